@@ -1,0 +1,147 @@
+//! The pairwise grid model. A labeling `x` has the score, to be maximised,
+//!
+//! ```text
+//! sum over pixels p of scores[p, x_p]  -  sum over edges e of strength[e] * penalty[x_first(e), x_second(e)]
+//! ```
+//!
+//! where `first` is the left or upper pixel. A model is never held whole: it is read a [`Patch`] at a time.
+
+use serde::{Deserialize, Serialize};
+
+/// A pixel's class.
+pub type Label = u8;
+
+/// The most labels that a grid may have.
+pub const LABELS_MAX: usize = 256;
+
+/// The largest allowed product of a strength and a penalty.
+pub const EDGE_COST_MAX: u32 = 1 << 20;
+
+/// The size of a grid model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    /// Rows of pixels, at least 1.
+    pub height: u64,
+    /// Columns of pixels, at least 1.
+    pub width: u64,
+    /// Labels of each pixel, from 2 to [`LABELS_MAX`].
+    pub labels: usize,
+}
+
+impl Shape {
+    /// The number of pixels.
+    pub fn pixels(self) -> u64 {
+        self.height * self.width
+    }
+
+    /// The rectangle of all pixels.
+    pub fn rect(self) -> Rect {
+        Rect { top: 0, left: 0, height: self.height as usize, width: self.width as usize }
+    }
+}
+
+/// A rectangle of pixels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rect {
+    /// The first row.
+    pub top: u64,
+    /// The first column.
+    pub left: u64,
+    /// The number of rows.
+    pub height: usize,
+    /// The number of columns.
+    pub width: usize,
+}
+
+impl Rect {
+    /// The row after the last.
+    pub fn bottom(self) -> u64 {
+        self.top + self.height as u64
+    }
+
+    /// The column after the last.
+    pub fn right(self) -> u64 {
+        self.left + self.width as u64
+    }
+
+    /// The number of pixels.
+    pub fn area(self) -> usize {
+        self.height * self.width
+    }
+
+    /// The pixels in both rectangles, if there are any.
+    ///
+    /// ```
+    /// # use seamline_model::Rect;
+    /// let a = Rect { top: 0, left: 0, height: 4, width: 4 };
+    /// let b = Rect { top: 3, left: 2, height: 4, width: 4 };
+    /// assert_eq!(a.intersection(b), Some(Rect { top: 3, left: 2, height: 1, width: 2 }));
+    /// ```
+    pub fn intersection(self, other: Rect) -> Option<Rect> {
+        let (top, left) = (self.top.max(other.top), self.left.max(other.left));
+        let (bottom, right) = (self.bottom().min(other.bottom()), self.right().min(other.right()));
+        (top < bottom && left < right).then(|| Rect {
+            top,
+            left,
+            height: (bottom - top) as usize,
+            width: (right - left) as usize,
+        })
+    }
+}
+
+/// The part of a model that touches one rectangle: its pixels, and every edge with an end among them.
+///
+/// Edges that would leave the grid have strength 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Patch {
+    /// `[height][width][labels]`.
+    pub scores: Vec<i16>,
+    /// `[height][width + 1]`: entry `x` of a row is the strength of the edge to the left of its pixel `x`.
+    pub across: Vec<u32>,
+    /// `[height + 1][width]`: row `y` holds the strengths of the edges above the pixels of row `y`.
+    pub along: Vec<u32>,
+}
+
+impl Patch {
+    /// Gives each array the length that `rect` needs. What they hold is unspecified: the reader overwrites all of it.
+    pub fn resize(&mut self, rect: Rect, labels: usize) {
+        self.scores.resize(rect.area() * labels, 0);
+        self.across.resize(rect.height * (rect.width + 1), 0);
+        self.along.resize((rect.height + 1) * rect.width, 0);
+    }
+}
+
+/// Why a model could not be read. Each message names the file, the cause and the fix.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum InputError {
+    /// The input breaks the contract. Every machine would find the same.
+    #[error("{0}")]
+    Invalid(String),
+    /// The input is no longer what the job started on.
+    #[error("{0}")]
+    Changed(String),
+    /// This machine could not read it. Another might, or this one later.
+    #[error("{0}")]
+    Unreadable(String),
+}
+
+/// A grid model that can be read, or made, a rectangle at a time.
+pub trait Grid: Send + Sync {
+    /// What the user calls this model, for messages.
+    fn name(&self) -> &str;
+
+    /// Its size.
+    fn shape(&self) -> Shape;
+
+    /// The `[labels][labels]` penalty table, or `None` for Potts: 1 where the labels differ.
+    fn penalty(&self) -> Option<&[u32]>;
+
+    /// No strength is larger than this, and its product with any penalty is at most [`EDGE_COST_MAX`].
+    fn strength_max(&self) -> u32;
+
+    /// Whether two reads of one rectangle could differ, as they can for a file and cannot for a formula.
+    fn can_change(&self) -> bool;
+
+    /// Fills `patch` with the part of the model that touches `rect`, which lies inside the grid.
+    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError>;
+}

@@ -1,0 +1,15 @@
+//! What every other crate agrees on: the [`Grid`] model, its [`Tiling`], and the [`Program`] that a job runs.
+//!
+//! Nothing here knows of files, sockets, threads or time.
+
+mod dense;
+mod grid;
+mod lockstep;
+mod program;
+mod tiling;
+
+pub use dense::DenseGrid;
+pub use grid::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, Shape};
+pub use lockstep::Lockstep;
+pub use program::{Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+pub use tiling::{Side, Tiling};

@@ -1,0 +1,121 @@
+//! The one kind of thing that the runtime knows how to run: tiles with a round function.
+//!
+//! Round `r` has three steps, each a pure function of its arguments and the model:
+//!
+//! 1. Every tile [advances](Program::advance), from its own and its neighbours' records as of round `r - 1`.
+//! 2. Every tile is [tallied](Program::tally), from its own and its neighbours' records as of round `r`.
+//! 3. The tallies are [merged](Program::merge) in any order, and the sum is [judged](Program::judge).
+//!
+//! A tile that sleeps through a round leaves no record, so its record "as of" a round is the last that it left. Round
+//! 0 has no records before it and is not reported. [`Lockstep`](crate::Lockstep) is this page as code.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::InputError;
+
+/// A tile's number, from 0. Tiles with close numbers lie close together, so a range of them has a short border.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TileId(pub u32);
+
+/// A round's number, from 0.
+pub type Round = u32;
+
+/// What one round of one tile produced. It never changes, and making it again gives the same bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// What each neighbour reads, in the order of [`Program::neighbours`]. Only these cross a seam.
+    pub borders: Vec<Bytes>,
+    /// A few partial sums, for the tile's own tally and next round.
+    pub note: Bytes,
+    /// The tile's part of the answer, such as its labels.
+    pub output: Bytes,
+}
+
+/// Everything that a round of a tile may depend on, besides the model.
+#[derive(Clone, Copy, Debug)]
+pub struct Turn<'a> {
+    /// The tile.
+    pub tile: TileId,
+    /// The round to run.
+    pub round: Round,
+    /// The directive of round `round - lag`; empty while there is no such round.
+    pub directive: &'a [u8],
+    /// The tile's record as of the round before; the default one in round 0.
+    pub record: &'a Record,
+    /// The state that came with that record.
+    pub state: &'a [u8],
+    /// Each neighbour's border towards this tile as of the round before; none in round 0.
+    pub inbox: &'a [Bytes],
+    /// The tile's tally of the round before; empty in round 0.
+    pub tally: &'a [u8],
+}
+
+/// The result of a round in which the tile was awake.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Step {
+    /// What must be saved.
+    pub record: Record,
+    /// What the tile keeps for its next round: often nothing, at times large. Replay can rebuild it.
+    pub state: Bytes,
+}
+
+/// What follows from a round's merged tally.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// What the judge remembers for the next round. Small.
+    pub memo: Bytes,
+    /// What every tile is told in round `round + lag`.
+    pub directive: Bytes,
+    /// The `round` event for clients, as one line of JSON. Round 0 has none.
+    pub report: Option<String>,
+    /// The round whose outputs are the best answer so far: this one, or that of the verdict before. 0 means none yet.
+    pub best_round: Round,
+    /// The `done` event, as one line of JSON, if the job ends with this round.
+    pub ending: Option<String>,
+}
+
+/// What a program needs for the worst data. Admission and allocation both start from these figures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Needs {
+    /// Memory that one call of [`Program::advance`] or [`Program::tally`] holds while it runs.
+    pub workspace_bytes: u64,
+    /// The most state that a tile keeps.
+    pub state_bytes: u64,
+    /// The most bytes in all the borders of one record.
+    pub border_bytes: u64,
+    /// The most bytes in the note and the output of one record.
+    pub output_bytes: u64,
+    /// A guess at one core's time for one tile over a whole ordinary job. It is only ever shown to people.
+    pub tile_micros: u64,
+}
+
+/// A tiled computation. No clock, arrival order, thread count or instruction set may reach what these return.
+pub trait Program: Send + Sync {
+    /// The number of tiles, at least 1.
+    fn tiles(&self) -> u32;
+
+    /// The tiles that share a seam with this one. The relation is mutual.
+    fn neighbours(&self, tile: TileId) -> Vec<TileId>;
+
+    /// How many rounds a directive takes to reach the tiles, at least 1. No tile can run further ahead of the judge.
+    fn lag(&self) -> Round;
+
+    /// The limits that the program keeps to.
+    fn needs(&self) -> Needs;
+
+    /// Runs a round of a tile. `None` means that it sleeps: record and state stay. No tile sleeps in round 0.
+    ///
+    /// A sleeping tile goes on sleeping until its inbox or the directive changes, so it need not be asked till then.
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError>;
+
+    /// A tile's part of a round's sums, a few hundred bytes. It does not read the model, and it need not be made again
+    /// while record and inbox stay the same.
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes;
+
+    /// Adds two tallies. Associative and commutative, with the empty string as zero.
+    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes;
+
+    /// Judges a round from the sum of all its tallies and the memo of the round before, which is empty for round 0.
+    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict;
+}

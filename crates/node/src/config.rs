@@ -1,0 +1,52 @@
+//! What a node is told when it starts, and what a client is told about a cluster.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// One node's settings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeConfig {
+    /// The cluster's id. A node refuses peers and clients that name another.
+    pub cluster: String,
+    /// The node's name, unique in the cluster.
+    pub name: String,
+    /// The failure domain. Replicas of a shard go to distinct machines.
+    pub machine: String,
+    /// Where it listens. One port serves both peers (gRPC) and clients (HTTP).
+    pub listen: SocketAddr,
+    /// The `host:port` at which the others reach it.
+    pub address: String,
+    /// The node's whole disk.
+    pub data: PathBuf,
+    /// Threads for the solver.
+    pub threads: usize,
+    /// The memory that its jobs may use.
+    pub memory_bytes: u64,
+    /// The disk space that its jobs may use, if less than what is free under `data`.
+    pub disk_bytes: Option<u64>,
+}
+
+/// What a client reads from `DIR/cluster.json`. The file may hold more.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterFile {
+    /// The cluster's id.
+    pub id: String,
+    /// Its nodes, up or not.
+    pub nodes: Vec<Member>,
+}
+
+impl ClusterFile {
+    /// The file's name in a cluster's folder.
+    pub const NAME: &str = "cluster.json";
+}
+
+/// A node, as a client knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The node's name.
+    pub name: String,
+    /// Its `host:port`.
+    pub address: String,
+}

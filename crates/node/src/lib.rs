@@ -1,0 +1,7 @@
+//! Drives the protocol's state machines with real threads, disks and sockets.
+//!
+//! Nothing here decides anything about a job. One process alone is the same code without peers, sockets or etcd.
+
+mod config;
+
+pub use config::{ClusterFile, Member, NodeConfig};

@@ -1,0 +1,59 @@
+"""Scenes with a table of penalties."""
+import numpy as np
+
+import mosaic
+
+from .scene import Scene, aerial, parcel_map, parcels, smooth_noise, strengths
+
+
+def family_tree(rng, size, noise=0.0):
+    """The mosaic, with siblings closer than strangers. `noise` makes the table full: asymmetric, and no tree."""
+    family = np.arange(mosaic.LABELS) // mosaic.SIBLINGS
+    distance = 8 * (1 - np.eye(mosaic.LABELS)) + 8 * (family[:, None] != family)
+    scene = aerial(rng, (size, size))
+    scene.penalty = np.rint(distance * rng.uniform(1 - noise, 1 + noise, distance.shape))
+    scene.right, scene.down = scene.right // 8, scene.down // 8
+    return scene
+
+
+def depth(rng, size, labels, power, cap, strength):
+    """Stereo: sloping surfaces with jumps, some without texture, under the penalty min(|a - b|^power, cap)."""
+    shape, label = (size, size), np.arange(labels)
+    surface = (parcel_map(rng, shape, labels, 90) + labels / 12 * smooth_noise(rng, shape, 30)).clip(0, labels - 1)
+    texture = (smooth_noise(rng, shape, 20) + 1).clip(0, 1.5)[..., None]
+    cost = texture * 10 * np.minimum(np.abs(label - surface[..., None]), 4) + rng.normal(0, 12, (*shape, labels))
+    penalty = np.minimum(np.abs(label[:, None] - label) ** power, cap)
+    return Scene(-np.rint(cost), *strengths(rng, shape, *strength), penalty)
+
+
+def non_metric(rng, size, labels, diagonal):
+    """Parcels under a random asymmetric table, which breaks the triangle inequality. Its diagonal is 0..`diagonal`."""
+    scene = parcels(rng, (size, size), labels, strength=(3, 9))
+    scene.penalty = rng.integers(1, 25, (labels, labels))
+    np.fill_diagonal(scene.penalty, rng.integers(0, diagonal + 1, labels))
+    return scene
+
+
+def random_table(rng, shape, labels, scores, strength, penalty):
+    """Everything independent, and even over its range. With strong edges the LP is loose."""
+    table = rng.integers(penalty[0], penalty[1] + 1, (labels, labels))
+    return Scene(rng.integers(scores[0], scores[1] + 1, (*shape, labels)), *strengths(rng, shape, *strength), table)
+
+
+def frustrated(rng, size, labels, spread):
+    """Each step right or down wants the label to go up or down by one, round a ring. Noise decides the rest."""
+    step = (np.arange(labels) - np.arange(labels)[:, None]) % labels
+    scene = random_table(rng, (size, size), labels, (-spread, spread), (10, 30), (0, 0))
+    scene.penalty = np.where((step == 1) | (step == labels - 1), 0, 3)
+    return scene
+
+
+def limits(rng, size, labels, table):
+    """Scores at both ends of int16, and strengths up to 32767, with strength x penalty up to 2^20 if there is a table."""
+    scene = parcels(rng, (size, size), labels, strength=(0, 32767))
+    scene.scores = ((scene.scores.astype(np.int64) - 50) * 400).clip(-32768, 32767)
+    if table:
+        scene.right, scene.down = scene.right // 32 + 1, scene.down // 32 + 1
+        scene.penalty = rng.choice([8, 16, 32, 64, 1024], (labels, labels)) * (1 - np.eye(labels))
+        scene.penalty[0, 1] = 1024
+    return scene

@@ -1,0 +1,67 @@
+//! What this machine has to offer, for whoever did not say how much to use.
+
+use std::path::Path;
+
+/// Taken where the system will not say.
+const MEMORY_BYTES_GUESS: u64 = 4 << 30;
+
+/// The cores that this process may use, within its affinity and its control group's quota.
+pub fn default_threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Three quarters of the machine's memory, or of this process's control group's if that is less. The rest is slack:
+/// for the system, the page cache and etcd.
+pub fn default_memory_bytes() -> u64 {
+    let read = |path: &Path| std::fs::read_to_string(path).ok();
+    memory_bytes(read).unwrap_or(MEMORY_BYTES_GUESS) / 4 * 3
+}
+
+/// The bytes that an ordinary user can still write on the file system that holds `path`.
+pub(crate) fn free_disk_bytes(path: &Path) -> std::io::Result<u64> {
+    let space = rustix::fs::statvfs(path)?;
+    Ok(space.f_bavail.saturating_mul(space.f_frsize))
+}
+
+/// The least of the physical memory and the limits of all enclosing control groups, of version 1 or 2.
+fn memory_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {
+    let meminfo = read(Path::new("/proc/meminfo"))?;
+    let total = meminfo.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
+    let mut least = total.split_whitespace().next()?.parse::<u64>().ok()? * 1024;
+    for line in read(Path::new("/proc/self/cgroup")).unwrap_or_default().lines() {
+        let (root, file, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [_, "", group] => ("/sys/fs/cgroup", "memory.max", group),
+            [_, "memory", group] => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+            _ => continue,
+        };
+        for group in Path::new(group.trim_start_matches('/')).ancestors() {
+            let limit = read(&Path::new(root).join(group).join(file)).and_then(|text| text.trim().parse().ok());
+            least = least.min(limit.unwrap_or(u64::MAX));
+        }
+    }
+    Some(least)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn memory_with(files: &[(&str, &str)]) -> Option<u64> {
+        let files = [&[("/proc/meminfo", "MemTotal:  1000 kB\nMemFree: 1 kB\n")], files].concat();
+        memory_bytes(|path| files.iter().find(|(name, _)| Path::new(name) == path).map(|(_, text)| text.to_string()))
+    }
+
+    #[test]
+    fn the_tightest_limit_counts() {
+        assert_eq!(memory_with(&[]), Some(1_024_000));
+        let nested = [
+            ("/proc/self/cgroup", "0::/jobs/mine\n"),
+            ("/sys/fs/cgroup/jobs/mine/memory.max", "max\n"),
+            ("/sys/fs/cgroup/jobs/memory.max", "5000\n"),
+        ];
+        assert_eq!(memory_with(&nested), Some(5000));
+        let container =
+            [("/proc/self/cgroup", "4:memory:/docker/1\n"), ("/sys/fs/cgroup/memory/memory.limit_in_bytes", "700\n")];
+        assert_eq!(memory_with(&container), Some(700));
+    }
+}

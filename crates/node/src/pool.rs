@@ -1,0 +1,133 @@
+//! Threads for work that blocks: the solver's, and the disk's.
+//!
+//! A pool has no limit on its queue, because the protocol limits how much it asks for at once.
+
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Condvar, Mutex};
+
+/// How a pool's threads compete for a core with the rest of the machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Priority {
+    Normal,
+    /// They give way to the threads that keep a node in its cluster: on one core, the solver would otherwise delay
+    /// every heartbeat, and etcd too.
+    Background,
+}
+
+/// At this niceness Linux gives a thread a ninth of an ordinary thread's share, and lets that one wake up at once.
+const BACKGROUND_NICENESS: i32 = 10;
+
+type Work = Box<dyn FnOnce() + Send>;
+
+/// Runs work in the order given. A thread starts only when work would otherwise wait, so a small job starts few.
+pub(crate) struct Pool {
+    name: &'static str,
+    threads_max: usize,
+    priority: Priority,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
+    wake: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    queue: VecDeque<Work>,
+    threads: usize,
+    idle: usize,
+    closed: bool,
+}
+
+impl Pool {
+    pub fn new(name: &'static str, threads_max: usize, priority: Priority) -> Pool {
+        Pool { name, threads_max: threads_max.max(1), priority, shared: Arc::default() }
+    }
+
+    pub fn spawn(&self, work: impl FnOnce() + Send + 'static) {
+        let mut state = self.shared.state.lock().unwrap();
+        state.queue.push_back(Box::new(work));
+        if state.queue.len() > state.idle && state.threads < self.threads_max {
+            let (shared, priority) = (self.shared.clone(), self.priority);
+            match std::thread::Builder::new().name(self.name.into()).spawn(move || shared.serve(priority)) {
+                Ok(_) => state.threads += 1,
+                Err(error) => assert!(state.threads > 0, "cannot start a {} thread: {error}", self.name),
+            }
+        }
+        drop(state);
+        self.shared.wake.notify_one();
+    }
+}
+
+/// Work that has not begun is dropped, and nobody waits for work that has.
+impl Drop for Pool {
+    fn drop(&mut self) {
+        let mut state = self.shared.state.lock().unwrap();
+        state.closed = true;
+        state.queue.clear();
+        self.shared.wake.notify_all();
+    }
+}
+
+impl Shared {
+    fn serve(&self, priority: Priority) {
+        if priority == Priority::Background {
+            lower_priority();
+        }
+        while let Some(work) = self.next() {
+            // A node that lost work but still answered would hold up its jobs for ever. A dead one is replaced.
+            if catch_unwind(AssertUnwindSafe(work)).is_err() {
+                std::process::abort();
+            }
+        }
+    }
+
+    fn next(&self) -> Option<Work> {
+        let mut state = self.state.lock().unwrap();
+        state.idle += 1;
+        state = self.wake.wait_while(state, |state| state.queue.is_empty() && !state.closed).unwrap();
+        state.idle -= 1;
+        state.queue.pop_front()
+    }
+}
+
+/// Only on Linux is niceness a thread's own; elsewhere it would slow the whole node.
+fn lower_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(BACKGROUND_NICENESS)
+    {
+        tracing::warn!(%error, "the solver runs at normal priority");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Barrier, mpsc};
+
+    use super::*;
+
+    #[test]
+    fn work_runs_on_as_many_threads_as_allowed_and_no_more() {
+        let (pool, together) = (Pool::new("test", 3, Priority::Normal), Arc::new(Barrier::new(3)));
+        let (done, threads) = mpsc::channel();
+        for _ in 0..30 {
+            let (done, together) = (done.clone(), together.clone());
+            pool.spawn(move || done.send((together.wait(), std::thread::current().id()).1).unwrap());
+        }
+        assert_eq!(threads.iter().take(30).collect::<std::collections::HashSet<_>>().len(), 3);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn only_background_threads_are_nicer() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let (before, pool) = (niceness(), Pool::new("test", 1, Priority::Background));
+        let (done, result) = mpsc::channel();
+        pool.spawn(move || done.send(niceness()).unwrap());
+        assert_eq!(result.recv().unwrap(), (before + BACKGROUND_NICENESS).min(19));
+        assert_eq!(niceness(), before);
+    }
+}

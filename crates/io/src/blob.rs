@@ -1,0 +1,163 @@
+//! Bytes at an offset: all that the readers ask of the place where input is kept.
+
+use std::fs::{File, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use seamline_model::InputError;
+
+/// A file, or anything else of fixed size that many threads can read at once.
+pub trait Blob: Send + Sync {
+    /// What to call it in messages.
+    fn name(&self) -> &str;
+
+    /// Its length in bytes.
+    fn size(&self) -> u64;
+
+    /// Fills `into` from `offset`. The range lies inside the blob.
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), InputError>;
+
+    /// Fills `into` with runs of `run` bytes, the first from `offset` and each `stride` bytes after the one before.
+    fn read_runs(&self, offset: u64, stride: u64, run: usize, into: &mut [u8]) -> Result<(), InputError> {
+        (0..).zip(into.chunks_exact_mut(run)).try_for_each(|(i, into)| self.read_at(offset + i * stride, into))
+    }
+
+    /// When it was last written, in seconds and nanoseconds since 1970. `None` for what cannot change.
+    fn modified(&self) -> Option<(i64, i64)> {
+        None
+    }
+
+    /// Fails if anything read so far may differ from what was there when the blob was opened.
+    fn check_unchanged(&self) -> Result<(), InputError> {
+        Ok(())
+    }
+}
+
+/// Blobs by name, such as `scores.npy`.
+pub trait Files {
+    /// Opens one, or gives `None` if there is none of that name.
+    fn open(&self, name: &str) -> Result<Option<Arc<dyn Blob>>, InputError>;
+}
+
+/// The files of a folder on this machine.
+#[derive(Clone, Debug)]
+pub struct Directory(PathBuf);
+
+impl Directory {
+    /// Names a folder, without looking at it.
+    pub fn new(path: impl Into<PathBuf>) -> Directory {
+        Directory(path.into())
+    }
+}
+
+impl Files for Directory {
+    fn open(&self, name: &str) -> Result<Option<Arc<dyn Blob>>, InputError> {
+        let path = self.0.join(name);
+        let name = path.display().to_string();
+        // Look before opening: to open a named pipe would wait for ever.
+        match path.metadata() {
+            Ok(found) if found.is_file() => {}
+            Ok(_) => return Err(InputError::Invalid(format!("{name} is not a plain file; write it with numpy.save"))),
+            Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => return Ok(None),
+            Err(error) => return Err(unreadable(&name, &error)),
+        }
+        let file = File::open(&path).map_err(|error| unreadable(&name, &error))?;
+        let opened = file.metadata().map_err(|error| unreadable(&name, &error))?;
+        cache::forbid_readahead(&file);
+        Ok(Some(Arc::new(OpenFile { name, file, opened })))
+    }
+}
+
+struct OpenFile {
+    name: String,
+    file: File,
+    opened: Metadata,
+}
+
+impl Blob for OpenFile {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn size(&self) -> u64 {
+        self.opened.len()
+    }
+
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), InputError> {
+        self.file.read_exact_at(into, offset).or_else(|error| {
+            self.check_unchanged()?;
+            Err(unreadable(&self.name, &error))
+        })
+    }
+
+    /// Takes runs from the page cache while it has them. At the first miss it asks the disk for all the rest at once,
+    /// so that a cold patch waits for one batch of requests and not for each row in turn.
+    fn read_runs(&self, offset: u64, stride: u64, run: usize, into: &mut [u8]) -> Result<(), InputError> {
+        let start = |i: usize| offset + i as u64 * stride;
+        let runs = into.len() / run;
+        let mut chunks = into.chunks_exact_mut(run).enumerate();
+        let hits = chunks.position(|(i, into)| !cache::read(&self.file, start(i), into)).unwrap_or(runs);
+        (hits..runs).for_each(|i| cache::request(&self.file, start(i), run));
+        into.chunks_exact_mut(run).enumerate().skip(hits).try_for_each(|(i, into)| self.read_at(start(i), into))
+    }
+
+    fn modified(&self) -> Option<(i64, i64)> {
+        Some((self.opened.mtime(), self.opened.mtime_nsec()))
+    }
+
+    /// The change time moves at every write, replacement and removal, and unlike the other times it cannot be set back.
+    fn check_unchanged(&self) -> Result<(), InputError> {
+        let stamp = |file: &Metadata| (file.len(), file.ctime(), file.ctime_nsec(), file.mtime(), file.mtime_nsec());
+        let now = self.file.metadata().map_err(|error| unreadable(&self.name, &error))?;
+        if stamp(&now) == stamp(&self.opened) { Ok(()) } else { Err(changed(&self.name)) }
+    }
+}
+
+fn unreadable(name: &str, error: &io::Error) -> InputError {
+    InputError::Unreadable(format!("{name} cannot be read: {error}; check the path and its permissions"))
+}
+
+pub(crate) fn changed(name: &str) -> InputError {
+    InputError::Changed(format!("{name} has changed since the job began; start a new job, and leave its input alone"))
+}
+
+/// Hints to the page cache. None of them can change what is read, so their errors are ignored.
+#[cfg(target_os = "linux")]
+mod cache {
+    use std::fs::File;
+    use std::io::IoSliceMut;
+    use std::num::NonZero;
+
+    use rustix::fs::{Advice, fadvise};
+    use rustix::io::{ReadWriteFlags, preadv2};
+
+    /// What follows a row of a patch in the file belongs to other tiles, often on other machines.
+    pub fn forbid_readahead(file: &File) {
+        let _ = fadvise(file, 0, None, Advice::Random);
+    }
+
+    /// Fills `into` if that needs no wait for the disk.
+    pub fn read(file: &File, offset: u64, into: &mut [u8]) -> bool {
+        let wanted = into.len();
+        preadv2(file, &mut [IoSliceMut::new(into)], offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
+    }
+
+    pub fn request(file: &File, offset: u64, bytes: usize) {
+        let _ = fadvise(file, offset, NonZero::new(bytes as u64), Advice::WillNeed);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod cache {
+    use std::fs::File;
+
+    pub fn forbid_readahead(_: &File) {}
+
+    pub fn read(_: &File, _: u64, _: &mut [u8]) -> bool {
+        false
+    }
+
+    pub fn request(_: &File, _: u64, _: usize) {}
+}

@@ -1,0 +1,108 @@
+//! Reads patches from an open model folder.
+
+use seamline_model::{EDGE_COST_MAX, Grid, InputError, Patch, Rect, Shape};
+
+use super::survey::penalty_max;
+use super::{Arrays, Folder};
+use crate::blob::changed;
+use crate::npy::{Array, Element};
+
+const FRACTION_BITS_LIMIT: u32 = 63;
+
+pub struct FolderGrid {
+    name: String,
+    arrays: Arrays,
+    penalty: Option<Vec<u32>>,
+    strength_max: u32,
+    bits: u32,
+}
+
+impl FolderGrid {
+    pub fn new(folder: &Folder, arrays: Arrays) -> Result<FolderGrid, InputError> {
+        // A description may come over the network, so what the solver relies on is checked again.
+        let cost_max = f64::from(folder.strength_max) * arrays.penalty.as_ref().map_or(Ok(1.0), penalty_max)?.max(1.0);
+        let bits = folder.fraction_bits.unwrap_or(0);
+        if folder.shape != arrays.shape || cost_max > f64::from(EDGE_COST_MAX) || bits > FRACTION_BITS_LIMIT {
+            return Err(InputError::Invalid(format!("{} does not fit its description; submit it again", folder.path)));
+        }
+        let penalty = arrays.penalty.as_ref().map(read_table).transpose()?;
+        arrays.check_unchanged()?;
+        Ok(FolderGrid { name: folder.path.clone(), arrays, penalty, strength_max: folder.strength_max, bits })
+    }
+
+    fn read_scores(&self, rect: Rect, into: &mut [i16]) -> Result<(), InputError> {
+        let scores = &self.arrays.scores;
+        if scores.element() == Element::I16 && self.bits == 0 {
+            return scores.read_bytes(rect, bytemuck::cast_slice_mut(into));
+        }
+        let mut valid = true;
+        scores.read_rows(rect, self.bits, |y, row| {
+            for (into, &score) in into[y * row.len()..].iter_mut().zip(row) {
+                *into = score as i16;
+                valid &= i32::from(*into) == score;
+            }
+        })?;
+        if valid { Ok(()) } else { Err(changed(scores.blob().name())) }
+    }
+
+    /// Reads a rectangle of strengths into rows that begin `pitch` apart.
+    fn read_strengths(&self, array: &Array, rect: Rect, into: &mut [u32], pitch: usize) -> Result<(), InputError> {
+        let mut valid = true;
+        array.read_rows(rect, self.bits, |y, row| {
+            for (into, &strength) in into[y * pitch..].iter_mut().zip(row) {
+                *into = strength as u32;
+                valid &= *into <= self.strength_max;
+            }
+        })?;
+        if valid { Ok(()) } else { Err(changed(array.blob().name())) }
+    }
+}
+
+impl Grid for FolderGrid {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn shape(&self) -> Shape {
+        self.arrays.shape
+    }
+
+    fn penalty(&self) -> Option<&[u32]> {
+        self.penalty.as_deref()
+    }
+
+    fn strength_max(&self) -> u32 {
+        self.strength_max
+    }
+
+    fn can_change(&self) -> bool {
+        true
+    }
+
+    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
+        let Arrays { shape, right, down, .. } = &self.arrays;
+        patch.resize(rect, shape.labels);
+        patch.across.fill(0);
+        patch.along.fill(0);
+        self.read_scores(rect, &mut patch.scores)?;
+
+        // The patch begins with the edges before its first pixel, which the grid's own first pixel does not have.
+        let (left, end) = (rect.left.saturating_sub(1), rect.right().min(shape.width - 1));
+        let into = &mut patch.across[usize::from(rect.left == 0)..];
+        self.read_strengths(right, Rect { left, width: (end - left) as usize, ..rect }, into, rect.width + 1)?;
+        let (top, end) = (rect.top.saturating_sub(1), rect.bottom().min(shape.height - 1));
+        let into = &mut patch.along[usize::from(rect.top == 0) * rect.width..];
+        self.read_strengths(down, Rect { top, height: (end - top) as usize, ..rect }, into, rect.width)?;
+
+        // After the reads and not before: a write during them shows too.
+        self.arrays.check_unchanged()
+    }
+}
+
+fn read_table(table: &Array) -> Result<Vec<u32>, InputError> {
+    let labels = table.shape()[0] as usize;
+    let mut entries = Vec::with_capacity(labels * labels);
+    let all = Rect { top: 0, left: 0, height: labels, width: labels };
+    table.read_rows(all, 0, |_, row| entries.extend(row.iter().map(|&entry| entry as u32)))?;
+    Ok(entries)
+}

@@ -1,0 +1,60 @@
+//! Model folders: `scores.npy`, `right.npy`, `down.npy` and perhaps `penalty.npy`.
+//!
+//! The costly checks run once, in [`Folder::describe`]. Opening the description reads a few pages of each file.
+
+mod arrays;
+mod fingerprint;
+mod grid;
+mod survey;
+
+use std::sync::Arc;
+
+use seamline_model::{Grid, InputError, Shape};
+use serde::{Deserialize, Serialize};
+
+use crate::Files;
+use arrays::Arrays;
+pub use fingerprint::Fingerprint;
+use grid::FolderGrid;
+
+/// A model folder that has been checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Folder {
+    /// Where it is.
+    pub path: String,
+    /// The model's size.
+    pub shape: Shape,
+    /// The greatest strength, after scaling.
+    pub strength_max: u32,
+    /// `Some(k)` if scores or strengths have fractions. Both are then multiplied by 2^k and rounded.
+    pub fraction_bits: Option<u32>,
+    /// The files that make up the model, as they were.
+    pub files: Vec<Fingerprint>,
+}
+
+impl Folder {
+    /// Checks all that the contract asks of a folder. Reads every strength, and every score unless they are int16.
+    pub fn describe(path: &str, files: &dyn Files) -> Result<Folder, InputError> {
+        let arrays = Arrays::open(path, |name| files.open(name))?;
+        let survey = survey::survey(&arrays);
+        let files =
+            arrays.iter().map(|(name, array)| Fingerprint::take(name, array.blob())).collect::<Result<_, _>>()?;
+        arrays.check_unchanged()?;
+        let survey::Survey { strength_max, fraction_bits } = survey?;
+        Ok(Folder { path: path.to_owned(), shape: arrays.shape, strength_max, fraction_bits, files })
+    }
+
+    /// Opens the model from `files`, which must still be those that were described.
+    pub fn open(&self, files: &dyn Files) -> Result<Arc<dyn Grid>, InputError> {
+        let arrays = Arrays::open(&self.path, |name| {
+            let Some(fingerprint) = self.files.iter().find(|file| file.name == name) else { return Ok(None) };
+            let blob = files.open(name)?.ok_or_else(|| {
+                let fix = "every machine must see the model at this path, or else it must be uploaded";
+                InputError::Unreadable(format!("{}/{name} is not there; {fix}", self.path))
+            })?;
+            fingerprint.check(&*blob)?;
+            Ok(Some(blob))
+        })?;
+        Ok(Arc::new(FolderGrid::new(self, arrays)?))
+    }
+}

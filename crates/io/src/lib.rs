@@ -1,0 +1,29 @@
+//! Where models come from: folders of `.npy` files, and the built-in mosaic.
+//!
+//! A [`Model`] is a small description that is made once, checks its input, and can be sent to other machines. Each of
+//! them opens it as a [`Grid`] and reads only the rectangles that it needs.
+
+mod blob;
+mod folder;
+mod model;
+mod mosaic;
+mod npy;
+
+use std::sync::Arc;
+
+use seamline_model::{Grid, InputError};
+
+pub use blob::{Blob, Directory, Files};
+pub use folder::{Fingerprint, Folder};
+pub use model::Model;
+pub use mosaic::Mosaic;
+
+/// Describes and opens a model in one step.
+///
+/// ```
+/// let grid = seamline_io::open("mosaic:200000x200000,seed=7").unwrap();
+/// assert_eq!(grid.shape().pixels(), 40_000_000_000);
+/// ```
+pub fn open(model: &str) -> Result<Arc<dyn Grid>, InputError> {
+    Model::describe(model)?.open()
+}

@@ -1,0 +1,176 @@
+//! The kinds of number that an array may hold.
+
+use std::ops::RangeInclusive;
+
+use bytemuck::{Pod, pod_read_unaligned};
+use half::f16;
+use npyz::{TypeChar, TypeStr};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Element {
+    I8,
+    I16,
+    I32,
+    I64,
+    U8,
+    U16,
+    U32,
+    U64,
+    F16,
+    F32,
+    F64,
+}
+
+/// Calls a generic function with the Rust type of an element.
+macro_rules! with_type {
+    ($element:expr, $function:ident($($argument:expr),*)) => {
+        match $element {
+            Element::I8 => $function::<i8>($($argument),*),
+            Element::I16 => $function::<i16>($($argument),*),
+            Element::I32 => $function::<i32>($($argument),*),
+            Element::I64 => $function::<i64>($($argument),*),
+            Element::U8 => $function::<u8>($($argument),*),
+            Element::U16 => $function::<u16>($($argument),*),
+            Element::U32 => $function::<u32>($($argument),*),
+            Element::U64 => $function::<u64>($($argument),*),
+            Element::F16 => $function::<f16>($($argument),*),
+            Element::F32 => $function::<f32>($($argument),*),
+            Element::F64 => $function::<f64>($($argument),*),
+        }
+    };
+}
+
+impl Element {
+    pub fn of(kind: &TypeStr) -> Option<Element> {
+        Some(match (kind.type_char(), kind.size_field()) {
+            (TypeChar::Int, 1) => Element::I8,
+            (TypeChar::Int, 2) => Element::I16,
+            (TypeChar::Int, 4) => Element::I32,
+            (TypeChar::Int, 8) => Element::I64,
+            (TypeChar::Uint | TypeChar::Bool, 1) => Element::U8,
+            (TypeChar::Uint, 2) => Element::U16,
+            (TypeChar::Uint, 4) => Element::U32,
+            (TypeChar::Uint, 8) => Element::U64,
+            (TypeChar::Float, 2) => Element::F16,
+            (TypeChar::Float, 4) => Element::F32,
+            (TypeChar::Float, 8) => Element::F64,
+            _ => return None,
+        })
+    }
+
+    /// The bytes of one value.
+    pub fn size(self) -> usize {
+        with_type!(self, size_of())
+    }
+
+    /// The extent of some values, given in this machine's byte order.
+    pub fn extent(self, bytes: &[u8]) -> Extent {
+        fn extent<T: Number>(bytes: &[u8]) -> Extent {
+            T::extent(values(bytes))
+        }
+        with_type!(self, extent(bytes))
+    }
+
+    /// Multiplies values by 2^`bits` and rounds them. What does not fit becomes the least or the greatest `i32`.
+    pub fn quantise(self, bytes: &[u8], bits: u32, into: &mut [i32]) {
+        fn quantise<T: Number>(bytes: &[u8], bits: u32, into: &mut [i32]) {
+            let pairs = into.iter_mut().zip(values::<T>(bytes));
+            if bits == 0 {
+                pairs.for_each(|(into, value)| *into = value.nearest());
+            } else {
+                pairs.for_each(|(into, value)| *into = (value.to_f64() * (1u64 << bits) as f64).nearest());
+            }
+        }
+        with_type!(self, quantise(bytes, bits, into))
+    }
+}
+
+/// What a scan learns of some values.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Extent {
+    pub least: f64,
+    pub most: f64,
+    pub has_fractions: bool,
+    pub has_nan: bool,
+}
+
+impl Extent {
+    pub const EMPTY: Extent =
+        Extent { least: f64::INFINITY, most: f64::NEG_INFINITY, has_fractions: false, has_nan: false };
+
+    pub fn union(self, other: Extent) -> Extent {
+        Extent {
+            least: self.least.min(other.least),
+            most: self.most.max(other.most),
+            has_fractions: self.has_fractions || other.has_fractions,
+            has_nan: self.has_nan || other.has_nan,
+        }
+    }
+
+    pub fn within(self, allowed: &RangeInclusive<f64>) -> bool {
+        !self.has_nan && *allowed.start() <= self.least && self.most <= *allowed.end()
+    }
+
+    /// The greatest absolute value, or 0 if there are none.
+    pub fn magnitude(self) -> f64 {
+        self.most.max(-self.least).max(0.0)
+    }
+}
+
+fn values<T: Pod>(bytes: &[u8]) -> impl Iterator<Item = T> {
+    bytes.chunks_exact(size_of::<T>()).map(pod_read_unaligned)
+}
+
+trait Number: Pod {
+    fn to_f64(self) -> f64;
+    fn nearest(self) -> i32;
+    /// The extent of at least one value.
+    fn extent(values: impl Iterator<Item = Self>) -> Extent;
+}
+
+macro_rules! integers {
+    ($($integer:ty),*) => {$(
+        impl Number for $integer {
+            fn to_f64(self) -> f64 {
+                self as f64
+            }
+
+            fn nearest(self) -> i32 {
+                i128::from(self).clamp(i32::MIN.into(), i32::MAX.into()) as i32
+            }
+
+            fn extent(values: impl Iterator<Item = Self>) -> Extent {
+                let (least, most) = values.fold((Self::MAX, Self::MIN), |(least, most), v| (least.min(v), most.max(v)));
+                Extent { least: least as f64, most: most as f64, ..Extent::EMPTY }
+            }
+        }
+    )*};
+}
+integers!(i8, i16, i32, i64, u8, u16, u32, u64);
+
+macro_rules! floats {
+    ($($float:ty),*) => {$(
+        impl Number for $float {
+            fn to_f64(self) -> f64 {
+                self.into()
+            }
+
+            fn nearest(self) -> i32 {
+                if self.is_nan() { i32::MIN } else { round(self.into()) as i32 }
+            }
+
+            fn extent(values: impl Iterator<Item = Self>) -> Extent {
+                values.map(f64::from).fold(Extent::EMPTY, |extent, v| {
+                    extent.union(Extent { least: v, most: v, has_fractions: round(v) != v, has_nan: v.is_nan() })
+                })
+            }
+        }
+    )*};
+}
+floats!(f16, f32, f64);
+
+/// Rounds to the nearest integer, ties to even, below 2^51. Unlike `round_ties_even` it is no call on plain x86-64.
+fn round(value: f64) -> f64 {
+    const NO_ROOM_FOR_FRACTIONS: f64 = (3u64 << 51) as f64;
+    value + NO_ROOM_FOR_FRACTIONS - NO_ROOM_FOR_FRACTIONS
+}

@@ -1,0 +1,115 @@
+//! What a node is told when it starts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Where a node's peers reach it, and so its identity among them. The protocol only compares these.
+pub type Address = Arc<str>;
+
+/// A node, as it introduces itself to the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// What people call it.
+    pub name: String,
+    /// Its failure domain. No two copies of anything are placed on one machine.
+    pub machine: String,
+    /// Where its peers reach it.
+    pub address: Address,
+    /// Anything else that drivers want to know of each other, such as the address for clients.
+    pub contact: String,
+    /// How many tasks it runs at once, at least 1.
+    pub threads: u32,
+    /// The bytes of memory that jobs may use. The driver keeps back what the process itself needs.
+    pub memory: u64,
+    /// The bytes of disk that jobs may use.
+    pub disk: u64,
+}
+
+/// How a node's work is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// One process whose disk dies with it: nothing is written that only a restart would read.
+    Scratch,
+    /// One process that can be started again on the same disk. Its store may be empty each time.
+    Alone,
+    /// One of many. All must name the same number of replicas.
+    Cluster {
+        /// How many machines hold each shard. A majority of them saves a round.
+        replicas: u32,
+    },
+}
+
+/// A node's settings. None of them changes a bit of any answer.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The node itself.
+    pub profile: Profile,
+    /// Whether it has peers.
+    pub mode: Mode,
+    /// The cluster's name. Packets from any other cluster are refused.
+    pub cluster: String,
+    /// A random number, new at every start. What a node said in one life counts for nothing in the next.
+    pub incarnation: u64,
+    /// The longest that a node and the leader stay silent. Retries and housekeeping are paced by it too.
+    pub heartbeat: Duration,
+    /// The silence after which a node, or the leader, is taken for dead. At least four heartbeats.
+    pub failure_timeout: Duration,
+    /// How many shards a job gets for each thread of the cluster, unless its submission says otherwise.
+    pub shards_per_thread: u32,
+    /// The most rounds for which tiles' states go unsaved, and so about the longest replay.
+    pub replay_rounds: u32,
+    /// The size at which a log file is closed and the next begun.
+    pub segment_bytes: u64,
+    /// How many ended jobs are remembered, with their results. Beyond that the oldest is forgotten.
+    pub ended_jobs_kept: usize,
+}
+
+impl Config {
+    /// The default settings.
+    pub fn new(profile: Profile, mode: Mode, incarnation: u64) -> Config {
+        Config {
+            profile,
+            mode,
+            cluster: String::new(),
+            incarnation,
+            heartbeat: Duration::from_millis(500),
+            failure_timeout: Duration::from_secs(4),
+            shards_per_thread: 32,
+            replay_rounds: 32,
+            segment_bytes: 8 << 20,
+            ended_jobs_kept: 1000,
+        }
+    }
+
+    /// How many machines hold each shard.
+    pub fn replicas(&self) -> usize {
+        match self.mode {
+            Mode::Scratch | Mode::Alone => 1,
+            Mode::Cluster { replicas } => replicas.max(1) as usize,
+        }
+    }
+
+    /// How many of them must have a round on disk before it is saved.
+    pub fn quorum(&self) -> usize {
+        self.replicas() / 2 + 1
+    }
+
+    pub(crate) fn is_alone(&self) -> bool {
+        !matches!(self.mode, Mode::Cluster { .. })
+    }
+}
+
+/// A mistake that the simulator plants in a node, to show that it would be caught.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A holder counts an entry as durable once it is written.
+    AcknowledgeBeforeSync,
+    /// The leader shows a round to clients as soon as it is judged.
+    ReportBeforeCommit,
+    /// The leader goes on counting the copies that a node had in an earlier life.
+    CountWipedReplica,
+    /// A restored shard keeps the first border that it finds for each seam, not the last.
+    StaleMultiplier,
+}

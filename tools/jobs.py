@@ -40,6 +40,14 @@ class Job:
     labels: np.ndarray
     certificate: dict | None = None
 
+    @classmethod
+    def read(cls, process, output, proof=None):
+        """From a finished `--json` process, which must have succeeded, and the files that it wrote."""
+        check.require(process.returncode == 0, f"exit {process.returncode} from {' '.join(process.args)}\n{process.stderr}")
+        job = cls(events_of(process.stdout), np.load(output), proof and dict(np.load(proof)))
+        check.check_reports(job.events)
+        return job
+
     @property
     def done(self):
         return self.events[-1]
@@ -66,9 +74,7 @@ def label(model, *options, certify=False, env=None, timeout=900):
         output, proof = Path(scratch, "labels.npy"), Path(scratch, "proof.npz")
         options = (*options, "--certificate", proof) if certify else options
         process = run("label", model, "-o", output, "--json", *options, env=env, timeout=timeout)
-        check.require(process.returncode == 0, f"exit {process.returncode} from {' '.join(process.args)}\n{process.stderr}")
-        job = Job(events_of(process.stdout), np.load(output), dict(np.load(proof)) if certify else None)
-    check.check_reports(job.events)
+        job = Job.read(process, output, proof if certify else None)
     return job.check(model) if Path(model).is_dir() else job
 
 

@@ -66,13 +66,13 @@ def lake(rng, size, at, side, core, labels, margin, strength=50, noise=0, guests
     return _add_decoy(rng, scene, area, _mask(shape, inset, inset, core, core), host, decoy, margin)
 
 
-def bay(rng, shape, shore, core, labels, margin, strength=50, noise=0, turns=0):
+def bay(rng, shape, shore, core, labels, margin, strength=50, turns=0):
     """A blank that reaches three sides of the image: its label comes from one end, and the decoy sits at the other."""
     height, width = shape
     scene, (host, decoy) = _surroundings(rng, shape, labels), rng.permutation(labels)[:2]
     area = _mask(shape, 0, shore, height, width)
     _pin(scene, _mask(shape, 0, shore - 3, height, 3), host)
-    _clear(rng, scene, area, strength, noise)
+    _clear(rng, scene, area, strength, noise=0)
     _add_decoy(rng, scene, area, _mask(shape, 0, width - core, height, core), host, decoy, margin)
     if margin > 0:  # the boundary costs the same anywhere between the shore and the decoy
         scene.optimum[:, : width - core + 2 * OUTLINE] = UNKNOWN

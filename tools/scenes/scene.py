@@ -24,7 +24,9 @@ class Scene:
         folder = Path(folder)
         folder.mkdir(parents=True, exist_ok=True)
         for name, array in vars(self).items():
-            if array is not None:
+            if array is None:
+                (folder / f"{name}.npy").unlink(missing_ok=True)
+            else:
                 narrow = np.ascontiguousarray(array, np.int16)
                 assert np.array_equal(narrow, array), f"{name} does not fit int16"
                 np.save(folder / f"{name}.npy", narrow)

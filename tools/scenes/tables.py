@@ -5,14 +5,19 @@ import mosaic
 
 from .scene import Scene, aerial, parcel_map, parcels, smooth_noise, strengths
 
+TREE_UNIT = 8  # the penalty that stands for Potts' 1; it divides every strength of the mosaic
 
-def family_tree(rng, size, noise=0.0):
-    """The mosaic, with siblings closer than strangers. `noise` makes the table full: asymmetric, and no tree."""
+
+def family_tree(rng, size, noise=0.0, scale=2):
+    """The mosaic, with strangers `scale` times as dear as under Potts and siblings half that.
+
+    `noise` makes the table full: asymmetric, and no tree.
+    """
     family = np.arange(mosaic.LABELS) // mosaic.SIBLINGS
-    distance = 8 * (1 - np.eye(mosaic.LABELS)) + 8 * (family[:, None] != family)
+    distance = TREE_UNIT * scale / 2 * (1 - np.eye(mosaic.LABELS) + (family[:, None] != family))
     scene = aerial(rng, (size, size))
     scene.penalty = np.rint(distance * rng.uniform(1 - noise, 1 + noise, distance.shape))
-    scene.right, scene.down = scene.right // 8, scene.down // 8
+    scene.right, scene.down = scene.right // TREE_UNIT, scene.down // TREE_UNIT
     return scene
 
 

@@ -1,0 +1,66 @@
+"""Reports, labels and digest depend on the model and the config, and on nothing else."""
+import functools
+import re
+from pathlib import Path
+
+import pytest
+
+import jobs
+import scenes
+
+# Small tiles and no tolerance, so that there are many seams and many rounds in which to drift apart.
+CONFIG = ("--tile", 48, "--tolerance", 0, "--max-rounds", 12)
+SCENES = ["ties-t64", "ties-many-t64", "hot-t64", "cloud-t64", "full-table-t64", "truncated-linear-t64", "limits-table-t64"]
+NEEDS = {"plain": set(), "portable": set(), "avx2": {"avx2"}, "avx512": {"avx512f", "avx512bw", "avx512vl"}}
+
+
+@functools.cache
+def cpu_flags():
+    info = Path("/proc/cpuinfo")
+    return set(re.findall(r"\w+", info.read_text())) if info.exists() else set()
+
+
+@pytest.fixture(params=SCENES)
+def folder(request, tmp_path):
+    return scenes.make(request.param, 2).write(tmp_path)
+
+
+def test_shards_threads_and_certificate(folder):
+    expected = jobs.label(folder, *CONFIG, "--threads", 1, "--shards", 1).answer
+    for options in (("--threads", 1, "--shards", 7), ("--threads", 3, "--shards", 2), ("--threads", 8, "--shards", 1000)):
+        assert jobs.label(folder, *CONFIG, *options).answer == expected, options
+    with_proof = jobs.run("label", folder, *CONFIG, "--json", "-o", folder / "x.npy", "--certificate", folder / "proof.npz")
+    assert jobs.Job.read(with_proof, folder / "x.npy").answer == expected
+
+
+def test_memory_down_to_the_least_that_is_admitted(folder):
+    expected = jobs.label(folder, *CONFIG).answer
+    for mebibytes in (1024, 256, 128, 64, 32, 16, 8, 4, 2, 1):
+        process = jobs.run("label", folder, *CONFIG, "--json", "-o", folder / "x.npy", "--memory", f"{mebibytes}MiB")
+        if process.returncode == 3:
+            assert mebibytes < 256, process.stderr
+            return
+        assert jobs.Job.read(process, folder / "x.npy").answer == expected, f"{mebibytes} MiB"
+    pytest.fail("no budget was too small")
+
+
+@pytest.mark.parametrize("isa", NEEDS)
+def test_instruction_sets(folder, isa):
+    if not NEEDS[isa] <= cpu_flags():
+        pytest.skip(f"this processor has no {isa}")
+    assert jobs.label(folder, *CONFIG, env={"SEAMLINE_ISA": isa}).answer == jobs.label(folder, *CONFIG).answer
+
+
+def test_the_instruction_set_is_really_chosen_by_the_variable(tmp_path):
+    process = jobs.run("label", "mosaic:8x8,seed=1", "-o", tmp_path / "x.npy", env={"SEAMLINE_ISA": "abacus"})
+    assert process.returncode == 2 and "abacus" in process.stderr
+
+
+@pytest.mark.parametrize("height, width, noise", [(300, 277, None), (131, 97, 24), (1, 701, None)])
+def test_a_mosaic_made_on_demand_equals_its_folder(tmp_path, height, width, noise):
+    name = jobs.write_mosaic(tmp_path, height, width, 5, noise)
+    assert jobs.label(name).answer == jobs.label(tmp_path).answer
+
+
+def test_the_digest_tells_results_apart():
+    assert len({jobs.label(f"mosaic:40x40,seed={seed}").done["digest"] for seed in range(4)}) == 4

@@ -1,4 +1,4 @@
-//! Where models come from: folders of `.npy` files, and the built-in mosaic.
+//! Where models come from and where results go: folders of `.npy` files, the built-in mosaic, labels and pictures.
 //!
 //! A [`Model`] is a small description that is made once, checks its input, and can be sent to other machines. Each of
 //! them opens it as a [`Grid`] and reads only the rectangles that it needs.
@@ -8,6 +8,8 @@ mod folder;
 mod model;
 mod mosaic;
 mod npy;
+mod output;
+mod size;
 
 use std::sync::Arc;
 
@@ -17,6 +19,8 @@ pub use blob::{Blob, Directory, Files};
 pub use folder::{Fingerprint, Folder};
 pub use model::Model;
 pub use mosaic::Mosaic;
+pub use output::{CertificateFile, Finished, LabelFile, OutputError, export};
+pub use size::Size;
 
 /// Describes and opens a model in one step.
 ///

@@ -1,0 +1,34 @@
+//! One module a command. Each has its `Arguments` and a `run`.
+
+mod export;
+
+use std::num::NonZero;
+
+use clap::Subcommand;
+use seamline_io::Model;
+
+use crate::failure::Failure;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Write a model as a folder of int16 arrays
+    Export(export::Arguments),
+}
+
+impl Command {
+    pub fn run(self) -> Result<(), Failure> {
+        match self {
+            Command::Export(arguments) => export::run(arguments),
+        }
+    }
+}
+
+/// Checks a MODEL argument. Before a job begins, a file that cannot be read is bad input too.
+fn describe(model: &str) -> Result<Model, Failure> {
+    Model::describe(model).map_err(|error| Failure::BadInput(error.to_string()))
+}
+
+/// The value of `--threads`, which by default is all the cores that this process may use.
+fn threads_or_all(threads: Option<NonZero<usize>>) -> usize {
+    threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZero::get)
+}

@@ -1,0 +1,56 @@
+//! The ways in which a command can end badly, each with its exit code.
+
+use std::fmt;
+use std::process::ExitCode;
+
+use seamline_io::OutputError;
+use seamline_model::InputError;
+
+/// Each holds one message that names the cause and the fix.
+#[derive(Debug)]
+pub enum Failure {
+    /// The work was begun and could not be finished.
+    Failed(String),
+    /// The input or the usage is wrong, and would be wrong anywhere.
+    BadInput(String),
+    /// The job is sound, but there is too little memory or disk for it.
+    Refused(String),
+}
+
+impl Failure {
+    pub fn exit_code(&self) -> ExitCode {
+        ExitCode::from(match self {
+            Failure::Failed(_) => 1,
+            Failure::BadInput(_) => 2,
+            Failure::Refused(_) => 3,
+        })
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Failure::Failed(why) | Failure::BadInput(why) => write!(out, "error: {why}"),
+            Failure::Refused(why) => write!(out, "refused: {why}"),
+        }
+    }
+}
+
+impl From<InputError> for Failure {
+    fn from(error: InputError) -> Failure {
+        match error {
+            InputError::Invalid(why) => Failure::BadInput(why),
+            InputError::Changed(why) | InputError::Unreadable(why) => Failure::Failed(why),
+        }
+    }
+}
+
+impl From<OutputError> for Failure {
+    fn from(error: OutputError) -> Failure {
+        match error {
+            OutputError::Unusable(why) => Failure::BadInput(why),
+            OutputError::NoRoom { .. } => Failure::Refused(error.to_string()),
+            OutputError::Failed { .. } => Failure::Failed(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! Lines for standard output and standard error, and the look of progress bars.
+
+use std::fmt::Display;
+use std::io::{self, ErrorKind, Write};
+
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::failure::Failure;
+
+/// Writes a line of the command's result.
+///
+/// A reader that has gone, as `head` does, has seen all that it wanted. The job goes on, for the sake of its files.
+pub fn print(line: impl Display) -> Result<(), Failure> {
+    match io::stdout().write_all(format!("{line}\n").as_bytes()) {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => {
+            Err(Failure::Failed(format!("standard output cannot be written: {error}")))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Writes a line for a person. If that fails there is nowhere left to say so.
+pub fn note(line: impl Display) {
+    let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
+}
+
+/// A bar with a prefix and a message that clears itself when dropped. It is hidden unless standard error is a terminal.
+pub fn progress_bar(length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{prefix:.bold} {bar:24.cyan/dim} {percent:>3}%  {wide_msg}");
+    ProgressBar::new(length).with_style(style.expect("the template is valid").progress_chars("━╸─"))
+}

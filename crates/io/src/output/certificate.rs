@@ -1,0 +1,54 @@
+//! The multipliers that prove a bound, as the `.npz` of CONTRACT.md.
+
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+use seamline_model::Shape;
+use zip::write::{SimpleFileOptions, ZipWriter};
+
+use super::OutputError;
+use super::array::header;
+use super::staged::{Finished, Staged};
+
+/// A claim on the path of a certificate.
+pub struct CertificateFile {
+    staged: Staged,
+    shape: Shape,
+}
+
+impl CertificateFile {
+    /// The size of a grid's multipliers, in memory as on disk: an `i32` for each label at each end of each edge.
+    pub fn bytes(shape: Shape) -> u64 {
+        let edges = (shape.pixels() - shape.height).saturating_add(shape.pixels() - shape.width);
+        edges.saturating_mul((2 * shape.labels * size_of::<i32>()) as u64)
+    }
+
+    /// Claims `path`, which ends in `.npz`. Nothing shows there until the file is published.
+    pub fn create(path: &Path, shape: Shape) -> Result<CertificateFile, OutputError> {
+        if path.extension().is_none_or(|ending| !ending.eq_ignore_ascii_case("npz")) {
+            return Err(OutputError::Unusable(format!("{} is to be a certificate; end it in .npz", path.display())));
+        }
+        Ok(CertificateFile { staged: Staged::create(path, CertificateFile::bytes(shape))?, shape })
+    }
+
+    /// Writes `right` as `[H][W-1][2][L]` and `down` as `[H-1][W][2][L]`, both in units of 2^-`shift`.
+    pub fn finish(self, shift: u32, right: &[i32], down: &[i32]) -> Result<Finished, OutputError> {
+        let (height, width, labels) = (self.shape.height, self.shape.width, self.shape.labels as u64);
+        let arrays: [(&str, &[u64], &[i32]); 3] = [
+            ("shift.npy", &[], &[shift as i32]),
+            ("right.npy", &[height, width - 1, 2, labels], right),
+            ("down.npy", &[height - 1, width, 2, labels], down),
+        ];
+        self.staged.write(|file| {
+            let mut archive = ZipWriter::new(BufWriter::new(file));
+            for (name, shape, values) in arrays {
+                assert_eq!(values.len() as u64, shape.iter().product::<u64>(), "the length of {name}");
+                archive.start_file(name, SimpleFileOptions::default().large_file(true))?;
+                archive.write_all(&header::<i32>(shape))?;
+                archive.write_all(bytemuck::cast_slice(values))?;
+            }
+            archive.finish()?.flush()
+        })?;
+        self.staged.finish()
+    }
+}

@@ -1,0 +1,115 @@
+//! A labeling as a file, in the format that its ending picks.
+
+use std::path::Path;
+
+use seamline_model::{Label, Rect};
+
+use super::array::ArrayFile;
+use super::picture::Picture;
+use super::{Finished, OutputError};
+
+/// Tiles that lie side by side are held up to this size, so that one write covers a row of many of them.
+const STRIP_BYTES_MAX: usize = 4 << 20;
+
+/// Takes the labels of a window of the grid a tile at a time, in any order. Row by row is the fastest.
+///
+/// ```
+/// # use seamline_model::Rect;
+/// # let folder = tempfile::tempdir().unwrap();
+/// # let path = folder.path().join("labels.npy");
+/// let window = Rect { top: 0, left: 0, height: 2, width: 2 };
+/// let mut file = seamline_io::LabelFile::create(&path, window)?;
+/// file.write(window, &[1, 1, 7, 1])?;
+/// assert!(!path.exists());
+/// file.finish()?.publish()?;
+/// assert!(path.exists());
+/// # Ok::<(), seamline_io::OutputError>(())
+/// ```
+pub struct LabelFile {
+    window: Rect,
+    written: u64,
+    format: Format,
+}
+
+enum Format {
+    Array(Strips),
+    Picture(Picture),
+}
+
+impl LabelFile {
+    /// Claims `path`, which ends in `.npy` or `.png`. Nothing shows there until the file is published.
+    pub fn create(path: &Path, window: Rect) -> Result<LabelFile, OutputError> {
+        let format = match path.extension().map(|ending| ending.to_ascii_lowercase()) {
+            Some(ending) if ending == "npy" => {
+                let file = ArrayFile::create(path, &[window.height as u64, window.width as u64])?;
+                Format::Array(Strips { file, width: window.width as u64, strip: Rect::default(), rows: Vec::new() })
+            }
+            Some(ending) if ending == "png" => Format::Picture(Picture::create(path, window.height, window.width)?),
+            _ => {
+                let fix = "end it in .npy for the labels, or in .png for a picture of them";
+                return Err(OutputError::Unusable(format!("{} has no known format; {fix}", path.display())));
+            }
+        };
+        Ok(LabelFile { window, written: 0, format })
+    }
+
+    /// The file shows every `step`-th row and column. Only a picture of a huge grid has a step above 1.
+    pub fn step(&self) -> usize {
+        match &self.format {
+            Format::Array(_) => 1,
+            Format::Picture(picture) => picture.step(),
+        }
+    }
+
+    /// Takes the labels of one tile, row by row. What lies outside the window is left out.
+    pub fn write(&mut self, tile: Rect, labels: &[Label]) -> Result<(), OutputError> {
+        assert_eq!(labels.len(), tile.area(), "a label for each pixel");
+        let Some(part) = tile.intersection(self.window) else { return Ok(()) };
+        self.written += part.area() as u64;
+        let rows = labels.chunks_exact(tile.width).skip((part.top - tile.top) as usize).take(part.height);
+        let rows = rows.map(|row| &row[(part.left - tile.left) as usize..][..part.width]);
+        let place = Rect { top: part.top - self.window.top, left: part.left - self.window.left, ..part };
+        match &mut self.format {
+            Format::Array(strips) => strips.write(place, rows)?,
+            Format::Picture(picture) => picture.paint(place, rows),
+        }
+        Ok(())
+    }
+
+    /// Completes the file, once every pixel of the window has been written exactly once.
+    pub fn finish(self) -> Result<Finished, OutputError> {
+        assert_eq!(self.written, self.window.area() as u64, "a partial labeling must never be published");
+        match self.format {
+            Format::Array(mut strips) => strips.flush().and_then(|()| strips.file.finish()),
+            Format::Picture(picture) => picture.finish(),
+        }
+    }
+}
+
+struct Strips {
+    file: ArrayFile<Label>,
+    width: u64,
+    /// The pixels that are held in `rows` and not yet written.
+    strip: Rect,
+    rows: Vec<Vec<Label>>,
+}
+
+impl Strips {
+    fn write<'a>(&mut self, place: Rect, rows: impl Iterator<Item = &'a [Label]>) -> Result<(), OutputError> {
+        let continues =
+            (place.top, place.height, place.left) == (self.strip.top, self.strip.height, self.strip.right());
+        if !continues || self.strip.area() + place.area() > STRIP_BYTES_MAX {
+            self.flush()?;
+            self.strip = Rect { width: 0, ..place };
+            self.rows.resize(place.height, Vec::new());
+        }
+        self.strip.width += place.width;
+        self.rows.iter_mut().zip(rows).for_each(|(held, row)| held.extend_from_slice(row));
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<(), OutputError> {
+        let mut rows = (self.strip.top..).zip(self.rows.drain(..));
+        rows.try_for_each(|(y, row)| self.file.write_at(y * self.width + self.strip.left, &row))
+    }
+}

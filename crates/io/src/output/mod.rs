@@ -1,0 +1,41 @@
+//! Results as files. Each is claimed before any work, written a piece at a time, and appears whole or not at all.
+
+mod array;
+mod certificate;
+mod export;
+mod labels;
+mod picture;
+mod staged;
+
+pub use certificate::CertificateFile;
+pub use export::export;
+pub use labels::LabelFile;
+pub use staged::Finished;
+
+use crate::Size;
+
+/// Why a result could not be written. Whatever was at its path before is still there.
+#[derive(Debug, thiserror::Error)]
+pub enum OutputError {
+    /// The path will not do. This is found before any work.
+    #[error("{0}")]
+    Unusable(String),
+    /// The disk is too small. This too is found before any work.
+    #[error("disk: {path} needs {}, and {} are available", .needed.exactly(), .available.exactly())]
+    NoRoom {
+        /// The output.
+        path: String,
+        /// Its size.
+        needed: Size,
+        /// The room on its file system.
+        available: Size,
+    },
+    /// A write failed part of the way.
+    #[error("{path} could not be written: {cause}")]
+    Failed {
+        /// The output.
+        path: String,
+        /// What the system said.
+        cause: std::io::Error,
+    },
+}

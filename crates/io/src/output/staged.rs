@@ -1,0 +1,160 @@
+//! A file that has no name until it is complete.
+//!
+//! The system frees a nameless file when its process ends, so no error, signal or kill leaves anything behind, and
+//! there is no clean-up code to get wrong.
+
+use std::fs::{File, Permissions};
+use std::io::{self, ErrorKind, Seek};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Access, access, fstatvfs};
+use tempfile::{Builder, TempPath};
+
+use super::OutputError;
+use crate::Size;
+
+/// What `File::create` asks for. The user's umask takes from it.
+const MODE: u32 = 0o666;
+
+pub struct Staged {
+    file: File,
+    path: PathBuf,
+}
+
+impl Staged {
+    /// Makes sure that `bytes` can be written and then published as `path`.
+    pub fn create(path: &Path, bytes: u64) -> Result<Staged, OutputError> {
+        let unusable = |error: io::Error| {
+            let fix = "name a file in a folder that exists and that you may write to";
+            OutputError::Unusable(format!("{} cannot be written: {error}; {fix}", path.display()))
+        };
+        let target = replaceable(path).map_err(unusable)?;
+        let file = nameless::create(folder_of(&target)).map_err(unusable)?;
+        // Some network file systems report no size at all.
+        if let Some(disk) = fstatvfs(&file).ok().filter(|disk| disk.f_blocks > 0) {
+            let (needed, available) = (Size(bytes), Size(disk.f_bavail.saturating_mul(disk.f_frsize)));
+            if needed > available {
+                return Err(OutputError::NoRoom { path: path.display().to_string(), needed, available });
+            }
+        }
+        Ok(Staged { file, path: target })
+    }
+
+    /// Runs some writes, and names the output if they fail.
+    pub fn write<T>(&self, writes: impl FnOnce(&File) -> io::Result<T>) -> Result<T, OutputError> {
+        writes(&self.file).map_err(|cause| OutputError::Failed { path: self.path.display().to_string(), cause })
+    }
+
+    pub fn finish(self) -> Result<Finished, OutputError> {
+        self.write(File::sync_all)?;
+        Ok(Finished(self))
+    }
+}
+
+/// A complete file on disk that still has no name. Finish all of a job's outputs before publishing any.
+#[must_use = "dropping it discards the file"]
+pub struct Finished(Staged);
+
+impl Finished {
+    /// Puts the file in its place, in one step and durably.
+    pub fn publish(self) -> Result<(), OutputError> {
+        let Finished(staged) = self;
+        let folder = folder_of(&staged.path);
+        staged.write(|file| {
+            // A link cannot replace a file, so the rename needs a name to start from.
+            let named = nameless::link(file, folder).or_else(|_| copy(file, folder))?;
+            named.persist(&staged.path)?;
+            // The result is in place. Not every folder can be opened or synced, and that is no reason to call it lost.
+            let _ = File::open(folder).and_then(|folder| folder.sync_all());
+            Ok(())
+        })
+    }
+}
+
+/// The file that publishing will replace or create. A symbolic link is written through.
+fn replaceable(path: &Path) -> io::Result<PathBuf> {
+    match path.canonicalize() {
+        Ok(target) if target.is_file() => Ok(access(&target, Access::WRITE_OK).map(|()| target)?),
+        Ok(_) => Err(io::Error::other("it is not a plain file")),
+        Err(error) if error.kind() == ErrorKind::NotFound && !path.to_string_lossy().ends_with('/') => {
+            std::path::absolute(path)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+fn folder_of(file: &Path) -> &Path {
+    file.parent().expect("the path is absolute and names a file")
+}
+
+fn temporary_name() -> Builder<'static, 'static> {
+    let mut builder = Builder::new();
+    builder.prefix(".seamline-");
+    builder
+}
+
+/// For file systems on which a nameless file cannot be given a name.
+fn copy(mut file: &File, folder: &Path) -> io::Result<TempPath> {
+    let mut named = temporary_name().permissions(Permissions::from_mode(MODE)).tempfile_in(folder)?;
+    file.rewind()?;
+    io::copy(&mut file, named.as_file_mut())?;
+    named.as_file().sync_all()?;
+    Ok(named.into_temp_path())
+}
+
+#[cfg(target_os = "linux")]
+mod nameless {
+    use std::os::fd::AsRawFd;
+
+    use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat, open};
+
+    use super::*;
+
+    pub fn create(folder: &Path) -> io::Result<File> {
+        match open(folder, OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC, Mode::from(MODE)) {
+            Ok(file) => Ok(file.into()),
+            // tempfile's messages name its own random file, which means nothing to the user.
+            Err(_) => tempfile::tempfile_in(folder).map_err(|error| error.kind().into()),
+        }
+    }
+
+    pub fn link(file: &File, folder: &Path) -> io::Result<TempPath> {
+        let source = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let link = |name: &Path| Ok(linkat(CWD, &source, CWD, name, AtFlags::SYMLINK_FOLLOW)?);
+        Ok(temporary_name().make_in(folder, link)?.into_temp_path())
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod nameless {
+    use super::*;
+
+    pub fn create(folder: &Path) -> io::Result<File> {
+        tempfile::tempfile_in(folder)
+    }
+
+    pub fn link(_: &File, _: &Path) -> io::Result<TempPath> {
+        Err(ErrorKind::Unsupported.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_cannot_be_linked_is_published_by_copying() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut file = tempfile::NamedTempFile::new_in(&folder).unwrap().into_file();
+        file.write_all(b"whole").unwrap();
+        assert!(nameless::link(&file, folder.path()).is_err());
+
+        let path = folder.path().join("out");
+        Staged { file, path: path.clone() }.finish().unwrap().publish().unwrap();
+        assert_eq!(std::fs::read(path).unwrap(), b"whole");
+        assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+    }
+}

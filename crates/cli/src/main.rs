@@ -11,6 +11,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// The solver frees and allocates megabytes a tile, which glibc would hand back to the system and fault in again.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Inference on huge graphical models, with a proof, and the same bits on one core or a thousand machines.
 #[derive(Parser)]
 #[command(name = "seamline", version, max_term_width = 120)]

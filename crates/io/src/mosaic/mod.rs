@@ -1,12 +1,17 @@
 //! The reference workload: an endless synthetic aerial mosaic with 180 classes. `tools/mosaic.py` defines it.
 
+mod kernel;
 mod plain;
+mod rows;
 mod spec;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 use std::sync::Arc;
 
 use seamline_model::{Grid, InputError, Patch, Rect, Shape};
 
+use kernel::Kernel;
 use plain::{LABELS, STRENGTHS, Scene};
 pub use spec::Mosaic;
 
@@ -19,7 +24,8 @@ impl Mosaic {
     /// The mosaic as a grid.
     pub fn open(&self) -> Result<Arc<dyn Grid>, InputError> {
         self.check()?;
-        Ok(Arc::new(MosaicGrid { name: self.to_string(), mosaic: *self, scene: Scene::new(self.seed, self.noise) }))
+        let scene = Scene::new(self.seed, self.noise);
+        Ok(Arc::new(MosaicGrid { name: self.to_string(), mosaic: *self, kernel: kernel::chosen(&scene), scene }))
     }
 }
 
@@ -27,6 +33,7 @@ struct MosaicGrid {
     name: String,
     mosaic: Mosaic,
     scene: Scene,
+    kernel: Kernel,
 }
 
 impl Grid for MosaicGrid {
@@ -53,7 +60,7 @@ impl Grid for MosaicGrid {
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
         patch.resize(rect, LABELS);
         let (top, left) = self.mosaic.origin;
-        self.scene.fill(Rect { top: top + rect.top, left: left + rect.left, ..rect }, patch);
+        (self.kernel)(&self.scene, Rect { top: top + rect.top, left: left + rect.left, ..rect }, patch);
         cut_outer_edges(self.shape(), rect, patch);
         Ok(())
     }

@@ -28,7 +28,7 @@ pub const GRAIN_SALT: usize = 16;
 pub type Features = [u8; BANDS];
 
 /// The centre of a parcel, and the parcel's class.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Site {
     pub y: i64,
     pub x: i64,
@@ -143,11 +143,11 @@ impl Scene {
         for y in 0..=rect.height {
             let here = row(rect.top as i64 + y as i64);
             for x in 0..rect.width {
-                patch.along[y * rect.width + x] = strength(above[x + 1], here[x + 1]);
+                patch.along[y * rect.width + x] = strength(&above[x + 1], &here[x + 1]);
             }
             if y < rect.height {
                 for x in 0..=rect.width {
-                    patch.across[y * (rect.width + 1) + x] = strength(here[x], here[x + 1]);
+                    patch.across[y * (rect.width + 1) + x] = strength(&here[x], &here[x + 1]);
                 }
                 for x in 0..rect.width {
                     patch.scores[(y * rect.width + x) * LABELS..][..LABELS].copy_from_slice(&self.scores(here[x + 1]));
@@ -159,7 +159,7 @@ impl Scene {
 }
 
 #[inline(always)]
-pub fn strength(first: Features, second: Features) -> u32 {
-    let distance: u32 = first.iter().zip(second).map(|(a, b)| u32::from(a.abs_diff(b))).sum();
+pub fn strength(first: &Features, second: &Features) -> u32 {
+    let distance: u32 = first.iter().zip(second).map(|(a, b)| u32::from(a.abs_diff(*b))).sum();
     STRENGTHS[((distance / CONTRAST_STEP) as usize).min(STRENGTHS.len() - 1)]
 }

@@ -2,6 +2,8 @@
 //!
 //! Nothing here knows of files, sockets, threads or time.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod dense;
 mod grid;
 mod lockstep;

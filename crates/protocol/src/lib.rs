@@ -7,6 +7,8 @@
 //! 3. Sleep until there is input, or for [`Node::wake_after`] and then give [`Input::Tick`].
 #![allow(dead_code)]
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod client;
 mod codec;
 mod config;

@@ -1,0 +1,38 @@
+#!/usr/bin/env bash
+# Installs those of the named things that are missing: compiler, linters, venv, etcd. For Debian and Ubuntu.
+set -euo pipefail
+
+have() { command -v "$1" >/dev/null; }
+
+as_root() {
+    if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
+}
+
+apt_install() {
+    have apt-get || { echo "error: this needs $*; install that with your system's package manager" >&2; exit 1; }
+    echo "installing $*"
+    # One broken source among the user's own must not stop us, if the package can be had from another.
+    as_root apt-get update -qq || true
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$@"
+}
+
+# Nodes start etcd themselves, so the service that the package switches on would only hold ports.
+install_etcd() {
+    apt_install etcd-server
+    if [ -d /run/systemd/system ]; then
+        as_root systemctl disable --now etcd
+    elif [ -x /etc/init.d/etcd ]; then
+        as_root update-rc.d etcd disable || true
+        as_root /etc/init.d/etcd stop || true
+    fi
+}
+
+for thing in "$@"; do
+    case $thing in
+    compiler) { have cc && have c++; } || apt_install build-essential ;;
+    linters) { cargo fmt --version && cargo clippy --version; } &>/dev/null || rustup component add rustfmt clippy ;;
+    venv) python3 -c 'import ensurepip' 2>/dev/null || apt_install python3-venv ;;
+    etcd) have etcd || install_etcd ;;
+    *) echo "error: $thing is none of compiler, linters, venv, etcd" >&2; exit 2 ;;
+    esac
+done

@@ -3,6 +3,7 @@
 //! Nothing here decides anything about a job. One process alone is the same code without peers, sockets or etcd.
 
 mod config;
+pub mod etcd;
 mod machine;
 mod net;
 mod pool;

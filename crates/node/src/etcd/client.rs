@@ -1,0 +1,78 @@
+//! Transactions on a store of several members, any of which may be dead, frozen or merely slow.
+//!
+//! A time limit cannot tell a frozen member from a slow disk, and a proposal sent on to a leader that then dies is
+//! dropped without a word. So while a call is out, the member is asked for its status, which needs no disk. The call is
+//! given up once the member is silent, has no leader, or has a new one.
+
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use seamline_protocol::{StoreOp, StoreReply};
+use tokio::time::{sleep, timeout};
+
+use super::gateway::{CallError, Gateway};
+
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+const CHECK_LIMIT: Duration = Duration::from_millis(750);
+
+/// The longest wait for a member that keeps saying that all is well.
+const CALL_LIMIT: Duration = Duration::from_secs(8);
+
+/// A client that stays with one member until it fails.
+#[derive(Debug)]
+pub struct Client {
+    http: reqwest::Client,
+    prefix: String,
+    favourite: AtomicUsize,
+    term: AtomicU64,
+}
+
+impl Client {
+    /// A client for the keys under `prefix`. Clients with different values of `first` start at different members.
+    pub fn new(http: reqwest::Client, prefix: String, first: u16) -> Client {
+        Client { http, prefix, favourite: AtomicUsize::new(first.into()), term: AtomicU64::new(0) }
+    }
+
+    /// Does an operation at one of `urls`. A swap is never repeated once it may have been received.
+    pub async fn apply(&self, urls: &[String], op: &StoreOp) -> Result<StoreReply, CallError> {
+        let mut failure = CallError::NotSent("any address".into());
+        let first = self.favourite.load(Relaxed);
+        for turn in first..first + urls.len() {
+            let member = Gateway::new(&self.http, &urls[turn % urls.len()]);
+            let result = tokio::select! {
+                result = member.apply(&self.prefix, op) => result,
+                trouble = self.watch(&member) => Err(member.unknown(trouble)),
+                () = sleep(CALL_LIMIT) => Err(member.unknown("no answer in time")),
+            };
+            match result {
+                Ok((reply, term)) => {
+                    self.term.store(term, Relaxed);
+                    return Ok(reply);
+                }
+                Err(error) => failure = error,
+            }
+            self.favourite.store(turn + 1, Relaxed);
+            if matches!((&failure, op), (CallError::Unknown(..), StoreOp::Swap { .. })) {
+                break;
+            }
+        }
+        Err(failure)
+    }
+
+    /// Returns when a call to this member is no longer worth waiting for.
+    async fn watch(&self, member: &Gateway) -> &'static str {
+        let mut term = self.term.load(Relaxed);
+        loop {
+            sleep(CHECK_EVERY).await;
+            let Ok(Ok(status)) = timeout(CHECK_LIMIT, member.status()).await else { return "it does not answer" };
+            self.term.store(status.raft_term, Relaxed);
+            if status.leader == 0 {
+                return "it has no leader";
+            }
+            if term != 0 && term != status.raft_term {
+                return "its leader has changed";
+            }
+            term = status.raft_term;
+        }
+    }
+}

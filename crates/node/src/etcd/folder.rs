@@ -1,0 +1,66 @@
+//! The store's part of a node's disk: the charter, the data of at most one member, and that member's log.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use super::charter::{Charter, Ticket};
+
+/// `DATA/etcd`.
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// Opens it under a node's data folder, making it if need be.
+    pub fn open(data: &Path) -> io::Result<Folder> {
+        let path = data.join("etcd");
+        fs::create_dir_all(&path)?;
+        Ok(Folder(path))
+    }
+
+    /// The charter last saved. A damaged one is none: the node will hear it again from the others.
+    pub fn charter(&self) -> Option<Charter> {
+        let text = fs::read_to_string(self.0.join("charter")).ok()?;
+        let (checksum, json) = text.split_once('\n')?;
+        (checksum == blake3::hash(json.as_bytes()).to_string()).then(|| serde_json::from_str(json).ok())?
+    }
+
+    /// Replaces the charter, durably and all at once.
+    pub fn save_charter(&self, charter: &Charter) -> io::Result<()> {
+        let json = serde_json::to_string_pretty(charter)?;
+        let draft = self.0.join("charter.new");
+        let mut file = File::create(&draft)?;
+        file.write_all(format!("{}\n{json}", blake3::hash(json.as_bytes())).as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, self.0.join("charter"))?;
+        File::open(&self.0)?.sync_all()
+    }
+
+    /// Where the member that took its seat with this ticket keeps its data.
+    pub fn member_data(&self, ticket: Ticket) -> PathBuf {
+        self.0.join(format!("seat-{:016x}", ticket.0))
+    }
+
+    /// Where the member's own messages go.
+    pub fn member_log(&self) -> PathBuf {
+        self.0.join("etcd.log")
+    }
+
+    /// The seat whose data is here, if any.
+    pub fn seat(&self) -> Option<Ticket> {
+        fs::read_dir(&self.0).ok()?.flatten().find_map(|entry| {
+            u64::from_str_radix(entry.file_name().to_str()?.strip_prefix("seat-")?, 16).ok().map(Ticket)
+        })
+    }
+
+    /// Deletes the member's data. It is renamed first, so that a crash cannot leave a part that passes for the whole.
+    pub fn wipe(&self) -> io::Result<()> {
+        let waste = self.0.join("waste");
+        let _ = fs::remove_dir_all(&waste);
+        while let Some(ticket) = self.seat() {
+            fs::rename(self.member_data(ticket), &waste)?;
+            fs::remove_dir_all(&waste)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! Agreement from etcd: the user's own, or three members that the nodes start, supervise and replace.
+//!
+//! | Module | Purpose |
+//! |---|---|
+//! | [`charter`] | which store is the cluster's, where its members sit, and whose backing it needs |
+//! | [`view`] | what a node knows, and the fence that keeps two stores from both committing |
+//! | [`duty`], [`seats`] | what a node does about its own member, and what the keeper does about all of them |
+//! | [`steward`], [`supervisor`], [`keeper`] | the tasks that carry out those three |
+//! | [`client`], [`gateway`], [`process`], [`folder`] | etcd's sockets, program and files |
+//!
+//! The first four modules are free of I/O.
+
+mod charter;
+mod client;
+mod duty;
+mod folder;
+mod gateway;
+mod keeper;
+mod process;
+mod seats;
+mod steward;
+mod supervisor;
+#[cfg(test)]
+mod tests;
+mod view;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_protocol::{StoreOp, StoreReply};
+use tokio::task::JoinSet;
+
+pub use self::charter::{Charter, ROSTER_MAX as SEEDS_MAX, SEATS};
+use self::client::Client;
+pub use self::process::find_program;
+use self::steward::Steward;
+pub use self::steward::StoreReport;
+use self::supervisor::Supervisor;
+use crate::NodeConfig;
+
+/// Where a node's agreement comes from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EtcdConfig {
+    /// Members that the nodes run.
+    Ours {
+        /// The addresses of a few nodes, the same on every node, and at most [`SEEDS_MAX`].
+        seeds: Vec<String>,
+        /// The etcd program. A node without it never takes a seat.
+        program: Option<PathBuf>,
+    },
+    /// The client URLs of an etcd that somebody else looks after.
+    Theirs(Vec<String>),
+}
+
+/// The cluster's store, as one node uses it. Dropping it kills the node's member.
+#[derive(Debug)]
+pub struct Etcd {
+    client: Client,
+    members: Members,
+    _tasks: JoinSet<()>,
+}
+
+#[derive(Debug)]
+enum Members {
+    Ours(Arc<Steward>),
+    Theirs(Vec<String>),
+}
+
+impl Etcd {
+    /// Starts looking for the store. The caller holds the lock on the node's disk, and must serve [`Etcd::routes`].
+    pub fn start(node: &NodeConfig, config: EtcdConfig) -> io::Result<Etcd> {
+        let http = reqwest::Client::builder().no_proxy().pool_idle_timeout(Duration::from_secs(10));
+        let http = http.build().map_err(io::Error::other)?;
+        let client = Client::new(http.clone(), format!("seamline/{}/", node.cluster), steward::random() as u16);
+        let mut tasks = JoinSet::new();
+        let members = match config {
+            EtcdConfig::Theirs(urls) => Members::Theirs(urls),
+            EtcdConfig::Ours { seeds, program } => {
+                let steward = Arc::new(Steward::new(node, seeds, program.is_some(), http)?);
+                tasks.spawn(steward.clone().greet());
+                if let Some(program) = program {
+                    tasks.spawn(Supervisor::new(steward.clone(), program).run());
+                }
+                Members::Ours(steward)
+            }
+        };
+        Ok(Etcd { client, members, _tasks: tasks })
+    }
+
+    /// The routes through which nodes talk about the store, all under `/v1/store`.
+    pub fn routes(&self) -> axum::Router {
+        match &self.members {
+            Members::Ours(steward) => steward.clone().routes(),
+            Members::Theirs(_) => axum::Router::new(),
+        }
+    }
+
+    /// Does an operation. After an error, which is a message for people, a swap may still take effect.
+    pub async fn apply(&self, op: &StoreOp) -> Result<StoreReply, String> {
+        let steward = match &self.members {
+            Members::Theirs(urls) => return self.client.apply(urls, op).await.map_err(|error| error.to_string()),
+            Members::Ours(steward) => steward,
+        };
+        let (store, urls) = steward.open().await?;
+        let reply = self.client.apply(&urls, op).await;
+        // The fence. A lease that holds now shows that no later store had been used when this one answered.
+        if steward.leased()?.0 != store {
+            return Err("the store has been replaced".into());
+        }
+        reply.map_err(|error| error.to_string())
+    }
+
+    /// Hands over this node's seat, if it has one and another machine can take it. Waits for that at most `limit`.
+    pub async fn leave(&self, limit: Duration) {
+        if let Members::Ours(steward) = &self.members {
+            steward.leave(limit).await;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Starts etcd as a child of the node: in its process group, and never outliving it.
+
+use std::fs::File;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use rustix::process::{Signal, set_parent_process_death_signal};
+use tokio::process::{Child, Command};
+
+use super::charter::{Charter, Seat};
+use super::folder::Folder;
+
+/// Settings that every member gets.
+const TUNING: &[&str] = &[
+    // A member that wakes from a pause must not depose a working leader.
+    "--pre-vote",
+    "--heartbeat-interval=100",
+    "--election-timeout=700",
+    // The check would hold up every new member by 5 s, and we add only learners, which cannot cost the quorum.
+    "--strict-reconfig-check=false",
+    // Nothing reads old revisions.
+    "--auto-compaction-mode=periodic",
+    "--auto-compaction-retention=30s",
+    "--snapshot-count=10000",
+    "--max-snapshots=2",
+    "--max-wals=2",
+    "--logger=zap",
+    "--log-level=warn",
+];
+
+/// Where a program is: `name` itself if it has a folder, or else its place on `PATH`.
+pub fn find_program(name: &Path) -> Option<PathBuf> {
+    if name.components().count() > 1 {
+        return std::path::absolute(name).ok().filter(|path| path.is_file());
+    }
+    std::env::split_paths(&std::env::var_os("PATH")?).map(|folder| folder.join(name)).find(|path| path.is_file())
+}
+
+/// Starts the member of `seat`. If it has data, etcd goes by that and ignores the list of members given here.
+pub fn spawn(program: &Path, folder: &Folder, listen: SocketAddr, charter: &Charter, seat: &Seat) -> io::Result<Child> {
+    let name = |seat: &Seat| format!("{:016x}", seat.ticket.0);
+    let members: Vec<String> =
+        charter.seats.iter().map(|seat| format!("{}={}", name(seat), seat.host.peer_url())).collect();
+    let is_founding = charter.version == 0 && folder.seat().is_none();
+    let url = |ip: IpAddr, offset: u16| format!("http://{}", SocketAddr::new(ip, listen.port().saturating_add(offset)));
+    let log = File::create(folder.member_log()).map_or_else(|_| Stdio::null(), Stdio::from);
+    let mut command = Command::new(program);
+    command
+        .args(TUNING)
+        .args(["--name", &name(seat)])
+        .arg("--data-dir")
+        .arg(folder.member_data(seat.ticket))
+        .args(["--listen-client-urls", &url(listen.ip(), 1), "--advertise-client-urls", &seat.host.client_url()])
+        .args(["--listen-peer-urls", &url(listen.ip(), 2), "--initial-advertise-peer-urls", &seat.host.peer_url()])
+        .args(["--initial-cluster", &members.join(",")])
+        .args(["--initial-cluster-token", &format!("{:016x}", charter.generation.founder.0)])
+        .args(["--initial-cluster-state", if is_founding { "new" } else { "existing" }])
+        // etcd would read its settings, and a proxy's address, from our environment.
+        .env_clear()
+        .env("ETCD_UNSUPPORTED_ARCH", if cfg!(target_arch = "aarch64") { "arm64" } else { "" })
+        .env("GOMAXPROCS", "2")
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .stderr(log)
+        .kill_on_drop(true);
+    // SAFETY: the closure makes one system call and allocates nothing.
+    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+    command.spawn()
+}

@@ -1,0 +1,224 @@
+//! The node's side of a store that the cluster runs itself: the greetings, and the fence around every transaction.
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use super::charter::{Charter, Generation, Host, Ticket};
+use super::folder::Folder;
+use super::view::{Answer, Greeting, Standing, View};
+use crate::NodeConfig;
+
+const GREET_EVERY: Duration = Duration::from_millis(500);
+const GREET_LIMIT: Duration = Duration::from_millis(1500);
+const GREETING_BYTES_MAX: usize = 64 << 10;
+
+/// How long a transaction waits for a lease.
+const LEASE_WAIT: Duration = Duration::from_secs(1);
+
+/// What `GET /v1/store` says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreReport {
+    /// The greatest charter that the node knows.
+    pub charter: Option<Charter>,
+    /// The node's own part.
+    pub standing: Standing,
+    /// Why it cannot use the store, if it cannot.
+    pub trouble: Option<String>,
+}
+
+/// What the tasks that greet, supervise and keep share.
+#[derive(Debug)]
+pub struct Steward {
+    pub(super) http: reqwest::Client,
+    pub(super) folder: Folder,
+    pub(super) listen: SocketAddr,
+    cluster: String,
+    view: Mutex<View>,
+    /// Held while the folder changes, so that what is on disk follows the view in order.
+    pub(super) disk: tokio::sync::Mutex<()>,
+    /// Marked whenever the view has changed.
+    pub(super) changed: watch::Sender<()>,
+    /// Asks for a round of greetings ahead of time.
+    pub(super) hurry: Notify,
+    needed: AtomicBool,
+}
+
+/// A fresh random number.
+pub fn random() -> u64 {
+    RandomState::new().hash_one(std::process::id())
+}
+
+impl Steward {
+    /// Reads the node's disk. Nothing runs yet.
+    pub fn new(node: &NodeConfig, seeds: Vec<String>, can_sit: bool, http: reqwest::Client) -> io::Result<Steward> {
+        let folder = Folder::open(&node.data)?;
+        let host = Host { address: node.address.clone(), machine: node.machine.clone() };
+        let me = Standing { host, offer: can_sit.then(|| Ticket(random())), sitting: None, leaving: false };
+        let charter = folder.charter();
+        if charter.is_none() {
+            folder.wipe()?;
+        }
+        Ok(Steward {
+            view: Mutex::new(View::new(me, seeds, charter, Instant::now())),
+            cluster: node.cluster.clone(),
+            listen: node.listen,
+            changed: watch::Sender::new(()),
+            disk: Default::default(),
+            hurry: Notify::new(),
+            needed: AtomicBool::new(false),
+            http,
+            folder,
+        })
+    }
+
+    /// The view, which must not be held across an `await`.
+    pub(super) fn view(&self) -> MutexGuard<'_, View> {
+        self.view.lock().expect("a task panicked while it held the view")
+    }
+
+    /// Waits until there is a lease, and returns the store that it is for with its members' URLs.
+    pub async fn open(&self) -> Result<(Generation, Vec<String>), String> {
+        self.needed.store(true, Relaxed);
+        if self.leased().is_err() {
+            self.hurry.notify_one();
+        }
+        self.wait_for(LEASE_WAIT, |view| (!view.lease_left(Instant::now()).is_zero()).then_some(())).await;
+        self.leased()
+    }
+
+    /// The store that is under lease at this moment, with its members' URLs, or why there is none.
+    pub fn leased(&self) -> Result<(Generation, Vec<String>), String> {
+        let view = self.view();
+        let charter =
+            view.charter().filter(|_| !view.lease_left(Instant::now()).is_zero()).ok_or_else(|| view.excuse())?;
+        Ok((charter.generation, charter.voters().map(|seat| seat.host.client_url()).collect()))
+    }
+
+    /// Asks to be relieved of seat and roster, and waits until that is done or `limit` has passed.
+    pub async fn leave(&self, limit: Duration) {
+        self.view().me.leaving = true;
+        let is_named = |view: &View| view.charter().is_some_and(|it| it.hosts().any(|host| *host == view.me.host));
+        self.wait_for(limit, |view| (!is_named(view)).then_some(())).await;
+    }
+
+    /// Looks at the view now and after every change, until something is found or `limit` has passed.
+    pub(super) async fn wait_for<T>(&self, limit: Duration, look: impl Fn(&View) -> Option<T>) -> Option<T> {
+        let mut changed = self.changed.subscribe();
+        let search = async {
+            loop {
+                if let Some(found) = look(&self.view()) {
+                    return found;
+                }
+                let _ = changed.changed().await;
+            }
+        };
+        timeout(limit, search).await.ok()
+    }
+
+    /// Notes that this node's member showed a quorum. If that is news, pledges can now be had.
+    pub(super) fn saw_quorum(&self, store: Generation, asked: Instant) {
+        let mut view = self.view();
+        let is_news = view.greeting(asked).quiet.is_none_or(|quiet| quiet > 2 * GREET_EVERY);
+        view.saw_quorum(store, asked);
+        if is_news {
+            self.hurry.notify_one();
+        }
+    }
+
+    /// Saves and adopts a charter, if it is news.
+    pub(super) async fn learn(&self, charter: Option<&Charter>) {
+        let Some(charter) = charter.filter(|charter| self.view().is_news(charter)) else { return };
+        let _disk = self.disk.lock().await;
+        let is_outdated = {
+            let view = self.view();
+            if !view.is_news(charter) {
+                return;
+            }
+            view.me.sitting.is_none() && view.charter().is_some_and(|old| !super::duty::outlives(old, charter))
+        };
+        let (folder, copy) = (self.folder.clone(), charter.clone());
+        let save = move || if is_outdated { folder.wipe() } else { Ok(()) }.and_then(|()| folder.save_charter(&copy));
+        // A node with a full disk must still find the store. If it restarts, it is one more node with an old disk.
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
+            tracing::warn!(%error, "cannot save the store's charter");
+        }
+        self.view().adopt(charter.clone(), Instant::now());
+        self.changed.send_replace(());
+        self.hurry.notify_one();
+    }
+
+    /// Greets whoever is due, for ever. At most one greeting to an address is out at a time.
+    pub async fn greet(self: Arc<Self>) {
+        let (mut out, mut calls) = (BTreeSet::new(), tokio::task::JoinSet::new());
+        loop {
+            while let Some(Ok(address)) = calls.try_join_next() {
+                out.remove(&address);
+            }
+            let due = self.view().due(self.needed.swap(false, Relaxed), random() as usize, Instant::now());
+            for address in due.into_iter().filter(|address| out.insert(address.clone())) {
+                calls.spawn(self.clone().call(address));
+            }
+            let _ = timeout(GREET_EVERY, self.hurry.notified()).await;
+            sleep(GREET_EVERY / 25).await;
+        }
+    }
+
+    async fn call(self: Arc<Self>, address: String) -> String {
+        let asked = Instant::now();
+        let greeting = self.view().greeting(asked);
+        let request = self.http.post(format!("http://{address}/v1/store/greet/{}", self.cluster)).timeout(GREET_LIMIT);
+        match async { request.json(&greeting).send().await?.error_for_status()?.json::<Answer>().await }.await {
+            Ok(answer) => {
+                self.learn(answer.greeting.charter.as_ref()).await;
+                self.view().answered(&address, asked, answer);
+            }
+            Err(_) => self.view().unanswered(&address, Instant::now()),
+        }
+        self.changed.send_replace(());
+        address
+    }
+
+    /// The routes that the node must serve.
+    pub fn routes(self: Arc<Self>) -> Router {
+        let greet = post(answer).layer(DefaultBodyLimit::max(GREETING_BYTES_MAX));
+        Router::new().route("/v1/store", get(report)).route("/v1/store/greet/{cluster}", greet).with_state(self)
+    }
+}
+
+async fn answer(
+    State(steward): State<Arc<Steward>>,
+    Path(cluster): Path<String>,
+    Json(greeting): Json<Greeting>,
+) -> Result<Json<Answer>, (StatusCode, &'static str)> {
+    if cluster != steward.cluster {
+        return Err((StatusCode::CONFLICT, "this node belongs to another cluster"));
+    }
+    if greeting.charter.as_ref().is_some_and(|charter| !charter.is_well_formed()) {
+        return Err((StatusCode::BAD_REQUEST, "no node writes such a charter"));
+    }
+    // In a task of its own, since a caller that hangs up must not stop it between the disk and the view.
+    let answered = tokio::spawn(async move {
+        steward.learn(greeting.charter.as_ref()).await;
+        Json(steward.view().answer(&greeting, Instant::now()))
+    });
+    answered.await.map_err(|_| (StatusCode::SERVICE_UNAVAILABLE, "this node is stopping"))
+}
+
+async fn report(State(steward): State<Arc<Steward>>) -> Json<StoreReport> {
+    let trouble = steward.leased().err();
+    let Greeting { standing, charter, .. } = steward.view().greeting(Instant::now());
+    Json(StoreReport { charter, standing, trouble })
+}

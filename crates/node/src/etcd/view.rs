@@ -1,0 +1,282 @@
+//! What one node knows of the store, and the fence that keeps two stores from both committing. No I/O.
+//!
+//! The nodes of the roster greet each other twice a second. In its answer a node may *pledge* itself to its charter's
+//! store, and then it pledges to no other for [`PLEDGE`]. A node uses a store only under a *lease*: pledges from a
+//! majority of the roster, each asked for less than [`LEASE`] ago. Majorities meet and `LEASE < PLEDGE`, so no two
+//! stores are under lease at once. The lease is checked after etcd has answered, so a pause does no harm, and only the
+//! rates of monotonic clocks matter. Founding a store thus needs no agreement: a needless one never gets its lease.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use super::charter::{Charter, Generation, Host, ROSTER_MAX, Ticket, is_majority};
+
+/// How long a pledge counts, from when it was asked for.
+pub const LEASE: Duration = Duration::from_secs(4);
+
+/// How long a pledge binds, from when it was given. None is given to a store that has been quiet for so long.
+pub const PLEDGE: Duration = Duration::from_secs(5);
+
+/// A host that has failed to answer for so long loses its seat and its place on the roster.
+pub const SILENCE: Duration = Duration::from_secs(3);
+
+/// The most nodes from outside the roster that a member keeps in touch with, to fill vacancies.
+const SPARES_MAX: usize = 8;
+
+/// What a node says of its own part in the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The node.
+    pub host: Host,
+    /// The ticket with which it would take a seat. None if it cannot run etcd just now.
+    pub offer: Option<Ticket>,
+    /// The seat whose member is running there.
+    pub sitting: Option<Ticket>,
+    /// It wants to be let go.
+    pub leaving: bool,
+}
+
+/// The one message between nodes about the store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    /// The sender.
+    pub standing: Standing,
+    /// The greatest charter that it knows.
+    pub charter: Option<Charter>,
+    /// The time since that charter's store last had a quorum, if the sender ever heard that it had.
+    pub quiet: Option<Duration>,
+}
+
+/// The answer to a greeting. All of it is about the store of the charter that it carries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// The answering node's own greeting.
+    pub greeting: Greeting,
+    /// Whether it pledges itself to the store.
+    pub pledged: bool,
+    /// What is left of its own lease. Nodes outside the roster live on these.
+    pub lease_left: Duration,
+    /// See [`View::waited`].
+    pub waited: Duration,
+}
+
+/// What came of greeting one address.
+#[derive(Clone, Debug, Default)]
+struct Contact {
+    answer: Option<Answer>,
+    /// When the last greeting that won a pledge was sent.
+    pledge_asked: Option<Instant>,
+    /// Silence is counted from a failure, not from the last success: a node that was frozen itself accuses nobody.
+    failing_since: Option<Instant>,
+}
+
+/// One node's knowledge.
+#[derive(Clone, Debug)]
+pub struct View {
+    /// The node itself.
+    pub me: Standing,
+    /// The addresses that it was started with.
+    pub seeds: Vec<String>,
+    charter: Option<Charter>,
+    contacts: BTreeMap<String, Contact>,
+    spares: Vec<String>,
+    /// When the node started, or learned of this store.
+    since: Instant,
+    quorum_at: Option<Instant>,
+    borrowed_lease: Option<Instant>,
+    /// The last pledge given. A node that starts assumes that it gave one just before it stopped.
+    pledge: Option<(Generation, Instant)>,
+}
+
+impl View {
+    /// The view of a node that has just started, with the charter from its disk.
+    pub fn new(me: Standing, seeds: Vec<String>, charter: Option<Charter>, now: Instant) -> View {
+        let pledge = charter.as_ref().map(|charter| (charter.generation, now));
+        let (contacts, spares) = Default::default();
+        View { me, seeds, charter, contacts, spares, since: now, quorum_at: None, borrowed_lease: None, pledge }
+    }
+
+    /// The greatest charter seen.
+    pub fn charter(&self) -> Option<&Charter> {
+        self.charter.as_ref()
+    }
+
+    /// Whether a charter is greater than any seen.
+    pub fn is_news(&self, charter: &Charter) -> bool {
+        self.charter.as_ref().is_none_or(|known| known.stamp() < charter.stamp())
+    }
+
+    /// Takes a charter that is news. The caller has put it on disk.
+    pub fn adopt(&mut self, charter: Charter, now: Instant) {
+        if !self.is_news(&charter) {
+            return;
+        }
+        if self.generation() != Some(charter.generation) {
+            (self.since, self.quorum_at, self.borrowed_lease) = (now, None, None);
+            self.contacts.values_mut().for_each(|contact| contact.pledge_asked = None);
+        }
+        self.spares.retain(|spare| charter.hosts().all(|host| host.address != *spare));
+        self.charter = Some(charter);
+        let known = self.circle();
+        self.contacts.retain(|address, _| known.contains(address));
+    }
+
+    /// The store of the charter.
+    pub fn generation(&self) -> Option<Generation> {
+        self.charter.as_ref().map(|charter| charter.generation)
+    }
+
+    /// Everybody that a node of the roster greets, itself included. Seeds are, so that a wiped one founds nothing.
+    pub fn circle(&self) -> Vec<String> {
+        let hosts = self.charter.iter().flat_map(Charter::hosts).map(|host| &host.address);
+        let mut circle: Vec<String> = hosts.chain(&self.spares).chain(&self.seeds).cloned().collect();
+        circle.sort();
+        circle.dedup();
+        circle
+    }
+
+    /// Whom to greet now, given whether the store is `needed` here and a random number.
+    pub fn due(&self, needed: bool, random: usize, now: Instant) -> Vec<String> {
+        let Some(charter) = &self.charter else { return self.circle() };
+        if charter.hosts().any(|host| host.address == self.me.host.address) {
+            return self.circle();
+        }
+        let mut seats = charter.seats.iter().map(|seat| seat.host.address.clone());
+        if charter.roster.len() < ROSTER_MAX && charter.roster.iter().all(|host| host.machine != self.me.host.machine) {
+            return seats.chain(self.circle().into_iter().cycle().nth(random % ROSTER_MAX)).collect();
+        }
+        // The rest of a large cluster calls about every tenth time, to keep its charter fresh and to offer itself.
+        if !(needed && self.lease_left(now) < LEASE / 2) && !random.is_multiple_of(10) {
+            return Vec::new();
+        }
+        let (circle, random) = (self.circle(), random / 10);
+        seats
+            .nth(random % charter.seats.len().max(1))
+            .into_iter()
+            .chain([circle[random % circle.len()].clone()])
+            .collect()
+    }
+
+    /// What this node says when it greets.
+    pub fn greeting(&self, now: Instant) -> Greeting {
+        let quiet = self.quorum_at.map(|at| now.saturating_duration_since(at));
+        Greeting { standing: self.me.clone(), charter: self.charter.clone(), quiet }
+    }
+
+    /// Answers a greeting, whose charter has been adopted.
+    pub fn answer(&mut self, greeting: &Greeting, now: Instant) -> Answer {
+        self.note_spare(&greeting.standing);
+        // Time on the way is not counted, so this must not be passed back and forth: only members tell it this way.
+        if greeting.standing.sitting.is_some() && self.me.sitting.is_none() {
+            self.note_quiet(greeting, now);
+        }
+        let store = self.generation().filter(|_| self.quorum_at.is_some_and(|at| now < at + PLEDGE));
+        let store = store.filter(|&store| self.pledge.is_none_or(|(to, at)| to == store || now >= at + PLEDGE));
+        if let Some(store) = store {
+            self.pledge = Some((store, now));
+        }
+        let (lease_left, waited) = (self.lease_left(now), self.waited(now));
+        Answer { greeting: self.greeting(now), pledged: store.is_some(), lease_left, waited }
+    }
+
+    fn note_quiet(&mut self, greeting: &Greeting, said: Instant) {
+        if let Some((charter, at)) = greeting.charter.as_ref().zip(greeting.quiet.and_then(|it| said.checked_sub(it))) {
+            self.saw_quorum(charter.generation, at);
+        }
+    }
+
+    fn note_spare(&mut self, caller: &Standing) {
+        let Some(charter) = self.charter.as_ref().filter(|_| self.me.sitting.is_some()) else { return };
+        let stands_in = |host: &Host| host.machine == caller.host.machine && !self.is_gone(host, None);
+        let spare_hosts = self.spares.iter().filter_map(|spare| self.standing(spare)).map(|standing| &standing.host);
+        let is_useful = !caller.leaving && !charter.roster.iter().chain(spare_hosts).any(stands_in);
+        if is_useful && self.spares.len() < SPARES_MAX && !self.circle().contains(&caller.host.address) {
+            self.spares.push(caller.host.address.clone());
+        }
+    }
+
+    /// Takes the answer, whose charter has been adopted, to a greeting that was sent to `address` at `asked`.
+    pub fn answered(&mut self, address: &str, asked: Instant, answer: Answer) {
+        let same_store = answer.greeting.charter.as_ref().map(|charter| charter.generation) == self.generation();
+        self.note_quiet(&answer.greeting, asked);
+        let contact = self.contacts.entry(address.into()).or_default();
+        if same_store {
+            self.borrowed_lease = self.borrowed_lease.max(Some(asked + answer.lease_left.min(LEASE)));
+            contact.pledge_asked = contact.pledge_asked.max(answer.pledged.then_some(asked));
+        }
+        (contact.answer, contact.failing_since) = (Some(answer), None);
+    }
+
+    /// Notes that a greeting got no answer.
+    pub fn unanswered(&mut self, address: &str, now: Instant) {
+        self.contacts.entry(address.into()).or_default().failing_since.get_or_insert(now);
+        self.spares.retain(|spare| spare != address);
+    }
+
+    /// Notes that a store had a quorum at some time after `asked`.
+    pub fn saw_quorum(&mut self, store: Generation, asked: Instant) {
+        if self.generation() == Some(store) {
+            self.quorum_at = self.quorum_at.max(Some(asked));
+        }
+    }
+
+    /// For how long this node has waited for its store to show a quorum.
+    pub fn waited(&self, now: Instant) -> Duration {
+        now.saturating_duration_since(self.quorum_at.map_or(self.since, |at| at.max(self.since)))
+    }
+
+    /// For how much longer no other store can be in use.
+    pub fn lease_left(&self, now: Instant) -> Duration {
+        let Some(charter) = &self.charter else { return Duration::ZERO };
+        let asked = |host: &Host| self.contacts.get(&host.address)?.pledge_asked;
+        let carried_since = |&time: &Instant| charter.carried(|host| asked(host) >= Some(time));
+        let own = charter.hosts().filter_map(asked).filter(carried_since).max().map(|time| time + LEASE);
+        own.max(self.borrowed_lease).map_or(Duration::ZERO, |end| end.saturating_duration_since(now))
+    }
+
+    /// The last answer from an address, unless a greeting has failed since.
+    pub fn heard(&self, address: &str) -> Option<&Answer> {
+        self.contacts.get(address).filter(|contact| contact.failing_since.is_none())?.answer.as_ref()
+    }
+
+    /// What the node at an address last said of itself, unless a greeting has failed since.
+    pub fn standing(&self, address: &str) -> Option<&Standing> {
+        self.heard(address).map(|answer| &answer.greeting.standing)
+    }
+
+    /// All the nodes that answer, in the order of their addresses.
+    pub fn present(&self) -> impl Iterator<Item = &Standing> {
+        self.contacts.keys().filter_map(|address| self.standing(address).filter(|it| it.host.address == *address))
+    }
+
+    /// Whether a host is leaving or does not answer: for [`SILENCE`] before `now`, or without `now`, at the moment.
+    pub fn is_gone(&self, host: &Host, now: Option<Instant>) -> bool {
+        let failing_since = self.contacts.get(&host.address).and_then(|contact| contact.failing_since);
+        failing_since.is_some_and(|since| now.is_none_or(|now| now >= since + SILENCE))
+            || self.standing(&host.address).is_some_and(|it| it.leaving || it.host.address != host.address)
+    }
+
+    /// Why there is no lease, for people.
+    pub fn excuse(&self) -> String {
+        let Some(charter) = &self.charter else {
+            return format!(
+                "no store yet: waiting for most of the seeds ({}), with etcd installed",
+                self.seeds.join(", ")
+            );
+        };
+        let answers = |host: &Host| !self.is_gone(host, None);
+        if charter.carried(answers) {
+            return "the store (etcd) has no quorum, and is being restarted or replaced".into();
+        }
+        let roster = if is_majority(&charter.roster, answers) { &charter.former_roster } else { &charter.roster };
+        let silent: Vec<&str> = roster.iter().filter(|host| !answers(host)).map(|host| host.machine.as_str()).collect();
+        let (up, all) = (roster.len() - silent.len(), roster.len());
+        format!(
+            "{up} of the {all} machines that back the store are up, and it needs {}; down: {}",
+            all / 2 + 1,
+            silent.join(", ")
+        )
+    }
+}

@@ -6,12 +6,14 @@
 
 mod dense;
 mod grid;
+mod isa;
 mod lockstep;
 mod program;
 mod tiling;
 
 pub use dense::DenseGrid;
 pub use grid::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, Shape};
+pub use isa::{Isa, Level};
 pub use lockstep::Lockstep;
 pub use program::{Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
 pub use tiling::{Side, Tiling};

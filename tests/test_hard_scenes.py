@@ -10,7 +10,7 @@ import scenes
 import yardstick
 from scenes import middlebury
 
-LARGE = ["lake-just-wins", "lake-just-loses", "bay-just-loses", "thin-lines", "row", "column", "primes", "most-labels"]
+LARGE = ["lake-just-wins", "lake-just-loses", "bay-just-loses", "thin-lines", "row", "blank-row", "column", "primes", "most-labels"]
 
 
 @pytest.mark.parametrize("name", LARGE + [name for name in scenes.CATALOGUE if scenes.options(name)])

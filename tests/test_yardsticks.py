@@ -13,6 +13,7 @@ from scenes import blanks, middlebury
 SMALL_BLANKS = {
     "lake": partial(blanks.lake, size=110, at=9, side=90, core=60),
     "noisy lake": partial(blanks.lake, size=110, at=9, side=90, core=60, noise=2),
+    "dotted lake": partial(blanks.lake, size=110, at=9, side=90, core=90, dot=8),
     "bay": partial(blanks.bay, shape=(50, 150), shore=20, core=70, turns=1),
 }
 

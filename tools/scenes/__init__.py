@@ -14,15 +14,22 @@ __all__ = ["CATALOGUE", "Scene", "make", "options", "wrong_pixels"]
 
 MARGINS = {"wins": 0.3, "just-wins": 0.02, "just-loses": -0.02, "loses": -0.3}
 
+STEPS = np.minimum(np.abs(np.arange(10) - np.arange(10)[:, None]), 3)
+
 BLANKS = {
     "lake-{}-t64": partial(blanks.lake, size=320, at=37, side=250, core=150, labels=6, strength=40),
     "lake-aligned-{}-t64": partial(blanks.lake, size=384, at=64, side=256, core=128, labels=4, strength=30),
     "lake-noisy-{}-t64": partial(blanks.lake, size=320, at=41, side=240, core=160, labels=8, noise=2, guests=5),
     "lake-180-{}-t64": partial(blanks.lake, size=288, at=40, side=210, core=130, labels=180, strength=144),
+    "lake-table-{}-t64": partial(blanks.lake, size=280, at=30, side=220, core=150, labels=10, strength=20, penalty=STEPS),
+    "lake-dots-{}-t64": partial(blanks.lake, size=280, at=30, side=220, core=220, labels=6, strength=60, dot=8),
     "bay-{}-t64": partial(blanks.bay, shape=(130, 450), shore=70, core=120, labels=5, turns=2),
     "lake-{}": partial(blanks.lake, size=1024, at=117, side=800, core=400, labels=5, strength=100),
     "lake-noisy-{}": partial(blanks.lake, size=1024, at=128, side=768, core=600, labels=8, strength=100, noise=2, guests=5),
     "lake-180-{}": partial(blanks.lake, size=768, at=70, side=620, core=400, labels=180, strength=144),
+    "lake-table-{}": partial(blanks.lake, size=800, at=60, side=660, core=400, labels=10, strength=40, penalty=STEPS),
+    "lake-dots-{}": partial(blanks.lake, size=800, at=60, side=660, core=660, labels=6, strength=100, dot=8),
+    "lake-weak-{}": partial(blanks.lake, size=800, at=60, side=660, core=500, labels=4, strength=12),
     "bay-{}": partial(blanks.bay, shape=(300, 1400), shore=200, core=300, labels=12, strength=100, turns=1),
 }
 
@@ -35,6 +42,13 @@ SQUARES = {
     "hot-spot-faint": lambda rng, n: potts.hot_spot(rng, n, n // 4, n // 2, spread=30),
     "cloud": lambda rng, n: blanks.cloud(rng, n, n // 6, 2 * n // 3),
     "cloud-decoy": lambda rng, n: blanks.cloud(rng, n, n // 6, 2 * n // 3, bonus=2, noise=1),
+    "pond": lambda rng, n: blanks.pond(rng, n, 6, bonus=400 / n),
+    "rivals": partial(blanks.rivals, labels=7, strength=50),
+    "beacon": lambda rng, n: blanks.beacon(rng, (n, 2 * n), 9, strength=40),
+    "maze": lambda rng, n: blanks.maze(rng, n, 5, lane=n // 5),
+    "strait": partial(blanks.strait, labels=6),
+    "runner-up": partial(potts.runner_up, labels=180, spread=40, strength=144),
+    "two-scales": partial(potts.two_scales, labels=6),
     "thin-lines": partial(potts.thin_lines, labels=12),
     "ties": lambda rng, n: potts.random_field(rng, (n, n), 5, (0, 1), (1, 1)),
     "ties-binary": lambda rng, n: potts.random_field(rng, (n, n), 2, (0, 2), (1, 1)),
@@ -52,6 +66,10 @@ SQUARES = {
     "truncated-linear": partial(tables.depth, labels=48, power=1, cap=5, strength=(8, 20)),
     "linear": partial(tables.depth, labels=24, power=1, cap=24, strength=(10, 10)),
     "truncated-square": partial(tables.depth, labels=24, power=2, cap=9, strength=(5, 10)),
+    "hole-linear": partial(tables.hole, power=1, cap=4),
+    "hole-square": partial(tables.hole, power=2, cap=16),
+    "layers": partial(tables.layers, labels=6),
+    "checkerboard": tables.checkerboard,
     "non-metric": partial(tables.non_metric, labels=12, diagonal=0),
     "non-metric-diagonal": partial(tables.non_metric, labels=9, diagonal=6),
     "loose": lambda rng, n: tables.random_table(rng, (n, n), 16, (-20, 20), (1, 6), (0, 20)),
@@ -65,6 +83,7 @@ CATALOGUE = {
     **{f"{name}-t64": lambda rng, build=build: build(rng, 200) for name, build in SQUARES.items()},
     **{name: lambda rng, build=build: build(rng, 540) for name, build in SQUARES.items()},
     "row": partial(parcels, shape=(1, 5003), labels=7, signal=20, strength=(200, 400), pitch=12),
+    "blank-row": partial(blanks.beacon, shape=(1, 5003), labels=5, strength=40),
     "column": partial(tables.random_table, shape=(3001, 1), labels=6, scores=(-9, 9), strength=(0, 9), penalty=(0, 9)),
     "primes": partial(parcels, shape=(257, 521), labels=13),
     "most-labels": partial(parcels, shape=(131, 263), labels=256),

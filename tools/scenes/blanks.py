@@ -9,7 +9,7 @@ and ties can move a few pixels. tests/test_yardsticks.py holds this argument aga
 import numpy as np
 from scipy import ndimage
 
-from .scene import UNKNOWN, aerial, parcels
+from .scene import UNKNOWN, Scene, aerial, parcels, strengths
 
 CERTAIN = 2000  # a lead that no four edges of these scenes can overcome
 OUTLINE = 12
@@ -36,12 +36,13 @@ def _clear(rng, scene, area, strength, noise):
     scene.set_strength(area, strength)
 
 
-def _add_decoy(rng, scene, area, core, host, decoy, margin):
-    """Gives `decoy` its bonus over `core`, and records the optimum of the blank `area`."""
+def _add_decoy(rng, scene, area, core, host, decoy, margin, dot=1):
+    """Gives `decoy` its bonus over `core`, in portions of `dot`, and records the optimum of the blank `area`."""
     boundary = scene.right[core[:, :-1] != core[:, 1:]].sum() + scene.down[core[:-1] != core[1:]].sum()
+    boundary *= 1 if scene.penalty is None else scene.penalty[host, decoy]
     lead = scene.scores[core, decoy].sum() - scene.scores[core, host].sum()
-    each, rest = divmod(round(boundary * (1 + margin)) - int(lead), int(core.sum()))
-    scene.scores[core, decoy] += (each + (rng.permutation(core.sum()) < rest)).astype(np.int16)
+    each, rest = divmod((round(boundary * (1 + margin)) - int(lead)) // dot, int(core.sum()))
+    scene.scores[core, decoy] += dot * (each + (rng.permutation(core.sum()) < rest)).astype(np.int16)
     scene.optimum = np.where(area, host, UNKNOWN)
     if margin > 0:
         scene.optimum[core] = decoy
@@ -50,20 +51,23 @@ def _add_decoy(rng, scene, area, core, host, decoy, margin):
     return scene
 
 
-def lake(rng, size, at, side, core, labels, margin, strength=50, noise=0, guests=0):
+def lake(rng, size, at, side, core, labels, margin, strength=50, noise=0, guests=0, dot=1, penalty=None):
     """A square blank with one label all round its shore, and the decoy in a square of side `core` at its middle.
 
     `guests` other labels each hold a short stretch of the shore, too short to gain from entering the blank.
+    A `penalty` must be a metric.
     """
     shape = (size, size + 16)
     scene, (host, decoy, *others) = _surroundings(rng, shape, labels), rng.permutation(labels)
     area, inset = _mask(shape, at, at, side, side), at + (side - core) // 2
     _pin(scene, ndimage.maximum_filter(area, 7), host)
+    if penalty is not None:
+        scene.penalty, scene.right, scene.down = penalty, scene.right // penalty.max(), scene.down // penalty.max()
     stretch = side // (guests + 2)
     for i, guest in enumerate(others[:guests], 1):
         _pin(scene, _mask(shape, at - 3 if i % 2 else at + side, at + i * stretch, 3, stretch), guest)
     _clear(rng, scene, area, strength, noise)
-    return _add_decoy(rng, scene, area, _mask(shape, inset, inset, core, core), host, decoy, margin)
+    return _add_decoy(rng, scene, area, _mask(shape, inset, inset, core, core), host, decoy, margin, dot)
 
 
 def bay(rng, shape, shore, core, labels, margin, strength=50, turns=0):
@@ -88,4 +92,52 @@ def cloud(rng, size, at, side, labels=180, bonus=0, noise=0):
     scene, area = _surroundings(rng, shape, labels), _mask(shape, at, at, side, side)
     _clear(rng, scene, area, scene.right.max(), noise)
     scene.scores[_mask(shape, at + side // 4, at + side // 4, side // 2, side // 2), rng.integers(labels)] += bonus
+    return scene
+
+
+def rivals(rng, size, labels, strength):
+    """A lake in which three decoys would each beat the shore's label. The best of them leads by 2%."""
+    shape, at, side = (size, size), size // 10, 4 * size // 5
+    scene, (host, *decoys) = _surroundings(rng, shape, labels), rng.permutation(labels)[:4]
+    area = _mask(shape, at, at, side, side)
+    _pin(scene, ndimage.maximum_filter(area, 7), host)
+    _clear(rng, scene, area, strength, noise=0)
+    for decoy, margin in zip(decoys, (0.1, 0.18, 0.2)):
+        _add_decoy(rng, scene, area, area, host, decoy, margin)
+    return scene
+
+
+def beacon(rng, shape, labels, strength):
+    """All blank, but for one pixel in the last corner, and a few faint dots of a decoy that are worth less than an edge."""
+    scores, (host, decoy) = np.zeros((*shape, labels), np.int16), rng.permutation(np.arange(1, labels))[:2]
+    scores[rng.integers(0, shape[0], 20), rng.integers(0, shape[1] // 2, 20), decoy] = 1
+    scores[-1, -1, host] = CERTAIN
+    return Scene(scores, *strengths(rng, shape, strength), optimum=np.full(shape, host))
+
+
+def maze(rng, size, labels, lane):
+    """A beacon whose label must follow a corridor that winds across the image, between walls of zero strength."""
+    scene = beacon(rng, (size, size), labels, strength=60)
+    for i, wall in enumerate(range(lane, size - lane // 2, lane)):
+        scene.down[wall - 1, slice(lane, None) if i % 2 else slice(None, -lane)] = 0
+    return scene
+
+
+def strait(rng, size, labels):
+    """A blank between two shores. Their labels must meet along the one column whose edges are a little weaker."""
+    shape, (west, east), column = (size, 2 * size), rng.permutation(labels)[:2], rng.integers(size // 2, 3 * size // 2)
+    scene = Scene(np.zeros((*shape, labels), np.int16), *strengths(rng, shape, 100))
+    scene.scores[:, 0, west] = scene.scores[:, -1, east] = CERTAIN
+    scene.right[:, column] = 95
+    scene.optimum = np.where(np.indices(shape)[1] <= column, west, east)
+    return scene
+
+
+def pond(rng, size, labels, bonus):
+    """A round blank that keeps the land's uneven strengths, with a decoy that gains `bonus` a pixel on average."""
+    shape, (host, decoy) = (size, size), rng.permutation(labels)[:2]
+    scene, area = _surroundings(rng, shape, labels), np.hypot(*(np.indices(shape) - size / 2)) < 0.42 * size
+    _pin(scene, ndimage.maximum_filter(area, 7), host)
+    scene.scores[area] = 0
+    scene.scores[area, decoy] = rng.poisson(bonus, area.sum())
     return scene

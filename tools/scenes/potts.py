@@ -63,3 +63,21 @@ def logits(rng, size, labels, units, smoothing, log_softmax=False):
     nats = special.log_softmax(nats, axis=2) if log_softmax else nats
     right, down = (np.rint(units * smoothing * np.where(np.diff(truth, axis=axis), 0.4, 1)) for axis in (1, 0))
     return Scene(np.rint(nats * units).clip(-32768, 32767).astype(np.int16), right, down)
+
+
+def runner_up(rng, size, labels, spread, strength):
+    """Each parcel's label is in no pixel's top few, yet wins by being fairly good everywhere. A trap for pruning."""
+    shape = (size, size)
+    scores = np.rint(rng.standard_normal((*shape, labels), np.float32) * spread)
+    scores[one_hot(parcel_map(rng, shape, labels, 70), labels)] = spread // 2
+    return Scene(scores, *strengths(rng, shape, strength))
+
+
+def two_scales(rng, size, labels):
+    """Tiny differences that matter, on top of huge offsets that do not, with a few rigid edges and certain pixels."""
+    scene = parcels(rng, (size, size), labels, signal=2, noise=1.5, strength=(1, 3))
+    scene.scores = scene.scores + rng.integers(-30000, 30000, (size, size, 1))
+    y, x = rng.integers(0, size - 1, (2, size // 4))
+    scene.right[y, x] = 32767
+    scene.scores[x, y, 1:] = -32768
+    return scene

@@ -62,3 +62,26 @@ def limits(rng, size, labels, table):
         scene.penalty = rng.choice([8, 16, 32, 64, 1024], (labels, labels)) * (1 - np.eye(labels))
         scene.penalty[0, 1] = 1024
     return scene
+
+
+def layers(rng, size, labels):
+    """Labels may rise to the right and downwards, but hardly fall: a very asymmetric table, with a penalty of 1000."""
+    shape, label = (size, size), np.arange(labels)
+    truth = (np.indices(shape).sum(0) * labels / (2 * size) + 0.3 * smooth_noise(rng, shape, 15)).clip(0, labels - 1).astype(int)
+    scores = np.rint(rng.normal(0, 60, (*shape, labels))) + 25 * (truth[..., None] == label)
+    return Scene(scores, *strengths(rng, shape, 20, 40), np.where(label < label[:, None], 1000, label != label[:, None]))
+
+
+def hole(rng, size, power, cap):
+    """Stereo with a large patch that has no data at all, as in inpainting."""
+    scene, patch = depth(rng, size, 16, power, cap, (10, 10)), slice(size // 6, 5 * size // 6)
+    scene.scores[patch, patch] = 0
+    return scene
+
+
+def checkerboard(rng, size):
+    """Two labels that repel. It is Potts in disguise, so the LP is tight, but no label can spread over an area."""
+    scene = parcels(rng, (size, size), 2, signal=15, pitch=80)
+    odd = np.indices((size, size)).sum(0) % 2 == 1
+    scene.scores[odd], scene.penalty = scene.scores[odd][:, ::-1], np.eye(2)
+    return scene

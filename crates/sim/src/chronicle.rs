@@ -1,0 +1,48 @@
+//! What a run tells of itself: a trace for people, and a list of what it reached.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use crate::agenda::{Micros, SECOND};
+
+/// The longest line of a trace.
+const LINE_MAX: usize = 400;
+
+/// How much of a run is printed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Detail {
+    /// Nothing.
+    #[default]
+    Silent,
+    /// Faults, the nodes' logs, and what clients are told.
+    Story,
+    /// Also each packet, task, and operation on a disk or the store.
+    Everything,
+}
+
+/// The faults that struck in a run, and the ways of recovering that it saw.
+pub type Reached = BTreeSet<String>;
+
+/// The record of one run. Printing never changes its course.
+#[derive(Default)]
+pub struct Chronicle {
+    /// How much is printed.
+    pub detail: Detail,
+    /// What the run has reached.
+    pub reached: Reached,
+}
+
+impl Chronicle {
+    /// Prints a line, if that much detail is wanted.
+    pub fn tell(&self, detail: Detail, now: Micros, line: fmt::Arguments<'_>) {
+        if detail <= self.detail {
+            let line: String = line.to_string().chars().take(LINE_MAX).collect();
+            println!("{:4}.{:06} {line}", now / SECOND, now % SECOND);
+        }
+    }
+
+    /// Takes note of something worth reaching.
+    pub fn reach(&mut self, what: impl Into<String>) {
+        self.reached.insert(what.into());
+    }
+}

@@ -1,0 +1,143 @@
+//! A disk that keeps exactly what it promised to keep, until it is damaged.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use seamline_protocol::{DiskOp, DiskReply};
+
+use crate::dice::Dice;
+
+/// How many of the latest deletions a power cut can undo.
+const UNDELETIONS_MAX: usize = 8;
+
+/// One flat folder.
+#[derive(Clone, Debug, Default)]
+pub struct Disk {
+    files: BTreeMap<String, File>,
+    deleted: Vec<(String, File)>,
+    /// What is wrong with the disk for now.
+    pub ailment: Option<Ailment>,
+}
+
+/// Trouble that passes and, by itself, loses nothing that was synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ailment {
+    /// Something else has filled the disk: appends fail part of the way.
+    Full,
+    /// Half of all operations fail. As on Linux, a failed sync drops the data, and the next sync does not say so.
+    Flaky,
+}
+
+#[derive(Clone, Debug, Default)]
+struct File {
+    content: Vec<u8>,
+    /// How much of the content survives a power cut; `None` while not even the name does.
+    synced: Option<usize>,
+}
+
+impl Disk {
+    /// Does an operation.
+    pub fn apply(&mut self, op: DiskOp, dice: &mut Dice) -> Result<DiskReply, String> {
+        let fails = self.ailment == Some(Ailment::Flaky) && dice.percent(50);
+        match op {
+            DiskOp::Append(name, pieces) => {
+                let content = &mut self.files.entry(name).or_default().content;
+                let before = content.len();
+                pieces.iter().for_each(|piece| content.extend_from_slice(piece));
+                if fails || self.ailment == Some(Ailment::Full) {
+                    content.truncate(dice.among(before as u64..=content.len() as u64) as usize);
+                    return Err("No space left on device".into());
+                }
+            }
+            DiskOp::Sync(name) => {
+                let file = self.files.get_mut(&name).ok_or("No such file or directory")?;
+                if fails {
+                    file.content[file.synced.unwrap_or(0)..].fill(0);
+                    return Err("Input/output error".into());
+                }
+                file.synced = Some(file.content.len());
+                self.deleted.retain(|(old, _)| *old != name);
+            }
+            _ if fails => return Err("Input/output error".into()),
+            DiskOp::List => {
+                let lengths = self.files.iter().map(|(name, file)| (name.clone(), file.content.len() as u64));
+                return Ok(DiskReply::Files(lengths.collect()));
+            }
+            DiskOp::Read { file, offset, length } => {
+                let content = &self.files.get(&file).ok_or("No such file or directory")?.content;
+                let within = |at: u64| at.min(content.len() as u64) as usize;
+                let part = &content[within(offset)..within(offset.saturating_add(length))];
+                return Ok(DiskReply::Data(Bytes::copy_from_slice(part)));
+            }
+            DiskOp::Delete(name) => {
+                self.deleted.extend(self.files.remove_entry(&name));
+                self.deleted.drain(..self.deleted.len().saturating_sub(UNDELETIONS_MAX));
+            }
+        }
+        Ok(DiskReply::Done)
+    }
+
+    /// Leaves each unsynced write lost, torn, holed or whole, and brings some deleted files back. Says whether any
+    /// write was harmed.
+    pub fn cut_power(&mut self, dice: &mut Dice) -> bool {
+        self.files.extend(self.deleted.drain(..).filter(|_| dice.percent(30)));
+        let mut harmed = false;
+        self.files.retain(|_, file| {
+            let (safe, length) = (file.synced.unwrap_or(0), file.content.len());
+            let mut somewhere = || dice.among(safe as u64..=length as u64) as usize;
+            let (a, b) = (somewhere(), somewhere());
+            let fate = dice.below(5);
+            match fate {
+                0 | 1 => file.content.truncate(safe),
+                2 => file.content.truncate(a),
+                3 => file.content[a.min(b)..a.max(b)].fill(0),
+                _ => {}
+            }
+            harmed |= safe < length && fate < 4;
+            file.synced.replace(file.content.len()).is_some() || fate != 0
+        });
+        harmed
+    }
+
+    /// Flips a bit of some file, zeroes a stretch of it, cuts it short or removes it. Says which, if there is a file.
+    pub fn corrupt(&mut self, dice: &mut Dice) -> Option<String> {
+        let name = dice.pick(self.files.iter().filter(|(_, file)| !file.content.is_empty()))?.0.clone();
+        let file = self.files.get_mut(&name)?;
+        let (at, length) = (dice.below(file.content.len()), file.content.len());
+        let how = match dice.below(5) {
+            0 | 1 => {
+                file.content[at] ^= 1 << dice.below(8);
+                "a bit flipped"
+            }
+            2 => {
+                file.content[at..length.min(at + 512)].fill(0);
+                "zeroed"
+            }
+            3 => {
+                file.content.truncate(at);
+                file.synced = file.synced.map(|synced| synced.min(at));
+                "cut short"
+            }
+            _ => {
+                self.files.remove(&name);
+                "removed"
+            }
+        };
+        Some(format!("{name}: {how} at {at} of {length}"))
+    }
+
+    /// What is certain to survive a power cut.
+    pub fn durable(&self) -> impl Iterator<Item = (&str, &[u8])> {
+        self.files.iter().filter_map(|(name, file)| Some((name.as_str(), &file.content[..file.synced?])))
+    }
+
+    /// Every file and its length.
+    pub fn lengths(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.files.iter().map(|(name, file)| (name.as_str(), file.content.len() as u64))
+    }
+
+    /// The bytes in all files.
+    pub fn used(&self) -> u64 {
+        self.lengths().map(|(_, length)| length).sum()
+    }
+}

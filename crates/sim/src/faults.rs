@@ -1,0 +1,345 @@
+//! Everything that can go wrong, and how it mends.
+
+use std::collections::BTreeSet;
+
+use seamline_protocol::{MemoryStore, Mode};
+
+use crate::agenda::{MILLI, Micros, SECOND};
+use crate::cluster::{Deed, STORE};
+use crate::disk::{Ailment, Disk};
+use crate::network::Weather;
+use crate::referee::Violation;
+use crate::scenario::{HOSTS_MAX, Peril};
+use crate::store::Health;
+use crate::world::{Alarm, World};
+
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// A process is killed. What it wrote and did not sync is still there, and still not synced.
+    Kill,
+    /// A machine loses power.
+    PowerCut,
+    /// All machines do.
+    Blackout,
+    /// A machine loses power just after the next deed of some kind.
+    Ambush,
+    /// All but too few machines are down, for long enough that the job must say so.
+    Shortage,
+    /// A process is stopped, and continued.
+    Freeze,
+    /// A node comes back with an empty disk.
+    Wipe,
+    /// A node comes back with an old copy of its disk.
+    OldDisk,
+    /// A file is damaged, under a running node or not.
+    Corrupt,
+    /// Many disks are wiped at once.
+    Disaster,
+    /// A disk is full, or fails half of its operations.
+    SickDisk,
+    /// Two groups of hosts are cut off from each other, in one direction or both.
+    Partition,
+    /// Some links are cut, each in one direction.
+    CutLinks,
+    /// All links are slow, or lose, repeat, garble and reorder packets.
+    FoulWeather,
+    /// A clock jumps, forwards or back.
+    ClockJump,
+    /// The store is down, or slow and loses replies.
+    SickStore,
+    /// The store comes back empty.
+    LostStore,
+    /// The store comes back as it once was.
+    OldStore,
+    /// A new node joins.
+    Join,
+    /// A node goes for good, with its disk.
+    Leave,
+    /// A machine cannot read the input.
+    Unreadable,
+    /// A job's input changes.
+    ChangedInput,
+}
+
+/// What is done some time after a fault, or when the storm ends.
+#[derive(Clone, Copy, Debug)]
+pub enum Remedy {
+    Start(usize),
+    MendDisk(usize),
+    MendMount(usize),
+    MendStore,
+    MendLinks,
+    MendWeather,
+}
+
+/// What faults keep between strikes.
+#[derive(Default)]
+pub struct Plots {
+    /// The deed after which the next host to do it loses power.
+    pub ambush: Option<Deed>,
+    old_disk: Option<(usize, Disk)>,
+    old_store: Option<MemoryStore>,
+}
+
+impl Fault {
+    /// Every kind.
+    pub const ALL: [Fault; 22] = {
+        use Fault::*;
+        [
+            Kill,
+            PowerCut,
+            Blackout,
+            Ambush,
+            Shortage,
+            Freeze,
+            Wipe,
+            OldDisk,
+            Corrupt,
+            Disaster,
+            SickDisk,
+            Partition,
+            CutLinks,
+            FoulWeather,
+            ClockJump,
+            SickStore,
+            LostStore,
+            OldStore,
+            Join,
+            Leave,
+            Unreadable,
+            ChangedInput,
+        ]
+    };
+
+    /// Whether nodes in this mode have to withstand it.
+    pub fn can_strike(self, mode: Mode) -> bool {
+        use Fault::*;
+        match mode {
+            Mode::Scratch => matches!(self, Freeze | ClockJump),
+            Mode::Alone => matches!(self, Freeze | ClockJump | Kill | PowerCut | Ambush),
+            Mode::Cluster { .. } => true,
+        }
+    }
+}
+
+impl World {
+    /// Lets a fault strike, if it can.
+    pub(crate) fn strike(&mut self, fault: Fault) -> Result<(), Violation> {
+        let (host, length) = (self.victim(), self.dice.scale(10 * MILLI..=20 * SECOND));
+        self.cluster.tell(format_args!("FAULT {fault:?} (n{host}, {} ms)", length / MILLI));
+        let struck = match fault {
+            Fault::Kill => self.kill(host, length)?,
+            Fault::PowerCut => self.cut_power(host, length)?,
+            Fault::Blackout => self.black_out(0, length)?,
+            Fault::Shortage => {
+                let spared = self.dice.below(self.scenario.config.replicas());
+                self.black_out(spared, 45 * SECOND)?
+            }
+            Fault::Ambush => {
+                use Deed::*;
+                self.plots.ambush = Some(self.dice.one_of(&[Sent, Appended, Synced, Deleted, Proposed, Answered]));
+                true
+            }
+            Fault::Freeze => {
+                self.cluster.freeze(host, length);
+                true
+            }
+            Fault::Wipe | Fault::OldDisk | Fault::Corrupt | Fault::Leave => self.damage(fault, host, length)?,
+            Fault::Disaster => {
+                let hosts: Vec<_> = (0..self.cluster.hosts.len()).filter(|_| self.dice.percent(80)).collect();
+                hosts.into_iter().try_fold(false, |any, host| Ok(self.damage(Fault::Wipe, host, length)? || any))?
+            }
+            Fault::Partition | Fault::CutLinks | Fault::FoulWeather => self.harm_network(fault, host, length),
+            Fault::SickStore | Fault::LostStore | Fault::OldStore => self.harm_store(fault, length),
+            Fault::SickDisk | Fault::ClockJump | Fault::Unreadable => self.harm_host(fault, host, length),
+            Fault::Join if self.cluster.hosts.len() < HOSTS_MAX => {
+                self.cluster.join(self.scenario.host(&mut self.dice, self.cluster.hosts.len()));
+                true
+            }
+            Fault::Join => false,
+            Fault::ChangedInput => self.change_input(),
+        };
+        if struck {
+            self.cluster.chronicle.reach(format!("fault: {fault:?}"));
+        }
+        Ok(())
+    }
+
+    /// Undoes what a fault did, as far as that can be undone.
+    pub(crate) fn apply(&mut self, remedy: Remedy) {
+        let cluster = &mut self.cluster;
+        match remedy {
+            Remedy::Start(host) => return cluster.start(host),
+            Remedy::MendDisk(host) => cluster.hosts[host].disk.ailment = None,
+            Remedy::MendMount(host) => cluster.hosts[host].mount.set_broken(false),
+            Remedy::MendStore => cluster.store.health = Health::Sound,
+            Remedy::MendLinks => cluster.network.heal(),
+            Remedy::MendWeather => cluster.network.weather = Weather::FAIR,
+        }
+        cluster.tell(format_args!("{remedy:?}"));
+    }
+
+    /// Cuts the power of a host's machine for a while.
+    pub(crate) fn cut_power(&mut self, host: usize, length: Micros) -> Result<bool, Violation> {
+        for other in 0..self.cluster.hosts.len() {
+            if self.cluster.hosts[other].machine() == self.cluster.hosts[host].machine() {
+                self.kill(other, length)?;
+                if self.cluster.hosts[other].disk.cut_power(&mut self.dice) {
+                    self.cluster.chronicle.reach("a power cut tears a write");
+                }
+                self.copies.touch(other);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The leader often, since most can go wrong there.
+    fn victim(&mut self) -> usize {
+        let hosts = &self.cluster.hosts;
+        let leader = self.dice.percent(30).then(|| hosts.iter().position(|host| host.leads())).flatten();
+        leader.or_else(|| self.dice.pick((0..hosts.len()).filter(|&host| !hosts[host].retired))).unwrap_or(0)
+    }
+
+    fn mend_after(&mut self, length: Micros, remedy: Remedy) -> bool {
+        self.cluster.alarm(length, Alarm::Remedy(remedy));
+        true
+    }
+
+    fn kill(&mut self, host: usize, length: Micros) -> Result<bool, Violation> {
+        if self.cluster.hosts[host].leads() {
+            self.cluster.chronicle.reach("the leader dies");
+        }
+        let Some(node) = self.cluster.kill(host) else { return Ok(false) };
+        self.cluster.tell(format_args!("n{host} is down"));
+        self.weigh(host, node)?;
+        if self.scenario.config.mode == Mode::Alone {
+            self.cluster.store.content = MemoryStore::default();
+        }
+        Ok(self.mend_after(length, Remedy::Start(host)))
+    }
+
+    /// Cuts the power of all machines but a few. They come back one by one.
+    fn black_out(&mut self, spared: usize, length: Micros) -> Result<bool, Violation> {
+        let spared: BTreeSet<_> = (0..spared).map(|_| self.victim()).collect();
+        for host in (0..self.cluster.hosts.len()).filter(|host| !spared.contains(host)) {
+            let length = length + self.dice.scale(0..=10 * SECOND);
+            self.cut_power(host, length)?;
+        }
+        Ok(true)
+    }
+
+    /// Destroys some of what a disk had synced, unless that goes beyond the scenario's [`Peril`].
+    fn damage(&mut self, fault: Fault, host: usize, length: Micros) -> Result<bool, Violation> {
+        let (hosts, config) = (&self.cluster.hosts, &self.scenario.config);
+        let (host, old) = match (fault, self.plots.old_disk.take_if(|_| fault == Fault::OldDisk)) {
+            (Fault::OldDisk, None) => {
+                self.plots.old_disk = Some((host, hosts[host].disk.clone()));
+                return Ok(false);
+            }
+            (_, old) => old.unwrap_or((host, Disk::default())),
+        };
+        let damaged = self.copies.damaged().iter().filter(|&machine| machine != hosts[host].machine()).count();
+        let others = hosts.iter().enumerate().filter(|&(other, stays)| other != host && !stays.retired);
+        let staying: BTreeSet<_> = others.map(|(_, host)| host.machine()).collect();
+        if (self.scenario.peril == Peril::Store && damaged >= config.replicas() - config.quorum())
+            || (fault == Fault::Leave && staying.len() < config.replicas())
+        {
+            return Ok(false);
+        }
+
+        self.copies.condemn(hosts, host);
+        if fault == Fault::Corrupt {
+            let Some(how) = self.cluster.hosts[host].disk.corrupt(&mut self.dice) else { return Ok(false) };
+            self.cluster.tell(format_args!("n{host} {how}"));
+            return Ok(self.dice.percent(50) || self.kill(host, length)?);
+        }
+        self.kill(host, length)?;
+        self.cluster.tell(format_args!("n{host} loses its disk"));
+        let host = &mut self.cluster.hosts[host];
+        host.disk = old;
+        host.disk.ailment = None;
+        host.disk.cut_power(&mut self.dice);
+        host.retired |= fault == Fault::Leave;
+        Ok(true)
+    }
+
+    fn harm_network(&mut self, fault: Fault, host: usize, length: Micros) -> bool {
+        if fault == Fault::FoulWeather {
+            let weather = Weather::foul(&mut self.dice);
+            self.cluster.tell(format_args!("{weather:?}"));
+            self.cluster.network.weather = weather;
+            return self.mend_after(2 * length, Remedy::MendWeather);
+        }
+        let ends: Vec<_> = (0..self.cluster.hosts.len()).chain([STORE]).collect();
+        let (share, ways) =
+            (self.dice.one_of(&[0, 40]), self.dice.one_of(&[[true, true], [true, false], [false, true]]));
+        let inside: Vec<_> = ends.iter().copied().filter(|&end| end == host || self.dice.percent(share)).collect();
+        let spares_store = self.dice.percent(40);
+        let mut links = Vec::new();
+        for (a, b) in ends.iter().flat_map(|&a| ends.iter().map(move |&b| (a, b))) {
+            let cut = match (inside.contains(&a), inside.contains(&b)) {
+                _ if a == b || (spares_store && (a == STORE || b == STORE)) => false,
+                _ if fault == Fault::CutLinks => self.dice.percent(15),
+                (from, to) => from != to && ways[usize::from(from)],
+            };
+            if cut {
+                self.cluster.network.cut(a, b);
+                links.push((a as isize, b as isize));
+            }
+        }
+        self.cluster.tell(format_args!("cut, with -1 for the store: {links:?}"));
+        self.mend_after(length, Remedy::MendLinks)
+    }
+
+    fn harm_store(&mut self, fault: Fault, length: Micros) -> bool {
+        let store = &mut self.cluster.store;
+        match (fault, self.plots.old_store.take()) {
+            (Fault::SickStore, old) => {
+                (store.health, self.plots.old_store) = (self.dice.one_of(&[Health::Down, Health::Flaky]), old);
+            }
+            _ if self.scenario.peril != Peril::Store => return false,
+            (Fault::OldStore, None) => {
+                self.plots.old_store = Some(store.content.clone());
+                return false;
+            }
+            (Fault::OldStore, Some(old)) => (store.health, store.content) = (Health::Down, old),
+            _ => (store.health, store.content) = (Health::Down, MemoryStore::default()),
+        }
+        self.cluster.tell(format_args!("the store is {:?} after {fault:?}", self.cluster.store.health));
+        self.mend_after(length, Remedy::MendStore)
+    }
+
+    fn harm_host(&mut self, fault: Fault, number: usize, length: Micros) -> bool {
+        let host = &mut self.cluster.hosts[number];
+        match fault {
+            Fault::SickDisk => {
+                host.disk.ailment = Some(self.dice.one_of(&[Ailment::Full, Ailment::Flaky]));
+                self.mend_after(length, Remedy::MendDisk(number))
+            }
+            Fault::Unreadable => {
+                host.mount.set_broken(true);
+                self.mend_after(length, Remedy::MendMount(number))
+            }
+            _ => {
+                let jump = self.dice.scale(MILLI..=100_000 * SECOND) as i64 * self.dice.one_of(&[1, -1]);
+                host.clock_skew += jump;
+                self.cluster.tell(format_args!("n{number}'s clock jumps by {} ms", jump / MILLI as i64));
+                true
+            }
+        }
+    }
+
+    /// Rarely, since it usually ends the job.
+    fn change_input(&mut self) -> bool {
+        let number = self.dice.below(self.known.len());
+        let (source, saved) = (&self.scenario.jobs[number].source, self.known[number].round);
+        match self.dice.below(10) {
+            0 => source.change(),
+            1 | 2 if saved > 0 => source.alter_history(saved),
+            _ => return false,
+        }
+        self.cluster.tell(format_args!("the input of job {} has changed", self.scenario.jobs[number].id()));
+        true
+    }
+}

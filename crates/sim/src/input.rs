@@ -1,0 +1,128 @@
+//! A job's input as each machine sees it: costly to compute on, at times unreadable, and able to change.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+
+use bytes::Bytes;
+use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+
+use crate::agenda::Micros;
+
+/// What a round of a waking tile costs on an ordinary machine.
+pub type Cost = Box<dyn Fn(TileId, Round) -> Micros + Send + Sync>;
+
+/// One job's program, the same for all machines.
+pub struct Source {
+    /// The program on the input that the job started with.
+    pub program: Arc<dyn Program>,
+    cost: Cost,
+    changed: AtomicBool,
+    /// Rounds below this one now come out differently, and the program does not notice.
+    altered_below: AtomicU32,
+}
+
+impl Source {
+    /// An input that has not changed yet.
+    pub fn new(program: Arc<dyn Program>, cost: Cost) -> Arc<Source> {
+        Arc::new(Source { program, cost, changed: AtomicBool::new(false), altered_below: AtomicU32::new(0) })
+    }
+
+    /// Changes the input in a way that the program notices.
+    pub fn change(&self) {
+        self.changed.store(true, Relaxed);
+    }
+
+    /// Changes the input in a way that shows only when a round up to `saved` is computed again.
+    pub fn alter_history(&self, saved: Round) {
+        self.altered_below.store(saved + 1, Relaxed);
+    }
+
+    /// Whether the job has an excuse to fail.
+    pub fn has_changed(&self) -> bool {
+        self.changed.load(Relaxed) || self.altered_below.load(Relaxed) > 0
+    }
+}
+
+/// One machine's access to all inputs.
+#[derive(Default)]
+pub struct Mount {
+    broken: AtomicBool,
+    spent: AtomicU64,
+}
+
+impl Mount {
+    /// Makes every input unreadable from this machine, or readable again.
+    pub fn set_broken(&self, broken: bool) {
+        self.broken.store(broken, Relaxed);
+    }
+
+    /// The cost of what the machine has computed since the last call.
+    pub fn take_spent(&self) -> Micros {
+        self.spent.swap(0, Relaxed)
+    }
+
+    /// The program that a node on this machine gets.
+    pub fn open(self: &Arc<Self>, source: &Arc<Source>) -> Result<Arc<dyn Program>, InputError> {
+        let opened = Opened { mount: self.clone(), source: source.clone() };
+        opened.read()?;
+        Ok(Arc::new(opened))
+    }
+}
+
+struct Opened {
+    mount: Arc<Mount>,
+    source: Arc<Source>,
+}
+
+impl Opened {
+    fn read(&self) -> Result<(), InputError> {
+        if self.mount.broken.load(Relaxed) {
+            return Err(InputError::Unreadable("scores.npy: Stale file handle".into()));
+        }
+        if self.source.changed.load(Relaxed) {
+            return Err(InputError::Changed("scores.npy has changed since the job began".into()));
+        }
+        Ok(())
+    }
+}
+
+impl Program for Opened {
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        let Some(mut step) = self.source.program.advance(turn)? else { return Ok(None) };
+        self.read()?;
+        self.mount.spent.fetch_add((self.source.cost)(turn.tile, turn.round), Relaxed);
+        if turn.round < self.source.altered_below.load(Relaxed) {
+            step.record.output = step.record.output.iter().map(|byte| !byte).collect();
+        }
+        Ok(Some(step))
+    }
+
+    fn tiles(&self) -> u32 {
+        self.source.program.tiles()
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.source.program.neighbours(tile)
+    }
+
+    fn lag(&self) -> Round {
+        self.source.program.lag()
+    }
+
+    fn needs(&self) -> Needs {
+        self.source.program.needs()
+    }
+
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        self.source.program.tally(tile, record, inbox)
+    }
+
+    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
+        self.source.program.merge(left, right)
+    }
+
+    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
+        self.source.program.judge(round, memo, tally)
+    }
+}

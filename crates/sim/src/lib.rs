@@ -1,0 +1,42 @@
+//! Drives the real state machines of [`seamline_protocol`] from a seed, with faults, and checks the promises.
+//!
+//! One thread plays all machines, their disks, the network, the store and the clients, in simulated time. A seed
+//! decides everything, so seed and commit replay any failure:
+//!
+//! ```text
+//! cargo run -p seamline-sim -- sweep 2000
+//! cargo run -p seamline-sim -- replay 4711
+//! ```
+//!
+//! The checks never ask a node what it believes. They read the answers that clients get, the bytes on the disks, and
+//! the memory that a node frees when it dies.
+
+mod agenda;
+mod chronicle;
+mod client;
+mod cluster;
+mod copies;
+mod dice;
+mod disk;
+mod faults;
+mod gist;
+mod heap;
+mod host;
+mod input;
+mod network;
+mod referee;
+mod run;
+mod scenario;
+mod store;
+mod sweep;
+pub mod timing;
+mod toy;
+mod truth;
+mod world;
+
+pub use chronicle::{Detail, Reached};
+pub use cluster::Tamper;
+pub use faults::Fault;
+pub use referee::{Promise, Violation};
+pub use run::run;
+pub use sweep::Sweep;

@@ -1,0 +1,48 @@
+//! The simulator's command line.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use seamline_sim::timing::Trial;
+use seamline_sim::{Detail, Sweep, run};
+
+/// Drives Seamline's protocol from a seed, with faults, and checks its promises.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds on all cores, and counts what they reach.
+    Sweep {
+        /// How many.
+        count: u64,
+        /// The first.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+    },
+    /// Runs one seed, and tells its story.
+    Replay {
+        seed: u64,
+        /// Also prints every packet, task, and operation on a disk or the store.
+        #[arg(long)]
+        everything: bool,
+    },
+    /// Times a job on a large cluster, in simulated seconds.
+    Time(Trial),
+}
+
+fn main() -> ExitCode {
+    let passed = match Command::parse() {
+        Command::Sweep { count, from } => {
+            let sweep = Sweep::of(from..from + count, usize::MAX, None);
+            println!("{sweep}");
+            sweep.failures.is_empty()
+        }
+        Command::Replay { seed, everything } => {
+            let outcome = run(seed, if everything { Detail::Everything } else { Detail::Story }, None);
+            outcome.inspect_err(|violation| println!("{violation}")).is_ok()
+        }
+        Command::Time(trial) => {
+            let outcome = trial.run().inspect(|timing| println!("{timing}"));
+            outcome.inspect_err(|violation| println!("{violation}")).is_ok()
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

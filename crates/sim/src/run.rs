@@ -1,0 +1,145 @@
+//! The course of one seed: a storm of faults, then a calm in which everything must be put right.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use seamline_protocol::{JobState, Mode, Request};
+
+use crate::agenda::{Micros, SECOND};
+use crate::chronicle::{Detail, Reached};
+use crate::client::Client;
+use crate::cluster::Tamper;
+use crate::faults::Remedy;
+use crate::referee::{Known, Promise, Violation, require};
+use crate::world::World;
+
+/// How long jobs may stand still in the calm, and how long repairs and clean-up may take.
+const PATIENCE: Micros = 120 * SECOND;
+
+/// What a node or the store may keep when there is no job.
+const IDLE_DISK_BYTES: u64 = 4 << 10;
+const IDLE_MEMORY_BYTES: u64 = 256 << 10;
+
+/// Runs a seed, and gives what it reached.
+pub fn run(seed: u64, detail: Detail, tamper: Option<Tamper>) -> Result<Reached, Violation> {
+    let course = || {
+        let mut world = World::new(seed, detail, tamper);
+        let outcome = world.live();
+        if let Err(violation) = &outcome {
+            world.cluster.tell(format_args!("VIOLATION {violation}"));
+        }
+        outcome.map(|()| world.cluster.chronicle.reached)
+    };
+    catch_unwind(AssertUnwindSafe(course)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(Violation { promise: Promise::Contract, how: format!("panic: {}", text.unwrap_or("?")) })
+    })
+}
+
+impl World {
+    fn live(&mut self) -> Result<(), Violation> {
+        while self.cluster.now() < self.scenario.storm {
+            self.run_a_second()?;
+        }
+        self.calm();
+        self.finish_errands()?;
+
+        self.within_patience(World::check_repaired)?;
+        self.on_each_job(|world, number| {
+            let job = &world.scenario.jobs[number];
+            let blobs = job.submission.blobs.iter().filter(|_| !world.blobs_lost()).map(|&blob| Request::GetBlob(blob));
+            blobs.chain([Request::Fetch(job.id())]).collect()
+        })?;
+
+        self.on_each_job(|world, number| vec![Request::Forget(world.scenario.jobs[number].id())])?;
+        self.within_patience(World::check_clean)?;
+        for host in 0..self.cluster.hosts.len() {
+            let Some(node) = self.cluster.kill(host) else { continue };
+            let bytes = self.weigh(host, node)?;
+            require!(bytes <= IDLE_MEMORY_BYTES, Thrift, "n{host} holds {bytes} bytes of memory without a job");
+        }
+        Ok(())
+    }
+
+    fn calm(&mut self) {
+        self.cluster.tell(format_args!("CALM"));
+        self.storming = false;
+        let of_host = |host| [Remedy::Start(host), Remedy::MendDisk(host), Remedy::MendMount(host)];
+        let remedies = (0..self.cluster.hosts.len()).flat_map(of_host);
+        remedies
+            .chain([Remedy::MendStore, Remedy::MendLinks, Remedy::MendWeather])
+            .for_each(|remedy| self.apply(remedy));
+    }
+
+    /// Waits for all owners. They must be shown a new round, or some node must compute, every so often.
+    fn finish_errands(&mut self) -> Result<(), Violation> {
+        let (mut since, mut shown) = (self.cluster.now(), 0);
+        while self.owners > 0 {
+            self.run_a_second()?;
+            let rounds = self.known.iter().map(|known| known.round).sum();
+            if std::mem::replace(&mut shown, rounds) < rounds {
+                since = self.cluster.now();
+            }
+            let limit = PATIENCE + self.replay_time();
+            require!(self.cluster.now() - since <= limit, Progress, "clients wait in vain: {:?}", self.known);
+        }
+        Ok(())
+    }
+
+    /// How long the slowest host would take to compute every job alone.
+    fn replay_time(&self) -> Micros {
+        let slowness = self.cluster.hosts.iter().map(|host| host.hardware.slowness_percent).max().unwrap_or(0);
+        self.scenario.jobs.iter().map(|job| job.work).sum::<Micros>() * slowness / 100
+    }
+
+    fn on_each_job(&mut self, requests: impl Fn(&World, usize) -> Vec<Request>) -> Result<(), Violation> {
+        for job in 0..self.known.len() {
+            if self.known[job].shards.is_some() {
+                requests(self, job)
+                    .into_iter()
+                    .for_each(|request| self.employ(0, Client { job, request, owner: true }));
+            }
+        }
+        self.finish_errands()
+    }
+
+    /// Waits until a check passes.
+    fn within_patience(&mut self, check: fn(&mut World) -> Result<(), Violation>) -> Result<(), Violation> {
+        let deadline = self.cluster.now() + PATIENCE + self.replay_time();
+        loop {
+            match check(self) {
+                Err(_) if self.cluster.now() < deadline => self.run_a_second()?,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Every shard of every result is on as many machines as there are replicas.
+    fn check_repaired(&mut self) -> Result<(), Violation> {
+        for (job, known) in self.scenario.jobs.iter().zip(&self.known) {
+            let Known { shards: Some(shards), ending: Some(JobState::Done(_)), round, .. } = *known else { continue };
+            if self.scenario.config.mode == Mode::Scratch || job.source.has_changed() {
+                continue;
+            }
+            for (shard, machines) in
+                self.copies.present(&self.cluster.hosts, job.id(), shards, round).iter().enumerate()
+            {
+                let enough = machines.len() >= self.scenario.config.replicas();
+                require!(enough, Repair, "shard {shard} of {} stays on {machines:?} alone", job.id());
+            }
+        }
+        Ok(())
+    }
+
+    /// Nothing is left of the forgotten jobs. Blobs may stay for an hour.
+    fn check_clean(&mut self) -> Result<(), Violation> {
+        let blobs: u64 = self.scenario.jobs.iter().flat_map(|job| &job.blobs).map(|blob| blob.len() as u64).sum();
+        for (number, host) in self.cluster.hosts.iter().enumerate().filter(|(_, host)| !host.retired) {
+            let files: Vec<_> = host.disk.lengths().collect();
+            require!(host.disk.used() <= IDLE_DISK_BYTES + blobs, Thrift, "n{number} keeps {files:?} without a job");
+        }
+        let keys = self.cluster.store.lengths();
+        let bytes: usize = keys.iter().map(|(key, length)| key.len() + length).sum();
+        require!(bytes as u64 <= IDLE_DISK_BYTES, Thrift, "the store keeps {keys:?} without a job");
+        Ok(())
+    }
+}

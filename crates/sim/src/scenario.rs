@@ -1,0 +1,178 @@
+//! What a seed stands for: a cluster, its jobs, and the kinds of fault that will strike it.
+//!
+//! Each seed leaves most kinds of fault out. All at once would keep a cluster too broken to get anywhere interesting.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::{Program, Round};
+use seamline_protocol::{BlobId, Config, JobId, Mode, Outline, Profile, Submission};
+
+use crate::agenda::{MILLI, Micros, SECOND};
+use crate::dice::{Dice, mix};
+use crate::faults::Fault;
+use crate::host::{Hardware, Host};
+use crate::input::Source;
+use crate::toy::Toy;
+use crate::truth::Truth;
+
+/// The most hosts that a run has, counting those that join and those that have left.
+pub const HOSTS_MAX: usize = 12;
+
+/// One run.
+pub struct Scenario {
+    /// The settings that all nodes share.
+    pub config: Config,
+    /// The number of hosts at the start.
+    pub hosts: usize,
+    /// The jobs.
+    pub jobs: Vec<Job>,
+    /// How long faults go on.
+    pub storm: Micros,
+    /// The usual time between two of them.
+    pub gap: Micros,
+    /// Their kinds.
+    pub faults: Vec<Fault>,
+    /// What may be lost for good.
+    pub peril: Peril,
+}
+
+/// A job is known to the store and to its replicas. Either may be lost; nothing is promised of losing both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Peril {
+    /// Any number of disks.
+    Disks,
+    /// The store, any number of times, and the disks of a minority of one shard's replicas.
+    Store,
+}
+
+/// A job, and what its clients will do to it.
+pub struct Job {
+    /// What they submit.
+    pub submission: Submission,
+    /// What they upload first.
+    pub blobs: Vec<Bytes>,
+    /// What the nodes compute.
+    pub source: Arc<Source>,
+    /// What must come of it.
+    pub truth: Truth,
+    /// The most that computing it once takes an ordinary machine.
+    pub work: Micros,
+    /// When it is first submitted.
+    pub start: Micros,
+    /// Whether someone will try to cancel it.
+    pub doomed: bool,
+    /// Whether it needs more memory than any node has.
+    pub too_large: bool,
+}
+
+impl Scenario {
+    /// Draws a scenario.
+    pub fn draw(dice: &mut Dice) -> Scenario {
+        let mode = match dice.below(20) {
+            0 => Mode::Scratch,
+            1 => Mode::Alone,
+            2 => Mode::Cluster { replicas: dice.one_of(&[1, 2, 5]) },
+            _ => Mode::Cluster { replicas: 3 },
+        };
+        let profile = Profile {
+            name: String::new(),
+            machine: String::new(),
+            address: "".into(),
+            contact: String::new(),
+            threads: 1,
+            memory: 256 << 20,
+            disk: 1 << 30,
+        };
+        let config = Config {
+            shards_per_thread: dice.one_of(&[1, 2, 4]),
+            replay_rounds: dice.one_of(&[1, 3, 8, 32]),
+            segment_bytes: dice.scale(500..=100_000),
+            ..Config::new(profile, mode, 0)
+        };
+        let hosts = if let Mode::Cluster { replicas } = mode { replicas as usize + dice.below(5) } else { 1 };
+        let storm = dice.scale(4 * SECOND..=120 * SECOND);
+        let jobs = (0..dice.one_of(&[1, 1, 1, 2, 3])).map(|number| Job::draw(dice, number, &config, hosts, storm));
+        let jobs = jobs.collect();
+        let share = dice.one_of(&[15, 30, 60]);
+        let faults = Fault::ALL.into_iter().filter(|fault| fault.can_strike(mode) && dice.percent(share)).collect();
+        let (gap, peril) = (storm / dice.scale(2..=60), dice.one_of(&[Peril::Disks, Peril::Disks, Peril::Store]));
+        Scenario { config, hosts, jobs, storm, gap, faults, peril }
+    }
+
+    /// Draws the host with this number. Once there are enough machines, some hosts share one.
+    pub fn host(&self, dice: &mut Dice, number: usize) -> Host {
+        let shares = number >= self.config.replicas() && dice.percent(20);
+        let mut config = self.config.clone();
+        config.profile = Profile {
+            name: format!("n{number}"),
+            machine: format!("m{}", if shares { dice.below(number) } else { number }),
+            address: format!("n{number}").into(),
+            threads: dice.one_of(&[1, 1, 2, 4]),
+            ..config.profile
+        };
+        let hardware = Hardware {
+            slowness_percent: dice.one_of(&[50, 100, 100, 100, 200, 1_000]),
+            sync: dice.scale(200..=300 * MILLI),
+            disk_bytes_per_second: dice.scale(1 << 20..=1 << 30),
+            overhead: dice.scale(1..=MILLI),
+        };
+        Host::new(config, hardware)
+    }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Scenario { config: Config { mode, replay_rounds, segment_bytes, .. }, hosts, faults, peril, .. } = self;
+        let storm = Duration::from_micros(self.storm);
+        write!(f, "{mode:?} on {hosts} hosts, replay {replay_rounds}, segments of {segment_bytes}; ")?;
+        write!(f, "{storm:.1?} of {faults:?}, with {peril:?} in peril")
+    }
+}
+
+impl Job {
+    fn draw(dice: &mut Dice, number: usize, config: &Config, hosts: usize, storm: Micros) -> Job {
+        let (title, program): (_, Arc<dyn Program>) = ("toy", Arc::new(Toy::draw(dice, 24)));
+        let (truth, mut outline) = (Truth::of(&*program), Outline::of(&*program));
+        let too_large = dice.percent(4);
+        if too_large {
+            outline.needs.workspace_bytes = config.profile.memory + 1;
+        }
+
+        // Most jobs should last about as long as the storm, with some tiles far dearer than others.
+        let turns = u64::from(outline.tiles).div_ceil(hosts as u64) * u64::from(truth.last_round() + 1);
+        let (usual, salt) = ((storm / turns).min(SECOND) / dice.one_of(&[1, 1, 2, 30]), dice.among(0..=u64::MAX));
+        let cost = move |tile: seamline_model::TileId, round: Round| {
+            Dice::new(salt ^ mix(u64::from(tile.0) << 32 | u64::from(round))).scale(usual / 4..=usual * 3)
+        };
+        let blob = |dice: &mut Dice| (0..dice.scale(8..=5_000)).map(|_| dice.below(256) as u8).collect();
+        let blobs: Vec<Bytes> = (0..dice.one_of(&[0, 0, 1, 3])).map(|_| blob(dice)).collect();
+        let submission = Submission {
+            key: format!("{salt:x}"),
+            title: title.into(),
+            spec: format!("job {number}").into(),
+            outline,
+            blobs: blobs.iter().map(|blob| BlobId::of(blob)).collect(),
+            shards: dice.percent(50).then(|| dice.scale(1..=30) as u32),
+            window: dice.percent(30).then(|| dice.scale(1..=outline.lag.into()) as Round),
+        };
+        let (source, start) = (Source::new(program, Box::new(cost)), dice.among(0..=storm / 4));
+        let work = 3 * usual * u64::from(outline.tiles * (truth.last_round() + 1));
+        Job { submission, blobs, source, truth, work, start, doomed: dice.percent(8), too_large }
+    }
+
+    /// Its name in the cluster.
+    pub fn id(&self) -> JobId {
+        JobId::of(&self.submission.key)
+    }
+}
+
+impl fmt::Display for Job {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Submission { title, outline: Outline { tiles, lag, needs }, shards, window, .. } = &self.submission;
+        write!(f, "job {}, a {title} of {tiles} tiles and {} rounds, ", self.id(), self.truth.last_round())?;
+        write!(f, "lag {lag}, shards {shards:?}, window {window:?}, state {}", needs.state_bytes)
+    }
+}

@@ -1,0 +1,89 @@
+//! The store as etcd may present it: linearizable while it lives, but slow, mute or gone at times.
+
+use seamline_protocol::{MemoryStore, StoreOp, StoreReply};
+
+use crate::agenda::{MILLI, Micros, SECOND};
+use crate::dice::Dice;
+
+/// How long a node's client waits before it says that the store is unavailable.
+const PATIENCE: Micros = 3 * SECOND;
+
+/// etcd's default limits on one transaction.
+const CHANGES_MAX: usize = 128;
+const BYTES_MAX: usize = 1 << 20;
+
+/// The store.
+#[derive(Default)]
+pub struct Store {
+    /// Its content. A fault may empty it, or put an old copy in its place.
+    pub content: MemoryStore,
+    /// Whether it answers.
+    pub health: Health,
+    /// Operations asked of it so far.
+    pub operations: u64,
+    /// Bytes that it was asked to write so far.
+    pub written_bytes: u64,
+}
+
+/// Whether the store answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Health {
+    /// Within milliseconds.
+    #[default]
+    Sound,
+    /// Slowly or not at all, and an operation that was given up may take effect long after.
+    Flaky,
+    /// Never, and nothing takes effect.
+    Down,
+}
+
+/// What becomes of one operation, in times from its start.
+pub struct Fate {
+    /// When it takes effect, if it does.
+    pub effect: Option<Micros>,
+    /// When the node gets an error, if it does not get the outcome.
+    pub error: Option<Micros>,
+}
+
+impl Store {
+    /// Decides the fate of an operation of a node that the store may not hear, or that may not hear the store.
+    pub fn fate(&self, heard: bool, hears: bool, dice: &mut Dice) -> Fate {
+        let usual = dice.among(2 * MILLI..=5 * MILLI);
+        let error = Some(dice.scale(MILLI..=PATIENCE));
+        match self.health {
+            _ if !heard => Fate { effect: None, error },
+            Health::Down => Fate { effect: None, error },
+            _ if !hears => Fate { effect: Some(usual), error },
+            Health::Sound => Fate { effect: Some(usual), error: None },
+            Health::Flaky => match dice.below(4) {
+                0 => Fate { effect: None, error },
+                1 => Fate { effect: Some(dice.scale(MILLI..=5 * PATIENCE)), error },
+                _ => Fate { effect: Some(dice.scale(MILLI..=PATIENCE)), error: None },
+            },
+        }
+    }
+
+    /// Counts an operation, and checks that etcd would accept it.
+    pub fn admit(&mut self, op: &StoreOp) -> Result<(), String> {
+        self.operations += 1;
+        let StoreOp::Swap { expect, put, delete, .. } = op else { return Ok(()) };
+        let bytes: usize = put.iter().map(|(key, value)| key.len() + value.len()).sum();
+        self.written_bytes += bytes as u64;
+        if put.len() + delete.len() > CHANGES_MAX || bytes + expect.as_ref().map_or(0, |old| old.len()) > BYTES_MAX {
+            return Err(format!("a transaction of {} changes and {bytes} bytes", put.len() + delete.len()));
+        }
+        let repeated = |(place, (key, _)): &(usize, &(String, _))| {
+            put[..*place].iter().any(|(other, _)| other == key) || delete.iter().any(|prefix| key.starts_with(prefix))
+        };
+        match put.iter().enumerate().find(repeated) {
+            Some((_, (key, _))) => Err(format!("a transaction that changes {key} twice")),
+            None => Ok(()),
+        }
+    }
+
+    /// Every key and the length of its value.
+    pub fn lengths(&mut self) -> Vec<(String, usize)> {
+        let StoreReply::Values(values) = self.content.apply(StoreOp::Read(String::new())) else { unreachable!() };
+        values.into_iter().map(|(key, value)| (key, value.len())).collect()
+    }
+}

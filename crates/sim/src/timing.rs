@@ -1,0 +1,300 @@
+//! The cheap test of scale: the real protocol on hundreds of simulated machines, with a stopwatch.
+//!
+//! Tiles are as many and take as long as in a real job, but compute a [`Toy`], whose records are small. So a trial
+//! shows waiting, balance and the leader's load, and says nothing of bandwidth or of the solver.
+
+use std::fmt;
+use std::sync::Arc;
+
+use seamline_model::{Lockstep, Needs, Program, Round, Shape, TileId, Tiling};
+use seamline_protocol::{
+    Config, Cursor, JobId, JobState, Mode, Outline, Profile, Refusal, Reply, Request, Submission, Update,
+};
+
+use crate::agenda::{MILLI, Micros, SECOND};
+use crate::chronicle::Detail;
+use crate::cluster::{Cluster, Notice};
+use crate::dice::{Dice, mix};
+use crate::host::{Hardware, Host, Load};
+use crate::input::Source;
+use crate::referee::{Promise, Violation, require};
+use crate::toy::Toy;
+
+/// The side of a tile, and what the labeling job claims for one.
+const TILE: u64 = 256;
+const CLAIMS: Needs = Needs {
+    workspace_bytes: 150 << 20,
+    state_bytes: 24 * TILE * TILE,
+    border_bytes: 80 << 10,
+    output_bytes: 66 << 10,
+    tile_micros: 40 * MILLI,
+};
+
+/// The job is submitted this long after the nodes start.
+const WARM_UP: Micros = 20 * SECOND;
+
+/// A trial is given up when the client has heard nothing new for this long.
+const PATIENCE: Micros = 300 * SECOND;
+
+/// A cluster, a job and some trouble.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Trial {
+    /// One-core machines of 4 GiB.
+    #[arg(long, default_value_t = 400)]
+    pub nodes: usize,
+    /// The side of the square model, in pixels.
+    #[arg(long, default_value_t = 200_000)]
+    pub side: u64,
+    /// Runs this many rounds with all tiles awake. Otherwise a cheap round 0, a full round 1, and two sparse rounds.
+    #[arg(long)]
+    pub rounds: Option<Round>,
+    /// What a round of an ordinary tile takes, in microseconds.
+    #[arg(long, default_value_t = 40_000)]
+    pub tile_micros: Micros,
+    /// How many rounds a shard may run beyond the last saved one; 1 is a barrier.
+    #[arg(long)]
+    pub window: Option<Round>,
+    /// Makes the machines differ up to twofold, and a twentieth of the model five times dearer.
+    #[arg(long)]
+    pub uneven: bool,
+    /// Makes one machine ten times slower.
+    #[arg(long)]
+    pub straggler: bool,
+    /// Freezes each machine for 2 s, about once in 100 s.
+    #[arg(long)]
+    pub freezes: bool,
+    /// Kills this many machines for 10 s during the job, the leader first, and the last for good.
+    #[arg(long, default_value_t = 0)]
+    pub kills: usize,
+    /// Decides speeds, delays, and when and where trouble strikes.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Prints the nodes' logs and the client's updates.
+    #[arg(long)]
+    pub story: bool,
+}
+
+/// What a trial measured.
+pub struct Timing {
+    /// From submission until the client is told that the job is done.
+    pub time: Micros,
+    /// The same, were every tile computed once and no machine ever idle.
+    pub ideal: Micros,
+    /// The longest that the client went without news of progress.
+    pub silence: Micros,
+    /// The work that was done, in percent of the work that was needed.
+    pub work_percent: u64,
+    /// The load of the node that had the most control packets.
+    pub leader: Load,
+    /// The load of the node that had the median number.
+    pub worker: Load,
+    /// Operations on the store.
+    pub store_operations: u64,
+    /// Bytes written to the store.
+    pub store_bytes: u64,
+}
+
+enum Alarm {
+    Submit,
+    Ask(Request),
+    Freeze,
+    Kill(usize),
+    Start(usize),
+    Second,
+}
+
+/// A trial under way.
+struct Course<'a> {
+    trial: &'a Trial,
+    cluster: Cluster<Alarm>,
+    dice: Dice,
+    submission: Submission,
+    /// The client's open request.
+    request: Option<Request>,
+    ticket: u64,
+    progress: (Round, f32),
+    news_at: Micros,
+    silence: Micros,
+}
+
+impl Trial {
+    /// Runs the job, and checks its ending against [`Lockstep`]'s.
+    pub fn run(&self) -> Result<Timing, Violation> {
+        let shape = Shape { height: self.side, width: self.side, labels: 180 };
+        let tiling = Tiling::new(shape, TILE).expect("the side is positive, and not absurd");
+        let (bedtime, last_round) = self.rounds.map_or((2, 3), |rounds| (Round::MAX, rounds));
+        let source = self.source(Arc::new(Toy::standing_in(tiling, CLAIMS, bedtime, last_round)), tiling);
+        let mount = Arc::<crate::input::Mount>::default();
+        let program = mount.open(&source).expect("the input is sound");
+        let truth =
+            Lockstep::run(&*program).expect("the input is sound").verdicts().last().cloned().unwrap_or_default();
+        let work = mount.take_spent();
+
+        let mut course = self.begin(source, &*program);
+        let speeds = course.cluster.hosts.iter().map(|host| 100.0 / host.hardware.slowness_percent as f64);
+        let ideal = (work as f64 / speeds.sum::<f64>()) as Micros;
+        for kill in 0..self.kills {
+            course.cluster.alarm(WARM_UP + course.dice.among(ideal / 10..=ideal * 9 / 10), Alarm::Kill(kill));
+        }
+        let ending = course.follow()?;
+        require!(Some(&ending) == truth.ending.as_ref(), SameBits, "{ending}, not {:?}", truth.ending);
+
+        let Course { cluster, silence, .. } = course;
+        let ordinary = |host: &Host| host.load.computing * 100 / host.hardware.slowness_percent;
+        let mut loads: Vec<_> = cluster.hosts.iter().map(|host| host.load).collect();
+        loads.sort_by_key(|load| load.control_packets);
+        Ok(Timing {
+            time: cluster.now() - WARM_UP,
+            ideal,
+            silence,
+            work_percent: cluster.hosts.iter().map(ordinary).sum::<u64>() * 100 / work.max(1),
+            leader: loads[loads.len() - 1],
+            worker: loads[loads.len() / 2],
+            store_operations: cluster.store.operations,
+            store_bytes: cluster.store.written_bytes,
+        })
+    }
+
+    fn source(&self, program: Arc<dyn Program>, tiling: Tiling) -> Arc<Source> {
+        let Trial { tile_micros, uneven, seed, .. } = *self;
+        let cost = move |tile: TileId, round: Round| {
+            let (row, column) = tiling.position(tile);
+            let patch = (row * 20 / tiling.rows()) << 8 | (column * 20 / tiling.columns());
+            let heat = if uneven && mix(mix(seed) ^ patch).is_multiple_of(20) { 5 } else { 1 };
+            let percent = 75 + mix(u64::from(tile.0) << 32 | u64::from(round)) % 51;
+            tile_micros * heat * percent / if round == 0 { 800 } else { 100 }
+        };
+        Source::new(program, Box::new(cost))
+    }
+
+    fn begin(&self, source: Arc<Source>, program: &dyn Program) -> Course<'_> {
+        let mut dice = Dice::new(self.seed);
+        let mut cluster = Cluster::new(dice.fork(), if self.story { Detail::Story } else { Detail::Silent });
+        let submission = Submission {
+            key: self.seed.to_string(),
+            title: "trial".into(),
+            spec: "trial".into(),
+            outline: Outline::of(program),
+            blobs: Vec::new(),
+            shards: None,
+            window: self.window,
+        };
+        cluster.sources.insert(submission.spec.clone(), source);
+        (0..self.nodes).for_each(|number| cluster.join(self.host(&mut dice, number)));
+        cluster.alarm(WARM_UP, Alarm::Submit);
+        cluster.alarm(WARM_UP, Alarm::Second);
+        if self.freezes {
+            cluster.alarm(WARM_UP, Alarm::Freeze);
+        }
+        let (request, ticket, progress, news_at, silence) = (None, 0, (0, 0.0), WARM_UP, 0);
+        Course { trial: self, cluster, dice, submission, request, ticket, progress, news_at, silence }
+    }
+
+    fn host(&self, dice: &mut Dice, number: usize) -> Host {
+        let name = format!("n{number}");
+        let (machine, address, contact) = (name.clone(), name.as_str().into(), name.clone());
+        let profile = Profile { name, machine, address, contact, threads: 1, memory: 3_500 << 20, disk: 8 << 30 };
+        let slowness_percent = match () {
+            () if self.straggler && number == self.nodes / 2 => 1_000,
+            () if self.uneven => dice.among(70..=140),
+            () => 100,
+        };
+        let hardware = Hardware { slowness_percent, sync: 5 * MILLI, disk_bytes_per_second: 100 << 20, overhead: 30 };
+        Host::new(Config::new(profile, Mode::Cluster { replicas: 3 }, 0), hardware)
+    }
+}
+
+impl Course<'_> {
+    /// Runs until the client is told that the job is done, and gives the `done` event.
+    fn follow(&mut self) -> Result<String, Violation> {
+        loop {
+            let reply = match self.cluster.advance() {
+                Notice::Alarm(alarm) => {
+                    self.ring(alarm)?;
+                    continue;
+                }
+                Notice::Did(..) => continue,
+                Notice::Breach(how) => return Err(Violation { promise: Promise::Contract, how }),
+                Notice::Hangup(_) => Reply::Refused(Refusal::Unavailable(String::new())),
+                Notice::Reply(_, reply) => *reply,
+            };
+            let (asked, job) = (self.request.take().expect("one request is open"), JobId::of(&self.submission.key));
+            match reply {
+                Reply::Refused(Refusal::Unavailable(_)) => self.cluster.alarm(100 * MILLI, Alarm::Ask(asked)),
+                Reply::Status(_) => self.cluster.alarm(0, Alarm::Ask(Request::Watch(job, Cursor::default()))),
+                Reply::Update(update) => {
+                    self.note(&update);
+                    if let JobState::Done(ending) = update.status.state {
+                        return Ok(ending);
+                    }
+                    self.cluster.alarm(MILLI, Alarm::Ask(Request::Watch(job, update.cursor)));
+                }
+                other => return Err(Violation { promise: Promise::Admission, how: format!("{other:?}") }),
+            }
+        }
+    }
+
+    fn note(&mut self, Update { status, .. }: &Update) {
+        let (now, progress) = (self.cluster.now(), (status.saved_round, status.progress));
+        if std::mem::replace(&mut self.progress, progress) != progress {
+            self.silence = self.silence.max(now - std::mem::replace(&mut self.news_at, now));
+            self.cluster.tell(format_args!("client: {progress:?} {:?}", status.state));
+        }
+    }
+
+    fn ring(&mut self, alarm: Alarm) -> Result<(), Violation> {
+        let (cluster, nodes) = (&mut self.cluster, self.trial.nodes);
+        match alarm {
+            Alarm::Submit => {
+                cluster.hosts.iter_mut().for_each(|host| host.load = Load::default());
+                (cluster.store.operations, cluster.store.written_bytes) = (0, 0);
+                cluster.alarm(0, Alarm::Ask(Request::Submit(self.submission.clone())));
+            }
+            Alarm::Ask(request) => {
+                self.ticket += 1;
+                let host = (0..nodes).rfind(|&host| cluster.hosts[host].process.is_some()).unwrap_or(0);
+                cluster.ask(host, self.ticket, request.clone());
+                self.request = Some(request);
+            }
+            Alarm::Freeze => {
+                cluster.freeze(self.dice.below(nodes), 2 * SECOND);
+                cluster.alarm(self.dice.among(0..=200 * SECOND / nodes as u64), Alarm::Freeze);
+            }
+            Alarm::Kill(number) => {
+                let leader = (number == 0).then(|| cluster.hosts.iter().position(Host::leads)).flatten();
+                let host = leader.unwrap_or_else(|| self.dice.below(nodes));
+                cluster.tell(format_args!("n{host} is killed"));
+                cluster.kill(host);
+                cluster.hosts[host].retired |= number + 1 == self.trial.kills;
+                cluster.alarm(10 * SECOND, Alarm::Start(host));
+            }
+            Alarm::Start(host) => cluster.start(host),
+            Alarm::Second => {
+                require!(cluster.now() - self.news_at < PATIENCE, Progress, "stuck at {:?}", self.progress);
+                cluster.alarm(SECOND, Alarm::Second);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Timing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seconds = |time: Micros| time as f64 / SECOND as f64;
+        let (time, ideal, silence) = (seconds(self.time), seconds(self.ideal), seconds(self.silence));
+        write!(f, "{time:.1} s, {:.2} times the ideal {ideal:.1} s; ", time / ideal)?;
+        writeln!(f, "{}% of the work; longest silence {silence:.1} s", self.work_percent)?;
+        for (role, load) in [("leader", self.leader), ("worker", self.worker)] {
+            let [packets, control, sent, syncs] =
+                [load.control_packets, load.control_bytes / 1000, load.sent_bytes / 1000, load.syncs]
+                    .map(|n| n as f64 / time);
+            write!(
+                f,
+                "{role}, a second: {packets:.0} control packets in, {control:.0} kB of control, {sent:.0} kB sent, "
+            )?;
+            writeln!(f, "{syncs:.1} syncs, {:.1} real ms in the protocol", load.thinking.as_secs_f64() * 1e3 / time)?;
+        }
+        let [operations, bytes] = [self.store_operations, self.store_bytes].map(|count| count as f64 / time);
+        write!(f, "store, a second: {operations:.1} operations, {:.1} kB written", bytes / 1e3)
+    }
+}

@@ -1,0 +1,200 @@
+//! A program that costs next to nothing and forgives nothing.
+//!
+//! Every byte that a tile puts out is a hash of all that went in, and every verdict a hash of all tallies so far. So one
+//! stale border, lost state, wrong directive or tally counted twice changes every report from then on. Within that, it
+//! takes each liberty that [`Program`] allows: tiles sleep and wake, borders stay the same or are empty, state comes
+//! and goes, directives change late, and the best round is seldom the last.
+
+use bytes::Bytes;
+use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Tiling, Turn, Verdict};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::dice::{Dice, mix};
+
+/// No round's score reaches this, and no bound falls below it.
+const SCORE_LIMIT: u64 = 1_000;
+
+/// A made-up job.
+#[derive(Clone, Debug)]
+pub struct Toy {
+    salt: u64,
+    neighbours: Vec<Vec<TileId>>,
+    lag: Round,
+    last_round: Round,
+    /// No tile sleeps before this round.
+    bedtime: Round,
+    sleep_percent: u64,
+    new_border_percent: u64,
+    new_directive_percent: u64,
+    state_bytes: u64,
+    border_bytes: u64,
+    output_bytes: u64,
+    /// What it claims to need, if more than it does.
+    claims: Option<Needs>,
+}
+
+/// What the judge remembers.
+#[derive(Default, Serialize, Deserialize)]
+struct Memo {
+    history: u64,
+    directive: u64,
+    best_score: u64,
+    best_round: Round,
+}
+
+impl Toy {
+    /// A job of at most `tiles_max` tiles: a grid, with a few seams between distant tiles at times.
+    pub fn draw(dice: &mut Dice, tiles_max: u64) -> Toy {
+        let tiles = dice.among(1..=tiles_max) as usize;
+        let columns = dice.among(1..=6) as usize;
+        let right = (1..tiles).filter(|tile| tile % columns != 0).map(|tile| (tile - 1, tile));
+        let down = (columns..tiles).map(|tile| (tile - columns, tile));
+        let far: Vec<_> = (0..dice.one_of(&[0, 0, 4])).map(|_| (dice.below(tiles), dice.below(tiles))).collect();
+
+        let mut neighbours = vec![Vec::new(); tiles];
+        let missing_percent = dice.one_of(&[0, 0, 0, 40]);
+        for (a, b) in right.chain(down).chain(far) {
+            if a != b && !neighbours[a].contains(&TileId(b as u32)) && !dice.percent(missing_percent) {
+                neighbours[a].push(TileId(b as u32));
+                neighbours[b].push(TileId(a as u32));
+            }
+        }
+        Toy {
+            salt: dice.among(0..=u64::MAX),
+            neighbours,
+            lag: dice.one_of(&[1, 2, 3, 16]),
+            last_round: dice.scale(1..=40) as Round,
+            bedtime: 1,
+            sleep_percent: dice.one_of(&[0, 30, 70, 95]),
+            new_border_percent: dice.one_of(&[20, 60, 100]),
+            new_directive_percent: dice.one_of(&[0, 20, 100]),
+            state_bytes: dice.one_of(&[0, 16, 2_000]),
+            border_bytes: dice.one_of(&[16, 100]),
+            output_bytes: dice.one_of(&[16, 200]),
+            claims: None,
+        }
+    }
+
+    /// A job with the tiles and the claims of a real one, and records a hundredth the size. All tiles work until
+    /// `bedtime`, and one in twenty from then on.
+    pub fn standing_in(tiling: Tiling, claims: Needs, bedtime: Round, last_round: Round) -> Toy {
+        let beside = |tile| tiling.neighbours(TileId(tile)).map(|(_, other)| other).collect();
+        Toy {
+            salt: 0,
+            neighbours: (0..tiling.tiles()).map(beside).collect(),
+            lag: 16,
+            last_round,
+            bedtime,
+            sleep_percent: 95,
+            new_border_percent: 100,
+            new_directive_percent: 0,
+            state_bytes: 0,
+            border_bytes: 50,
+            output_bytes: 80,
+            claims: Some(claims),
+        }
+    }
+}
+
+impl Program for Toy {
+    fn tiles(&self) -> u32 {
+        self.neighbours.len() as u32
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.neighbours[tile.0 as usize].clone()
+    }
+
+    fn lag(&self) -> Round {
+        self.lag
+    }
+
+    fn needs(&self) -> Needs {
+        let seams_max = self.neighbours.iter().map(Vec::len).max().unwrap_or(0) as u64;
+        self.claims.unwrap_or(Needs {
+            workspace_bytes: 10_000,
+            state_bytes: self.state_bytes,
+            border_bytes: seams_max * self.border_bytes,
+            output_bytes: 8 + self.output_bytes,
+            tile_micros: 1_000,
+        })
+    }
+
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        // The round stays out of this hash, so that a sleeping tile sleeps on until something else changes.
+        let seen = absorb(self.salt, [turn.directive, turn.state, turn.tally]);
+        let seen = fingerprint(seen, turn.tile, turn.record, turn.inbox);
+        if turn.round >= self.bedtime && seen % 100 < self.sleep_percent {
+            return Ok(None);
+        }
+        let mut dice = Dice::new(seen ^ mix(turn.round.into()));
+        let mut border = |seam: usize| match turn.record.borders.get(seam) {
+            Some(old) if !dice.percent(self.new_border_percent) => old.clone(),
+            _ => noise(&mut dice, 0, self.border_bytes),
+        };
+        let borders = (0..self.neighbours[turn.tile.0 as usize].len()).map(&mut border).collect();
+        let record = Record { borders, note: noise(&mut dice, 8, 8), output: noise(&mut dice, 8, self.output_bytes) };
+        let state = if dice.percent(70) { noise(&mut dice, 0, self.state_bytes) } else { Bytes::new() };
+        Ok(Some(Step { record, state }))
+    }
+
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        Bytes::copy_from_slice(&fingerprint(!self.salt, tile, record, inbox).to_le_bytes())
+    }
+
+    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
+        if left.is_empty() && right.is_empty() {
+            return Bytes::new();
+        }
+        Bytes::copy_from_slice(&word(left).wrapping_add(word(right)).to_le_bytes())
+    }
+
+    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
+        let mut memo: Memo = postcard::from_bytes(memo).unwrap_or_default();
+        memo.history = absorb(memo.history ^ u64::from(round), [tally]);
+        let (score, bound) =
+            (memo.history % SCORE_LIMIT, SCORE_LIMIT + u64::from(self.last_round.saturating_sub(round)));
+        if round == 1 || (round > 1 && score > memo.best_score) {
+            (memo.best_score, memo.best_round) = (score, round);
+        }
+        if mix(memo.history) % 100 < self.new_directive_percent {
+            memo.directive = memo.history;
+        }
+        let digest = format!("{:016x}", memo.history);
+        let report = json!({"event": "round", "round": round, "bound": bound, "score": score, "digest": digest});
+        let ending = json!({
+            "event": "done", "status": "round_limit", "round": round, "bound": bound, "score": memo.best_score,
+            "digest": digest, "stats": {},
+        });
+        Verdict {
+            memo: postcard::to_stdvec(&memo).expect("plain integers").into(),
+            directive: Bytes::copy_from_slice(&memo.directive.to_le_bytes()),
+            report: (round > 0).then(|| report.to_string()),
+            best_round: memo.best_round,
+            ending: (round >= self.last_round).then(|| ending.to_string()),
+        }
+    }
+}
+
+fn fingerprint(hash: u64, tile: TileId, record: &Record, inbox: &[Bytes]) -> u64 {
+    let parts = record.borders.iter().chain([&record.note, &record.output]).chain(inbox);
+    absorb(hash ^ mix(tile.0.into()), parts.map(|part| &part[..]))
+}
+
+/// Hashes each part with its length, so that no bytes can move from one part to the next unnoticed.
+fn absorb<'a>(hash: u64, parts: impl IntoIterator<Item = &'a [u8]>) -> u64 {
+    parts.into_iter().fold(hash, |hash, part| {
+        part.chunks(8).fold(mix(hash ^ part.len() as u64), |hash, chunk| mix(hash ^ word(chunk)))
+    })
+}
+
+fn word(bytes: &[u8]) -> u64 {
+    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+fn noise(dice: &mut Dice, least: u64, most: u64) -> Bytes {
+    let length = dice.among(least..=most) as usize;
+    let words = (0..length.div_ceil(8)).flat_map(|_| dice.among(0..=u64::MAX).to_le_bytes());
+    words.take(length).collect()
+}

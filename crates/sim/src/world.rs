@@ -1,0 +1,289 @@
+//! A cluster with its faults, its clients and its checks, one step at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_protocol::{JobState, Mode, Node, Refusal, Reply, Request};
+
+use crate::agenda::{MILLI, Micros, SECOND};
+use crate::chronicle::Detail;
+use crate::client::Client;
+use crate::cluster::{Cluster, Deed, Notice, Tamper};
+use crate::copies::Copies;
+use crate::dice::Dice;
+use crate::faults::{Plots, Remedy};
+use crate::referee::{Known, Promise, Referee, Violation, require};
+use crate::scenario::Scenario;
+
+/// How long a job may take to say that it has too few machines.
+const PAUSE_WITHIN: Micros = 30 * SECOND;
+
+/// How long a node that is awake may keep a client waiting for any answer at all.
+const ANSWER_WITHIN: Micros = 60 * SECOND;
+
+/// How long an owner waits for one node before it asks another.
+const PATIENCE: Micros = 20 * SECOND;
+
+/// One run under way.
+pub struct World {
+    pub scenario: Scenario,
+    pub cluster: Cluster<Alarm>,
+    pub dice: Dice,
+    pub copies: Copies,
+    pub plots: Plots,
+    /// For each job.
+    pub known: Vec<Known>,
+    /// The owners that have not finished.
+    pub owners: usize,
+    /// Whether faults strike and visitors come.
+    pub storming: bool,
+    questions: BTreeMap<u64, Question>,
+    tickets: u64,
+    /// Since when fewer machines have been up than there are replicas.
+    short_since: Option<Micros>,
+}
+
+/// The world's own events.
+pub enum Alarm {
+    /// Once a second.
+    Inspection,
+    Fault,
+    Remedy(Remedy),
+    /// This host loses power.
+    Ambush(usize),
+    Visitor,
+    Ask(Box<Client>),
+    /// The client with this ticket stops waiting.
+    Impatience(u64),
+}
+
+/// A request that a node has yet to answer.
+struct Question {
+    client: Client,
+    host: usize,
+    asked: Micros,
+    before: Known,
+    /// The answer is checked even if nobody waits for it any more.
+    awaited: bool,
+}
+
+impl World {
+    /// The world of a seed, with its nodes started and the storm about to begin.
+    pub fn new(seed: u64, detail: Detail, tamper: Option<Tamper>) -> World {
+        let mut dice = Dice::new(seed);
+        let scenario = Scenario::draw(&mut dice);
+        let mut cluster = Cluster::new(dice.fork(), detail);
+        cluster.tamper = tamper;
+        cluster.tell(format_args!("seed {seed}: {scenario}"));
+        for job in &scenario.jobs {
+            cluster.tell(format_args!("{job}"));
+            cluster.sources.insert(job.submission.spec.clone(), job.source.clone());
+        }
+        (0..scenario.hosts).for_each(|number| cluster.join(scenario.host(&mut dice, number)));
+        cluster.alarm(SECOND, Alarm::Inspection);
+        cluster.alarm(dice.among(0..=2 * scenario.gap), Alarm::Fault);
+        cluster.alarm(0, Alarm::Visitor);
+
+        let known = vec![Known::default(); scenario.jobs.len()];
+        let (copies, plots, questions) = Default::default();
+        let (owners, storming, tickets, short_since) = (0, true, 0, None);
+        let mut world =
+            World { scenario, cluster, dice, copies, plots, known, owners, storming, questions, tickets, short_since };
+        for number in 0..world.known.len() {
+            let job = &world.scenario.jobs[number];
+            world.employ(job.start, Client::owner(number, job));
+        }
+        world
+    }
+
+    /// Sends an owner on an errand.
+    pub fn employ(&mut self, delay: Micros, client: Client) {
+        self.owners += 1;
+        self.cluster.alarm(delay, Alarm::Ask(Box::new(client)));
+    }
+
+    /// Runs until the next inspection.
+    pub fn run_a_second(&mut self) -> Result<(), Violation> {
+        loop {
+            match self.cluster.advance() {
+                Notice::Alarm(Alarm::Inspection) => return self.inspect(),
+                Notice::Alarm(alarm) => self.ring(alarm)?,
+                Notice::Reply(ticket, reply) => self.hear(ticket, &reply)?,
+                Notice::Hangup(ticket) => {
+                    self.give_up(ticket);
+                    self.questions.remove(&ticket);
+                }
+                Notice::Did(host, deed) => self.watch(host, deed)?,
+                Notice::Breach(how) => return Err(Violation { promise: Promise::Contract, how }),
+            }
+        }
+    }
+
+    /// Checks the memory of a node that has just been stopped, and gives it.
+    pub fn weigh(&self, host: usize, node: Node) -> Result<u64, Violation> {
+        let (bytes, limit) = (crate::heap::weigh(node), self.cluster.hosts[host].config.profile.memory);
+        require!(bytes <= limit, Thrift, "n{host} held {bytes} bytes of memory, with a limit of {limit}");
+        Ok(bytes)
+    }
+
+    /// Whether so many disks were damaged that what cannot be recomputed may be gone.
+    pub fn blobs_lost(&self) -> bool {
+        self.copies.damaged().len() >= self.scenario.config.quorum()
+    }
+
+    fn ring(&mut self, alarm: Alarm) -> Result<(), Violation> {
+        match alarm {
+            Alarm::Fault if self.storming => {
+                if let Some(fault) = self.dice.pick(self.scenario.faults.iter().copied()) {
+                    self.strike(fault)?;
+                    // Faults come in bursts, so that one strikes in the recovery from another.
+                    let gap = if self.dice.percent(30) { self.scenario.gap / 20 } else { 2 * self.scenario.gap };
+                    self.cluster.alarm(self.dice.among(0..=gap), Alarm::Fault);
+                }
+            }
+            Alarm::Ambush(host) if self.storming => {
+                let length = self.dice.scale(10 * MILLI..=10 * SECOND);
+                self.cut_power(host, length)?;
+            }
+            Alarm::Visitor if self.storming => {
+                let number = self.dice.below(self.known.len());
+                let client = Client::visitor(number, &self.scenario.jobs[number], &self.known[number], &mut self.dice);
+                self.ask(client);
+                self.cluster.alarm(self.dice.among(0..=self.scenario.storm / 20), Alarm::Visitor);
+            }
+            Alarm::Remedy(remedy) => self.apply(remedy),
+            Alarm::Ask(client) => self.ask(*client),
+            Alarm::Impatience(ticket) => self.give_up(ticket),
+            Alarm::Inspection | Alarm::Fault | Alarm::Ambush(_) | Alarm::Visitor => {}
+        }
+        let up = self.cluster.hosts.iter().filter(|host| host.process.is_some());
+        let short = up.map(|host| host.machine()).collect::<BTreeSet<_>>().len() < self.scenario.config.replicas();
+        self.short_since = short.then(|| self.short_since.unwrap_or(self.cluster.now()));
+        Ok(())
+    }
+
+    fn inspect(&mut self) -> Result<(), Violation> {
+        self.cluster.alarm(SECOND, Alarm::Inspection);
+        for Question { client, host, asked, .. } in self.questions.values() {
+            let waited = self.awake_for(*host, *asked);
+            require!(waited <= ANSWER_WITHIN, Contract, "n{host} never answers {:?}", client.request);
+        }
+        Ok(())
+    }
+
+    /// For how much of the time from `since` until now a node has run without a break.
+    fn awake_for(&self, host: usize, since: Micros) -> Micros {
+        let process = self.cluster.hosts[host].process.as_ref();
+        process.map_or(0, |process| self.cluster.now().saturating_sub(since.max(process.awake_since)))
+    }
+
+    fn watch(&mut self, host: usize, deed: Deed) -> Result<(), Violation> {
+        if self.plots.ambush.take_if(|awaited| *awaited == deed).is_some() {
+            self.cluster.tell(format_args!("n{host} is ambushed: {deed:?}"));
+            self.cluster.alarm(self.dice.scale(0..=10 * MILLI), Alarm::Ambush(host));
+        }
+        match deed {
+            Deed::Appended => {
+                let (used, limit) =
+                    (self.cluster.hosts[host].disk.used(), self.cluster.hosts[host].config.profile.disk);
+                require!(used <= limit, Thrift, "n{host} uses {used} bytes of disk, with a limit of {limit}");
+            }
+            Deed::Synced => self.copies.touch(host),
+            Deed::Deleted => {
+                self.copies.touch(host);
+                (0..self.known.len()).try_for_each(|job| self.check_durable(job))?;
+            }
+            Deed::Sent | Deed::Proposed | Deed::Answered => {}
+        }
+        Ok(())
+    }
+
+    /// The latest round shown is on a majority of machines. Only showing a round or deleting a file can change that.
+    fn check_durable(&mut self, number: usize) -> Result<(), Violation> {
+        let (Known { shards: Some(shards), round, forgetting: false, .. }, true) =
+            (&self.known[number], self.known[number].round > 0 && self.scenario.config.mode != Mode::Scratch)
+        else {
+            return Ok(());
+        };
+        let job = self.scenario.jobs[number].id();
+        for (shard, machines) in self.copies.saved(&self.cluster.hosts, job, *shards, *round).iter().enumerate() {
+            let enough = machines.len() >= self.scenario.config.quorum();
+            require!(enough, Durability, "round {round} of {job} was shown, but shard {shard} is only on {machines:?}");
+        }
+        Ok(())
+    }
+
+    fn ask(&mut self, client: Client) {
+        let hosts = &self.cluster.hosts;
+        let host = self.dice.pick((0..hosts.len()).filter(|&host| hosts[host].process.is_some())).unwrap_or(0);
+        let known = &mut self.known[client.job];
+        known.cancelling |= matches!(client.request, Request::Cancel(_));
+        known.forgetting |= matches!(client.request, Request::Forget(_));
+        self.tickets += 1;
+        self.cluster.ask(host, self.tickets, client.request.clone());
+        self.cluster.alarm(PATIENCE, Alarm::Impatience(self.tickets));
+        let question = Question { client, host, asked: self.cluster.now(), before: known.clone(), awaited: true };
+        self.questions.insert(self.tickets, question);
+    }
+
+    fn give_up(&mut self, ticket: u64) {
+        if let Some(question) = self.questions.get_mut(&ticket)
+            && std::mem::take(&mut question.awaited)
+        {
+            let client = question.client.clone();
+            self.go_on(client, None);
+        }
+    }
+
+    fn hear(&mut self, ticket: u64, reply: &Reply) -> Result<(), Violation> {
+        let Question { client, host, asked, before, awaited } = self.questions.remove(&ticket).expect("a ticket");
+        self.cluster.tell(format_args!("n{host} answers {}", crate::gist::Exchange(&client.request, reply)));
+        let waited = self.cluster.now() - asked;
+        let must_pause = self.short_since.is_some_and(|since| self.awake_for(host, since) >= PAUSE_WITHIN + waited);
+        let (blobs_lost, shown) = (self.blobs_lost(), self.known[client.job].round);
+        let (job, known) = (&self.scenario.jobs[client.job], &mut self.known[client.job]);
+        Referee { job, before: &before, known, must_pause, blobs_lost }.judge(&client.request, reply)?;
+        if self.known[client.job].round > shown {
+            self.check_durable(client.job)?;
+        }
+        self.count(reply, must_pause);
+        if awaited {
+            self.go_on(client, Some(reply));
+        }
+        Ok(())
+    }
+
+    fn go_on(&mut self, client: Client, reply: Option<&Reply>) {
+        let Some(request) =
+            client.next(reply, &self.scenario.jobs[client.job], &self.known[client.job], &mut self.dice)
+        else {
+            self.owners -= usize::from(client.owner);
+            return;
+        };
+        let delay = match reply {
+            None | Some(Reply::Refused(_)) => self.dice.among(100 * MILLI..=SECOND),
+            Some(Reply::Best(_)) if !client.owner => self.dice.scale(100..=20 * SECOND),
+            Some(_) => self.dice.scale(100..=20 * MILLI),
+        };
+        self.cluster.alarm(delay, Alarm::Ask(Box::new(Client { request, ..client })));
+    }
+
+    fn count(&mut self, reply: &Reply, must_pause: bool) {
+        let what = match reply {
+            Reply::Update(update) if !update.recomputed.is_empty() => "lost records are recomputed",
+            Reply::Update(update) => match update.status.state {
+                JobState::Paused(_) if must_pause => "a job has paused for want of machines",
+                JobState::Queued(_) => "a job is queued",
+                JobState::Cancelled => "a job is cancelled",
+                JobState::Failed(_) => "a job stops on a changed input",
+                JobState::Done(_) if self.storming => "a job ends in the storm",
+                _ => return,
+            },
+            Reply::Status(status) if !status.confirmed => "a node answers without the store",
+            Reply::Outputs(_) if self.storming => "outputs are fetched in the storm",
+            Reply::Blob(_) if !self.copies.damaged().is_empty() => "a blob is read after a disk was lost",
+            Reply::Refused(Refusal::TooLarge(_)) => "a job is refused",
+            _ => return,
+        };
+        self.cluster.chronicle.reach(what);
+    }
+}

@@ -36,7 +36,8 @@ impl Isa {
         );
         #[cfg(not(target_arch = "x86_64"))]
         let (avx2, avx512) = (false, false);
-        let levels = [(Level::Plain, true), (Level::Portable, true), (Level::Avx2, avx2), (Level::Avx512, avx2 && avx512)];
+        let levels =
+            [(Level::Plain, true), (Level::Portable, true), (Level::Avx2, avx2), (Level::Avx512, avx2 && avx512)];
         levels.into_iter().filter_map(|(level, present)| present.then_some(Isa(level))).collect()
     }
 

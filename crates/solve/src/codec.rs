@@ -1,0 +1,34 @@
+//! The bytes of records. They come from this crate and travel under checksums, so one that does not decode is a bug.
+
+use bytes::Bytes;
+use seamline_model::{Label, Rect};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("plain data encodes").into_boxed_slice().into()
+}
+
+/// The empty string is the default value.
+pub(crate) fn decode<T: DeserializeOwned + Default>(bytes: &[u8]) -> T {
+    if bytes.is_empty() { T::default() } else { postcard::from_bytes(bytes).expect("a record of this version") }
+}
+
+pub(crate) fn compress(bytes: &[u8]) -> Bytes {
+    zstd::bulk::compress(bytes, 1).expect("compression in memory").into_boxed_slice().into()
+}
+
+/// The most bytes that [`compress`] gives.
+pub(crate) fn compressed_max(bytes: usize) -> usize {
+    zstd::zstd_safe::compress_bound(bytes)
+}
+
+pub(crate) fn decompress(bytes: &[u8]) -> Vec<u8> {
+    let size = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
+    size.map_or(Vec::new(), |size| zstd::bulk::decompress(bytes, size as usize).expect("a record of this version"))
+}
+
+/// A tile's labels, row by row, from the output of its record. `None` if that is not the output of such a tile.
+pub fn decode_labels(output: &[u8], rect: Rect) -> Option<Vec<Label>> {
+    zstd::bulk::decompress(output, rect.area()).ok().filter(|labels| labels.len() == rect.area())
+}

@@ -1,0 +1,134 @@
+//! The labeling job as a [`Program`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_model::{
+    Grid, InputError, Isa, LABELS_MAX, Label, Needs, Program, Record, Round, Step, TileId, Tiling, Turn, Verdict,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::judge::{self, Judge, Tally};
+use crate::tile::{Solver, TileSolver};
+use crate::{codec, decode_labels, units};
+
+/// The most pixels in one tile.
+const TILE_PIXELS_MAX: u64 = 1 << 31;
+
+/// Everything, besides the model, that decides a labeling job's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LabelConfig {
+    /// The gap at which the job may end.
+    pub tolerance: f64,
+    /// The round after which it must.
+    pub max_rounds: u32,
+    /// The height and width of a tile, in pixels.
+    pub tile: u64,
+    /// `false` leaves the tiles unconnected. It is there to show what the multipliers are worth.
+    pub multipliers: bool,
+}
+
+impl Default for LabelConfig {
+    fn default() -> Self {
+        LabelConfig { tolerance: 0.001, max_rounds: 1000, tile: 256, multipliers: true }
+    }
+}
+
+/// A grid and the config to label it with.
+pub struct Labeling {
+    grid: Arc<dyn Grid>,
+    judge: Judge,
+    pub(crate) solver: Box<dyn Solver>,
+}
+
+impl Labeling {
+    /// Checks the config against the model, without reading any scores.
+    pub fn new(grid: Arc<dyn Grid>, config: LabelConfig) -> Result<Labeling, InputError> {
+        let invalid = |why: String| Err(InputError::Invalid(why));
+        let (name, shape, tile) = (grid.name(), grid.shape(), config.tile);
+        if !(2..=LABELS_MAX).contains(&shape.labels) {
+            return invalid(format!("{name} has {} labels; give it from 2 to {LABELS_MAX}", shape.labels));
+        }
+        if !(config.tolerance >= 0.0 && config.tolerance.is_finite()) {
+            return invalid(format!("the tolerance is {}; give a number from 0 up, such as 0.001", config.tolerance));
+        }
+        if config.max_rounds == 0 || tile == 0 {
+            return invalid("the round limit and the tile size must each be at least 1".into());
+        }
+        let Some(tiling) = Tiling::new(shape, tile) else {
+            return invalid(format!("{name} has too many tiles of {tile} pixels to number; choose larger tiles"));
+        };
+        let solver = solver(&grid, tiling, config, Isa::best());
+        Ok(Labeling { judge: Judge { config, tiling, shift: solver.shift() }, grid, solver })
+    }
+
+    /// The same job on other instructions.
+    pub fn with_isa(self, isa: Isa) -> Labeling {
+        Labeling { solver: solver(&self.grid, self.judge.tiling, self.judge.config, isa), ..self }
+    }
+
+    /// Its tiles.
+    pub fn tiling(&self) -> Tiling {
+        self.judge.tiling
+    }
+
+    /// All labels, row by row, from every tile's output. For grids that fit in memory.
+    pub fn assemble(&self, outputs: &[Bytes]) -> Vec<Label> {
+        let shape = self.tiling().shape();
+        let mut all = vec![0; shape.pixels() as usize];
+        for (tile, output) in outputs.iter().enumerate() {
+            let rect = self.tiling().rect(TileId(tile as u32));
+            let labels = decode_labels(output, rect).expect("an output of this job");
+            for (y, row) in (rect.top..).zip(labels.chunks_exact(rect.width)) {
+                all[(y * shape.width + rect.left) as usize..][..rect.width].copy_from_slice(row);
+            }
+        }
+        all
+    }
+}
+
+fn solver(grid: &Arc<dyn Grid>, tiling: Tiling, config: LabelConfig, isa: Isa) -> Box<dyn Solver> {
+    if units::fits_narrow(&**grid) {
+        Box::new(TileSolver::<u16>::new(grid.clone(), tiling, config, isa))
+    } else {
+        Box::new(TileSolver::<u32>::new(grid.clone(), tiling, config, isa))
+    }
+}
+
+impl Program for Labeling {
+    fn tiles(&self) -> u32 {
+        self.tiling().tiles()
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.tiling().neighbours(tile).map(|(_, other)| other).collect()
+    }
+
+    fn lag(&self) -> Round {
+        judge::LAG
+    }
+
+    fn needs(&self) -> Needs {
+        self.solver.needs()
+    }
+
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        let pixels = self.tiling().rect(turn.tile).area() as u64;
+        if pixels > TILE_PIXELS_MAX {
+            return Err(InputError::Invalid(format!("a tile of {pixels} pixels is too large; choose smaller tiles")));
+        }
+        self.solver.advance(turn, None)
+    }
+
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        codec::encode(&self.solver.tally(tile, record, inbox))
+    }
+
+    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
+        codec::encode(&codec::decode::<Tally>(left).merge(codec::decode(right)))
+    }
+
+    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
+        self.judge.verdict(round, codec::decode(memo), codec::decode(tally))
+    }
+}

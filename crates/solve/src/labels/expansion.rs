@@ -1,0 +1,104 @@
+//! Expansion moves (Boykov, Veksler and Zabih 2001), for where rounding is poor: blanks, ties and strong coupling.
+//!
+//! Each pixel of an area keeps its label or takes one label `t`, and a minimum cut finds the best such choice. An edge
+//! with the charges `A` (both keep), `B` (the second takes), `C` (the first takes) and `D` (both take) is
+//!
+//! ```text
+//! A  +  (C - A - h) [first takes]  +  (D - C + h) [second takes]
+//!    +  (B + C - A - D - h) [only the second takes]  +  h [only the first takes]
+//! ```
+//!
+//! for any `h`; half of `B + C - A - D` keeps even areas free of flow. Where a table makes that negative it is raised
+//! to 0, and so the result is only a proposal, to be fused with the labeling.
+
+use seamline_model::{LABELS_MAX, Label};
+
+use super::cut::Cut;
+use crate::sheet::Sheet;
+use crate::simd::Word;
+
+impl<W: Word> Sheet<'_, W> {
+    /// Tries each label that is in use near the `troubled` blocks, or is in use there in `rival`. Returns the gain.
+    pub fn expand(&self, labels: &mut [Label], rival: &[Label], troubled: &[bool]) -> i64 {
+        let near = |index, set: &[bool]| self.around(index).any(|other| set[other]);
+        let blocks = || 0..self.blocks.len();
+        let in_use: Vec<[bool; LABELS_MAX]> = blocks().map(|index| self.in_use(index, labels, rival)).collect();
+        let (mut cut, mut gain) = (Cut::new(labels.len()), 0);
+        for label in (0..self.units.labels).map(|label| label as Label) {
+            let has_label: Vec<bool> = in_use.iter().map(|in_use| in_use[label as usize]).collect();
+            let mut area: Vec<bool> = blocks().map(|index| near(index, &has_label) && near(index, troubled)).collect();
+            // A label that reaches a blank area may fill any of it.
+            let mut waiting: Vec<usize> = blocks().filter(|&index| area[index]).collect();
+            while let Some(index) = waiting.pop() {
+                for other in self.around(index) {
+                    if (self.blocks[index].is_blank || self.blocks[other].is_blank) && !area[other] {
+                        area[other] = true;
+                        waiting.push(other);
+                    }
+                }
+            }
+            if area.contains(&true) {
+                gain += self.expand_label(labels, label, &area, &mut cut);
+            }
+        }
+        gain
+    }
+
+    fn pixels_of(&self, index: usize) -> impl Iterator<Item = (usize, usize)> {
+        let block = &self.blocks[index];
+        (block.top..block.top + block.height).flat_map(|y| (block.left..block.left + block.width).map(move |x| (y, x)))
+    }
+
+    fn in_use(&self, index: usize, labels: &[Label], rival: &[Label]) -> [bool; LABELS_MAX] {
+        let (block, mut in_use) = (&self.blocks[index], [false; LABELS_MAX]);
+        for pixel in self.pixels_of(index).map(|(y, x)| y * self.rect.width + x) {
+            in_use[labels[pixel] as usize] = true;
+            in_use[rival[pixel] as usize] = true;
+        }
+        for rim in block.rims.iter().flatten() {
+            for steering in rim.steering.chunks_exact(block.vectors()) {
+                let steered = steering.as_flattened().iter().zip(block.palette.singles());
+                steered.min().into_iter().for_each(|(_, &label)| in_use[label as usize] = true);
+            }
+        }
+        in_use
+    }
+
+    fn expand_label(&self, labels: &mut [Label], label: Label, area: &[bool], cut: &mut Cut) -> i64 {
+        let width = self.rect.width;
+        cut.clear();
+        for (y, x) in (0..area.len()).filter(|&index| area[index]).flat_map(|index| self.pixels_of(index)) {
+            let old = labels[y * width + x];
+            if old != label
+                && let (Some(keep), Some(take)) = (self.steered_cost((y, x), old), self.steered_cost((y, x), label))
+            {
+                cut.add_node(y * width + x, take - keep);
+            }
+        }
+        for node in 0..cut.nodes() {
+            let pixel = cut.pixel(node);
+            for (side, link) in self.links(self.place(pixel)).into_iter().enumerate() {
+                let (own, theirs) = (labels[pixel], labels[link.other]);
+                let (a, c) = (self.charge(link, own, theirs), self.charge(link, label, theirs));
+                match cut.node(link.other).filter(|_| link.other != pixel) {
+                    None => cut.add_cost(node, c - a),
+                    Some(other) if link.is_first => {
+                        let (b, d) = (self.charge(link, own, label), self.charge(link, label, label));
+                        let both = (b + c - a - d).max(0);
+                        cut.add_cost(node, c - a - both / 2);
+                        cut.add_cost(other, d - c + both / 2);
+                        cut.add_edge(node, side, other, both - both / 2, both / 2);
+                    }
+                    Some(_) => {}
+                }
+            }
+        }
+        let mut takers = cut.solve().peekable();
+        if takers.peek().is_none() {
+            return 0;
+        }
+        let mut proposal = labels.to_vec();
+        takers.for_each(|pixel| proposal[pixel] = label);
+        self.fuse(labels, &proposal)
+    }
+}

@@ -1,0 +1,129 @@
+//! Moves that improve a sheet's labeling. Each lowers the *steered energy*: the energy inside the sheet, plus the
+//! steering of its border pixels. A pixel only ever takes a label that has a lane of its own in its block.
+
+mod cut;
+mod expansion;
+
+use seamline_model::{Label, Side};
+
+use crate::sheet::Sheet;
+use crate::simd::{LANES, Word};
+
+/// One of a pixel's edges inside the sheet.
+#[derive(Clone, Copy)]
+struct Link<W> {
+    other: usize,
+    strength: W,
+    is_first: bool,
+}
+
+/// Pixels are numbered row by row.
+impl<W: Word> Sheet<'_, W> {
+    /// A pixel's cost and steering for a label, if it may take it.
+    #[inline(always)]
+    fn steered_cost(&self, (y, x): (usize, usize), label: Label) -> Option<i64> {
+        let (block, pixel) = self.locate((y, x));
+        let mut cost = i64::from(block.cost(pixel, label)?) << self.units.shift;
+        let is_outer = [x == 0, y == 0, x + 1 == self.rect.width, y + 1 == self.rect.height];
+        if is_outer.contains(&true) {
+            for side in Side::ALL.into_iter().filter(|&side| is_outer[side as usize]) {
+                let along = if side.is_upright() { pixel.0 } else { pixel.1 };
+                let lane = along * block.vectors() * LANES + block.palette.lane(label);
+                cost += block.rims[side as usize].as_ref().map_or(0, |rim| rim.steering.as_flattened()[lane].wide());
+            }
+        }
+        Some(cost)
+    }
+
+    /// By [`Side`]. Where the sheet ends, the link leads back to the pixel with strength 0.
+    #[inline(always)]
+    fn links(&self, (y, x): (usize, usize)) -> [Link<W>; 4] {
+        let ((block, pixel), width) = (self.locate((y, x)), self.rect.width);
+        let here = y * width + x;
+        let link = |side: Side, is_inner: bool, other: usize| Link {
+            other: if is_inner { other } else { here },
+            strength: if is_inner { block.strength(pixel, side) } else { W::ZERO },
+            is_first: side.is_first(),
+        };
+        [
+            link(Side::Left, x > 0, here.wrapping_sub(1)),
+            link(Side::Top, y > 0, here.wrapping_sub(width)),
+            link(Side::Right, x + 1 < width, here + 1),
+            link(Side::Bottom, y + 1 < self.rect.height, here + width),
+        ]
+    }
+
+    #[inline(always)]
+    fn charge(&self, link: Link<W>, own: Label, other: Label) -> i64 {
+        let (first, second) = if link.is_first { (own, other) } else { (other, own) };
+        self.units.penalty.charge(link.strength, first, second)
+    }
+
+    #[inline(always)]
+    fn place(&self, pixel: usize) -> (usize, usize) {
+        ((pixel as u32 / self.rect.width as u32) as usize, (pixel as u32 % self.rect.width as u32) as usize)
+    }
+
+    /// Lets each pixel take a neighbour's label, until none gains by it.
+    pub fn polish(&self, labels: &mut [Label]) {
+        let width = self.rect.width;
+        let differs = |p: usize, q: usize| labels.get(q).is_some_and(|&other| other != labels[p]);
+        let is_edge = |&p: &usize| {
+            differs(p, p + 1)
+                | differs(p, p + width)
+                | differs(p, p.wrapping_sub(1))
+                | differs(p, p.wrapping_sub(width))
+        };
+        let mut waiting: Vec<usize> = (0..labels.len()).filter(is_edge).collect();
+        while let Some(pixel) = waiting.pop() {
+            let place = self.place(pixel);
+            let links = self.links(place);
+            let energy = |label| {
+                let edges = links.iter().map(|&link| self.charge(link, label, labels[link.other]));
+                self.steered_cost(place, label).map_or(i64::MAX, |cost| cost + edges.sum::<i64>())
+            };
+            let rivals = links.iter().map(|link| labels[link.other]).filter(|&label| label != labels[pixel]);
+            if let Some((least, label)) = rivals.map(|label| (energy(label), label)).min()
+                && least < energy(labels[pixel])
+            {
+                labels[pixel] = label;
+                waiting.extend(links.map(|link| link.other));
+            }
+        }
+    }
+
+    /// Takes from `proposal` each connected area in which it differs from `labels` and is better. Returns the gain.
+    pub fn fuse(&self, labels: &mut [Label], proposal: &[Label]) -> i64 {
+        let (mut is_seen, mut area, mut total) = (vec![false; labels.len()], Vec::new(), 0);
+        for start in 0..labels.len() {
+            if labels[start] == proposal[start] || is_seen[start] {
+                continue;
+            }
+            area.clear();
+            area.push(start);
+            is_seen[start] = true;
+            let (mut gain, mut next) = (0, 0);
+            while let Some(&pixel) = area.get(next) {
+                let (place, old, new) = (self.place(pixel), labels[pixel], proposal[pixel]);
+                let cost = |label| self.steered_cost(place, label).expect("a label in use has its own lane");
+                gain += cost(old) - cost(new);
+                for link in self.links(place) {
+                    let is_inside = labels[link.other] != proposal[link.other];
+                    if link.is_first || !is_inside {
+                        gain +=
+                            self.charge(link, old, labels[link.other]) - self.charge(link, new, proposal[link.other]);
+                    }
+                    if is_inside && !std::mem::replace(&mut is_seen[link.other], true) {
+                        area.push(link.other);
+                    }
+                }
+                next += 1;
+            }
+            if gain > 0 {
+                area.iter().for_each(|&pixel| labels[pixel] = proposal[pixel]);
+                total += gain;
+            }
+        }
+        total
+    }
+}

@@ -1,0 +1,57 @@
+//! Round 0: a first guess at each seam's multipliers, from a narrow strip that lies over it.
+//!
+//! The influence of noise reaches a few pixels, so the strip's middle edges see nearly what they would in the whole
+//! model. Of the multipliers that their two last messages allow, the guess is the one half-way.
+
+use seamline_model::{Grid, InputError, Rect, Side};
+
+use crate::penalty::{Way, level};
+use crate::seam::Border;
+use crate::sheet::{EDGE, Loader, Prior};
+use crate::simd::{Lanes, Vector, Word, vectorised};
+use crate::units::Units;
+
+/// The offers `a'` for the seam to the right of a tile or below it, and the seam's strengths.
+pub(crate) fn guess<W: Word>(
+    grid: &dyn Grid,
+    units: &Units<W>,
+    tile: Rect,
+    side: Side,
+) -> Result<(Border, Vec<Lanes<W>>), InputError> {
+    let reach = (crate::knob("REACH", (EDGE / 2) as f64) as usize).min(if side.is_upright() {
+        tile.width
+    } else {
+        tile.height
+    });
+    let strip = match side.is_upright() {
+        true => Rect { left: tile.right() - reach as u64, width: 2 * reach, ..tile },
+        false => Rect { top: tile.bottom() - reach as u64, height: 2 * reach, ..tile },
+    };
+    let strip = strip.intersection(grid.shape().rect()).expect("the strip overlaps its tile");
+    let (mut sheet, _) = Loader::new(grid, units, strip, &[const { None }; 4]).load(Prior::default())?;
+    let middle: Vec<_> =
+        sheet.along(side).map(|(y, x)| if side.is_upright() { (y, reach - 1) } else { (reach - 1, x) }).collect();
+
+    for _ in 1..crate::knob("STRIP", 6.) as usize {
+        sheet.sweep();
+    }
+    sheet.pass_forward();
+    let mut offers = sheet.messages(middle.iter().copied(), side);
+    sheet.pass_backward();
+    let backward = sheet.messages(middle.iter().copied(), side);
+
+    let strengths = sheet.strengths(middle.into_iter(), side);
+    let n = units.vectors();
+    vectorised!(units.isa, S => for ((offer, backward), &strength) in
+        offers.chunks_exact_mut(n).zip(backward.chunks_exact(n)).zip(&strengths)
+    {
+        let cap = units.penalty.cap(W::of(strength));
+        units.penalty.complement::<S>(Way::Backward, W::of(strength), offer);
+        for (offer, backward) in offer.iter_mut().zip(backward) {
+            *offer = W::In::<S>::splat(cap).sub(W::In::<S>::load(offer).add(Vector::load(backward)).half()).lanes();
+        }
+        offer.as_flattened_mut()[units.labels..].fill(cap);
+        level::<S, W>(offer, cap);
+    });
+    Ok((Border { strengths, ..Border::default() }, offers))
+}

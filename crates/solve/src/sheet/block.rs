@@ -1,0 +1,167 @@
+//! Up to 16 x 16 pixels that share a palette, with one message on each edge that touches them.
+
+use seamline_model::{Label, Side};
+
+use super::palette::{Palette, Translation};
+use crate::penalty::{Penalty, Way};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word};
+
+/// The edges of a block that run one way, laid out as in a [`Patch`](seamline_model::Patch).
+pub(crate) struct Edges<W> {
+    pub strengths: Vec<W>,
+    /// `[edge][vector]`. Between sweeps, an inner edge holds its message to its first pixel.
+    pub messages: Vec<Lanes<W>>,
+}
+
+/// A block's part of a seam, `[edge][vector]` in its own lanes.
+pub(crate) struct Rim<W> {
+    /// The multipliers that the round began with.
+    pub multipliers: Vec<Lanes<W>>,
+    /// What a labeling is charged for the world beyond the seam.
+    pub steering: Vec<Lanes<W>>,
+    /// What the last sweep offered to the seam.
+    pub offers: Vec<Lanes<W>>,
+}
+
+pub(crate) struct Block<W> {
+    /// The first row within the sheet.
+    pub top: usize,
+    /// The first column within the sheet.
+    pub left: usize,
+    pub height: usize,
+    pub width: usize,
+    pub palette: Palette,
+    /// `[pixel][vector]`, exact, in the model's units.
+    pub costs: Vec<Lanes<u16>>,
+    /// Those that run across, then those that run down.
+    pub edges: [Edges<W>; 2],
+    /// By [`Side`].
+    pub rims: [Option<Rim<W>>; 4],
+    /// This block's term of the lower bound, after a sweep.
+    pub bound: i64,
+    pub is_blank: bool,
+}
+
+/// The index into [`Block::edges`] of the edges that cross a side.
+#[inline(always)]
+pub(crate) fn axis(side: Side) -> usize {
+    usize::from(!side.is_upright())
+}
+
+/// The way of a message that leaves through a side.
+#[inline(always)]
+pub(crate) fn way_out(side: Side) -> Way {
+    if side.is_first() { Way::Forward } else { Way::Backward }
+}
+
+impl<W: Word> Block<W> {
+    #[inline(always)]
+    pub fn vectors(&self) -> usize {
+        self.palette.vectors()
+    }
+
+    /// The number of edges that cross a side.
+    #[inline(always)]
+    pub fn length(&self, side: Side) -> usize {
+        if side.is_upright() { self.height } else { self.width }
+    }
+
+    /// Where the block's side begins along the sheet's.
+    #[inline(always)]
+    pub fn offset(&self, side: Side) -> usize {
+        if side.is_upright() { self.top } else { self.left }
+    }
+
+    /// The `i`th pixel along a side.
+    #[inline(always)]
+    pub fn pixel_along(&self, side: Side, i: usize) -> (usize, usize) {
+        match side {
+            Side::Left => (i, 0),
+            Side::Top => (0, i),
+            Side::Right => (i, self.width - 1),
+            Side::Bottom => (self.height - 1, i),
+        }
+    }
+
+    /// The edge on one side of a pixel.
+    #[inline(always)]
+    pub fn edge(&self, (y, x): (usize, usize), side: Side) -> usize {
+        match side {
+            Side::Left => y * (self.width + 1) + x,
+            Side::Top => y * self.width + x,
+            Side::Right => y * (self.width + 1) + x + 1,
+            Side::Bottom => (y + 1) * self.width + x,
+        }
+    }
+
+    #[inline(always)]
+    pub fn strength(&self, pixel: (usize, usize), side: Side) -> W {
+        self.edges[axis(side)].strengths[self.edge(pixel, side)]
+    }
+
+    #[inline(always)]
+    pub fn message(&self, pixel: (usize, usize), side: Side) -> &[Lanes<W>] {
+        &self.edges[axis(side)].messages[self.edge(pixel, side) * self.vectors()..][..self.vectors()]
+    }
+
+    #[inline(always)]
+    pub fn message_mut(&mut self, pixel: (usize, usize), side: Side) -> &mut [Lanes<W>] {
+        let (edge, n) = (self.edge(pixel, side), self.vectors());
+        &mut self.edges[axis(side)].messages[edge * n..][..n]
+    }
+
+    /// A pixel's exact cost for a label, unless that is lumped with the rest.
+    #[inline(always)]
+    pub fn cost(&self, (y, x): (usize, usize), label: Label) -> Option<u16> {
+        let lane = self.palette.own_lane(label)?;
+        Some(self.costs.as_flattened()[(y * self.width + x) * self.vectors() * LANES + lane])
+    }
+
+    /// Takes back what the last sweep offered to the seams.
+    #[inline(always)]
+    pub fn take_back_offers(&mut self) {
+        for side in Side::ALL {
+            let Some(rim) = self.rims[side as usize].take() else { continue };
+            for (i, multiplier) in rim.multipliers.chunks_exact(self.vectors()).enumerate() {
+                self.message_mut(self.pixel_along(side, i), side).copy_from_slice(multiplier);
+            }
+            self.rims[side as usize] = Some(rim);
+        }
+    }
+
+    /// Leaves the offers that a pass made through `side` with the seam, if there is one.
+    ///
+    /// A pass that is still to come must see them gone. It is told `cap - offer`, and the returned constant undoes
+    /// the caps.
+    #[inline(always)]
+    pub fn offer_to_seam<S: Simd>(&mut self, side: Side, penalty: &Penalty<W>) -> i64 {
+        let Some(mut rim) = self.rims[side as usize].take() else { return 0 };
+        let mut caps = 0;
+        for (i, offer) in rim.offers.chunks_exact_mut(self.vectors()).enumerate() {
+            let pixel = self.pixel_along(side, i);
+            let cap = penalty.cap(self.strength(pixel, side));
+            for (offer, message) in offer.iter_mut().zip(self.message_mut(pixel, side)) {
+                *offer = *message;
+                *message = W::In::<S>::splat(cap).sub(Vector::load(offer)).lanes();
+            }
+            caps += cap.wide();
+        }
+        self.rims[side as usize] = Some(rim);
+        -caps
+    }
+
+    /// Sends the offers that a pass made through `side` to the block there. Returns the constants taken off.
+    #[inline(always)]
+    pub fn send_to<S: Simd>(&mut self, side: Side, receiver: &mut Block<W>, penalty: &Penalty<W>) -> i64 {
+        let translation = Translation::new(&self.palette, &receiver.palette);
+        let mut constants = 0;
+        for i in 0..self.length(side) {
+            let (pixel, other) = (self.pixel_along(side, i), receiver.pixel_along(side.opposite(), i));
+            let strength = self.strength(pixel, side);
+            let offer = self.message_mut(pixel, side);
+            constants += penalty.send::<S>(way_out(side), strength, offer).wide();
+            translation.apply::<S>(offer, penalty.cap(strength), receiver.message_mut(other, side.opposite()));
+        }
+        constants
+    }
+}

@@ -1,0 +1,204 @@
+//! Builds a sheet from the model, a few blocks at a time, so that dense scores never leave the cache.
+
+use std::hash::Hasher;
+
+use seamline_model::{Grid, InputError, Label, Patch, Rect, Side};
+use twox_hash::XxHash3_64;
+
+use super::block::{Block, Edges, Rim, axis};
+use super::keep::KeptBlock;
+use super::palette::{Palette, Translation};
+use super::survey::{Scores, Survey};
+use super::{Beyond, EDGE, Sheet};
+use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
+use crate::units::Units;
+
+/// The blocks in one read of the model.
+pub(crate) const BLOCKS_IN_PATCH: usize = 8;
+
+/// What a tile brings from its last round.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Prior<'a> {
+    /// What [`Sheet::keep`] gave.
+    pub state: &'a [u8],
+    pub labels: Option<&'a [Label]>,
+}
+
+pub(crate) struct Loader<'a, W> {
+    grid: &'a dyn Grid,
+    units: &'a Units<W>,
+    rect: Rect,
+    /// By [`Side`]. The edges that cross a side with nothing beyond it are left out of the sheet.
+    beyond: &'a [Option<Beyond<W>>; 4],
+    patch: Patch,
+    /// The part of the sheet that is in `patch`.
+    part: Rect,
+    survey: Survey,
+}
+
+impl<'a, W: Word> Loader<'a, W> {
+    pub fn new(grid: &'a dyn Grid, units: &'a Units<W>, rect: Rect, beyond: &'a [Option<Beyond<W>>; 4]) -> Self {
+        let survey = Survey::new(units.labels, rect.area());
+        Loader { grid, units, rect, beyond, patch: Patch::default(), part: Rect::default(), survey }
+    }
+
+    /// The sheet, and a digest of what was read if that could ever change.
+    pub fn load(&mut self, prior: Prior<'_>) -> Result<(Sheet<'a, W>, u64), InputError> {
+        let mut sheet = Sheet { units: self.units, rect: self.rect, blocks: Vec::new(), ceiling: 0 };
+        let (mut state, mut digest) = (prior.state, XxHash3_64::new());
+        let columns = sheet.columns().min(BLOCKS_IN_PATCH);
+        let whole = Rect { top: 0, left: 0, ..self.rect };
+        for part in pieces(whole, BLOCKS_IN_PATCH / columns * EDGE, columns * EDGE) {
+            self.read(part)?;
+            if self.grid.can_change() {
+                digest.write(bytemuck::cast_slice(&self.patch.scores));
+                digest.write(bytemuck::cast_slice(&self.patch.across));
+                digest.write(bytemuck::cast_slice(&self.patch.along));
+            }
+            vectorised!(self.units.isa, S => for place in pieces(part, EDGE, EDGE) {
+                let kept = KeptBlock::next(&mut state);
+                let (mut block, ceiling) = self.block::<S>(place, kept.as_ref().map(|kept| kept.singles), prior.labels, 0);
+                if let Some(kept) = kept {
+                    kept.restore(&mut block);
+                }
+                sheet.blocks.push(block);
+                sheet.ceiling += ceiling;
+            });
+        }
+        Ok((sheet, digest.finish()))
+    }
+
+    /// Gives a block twice the lanes or more, first for the labels that are in use around it.
+    ///
+    /// A new lane starts with the rest lane's messages and costs at least as much, so the bound can only rise.
+    pub fn widen(&mut self, sheet: &mut Sheet<'_, W>, index: usize, labels: &[Label]) -> Result<(), InputError> {
+        let old = &sheet.blocks[index];
+        let place = Rect { top: old.top as u64, left: old.left as u64, height: old.height, width: old.width };
+        self.read(place)?;
+        vectorised!(self.units.isa, S => {
+            let old = &sheet.blocks[index];
+            let (mut block, _) = self.block::<S>(place, Some(old.palette.singles()), Some(labels), 2 * old.vectors() * LANES);
+            let (translation, n) = (Translation::new(&old.palette, &block.palette), block.vectors());
+            for (new, edges) in block.edges.iter_mut().zip(&old.edges) {
+                let pairs = new.messages.chunks_exact_mut(n).zip(edges.messages.chunks_exact(old.vectors()));
+                for ((new, old), &strength) in pairs.zip(&edges.strengths) {
+                    translation.apply::<S>(old, self.units.penalty.cap(strength), new);
+                }
+            }
+            sheet.blocks[index] = block;
+        });
+        Ok(())
+    }
+
+    fn read(&mut self, part: Rect) -> Result<(), InputError> {
+        self.part = part;
+        self.grid
+            .read(Rect { top: self.rect.top + part.top, left: self.rect.left + part.left, ..part }, &mut self.patch)?;
+        self.patch.scores.extend([0; LANES]);
+        Ok(())
+    }
+
+    /// A block with empty messages, and its part of the ceiling. With `lanes_min` 0, `singles` is the whole palette.
+    #[inline(always)]
+    fn block<S: Simd>(
+        &mut self,
+        place: Rect,
+        singles: Option<&[Label]>,
+        labels: Option<&[Label]>,
+        lanes_min: usize,
+    ) -> (Block<W>, i64) {
+        let (units, Rect { height, width, .. }) = (self.units, place);
+        let (y, x) = ((place.top - self.part.top) as usize, (place.left - self.part.left) as usize);
+        let across = window(&self.patch.across, self.part.width + 1, (y, x), (height, width + 1));
+        let down = window(&self.patch.along, self.part.width, (y, x), (height + 1, width));
+        let own = across.chunks_exact(width + 1).flat_map(|row| &row[1..]).chain(&down[width..]);
+        let own_strength: u64 = own.map(|&strength| u64::from(strength)).sum();
+        let strength = across.iter().chain(&down).map(|&strength| u64::from(strength)).sum::<u64>();
+        let edges = across.iter().chain(&down).filter(|&&strength| strength > 0).count().max(1) as u64;
+        let cap = strength.div_ceil(edges) as u32 * units.penalty.step * units.penalty.largest.get();
+
+        let stride = self.part.width * units.labels;
+        let words = bytemuck::cast_slice(&self.patch.scores[y * stride + x * units.labels..]);
+        self.survey.read::<S>(Scores { words, stride, height, width, labels: units.labels }, cap);
+        let is_blank = self.survey.is_blank();
+        let (palette, costs) = match singles {
+            Some(singles) if lanes_min == 0 => self.survey.costs::<S>(Palette::new(singles.to_vec(), units.labels)),
+            _ if is_blank || !units.penalty.is_potts() => self.survey.costs::<S>(Palette::whole(units.labels)),
+            _ => self.survey.choose::<S>(&self.required(place, singles, labels), lanes_min),
+        };
+
+        let edges = [across, down].map(|strengths| Edges {
+            messages: vec![[W::ZERO; LANES]; strengths.len() * palette.vectors()],
+            strengths: strengths.into_iter().map(|strength| units.strength(strength)).collect(),
+        });
+        let (top, left, rims) = (place.top as usize, place.left as usize, Default::default());
+        let mut block = Block { top, left, height, width, palette, costs, edges, rims, bound: 0, is_blank };
+        for side in Side::ALL.into_iter().filter(|&side| self.is_outer(place, side)) {
+            self.attach::<S>(&mut block, side);
+        }
+        (block, self.survey.ceiling - (own_strength * u64::from(units.penalty.floor)) as i64)
+    }
+
+    /// The labels that a block's palette must have: those that it had, and those in use in it and right beside it.
+    fn required(&self, place: Rect, singles: Option<&[Label]>, labels: Option<&[Label]>) -> Vec<Label> {
+        let mut required = singles.unwrap_or_default().to_vec();
+        let Some(labels) = labels else { return required };
+        let (top, left) = (place.top as usize, place.left as usize);
+        let columns = left.saturating_sub(1)..self.rect.width.min(left + place.width + 1);
+        for y in top.saturating_sub(1)..self.rect.height.min(top + place.height + 1) {
+            required.extend(&labels[y * self.rect.width..][columns.clone()]);
+        }
+        for side in Side::ALL.into_iter().filter(|&side| self.is_outer(place, side)) {
+            let along = if side.is_upright() { top..top + place.height } else { left..left + place.width };
+            required
+                .extend(self.beyond[side as usize].as_ref().and_then(|beyond| beyond.labels.get(along)).unwrap_or(&[]));
+        }
+        required
+    }
+
+    fn is_outer(&self, place: Rect, side: Side) -> bool {
+        match side {
+            Side::Left => place.left == 0,
+            Side::Top => place.top == 0,
+            Side::Right => place.right() == self.rect.width as u64,
+            Side::Bottom => place.bottom() == self.rect.height as u64,
+        }
+    }
+
+    /// Joins an outer side of a block to what lies beyond it.
+    #[inline(always)]
+    fn attach<S: Simd>(&self, block: &mut Block<W>, side: Side) {
+        let Some(beyond) = &self.beyond[side as usize] else {
+            for i in 0..block.length(side) {
+                let edge = block.edge(block.pixel_along(side, i), side);
+                block.edges[axis(side)].strengths[edge] = W::ZERO;
+            }
+            return;
+        };
+        let (n, all) = (block.vectors(), self.units.vectors());
+        let translation = Translation::new(&Palette::whole(self.units.labels), &block.palette);
+        let mut own: [Vec<Lanes<W>>; 3] = std::array::from_fn(|_| vec![[W::ZERO; LANES]; block.length(side) * n]);
+        for (own, theirs) in own.iter_mut().zip([&beyond.multipliers, &beyond.steering]) {
+            for (own, theirs) in own.chunks_exact_mut(n).zip(theirs[block.offset(side) * all..].chunks_exact(all)) {
+                translation.apply::<S>(theirs, W::ZERO, own);
+            }
+        }
+        let [multipliers, steering, offers] = own;
+        block.rims[side as usize] = Some(Rim { multipliers, steering, offers });
+    }
+}
+
+/// Cuts a rectangle into pieces of at most `height` x `width`, row by row.
+fn pieces(rect: Rect, height: usize, width: usize) -> impl Iterator<Item = Rect> {
+    let row = move |top| (rect.left..rect.right()).step_by(width).map(move |left| Rect { top, left, height, width });
+    (rect.top..rect.bottom()).step_by(height).flat_map(row).filter_map(move |piece| piece.intersection(rect))
+}
+
+#[inline(always)]
+fn window(array: &[u32], stride: usize, (y, x): (usize, usize), (height, width): (usize, usize)) -> Vec<u32> {
+    let mut window = Vec::with_capacity(height * width);
+    for row in y..y + height {
+        window.extend_from_slice(&array[row * stride + x..][..width]);
+    }
+    window
+}

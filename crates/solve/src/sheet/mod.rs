@@ -1,0 +1,169 @@
+//! A rectangle of the model in memory, as blocks, and message passing over it.
+//!
+//! A sheet owns the edges inside it. To each edge of a seam it makes an *offer* `a`: a vector over its own pixel's
+//! labels that it takes off that pixel and leaves with the edge. After a sweep, [`Sheet::bound`] is at most
+//!
+//! ```text
+//! energy inside the sheet(x)  -  sum over seam edges of a(x at the edge)        for every labeling x
+//! ```
+
+mod block;
+mod keep;
+mod load;
+mod palette;
+mod pass;
+mod rounding;
+mod slack;
+mod survey;
+
+use seamline_model::{Label, Rect, Side};
+
+use crate::penalty::Way;
+use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
+use crate::units::Units;
+pub(crate) use block::{Block, way_out};
+pub(crate) use load::{BLOCKS_IN_PATCH, Loader, Prior};
+use palette::Palette;
+pub(crate) use slack::Slack;
+
+/// The height and width of a block.
+pub(crate) const EDGE: usize = 16;
+
+/// What a round knows of the world beyond one side, `[edge][vector]` over all labels.
+pub(crate) struct Beyond<W> {
+    /// The Lagrange multipliers: what each border pixel adds to its costs.
+    pub multipliers: Vec<Lanes<W>>,
+    /// What a labeling is charged for each label of each border pixel.
+    pub steering: Vec<Lanes<W>>,
+    /// The neighbour's labels along the seam; none before its first labeling.
+    pub labels: Vec<Label>,
+}
+
+pub(crate) struct Sheet<'a, W> {
+    pub units: &'a Units<W>,
+    pub rect: Rect,
+    /// Row by row.
+    pub blocks: Vec<Block<W>>,
+    /// The sum of the maxima of the pixels and of the edges to their right and below, in the model's units.
+    pub ceiling: i64,
+}
+
+impl<W: Word> Sheet<'_, W> {
+    /// Blocks in a row.
+    pub fn columns(&self) -> usize {
+        self.rect.width.div_ceil(EDGE)
+    }
+
+    /// The block on one side of another.
+    #[inline(always)]
+    pub fn beside(&self, index: usize, side: Side) -> Option<usize> {
+        let block = &self.blocks[index];
+        match side {
+            Side::Left => (block.left > 0).then(|| index - 1),
+            Side::Top => (block.top > 0).then(|| index - self.columns()),
+            Side::Right => (block.left + block.width < self.rect.width).then(|| index + 1),
+            Side::Bottom => (block.top + block.height < self.rect.height).then(|| index + self.columns()),
+        }
+    }
+
+    /// A block and the eight around it.
+    pub fn around(&self, index: usize) -> impl Iterator<Item = usize> {
+        let three =
+            move |index, a, b| [self.beside(index, a), Some(index), self.beside(index, b)].into_iter().flatten();
+        three(index, Side::Top, Side::Bottom).flat_map(move |index| three(index, Side::Left, Side::Right))
+    }
+
+    /// The block of a pixel, and the pixel's place in it.
+    #[inline(always)]
+    pub fn locate(&self, (y, x): (usize, usize)) -> (&Block<W>, (usize, usize)) {
+        (&self.blocks[y / EDGE * self.columns() + x / EDGE], (y % EDGE, x % EDGE))
+    }
+
+    /// The pixels along a side.
+    pub fn along(&self, side: Side) -> impl Iterator<Item = (usize, usize)> + use<W> {
+        let Rect { height, width, .. } = self.rect;
+        (0..if side.is_upright() { height } else { width }).map(move |i| match side {
+            Side::Left => (i, 0),
+            Side::Top => (0, i),
+            Side::Right => (i, width - 1),
+            Side::Bottom => (height - 1, i),
+        })
+    }
+
+    /// The lower bound that the last sweep reached.
+    pub fn bound(&self) -> i64 {
+        self.blocks.iter().map(|block| block.bound).sum()
+    }
+
+    /// One pass forward and one back.
+    pub fn sweep(&mut self) {
+        self.pass_forward();
+        self.pass_backward();
+    }
+
+    /// The first half of a sweep. It leaves each inner edge with its message to its second pixel.
+    pub fn pass_forward(&mut self) {
+        vectorised!(self.units.isa, S => for index in 0..self.blocks.len() {
+            self.blocks[index].take_back_offers();
+            pass::pass::<S, W>(&mut self.blocks[index], self.units, Way::Forward);
+            let (_, seams) = self.hand_over::<S>(index, Way::Forward);
+            self.blocks[index].bound = seams;
+        })
+    }
+
+    /// The second half of a sweep.
+    pub fn pass_backward(&mut self) {
+        vectorised!(self.units.isa, S => for index in (0..self.blocks.len()).rev() {
+            let inside = pass::pass::<S, W>(&mut self.blocks[index], self.units, Way::Backward);
+            let (sent, _) = self.hand_over::<S>(index, Way::Backward);
+            self.blocks[index].bound += inside + sent;
+        })
+    }
+
+    /// Passes on what a block's pass left on the sides ahead. Returns the constants of blocks and of seams.
+    #[inline(always)]
+    fn hand_over<S: Simd>(&mut self, index: usize, way: Way) -> (i64, i64) {
+        let (mut sent, mut seams) = (0, 0);
+        for side in pass::ahead(way) {
+            if let Some(other) = self.beside(index, side) {
+                let [block, other] = self.blocks.get_disjoint_mut([index, other]).expect("two blocks");
+                sent += block.send_to::<S>(side, other, &self.units.penalty);
+            } else {
+                seams += self.blocks[index].offer_to_seam::<S>(side, &self.units.penalty);
+            }
+        }
+        (sent, seams)
+    }
+
+    /// The strengths on one side of some pixels.
+    pub fn strengths(&self, pixels: impl Iterator<Item = (usize, usize)>, side: Side) -> Vec<u32> {
+        pixels.map(|pixel| self.locate(pixel)).map(|(block, pixel)| block.strength(pixel, side).get()).collect()
+    }
+
+    /// `[edge][vector]` over all labels: the messages on one side of some pixels.
+    pub fn messages(&self, pixels: impl Iterator<Item = (usize, usize)>, side: Side) -> Vec<Lanes<W>> {
+        let mut all = Vec::new();
+        for (block, pixel) in pixels.map(|pixel| self.locate(pixel)) {
+            let start = all.len();
+            all.resize(start + self.units.vectors(), [W::ZERO; LANES]);
+            let cap = self.units.penalty.cap(block.strength(pixel, side));
+            block.palette.expand(block.message(pixel, side), self.units.labels, cap, &mut all[start..]);
+        }
+        all
+    }
+}
+
+impl Palette {
+    /// A vector over all labels from one in this palette's lanes. Lanes beyond the last label get `padding`.
+    fn expand<W: Word>(&self, lanes: &[Lanes<W>], labels: usize, padding: W, all: &mut [Lanes<W>]) {
+        if self.is_whole() {
+            return all.copy_from_slice(lanes);
+        }
+        let (lanes, all) = (lanes.as_flattened(), all.as_flattened_mut());
+        all[..labels].fill(lanes[self.singles().len()]);
+        all[labels..].fill(padding);
+        for (&label, &word) in self.singles().iter().zip(lanes) {
+            all[label as usize] = word;
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! One pass of TRW-S over a block (Kolmogorov 2006), in integers and without loss.
+//!
+//! A pixel sums its cost and its four messages into a belief `b`, and gives all of it to the two edges ahead:
+//!
+//! ```text
+//! share_across = floor(b / 2),    share_down = b - share_across
+//! offer_e      = share_e - message_e,    less its least value, cut off at the edge's cap
+//! ```
+//!
+//! An edge of strength 0 gets no share. Both shares are least at the belief's best label, so this is an exact block
+//! step on the dual: it never lowers the bound. After a pass no pixel holds anything and no edge charges less than 0,
+//! so the least values that were taken off add up to a lower bound on the energy.
+//!
+//! An inner edge turns its offer into a message at once. An edge that leaves the block keeps the offer.
+
+use seamline_model::Side;
+
+use super::block::{Block, axis};
+use crate::penalty::Way;
+use crate::simd::{Lanes, Simd, Vector, Word};
+use crate::units::Units;
+
+/// The sides ahead of a pass: the one across, then the one down.
+#[inline(always)]
+pub(super) fn ahead(way: Way) -> [Side; 2] {
+    match way {
+        Way::Forward => [Side::Right, Side::Bottom],
+        Way::Backward => [Side::Left, Side::Top],
+    }
+}
+
+/// Returns the sum of the constants taken off.
+#[inline(always)]
+pub(super) fn pass<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way) -> i64 {
+    // Each arm is a copy of the kernel with its loops unrolled and its branches decided.
+    match (block.vectors(), units.penalty.is_potts()) {
+        _ if S::PLAIN => pass_plain::<S, W>(block, units, way),
+        (1, true) => pass_fast::<S, W>(block, units, way, 1, true),
+        (2, true) => pass_fast::<S, W>(block, units, way, 2, true),
+        (n, is_potts) => pass_fast::<S, W>(block, units, way, n, is_potts),
+    }
+}
+
+/// Visits pixels diagonal by diagonal. That gives the same result as row by row, and the processor can overlap
+/// the pixels of one diagonal, since none waits for another.
+#[inline(always)]
+pub(super) fn by_diagonals(height: usize, width: usize, way: Way, mut visit: impl FnMut(usize, usize)) {
+    let diagonals = height + width - 1;
+    for i in 0..diagonals {
+        let diagonal = if way == Way::Forward { i } else { diagonals - 1 - i };
+        for y in (diagonal + 1).saturating_sub(width)..height.min(diagonal + 1) {
+            visit(y, diagonal - y);
+        }
+    }
+}
+
+#[inline(always)]
+fn pass_fast<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way, n: usize, is_potts: bool) -> i64 {
+    let (height, width, costs) = (block.height, block.width, &block.costs[..]);
+    let [across, down] = &mut block.edges;
+    let (across_strengths, across) = (&across.strengths[..], &mut across.messages[..]);
+    let (down_strengths, down) = (&down.strengths[..], &mut down.messages[..]);
+    let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.shift))];
+    let largest = if is_potts { W::of(1) } else { units.penalty.largest };
+    let mut constants = 0;
+    by_diagonals(
+        height,
+        width,
+        way,
+        #[inline(always)]
+        |y, x| {
+            let pixel = y * width + x;
+            let (left, right) = across[(pixel + y) * n..][..2 * n].split_at_mut(n);
+            let (above, below) = down[pixel * n..][..(width + 1) * n].split_at_mut(width * n);
+            let above = &mut above[..n];
+            let (behind, ahead, strengths, is_inner) = match way {
+                Way::Forward => (
+                    [left, above],
+                    [right, below],
+                    [across_strengths[pixel + y + 1], down_strengths[pixel + width]],
+                    [x + 1 < width, y + 1 < height],
+                ),
+                Way::Backward => (
+                    [right, below],
+                    [left, above],
+                    [across_strengths[pixel + y], down_strengths[pixel]],
+                    [x > 0, y > 0],
+                ),
+            };
+            let [first, second] = ahead;
+            let caps = [strengths[0] * largest, strengths[1] * largest];
+            constants += offer::<S, W>(&costs[pixel * n..][..n], scale, behind[0], behind[1], first, second, caps);
+            if !is_potts {
+                for (i, offer) in [first, second].into_iter().enumerate() {
+                    if is_inner[i] {
+                        constants += units.penalty.send::<S>(way, strengths[i], offer).wide();
+                    }
+                }
+            }
+        },
+    );
+    constants
+}
+
+/// Replaces the two messages ahead of a pixel by its offers. Each has its cap added on the way, to stay unsigned.
+#[inline(always)]
+fn offer<S: Simd, W: Word>(
+    costs: &[Lanes<u16>],
+    [clip, unit]: [W::In<S>; 2],
+    behind_across: &[Lanes<W>],
+    behind_down: &[Lanes<W>],
+    across: &mut [Lanes<W>],
+    down: &mut [Lanes<W>],
+    caps: [W; 2],
+) -> i64 {
+    let (load, splat) = (W::In::<S>::load, W::In::<S>::splat);
+    let (mut least_across, mut least_down) = (splat(W::MAX), splat(W::MAX));
+    for i in 0..costs.len() {
+        let (from_across, from_down) = (load(&across[i]), load(&down[i]));
+        let own = W::In::<S>::widen(&costs[i]).min(clip).mul(unit).add(from_across).add(from_down);
+        let belief = own.add(load(&behind_across[i])).add(load(&behind_down[i]));
+        let share = match caps.map(|cap| cap == W::ZERO) {
+            [false, false] => belief.half(),
+            [false, true] => belief,
+            [true, _] => splat(W::ZERO),
+        };
+        let to_across = share.add(splat(caps[0]).sub(from_across));
+        let to_down = belief.sub(share).add(splat(caps[1]).sub(from_down));
+        (least_across, least_down) = (least_across.min(to_across), least_down.min(to_down));
+        (across[i], down[i]) = (to_across.lanes(), to_down.lanes());
+    }
+    let (least_across, least_down) = (least_across.least(), least_down.least());
+    for i in 0..costs.len() {
+        across[i] = load(&across[i]).sub(splat(least_across)).min(splat(caps[0])).lanes();
+        down[i] = load(&down[i]).sub(splat(least_down)).min(splat(caps[1])).lanes();
+    }
+    least_across.wide() + least_down.wide() - caps[0].wide() - caps[1].wide()
+}
+
+/// The plain twin of [`pass_fast`]: row by row, one label at a time, in signed 64-bit integers.
+fn pass_plain<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way) -> i64 {
+    let (n, pixels) = (block.vectors(), block.height * block.width);
+    let mut constants = 0;
+    for i in 0..pixels {
+        let index = if way == Way::Forward { i } else { pixels - 1 - i };
+        let pixel = (index / block.width, index % block.width);
+        let costs = block.costs[index * n..][..n].as_flattened();
+        let mut belief: Vec<i64> = costs.iter().map(|&c| i64::from(c).min(units.clip.wide()) << units.shift).collect();
+        for side in Side::ALL {
+            belief.iter_mut().zip(block.message(pixel, side).as_flattened()).for_each(|(b, m)| *b += m.wide());
+        }
+        let strengths = ahead(way).map(|side| block.strength(pixel, side));
+        for side in ahead(way) {
+            let strength = strengths[axis(side)];
+            let is_inner = pixel != block.pixel_along(side, if side.is_upright() { pixel.0 } else { pixel.1 });
+            let share = |b: i64| {
+                let across = if strengths[0] == W::ZERO {
+                    0
+                } else if strengths[1] == W::ZERO {
+                    b
+                } else {
+                    b / 2
+                };
+                if side.is_upright() { across } else { b - across }
+            };
+            let message = block.message_mut(pixel, side);
+            let offer: Vec<i64> =
+                belief.iter().zip(message.as_flattened()).map(|(&b, m)| share(b) - m.wide()).collect();
+            let least = offer.iter().copied().min().unwrap_or(0);
+            for (message, cost) in message.as_flattened_mut().iter_mut().zip(offer) {
+                *message = W::of((cost - least).min(units.penalty.cap(strength).wide()) as u32);
+            }
+            constants += least + if is_inner { units.penalty.send::<S>(way, strength, message).wide() } else { 0 };
+        }
+    }
+    constants
+}

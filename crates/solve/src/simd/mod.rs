@@ -1,0 +1,213 @@
+//! Sixteen unsigned integers at a time, on whichever instructions this processor has.
+//!
+//! A kernel is written once, generic over a [`Simd`], and [`vectorised!`] picks the copy to run. All arithmetic is
+//! exact, so every copy gives the same bits.
+
+mod portable;
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod x86;
+
+use std::fmt;
+use std::ops::{Add, Mul, Sub};
+
+pub(crate) use portable::Portable;
+pub(crate) use seamline_model::{Isa, Level};
+
+/// The lanes of one vector.
+pub(crate) const LANES: usize = 16;
+
+/// One vector in memory.
+pub(crate) type Lanes<W> = [W; LANES];
+
+/// The integer that messages are held in: `u16` where the edge costs leave room for fractions, else `u32`.
+pub(crate) trait Word:
+    Copy
+    + Default
+    + Ord
+    + fmt::Debug
+    + Send
+    + Sync
+    + Into<u32>
+    + Into<i64>
+    + 'static
+    + Add<Output = Self>
+    + Sub<Output = Self>
+    + Mul<Output = Self>
+{
+    /// The register that holds [`LANES`] of these.
+    type In<S: Simd>: Vector<Self>;
+    const ZERO: Self;
+    const MAX: Self;
+
+    /// The low bits of a value that is known to fit.
+    fn of(value: u32) -> Self;
+
+    #[inline(always)]
+    fn get(self) -> u32 {
+        self.into()
+    }
+
+    #[inline(always)]
+    fn wide(self) -> i64 {
+        self.into()
+    }
+}
+
+impl Word for u16 {
+    type In<S: Simd> = S::Narrow;
+    const ZERO: u16 = 0;
+    const MAX: u16 = u16::MAX;
+
+    #[inline(always)]
+    fn of(value: u32) -> u16 {
+        debug_assert!(value <= u32::from(u16::MAX));
+        value as u16
+    }
+}
+
+impl Word for u32 {
+    type In<S: Simd> = S::Wide;
+    const ZERO: u32 = 0;
+    const MAX: u32 = u32::MAX;
+
+    #[inline(always)]
+    fn of(value: u32) -> u32 {
+        value
+    }
+}
+
+/// An instruction set's registers.
+pub(crate) trait Simd {
+    /// Whether kernels that have a plain twin must run that instead.
+    const PLAIN: bool = false;
+    type Narrow: Vector<u16>;
+    type Wide: Vector<u32>;
+}
+
+/// [`LANES`] words in registers. Sums, differences and products wrap.
+pub(crate) trait Vector<W>: Copy {
+    fn load(lanes: &Lanes<W>) -> Self;
+    fn widen(lanes: &Lanes<u16>) -> Self;
+    fn lanes(self) -> Lanes<W>;
+    fn splat(word: W) -> Self;
+    fn add(self, other: Self) -> Self;
+    fn sub(self, other: Self) -> Self;
+    fn mul(self, other: Self) -> Self;
+    fn min(self, other: Self) -> Self;
+    fn or(self, other: Self) -> Self;
+    fn xor(self, other: Self) -> Self;
+    /// Each lane halved, rounding down.
+    fn half(self) -> Self;
+    /// The least lane.
+    fn least(self) -> W;
+    /// Bit `i` says whether lane `i` equals that of `other`.
+    fn equal(self, other: Self) -> u16;
+}
+
+/// The positions of the ones in a mask, lowest first.
+#[inline(always)]
+pub(crate) fn ones(mut mask: u16) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lane = (mask != 0).then(|| mask.trailing_zeros() as usize);
+        mask &= mask.wrapping_sub(1);
+        lane
+    })
+}
+
+/// The least word in some vectors.
+#[inline(always)]
+pub(crate) fn least<S: Simd, W: Word>(vectors: &[Lanes<W>]) -> W {
+    let mut least = W::In::<S>::splat(W::MAX);
+    for lanes in vectors {
+        least = least.min(Vector::load(lanes));
+    }
+    least.least()
+}
+
+/// The first lane of some vectors that holds `word`, which one must.
+#[inline(always)]
+pub(crate) fn find<S: Simd, W: Word>(vectors: &[Lanes<W>], word: W) -> usize {
+    for (i, lanes) in vectors.iter().enumerate() {
+        let mask = W::In::<S>::load(lanes).equal(Vector::splat(word));
+        if mask != 0 {
+            return i * LANES + mask.trailing_zeros() as usize;
+        }
+    }
+    unreachable!("the word was taken from these vectors")
+}
+
+/// Runs the plain twins, with portable vectors for the rest.
+pub(crate) struct Plain;
+
+impl Simd for Plain {
+    const PLAIN: bool = true;
+    type Narrow = <Portable as Simd>::Narrow;
+    type Wide = <Portable as Simd>::Wide;
+}
+
+/// `vectorised!(isa, S => expression)` evaluates the expression with the type `S` standing for the instruction set.
+///
+/// Only code that is inlined into the expression is compiled for that set, so kernels are `#[inline(always)]`.
+macro_rules! vectorised {
+    ($isa:expr, $S:ident => $body:expr) => {{
+        use $crate::simd;
+        match $isa.level() {
+            simd::Level::Plain => {
+                #[allow(dead_code)]
+                type $S = simd::Plain;
+                $body
+            }
+            simd::Level::Portable => {
+                #[allow(dead_code)]
+                type $S = simd::Portable;
+                $body
+            }
+            #[cfg(not(target_arch = "x86_64"))]
+            simd::Level::Avx2 | simd::Level::Avx512 => unreachable!("only x86-64 has these"),
+            #[cfg(target_arch = "x86_64")]
+            simd::Level::Avx2 => {
+                #[allow(dead_code)]
+                type $S = simd::x86::Avx2;
+                simd::x86::with_avx2(
+                    $isa,
+                    #[inline(always)]
+                    || $body,
+                )
+            }
+            #[cfg(target_arch = "x86_64")]
+            simd::Level::Avx512 => {
+                #[allow(dead_code)]
+                type $S = simd::x86::Avx512;
+                simd::x86::with_avx512(
+                    $isa,
+                    #[inline(always)]
+                    || $body,
+                )
+            }
+        }
+    }};
+}
+pub(crate) use vectorised;
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn everything<S: Simd, W: Word>(a: Lanes<W>, b: Lanes<W>, c: Lanes<u16>) -> (Vec<Lanes<W>>, W, u16) {
+        let (x, y) = (W::In::<S>::load(&a), W::In::<S>::load(&b));
+        let vectors = [x.add(y), x.sub(y), x.mul(y), x.min(y), x.or(y), x.xor(y), x.half(), Vector::widen(&c)];
+        (vectors.map(Vector::lanes).to_vec(), x.least(), x.min(y).equal(x))
+    }
+
+    proptest! {
+        #[test]
+        fn every_instruction_set_equals_the_portable_one(a: Lanes<u16>, b: Lanes<u16>, c: Lanes<u32>, d: Lanes<u32>) {
+            for isa in Isa::available() {
+                prop_assert_eq!(vectorised!(isa, S => everything::<S, _>(a, b, a)), everything::<Portable, _>(a, b, a));
+                prop_assert_eq!(vectorised!(isa, S => everything::<S, _>(c, d, a)), everything::<Portable, _>(c, d, a));
+            }
+        }
+    }
+}

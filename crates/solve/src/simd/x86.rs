@@ -1,0 +1,138 @@
+//! AVX2 and AVX-512.
+//!
+//! Every `unsafe` here rests on one fact: [`Avx2`] and [`Avx512`] are named only by `vectorised!`, under an [`Isa`] of
+//! that level, and such an `Isa` is made only after the processor has been asked.
+
+use std::arch::x86_64::*;
+use std::mem::transmute;
+
+use super::{Isa, Lanes, Level, Simd, Vector};
+
+macro_rules! compiled_for {
+    ($name:ident, $level:ident, $features:literal) => {
+        /// Calls `body` from a function that may use this level's instructions.
+        #[inline(always)]
+        pub(crate) fn $name<R>(isa: Isa, body: impl FnOnce() -> R) -> R {
+            #[target_feature(enable = $features)]
+            fn call<R>(body: impl FnOnce() -> R) -> R {
+                body()
+            }
+            assert_eq!(isa.level(), Level::$level);
+            // SAFETY: an `Isa` of this level exists, so the processor has these features.
+            unsafe { call(body) }
+        }
+    };
+}
+
+compiled_for!(with_avx2, Avx2, "avx2,bmi1");
+compiled_for!(with_avx512, Avx512, "avx2,bmi1,avx512f,avx512bw,avx512vl");
+
+pub(crate) struct Avx2;
+
+impl Simd for Avx2 {
+    type Narrow = Narrow;
+    type Wide = WidePair;
+}
+
+pub(crate) struct Avx512;
+
+impl Simd for Avx512 {
+    type Narrow = Narrow;
+    type Wide = Wide;
+}
+
+/// Methods whose bodies are intrinsics, or casts between arrays and registers of one size.
+macro_rules! intrinsic {
+    ($(fn $name:ident($($arguments:tt)*) -> $result:ty $body:block)*) => {$(
+        #[inline(always)]
+        fn $name($($arguments)*) -> $result {
+            // SAFETY: see the top of this file. Any bits are a valid array of integers or a valid register.
+            unsafe { $body }
+        }
+    )*};
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Narrow(__m256i);
+
+impl Vector<u16> for Narrow {
+    intrinsic! {
+        fn load(lanes: &Lanes<u16>) -> Self { Self(_mm256_loadu_si256(lanes.as_ptr().cast())) }
+        fn widen(lanes: &Lanes<u16>) -> Self { Self(_mm256_loadu_si256(lanes.as_ptr().cast())) }
+        fn lanes(self) -> Lanes<u16> { transmute::<__m256i, Lanes<u16>>(self.0) }
+        fn splat(word: u16) -> Self { Self(_mm256_set1_epi16(word as i16)) }
+        fn add(self, other: Self) -> Self { Self(_mm256_add_epi16(self.0, other.0)) }
+        fn sub(self, other: Self) -> Self { Self(_mm256_sub_epi16(self.0, other.0)) }
+        fn mul(self, other: Self) -> Self { Self(_mm256_mullo_epi16(self.0, other.0)) }
+        fn min(self, other: Self) -> Self { Self(_mm256_min_epu16(self.0, other.0)) }
+        fn or(self, other: Self) -> Self { Self(_mm256_or_si256(self.0, other.0)) }
+        fn xor(self, other: Self) -> Self { Self(_mm256_xor_si256(self.0, other.0)) }
+        fn half(self) -> Self { Self(_mm256_srli_epi16::<1>(self.0)) }
+        fn least(self) -> u16 {
+            let eight = _mm_min_epu16(_mm256_castsi256_si128(self.0), _mm256_extracti128_si256::<1>(self.0));
+            _mm_cvtsi128_si32(_mm_minpos_epu16(eight)) as u16
+        }
+        fn equal(self, other: Self) -> u16 {
+            let same = _mm256_cmpeq_epi16(self.0, other.0);
+            _mm_movemask_epi8(_mm_packs_epi16(_mm256_castsi256_si128(same), _mm256_extracti128_si256::<1>(same))) as u16
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct WidePair(__m256i, __m256i);
+
+impl Vector<u32> for WidePair {
+    intrinsic! {
+        fn load(lanes: &Lanes<u32>) -> Self {
+            Self(_mm256_loadu_si256(lanes.as_ptr().cast()), _mm256_loadu_si256(lanes[8..].as_ptr().cast()))
+        }
+        fn widen(lanes: &Lanes<u16>) -> Self {
+            let [low, high] = transmute::<Lanes<u16>, [__m128i; 2]>(*lanes);
+            Self(_mm256_cvtepu16_epi32(low), _mm256_cvtepu16_epi32(high))
+        }
+        fn lanes(self) -> Lanes<u32> { transmute::<[__m256i; 2], Lanes<u32>>([self.0, self.1]) }
+        fn splat(word: u32) -> Self { Self(_mm256_set1_epi32(word as i32), _mm256_set1_epi32(word as i32)) }
+        fn add(self, other: Self) -> Self { Self(_mm256_add_epi32(self.0, other.0), _mm256_add_epi32(self.1, other.1)) }
+        fn sub(self, other: Self) -> Self { Self(_mm256_sub_epi32(self.0, other.0), _mm256_sub_epi32(self.1, other.1)) }
+        fn mul(self, other: Self) -> Self {
+            Self(_mm256_mullo_epi32(self.0, other.0), _mm256_mullo_epi32(self.1, other.1))
+        }
+        fn min(self, other: Self) -> Self { Self(_mm256_min_epu32(self.0, other.0), _mm256_min_epu32(self.1, other.1)) }
+        fn or(self, other: Self) -> Self { Self(_mm256_or_si256(self.0, other.0), _mm256_or_si256(self.1, other.1)) }
+        fn xor(self, other: Self) -> Self { Self(_mm256_xor_si256(self.0, other.0), _mm256_xor_si256(self.1, other.1)) }
+        fn half(self) -> Self { Self(_mm256_srli_epi32::<1>(self.0), _mm256_srli_epi32::<1>(self.1)) }
+        fn least(self) -> u32 {
+            let eight = _mm256_min_epu32(self.0, self.1);
+            let four = _mm_min_epu32(_mm256_castsi256_si128(eight), _mm256_extracti128_si256::<1>(eight));
+            let two = _mm_min_epu32(four, _mm_shuffle_epi32::<0b1110>(four));
+            _mm_cvtsi128_si32(_mm_min_epu32(two, _mm_shuffle_epi32::<0b01>(two))) as u32
+        }
+        fn equal(self, other: Self) -> u16 {
+            let low = _mm256_movemask_ps(_mm256_castsi256_ps(_mm256_cmpeq_epi32(self.0, other.0)));
+            let high = _mm256_movemask_ps(_mm256_castsi256_ps(_mm256_cmpeq_epi32(self.1, other.1)));
+            (low | high << 8) as u16
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Wide(__m512i);
+
+impl Vector<u32> for Wide {
+    intrinsic! {
+        fn load(lanes: &Lanes<u32>) -> Self { Self(_mm512_loadu_si512(lanes.as_ptr().cast())) }
+        fn widen(lanes: &Lanes<u16>) -> Self { Self(_mm512_cvtepu16_epi32(_mm256_loadu_si256(lanes.as_ptr().cast()))) }
+        fn lanes(self) -> Lanes<u32> { transmute::<__m512i, Lanes<u32>>(self.0) }
+        fn splat(word: u32) -> Self { Self(_mm512_set1_epi32(word as i32)) }
+        fn add(self, other: Self) -> Self { Self(_mm512_add_epi32(self.0, other.0)) }
+        fn sub(self, other: Self) -> Self { Self(_mm512_sub_epi32(self.0, other.0)) }
+        fn mul(self, other: Self) -> Self { Self(_mm512_mullo_epi32(self.0, other.0)) }
+        fn min(self, other: Self) -> Self { Self(_mm512_min_epu32(self.0, other.0)) }
+        fn or(self, other: Self) -> Self { Self(_mm512_or_si512(self.0, other.0)) }
+        fn xor(self, other: Self) -> Self { Self(_mm512_xor_si512(self.0, other.0)) }
+        fn half(self) -> Self { Self(_mm512_srli_epi32::<1>(self.0)) }
+        fn least(self) -> u32 { _mm512_reduce_min_epu32(self.0) }
+        fn equal(self, other: Self) -> u16 { _mm512_cmpeq_epu32_mask(self.0, other.0) }
+    }
+}

@@ -1,0 +1,321 @@
+//! A round of one tile: wake or sleep, take the multipliers, sweep, label, and make new offers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Side, Step, TileId, Tiling, Turn};
+use serde::{Deserialize, Serialize};
+
+use crate::certificate::Certificate;
+use crate::judge::{Directive, Tally, TileGap};
+use crate::seam::{Border, Seam};
+use crate::sheet::{BLOCKS_IN_PATCH, Beyond, EDGE, Loader, Prior, Sheet, Slack};
+use crate::simd::{LANES, Word};
+use crate::units::Units;
+use crate::{LabelConfig, codec, decode_labels, knob, opening, sparse};
+
+/// A tile whose gap is this many times the tolerance keeps the job from converging.
+const BAD_PATCH: f64 = 10.0;
+
+/// All tiles together may keep this much, and more only if that is less than [`KEPT_BYTES_MIN`] a pixel.
+const KEPT_BYTES: u64 = 256 << 20;
+const KEPT_BYTES_MIN: u64 = 24;
+
+/// In a model that keeps the least, a Potts offer sets at most this many labels apart.
+const DISTINCT_MAX: usize = 24;
+
+/// [`TileSolver`] without its choice of word.
+pub(crate) trait Solver: Send + Sync {
+    fn shift(&self) -> u32;
+    fn needs(&self) -> Needs;
+    /// A tile that is awake also writes its multipliers into `certificate`.
+    fn advance(&self, turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError>;
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Tally;
+}
+
+/// A record's note. Energies are in the job's units.
+#[derive(Default, Serialize, Deserialize)]
+struct Note {
+    /// Whether the tile has a labeling yet.
+    is_labeled: bool,
+    input_digest: u64,
+    ceiling: i64,
+    energy: i64,
+    bound: i64,
+    /// The slack in and around blank blocks.
+    doubt: i64,
+    border_bytes: u64,
+    pixel_sweeps: u64,
+    digest: [u128; 2],
+}
+
+pub(crate) struct TileSolver<W> {
+    grid: Arc<dyn Grid>,
+    tiling: Tiling,
+    config: LabelConfig,
+    units: Units<W>,
+}
+
+impl<W: Word> Solver for TileSolver<W> {
+    fn shift(&self) -> u32 {
+        self.units.shift
+    }
+
+    fn needs(&self) -> Needs {
+        let Rect { height, width, .. } = self.tiling.rect(TileId(0));
+        let (word, lanes) = (size_of::<W>(), self.units.vectors() * LANES);
+        let (pixels, blocks, rim) =
+            (height * width, height.div_ceil(EDGE) * width.div_ceil(EDGE), 2 * (height + width));
+        let edges = 2 * pixels + height * width.div_ceil(EDGE) + width * height.div_ceil(EDGE);
+        let state = (edges * sparse::bytes_max::<W>(lanes) + blocks * (lanes + 8)).min(self.kept_bytes_max(pixels));
+        let borders = rim * (sparse::bytes_max::<W>(self.distinct_max() + 1) + 8) + 256;
+        let sheet = pixels * lanes * 2 + edges * (lanes + 1) * word + blocks * 1024 + 8 * rim * lanes * word;
+        let reading = 2 * (BLOCKS_IN_PATCH + 2) * EDGE * EDGE * (lanes * 2 + 8);
+        Needs {
+            // The moves need a cut's node and a few bytes of labels and flags for each pixel.
+            workspace_bytes: (sheet + reading + 160 * pixels + 2 * state + 4 * borders + (1 << 20)) as u64,
+            state_bytes: state as u64,
+            border_bytes: codec::compressed_max(borders) as u64,
+            output_bytes: codec::compressed_max(pixels) as u64 + 128,
+            tile_micros: (pixels * if self.units.penalty.is_potts() { 1 } else { 8 }).div_ceil(2) as u64,
+        }
+    }
+
+    fn advance(&self, turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError> {
+        if turn.round == 0 {
+            return self.open(turn.tile).map(Some);
+        }
+        let (before, tally): (Note, Tally) = (codec::decode(&turn.record.note), codec::decode(turn.tally));
+        let tolerance = self.config.tolerance / f64::from(1 << codec::decode::<Directive>(turn.directive).squeeze);
+        if before.is_labeled && tally.doubt == 0 && tally.worst.slack <= share(tolerance, tally.worst.bound) {
+            return Ok(None);
+        }
+
+        let rect = self.tiling.rect(turn.tile);
+        let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
+        for (side, seam) in self.seams(turn.tile, turn.record, turn.inbox) {
+            beyond[side as usize] = Some(seam.handshake(!side.is_first()));
+        }
+        let labels = decode_labels(&turn.record.output, rect);
+        let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
+        let (mut sheet, input_digest) = loader.load(Prior { state: turn.state, labels: labels.as_deref() })?;
+        if before.is_labeled && input_digest != before.input_digest {
+            let (name, Rect { top, left, .. }) = (self.grid.name(), rect);
+            let why = format!("{name} changed under the job, near row {top}, column {left}; submit it again");
+            return Err(InputError::Changed(why));
+        }
+        let solved = solve(&mut sheet, &mut loader, labels, tolerance)?;
+        if let Some(certificate) = certificate {
+            certificate.take_in(&sheet);
+        }
+
+        let borders = self.borders(turn.tile, &sheet, &solved.labels);
+        let note = Note {
+            is_labeled: true,
+            input_digest,
+            ceiling: sheet.ceiling,
+            energy: solved.slack.energy,
+            bound: sheet.bound(),
+            doubt: doubt(&sheet, &solved.slack),
+            border_bytes: before.border_bytes + length(&borders),
+            pixel_sweeps: before.pixel_sweeps + u64::from(solved.sweeps) * rect.area() as u64,
+            digest: digest(rect, &solved.labels),
+        };
+        // Most tiles never wake again, so only one that has shown itself hard pays for keeping its messages.
+        let is_hard = before.is_labeled || !solved.is_settled;
+        let state = if is_hard { sheet.keep(&solved.slack, self.kept_bytes_max(rect.area())) } else { Vec::new() };
+        let record = Record { borders, note: codec::encode(&note), output: codec::compress(&solved.labels) };
+        Ok(Some(Step { record, state: state.into_boxed_slice().into() }))
+    }
+
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Tally {
+        let note: Note = codec::decode(&record.note);
+        if !note.is_labeled {
+            return Tally::default();
+        }
+        let (mut energy, mut bound, mut doubt) = (note.energy, note.bound, note.doubt);
+        // Doubled, since each seam counts half.
+        let (mut slack, mut local_energy) = (2 * (note.energy - note.bound), 2 * note.energy);
+        for (side, seam) in self.seams(tile, record, inbox) {
+            let sums = seam.sums();
+            if side.is_first() {
+                (energy, bound) = (energy + sums.energy, bound + sums.bound);
+            }
+            slack += sums.slack - 2 * sums.offered[usize::from(!side.is_first())];
+            local_energy += sums.energy;
+            doubt += sums.doubt;
+        }
+        let worst = TileGap { tile, slack: (slack + 1) / 2, bound: (local_energy - slack) / 2 };
+        let few_edges = 4 * self.units.penalty.cap(self.units.strength(self.grid.strength_max())).wide();
+        if worst.slack > share(BAD_PATCH * self.config.tolerance, worst.bound).saturating_add(few_edges) {
+            doubt = worst.slack;
+        }
+        Tally {
+            ceiling: note.ceiling.into(),
+            energy: energy.into(),
+            bound: bound.into(),
+            doubt: (doubt >> self.units.shift).into(),
+            worst,
+            border_bytes: note.border_bytes,
+            pixel_sweeps: note.pixel_sweeps,
+            digest: note.digest,
+        }
+    }
+}
+
+impl<W: Word> TileSolver<W> {
+    pub fn new(grid: Arc<dyn Grid>, tiling: Tiling, config: LabelConfig, isa: Isa) -> Self {
+        TileSolver { units: Units::new(&*grid, isa), grid, tiling, config }
+    }
+
+    fn kept_bytes_max(&self, pixels: usize) -> usize {
+        (KEPT_BYTES / self.tiling.shape().pixels()).max(KEPT_BYTES_MIN) as usize * pixels
+    }
+
+    fn distinct_max(&self) -> usize {
+        let is_tight = self.units.penalty.is_potts() && self.kept_bytes_max(1) == KEPT_BYTES_MIN as usize;
+        (self.units.labels - 1).min(if is_tight { DISTINCT_MAX } else { usize::MAX })
+    }
+
+    fn seams(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> impl Iterator<Item = (Side, Seam<'_, W>)> {
+        let sides = self.tiling.neighbours(tile).zip(record.borders.iter().zip(inbox));
+        sides.map(|((side, _), (own, other))| (side, Seam::new(&self.units, side, own, other)))
+    }
+
+    fn open(&self, tile: TileId) -> Result<Step, InputError> {
+        let mut borders = Vec::new();
+        for (side, _) in self.tiling.neighbours(tile) {
+            borders.push(match side.is_first() {
+                true => {
+                    let (border, offers) = opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
+                    self.seal(border, offers)
+                }
+                false => Bytes::new(),
+            });
+        }
+        let note = codec::encode(&Note { border_bytes: length(&borders), ..Note::default() });
+        Ok(Step { record: Record { borders, note, output: Bytes::new() }, state: Bytes::new() })
+    }
+
+    fn borders(&self, tile: TileId, sheet: &Sheet<'_, W>, labels: &[Label]) -> Vec<Bytes> {
+        let border = |(side, _): (Side, TileId)| {
+            let border = Border {
+                strengths: if side.is_first() { sheet.strengths(sheet.along(side), side) } else { Vec::new() },
+                labels: sheet.along(side).map(|(y, x)| labels[y * sheet.rect.width + x]).collect(),
+                watched: sheet
+                    .along(side)
+                    .map(|(y, x)| sheet.is_watched(y / EDGE * sheet.columns() + x / EDGE))
+                    .collect(),
+                offers: Vec::new(),
+            };
+            self.seal(border, sheet.offers(side))
+        };
+        self.tiling.neighbours(tile).map(border).collect()
+    }
+
+    fn seal(&self, mut border: Border, mut offers: Vec<[W; LANES]>) -> Bytes {
+        if !self.config.multipliers {
+            offers.fill([W::ZERO; LANES]);
+        }
+        border.set_offers(&self.units, &mut offers, self.distinct_max());
+        border.encode()
+    }
+}
+
+struct Solved {
+    labels: Vec<Label>,
+    slack: Slack,
+    sweeps: u32,
+    is_settled: bool,
+}
+
+fn solve<W: Word>(
+    sheet: &mut Sheet<'_, W>,
+    loader: &mut Loader<'_, W>,
+    mut labels: Option<Vec<Label>>,
+    tolerance: f64,
+) -> Result<Solved, InputError> {
+    let is_first = labels.is_none();
+    let budget = if is_first { knob("BUDGET1", 32.) } else { knob("BUDGET", 12.) } as u32;
+    let (mut sweeps, mut bound) = (0, 0);
+    let mut gain_max = i64::MAX;
+    loop {
+        let mut target;
+        let mut since = 0;
+        loop {
+            sheet.sweep();
+            sweeps += 1;
+            since += 1;
+            let gain = sheet.bound() - std::mem::replace(&mut bound, sheet.bound());
+            target = share(knob("TARGET", 0.6) * tolerance, bound);
+            if knob("TRACE", 0.) > 1. {
+                eprintln!("  sweep {sweeps} gain/target {:.2}", gain as f64 / target as f64);
+            }
+            if sweeps >= budget || (since >= 2 && gain <= share(knob("GAIN", 0.2), target).min(gain_max)) {
+                gain_max = gain / 2;
+                break;
+            }
+        }
+        let mut rounding = sheet.round();
+        sheet.polish(&mut rounding.labels);
+        let current = labels.get_or_insert_with(|| rounding.labels.clone());
+        sheet.fuse(current, &rounding.labels);
+        let mut slack = sheet.slack(current);
+        let is_settled =
+            |slack: &Slack| slack.blocks.iter().sum::<i64>() <= target && doubt(sheet, slack) >> sheet.units.shift == 0;
+        if knob("TRACE", 0.) > 0. {
+            let mut widths = [0; 17];
+            sheet.blocks.iter().for_each(|b| widths[b.vectors()] += 1);
+            eprintln!(
+                "{:?} sweeps {sweeps} slack/target {:.2} regret {:.2} doubt {} widths {} {} {} {} blank {}",
+                (sheet.rect.top, sheet.rect.left),
+                slack.blocks.iter().sum::<i64>() as f64 / target as f64,
+                rounding.regrets.iter().sum::<i64>() as f64 / target as f64,
+                doubt(sheet, &slack) >> sheet.units.shift,
+                widths[1],
+                widths[2],
+                widths[4],
+                widths[12],
+                sheet.blocks.iter().filter(|b| b.is_blank).count()
+            );
+        }
+        if is_settled(&slack) || sweeps >= budget {
+            if !is_settled(&slack) && knob("EXPAND", 1.) > 0. {
+                let allowance = target / sheet.blocks.len() as i64;
+                let troubled: Vec<bool> = (0..sheet.blocks.len())
+                    .map(|i| slack.blocks[i] > if sheet.is_watched(i) { 0 } else { allowance })
+                    .collect();
+                sheet.expand(current, &rounding.labels, &troubled);
+                slack = sheet.slack(current);
+            }
+            let is_settled = is_settled(&slack);
+            return Ok(Solved { labels: std::mem::take(current), slack, sweeps, is_settled });
+        }
+        let allowance = share(knob("REGRET", 1.), target) / sheet.blocks.len() as i64;
+        for (index, &regret) in rounding.regrets.iter().enumerate() {
+            if regret > if sheet.is_watched(index) { 0 } else { allowance } && !sheet.blocks[index].palette.is_whole() {
+                loader.widen(sheet, index, current)?;
+                gain_max = i64::MAX;
+            }
+        }
+    }
+}
+
+fn doubt<W: Word>(sheet: &Sheet<'_, W>, slack: &Slack) -> i64 {
+    slack.blocks.iter().enumerate().filter(|&(index, _)| sheet.is_watched(index)).map(|(_, slack)| slack).sum()
+}
+
+/// A fraction of an energy. One multiplication rounds the same way on every processor.
+fn share(fraction: f64, energy: i64) -> i64 {
+    (fraction * energy.max(0) as f64) as i64
+}
+
+fn length(borders: &[Bytes]) -> u64 {
+    borders.iter().map(|border| border.len() as u64).sum()
+}
+
+fn digest(rect: Rect, labels: &[Label]) -> [u128; 2] {
+    let hash = blake3::Hasher::new().update(&codec::encode(&rect)).update(labels).finalize();
+    let (halves, _) = hash.as_bytes().as_chunks();
+    [halves[0], halves[1]].map(u128::from_le_bytes)
+}

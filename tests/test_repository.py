@@ -22,7 +22,7 @@ MAY_USE = {
 
 # These know nothing of files, sockets, threads or time, and so take only libraries that do not either.
 PURE = ("model", "solve", "protocol")
-PURE_LIBRARIES = {"blake3", "bytemuck", "bytes", "crc32fast", "postcard", "serde", "serde_json", "thiserror"}
+PURE_LIBRARIES = set("blake3 bytemuck bytes crc32fast postcard serde serde_json thiserror twox-hash zstd".split())
 
 
 @pytest.fixture(scope="module")

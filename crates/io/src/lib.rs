@@ -13,7 +13,7 @@ mod size;
 
 use std::sync::Arc;
 
-use seamline_model::{Grid, InputError};
+use seamline_model::{Grid, InputError, Isa};
 
 pub use blob::{Blob, Directory, Files};
 pub use folder::{Fingerprint, Folder};
@@ -30,4 +30,12 @@ pub use size::Size;
 /// ```
 pub fn open(model: &str) -> Result<Arc<dyn Grid>, InputError> {
     Model::describe(model)?.open()
+}
+
+/// The instruction set that the variable `SEAMLINE_ISA` names, or else the fastest that this processor has.
+pub fn chosen_isa() -> Result<Isa, InputError> {
+    match std::env::var("SEAMLINE_ISA") {
+        Ok(name) if !name.is_empty() => name.parse().map_err(|why| InputError::Invalid(format!("SEAMLINE_ISA: {why}"))),
+        _ => Ok(Isa::best()),
+    }
 }

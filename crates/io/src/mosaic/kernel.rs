@@ -1,6 +1,6 @@
 //! The ways to make a patch of the mosaic, one of which is chosen at run time. All give the same bits.
 
-use seamline_model::{Patch, Rect};
+use seamline_model::{Isa, Level, Patch, Rect};
 
 use super::plain::{BANDS, Features, LABELS, SHIFT, Scene};
 use super::rows;
@@ -8,19 +8,13 @@ use super::rows;
 /// Fills a patch that already has the size of the rectangle.
 pub type Kernel = Box<dyn Fn(&Scene, Rect, &mut Patch) + Send + Sync>;
 
-/// Those that this processor can run, slowest first, under the names that the solver gives its instruction sets.
-pub fn available(scene: &Scene) -> Vec<(&'static str, Kernel)> {
-    let anywhere = [("plain", Box::new(Scene::fill) as Kernel), ("portable", portable(scene))].into_iter();
-    #[cfg(target_arch = "x86_64")]
-    let anywhere = anywhere.chain(super::x86::available(scene));
-    anywhere.collect()
-}
-
-/// The one that the variable `SEAMLINE_ISA` names, or else the fastest.
-pub fn chosen(scene: &Scene) -> Kernel {
-    let (mut kernels, wanted) = (available(scene), std::env::var("SEAMLINE_ISA").unwrap_or_default());
-    let place = kernels.iter().position(|(name, _)| *name == wanted).unwrap_or(kernels.len() - 1);
-    kernels.swap_remove(place).1
+pub fn new(scene: &Scene, isa: Isa) -> Kernel {
+    match isa.level() {
+        Level::Plain => Box::new(Scene::fill),
+        #[cfg(target_arch = "x86_64")]
+        Level::Avx2 | Level::Avx512 => super::x86::kernel(scene, isa),
+        _ => portable(scene),
+    }
 }
 
 /// Works in 16-bit lanes alone, which every processor multiplies well. A sum has 20 bits, so with each feature split
@@ -70,14 +64,14 @@ mod tests {
             (height, width) in prop_oneof![(1..70usize, 1..70usize), (1..5usize, 1..300usize), (1..300usize, 1..5usize)],
         ) {
             let (scene, rect) = (Scene::new(seed, noise), Rect { top, left, height, width });
-            let patches: Vec<_> = available(&scene).into_iter().map(|(name, kernel)| {
+            let patches: Vec<_> = Isa::available().into_iter().map(|isa| {
                 let mut patch = Patch::default();
                 patch.resize(rect, LABELS);
-                kernel(&scene, rect, &mut patch);
-                (name, patch)
+                new(&scene, isa)(&scene, rect, &mut patch);
+                (isa, patch)
             }).collect();
-            for (name, patch) in &patches {
-                prop_assert!(*patch == patches[0].1, "{name} differs");
+            for (isa, patch) in &patches {
+                prop_assert!(*patch == patches[0].1, "{isa} differs");
             }
         }
     }

@@ -25,7 +25,12 @@ impl Mosaic {
     pub fn open(&self) -> Result<Arc<dyn Grid>, InputError> {
         self.check()?;
         let scene = Scene::new(self.seed, self.noise);
-        Ok(Arc::new(MosaicGrid { name: self.to_string(), mosaic: *self, kernel: kernel::chosen(&scene), scene }))
+        Ok(Arc::new(MosaicGrid {
+            name: self.to_string(),
+            mosaic: *self,
+            kernel: kernel::new(&scene, crate::chosen_isa()?),
+            scene,
+        }))
     }
 }
 

@@ -28,7 +28,7 @@ pub const GRAIN_SALT: usize = 16;
 pub type Features = [u8; BANDS];
 
 /// The centre of a parcel, and the parcel's class.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Site {
     pub y: i64,
     pub x: i64,

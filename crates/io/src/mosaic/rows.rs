@@ -22,15 +22,15 @@ const NOISE_SATURATED: i32 = 256 << 4;
 #[inline(always)]
 pub fn fill(scene: &Scene, rect: Rect, patch: &mut Patch, classify: impl Fn(&[Features], &mut [[i16; LABELS]])) {
     let (top, left, width) = (rect.top as i64, rect.left as i64, rect.width);
-    let mut rows = Rows::new(scene, left - 1, left + width as i64);
+    let mut rows = Rows::new(scene, top - 1, left - 1, left + width as i64);
     let rim = (left - 1 - rows.first_cell * BLOTCH) as usize;
     let mut above = vec![[[0; BANDS]; CELL]; rows.cells];
     let mut here = above.clone();
     let (scores, _) = patch.scores.as_chunks_mut::<LABELS>();
 
-    rows.features(top - 1, &mut above);
+    rows.next(&mut above);
     for y in 0..=rect.height {
-        rows.features(top + y as i64, &mut here);
+        rows.next(&mut here);
         let (upper, row) = (&above.as_flattened()[rim..], &here.as_flattened()[rim..]);
         strengths(&upper[1..], &row[1..], &mut patch.along[y * width..][..width]);
         if y < rect.height {
@@ -53,13 +53,13 @@ struct Rows<'a> {
     scene: &'a Scene,
     first_cell: i64,
     cells: usize,
-    /// The last row made.
-    y: Option<i64>,
+    first_y: i64,
+    /// The next row to make.
+    y: i64,
     /// For each corner from left to right, its values above and below.
     corners: Vec<[[i16; BANDS]; 2]>,
-    /// For each column of parcels, with one more at each end, the sites of three rows of parcels.
-    sites: Vec<[Site; 3]>,
-    /// For each cell.
+    /// This and the rest have an entry for each cell.
+    rivals: Vec<Rivals>,
     noise: Vec<i16>,
     labels: Vec<[Label; CELL]>,
     grain: Vec<[u32; CELL * WORDS]>,
@@ -67,17 +67,17 @@ struct Rows<'a> {
 
 impl<'a> Rows<'a> {
     #[inline(always)]
-    fn new(scene: &'a Scene, first_x: i64, last_x: i64) -> Rows<'a> {
+    fn new(scene: &'a Scene, first_y: i64, first_x: i64, last_x: i64) -> Rows<'a> {
         let first_cell = first_x.div_euclid(BLOTCH);
         let cells = (last_x.div_euclid(BLOTCH) - first_cell + 1) as usize;
-        let parcels = (last_x.div_euclid(PARCEL) - first_x.div_euclid(PARCEL) + 3) as usize;
         Rows {
             scene,
             first_cell,
             cells,
-            y: None,
+            first_y,
+            y: first_y,
             corners: vec![[[0; BANDS]; 2]; cells + 1],
-            sites: vec![[Site::default(); 3]; parcels],
+            rivals: vec![Rivals::default(); cells],
             noise: vec![0; cells],
             labels: vec![[0; CELL]; cells],
             grain: vec![[0; CELL * WORDS]; cells],
@@ -85,7 +85,9 @@ impl<'a> Rows<'a> {
     }
 
     #[inline(always)]
-    fn features(&mut self, y: i64, into: &mut [[Features; CELL]]) {
+    fn next(&mut self, into: &mut [[Features; CELL]]) {
+        let y = self.y;
+        self.y += 1;
         self.move_to(y);
         self.find_labels(y);
         self.draw_grain(y);
@@ -111,8 +113,8 @@ impl<'a> Rows<'a> {
 
     #[inline(always)]
     fn move_to(&mut self, y: i64) {
-        let (scene, last) = (self.scene, self.y.replace(y));
-        let passes = |pitch: i64| last.is_none_or(|last| last.div_euclid(pitch) != y.div_euclid(pitch));
+        let (scene, is_first) = (self.scene, y == self.first_y);
+        let passes = |pitch: i64| is_first || y % pitch == 0;
         if passes(BLOTCH) {
             for end in 0..2 {
                 let keys = self.row_keys(BLOTCH_SALT, y.div_euclid(BLOTCH) + end as i64);
@@ -123,8 +125,13 @@ impl<'a> Rows<'a> {
             }
         }
         if passes(PARCEL) {
-            for (column, sites) in (self.first_parcel() - 1..).zip(&mut self.sites) {
-                *sites = [-1, 0, 1].map(|dy| scene.site(y.div_euclid(PARCEL) + dy, column));
+            let parcel = |cell: i64| (cell * BLOTCH).div_euclid(PARCEL);
+            let first = parcel(self.first_cell);
+            let columns = first - 1..=parcel(self.first_cell + self.cells as i64 - 1) + 1;
+            let sites: Vec<_> =
+                columns.map(|column| [-1, 0, 1].map(|dy| scene.site(y.div_euclid(PARCEL) + dy, column))).collect();
+            for (cell, rivals) in (self.first_cell..).zip(&mut self.rivals) {
+                *rivals = Rivals::new(&sites[(parcel(cell) - first) as usize..], y, cell * BLOTCH);
             }
         }
         if passes(DISTRICT) {
@@ -134,23 +141,10 @@ impl<'a> Rows<'a> {
         }
     }
 
-    /// The least key of distance, then order, then label gives the first of the nearest sites and its label at once.
     #[inline(always)]
     fn find_labels(&mut self, y: i64) {
-        let first_parcel = self.first_parcel();
-        for (cell, labels) in (self.first_cell..).zip(&mut self.labels) {
-            let x = cell * BLOTCH;
-            let columns = &self.sites[(x.div_euclid(PARCEL) - first_parcel) as usize..][..3];
-            let mut least = [i32::MAX; CELL];
-            for order in 0..9 {
-                let site = columns[order % 3][order / 3];
-                let (dy, dx) = ((y - site.y) as i32, (x - site.x) as i32);
-                let key = ((dy * dy + dx * dx) << 12) | ((order as i32) << 8) | i32::from(site.label);
-                // (dx + i)^2 = dx^2 + 2 dx i + i^2, and i^2 is the same for every site.
-                for (i, least) in (0..).zip(&mut least) {
-                    *least = (*least).min(key + (dx << 13) * i);
-                }
-            }
+        for (cell, (labels, rivals)) in (self.first_cell..).zip(self.labels.iter_mut().zip(&mut self.rivals)) {
+            let (x, least) = (cell * BLOTCH, rivals.next());
             let (flat, steep) = ((y + (x >> 2)).rem_euclid(389) as i32, (x + (y >> 3)).rem_euclid(467) as i32);
             let on_road = |place: i32, period: i32| (place < 3) | ((place >= period) & (place < period + 3));
             for (i, (label, least)) in (0..).zip(labels.iter_mut().zip(least)) {
@@ -174,10 +168,45 @@ impl<'a> Rows<'a> {
     fn row_keys(&self, salt: usize, y: i64) -> [u32; WORDS] {
         std::array::from_fn(|word| self.scene.row_key(salt + word, y))
     }
+}
 
+/// The nine sites that compete for the pixels of a cell, as the cell moves down through one parcel.
+///
+/// A key holds the squared distance, then the site's place in the order of ties, then its label, so the least key has
+/// the winner's label in its low byte. From a pixel `(dy, dx)` away from a site, the one `j` down and `i` along is at
+/// `dy^2 + dx^2 + 2 dy j + 2 dx i + (i^2 + j^2)`. The last term is the same for all nine, so keys are linear.
+#[derive(Clone, Default)]
+struct Rivals {
+    keys: [[i32; CELL]; 9],
+    steps_down: [i32; 9],
+}
+
+impl Rivals {
+    /// `columns` begins with the three sites of the column of parcels to the left.
     #[inline(always)]
-    fn first_parcel(&self) -> i64 {
-        (self.first_cell * BLOTCH).div_euclid(PARCEL)
+    fn new(columns: &[[Site; 3]], y: i64, x: i64) -> Rivals {
+        let mut rivals = Rivals::default();
+        for order in 0..9 {
+            let site = columns[order % 3][order / 3];
+            let (dy, dx) = ((y - site.y) as i32, (x - site.x) as i32);
+            let key = ((dy * dy + dx * dx) << 12) | ((order as i32) << 8) | i32::from(site.label);
+            rivals.keys[order] = std::array::from_fn(|i| key + ((2 * dx * i as i32) << 12));
+            rivals.steps_down[order] = (2 * dy) << 12;
+        }
+        rivals
+    }
+
+    /// The least key of each pixel in this row. Then moves down a row.
+    #[inline(always)]
+    fn next(&mut self) -> [i32; CELL] {
+        let mut least = [i32::MAX; CELL];
+        for (keys, step) in self.keys.iter_mut().zip(self.steps_down) {
+            for (least, key) in least.iter_mut().zip(keys) {
+                *least = (*least).min(*key);
+                *key += step;
+            }
+        }
+        least
     }
 }
 

@@ -7,28 +7,24 @@ use std::arch::x86_64::*;
 use std::array::from_fn;
 
 use bytemuck::{cast, cast_ref};
-use seamline_model::{Patch, Rect};
+use seamline_model::{Isa, Level, Patch, Rect};
 
 use super::kernel::Kernel;
 use super::plain::{BANDS, Features, LABELS, SHIFT, Scene};
 use super::rows;
 
-pub fn available(scene: &Scene) -> Vec<(&'static str, Kernel)> {
-    let mut kernels: Vec<(_, Kernel)> = Vec::new();
-    if is_x86_feature_detected!("avx2") {
-        let weights = Avx2::new(scene);
-        // SAFETY: the processor has just said that it has the feature.
-        kernels.push(("avx2", Box::new(move |scene, rect, patch| unsafe { weights.fill(scene, rect, patch) })));
-    }
-    if is_x86_feature_detected!("avx512bw")
-        && is_x86_feature_detected!("avx512vl")
-        && is_x86_feature_detected!("avx512vnni")
-    {
+/// The earliest processors with AVX-512 lack its byte products (VNNI), and get the AVX2 kernel.
+pub fn kernel(scene: &Scene, isa: Isa) -> Kernel {
+    assert!(isa.level() >= Level::Avx2);
+    if isa.level() == Level::Avx512 && is_x86_feature_detected!("avx512vnni") {
         let weights = Avx512::new(scene);
-        // SAFETY: the processor has just said that it has the features.
-        kernels.push(("avx512", Box::new(move |scene, rect, patch| unsafe { weights.fill(scene, rect, patch) })));
+        // SAFETY: an `Isa` of this level exists only where there is AVX-512 BW and VL, and we have asked for VNNI.
+        Box::new(move |scene, rect, patch| unsafe { weights.fill(scene, rect, patch) })
+    } else {
+        let weights = Avx2::new(scene);
+        // SAFETY: an `Isa` of this level exists only where there is AVX2.
+        Box::new(move |scene, rect, patch| unsafe { weights.fill(scene, rect, patch) })
     }
-    kernels
 }
 
 /// The first label of a block of `length` scores. The last block overlaps the one before, so every store is whole.

@@ -59,6 +59,7 @@ impl Array {
                 let (at, bad) = (0..).zip(values).find(|(_, value)| !value.within(&allowed)).expect("one is outside");
                 let index = self.header.index(start / element.size() as u64 + at);
                 let value = if bad.has_nan { f64::NAN } else { bad.least };
+                let value = if value.abs() < 1e15 { value.to_string() } else { format!("{value:e}") };
                 return Err(self.invalid(format_args!("holds {value} at {index:?}; {fix}")));
             }
         }

@@ -2,13 +2,9 @@
 
 use std::process::Command;
 
-use seamline_model::{Grid, Patch, Rect};
+use seamline_model::Rect;
 
-fn patch(grid: &dyn Grid, rect: Rect) -> Patch {
-    let mut patch = Patch::default();
-    grid.read(rect, &mut patch).unwrap();
-    patch
-}
+use crate::support::patch;
 
 #[test]
 fn the_mosaic_equals_its_definition_also_far_from_the_origin() {

@@ -20,9 +20,11 @@ pub struct NodeConfig {
     pub address: String,
     /// The node's whole disk.
     pub data: PathBuf,
+    /// How many machines hold each shard. Every node of a cluster must name the same number.
+    pub replicas: u32,
     /// Threads for the solver.
     pub threads: usize,
-    /// The memory that its jobs may use.
+    /// The memory that it may use.
     pub memory_bytes: u64,
     /// The disk space that its jobs may use, if less than what is free under `data`.
     pub disk_bytes: Option<u64>,

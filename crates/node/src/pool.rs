@@ -80,7 +80,7 @@ impl Shared {
         while let Some(work) = self.next() {
             // A node that lost work but still answered would hold up its jobs for ever. A dead one is replaced.
             if catch_unwind(AssertUnwindSafe(work)).is_err() {
-                std::process::abort();
+                std::process::exit(1);
             }
         }
     }

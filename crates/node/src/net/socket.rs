@@ -38,8 +38,8 @@ const CONNECTIONS_MAX: usize = 8192;
 pub(crate) struct Traffic {
     pub sent_bytes: AtomicU64,
     pub received_bytes: AtomicU64,
-    /// Messages that found their queue full or their peer unreachable.
-    pub dropped_messages: AtomicU64,
+    /// Packets that found their queue full or their peer unreachable.
+    pub dropped_packets: AtomicU64,
 }
 
 /// A connection that counts its bytes.

@@ -5,32 +5,35 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use seamline_protocol::{Address, Packet};
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tonic::Code;
 use tonic::transport::Endpoint;
 
-use super::frame::{self, Frame, MESSAGE_BYTES_MAX, PART_BYTES_MAX};
 use super::outbound::LINK_BYTES_MAX;
 use super::*;
 
 struct Peer {
-    address: String,
-    arrivals: mpsc::UnboundedReceiver<Arrival<Bytes>>,
+    address: Address,
+    arrivals: mpsc::UnboundedReceiver<(Bytes, OwnedSemaphorePermit)>,
     server: tokio::task::JoinHandle<()>,
 }
 
 impl Peer {
     async fn start(address: &str) -> Peer {
         let listener = TcpListener::bind(address).await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
+        let address = listener.local_addr().unwrap().to_string().into();
         let (deliver, arrivals) = mpsc::unbounded_channel();
-        let routes = routes("ours", move |arrival| drop(deliver.send(arrival)));
+        let routes = routes("ours", move |packet, backlog| match packet.first() {
+            Some(255) => Err("nonsense".to_owned()),
+            _ => deliver.send((packet, backlog)).map_err(|error| error.to_string()),
+        });
         Peer { address, arrivals, server: tokio::spawn(serve(listener, routes, Arc::default())) }
     }
 
     async fn next(&mut self) -> Bytes {
-        tokio::time::timeout(Duration::from_secs(60), self.arrivals.recv()).await.unwrap().unwrap().message
+        tokio::time::timeout(Duration::from_secs(60), self.arrivals.recv()).await.unwrap().unwrap().0
     }
 
     /// The answer to a stream of these frames.
@@ -46,23 +49,19 @@ impl Peer {
     }
 }
 
-fn encoded(message: &[u8]) -> Bytes {
-    postcard::to_stdvec(message).unwrap().into()
-}
-
-fn frames(bytes: Bytes) -> Vec<Frame> {
-    frame::split(bytes.clone(), frame::checksum(&bytes)).collect()
+fn copy(packet: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(packet)
 }
 
 #[tokio::test]
-async fn messages_of_any_size_arrive_whole_and_are_counted() {
+async fn packets_of_any_size_arrive_whole_and_are_counted() {
     let (mut peer, traffic) = (Peer::start("127.0.0.1:0").await, Arc::new(Traffic::default()));
     let links = Links::new("ours", traffic.clone());
-    let sizes = [0, 1, PART_BYTES_MAX - 3, PART_BYTES_MAX, 3 * LINK_BYTES_MAX];
+    let sizes = [0, 1, 70_000, Packet::BYTES_MAX];
     for size in sizes {
-        let message: Vec<u8> = (0..size).map(|i| (i % 251) as u8).collect();
-        links.send(&peer.address, Lane::Bulk, encoded(&message));
-        assert!(peer.next().await == message);
+        let packet: Vec<u8> = (0..size).map(|i| (i % 251) as u8).collect();
+        links.send(peer.address.clone(), Lane::Bulk, copy(&packet));
+        assert!(peer.next().await == packet);
     }
     let (payload, sent) = (sizes.iter().sum::<usize>() as u64, traffic.sent_bytes.load(Relaxed));
     assert!(payload < sent && sent < payload + payload / 100, "{sent} bytes carried {payload}");
@@ -73,42 +72,33 @@ async fn control_passes_while_bulk_is_stuck_and_the_queue_stays_bounded() {
     let (mut peer, traffic) = (Peer::start("127.0.0.1:0").await, Arc::new(Traffic::default()));
     let links = Links::new("ours", traffic.clone());
     for i in 0..200 {
-        links.send(&peer.address, Lane::Bulk, encoded(&vec![i; 1 << 19]));
+        links.send(peer.address.clone(), Lane::Bulk, copy(&vec![i; 1 << 19]));
         tokio::time::sleep(Duration::from_millis(1)).await;
         assert!(links.queued_bytes() <= LINK_BYTES_MAX);
     }
-    assert!(traffic.dropped_messages.load(Relaxed) > 100);
+    assert!(traffic.dropped_packets.load(Relaxed) > 100);
 
-    links.send(&peer.address, Lane::Control, encoded(b"alive"));
+    links.send(peer.address.clone(), Lane::Control, copy(b"alive"));
     let mut unhandled = Vec::new();
-    while unhandled.last().is_none_or(|last: &Arrival<Bytes>| last.message != b"alive"[..]) {
+    while unhandled.last().is_none_or(|last: &(Bytes, OwnedSemaphorePermit)| last.0 != b"alive"[..]) {
         unhandled.push(peer.arrivals.recv().await.unwrap());
     }
-    assert!(unhandled.len() <= 17, "the backlog holds {} messages of 512 KiB", unhandled.len());
-}
-
-#[tokio::test]
-async fn a_message_that_is_still_waiting_is_not_queued_again() {
-    let links = Links::new("ours", Arc::default());
-    for _ in 0..3 {
-        links.send("127.0.0.1:1", Lane::Bulk, Bytes::from_static(b"again"));
-    }
-    assert_eq!(links.queued_bytes(), 5);
+    assert!(unhandled.len() <= 17, "the backlog holds {} packets of 512 KiB", unhandled.len());
 }
 
 #[tokio::test]
 async fn a_peer_that_comes_back_is_reached_again() {
     let (mut peer, links) = (Peer::start("127.0.0.1:0").await, Links::new("ours", Arc::default()));
-    links.send(&peer.address, Lane::Control, encoded(b"before"));
+    links.send(peer.address.clone(), Lane::Control, copy(b"before"));
     assert_eq!(peer.next().await, b"before"[..]);
     peer.server.abort();
     let _ = (&mut peer.server).await;
 
     let mut peer = Peer::start(&peer.address).await;
     for _ in 0..6000 {
-        links.send(&peer.address, Lane::Control, encoded(b"after"));
-        if let Ok(message) = tokio::time::timeout(Duration::from_millis(10), peer.next()).await {
-            return assert_eq!(message, b"after"[..]);
+        links.send(peer.address.clone(), Lane::Control, copy(b"after"));
+        if let Ok(packet) = tokio::time::timeout(Duration::from_millis(10), peer.next()).await {
+            return assert_eq!(packet, b"after"[..]);
         }
     }
     panic!("the peer was never reached");
@@ -117,22 +107,11 @@ async fn a_peer_that_comes_back_is_reached_again() {
 #[tokio::test]
 async fn a_bad_stream_gets_an_error_and_delivers_nothing() {
     let mut peer = Peer::start("127.0.0.1:0").await;
-    let (good, long) = (frames(encoded(b"good")), frames(encoded(&vec![7; 3 * PART_BYTES_MAX])));
-    let cases = [
-        ("theirs", good.clone(), Code::PermissionDenied),
-        ("ours", vec![Frame { checksum: 1, ..good[0].clone() }], Code::DataLoss),
-        ("ours", frames(Bytes::from_static(b"\xff\xff\xff\xff\x0f")), Code::InvalidArgument),
-        ("ours", frames(Bytes::from_static(b"\x01ab")), Code::InvalidArgument),
-        ("ours", long[..2].to_vec(), Code::InvalidArgument),
-        ("ours", vec![long[0].clone(), long[2].clone()], Code::InvalidArgument),
-        ("ours", vec![Frame { remaining: MESSAGE_BYTES_MAX as u64, ..good[0].clone() }], Code::OutOfRange),
-        ("ours", vec![Frame { remaining: u64::MAX, ..good[0].clone() }], Code::OutOfRange),
-        ("ours", vec![Frame { part: vec![0; PART_BYTES_MAX + 100].into(), ..Frame::default() }], Code::OutOfRange),
-    ];
-    for (case, (cluster, frames, code)) in cases.into_iter().enumerate() {
-        assert_eq!(peer.answer(cluster, frames).await, code, "case {case}");
-    }
-    assert_eq!(peer.answer("ours", good).await, Code::Ok);
+    let frames = |packet: &[u8]| vec![Frame { packet: copy(packet) }];
+    assert_eq!(peer.answer("theirs", frames(b"good")).await, Code::PermissionDenied);
+    assert_eq!(peer.answer("ours", frames(&[255, 1])).await, Code::InvalidArgument);
+    assert_eq!(peer.answer("ours", frames(&vec![0; Packet::BYTES_MAX + 100])).await, Code::OutOfRange);
+    assert_eq!(peer.answer("ours", frames(b"good")).await, Code::Ok);
     assert_eq!(peer.next().await, b"good"[..]);
     assert!(peer.arrivals.is_empty());
 }

@@ -41,6 +41,7 @@ impl Cluster {
     fn start(&mut self, i: usize) {
         let address = |i: usize| SocketAddr::from((self.ip, 9400 + 3 * i as u16));
         let node = NodeConfig {
+            replicas: 3,
             cluster: "test".into(),
             name: i.to_string(),
             machine: i.to_string(),

@@ -1,0 +1,73 @@
+//! Why a request was not met.
+
+use seamline_model::InputError;
+use seamline_protocol::Refusal;
+use serde::{Deserialize, Serialize};
+
+/// On the wire, `{"error": "invalid", "message": "..."}`. Each message names the cause and, if there is one, the fix.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(tag = "error", content = "message", rename_all = "snake_case")]
+pub enum Error {
+    /// The request or its input is wrong, and would be wrong anywhere.
+    #[error("{0}")]
+    Invalid(String),
+    /// The node cannot read the input, or sees another under its name.
+    #[error("{0}")]
+    Unreadable(String),
+    /// There is too little memory or disk for the job.
+    #[error("{0}")]
+    Refused(String),
+    /// There is no such job, or no such path.
+    #[error("{0}")]
+    NotFound(String),
+    /// The job has saved no answer.
+    #[error("{0}")]
+    NothingSaved(String),
+    /// A better round has replaced the one that was being fetched.
+    #[error("{0}")]
+    Superseded(String),
+    /// Not now, or not from this node. The request may have taken effect, and is safe to repeat.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The job was cancelled, or its input changed under it.
+    #[error("{0}")]
+    Stopped(String),
+}
+
+impl Error {
+    /// The HTTP status that goes with it.
+    pub fn status(&self) -> u16 {
+        match self {
+            Error::Invalid(_) => 400,
+            Error::NotFound(_) => 404,
+            Error::NothingSaved(_) | Error::Stopped(_) => 409,
+            Error::Superseded(_) => 410,
+            Error::Unreadable(_) => 422,
+            Error::Unavailable(_) => 503,
+            Error::Refused(_) => 507,
+        }
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Error {
+        let kind = match refusal {
+            Refusal::Invalid(_) => Error::Invalid,
+            Refusal::TooLarge(_) => Error::Refused,
+            Refusal::NoSuchJob(_) => Error::NotFound,
+            Refusal::NothingSaved(_) => Error::NothingSaved,
+            Refusal::Superseded(_) => Error::Superseded,
+            Refusal::Unavailable(_) => Error::Unavailable,
+        };
+        kind(refusal.to_string())
+    }
+}
+
+impl From<InputError> for Error {
+    fn from(error: InputError) -> Error {
+        match error {
+            InputError::Invalid(why) => Error::Invalid(why),
+            InputError::Changed(why) | InputError::Unreadable(why) => Error::Unreadable(why),
+        }
+    }
+}

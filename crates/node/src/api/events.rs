@@ -1,0 +1,111 @@
+//! A job's stream of events.
+//!
+//! Rounds are facts, and come once each and in order. `queued`, `paused`, `resumed` and `progress` say how things stand
+//! now. A reader that loses its stream tells the next node its [`Position`], and misses nothing and sees nothing twice.
+
+use seamline_model::{InputError, Round};
+use seamline_protocol::{Cursor, JobState, JobStatus, Update};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::Error;
+
+/// How much of a job's stream a reader has seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Position {
+    /// The first round that it wants.
+    pub from: Round,
+    /// The number of `recomputed` events that it has seen.
+    pub recomputed: u32,
+    /// Whether it was told of a pause, and not yet of its end.
+    pub paused: bool,
+}
+
+impl Position {
+    /// Moves past an event.
+    pub fn pass(&mut self, event: &Value) {
+        match event["event"].as_str() {
+            Some("round") => self.from = event["round"].as_u64().map_or(self.from, |round| round as Round + 1),
+            Some("recomputed") => self.recomputed += 1,
+            Some("paused") => self.paused = true,
+            Some("resumed") => self.paused = false,
+            _ => {}
+        }
+    }
+}
+
+/// Turns the protocol's updates into events.
+pub(crate) struct Narrator {
+    cursor: Cursor,
+    paused: bool,
+    /// The state that the reader was last told of in this stream.
+    told: Option<JobState>,
+}
+
+impl Narrator {
+    pub fn new(Position { from, recomputed, paused }: Position) -> Narrator {
+        let cursor = Cursor { round: from.saturating_sub(1), recomputed, ..Cursor::default() };
+        Narrator { cursor, paused, told: None }
+    }
+
+    /// What to ask for next, unless the job's last event has been told.
+    pub fn cursor(&self) -> Option<Cursor> {
+        (!self.told.as_ref().is_some_and(JobState::has_ended)).then_some(self.cursor)
+    }
+
+    /// Never empty, so that a reader can tell a quiet job from a frozen node.
+    pub fn tell(&mut self, Update { reports, recomputed, status, cursor }: Update) -> Vec<Value> {
+        let mut events = Vec::new();
+        let waits = matches!(status.state, JobState::Paused(_) | JobState::Cancelled | JobState::Failed(_));
+        if self.paused && (!waits || !reports.is_empty()) {
+            events.push(json!({"event": "resumed"}));
+            (self.paused, self.told) = (false, None);
+        }
+        events.extend(
+            recomputed.iter().map(|it| json!({"event": "recomputed", "shards": it.shards, "through_round": it.round})),
+        );
+        events.extend(reports.iter().map(|report| parse(report)));
+
+        let is_news = self.told.as_ref() != Some(&status.state);
+        events.push(match &status.state {
+            JobState::Queued(reason) if is_news => json!({"event": "queued", "reason": reason}),
+            JobState::Paused(reason) if is_news => json!({"event": "paused", "reason": reason}),
+            JobState::Done(_) => done(&status).expect("the job is done"),
+            JobState::Cancelled => json!({"event": "cancelled"}),
+            JobState::Failed(error) => {
+                json!({"event": "failed", "reason": error.to_string(), "bad_input": matches!(error, InputError::Invalid(_))})
+            }
+            _ => json!({"event": "progress", "saved_round": status.saved_round, "progress": status.progress}),
+        });
+        self.paused = matches!(status.state, JobState::Paused(_));
+        (self.cursor, self.told) = (cursor, Some(status.state));
+        events
+    }
+
+    /// How the job ended, if this is its last event.
+    pub fn ending(event: &Value) -> Option<Result<(), Error>> {
+        let reason = || event["reason"].as_str().unwrap_or_default().to_owned();
+        match event["event"].as_str()? {
+            "done" => Some(Ok(())),
+            "cancelled" => Some(Err(Error::Stopped("the job was cancelled".into()))),
+            "failed" if event["bad_input"] == true => Some(Err(Error::Invalid(reason()))),
+            "failed" => Some(Err(Error::Stopped(reason()))),
+            _ => None,
+        }
+    }
+}
+
+pub(super) fn parse(report: &str) -> Value {
+    serde_json::from_str(report).expect("the judge writes JSON")
+}
+
+/// The judge's `done` event, with what only the runtime knows.
+pub(super) fn done(status: &JobStatus) -> Option<Value> {
+    let JobState::Done(ending) = &status.state else { return None };
+    let mut event = parse(ending);
+    event["stats"]["seconds"] = json!(status.elapsed.as_micros() as f64 / 1e6);
+    event["stats"]["shards"] = json!(status.shards);
+    event["stats"]["wire_bytes"] = json!(status.wire_bytes);
+    Some(event)
+}

@@ -1,0 +1,216 @@
+//! Jobs, as clients ask for them and see them.
+
+use std::num::NonZero;
+use std::str::FromStr;
+
+use seamline_io::Model;
+use seamline_model::{Rect, Round, Shape, Tiling};
+use seamline_protocol::{Estimate, JobState, JobStatus};
+use seamline_solve::LabelConfig;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::Error;
+use crate::upload::Upload;
+
+/// A job to run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JobRequest {
+    /// Requests with the same key are one job, so a request is safe to repeat.
+    pub key: String,
+    /// The model to label.
+    pub model: Input,
+    /// With the model, all that decides the answer.
+    #[serde(default)]
+    pub config: LabelConfig,
+    /// How many shards carry the tiles.
+    pub shards: Option<NonZero<u32>>,
+    /// How many rounds beyond the last saved one a shard may run. 1 is a barrier.
+    pub window: Option<NonZero<Round>>,
+}
+
+impl JobRequest {
+    /// A request with a new key.
+    pub fn new(model: Input, config: LabelConfig) -> JobRequest {
+        let key = format!("{:016x}{:016x}", crate::machine::random(), crate::machine::random());
+        JobRequest { key, model, config, shards: None, window: None }
+    }
+}
+
+/// Where a job's model is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged, expecting = "a model: the path of a folder, mosaic:HxW,seed=S, or a description")]
+pub enum Input {
+    /// As on the command line. The node that takes the request checks it and pins it.
+    Named(String),
+    /// Checked and pinned by the client.
+    Described(Model),
+    /// Kept by the cluster.
+    Uploaded(Upload),
+}
+
+/// Where a job stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// It waits for room.
+    Queued,
+    /// It runs.
+    Running,
+    /// It cannot go on, and will resume by itself.
+    Paused,
+    /// It has its answer.
+    Done,
+    /// A client stopped it.
+    Cancelled,
+    /// Its input is bad or has changed.
+    Failed,
+}
+
+/// A job at one moment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobView {
+    /// Its name.
+    pub job: String,
+    /// Its model's name.
+    pub model: String,
+    /// Its state.
+    pub state: State,
+    /// Why it is queued, paused or failed.
+    pub reason: Option<String>,
+    /// The last saved round; 0 before round 1.
+    pub saved_round: Round,
+    /// The part of the next round that is done, from 0 to 1.
+    pub progress: f32,
+    /// Whether the store vouched for this. If not, it is what one node knows: true, but perhaps behind.
+    pub confirmed: bool,
+    /// The `round` event of the last saved round.
+    pub report: Option<Value>,
+    /// The `done` event.
+    pub done: Option<Value>,
+    /// The number of tiles.
+    pub tiles: u32,
+    /// The number of shards.
+    pub shards: u32,
+    /// When it was submitted, in seconds since 1970.
+    pub submitted: f64,
+    /// The time from then until the last saved round.
+    pub seconds: f64,
+}
+
+impl From<JobStatus> for JobView {
+    fn from(status: JobStatus) -> JobView {
+        let (state, reason) = match &status.state {
+            JobState::Queued(reason) => (State::Queued, Some(reason.clone())),
+            JobState::Running => (State::Running, None),
+            JobState::Paused(reason) => (State::Paused, Some(reason.clone())),
+            JobState::Done(_) => (State::Done, None),
+            JobState::Cancelled => (State::Cancelled, None),
+            JobState::Failed(error) => (State::Failed, Some(error.to_string())),
+        };
+        JobView {
+            job: status.job.to_string(),
+            state,
+            reason,
+            saved_round: status.saved_round,
+            progress: status.progress,
+            confirmed: status.confirmed,
+            report: status.report.as_deref().map(super::events::parse),
+            done: super::events::done(&status),
+            tiles: status.tiles,
+            shards: status.shards,
+            submitted: status.submitted.as_secs_f64(),
+            seconds: status.elapsed.as_secs_f64(),
+            model: status.title,
+        }
+    }
+}
+
+/// What a job needs for the worst data, over all nodes, beside what they have.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct EstimateView {
+    pub tiles: u32,
+    pub shards: u32,
+    pub memory_needed_bytes: u64,
+    pub memory_available_bytes: u64,
+    pub disk_needed_bytes: u64,
+    pub disk_available_bytes: u64,
+    /// A guess at an ordinary job's time.
+    pub seconds: f64,
+    /// Why a submission would be refused, if it would.
+    pub refusal: Option<String>,
+}
+
+impl EstimateView {
+    pub(crate) fn new(tiles: u32, estimate: Estimate) -> EstimateView {
+        EstimateView {
+            tiles,
+            shards: estimate.shards,
+            memory_needed_bytes: estimate.memory_needed,
+            memory_available_bytes: estimate.memory_available,
+            disk_needed_bytes: estimate.disk_needed,
+            disk_available_bytes: estimate.disk_available,
+            seconds: estimate.time.as_secs_f64(),
+            refusal: estimate.refusal,
+        }
+    }
+}
+
+/// The best labeling that a job has saved so far.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BestView {
+    /// The round that it belongs to.
+    pub round: Round,
+    /// That round's event.
+    pub report: Value,
+    /// The grid's size and its tiles.
+    pub tiling: Tiling,
+    /// The job.
+    pub status: JobView,
+}
+
+/// A rectangle of pixels, written `TOP,LEFT,HxW`.
+///
+/// ```
+/// # use seamline_node::api::Window;
+/// let Window(rect) = "10,20,300x400".parse().unwrap();
+/// assert_eq!((rect.top, rect.left, rect.height, rect.width), (10, 20, 300, 400));
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Window(pub Rect);
+
+impl Window {
+    /// The window's pixels, if they all lie in a grid of this shape.
+    pub fn within(self, shape: Shape) -> Result<Rect, Error> {
+        let Window(Rect { top, left, height, width }) = self;
+        let fits = |start: u64, length: usize, end: u64| start < end && length as u64 <= end - start;
+        if fits(top, height, shape.height) && fits(left, width, shape.width) {
+            return Ok(self.0);
+        }
+        let grid = format!("{}x{}", shape.height, shape.width);
+        Err(Error::Invalid(format!("the window {top},{left},{height}x{width} does not lie inside the {grid} grid")))
+    }
+}
+
+impl FromStr for Window {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Window, Error> {
+        let parse = || {
+            let [top, left, size] = text.split(',').collect::<Vec<_>>()[..] else { return None };
+            let (height, width) = size.split_once('x')?;
+            let length = |text: &str| text.parse().ok().map(NonZero::<usize>::get);
+            Some(Rect {
+                top: top.parse().ok()?,
+                left: left.parse().ok()?,
+                height: length(height)?,
+                width: length(width)?,
+            })
+        };
+        parse()
+            .map(Window)
+            .ok_or_else(|| Error::Invalid("write a window as TOP,LEFT,HxW, such as 0,512,100x200".into()))
+    }
+}

@@ -1,0 +1,12 @@
+//! What clients and nodes say to each other, as JSON. `docs/http-api.md` shows each of these in use.
+
+mod error;
+mod events;
+mod jobs;
+mod nodes;
+
+pub use error::Error;
+pub(crate) use events::{Narrator, Position};
+pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, State, Window};
+pub use nodes::{MemberView, NodeView};
+pub use seamline_protocol::JobId;

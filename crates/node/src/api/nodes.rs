@@ -1,0 +1,70 @@
+//! Nodes, as clients see them.
+
+use seamline_protocol::Roster;
+use serde::{Deserialize, Serialize};
+
+/// What a node says of itself. It asks nobody, so it answers whenever it is alive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeView {
+    /// Its name.
+    pub name: String,
+    /// Its failure domain.
+    pub machine: String,
+    /// Its cluster's id.
+    pub cluster: String,
+    /// Its process.
+    pub pid: u32,
+    /// Whether it leads.
+    pub leader: bool,
+    /// Whether it leads, or has lately heard from a node that does.
+    pub has_leader: bool,
+    /// Whether that leader takes jobs.
+    pub ready: bool,
+    /// How many nodes that leader hears from.
+    pub nodes_up: usize,
+    /// The bytes that it has written to peers and clients since it started, with the framing of HTTP and gRPC.
+    pub sent_bytes: u64,
+    /// The bytes that it has read from them.
+    pub received_bytes: u64,
+    /// The bytes that wait to be sent.
+    pub queued_bytes: u64,
+    /// The packets that found their queue full or their peer unreachable.
+    pub dropped_packets: u64,
+}
+
+/// A node, as the leader last described it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberView {
+    /// Its name.
+    pub name: String,
+    /// Its failure domain.
+    pub machine: String,
+    /// Its `host:port`.
+    pub address: String,
+    /// Whether the leader hears from it.
+    pub up: bool,
+    /// Whether it leads.
+    pub leader: bool,
+    /// Its threads for the solver.
+    pub threads: u32,
+    /// The memory that jobs may use on it.
+    pub memory_bytes: u64,
+    /// The disk space that jobs may use on it.
+    pub disk_bytes: u64,
+}
+
+impl MemberView {
+    pub(crate) fn all(roster: Roster) -> Vec<MemberView> {
+        let view = |(place, member): (usize, seamline_protocol::Member)| MemberView {
+            name: member.profile.name,
+            machine: member.profile.machine,
+            address: member.profile.address.to_string(),
+            up: member.up,
+            leader: roster.leader == Some(place),
+            threads: member.profile.threads,
+            memory_bytes: member.profile.memory,
+            disk_bytes: member.profile.disk,
+        };
+        roster.members.into_iter().enumerate().map(view).collect()
+    }
+}

@@ -1,0 +1,96 @@
+//! One process alone: the same driver as in a cluster, with no peers and a map for a store.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use seamline_protocol::{Address, Config, Lane, MemoryStore, Mode, Profile, StoreOp, StoreReply};
+
+use crate::api::{Error, JobRequest};
+use crate::disk::Disk;
+use crate::driver::{Driver, Surroundings};
+use crate::{machine, spec};
+
+/// What the process needs besides its job: code, stacks, and the labels on their way to a file.
+const OWN_MEMORY_BYTES: u64 = 16 << 20;
+
+/// How one process runs a job. None of it changes a bit of the answer.
+#[derive(Clone, Debug)]
+pub struct Alone {
+    /// Threads for the solver.
+    pub threads: usize,
+    /// The memory that the process may use. What does not fit goes to disk.
+    pub memory_bytes: u64,
+    /// A folder in which to save every round, so that the job can be resumed. Without one, the disk that the job uses
+    /// is in the system's temporary folder and goes with the process.
+    pub state: Option<PathBuf>,
+}
+
+impl Alone {
+    pub(super) fn start(&self) -> Result<Driver, Error> {
+        machine::allow_many_files();
+        let (disk, mode) = match &self.state {
+            Some(folder) => (Disk::durable(folder).map_err(|error| self.unusable(&error))?, Mode::Alone),
+            None => (Disk::scratch(), Mode::Scratch),
+        };
+        let profile = Profile {
+            name: "this process".into(),
+            machine: "this machine".into(),
+            address: "alone".into(),
+            contact: String::new(),
+            threads: self.threads.clamp(1, 4096) as u32,
+            memory: self.memory_bytes.saturating_sub(OWN_MEMORY_BYTES),
+            disk: disk.capacity_bytes().map_err(|error| self.unusable(&error))?,
+        };
+        Driver::start(Config::new(profile, mode, machine::random()), disk, MemoryStore::default(), spec::open)
+            .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))
+    }
+
+    /// Gives the request the key under which the state folder knows it. A folder serves one job only.
+    pub(super) fn claim(&self, request: &mut JobRequest) -> Result<(), Error> {
+        let Some(folder) = &self.state else { return Ok(()) };
+        let job = serde_json::to_vec_pretty(&(&request.model, &request.config)).expect("a request is JSON");
+        request.key = blake3::hash(&job).to_string();
+        let path = folder.join("job.json");
+        match fs::read(&path) {
+            Ok(saved) if saved == job => Ok(()),
+            Ok(_) => Err(Error::Invalid(format!(
+                "{} holds a job with other settings, or whose input has changed since (see {}); \
+                 repeat that job's command, or name an empty folder",
+                folder.display(),
+                path.display()
+            ))),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                write_durably(folder, &path, &job).map_err(|error| self.unusable(&error))
+            }
+            Err(error) => Err(self.unusable(&error)),
+        }
+    }
+
+    fn unusable(&self, error: &io::Error) -> Error {
+        let (folder, fix) = match &self.state {
+            Some(folder) => (folder.clone(), "name another with --state"),
+            None => (std::env::temp_dir(), "name another in TMPDIR"),
+        };
+        Error::Invalid(format!("the folder {} cannot hold the job's state: {error}; {fix}", folder.display()))
+    }
+}
+
+fn write_durably(folder: &Path, path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    file.write_all(content)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    File::open(folder)?.sync_all()
+}
+
+impl Surroundings for MemoryStore {
+    fn send(&mut self, to: Address, _: Lane, _: Bytes) {
+        unreachable!("a process alone has no peer {to}");
+    }
+
+    fn store(&mut self, op: StoreOp, done: Box<dyn FnOnce(Result<StoreReply, String>) + Send>) {
+        done(Ok(self.apply(op)));
+    }
+}

@@ -1,0 +1,131 @@
+//! Follows a job's events on a cluster, from node to node, for as long as it takes.
+
+use std::time::{Duration, Instant};
+
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use super::nodes::{broken, send};
+use super::remote::{FORGOTTEN_MAX, RETRY_AFTER, Remote};
+use crate::api::{Error, JobId, Narrator, Position};
+
+/// A node says something at least once a second. After this much silence the client tries another.
+const SILENCE_MAX: Duration = Duration::from_millis(2500);
+
+/// After this long without a word from any node, the client reports a pause by itself.
+const PAUSE_AFTER: Duration = Duration::from_secs(8);
+
+/// How often, during a pause, the client looks for a node that knows better.
+const SECOND_OPINION_EVERY: Duration = Duration::from_secs(2);
+
+struct Follower<'a, Sink> {
+    remote: &'a Remote,
+    job: JobId,
+    position: Position,
+    sink: Sink,
+    /// The `paused` or `queued` event that still holds. Each new stream begins by repeating it.
+    waiting: Option<Value>,
+    heard: Option<Instant>,
+}
+
+/// Gives `sink` the events from `position` on, and returns the last.
+pub(super) async fn follow<E: From<Error>>(
+    remote: &Remote,
+    job: JobId,
+    position: Position,
+    sink: impl FnMut(&Value) -> Result<(), E>,
+) -> Result<Value, E> {
+    let (start, mut denied) = (Instant::now(), None);
+    let mut follower = Follower { remote, job, position, sink, waiting: None, heard: None };
+    loop {
+        let mut why = "no node of the cluster answers".to_owned();
+        if let Some(node) = remote.node(start).await? {
+            let asked = Instant::now();
+            match follower.listen(&node).await? {
+                Ok(last) => return Ok(last),
+                Err(Error::Unavailable(reason)) => (why, denied) = (reason, None),
+                Err(Error::NotFound(reason))
+                    if (follower.heard.is_some() || remote.is_patient)
+                        && denied.get_or_insert(asked).elapsed() < FORGOTTEN_MAX =>
+                {
+                    why = reason;
+                }
+                Err(error) => return Err(error.into()),
+            }
+            remote.nodes.leave(&node);
+        }
+        let silence = follower.heard.unwrap_or(start).elapsed();
+        if silence > PAUSE_AFTER && !follower.position.paused {
+            follower.tell(&json!({"event": "paused", "reason": why}))?;
+        }
+        sleep((silence / 10).clamp(RETRY_AFTER[0], RETRY_AFTER[1])).await;
+    }
+}
+
+impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
+    /// Listens to one node until the job's last event, or until there is reason to leave. The outer error is the sink's.
+    async fn listen(&mut self, node: &str) -> Result<Result<Value, Error>, E> {
+        let nodes = &self.remote.nodes;
+        let request = nodes.request(node, Method::GET, &format!("jobs/{}/events", self.job)).query(&self.position);
+        let mut lines = match nodes.while_alive(node, send(request)).await {
+            Ok(response) => Lines { response, buffer: Vec::new(), start: 0 },
+            Err(error) => return Ok(Err(error)),
+        };
+        let mut doubted = Instant::now();
+        loop {
+            let event = match lines.next().await {
+                Ok(event) => event,
+                Err(error) => return Ok(Err(error)),
+            };
+            self.heard = Some(Instant::now());
+            if event["event"] == "paused" || (self.position.paused && doubted.elapsed() > SECOND_OPINION_EVERY) {
+                if nodes.is_cut_off(node).await {
+                    return Ok(Err(Error::Unavailable(format!("{node} is cut off from the leader"))));
+                }
+                doubted = Instant::now();
+            }
+            self.tell(&event)?;
+            if Narrator::ending(&event).is_some() {
+                return Ok(Ok(event));
+            }
+        }
+    }
+
+    fn tell(&mut self, event: &Value) -> Result<(), E> {
+        match event["event"].as_str() {
+            Some("paused" | "queued") if self.waiting.as_ref() == Some(event) => return Ok(()),
+            Some("paused" | "queued") => self.waiting = Some(event.clone()),
+            Some("resumed" | "round") => self.waiting = None,
+            _ => {}
+        }
+        self.position.pass(event);
+        (self.sink)(event)
+    }
+}
+
+/// A response, read as one JSON object a line.
+struct Lines {
+    response: reqwest::Response,
+    buffer: Vec<u8>,
+    start: usize,
+}
+
+impl Lines {
+    async fn next(&mut self) -> Result<Value, Error> {
+        let unavailable = |why: &str| Error::Unavailable(why.to_owned());
+        loop {
+            let unread = &self.buffer[self.start..];
+            if let Some(end) = unread.iter().position(|&byte| byte == b'\n') {
+                self.start += end + 1;
+                return serde_json::from_slice(&unread[..end])
+                    .map_err(|_| unavailable("an event was garbled on the way"));
+            }
+            self.buffer.drain(..std::mem::take(&mut self.start));
+            let piece =
+                timeout(SILENCE_MAX, self.response.chunk()).await.map_err(|_| unavailable("a node fell silent"))?;
+            self.buffer
+                .extend_from_slice(&piece.map_err(broken)?.ok_or_else(|| unavailable("a node lost sight of the job"))?);
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Finding a node that answers, and noticing when it stops.
+//!
+//! No request has a time limit, since none would suit both a frozen node and a large upload over a slow link. Instead a
+//! request waits for as long as its node answers a second, trivial one.
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use reqwest::{Method, RequestBuilder, Response};
+use serde::de::DeserializeOwned;
+use tokio::time::{sleep, timeout};
+
+use crate::api::{Error, MemberView, NodeView};
+use crate::net::CLUSTER_HEADER;
+use crate::{ClusterFile, machine};
+
+/// How long a node has to say that it is alive.
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How often a node is asked while a request waits.
+const PING_EVERY: Duration = Duration::from_millis(500);
+
+/// The head start that a node gets before the next is asked too.
+const HEAD_START: Duration = Duration::from_millis(50);
+
+/// If this many nodes are alive and have no leader, the rest are unlikely to have one.
+const LEADERLESS_ENOUGH: usize = 12;
+
+/// The nodes of one cluster, as far as a client knows them.
+pub(super) struct Nodes {
+    /// What the user called the cluster.
+    pub name: String,
+    http: reqwest::Client,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    /// Unknown until a node answers, if the user gave a URL.
+    cluster: Option<String>,
+    /// In the order in which to try them.
+    addresses: VecDeque<String>,
+    /// The node in use, while it gives no reason to leave it.
+    current: Option<String>,
+    has_asked_for_members: bool,
+}
+
+impl Nodes {
+    /// From a cluster's folder, or from the URLs of some of its nodes with commas between them.
+    pub fn new(cluster: &str) -> Result<Nodes, Error> {
+        let mut known = if cluster.contains("://") { from_urls(cluster) } else { from_folder(Path::new(cluster)) }?;
+        // Clients spread themselves over the nodes.
+        known.addresses.rotate_left(machine::random() as usize % known.addresses.len());
+        let http =
+            reqwest::Client::builder().no_proxy().build().map_err(|error| Error::Unavailable(error.to_string()))?;
+        Ok(Nodes { name: cluster.to_owned(), http, known: Mutex::new(known) })
+    }
+
+    pub fn request(&self, node: &str, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http.request(method, format!("http://{node}/v1/{path}"));
+        match &self.known.lock().unwrap().cluster {
+            Some(cluster) => request.header(CLUSTER_HEADER, cluster),
+            None => request,
+        }
+    }
+
+    /// The node to ask, or `None` if none answers.
+    pub async fn choose(&self) -> Option<String> {
+        if let Some(node) = self.known.lock().unwrap().current.clone() {
+            return Some(node);
+        }
+        let (node, view) = self.search().await?;
+        let is_first_contact = {
+            let mut known = self.known.lock().unwrap();
+            (known.cluster, known.current) = (Some(view.cluster), Some(node.clone()));
+            !std::mem::replace(&mut known.has_asked_for_members, view.has_leader)
+        };
+        if is_first_contact {
+            self.members(&node).await;
+        }
+        Some(node)
+    }
+
+    /// Moves on from a node, which is tried last from now on.
+    pub fn leave(&self, node: &str) {
+        let mut known = self.known.lock().unwrap();
+        known.current.take_if(|current| current == node);
+        known.addresses.retain(|address| address != node);
+        known.addresses.push_back(node.to_owned());
+    }
+
+    /// Whether `node` is cut off from a leader that another node hears. What it says of a job is then only its own view.
+    pub async fn is_cut_off(&self, node: &str) -> bool {
+        self.ping(node).await.is_none_or(|view| !view.has_leader)
+            && self.search().await.is_some_and(|(_, view)| view.has_leader)
+    }
+
+    /// Asks a node for the others, and remembers them in case it dies.
+    pub async fn members(&self, node: &str) -> Vec<MemberView> {
+        let answer = self.while_alive(node, json(self.request(node, Method::GET, "nodes"))).await;
+        let members: Vec<MemberView> = answer.unwrap_or_default();
+        let mut known = self.known.lock().unwrap();
+        for member in &members {
+            if !known.addresses.contains(&member.address) {
+                known.addresses.push_back(member.address.clone());
+            }
+        }
+        members
+    }
+
+    /// Waits for `work`, unless `node` stops answering first.
+    pub async fn while_alive<T>(&self, node: &str, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let silence = async {
+            sleep(PING_EVERY).await;
+            while self.ping(node).await.is_some() {
+                sleep(PING_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            () = silence => Err(Error::Unavailable(format!("{node} has stopped answering"))),
+        }
+    }
+
+    async fn ping(&self, node: &str) -> Option<NodeView> {
+        timeout(PING_TIMEOUT, json(self.request(node, Method::GET, "node"))).await.ok()?.ok()
+    }
+
+    /// The first node to say that it has a leader, or else the first to answer at all.
+    async fn search(&self) -> Option<(String, NodeView)> {
+        let mut untried = self.known.lock().unwrap().addresses.clone();
+        let (mut pings, mut leaderless) = (FuturesUnordered::new(), Vec::new());
+        let ping = async |node: String| self.ping(&node).await.map(|view| (node, view));
+        while leaderless.len() < LEADERLESS_ENOUGH {
+            pings.extend(untried.pop_front().map(ping));
+            // Nodes that are alive have had their say by the time that one of them has, and a little more.
+            let wait = if untried.is_empty() { HEAD_START * 10 } else { HEAD_START };
+            match timeout(wait, pings.next()).await {
+                Ok(Some(Some((node, view)))) if view.has_leader => return Some((node, view)),
+                Ok(Some(answer)) => leaderless.extend(answer),
+                Ok(None) => break,
+                Err(_) if untried.is_empty() && !leaderless.is_empty() => break,
+                Err(_) => {}
+            }
+        }
+        leaderless.into_iter().next()
+    }
+}
+
+fn from_urls(urls: &str) -> Result<Known, Error> {
+    let address = |text: &str| {
+        let url = reqwest::Url::parse(text).ok().filter(|url| url.scheme() == "http");
+        let address = url.and_then(|url| Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?)));
+        address.ok_or_else(|| Error::Invalid(format!("{text} is not a node's URL; write it as http://HOST:PORT")))
+    };
+    Ok(Known { addresses: urls.split(',').map(address).collect::<Result<_, _>>()?, ..Known::default() })
+}
+
+fn from_folder(folder: &Path) -> Result<Known, Error> {
+    let path = folder.join(ClusterFile::NAME);
+    let invalid = |why: &dyn std::fmt::Display| {
+        Error::Invalid(format!(
+            "{}: {why}; give the folder of `seamline cluster up`, or http://HOST:PORT",
+            path.display()
+        ))
+    };
+    let text = std::fs::read(&path).map_err(|error| invalid(&error))?;
+    let file: ClusterFile = serde_json::from_slice(&text).map_err(|error| invalid(&error))?;
+    if file.nodes.is_empty() {
+        return Err(invalid(&"it names no node"));
+    }
+    Ok(Known {
+        cluster: Some(file.id),
+        addresses: file.nodes.into_iter().map(|node| node.address).collect(),
+        ..Known::default()
+    })
+}
+
+/// Sends a request. Whatever is not a node's own verdict on it counts as that node being unavailable.
+pub(super) async fn send(request: RequestBuilder) -> Result<Response, Error> {
+    let response = request.send().await.map_err(broken)?;
+    if response.status().is_success() { Ok(response) } else { Err(response.json().await.map_err(broken)?) }
+}
+
+pub(super) async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {
+    send(request).await?.json().await.map_err(broken)
+}
+
+pub(super) fn broken(error: reqwest::Error) -> Error {
+    Error::Unavailable(error.to_string())
+}

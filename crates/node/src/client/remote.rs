@@ -1,0 +1,132 @@
+//! Requests to a cluster, repeated on one node after another until one of them gives a verdict.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use reqwest::Method;
+use seamline_model::{Round, TileId};
+use seamline_protocol::BlobId;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
+
+use super::nodes::{Nodes, broken, json, send};
+use crate::api::{Error, JobId, JobRequest, JobView};
+use crate::tiles;
+
+/// The wait before a request is repeated. It doubles from the first of these to the second.
+pub(super) const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(500)];
+
+/// How long a command waits for a cluster that it has never reached. Most likely that is not running.
+const UNREACHED_MAX: Duration = Duration::from_secs(10);
+
+/// How long a command waits for a cluster that is alive but cannot serve it, unless it has a job to see through.
+const UNAVAILABLE_MAX: Duration = Duration::from_secs(60);
+
+/// How long to look for a status that the store vouches for, before making do with one node's. It outlasts a change of
+/// leader.
+const UNCONFIRMED_MAX: Duration = Duration::from_secs(12);
+
+/// A cluster that has lost its store learns of its jobs from the nodes, as they come back.
+pub(super) const FORGOTTEN_MAX: Duration = Duration::from_secs(60);
+
+/// How long a node has to say whether it can read a model. One that is late is left to find out when the job runs.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct Remote {
+    pub nodes: Nodes,
+    /// Whether to wait for the cluster for ever, once it has been reached.
+    pub is_patient: bool,
+    has_reached: std::cell::Cell<bool>,
+}
+
+impl Remote {
+    pub fn new(cluster: &str) -> Result<Remote, Error> {
+        Ok(Remote { nodes: Nodes::new(cluster)?, is_patient: false, has_reached: false.into() })
+    }
+
+    /// A node to ask, if one answers. It is an error if none ever has, though the client has tried since `start`.
+    pub async fn node(&self, start: Instant) -> Result<Option<String>, Error> {
+        let node = self.nodes.choose().await;
+        self.has_reached.set(self.has_reached.get() || node.is_some());
+        if !self.has_reached.get() && start.elapsed() > UNREACHED_MAX {
+            return Err(Error::Unavailable(format!("no node of {} answers; is the cluster up?", self.nodes.name)));
+        }
+        Ok(node)
+    }
+
+    async fn persist<T>(&self, attempt: impl AsyncFn(&str) -> Result<T, Error>) -> Result<T, Error> {
+        let (start, mut wait) = (Instant::now(), RETRY_AFTER[0]);
+        loop {
+            let mut why = "no node answers".to_owned();
+            if let Some(node) = self.node(start).await? {
+                match self.nodes.while_alive(&node, attempt(&node)).await {
+                    Err(Error::Unavailable(reason)) => why = reason,
+                    verdict => return verdict,
+                }
+                self.nodes.leave(&node);
+            }
+            if !self.is_patient && start.elapsed() > UNAVAILABLE_MAX {
+                return Err(Error::Unavailable(format!("{} is unavailable: {why}", self.nodes.name)));
+            }
+            sleep(wait).await;
+            wait = (wait * 2).min(RETRY_AFTER[1]);
+        }
+    }
+
+    pub async fn call<T: DeserializeOwned>(&self, method: Method, path: &str) -> Result<T, Error> {
+        self.persist(async |node| json(self.nodes.request(node, method.clone(), path)).await).await
+    }
+
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, request: &JobRequest) -> Result<T, Error> {
+        self.persist(async |node| json(self.nodes.request(node, Method::POST, path).json(request)).await).await
+    }
+
+    /// Reads something that says whether the store vouched for it, and prefers an answer for which it did.
+    pub async fn read<T: DeserializeOwned>(&self, path: &str, is_confirmed: impl Fn(&T) -> bool) -> Result<T, Error> {
+        let start = Instant::now();
+        self.persist(async |node| {
+            let answer = json(self.nodes.request(node, Method::GET, path)).await?;
+            let will_do = is_confirmed(&answer) || start.elapsed() > UNCONFIRMED_MAX;
+            if will_do { Ok(answer) } else { Err(Error::Unavailable("there is no leader".into())) }
+        })
+        .await
+    }
+
+    pub async fn status(&self, job: JobId) -> Result<JobView, Error> {
+        self.read(&format!("jobs/{job}"), |status: &JobView| status.confirmed).await
+    }
+
+    pub async fn outputs(&self, job: JobId, round: Round, wanted: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
+        let path = format!("jobs/{job}/rounds/{round}/tiles");
+        self.persist(async |node| {
+            let packed = send(self.nodes.request(node, Method::POST, &path).json(&wanted)).await?.bytes().await;
+            tiles::unpack(packed.map_err(broken)?)
+                .ok_or_else(|| Error::Unavailable("labels were garbled on the way".into()))
+        })
+        .await
+    }
+
+    pub async fn put_blob(&self, content: Bytes) -> Result<String, Error> {
+        let name = BlobId::of(&content).to_string();
+        self.persist(async |node| {
+            let stored: String = json(self.nodes.request(node, Method::POST, "blobs").body(content.clone())).await?;
+            if stored == name { Ok(stored) } else { Err(Error::Unavailable("input was garbled on the way".into())) }
+        })
+        .await
+    }
+
+    /// Asks every node that is up to open a job's model. The error is that of the first which cannot.
+    pub async fn check_everywhere(&self, request: &JobRequest) -> Result<(), Error> {
+        let members = self.persist(async |node| Ok(self.nodes.members(node).await)).await?;
+        let checks = stream::iter(members.into_iter().filter(|member| member.up)).map(async |member| {
+            let check = json::<Value>(self.nodes.request(&member.address, Method::POST, "check").json(request));
+            match timeout(CHECK_TIMEOUT, check).await {
+                Ok(Err(Error::Unreadable(why))) => Err(Error::Unreadable(format!("on {}, {why}", member.name))),
+                _ => Ok(()),
+            }
+        });
+        checks.buffer_unordered(64).try_collect().await
+    }
+}

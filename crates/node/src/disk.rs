@@ -1,0 +1,213 @@
+//! The protocol's flat folder of files, on a real disk.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind, IoSlice, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use seamline_protocol::{DiskOp, DiskReply};
+
+use crate::machine::free_disk_bytes;
+
+/// Where a node's files are.
+pub(crate) enum Disk {
+    /// Files that outlive the process.
+    Durable {
+        folder: PathBuf,
+        /// The files whose names are known to be on the disk, so that the folder need not be synced for them again.
+        named: HashSet<String>,
+        /// Keeps a second process off this disk. The system releases it however this one ends.
+        _lock: File,
+    },
+    /// Files without names in the system's temporary folder, so that not even a kill leaves anything behind.
+    Scratch(HashMap<String, File>),
+}
+
+impl Disk {
+    /// Takes `data` for this process, and makes it if need be.
+    pub fn durable(data: &Path) -> io::Result<Disk> {
+        let folder = std::path::absolute(data)?.join("files");
+        let missing = folder.ancestors().take_while(|path| !path.exists()).count();
+        fs::create_dir_all(&folder)?;
+        // Whoever made `data` just now may not have synced its name, hence two more than were missing.
+        for path in folder.ancestors().take(missing.max(2) + 1) {
+            File::open(path).map_or(Ok(()), |folder| folder.sync_all())?;
+        }
+        let lock = File::create(data.join("lock"))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Disk::Durable { folder, named: HashSet::new(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(io::Error::other("another seamline process is using it")),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    pub fn scratch() -> Disk {
+        Disk::Scratch(HashMap::new())
+    }
+
+    /// The bytes that the files may grow to: what they have now, and nine tenths of what is free.
+    pub fn capacity_bytes(&self) -> io::Result<u64> {
+        let used: u64 = self.list()?.iter().map(|(_, bytes)| bytes).sum();
+        Ok(used + free_disk_bytes(&self.folder())? / 10 * 9)
+    }
+
+    /// Does an operation. An error names the file and the cause.
+    pub fn perform(&mut self, op: DiskOp) -> Result<DiskReply, String> {
+        let done = |()| DiskReply::Done;
+        let (verb, name, outcome) = match &op {
+            DiskOp::List => ("list", "", self.list().map(DiskReply::Files)),
+            DiskOp::Append(name, pieces) => ("write", &**name, self.append(name, pieces).map(done)),
+            DiskOp::Sync(name) => ("sync", &**name, self.sync(name).map(done)),
+            DiskOp::Read { file, offset, length } => {
+                ("read", &**file, self.read(file, *offset, *length).map(DiskReply::Data))
+            }
+            DiskOp::Delete(name) => ("remove", &**name, self.delete(name).map(done)),
+        };
+        outcome.map_err(|error| format!("cannot {verb} {}: {error}", self.folder().join(name).display()))
+    }
+
+    fn folder(&self) -> PathBuf {
+        match self {
+            Disk::Durable { folder, .. } => folder.clone(),
+            Disk::Scratch(_) => std::env::temp_dir(),
+        }
+    }
+
+    fn open(&mut self, name: &str, create: bool) -> io::Result<File> {
+        match self {
+            Disk::Durable { folder, .. } => {
+                OpenOptions::new().read(true).append(true).create(create).open(folder.join(name))
+            }
+            Disk::Scratch(files) => {
+                if create && !files.contains_key(name) {
+                    files.insert(name.to_owned(), tempfile::tempfile()?);
+                }
+                files.get(name).ok_or(ErrorKind::NotFound)?.try_clone()
+            }
+        }
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        match self {
+            Disk::Durable { folder, .. } => {
+                for entry in fs::read_dir(folder)? {
+                    let entry = entry?;
+                    files.push((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()));
+                }
+            }
+            Disk::Scratch(open) => {
+                for (name, file) in open {
+                    files.push((name.clone(), file.metadata()?.len()));
+                }
+            }
+        }
+        files.sort();
+        Ok(files)
+    }
+
+    fn append(&mut self, name: &str, pieces: &[Bytes]) -> io::Result<()> {
+        let mut file = self.open(name, true)?;
+        file.seek(SeekFrom::End(0))?;
+        let mut slices: Vec<_> =
+            pieces.iter().filter(|piece| !piece.is_empty()).map(|piece| IoSlice::new(piece)).collect();
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            match file.write_vectored(rest) {
+                Ok(0) => return Err(ErrorKind::WriteZero.into()),
+                Ok(bytes) => IoSlice::advance_slices(&mut rest, bytes),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        file.flush()
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<()> {
+        let file = self.open(name, false)?;
+        if let Disk::Durable { folder, named, .. } = self {
+            file.sync_data()?;
+            if !named.contains(name) {
+                File::open(folder)?.sync_all()?;
+                named.insert(name.to_owned());
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, name: &str, offset: u64, length: u64) -> io::Result<Bytes> {
+        let mut file = self.open(name, false)?;
+        let length = length.min(file.metadata()?.len().saturating_sub(offset));
+        let mut bytes = Vec::with_capacity(length as usize);
+        file.seek(SeekFrom::Start(offset))?;
+        file.take(length).read_to_end(&mut bytes)?;
+        Ok(bytes.into())
+    }
+
+    fn delete(&mut self, name: &str) -> io::Result<()> {
+        match self {
+            Disk::Durable { folder, named, .. } => {
+                named.remove(name);
+                fs::remove_file(folder.join(name)).or_else(|error| match error.kind() {
+                    ErrorKind::NotFound => Ok(()),
+                    _ => Err(error),
+                })
+            }
+            Disk::Scratch(files) => {
+                files.remove(name);
+                Ok(())
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn append(name: &str, pieces: &[&'static str]) -> DiskOp {
+        DiskOp::Append(name.to_owned(), pieces.iter().map(|piece| Bytes::from_static(piece.as_bytes())).collect())
+    }
+
+    fn read(name: &str, offset: u64, length: u64) -> DiskOp {
+        DiskOp::Read { file: name.to_owned(), offset, length }
+    }
+
+    #[test]
+    fn both_kinds_of_disk_behave_alike() {
+        let data = tempfile::tempdir().unwrap();
+        for mut disk in [Disk::durable(&data.path().join("new/data")).unwrap(), Disk::scratch()] {
+            let mut ask = |op| disk.perform(op);
+            assert_eq!(ask(append("a", &["one", "", "two"])), Ok(DiskReply::Done));
+            assert_eq!(ask(read("a", 1, 3)), Ok(DiskReply::Data("net".into())));
+            assert_eq!(ask(append("a", &["."; 3000])), Ok(DiskReply::Done));
+            assert_eq!(ask(append("b", &[])), Ok(DiskReply::Done));
+            assert_eq!(ask(DiskOp::Sync("a".into())), Ok(DiskReply::Done));
+            assert_eq!(ask(read("a", 3004, u64::MAX)), Ok(DiskReply::Data("..".into())));
+            assert_eq!(ask(read("a", 9000, 1)), Ok(DiskReply::Data(Bytes::new())));
+            assert_eq!(ask(DiskOp::List), Ok(DiskReply::Files(vec![("a".into(), 3006), ("b".into(), 0)])));
+            for _ in 0..2 {
+                assert_eq!(ask(DiskOp::Delete("a".into())), Ok(DiskReply::Done));
+            }
+            assert!(ask(read("a", 0, 1)).is_err() && ask(DiskOp::Sync("a".into())).is_err());
+        }
+    }
+
+    #[test]
+    fn a_disk_has_one_user_at_a_time() {
+        let data = tempfile::tempdir().unwrap();
+        let _first = Disk::durable(data.path()).unwrap();
+        assert!(Disk::durable(data.path()).is_err());
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_full_disk_is_an_error_that_names_the_file() {
+        let data = tempfile::tempdir().unwrap();
+        let mut disk = Disk::durable(data.path()).unwrap();
+        std::os::unix::fs::symlink("/dev/full", data.path().join("files/log")).unwrap();
+        let error = disk.perform(append("log", &["record"])).unwrap_err();
+        assert!(error.contains("files/log") && error.contains("No space left"), "{error}");
+    }
+}

@@ -1,0 +1,214 @@
+//! The loop that owns the protocol's state machine: inputs in, outputs out, and nothing that blocks in between.
+//!
+//! Its one queue needs no bound of its own. Packets hold a share of the network's backlog, requests are counted by the
+//! server, and everything else is the answer to something that the state machine asked for.
+
+use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use seamline_model::{InputError, Program};
+use seamline_protocol::{
+    Address, Config, Input, Lane, Mode, Node, Output, Packet, Refusal, Reply, Request, Roster, StoreOp, StoreReply,
+};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::disk::Disk;
+use crate::pool::{Pool, Priority};
+
+/// The most inputs that are handled before their outputs are started, so that a flood cannot hold back a heartbeat.
+const BATCH_MAX: usize = 256;
+
+/// What a node in a cluster has and one process alone has not.
+pub(crate) trait Surroundings: Send + 'static {
+    /// Sends a packet, or drops it.
+    fn send(&mut self, to: Address, lane: Lane, packet: Bytes);
+
+    /// Starts an operation of the store, whose outcome goes to `done`.
+    fn store(&mut self, op: StoreOp, done: Box<dyn FnOnce(Result<StoreReply, String>) + Send>);
+}
+
+/// Makes a job's program from its spec. It may block, and may ask the driver for uploaded input.
+pub(crate) type Opener = fn(&[u8], &Driver) -> Result<Arc<dyn Program>, InputError>;
+
+enum Event {
+    Input(Input),
+    Packet(Packet, OwnedSemaphorePermit),
+    Request(Request, oneshot::Sender<Reply>),
+    Roster(oneshot::Sender<Roster>),
+    Stop,
+}
+
+/// A way to the loop, for any thread.
+#[derive(Clone)]
+pub(crate) struct Driver {
+    events: mpsc::Sender<Event>,
+    threads: usize,
+}
+
+impl Driver {
+    /// Starts the loop on a thread of its own. It runs until [`Driver::stop`].
+    pub fn start(config: Config, disk: Disk, surroundings: impl Surroundings, open: Opener) -> std::io::Result<Driver> {
+        let (events, inbox) = mpsc::channel();
+        let driver = Driver { events, threads: config.profile.threads as usize };
+        let in_cluster = matches!(config.mode, Mode::Cluster { .. });
+        let state = Loop {
+            solvers: Pool::new(
+                "solver",
+                driver.threads,
+                if in_cluster { Priority::Background } else { Priority::Normal },
+            ),
+            disk_thread: Pool::new("disk", 1, Priority::Normal),
+            openers: Pool::new("open", 2, Priority::Normal),
+            node: Node::new(config),
+            driver: driver.clone(),
+            disk: Arc::new(Mutex::new(disk)),
+            surroundings,
+            open,
+            clock: Clock::start(),
+            asked: HashMap::new(),
+            requests: 0,
+        };
+        std::thread::Builder::new().name("protocol".into()).spawn(move || {
+            // A broken invariant ends the process, whose work the cluster then does elsewhere.
+            if catch_unwind(AssertUnwindSafe(|| state.run(&inbox))).is_err() {
+                std::process::exit(1);
+            }
+        })?;
+        Ok(driver)
+    }
+
+    /// Ends the loop. Work that is under way is abandoned, as in a crash.
+    pub fn stop(&self) {
+        self.post(Event::Stop);
+    }
+
+    /// How many tasks run at once.
+    pub fn threads(&self) -> usize {
+        self.threads
+    }
+
+    /// Hands over a peer's packet, unless it is malformed.
+    pub fn deliver(&self, packet: Bytes, backlog: OwnedSemaphorePermit) -> Result<(), String> {
+        self.post(Event::Packet(Packet::decode(packet)?, backlog));
+        Ok(())
+    }
+
+    pub async fn ask(&self, request: Request) -> Reply {
+        self.request(request).await.unwrap_or_else(|_| stopped())
+    }
+
+    /// For threads outside the async runtime.
+    pub fn ask_blocking(&self, request: Request) -> Reply {
+        self.request(request).blocking_recv().unwrap_or_else(|_| stopped())
+    }
+
+    pub async fn roster(&self) -> Roster {
+        let (answer, roster) = oneshot::channel();
+        self.post(Event::Roster(answer));
+        roster.await.unwrap_or_default()
+    }
+
+    fn request(&self, request: Request) -> oneshot::Receiver<Reply> {
+        let (answer, reply) = oneshot::channel();
+        self.post(Event::Request(request, answer));
+        reply
+    }
+
+    fn input(&self, input: Input) {
+        self.post(Event::Input(input));
+    }
+
+    /// Fails only once the loop has stopped, and then nobody is left to care.
+    fn post(&self, event: Event) {
+        let _ = self.events.send(event);
+    }
+}
+
+fn stopped() -> Reply {
+    Reply::Refused(Refusal::Unavailable("the node is stopping".into()))
+}
+
+/// The time since 1970, read once and then carried forward by a clock that cannot jump.
+struct Clock(Duration, Instant);
+
+impl Clock {
+    fn start() -> Clock {
+        Clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now())
+    }
+
+    fn now(&self) -> Duration {
+        self.0 + self.1.elapsed()
+    }
+}
+
+struct Loop<S> {
+    node: Node,
+    driver: Driver,
+    surroundings: S,
+    open: Opener,
+    clock: Clock,
+    disk: Arc<Mutex<Disk>>,
+    solvers: Pool,
+    disk_thread: Pool,
+    openers: Pool,
+    asked: HashMap<u64, oneshot::Sender<Reply>>,
+    requests: u64,
+}
+
+impl<S: Surroundings> Loop<S> {
+    fn run(mut self, inbox: &mpsc::Receiver<Event>) {
+        self.node.handle(self.clock.now(), Input::Tick);
+        loop {
+            while let Some(output) = self.node.poll() {
+                self.start(output);
+            }
+            let first = inbox.recv_timeout(self.node.wake_after()).unwrap_or(Event::Input(Input::Tick));
+            for event in std::iter::once(first).chain(inbox.try_iter().take(BATCH_MAX)) {
+                let input = match event {
+                    Event::Input(input) => input,
+                    Event::Packet(packet, _backlog) => Input::Packet(packet),
+                    Event::Request(request, answer) => {
+                        self.requests += 1;
+                        self.asked.insert(self.requests, answer);
+                        Input::Request(self.requests, request)
+                    }
+                    Event::Roster(answer) => {
+                        self.node.handle(self.clock.now(), Input::Tick);
+                        let _ = answer.send(self.node.roster());
+                        continue;
+                    }
+                    Event::Stop => return,
+                };
+                self.node.handle(self.clock.now(), input);
+            }
+        }
+    }
+
+    fn start(&mut self, output: Output) {
+        let driver = self.driver.clone();
+        match output {
+            Output::Send { to, lane, packet } => self.surroundings.send(to, lane, packet),
+            Output::Reply(number, reply) => {
+                if let Some(answer) = self.asked.remove(&number) {
+                    let _ = answer.send(reply);
+                }
+            }
+            Output::Open(job, spec) => {
+                let open = self.open;
+                self.openers.spawn(move || driver.input(Input::Opened(job, open(&spec, &driver))));
+            }
+            Output::Run(task) => self.solvers.spawn(move || driver.input(Input::Finished(task.run()))),
+            Output::Disk(number, op) => {
+                let disk = self.disk.clone();
+                self.disk_thread.spawn(move || driver.input(Input::Disk(number, disk.lock().unwrap().perform(op))));
+            }
+            Output::Store(number, op) => {
+                self.surroundings.store(op, Box::new(move |outcome| driver.input(Input::Store(number, outcome))));
+            }
+            Output::Log(line) => tracing::info!("{line}"),
+        }
+    }
+}

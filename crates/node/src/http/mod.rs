@@ -1,0 +1,71 @@
+//! The HTTP and JSON API that every node serves. `docs/http-api.md` describes it for users.
+
+mod gate;
+mod jobs;
+mod results;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use axum::extract::{DefaultBodyLimit, State};
+use axum::routing::{get, post};
+use axum::{Json, Router, middleware};
+use seamline_protocol::{BlobId, Submission};
+
+use crate::NodeConfig;
+use crate::api::{Error, MemberView, NodeView};
+use crate::net::{Links, Traffic};
+use crate::service::Service;
+
+/// The node that serves.
+pub(crate) struct Host {
+    pub config: NodeConfig,
+    pub service: Service,
+    pub traffic: Arc<Traffic>,
+    pub links: Arc<Links>,
+}
+
+type Hosted = State<Arc<Host>>;
+
+pub(crate) fn routes(host: Host) -> Router {
+    let gate = Arc::new(gate::Gate::new(&host.config.cluster));
+    Router::new()
+        .route("/v1/node", get(node))
+        .route("/v1/nodes", get(nodes))
+        .route("/v1/blobs", post(jobs::put_blob).layer(DefaultBodyLimit::max(BlobId::BYTES_MAX)))
+        .route("/v1/check", post(jobs::check))
+        .route("/v1/estimate", post(jobs::estimate))
+        .route("/v1/jobs", get(jobs::list).post(jobs::submit))
+        .route("/v1/jobs/{job}", get(jobs::status).delete(jobs::forget))
+        .route("/v1/jobs/{job}/cancel", post(jobs::cancel))
+        .route("/v1/jobs/{job}/events", get(jobs::events))
+        .route("/v1/jobs/{job}/best", get(results::best))
+        .route("/v1/jobs/{job}/labels", get(results::labels))
+        .route("/v1/jobs/{job}/rounds/{round}/tiles", post(results::tiles))
+        .fallback(async || Error::NotFound("there is no such path; the API is under /v1".into()))
+        .layer(DefaultBodyLimit::max(Submission::BYTES_MAX))
+        .layer(middleware::from_fn_with_state(gate, gate::pass))
+        .with_state(Arc::new(host))
+}
+
+async fn node(State(host): Hosted) -> Json<NodeView> {
+    let (config, roster) = (&host.config, host.service.roster().await);
+    Json(NodeView {
+        name: config.name.clone(),
+        machine: config.machine.clone(),
+        cluster: config.cluster.clone(),
+        pid: std::process::id(),
+        leader: roster.leader.is_some_and(|place| *roster.members[place].profile.address == config.address),
+        has_leader: roster.leader.is_some(),
+        ready: roster.ready,
+        nodes_up: roster.members.iter().filter(|member| member.up).count(),
+        sent_bytes: host.traffic.sent_bytes.load(Relaxed),
+        received_bytes: host.traffic.received_bytes.load(Relaxed),
+        queued_bytes: host.links.queued_bytes() as u64,
+        dropped_packets: host.traffic.dropped_packets.load(Relaxed),
+    })
+}
+
+async fn nodes(State(host): Hosted) -> Json<Vec<MemberView>> {
+    Json(MemberView::all(host.service.roster().await))
+}

@@ -1,0 +1,66 @@
+//! Reading what a job has saved.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::response::{IntoResponse, Response};
+use seamline_model::{Round, TileId};
+use serde::Deserialize;
+
+use super::Hosted;
+use super::jobs::{Job, JsonBody};
+use crate::api::{BestView, Error, Window};
+use crate::tiles;
+
+/// The most pixels that a node decodes for one request. A client that wants more takes tiles and decodes them itself.
+const WINDOW_PIXELS_MAX: usize = 2048 * 2048;
+
+pub(super) async fn best(State(host): Hosted, Job(job): Job) -> Result<Json<BestView>, Error> {
+    host.service.best(job).await.map(Json)
+}
+
+pub(super) async fn tiles(
+    State(host): Hosted,
+    Job(job): Job,
+    Path((_, round)): Path<(String, Round)>,
+    JsonBody(wanted): JsonBody<Vec<TileId>>,
+) -> Result<Vec<u8>, Error> {
+    Ok(tiles::pack(&host.service.outputs(job, round, wanted).await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Wanted {
+    window: Option<String>,
+}
+
+/// A window of the best labeling, one byte a pixel, row by row.
+pub(super) async fn labels(
+    State(host): Hosted,
+    Job(job): Job,
+    Query(wanted): Query<Wanted>,
+) -> Result<Response, Error> {
+    let window = wanted.window.as_deref().map(str::parse).transpose()?;
+    let best = host.service.best(job).await?;
+    let shape = best.tiling.shape();
+    let window = window.unwrap_or(Window(shape.rect())).within(shape)?;
+    if window.area() > WINDOW_PIXELS_MAX {
+        return Err(Error::Invalid(format!(
+            "ask for a window of at most {WINDOW_PIXELS_MAX} pixels, or use seamline fetch"
+        )));
+    }
+    let mut labels = vec![0; window.area()];
+    let outputs = |wanted| host.service.outputs(job, best.round, wanted);
+    tiles::read(best.tiling, window, outputs, |tile, from| {
+        let both = tile.intersection(window).expect("the tile meets the window");
+        for y in both.top..both.bottom() {
+            let start =
+                |rect: seamline_model::Rect| (y - rect.top) as usize * rect.width + (both.left - rect.left) as usize;
+            labels[start(window)..][..both.width].copy_from_slice(&from[start(tile)..][..both.width]);
+        }
+        Ok::<_, Error>(())
+    })
+    .await?;
+    let headers =
+        [("seamline-round", best.round.to_string()), ("seamline-shape", format!("{}x{}", window.height, window.width))];
+    Ok((headers, labels).into_response())
+}

@@ -1,0 +1,109 @@
+//! One node of a cluster: the driver, with sockets to its peers and clients and a way to the store.
+
+use std::sync::Arc;
+
+use axum::Router;
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use seamline_protocol::{Address, Config, Lane, Mode, Profile, Roster, StoreOp, StoreReply};
+use tokio::net::TcpSocket;
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+
+use crate::disk::Disk;
+use crate::driver::{Driver, Surroundings};
+use crate::net::{self, Links, Traffic};
+use crate::service::Service;
+use crate::{NodeConfig, http, machine, spec};
+
+/// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
+const OWN_MEMORY_BYTES: u64 = 32 << 20;
+
+/// When a leader changes, every node connects to the new one at once.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// The linearizable map in which a cluster agrees on its leader, its jobs and their saved rounds.
+pub trait Store: Send + Sync + 'static {
+    /// Does an operation, or says within a few seconds why not. After an error a swap may still take effect.
+    fn perform(&self, op: StoreOp) -> BoxFuture<'static, Result<StoreReply, String>>;
+}
+
+/// A running node. To drop it is to crash it, which is always safe.
+pub struct Node {
+    driver: Driver,
+    server: JoinHandle<()>,
+}
+
+impl Node {
+    /// Starts a node on the current runtime, for which one thread is enough. It serves `routes` beside its own.
+    pub async fn start(config: NodeConfig, store: Arc<dyn Store>, routes: Router) -> Result<Node, String> {
+        machine::allow_many_files();
+        let unusable = |error| format!("{} cannot hold a node's data: {error}", config.data.display());
+        let disk = Disk::durable(&config.data).map_err(unusable)?;
+        let disk_bytes = disk.capacity_bytes().map_err(unusable)?.min(config.disk_bytes.unwrap_or(u64::MAX));
+        let listener = listen(&config).map_err(|error| format!("cannot listen on {}: {error}", config.listen))?;
+
+        let traffic = Arc::new(Traffic::default());
+        let links = Links::new(&config.cluster, traffic.clone());
+        let surroundings = Cluster { links: links.clone(), store, runtime: Handle::current() };
+        let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings, spec::open)
+            .map_err(|error| format!("cannot start a thread: {error}"))?;
+
+        let inbound = driver.clone();
+        let peers = net::routes(&config.cluster, move |packet, backlog| inbound.deliver(packet, backlog));
+        let clients =
+            http::routes(http::Host { service: Service::new(driver.clone()), config, traffic: traffic.clone(), links });
+        let server = tokio::spawn(net::serve(listener, clients.merge(peers).merge(routes), traffic));
+        Ok(Node { driver, server })
+    }
+
+    /// The cluster, as this node last heard of it.
+    pub async fn roster(&self) -> Roster {
+        self.driver.roster().await
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.server.abort();
+        self.driver.stop();
+    }
+}
+
+fn listen(config: &NodeConfig) -> std::io::Result<tokio::net::TcpListener> {
+    let socket = if config.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(config.listen)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
+    let profile = Profile {
+        name: config.name.clone(),
+        machine: config.machine.clone(),
+        address: config.address.as_str().into(),
+        contact: String::new(),
+        threads: config.threads.max(1) as u32,
+        memory: config.memory_bytes.saturating_sub(OWN_MEMORY_BYTES),
+        disk: disk_bytes,
+    };
+    let defaults = Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random());
+    Config { cluster: config.cluster.clone(), ..defaults }
+}
+
+struct Cluster {
+    links: Arc<Links>,
+    store: Arc<dyn Store>,
+    runtime: Handle,
+}
+
+impl Surroundings for Cluster {
+    fn send(&mut self, to: Address, lane: Lane, packet: Bytes) {
+        self.links.send(to, lane, packet);
+    }
+
+    fn store(&mut self, op: StoreOp, done: Box<dyn FnOnce(Result<StoreReply, String>) + Send>) {
+        let store = self.store.clone();
+        self.runtime.spawn(async move { done(store.perform(op).await) });
+    }
+}

@@ -1,0 +1,122 @@
+//! What a node does for a client, whether that calls over HTTP or from the same process.
+
+use bytes::Bytes;
+use futures_util::{Stream, stream};
+use seamline_model::{Round, TileId};
+use seamline_protocol::{BlobId, JobId, Outline, Reply, Request, Roster, Submission};
+use serde_json::Value;
+
+use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position};
+use crate::driver::Driver;
+use crate::spec::{Source, Spec};
+
+const KEY_BYTES_MAX: usize = 256;
+
+/// The most tiles whose outputs one request may ask for.
+pub(crate) const TILES_PER_REQUEST_MAX: usize = 1024;
+
+/// Asks the driver, and takes apart the one kind of reply that the request has.
+macro_rules! ask {
+    ($service:expr, $request:expr, $reply:pat => $value:expr) => {
+        match $service.driver.ask($request).await {
+            $reply => Ok($value),
+            Reply::Refused(refusal) => Err(Error::from(refusal)),
+            other => Err(Error::Unavailable(format!("a reply of the wrong kind: {other:?}"))),
+        }
+    };
+}
+
+#[derive(Clone)]
+pub(crate) struct Service {
+    driver: Driver,
+}
+
+impl Service {
+    pub fn new(driver: Driver) -> Service {
+        Service { driver }
+    }
+
+    pub async fn roster(&self) -> Roster {
+        self.driver.roster().await
+    }
+
+    pub async fn submit(&self, request: JobRequest) -> Result<JobView, Error> {
+        ask!(self, Request::Submit(self.prepare(request).await?), Reply::Status(status) => status.into())
+    }
+
+    pub async fn estimate(&self, request: JobRequest) -> Result<EstimateView, Error> {
+        let submission = self.prepare(request).await?;
+        let tiles = submission.outline.tiles;
+        ask!(self, Request::DryRun(submission), Reply::Estimate(estimate) => EstimateView::new(tiles, estimate))
+    }
+
+    /// Opens the job's program on this node, which finds bad input and tells what the job needs.
+    pub async fn prepare(&self, request: JobRequest) -> Result<Submission, Error> {
+        if !(1..=KEY_BYTES_MAX).contains(&request.key.len()) {
+            return Err(Error::Invalid(format!("a job's key must have 1 to {KEY_BYTES_MAX} bytes")));
+        }
+        let driver = self.driver.clone();
+        let prepared = tokio::task::spawn_blocking(move || submission(request, &driver)).await;
+        prepared.unwrap_or_else(|_| Err(Error::Invalid("the job's description makes no sense".into())))
+    }
+
+    pub async fn jobs(&self) -> Result<Vec<JobView>, Error> {
+        ask!(self, Request::Jobs, Reply::Jobs(jobs) => jobs.into_iter().map(JobView::from).collect())
+    }
+
+    pub async fn status(&self, job: JobId) -> Result<JobView, Error> {
+        ask!(self, Request::Status(job), Reply::Status(status) => status.into())
+    }
+
+    pub async fn cancel(&self, job: JobId) -> Result<JobView, Error> {
+        ask!(self, Request::Cancel(job), Reply::Status(status) => status.into())
+    }
+
+    pub async fn forget(&self, job: JobId) -> Result<(), Error> {
+        ask!(self, Request::Forget(job), Reply::Forgotten => ())
+    }
+
+    /// A job's events in batches, at least one a second, up to its last event or the first error.
+    pub fn events(&self, job: JobId, position: Position) -> impl Stream<Item = Result<Vec<Value>, Error>> + use<> {
+        stream::try_unfold((self.clone(), Narrator::new(position)), move |(service, mut narrator)| async move {
+            let Some(cursor) = narrator.cursor() else { return Ok(None) };
+            let update = ask!(service, Request::Watch(job, cursor), Reply::Update(update) => update)?;
+            Ok(Some((narrator.tell(update), (service, narrator))))
+        })
+    }
+
+    pub async fn best(&self, job: JobId) -> Result<BestView, Error> {
+        let best = ask!(self, Request::Fetch(job), Reply::Best(best) => best)?;
+        let report = serde_json::from_str(&best.report).expect("the judge writes JSON");
+        Ok(BestView {
+            round: best.round,
+            report,
+            tiling: Spec::decode(&best.spec)?.tiling(),
+            status: best.status.into(),
+        })
+    }
+
+    pub async fn outputs(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
+        if !(1..=TILES_PER_REQUEST_MAX).contains(&tiles.len()) {
+            return Err(Error::Invalid(format!("ask for 1 to {TILES_PER_REQUEST_MAX} tiles at a time")));
+        }
+        ask!(self, Request::Outputs(job, round, tiles), Reply::Outputs(outputs) => outputs)
+    }
+
+    pub async fn put_blob(&self, content: Bytes) -> Result<BlobId, Error> {
+        ask!(self, Request::PutBlob(content), Reply::Stored(blob) => blob)
+    }
+}
+
+fn submission(request: JobRequest, driver: &Driver) -> Result<Submission, Error> {
+    let spec = Spec::new(request.model, request.config)?;
+    let grid = spec.grid(driver)?;
+    let (title, mut outline) = (grid.name().to_owned(), Outline::of(&spec.program(grid)?));
+    let mut blobs = Vec::new();
+    if let Source::Uploaded(upload) = &spec.source {
+        blobs = upload.blobs()?;
+        outline.needs.workspace_bytes += upload.cache_bytes_per_thread();
+    }
+    let (shards, window) = (request.shards.map(u32::from), request.window.map(u32::from));
+    Ok(Submission { key: request.key, title, spec: spec.encode(), outline, blobs, shards, window })
+}

@@ -18,6 +18,17 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// Joins two checks. Bad input comes before a refusal, and a refusal names all that falls short.
+    pub fn both<A, B>(first: Result<A, Failure>, second: Result<B, Failure>) -> Result<(A, B), Failure> {
+        match (first, second) {
+            (Ok(first), Ok(second)) => Ok((first, second)),
+            (Err(Failure::Refused(one)), Err(Failure::Refused(other))) => {
+                Err(Failure::Refused(format!("{one}; {other}")))
+            }
+            (Ok(_) | Err(Failure::Refused(_)), Err(failure)) | (Err(failure), _) => Err(failure),
+        }
+    }
+
     pub fn exit_code(&self) -> ExitCode {
         ExitCode::from(match self {
             Failure::Failed(_) => 1,

@@ -5,6 +5,7 @@
 
 mod commands;
 mod failure;
+mod report;
 mod terminal;
 
 use std::process::ExitCode;

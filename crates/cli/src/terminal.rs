@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
 
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::failure::Failure;
 
@@ -27,5 +27,7 @@ pub fn note(line: impl Display) {
 /// A bar with a prefix and a message that clears itself when dropped. It is hidden unless standard error is a terminal.
 pub fn progress_bar(length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{prefix:.bold} {bar:24.cyan/dim} {percent:>3}%  {wide_msg}");
-    ProgressBar::new(length).with_style(style.expect("the template is valid").progress_chars("━╸─"))
+    ProgressBar::new(length)
+        .with_style(style.expect("the template is valid").progress_chars("━╸─"))
+        .with_finish(ProgressFinish::AndClear)
 }

@@ -1,6 +1,7 @@
 //! One module a command. Each has its `Arguments` and a `run`.
 
 mod export;
+mod label;
 
 use std::num::NonZero;
 
@@ -11,6 +12,8 @@ use crate::failure::Failure;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Find the best labeling of a grid, and prove how good it is
+    Label(label::Arguments),
     /// Write a model as a folder of int16 arrays
     Export(export::Arguments),
 }
@@ -18,6 +21,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<(), Failure> {
         match self {
+            Command::Label(arguments) => label::run(arguments),
             Command::Export(arguments) => export::run(arguments),
         }
     }
@@ -30,5 +34,5 @@ fn describe(model: &str) -> Result<Model, Failure> {
 
 /// The value of `--threads`, which by default is all the cores that this process may use.
 fn threads_or_all(threads: Option<NonZero<usize>>) -> usize {
-    threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZero::get)
+    threads.map_or_else(seamline_node::default_threads, NonZero::get)
 }

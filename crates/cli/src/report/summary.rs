@@ -1,0 +1,99 @@
+//! Events in words.
+
+use indicatif::HumanCount;
+use serde_json::Value;
+
+/// The summary of a job, from its `done` event. Only `converged` is a success.
+pub fn of_ending(done: &Value) -> String {
+    let (round, gap) = (&done["round"], percent(&done["gap"]));
+    let mut lines = vec![match done["status"].as_str() {
+        Some("converged") => format!("converged in round {round}, with a proven gap of {gap}"),
+        Some("stalled") => format!("NOT CONVERGED: stalled in round {round}, with a proven gap of {gap}"),
+        _ => format!("NOT CONVERGED: stopped in round {round} by --max-rounds, with a proven gap of {gap}"),
+    }];
+    let mut add = |name: &str, value: String| lines.push(format!("  {name:<11} {value}"));
+    add("score", number(&done["score"]));
+    add("bound", number(&done["bound"]) + ", which no labeling can exceed");
+    if let Some(tile) = done.get("worst_tile") {
+        add("worst tile", format!("gap {}, at row {} and column {}", percent(&tile["gap"]), tile["top"], tile["left"]));
+    }
+    if let Some(quantum) = done["quantum"].as_f64() {
+        add("rounding", format!("all this is of the model rounded to multiples of 1/{}", 1.0 / quantum));
+    }
+    if let Some(seconds) = done["stats"]["seconds"].as_f64() {
+        add("time", format!("{seconds:.2} s"));
+    }
+    add("digest", text(&done["digest"]));
+    lines.join("\n")
+}
+
+/// What to tell a person of an event before the last, if anything. Rounds show in the progress bar.
+pub fn of_news(event: &Value) -> Option<String> {
+    let name = event["event"].as_str().filter(|&name| name != "round")?;
+    let details = event.as_object()?.iter().filter(|(key, _)| *key != "event");
+    let details: Vec<String> = details
+        .map(|(key, value)| if key == "reason" { text(value) } else { format!("{key} {}", text(value)) })
+        .collect();
+    Some(if details.is_empty() { name.to_owned() } else { format!("{name}: {}", details.join(", ")) })
+}
+
+/// A gap to three significant digits.
+pub fn percent(gap: &Value) -> String {
+    match gap.as_f64().map(|gap| 100.0 * gap) {
+        None => "unknown size".to_owned(),
+        Some(0.0) => "0%".to_owned(),
+        Some(percent) => format!("{percent:.*}%", (2.0 - percent.log10().floor()).max(0.0) as usize),
+    }
+}
+
+fn number(value: &Value) -> String {
+    match value.as_i64() {
+        Some(whole) => format!("{}{}", if whole < 0 { "-" } else { "" }, HumanCount(whole.unsigned_abs())),
+        None => value.to_string(),
+    }
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn summary(status: &str) -> String {
+        let done = json!({
+            "event": "done", "status": status, "round": 7, "bound": -9120, "score": -1_009_137, "gap": 0.000_431_2,
+            "digest": "c0ffee", "worst_tile": {"top": 256, "left": 512, "gap": 0.0125}, "stats": {"seconds": 1.234},
+        });
+        of_ending(&done)
+    }
+
+    #[test]
+    fn a_summary_names_the_worst_tile() {
+        let expected = "\
+converged in round 7, with a proven gap of 0.0431%
+  score       -1,009,137
+  bound       -9,120, which no labeling can exceed
+  worst tile  gap 1.25%, at row 256 and column 512
+  time        1.23 s
+  digest      c0ffee";
+        assert_eq!(summary("converged"), expected);
+    }
+
+    #[test]
+    fn no_other_ending_looks_like_success() {
+        assert!(summary("stalled").starts_with("NOT CONVERGED: stalled"));
+        assert!(summary("round_limit").starts_with("NOT CONVERGED: stopped in round 7 by --max-rounds"));
+    }
+
+    #[test]
+    fn any_other_event_is_told_with_its_details() {
+        assert_eq!(of_news(&json!({"event": "paused", "reason": "2 are up"})).unwrap(), "paused: 2 are up");
+        assert_eq!(of_news(&json!({"event": "submitted", "job": "ab12"})).unwrap(), "submitted: job ab12");
+        assert_eq!(of_news(&json!({"event": "resumed"})).unwrap(), "resumed");
+        assert_eq!(of_news(&json!({"event": "round", "round": 1})), None);
+    }
+}

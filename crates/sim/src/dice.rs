@@ -46,6 +46,11 @@ impl Dice {
         (!items.is_empty()).then(|| items.swap_remove(self.below(items.len())))
     }
 
+    /// Overwrites bytes with random ones.
+    pub fn fill(&mut self, bytes: &mut [u8]) {
+        self.0.fill(bytes);
+    }
+
     /// One of a fixed list.
     pub fn one_of<T: Copy>(&mut self, items: &[T]) -> T {
         items[self.below(items.len())]

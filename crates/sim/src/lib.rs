@@ -20,6 +20,7 @@ mod dice;
 mod disk;
 mod faults;
 mod gist;
+mod grids;
 mod heap;
 mod host;
 mod input;

@@ -143,7 +143,8 @@ impl Referee<'_> {
             }
             _ if self.known.forgetting => {}
             (Request::Submit(_), Refusal::TooLarge(reason)) => {
-                require!(job.too_large && reason.contains("memory"), Admission, "refused: {reason}");
+                let rightly = if job.too_large { reason.contains("memory") } else { job.heavy };
+                require!(rightly && before.shards.is_none(), Admission, "refused: {reason}");
             }
             (_, Refusal::NoSuchJob(_)) => {
                 require!(before.shards.is_none(), Durability, "a job that was shown to exist is gone");

@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use seamline_protocol::{JobState, Mode, Request};
+use seamline_protocol::{Cursor, JobState, Mode, Request};
 
 use crate::agenda::{Micros, SECOND};
 use crate::chronicle::{Detail, Reached};
@@ -10,14 +10,16 @@ use crate::client::Client;
 use crate::cluster::Tamper;
 use crate::faults::Remedy;
 use crate::referee::{Known, Promise, Violation, require};
-use crate::world::World;
+use crate::world::{IDLE_MEMORY_BYTES, World};
 
 /// How long jobs may stand still in the calm, and how long repairs and clean-up may take.
 const PATIENCE: Micros = 120 * SECOND;
 
+/// Damage that nobody reads is found by scrubbing, which may take this long for each file.
+const SCRUB: Micros = 10 * SECOND;
+
 /// What a node or the store may keep when there is no job.
 const IDLE_DISK_BYTES: u64 = 4 << 10;
-const IDLE_MEMORY_BYTES: u64 = 256 << 10;
 
 /// Runs a seed, and gives what it reached.
 pub fn run(seed: u64, detail: Detail, tamper: Option<Tamper>) -> Result<Reached, Violation> {
@@ -42,6 +44,7 @@ impl World {
         }
         self.calm();
         self.finish_errands()?;
+        self.on_each_job(|world, number| vec![Request::Watch(world.scenario.jobs[number].id(), Cursor::default())])?;
 
         self.within_patience(World::check_repaired)?;
         self.on_each_job(|world, number| {
@@ -104,7 +107,8 @@ impl World {
 
     /// Waits until a check passes.
     fn within_patience(&mut self, check: fn(&mut World) -> Result<(), Violation>) -> Result<(), Violation> {
-        let deadline = self.cluster.now() + PATIENCE + self.replay_time();
+        let files = self.cluster.hosts.iter().map(|host| host.disk.lengths().count()).max().unwrap_or(0);
+        let deadline = self.cluster.now() + PATIENCE + self.replay_time() + files as u64 * SCRUB;
         loop {
             match check(self) {
                 Err(_) if self.cluster.now() < deadline => self.run_a_second()?,

@@ -7,19 +7,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_model::{Program, Round};
+use seamline_model::{Program, Round, TileId};
 use seamline_protocol::{BlobId, Config, JobId, Mode, Outline, Profile, Submission};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::dice::{Dice, mix};
 use crate::faults::Fault;
+use crate::grids;
 use crate::host::{Hardware, Host};
 use crate::input::Source;
-use crate::toy::Toy;
+use crate::toy::{Toy, noise};
 use crate::truth::Truth;
 
 /// The most hosts that a run has, counting those that join and those that have left.
 pub const HOSTS_MAX: usize = 12;
+
+/// A node with no more memory than this is cramped: its jobs are heavy, and may have to wait or be refused.
+const CRAMPED_BYTES: u64 = 8 << 20;
 
 /// One run.
 pub struct Scenario {
@@ -66,6 +70,8 @@ pub struct Job {
     pub doomed: bool,
     /// Whether it needs more memory than any node has.
     pub too_large: bool,
+    /// Whether it is so near the cluster's size that it may be refused or admitted.
+    pub heavy: bool,
 }
 
 impl Scenario {
@@ -77,14 +83,15 @@ impl Scenario {
             2 => Mode::Cluster { replicas: dice.one_of(&[1, 2, 5]) },
             _ => Mode::Cluster { replicas: 3 },
         };
+        let cramped = dice.percent(10);
         let profile = Profile {
             name: String::new(),
             machine: String::new(),
             address: "".into(),
             contact: String::new(),
             threads: 1,
-            memory: 256 << 20,
-            disk: 1 << 30,
+            memory: if cramped { dice.scale(1 << 20..=CRAMPED_BYTES) } else { 1 << 30 },
+            disk: if cramped { dice.scale(4 << 20..=64 << 20) } else { 8 << 30 },
         };
         let config = Config {
             shards_per_thread: dice.one_of(&[1, 2, 4]),
@@ -97,7 +104,9 @@ impl Scenario {
         let jobs = (0..dice.one_of(&[1, 1, 1, 2, 3])).map(|number| Job::draw(dice, number, &config, hosts, storm));
         let jobs = jobs.collect();
         let share = dice.one_of(&[15, 30, 60]);
-        let faults = Fault::ALL.into_iter().filter(|fault| fault.can_strike(mode) && dice.percent(share)).collect();
+        // A cramped cluster that shrinks for good may rightly pause for good.
+        let is_fair = |&fault: &Fault| fault.can_strike(mode) && !(cramped && fault == Fault::Leave);
+        let faults = Fault::ALL.into_iter().filter(is_fair).filter(|_| dice.percent(share)).collect();
         let (gap, peril) = (storm / dice.scale(2..=60), dice.one_of(&[Peril::Disks, Peril::Disks, Peril::Store]));
         Scenario { config, hosts, jobs, storm, gap, faults, peril }
     }
@@ -134,7 +143,11 @@ impl fmt::Display for Scenario {
 
 impl Job {
     fn draw(dice: &mut Dice, number: usize, config: &Config, hosts: usize, storm: Micros) -> Job {
-        let (title, program): (_, Arc<dyn Program>) = ("toy", Arc::new(Toy::draw(dice, 24)));
+        let heavy = config.profile.memory <= CRAMPED_BYTES;
+        let (title, program): (_, Arc<dyn Program>) = match !heavy && dice.percent(15) {
+            true => ("labeling", Arc::new(grids::draw(dice))),
+            false => ("toy", Arc::new(Toy::draw(dice, heavy))),
+        };
         let (truth, mut outline) = (Truth::of(&*program), Outline::of(&*program));
         let too_large = dice.percent(4);
         if too_large {
@@ -144,11 +157,10 @@ impl Job {
         // Most jobs should last about as long as the storm, with some tiles far dearer than others.
         let turns = u64::from(outline.tiles).div_ceil(hosts as u64) * u64::from(truth.last_round() + 1);
         let (usual, salt) = ((storm / turns).min(SECOND) / dice.one_of(&[1, 1, 2, 30]), dice.among(0..=u64::MAX));
-        let cost = move |tile: seamline_model::TileId, round: Round| {
+        let cost = move |tile: TileId, round: Round| {
             Dice::new(salt ^ mix(u64::from(tile.0) << 32 | u64::from(round))).scale(usual / 4..=usual * 3)
         };
-        let blob = |dice: &mut Dice| (0..dice.scale(8..=5_000)).map(|_| dice.below(256) as u8).collect();
-        let blobs: Vec<Bytes> = (0..dice.one_of(&[0, 0, 1, 3])).map(|_| blob(dice)).collect();
+        let blobs: Vec<Bytes> = (0..dice.one_of(&[0, 0, 1, 3])).map(|_| noise(dice, 8, 3_000)).collect();
         let submission = Submission {
             key: format!("{salt:x}"),
             title: title.into(),
@@ -160,7 +172,7 @@ impl Job {
         };
         let (source, start) = (Source::new(program, Box::new(cost)), dice.among(0..=storm / 4));
         let work = 3 * usual * u64::from(outline.tiles * (truth.last_round() + 1));
-        Job { submission, blobs, source, truth, work, start, doomed: dice.percent(8), too_large }
+        Job { submission, blobs, source, truth, work, start, doomed: dice.percent(8), too_large, heavy }
     }
 
     /// Its name in the cluster.

@@ -44,9 +44,10 @@ struct Memo {
 }
 
 impl Toy {
-    /// A job of at most `tiles_max` tiles: a grid, with a few seams between distant tiles at times.
-    pub fn draw(dice: &mut Dice, tiles_max: u64) -> Toy {
-        let tiles = dice.among(1..=tiles_max) as usize;
+    /// A job of up to two dozen tiles: a grid, with a few seams between distant tiles at times. A `heavy` job's
+    /// records and states are large enough to strain a cramped node.
+    pub fn draw(dice: &mut Dice, heavy: bool) -> Toy {
+        let tiles = dice.among(1..=24) as usize;
         let columns = dice.among(1..=6) as usize;
         let right = (1..tiles).filter(|tile| tile % columns != 0).map(|tile| (tile - 1, tile));
         let down = (columns..tiles).map(|tile| (tile - columns, tile));
@@ -64,14 +65,14 @@ impl Toy {
             salt: dice.among(0..=u64::MAX),
             neighbours,
             lag: dice.one_of(&[1, 2, 3, 16]),
-            last_round: dice.scale(1..=40) as Round,
+            last_round: dice.scale(1..=if heavy { 12 } else { 40 }) as Round,
             bedtime: 1,
             sleep_percent: dice.one_of(&[0, 30, 70, 95]),
             new_border_percent: dice.one_of(&[20, 60, 100]),
             new_directive_percent: dice.one_of(&[0, 20, 100]),
-            state_bytes: dice.one_of(&[0, 16, 2_000]),
-            border_bytes: dice.one_of(&[16, 100]),
-            output_bytes: dice.one_of(&[16, 200]),
+            state_bytes: dice.one_of(if heavy { &[50_000, 300_000] } else { &[0, 16, 2_000] }),
+            border_bytes: dice.one_of(if heavy { &[100, 5_000] } else { &[16, 100] }),
+            output_bytes: dice.one_of(if heavy { &[200, 20_000] } else { &[16, 200] }),
             claims: None,
         }
     }
@@ -193,8 +194,10 @@ fn word(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
-fn noise(dice: &mut Dice, least: u64, most: u64) -> Bytes {
+/// Between `least` and `most` random bytes.
+pub fn noise(dice: &mut Dice, least: u64, most: u64) -> Bytes {
     let length = dice.among(least..=most) as usize;
-    let words = (0..length.div_ceil(8)).flat_map(|_| dice.among(0..=u64::MAX).to_le_bytes());
-    words.take(length).collect()
+    let mut bytes = vec![0; length];
+    dice.fill(&mut bytes);
+    bytes.into()
 }

@@ -23,6 +23,9 @@ const ANSWER_WITHIN: Micros = 60 * SECOND;
 /// How long an owner waits for one node before it asks another.
 const PATIENCE: Micros = 20 * SECOND;
 
+/// The memory that a node may hold without a job, and so beyond its limit for jobs.
+pub const IDLE_MEMORY_BYTES: u64 = 256 << 10;
+
 /// One run under way.
 pub struct World {
     pub scenario: Scenario,
@@ -121,7 +124,11 @@ impl World {
     /// Checks the memory of a node that has just been stopped, and gives it.
     pub fn weigh(&self, host: usize, node: Node) -> Result<u64, Violation> {
         let (bytes, limit) = (crate::heap::weigh(node), self.cluster.hosts[host].config.profile.memory);
-        require!(bytes <= limit, Thrift, "n{host} held {bytes} bytes of memory, with a limit of {limit}");
+        require!(
+            bytes <= limit + IDLE_MEMORY_BYTES,
+            Thrift,
+            "n{host} held {bytes} bytes of memory, with a limit of {limit}"
+        );
         Ok(bytes)
     }
 
@@ -279,6 +286,8 @@ impl World {
                 _ => return,
             },
             Reply::Status(status) if !status.confirmed => "a node answers without the store",
+            Reply::Best(best) if best.round < best.status.saved_round => "the best round is not the last",
+            Reply::Best(best) if best.status.title == "labeling" => "the real solver's labels are fetched",
             Reply::Outputs(_) if self.storming => "outputs are fetched in the storm",
             Reply::Blob(_) if !self.copies.damaged().is_empty() => "a blob is read after a disk was lost",
             Reply::Refused(Refusal::TooLarge(_)) => "a job is refused",

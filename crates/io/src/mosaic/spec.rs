@@ -35,11 +35,13 @@ impl Mosaic {
         let fits = |start: u64, length: u64| length > 0 && start.saturating_add(length) <= COORDINATE_MAX;
         if !fits(self.origin.0, self.height) || !fits(self.origin.1, self.width) {
             return Err(InputError::Invalid(format!(
-                "{self}: give it a height and a width from 1 to {COORDINATE_MAX}"
+                "{self} is empty or too large; give it a height and a width from 1 to {COORDINATE_MAX}"
             )));
         }
         if self.noise > Some(NOISE_MAX) {
-            return Err(InputError::Invalid(format!("{self}: give it a noise from 0 to {NOISE_MAX}; 14 is ordinary")));
+            return Err(InputError::Invalid(format!(
+                "{self} is too noisy; give it a noise from 0 to {NOISE_MAX}; 14 is ordinary"
+            )));
         }
         Ok(())
     }

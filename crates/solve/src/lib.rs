@@ -36,6 +36,7 @@ mod labels;
 mod opening;
 mod penalty;
 mod seam;
+mod settle;
 mod sheet;
 mod simd;
 mod sparse;

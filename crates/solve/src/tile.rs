@@ -9,10 +9,11 @@ use serde::{Deserialize, Serialize};
 use crate::certificate::Certificate;
 use crate::judge::{Directive, Tally, TileGap};
 use crate::seam::{Border, Seam};
-use crate::sheet::{BLOCKS_IN_PATCH, Beyond, EDGE, Loader, Prior, Sheet, Slack};
+use crate::settle::{settle, share};
+use crate::sheet::{BLOCKS_IN_PATCH, Beyond, EDGE, Loader, Prior, Sheet};
 use crate::simd::{LANES, Word};
 use crate::units::Units;
-use crate::{LabelConfig, codec, decode_labels, knob, opening, sparse};
+use crate::{LabelConfig, codec, decode_labels, opening, sparse};
 
 /// A tile whose gap is this many times the tolerance keeps the job from converging.
 const BAD_PATCH: f64 = 10.0;
@@ -104,7 +105,7 @@ impl<W: Word> Solver for TileSolver<W> {
             let why = format!("{name} changed under the job, near row {top}, column {left}; submit it again");
             return Err(InputError::Changed(why));
         }
-        let solved = solve(&mut sheet, &mut loader, labels, tolerance)?;
+        let solved = settle(&mut sheet, &mut loader, labels, tolerance)?;
         if let Some(certificate) = certificate {
             certificate.take_in(&sheet);
         }
@@ -114,11 +115,11 @@ impl<W: Word> Solver for TileSolver<W> {
             is_labeled: true,
             input_digest,
             ceiling: sheet.ceiling,
-            energy: solved.slack.energy,
+            energy: solved.slack.energy(),
             bound: sheet.bound(),
-            doubt: doubt(&sheet, &solved.slack),
+            doubt: sheet.doubt(&solved.slack),
             border_bytes: before.border_bytes + length(&borders),
-            pixel_sweeps: before.pixel_sweeps + u64::from(solved.sweeps) * rect.area() as u64,
+            pixel_sweeps: before.pixel_sweeps + solved.pixel_sweeps,
             digest: digest(rect, &solved.labels),
         };
         // Most tiles never wake again, so only one that has shown itself hard pays for keeping its messages.
@@ -220,94 +221,6 @@ impl<W: Word> TileSolver<W> {
         border.set_offers(&self.units, &mut offers, self.distinct_max());
         border.encode()
     }
-}
-
-struct Solved {
-    labels: Vec<Label>,
-    slack: Slack,
-    sweeps: u32,
-    is_settled: bool,
-}
-
-fn solve<W: Word>(
-    sheet: &mut Sheet<'_, W>,
-    loader: &mut Loader<'_, W>,
-    mut labels: Option<Vec<Label>>,
-    tolerance: f64,
-) -> Result<Solved, InputError> {
-    let is_first = labels.is_none();
-    let budget = if is_first { knob("BUDGET1", 32.) } else { knob("BUDGET", 12.) } as u32;
-    let (mut sweeps, mut bound) = (0, 0);
-    let mut gain_max = i64::MAX;
-    loop {
-        let mut target;
-        let mut since = 0;
-        loop {
-            sheet.sweep();
-            sweeps += 1;
-            since += 1;
-            let gain = sheet.bound() - std::mem::replace(&mut bound, sheet.bound());
-            target = share(knob("TARGET", 0.6) * tolerance, bound);
-            if knob("TRACE", 0.) > 1. {
-                eprintln!("  sweep {sweeps} gain/target {:.2}", gain as f64 / target as f64);
-            }
-            if sweeps >= budget || (since >= 2 && gain <= share(knob("GAIN", 0.2), target).min(gain_max)) {
-                gain_max = gain / 2;
-                break;
-            }
-        }
-        let mut rounding = sheet.round();
-        sheet.polish(&mut rounding.labels);
-        let current = labels.get_or_insert_with(|| rounding.labels.clone());
-        sheet.fuse(current, &rounding.labels);
-        let mut slack = sheet.slack(current);
-        let is_settled =
-            |slack: &Slack| slack.blocks.iter().sum::<i64>() <= target && doubt(sheet, slack) >> sheet.units.shift == 0;
-        if knob("TRACE", 0.) > 0. {
-            let mut widths = [0; 17];
-            sheet.blocks.iter().for_each(|b| widths[b.vectors()] += 1);
-            eprintln!(
-                "{:?} sweeps {sweeps} slack/target {:.2} regret {:.2} doubt {} widths {} {} {} {} blank {}",
-                (sheet.rect.top, sheet.rect.left),
-                slack.blocks.iter().sum::<i64>() as f64 / target as f64,
-                rounding.regrets.iter().sum::<i64>() as f64 / target as f64,
-                doubt(sheet, &slack) >> sheet.units.shift,
-                widths[1],
-                widths[2],
-                widths[4],
-                widths[12],
-                sheet.blocks.iter().filter(|b| b.is_blank).count()
-            );
-        }
-        if is_settled(&slack) || sweeps >= budget {
-            if !is_settled(&slack) && knob("EXPAND", 1.) > 0. {
-                let allowance = target / sheet.blocks.len() as i64;
-                let troubled: Vec<bool> = (0..sheet.blocks.len())
-                    .map(|i| slack.blocks[i] > if sheet.is_watched(i) { 0 } else { allowance })
-                    .collect();
-                sheet.expand(current, &rounding.labels, &troubled);
-                slack = sheet.slack(current);
-            }
-            let is_settled = is_settled(&slack);
-            return Ok(Solved { labels: std::mem::take(current), slack, sweeps, is_settled });
-        }
-        let allowance = share(knob("REGRET", 1.), target) / sheet.blocks.len() as i64;
-        for (index, &regret) in rounding.regrets.iter().enumerate() {
-            if regret > if sheet.is_watched(index) { 0 } else { allowance } && !sheet.blocks[index].palette.is_whole() {
-                loader.widen(sheet, index, current)?;
-                gain_max = i64::MAX;
-            }
-        }
-    }
-}
-
-fn doubt<W: Word>(sheet: &Sheet<'_, W>, slack: &Slack) -> i64 {
-    slack.blocks.iter().enumerate().filter(|&(index, _)| sheet.is_watched(index)).map(|(_, slack)| slack).sum()
-}
-
-/// A fraction of an energy. One multiplication rounds the same way on every processor.
-fn share(fraction: f64, energy: i64) -> i64 {
-    (fraction * energy.max(0) as f64) as i64
 }
 
 fn length(borders: &[Bytes]) -> u64 {

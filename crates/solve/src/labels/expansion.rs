@@ -18,30 +18,24 @@ use crate::sheet::Sheet;
 use crate::simd::Word;
 
 impl<W: Word> Sheet<'_, W> {
-    /// Tries each label that is in use near the `troubled` blocks, or is in use there in `rival`. Returns the gain.
-    pub fn expand(&self, labels: &mut [Label], rival: &[Label], troubled: &[bool]) -> i64 {
-        let near = |index, set: &[bool]| self.around(index).any(|other| set[other]);
-        let blocks = || 0..self.blocks.len();
-        let in_use: Vec<[bool; LABELS_MAX]> = blocks().map(|index| self.in_use(index, labels, rival)).collect();
-        let (mut cut, mut gain) = (Cut::new(labels.len()), 0);
-        for label in (0..self.units.labels).map(|label| label as Label) {
-            let has_label: Vec<bool> = in_use.iter().map(|in_use| in_use[label as usize]).collect();
-            let mut area: Vec<bool> = blocks().map(|index| near(index, &has_label) && near(index, troubled)).collect();
-            // A label that reaches a blank area may fill any of it.
-            let mut waiting: Vec<usize> = blocks().filter(|&index| area[index]).collect();
-            while let Some(index) = waiting.pop() {
-                for other in self.around(index) {
-                    if (self.blocks[index].is_blank || self.blocks[other].is_blank) && !area[other] {
-                        area[other] = true;
-                        waiting.push(other);
+    /// Tries, in the blocks that are awake, each label that is in use close by in `labels` or in `rival`.
+    pub fn expand(&self, labels: &mut [Label], rival: &[Label]) {
+        let (awake, mut cut) = (self.awake(), Cut::new(labels.len()));
+        let mut in_use = vec![[false; LABELS_MAX]; self.blocks.len()];
+        awake.iter().for_each(|&index| in_use[index] = self.in_use(index, labels, rival));
+        for label in 0..self.units.labels {
+            let mut area = vec![false; self.blocks.len()];
+            let mut sources: Vec<usize> = awake.iter().copied().filter(|&index| in_use[index][label]).collect();
+            while let Some(source) = sources.pop() {
+                for index in self.around(source).filter(|&index| self.blocks[index].is_awake) {
+                    // A label that reaches a blank area may fill any of it.
+                    if !std::mem::replace(&mut area[index], true) && self.blocks[index].is_blank {
+                        sources.push(index);
                     }
                 }
             }
-            if area.contains(&true) {
-                gain += self.expand_label(labels, label, &area, &mut cut);
-            }
+            self.expand_label(labels, label as Label, &area, &mut cut);
         }
-        gain
     }
 
     fn pixels_of(&self, index: usize) -> impl Iterator<Item = (usize, usize)> {
@@ -64,7 +58,7 @@ impl<W: Word> Sheet<'_, W> {
         in_use
     }
 
-    fn expand_label(&self, labels: &mut [Label], label: Label, area: &[bool], cut: &mut Cut) -> i64 {
+    fn expand_label(&self, labels: &mut [Label], label: Label, area: &[bool], cut: &mut Cut) {
         let width = self.rect.width;
         cut.clear();
         for (y, x) in (0..area.len()).filter(|&index| area[index]).flat_map(|index| self.pixels_of(index)) {
@@ -95,10 +89,10 @@ impl<W: Word> Sheet<'_, W> {
         }
         let mut takers = cut.solve().peekable();
         if takers.peek().is_none() {
-            return 0;
+            return;
         }
         let mut proposal = labels.to_vec();
         takers.for_each(|pixel| proposal[pixel] = label);
-        self.fuse(labels, &proposal)
+        self.fuse(labels, &proposal);
     }
 }

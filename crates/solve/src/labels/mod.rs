@@ -9,6 +9,9 @@ use seamline_model::{Label, Side};
 use crate::sheet::Sheet;
 use crate::simd::{LANES, Word};
 
+/// Labelings are compared this many pixels at a time, since most of them agree.
+const RUN: usize = 64;
+
 /// One of a pixel's edges inside the sheet.
 #[derive(Clone, Copy)]
 struct Link<W> {
@@ -64,19 +67,26 @@ impl<W: Word> Sheet<'_, W> {
         ((pixel as u32 / self.rect.width as u32) as usize, (pixel as u32 % self.rect.width as u32) as usize)
     }
 
-    /// Lets each pixel take a neighbour's label, until none gains by it.
+    /// Lets each pixel that is awake take a neighbour's label, until none gains by it.
     pub fn polish(&self, labels: &mut [Label]) {
         let width = self.rect.width;
-        let differs = |p: usize, q: usize| labels.get(q).is_some_and(|&other| other != labels[p]);
-        let is_edge = |&p: &usize| {
-            differs(p, p + 1)
-                | differs(p, p + width)
-                | differs(p, p.wrapping_sub(1))
-                | differs(p, p.wrapping_sub(width))
-        };
-        let mut waiting: Vec<usize> = (0..labels.len()).filter(is_edge).collect();
+        let mut waiting = Vec::new();
+        for block in self.blocks.iter().filter(|block| block.is_awake) {
+            for start in (block.top..block.top + block.height).map(|y| y * width + block.left) {
+                for step in [1, width] {
+                    let (row, next) = (&labels[start..][..block.width], labels.get(start + step..).unwrap_or_default());
+                    if !next.starts_with(row) {
+                        let unlike = (start..).zip(row.iter().zip(next)).filter(|(_, (a, b))| a != b);
+                        waiting.extend(unlike.flat_map(|(pixel, _)| [pixel, pixel + step]));
+                    }
+                }
+            }
+        }
         while let Some(pixel) = waiting.pop() {
             let place = self.place(pixel);
+            if !self.locate(place).0.is_awake {
+                continue;
+            }
             let links = self.links(place);
             let energy = |label| {
                 let edges = links.iter().map(|&link| self.charge(link, label, labels[link.other]));
@@ -95,7 +105,9 @@ impl<W: Word> Sheet<'_, W> {
     /// Takes from `proposal` each connected area in which it differs from `labels` and is better. Returns the gain.
     pub fn fuse(&self, labels: &mut [Label], proposal: &[Label]) -> i64 {
         let (mut is_seen, mut area, mut total) = (vec![false; labels.len()], Vec::new(), 0);
-        for start in 0..labels.len() {
+        let runs = labels.chunks(RUN).zip(proposal.chunks(RUN)).enumerate().filter(|(_, (old, new))| old != new);
+        let (runs, pixels): (Vec<usize>, _) = (runs.map(|(run, _)| run * RUN).collect(), labels.len());
+        for start in runs.into_iter().flat_map(|run| run..pixels.min(run + RUN)) {
             if labels[start] == proposal[start] || is_seen[start] {
                 continue;
             }

@@ -2,9 +2,9 @@
 
 use seamline_model::{Label, Side};
 
-use super::palette::{Palette, Translation};
-use crate::penalty::{Penalty, Way};
-use crate::simd::{LANES, Lanes, Simd, Vector, Word};
+use super::palette::Palette;
+use crate::penalty::Way;
+use crate::simd::{LANES, Lanes, Word};
 
 /// The edges of a block that run one way, laid out as in a [`Patch`](seamline_model::Patch).
 pub(crate) struct Edges<W> {
@@ -40,6 +40,7 @@ pub(crate) struct Block<W> {
     /// This block's term of the lower bound, after a sweep.
     pub bound: i64,
     pub is_blank: bool,
+    pub is_awake: bool,
 }
 
 /// The index into [`Block::edges`] of the edges that cross a side.
@@ -115,53 +116,5 @@ impl<W: Word> Block<W> {
     pub fn cost(&self, (y, x): (usize, usize), label: Label) -> Option<u16> {
         let lane = self.palette.own_lane(label)?;
         Some(self.costs.as_flattened()[(y * self.width + x) * self.vectors() * LANES + lane])
-    }
-
-    /// Takes back what the last sweep offered to the seams.
-    #[inline(always)]
-    pub fn take_back_offers(&mut self) {
-        for side in Side::ALL {
-            let Some(rim) = self.rims[side as usize].take() else { continue };
-            for (i, multiplier) in rim.multipliers.chunks_exact(self.vectors()).enumerate() {
-                self.message_mut(self.pixel_along(side, i), side).copy_from_slice(multiplier);
-            }
-            self.rims[side as usize] = Some(rim);
-        }
-    }
-
-    /// Leaves the offers that a pass made through `side` with the seam, if there is one.
-    ///
-    /// A pass that is still to come must see them gone. It is told `cap - offer`, and the returned constant undoes
-    /// the caps.
-    #[inline(always)]
-    pub fn offer_to_seam<S: Simd>(&mut self, side: Side, penalty: &Penalty<W>) -> i64 {
-        let Some(mut rim) = self.rims[side as usize].take() else { return 0 };
-        let mut caps = 0;
-        for (i, offer) in rim.offers.chunks_exact_mut(self.vectors()).enumerate() {
-            let pixel = self.pixel_along(side, i);
-            let cap = penalty.cap(self.strength(pixel, side));
-            for (offer, message) in offer.iter_mut().zip(self.message_mut(pixel, side)) {
-                *offer = *message;
-                *message = W::In::<S>::splat(cap).sub(Vector::load(offer)).lanes();
-            }
-            caps += cap.wide();
-        }
-        self.rims[side as usize] = Some(rim);
-        -caps
-    }
-
-    /// Sends the offers that a pass made through `side` to the block there. Returns the constants taken off.
-    #[inline(always)]
-    pub fn send_to<S: Simd>(&mut self, side: Side, receiver: &mut Block<W>, penalty: &Penalty<W>) -> i64 {
-        let translation = Translation::new(&self.palette, &receiver.palette);
-        let mut constants = 0;
-        for i in 0..self.length(side) {
-            let (pixel, other) = (self.pixel_along(side, i), receiver.pixel_along(side.opposite(), i));
-            let strength = self.strength(pixel, side);
-            let offer = self.message_mut(pixel, side);
-            constants += penalty.send::<S>(way_out(side), strength, offer).wide();
-            translation.apply::<S>(offer, penalty.cap(strength), receiver.message_mut(other, side.opposite()));
-        }
-        constants
     }
 }

@@ -132,7 +132,8 @@ impl<'a, W: Word> Loader<'a, W> {
             strengths: strengths.into_iter().map(|strength| units.strength(strength)).collect(),
         });
         let (top, left, rims) = (place.top as usize, place.left as usize, Default::default());
-        let mut block = Block { top, left, height, width, palette, costs, edges, rims, bound: 0, is_blank };
+        let mut block =
+            Block { top, left, height, width, palette, costs, edges, rims, bound: 0, is_blank, is_awake: true };
         for side in Side::ALL.into_iter().filter(|&side| self.is_outer(place, side)) {
             self.attach::<S>(&mut block, side);
         }

@@ -15,11 +15,11 @@ mod pass;
 mod rounding;
 mod slack;
 mod survey;
+mod sweep;
 
 use seamline_model::{Label, Rect, Side};
 
-use crate::penalty::Way;
-use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
+use crate::simd::{LANES, Lanes, Word};
 use crate::units::Units;
 pub(crate) use block::{Block, way_out};
 pub(crate) use load::{BLOCKS_IN_PATCH, Loader, Prior};
@@ -73,6 +73,11 @@ impl<W: Word> Sheet<'_, W> {
         three(index, Side::Top, Side::Bottom).flat_map(move |index| three(index, Side::Left, Side::Right))
     }
 
+    /// The blocks that sweeps and roundings visit.
+    pub fn awake(&self) -> Vec<usize> {
+        (0..self.blocks.len()).filter(|&index| self.blocks[index].is_awake).collect()
+    }
+
     /// The block of a pixel, and the pixel's place in it.
     #[inline(always)]
     pub fn locate(&self, (y, x): (usize, usize)) -> (&Block<W>, (usize, usize)) {
@@ -93,46 +98,6 @@ impl<W: Word> Sheet<'_, W> {
     /// The lower bound that the last sweep reached.
     pub fn bound(&self) -> i64 {
         self.blocks.iter().map(|block| block.bound).sum()
-    }
-
-    /// One pass forward and one back.
-    pub fn sweep(&mut self) {
-        self.pass_forward();
-        self.pass_backward();
-    }
-
-    /// The first half of a sweep. It leaves each inner edge with its message to its second pixel.
-    pub fn pass_forward(&mut self) {
-        vectorised!(self.units.isa, S => for index in 0..self.blocks.len() {
-            self.blocks[index].take_back_offers();
-            pass::pass::<S, W>(&mut self.blocks[index], self.units, Way::Forward);
-            let (_, seams) = self.hand_over::<S>(index, Way::Forward);
-            self.blocks[index].bound = seams;
-        })
-    }
-
-    /// The second half of a sweep.
-    pub fn pass_backward(&mut self) {
-        vectorised!(self.units.isa, S => for index in (0..self.blocks.len()).rev() {
-            let inside = pass::pass::<S, W>(&mut self.blocks[index], self.units, Way::Backward);
-            let (sent, _) = self.hand_over::<S>(index, Way::Backward);
-            self.blocks[index].bound += inside + sent;
-        })
-    }
-
-    /// Passes on what a block's pass left on the sides ahead. Returns the constants of blocks and of seams.
-    #[inline(always)]
-    fn hand_over<S: Simd>(&mut self, index: usize, way: Way) -> (i64, i64) {
-        let (mut sent, mut seams) = (0, 0);
-        for side in pass::ahead(way) {
-            if let Some(other) = self.beside(index, side) {
-                let [block, other] = self.blocks.get_disjoint_mut([index, other]).expect("two blocks");
-                sent += block.send_to::<S>(side, other, &self.units.penalty);
-            } else {
-                seams += self.blocks[index].offer_to_seam::<S>(side, &self.units.penalty);
-            }
-        }
-        (sent, seams)
     }
 
     /// The strengths on one side of some pixels.

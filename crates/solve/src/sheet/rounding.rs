@@ -13,26 +13,20 @@ use crate::penalty::{VECTORS_MAX, Way};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, find, least, vectorised};
 use crate::units::Units;
 
-/// A labeling, and where it suffered from the palettes.
-pub(crate) struct Rounding {
-    /// Row by row.
-    pub labels: Vec<Label>,
-    /// For each block, by how much the rest lane would have been preferred to the labels chosen.
-    pub regrets: Vec<i64>,
-}
-
 impl<W: Word> Sheet<'_, W> {
-    /// Call after a sweep.
-    pub fn round(&self) -> Rounding {
-        let (mut labels, mut regrets) = (vec![0; self.rect.area()], Vec::with_capacity(self.blocks.len()));
-        let (units, width) = (self.units, self.rect.width);
-        vectorised!(units.isa, S => for block in &self.blocks {
-            regrets.push(match block.vectors() {
-                1 => round::<S, W>(block, units, &mut labels, width, 1),
-                n => round::<S, W>(block, units, &mut labels, width, n),
-            });
+    /// Labels the blocks that are awake. Call after a sweep.
+    ///
+    /// Returns each block's *regret*: by how much the rest lane would have been preferred to the labels chosen.
+    pub fn round(&self, labels: &mut [Label]) -> Vec<i64> {
+        let (units, width, mut regrets) = (self.units, self.rect.width, vec![0; self.blocks.len()]);
+        vectorised!(units.isa, S => for index in self.awake() {
+            let block = &self.blocks[index];
+            regrets[index] = match block.vectors() {
+                1 => round::<S, W>(block, units, labels, width, 1),
+                n => round::<S, W>(block, units, labels, width, n),
+            };
         });
-        Rounding { labels, regrets }
+        regrets
     }
 }
 

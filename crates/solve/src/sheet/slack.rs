@@ -7,46 +7,78 @@ use seamline_model::{Label, Side};
 
 use super::Sheet;
 use super::block::Block;
-use crate::simd::{LANES, Word};
+use crate::simd::{LANES, Lanes, Word, vectorised};
 
+/// A labeling's energy and slack, by block. A block's energy includes the edges to its left and above, but no seam.
 pub(crate) struct Slack {
-    /// The exact energy inside the sheet.
-    pub energy: i64,
-    /// By block. With the slacks of the seams, these add up to the gap.
+    energies: Vec<i64>,
+    /// With the slacks of the seams, these add up to the gap.
     pub blocks: Vec<i64>,
 }
 
-impl<W: Word> Sheet<'_, W> {
-    /// Call after a sweep, with labels that each have a lane of their own.
-    pub fn slack(&self, labels: &[Label]) -> Slack {
-        let mut slack = Slack { energy: 0, blocks: vec![0; self.blocks.len()] };
-        for (index, block) in self.blocks.iter().enumerate() {
-            let label = |(y, x): (usize, usize)| labels[(block.top + y) * self.rect.width + block.left + x];
-            let inside = self.energy_inside(block, labels);
-            slack.energy += inside;
-            slack.blocks[index] += inside - block.bound;
-            for side in Side::ALL {
-                let pixels = (0..block.length(side)).map(|i| block.pixel_along(side, i));
-                if let Some(rim) = &block.rims[side as usize] {
-                    for (pixel, offer) in pixels.zip(rim.offers.chunks_exact(block.vectors())) {
-                        slack.blocks[index] -= offer.as_flattened()[block.palette.lane(label(pixel))].wide();
-                    }
-                } else if let Some(other) = self.beside(index, side).filter(|_| side.is_first()) {
-                    for (y, x) in pixels {
-                        let (first, second) =
-                            (label((y, x)), label(if side.is_upright() { (y, x + 1) } else { (y + 1, x) }));
-                        let message = block.message((y, x), side).as_flattened()[block.palette.lane(first)].wide();
-                        let charge = self.units.penalty.charge(block.strength((y, x), side), first, second);
-                        slack.energy += charge;
-                        slack.blocks[index] += message;
-                        slack.blocks[other] += charge - message;
-                    }
-                }
-            }
-        }
-        slack
+impl Slack {
+    pub fn new(blocks: usize) -> Slack {
+        Slack { energies: vec![0; blocks], blocks: vec![0; blocks] }
     }
 
+    /// The exact energy inside the sheet.
+    pub fn energy(&self) -> i64 {
+        self.energies.iter().sum()
+    }
+
+    pub fn total(&self) -> i64 {
+        self.blocks.iter().sum()
+    }
+}
+
+impl<W: Word> Sheet<'_, W> {
+    /// Brings `slack` up to date after the blocks that are awake have been swept or labeled anew.
+    pub fn measure(&self, labels: &[Label], slack: &mut Slack) {
+        vectorised!(self.units.isa, S => for index in 0..self.blocks.len() {
+            let reads = [Some(index), self.beside(index, Side::Left), self.beside(index, Side::Top)];
+            if reads.into_iter().flatten().any(|index| self.blocks[index].is_awake) {
+                (slack.energies[index], slack.blocks[index]) = self.measure_block(index, labels);
+            }
+        })
+    }
+
+    #[inline(always)]
+    fn measure_block(&self, index: usize, labels: &[Label]) -> (i64, i64) {
+        let label =
+            |block: &Block<W>, (y, x): (usize, usize)| labels[(block.top + y) * self.rect.width + block.left + x];
+        let at = |block: &Block<W>, pixel, lanes: &[Lanes<W>]| {
+            lanes.as_flattened()[block.palette.lane(label(block, pixel))].wide()
+        };
+        let block = &self.blocks[index];
+        let (mut energy, mut messages) = (self.energy_inside(block, labels), 0);
+        for side in Side::ALL {
+            let pixels = (0..block.length(side)).map(|i| (i, block.pixel_along(side, i)));
+            match (&block.rims[side as usize], self.beside(index, side)) {
+                (Some(rim), _) => {
+                    pixels.for_each(|(i, pixel)| messages -= at(block, pixel, &rim.offers[i * block.vectors()..]))
+                }
+                (None, Some(other)) if !side.is_first() => {
+                    for (i, pixel) in pixels {
+                        let other = &self.blocks[other];
+                        let first = other.pixel_along(side.opposite(), i);
+                        energy += self.units.penalty.charge(
+                            block.strength(pixel, side),
+                            label(other, first),
+                            label(block, pixel),
+                        );
+                        messages -= at(other, first, other.message(first, side.opposite()));
+                    }
+                }
+                (None, Some(_)) => {
+                    pixels.for_each(|(_, pixel)| messages += at(block, pixel, block.message(pixel, side)))
+                }
+                (None, None) => {}
+            }
+        }
+        (energy, energy + messages - block.bound)
+    }
+
+    #[inline(always)]
     fn energy_inside(&self, block: &Block<W>, labels: &[Label]) -> i64 {
         let (width, lanes) = (block.width, block.vectors() * LANES);
         let row = |y: usize| &labels[(block.top + y) * self.rect.width + block.left..][..width];
@@ -70,6 +102,14 @@ impl<W: Word> Sheet<'_, W> {
     /// Whether a block is blank or touches one that is. There a small gap can hide a large wrong area.
     pub fn is_watched(&self, index: usize) -> bool {
         self.around(index).any(|near| self.blocks[near].is_blank)
+    }
+
+    /// The slack of the watched blocks.
+    pub fn doubt(&self, slack: &Slack) -> i64 {
+        (0..self.blocks.len())
+            .filter(|&index| slack.blocks[index] > 0 && self.is_watched(index))
+            .map(|index| slack.blocks[index])
+            .sum()
     }
 
     /// `[edge][vector]` over all labels: what the last sweep offered to the seam on one side.

@@ -9,13 +9,13 @@ use seamline_model::{LABELS_MAX, Label};
 use super::EDGE;
 use super::palette::{Palette, Translation};
 use crate::penalty::VECTORS_MAX;
-use crate::simd::{LANES, Lanes, Simd, Vector, least};
+use crate::simd::{LANES, Lanes, Simd, Vector, find, least};
 
-const CELL: usize = 4;
+const CELL: usize = 8;
 const CELLS: usize = (EDGE / CELL) * (EDGE / CELL);
 
 /// The most that one pixel adds to a cell's sum, which then fits 16 bits.
-const CELL_TERM_MAX: u32 = 4095;
+const CELL_TERM_MAX: u32 = 1023;
 
 /// `score ^ FLIP`, read as unsigned, is `32767 - score`.
 const FLIP: u16 = 0x7fff;
@@ -124,46 +124,53 @@ impl Survey {
     #[inline(always)]
     pub fn choose<S: Simd>(&self, required: &[Label], lanes_min: usize) -> (Palette, Vec<Lanes<u16>>) {
         let n = self.vectors();
-        let (mut behind, mut cell_best) = ([[u16::MAX; LANES]; VECTORS_MAX], [0; CELLS]);
+        let (mut claims, mut winners) = ([0u32; LABELS_MAX], [0; CELLS]);
+        let reach = (crate::knob("THETA", 1.) * self.cap as f64) as u16;
+        let far = (crate::knob("FAR", 2.) * self.cap as f64) as u16;
+        let boost = crate::knob("BOOST", 4.) as u16;
         for cell in self.cells_in_use() {
             let sums = &self.cells[cell * n..][..n];
-            cell_best[cell] = least::<S, u16>(sums);
-            for (behind, sums) in behind.iter_mut().zip(sums) {
-                *behind = S::Narrow::load(sums).sub(Vector::splat(cell_best[cell])).min(Vector::load(behind)).lanes();
+            winners[cell] = find::<S, u16>(sums, least::<S, u16>(sums));
+            let mut sums = [[0u16; LANES]; VECTORS_MAX];
+            let (top, left) = (cell / 2 * CELL, cell % 2 * CELL);
+            for y in top..self.height.min(top + CELL) {
+                for x in left..self.width.min(left + CELL) {
+                    let costs = &self.costs[(y * self.width + x) * n..][..n];
+                    let own = costs.as_flattened()[winners[cell]] >> self.halvings;
+                    if own == 0 {
+                        continue;
+                    }
+                    let is_rim = y == 0 || x == 0 || y + 1 == self.height || x + 1 == self.width;
+                    let weight = S::Narrow::splat(if own > far && is_rim { boost } else { 1 });
+                    let own = S::Narrow::splat(own.min(reach));
+                    for (sums, costs) in sums.iter_mut().zip(costs) {
+                        let mut cost = S::Narrow::load(costs);
+                        for _ in 0..self.halvings {
+                            cost = cost.half();
+                        }
+                        *sums = own.sub(own.min(cost)).mul(weight).add(Vector::load(sums)).lanes();
+                    }
+                }
             }
+            claims.iter_mut().zip(sums.as_flattened()).for_each(|(claim, &sum)| *claim += u32::from(sum));
         }
-        let rank = |(label, &behind): (usize, &u16)| (u32::from(behind) + 1) << 8 | label as u32;
-        let mut ranks: Vec<u32> = behind.as_flattened()[..self.labels].iter().enumerate().map(rank).collect();
-        for &label in required {
-            ranks[label as usize] = label.into();
+        const FIRST: u32 = 1 << 20;
+        for label in required.iter().map(|&label| label as usize).chain(self.cells_in_use().map(|cell| winners[cell])) {
+            claims[label] = FIRST;
         }
-        let required = ranks.iter().filter(|&&rank| rank >> 8 == 0).count();
-
-        for lanes in [LANES, 2 * LANES, 4 * LANES] {
-            if lanes < lanes_min || lanes <= required || lanes >= n * LANES {
-                continue;
-            }
-            let (best, ..) = ranks.select_nth_unstable(lanes - 1);
-            let palette = Palette::new(best.iter().map(|&rank| rank as Label).collect(), self.labels);
-            let (palette, costs) = self.costs::<S>(palette);
-            if self.threat(&costs, lanes, &cell_best) <= crate::knob("THREAT", 8.) as u32 * self.cap {
-                return (palette, costs);
+        let rank = |(label, &claim): (usize, &u32)| (FIRST - claim) << 8 | label as u32;
+        let mut ranks: Vec<u32> = claims[..self.labels].iter().enumerate().map(rank).collect();
+        for lanes in [LANES, 2 * LANES, 3 * LANES, 4 * LANES, 6 * LANES]
+            .into_iter()
+            .filter(|lanes| (lanes_min..n * LANES).contains(lanes))
+        {
+            let (best, next, rest) = ranks.select_nth_unstable(lanes - 1);
+            let threat: u32 = rest.iter().chain([&*next]).map(|rank| FIRST - (rank >> 8)).sum();
+            if *next >> 8 > 0 && threat <= (crate::knob("THREAT", 64.) * self.cap as f64) as u32 {
+                return self.costs::<S>(Palette::new(best.iter().map(|&rank| rank as Label).collect(), self.labels));
             }
         }
         self.costs::<S>(Palette::whole(self.labels))
-    }
-
-    /// By how much the rest lane beats the best label, summed over the cells in which it does.
-    #[inline(always)]
-    fn threat(&self, costs: &[Lanes<u16>], lanes: usize, cell_best: &[u16; CELLS]) -> u32 {
-        let mut lead = *cell_best;
-        for (y, row) in costs.as_flattened().chunks_exact(self.width * lanes).enumerate() {
-            for (x, costs) in row.chunks_exact(lanes).enumerate() {
-                let lead = &mut lead[cell_of(y, x)];
-                *lead = lead.saturating_sub((costs[lanes - 1] >> self.halvings).min(self.clip));
-            }
-        }
-        lead.iter().copied().map(u32::from).sum()
     }
 
     /// `[pixel][vector]` in a palette's lanes.

@@ -1,0 +1,172 @@
+//! A sweep over the blocks that are awake, and what happens at their sides.
+//!
+//! The bound is a sum of one term for each block, as its last backward pass left it. A sleeping block's term rests on
+//! the messages on its right and lower sides, so those are held fixed, and so are the ones that it sent. A sweep of
+//! the others is then still a block step on the same dual.
+
+use seamline_model::Side;
+
+use super::Sheet;
+use super::block::{Block, way_out};
+use super::palette::Translation;
+use super::pass::{ahead, pass};
+use crate::penalty::{Penalty, VECTORS_MAX, Way};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word, vectorised};
+
+impl<W: Word> Sheet<'_, W> {
+    /// One pass forward and one back.
+    pub fn sweep(&mut self) {
+        self.pass_forward();
+        self.pass_backward();
+    }
+
+    /// The first half of a sweep. It leaves each inner edge with its message to its second pixel.
+    pub fn pass_forward(&mut self) {
+        let (units, mut held) = (self.units, [Vec::new(), Vec::new()]);
+        vectorised!(units.isa, S => for index in self.awake() {
+            self.blocks[index].take_back_offers();
+            for side in ahead(Way::Backward) {
+                if let Some([block, other]) = self.pair(index, side).filter(|[_, other]| !other.is_awake) {
+                    block.take_debt::<S>(side, other, &units.penalty);
+                }
+            }
+            for (side, held) in ahead(Way::Forward).into_iter().zip(&mut held) {
+                if let Some([block, _]) = self.pair(index, side).filter(|[_, other]| !other.is_awake) {
+                    block.read_side(side, held);
+                }
+            }
+            pass::<S, W>(&mut self.blocks[index], units, Way::Forward);
+            let mut caps = 0;
+            for (side, held) in ahead(Way::Forward).into_iter().zip(&held) {
+                match self.pair(index, side) {
+                    Some([block, other]) if other.is_awake => _ = block.send::<S>(side, other, &units.penalty),
+                    Some([block, _]) => block.write_side(side, held),
+                    None => caps += self.blocks[index].offer_to_seam::<S>(side, &units.penalty),
+                }
+            }
+            self.blocks[index].bound = -caps;
+        })
+    }
+
+    /// The second half of a sweep.
+    pub fn pass_backward(&mut self) {
+        let units = self.units;
+        vectorised!(units.isa, S => for index in self.awake().into_iter().rev() {
+            let mut constants = pass::<S, W>(&mut self.blocks[index], units, Way::Backward);
+            for side in ahead(Way::Backward) {
+                match self.pair(index, side) {
+                    Some([block, other]) if other.is_awake => constants += block.send::<S>(side, other, &units.penalty),
+                    Some([block, other]) => constants += block.pay_debt::<S>(side, other, &units.penalty),
+                    None => _ = self.blocks[index].offer_to_seam::<S>(side, &units.penalty),
+                }
+            }
+            self.blocks[index].bound += constants;
+        })
+    }
+
+    /// A block and the one beside it.
+    #[inline(always)]
+    fn pair(&mut self, index: usize, side: Side) -> Option<[&mut Block<W>; 2]> {
+        let other = self.beside(index, side)?;
+        self.blocks.get_disjoint_mut([index, other]).ok()
+    }
+}
+
+impl<W: Word> Block<W> {
+    #[inline(always)]
+    fn read_side(&self, side: Side, messages: &mut Vec<Lanes<W>>) {
+        messages.clear();
+        for i in 0..self.length(side) {
+            messages.extend_from_slice(self.message(self.pixel_along(side, i), side));
+        }
+    }
+
+    #[inline(always)]
+    fn write_side(&mut self, side: Side, messages: &[Lanes<W>]) {
+        for (i, message) in messages.chunks_exact(self.vectors()).enumerate() {
+            self.message_mut(self.pixel_along(side, i), side).copy_from_slice(message);
+        }
+    }
+
+    /// Takes back what the last sweep offered to the seams.
+    #[inline(always)]
+    fn take_back_offers(&mut self) {
+        for side in Side::ALL {
+            if let Some(rim) = self.rims[side as usize].take() {
+                self.write_side(side, &rim.multipliers);
+                self.rims[side as usize] = Some(rim);
+            }
+        }
+    }
+
+    /// Leaves the offers that a pass made through `side` with the seam, if there is one.
+    ///
+    /// A pass that is still to come must see them gone. It is told `cap - offer`, and the sum of the caps is returned.
+    #[inline(always)]
+    fn offer_to_seam<S: Simd>(&mut self, side: Side, penalty: &Penalty<W>) -> i64 {
+        let Some(mut rim) = self.rims[side as usize].take() else { return 0 };
+        self.read_side(side, &mut rim.offers);
+        self.rims[side as usize] = Some(rim);
+        let mut caps = 0;
+        for i in 0..self.length(side) {
+            let pixel = self.pixel_along(side, i);
+            let cap = penalty.cap(self.strength(pixel, side));
+            for message in self.message_mut(pixel, side) {
+                *message = W::In::<S>::splat(cap).sub(Vector::load(message)).lanes();
+            }
+            caps += cap.wide();
+        }
+        caps
+    }
+
+    /// Sends the offers that a pass made through `side` to the block there. Returns the constants taken off.
+    #[inline(always)]
+    fn send<S: Simd>(&mut self, side: Side, receiver: &mut Block<W>, penalty: &Penalty<W>) -> i64 {
+        let translation = Translation::new(&self.palette, &receiver.palette);
+        let mut constants = 0;
+        for i in 0..self.length(side) {
+            let (pixel, other) = (self.pixel_along(side, i), receiver.pixel_along(side.opposite(), i));
+            let strength = self.strength(pixel, side);
+            let offer = self.message_mut(pixel, side);
+            constants += penalty.send::<S>(way_out(side), strength, offer).wide();
+            translation.apply::<S>(offer, penalty.cap(strength), receiver.message_mut(other, side.opposite()));
+        }
+        constants
+    }
+
+    /// Takes the complement of the messages that a sleeping block to the left or above has already been sent.
+    #[inline(always)]
+    fn take_debt<S: Simd>(&mut self, side: Side, sleeper: &Block<W>, penalty: &Penalty<W>) {
+        let translation = Translation::new(&sleeper.palette, &self.palette);
+        let mut debt = [[W::ZERO; LANES]; VECTORS_MAX];
+        let debt = &mut debt[..sleeper.vectors()];
+        for i in 0..self.length(side) {
+            let (pixel, other) = (self.pixel_along(side, i), sleeper.pixel_along(side.opposite(), i));
+            let strength = self.strength(pixel, side);
+            debt.copy_from_slice(sleeper.message(other, side.opposite()));
+            penalty.complement::<S>(Way::Forward, strength, debt);
+            translation.apply::<S>(debt, penalty.cap(strength), self.message_mut(pixel, side));
+        }
+    }
+
+    /// The least by which the messages that a sleeping block would now be sent exceed those that it has.
+    #[inline(always)]
+    fn pay_debt<S: Simd>(&mut self, side: Side, sleeper: &Block<W>, penalty: &Penalty<W>) -> i64 {
+        let translation = Translation::new(&self.palette, &sleeper.palette);
+        let mut sent = [[W::ZERO; LANES]; VECTORS_MAX];
+        let (sent, mut constants) = (&mut sent[..sleeper.vectors()], 0);
+        for i in 0..self.length(side) {
+            let (pixel, other) = (self.pixel_along(side, i), sleeper.pixel_along(side.opposite(), i));
+            let strength = self.strength(pixel, side);
+            let (offer, cap) = (self.message_mut(pixel, side), penalty.cap(strength));
+            constants += penalty.send::<S>(Way::Backward, strength, offer).wide() - cap.wide();
+            translation.apply::<S>(offer, cap, sent);
+            let mut excess = W::In::<S>::splat(W::MAX);
+            for (sent, owed) in sent.iter().zip(sleeper.message(other, side.opposite())) {
+                excess = excess.min(W::In::<S>::load(sent).add(Vector::splat(cap)).sub(Vector::load(owed)));
+            }
+            constants += excess.least().wide();
+        }
+        constants
+    }
+}

@@ -13,7 +13,7 @@ const UNITS: [&str; 7] = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
 /// assert_eq!("2 kB".parse(), Ok(Size(2000)));
 /// assert_eq!(Size(3 << 29).to_string(), "1.5 GiB");
 /// ```
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub struct Size(pub u64);
 
 impl Size {

@@ -21,5 +21,5 @@ mod upload;
 pub use client::{Alone, Client};
 pub use config::{ClusterFile, Member, NodeConfig};
 pub use machine::{default_memory_bytes, default_threads};
-pub use node::{Node, Store};
+pub use node::Node;
 pub use upload::Upload;

@@ -1,10 +1,9 @@
 //! One node of a cluster: the driver, with sockets to its peers and clients and a way to the store.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::Router;
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
 use seamline_protocol::{Address, Config, Lane, Mode, Profile, Roster, StoreOp, StoreReply};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
@@ -12,6 +11,7 @@ use tokio::task::JoinHandle;
 
 use crate::disk::Disk;
 use crate::driver::{Driver, Surroundings};
+use crate::etcd::{Etcd, EtcdConfig};
 use crate::net::{self, Links, Traffic};
 use crate::service::Service;
 use crate::{NodeConfig, http, machine, spec};
@@ -22,30 +22,29 @@ const OWN_MEMORY_BYTES: u64 = 32 << 20;
 /// When a leader changes, every node connects to the new one at once.
 const LISTEN_BACKLOG: u32 = 4096;
 
-/// The linearizable map in which a cluster agrees on its leader, its jobs and their saved rounds.
-pub trait Store: Send + Sync + 'static {
-    /// Does an operation, or says within a few seconds why not. After an error a swap may still take effect.
-    fn perform(&self, op: StoreOp) -> BoxFuture<'static, Result<StoreReply, String>>;
-}
+/// How long a leaving node waits for its seat to move. After that it moves as a dead node's does.
+const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
 
 /// A running node. To drop it is to crash it, which is always safe.
 pub struct Node {
     driver: Driver,
+    store: Arc<Etcd>,
     server: JoinHandle<()>,
 }
 
 impl Node {
-    /// Starts a node on the current runtime, for which one thread is enough. It serves `routes` beside its own.
-    pub async fn start(config: NodeConfig, store: Arc<dyn Store>, routes: Router) -> Result<Node, String> {
+    /// Starts a node on the current runtime, for which one thread is enough.
+    pub async fn start(config: NodeConfig, etcd: EtcdConfig) -> Result<Node, String> {
         machine::allow_many_files();
         let unusable = |error| format!("{} cannot hold a node's data: {error}", config.data.display());
         let disk = Disk::durable(&config.data).map_err(unusable)?;
         let disk_bytes = disk.capacity_bytes().map_err(unusable)?.min(config.disk_bytes.unwrap_or(u64::MAX));
         let listener = listen(&config).map_err(|error| format!("cannot listen on {}: {error}", config.listen))?;
+        let store = Arc::new(Etcd::start(&config, etcd).map_err(unusable)?);
 
         let traffic = Arc::new(Traffic::default());
         let links = Links::new(&config.cluster, traffic.clone());
-        let surroundings = Cluster { links: links.clone(), store, runtime: Handle::current() };
+        let surroundings = Cluster { links: links.clone(), store: store.clone(), runtime: Handle::current() };
         let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings, spec::open)
             .map_err(|error| format!("cannot start a thread: {error}"))?;
 
@@ -53,8 +52,13 @@ impl Node {
         let peers = net::routes(&config.cluster, move |packet, backlog| inbound.deliver(packet, backlog));
         let clients =
             http::routes(http::Host { service: Service::new(driver.clone()), config, traffic: traffic.clone(), links });
-        let server = tokio::spawn(net::serve(listener, clients.merge(peers).merge(routes), traffic));
-        Ok(Node { driver, server })
+        let server = tokio::spawn(net::serve(listener, clients.merge(peers).merge(store.routes()), traffic));
+        Ok(Node { driver, store, server })
+    }
+
+    /// Hands over all that this node does for the cluster. When this returns, to stop it costs nothing.
+    pub async fn leave(&self) {
+        self.store.leave(HANDOVER_LIMIT).await;
     }
 
     /// The cluster, as this node last heard of it.
@@ -93,7 +97,7 @@ fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
 
 struct Cluster {
     links: Arc<Links>,
-    store: Arc<dyn Store>,
+    store: Arc<Etcd>,
     runtime: Handle,
 }
 
@@ -104,6 +108,6 @@ impl Surroundings for Cluster {
 
     fn store(&mut self, op: StoreOp, done: Box<dyn FnOnce(Result<StoreReply, String>) + Send>) {
         let store = self.store.clone();
-        self.runtime.spawn(async move { done(store.perform(op).await) });
+        self.runtime.spawn(async move { done(store.apply(&op).await) });
     }
 }

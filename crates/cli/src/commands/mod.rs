@@ -1,7 +1,9 @@
 //! One module a command. Each has its `Arguments` and a `run`.
 
+mod cluster;
 mod export;
 mod label;
+mod node;
 
 use std::num::NonZero;
 
@@ -14,6 +16,11 @@ use crate::failure::Failure;
 pub enum Command {
     /// Find the best labeling of a grid, and prove how good it is
     Label(label::Arguments),
+    /// Start, inspect and stop a cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Run one node of a cluster
+    Node(node::Arguments),
     /// Write a model as a folder of int16 arrays
     Export(export::Arguments),
 }
@@ -22,6 +29,8 @@ impl Command {
     pub fn run(self) -> Result<(), Failure> {
         match self {
             Command::Label(arguments) => label::run(arguments),
+            Command::Cluster(command) => cluster::run(command),
+            Command::Node(arguments) => node::run(arguments),
             Command::Export(arguments) => export::run(arguments),
         }
     }

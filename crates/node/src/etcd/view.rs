@@ -148,7 +148,8 @@ impl View {
             return seats.chain(self.circle().into_iter().cycle().nth(random % ROSTER_MAX)).collect();
         }
         // The rest of a large cluster calls about every tenth time, to keep its charter fresh and to offer itself.
-        if !(needed && self.lease_left(now) < LEASE / 2) && !random.is_multiple_of(10) {
+        let is_due = random.is_multiple_of(10) || (needed && self.lease_left(now) < LEASE / 2);
+        if !is_due {
             return Vec::new();
         }
         let (circle, random) = (self.circle(), random / 10);

@@ -1,0 +1,147 @@
+//! A local cluster's folder:
+//!
+//! ```text
+//! cluster.json     its id, its nodes and their settings
+//! NAME/            a node's whole disk
+//! logs/NAME.log    its messages
+//! pids/NAME        the process group that it was last started in
+//! ```
+
+use std::fs::{self, File, OpenOptions};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use seamline_node::etcd::SEEDS_MAX;
+use seamline_node::{ClusterFile, Member};
+use serde::{Deserialize, Serialize};
+
+use super::processes::Group;
+use crate::commands::node::Settings;
+use crate::failure::Failure;
+
+/// Above the ports that services usually take, and below those that the system hands out.
+const PORTS: std::ops::Range<u16> = 10000..16384;
+const PORTS_PER_NODE: u16 = 3;
+
+/// The content of `cluster.json`. Clients read only the part that is a [`ClusterFile`].
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    #[serde(flatten)]
+    pub cluster: ClusterFile,
+    pub settings: Settings,
+    /// Where the next node may listen. Neither names nor ports are used twice.
+    next_address: SocketAddr,
+    next_number: usize,
+}
+
+/// A cluster on this machine.
+pub struct Folder {
+    path: PathBuf,
+    pub plan: Plan,
+}
+
+impl Folder {
+    pub fn open(path: &Path) -> Result<Folder, Failure> {
+        let read = || -> io::Result<Folder> {
+            let plan = serde_json::from_slice(&fs::read(path.join(ClusterFile::NAME))?)?;
+            Ok(Folder { path: path.canonicalize()?, plan })
+        };
+        let path = path.display();
+        read().map_err(|why| {
+            Failure::BadInput(format!("{path} holds no cluster ({why}); make one with `seamline cluster up {path}`"))
+        })
+    }
+
+    /// A cluster without nodes, which is not yet saved.
+    ///
+    /// It gets a loopback address of its own, one of 16 million. So it collides with no other, though that be started
+    /// at the same moment or have all its nodes down, and no register of ports is needed.
+    pub fn create(path: &Path, settings: Settings) -> Result<Folder, Failure> {
+        let random = || RandomState::new().hash_one(0);
+        let ip = Ipv4Addr::new(127, 1 + (random() % 254) as u8, random() as u8, 1 + (random() % 254) as u8);
+        let cluster = ClusterFile { id: format!("{:016x}", random()), nodes: Vec::new() };
+        let plan = Plan { cluster, settings, next_address: (ip, PORTS.start).into(), next_number: 1 };
+        Ok(Folder { path: path.canonicalize().map_err(|why| unusable(path, why))?, plan })
+    }
+
+    /// Keeps other commands from changing the cluster until the file is dropped.
+    pub fn lock(path: &Path) -> Result<File, Failure> {
+        File::open(path).and_then(|folder| folder.lock().map(|()| folder)).map_err(|why| unusable(path, why))
+    }
+
+    pub fn save(&self) -> Result<(), Failure> {
+        let json = serde_json::to_string_pretty(&self.plan).map_err(|why| unusable(&self.path, why.into()))?;
+        replace(&self.path.join(ClusterFile::NAME), &json).map_err(|why| unusable(&self.path, why))
+    }
+
+    pub fn nodes(&self) -> &[Member] {
+        &self.plan.cluster.nodes
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Member, Failure> {
+        self.nodes().iter().find(|node| node.name == name).ok_or_else(|| {
+            let names: Vec<&str> = self.nodes().iter().map(|node| node.name.as_str()).collect();
+            Failure::BadInput(format!("{} has no node {name}; its nodes are {}", self.path.display(), names.join(", ")))
+        })
+    }
+
+    /// Plans one more node, on the next three ports that nothing else on this machine listens on.
+    pub fn add_node(&mut self) -> Result<Member, Failure> {
+        let ip = self.plan.next_address.ip();
+        let is_free = |&first: &u16| (first..first + PORTS_PER_NODE).all(|port| TcpListener::bind((ip, port)).is_ok());
+        let port = (self.plan.next_address.port()..PORTS.end - PORTS_PER_NODE).find(is_free);
+        let port = port.ok_or_else(|| Failure::Failed(format!("no ports in {PORTS:?} are free on {ip}")))?;
+        let node = Member { name: format!("n{}", self.plan.next_number), address: format!("{ip}:{port}") };
+        self.plan.next_address.set_port(port + PORTS_PER_NODE);
+        self.plan.next_number += 1;
+        self.plan.cluster.nodes.push(node.clone());
+        Ok(node)
+    }
+
+    pub fn data(&self, node: &Member) -> PathBuf {
+        self.path.join(&node.name)
+    }
+
+    pub fn log(&self, node: &Member) -> PathBuf {
+        self.path.join("logs").join(format!("{}.log", node.name))
+    }
+
+    /// The group that the node was last started in, which may be long gone.
+    pub fn group(&self, node: &Member) -> Option<Group> {
+        let pid = fs::read_to_string(self.path.join("pids").join(&node.name)).ok()?.trim().parse().ok()?;
+        Some(Group::new(pid, &self.data(node)))
+    }
+
+    /// Starts a node of which no process is left.
+    pub fn spawn(&self, node: &Member) -> Result<(), Failure> {
+        let spawn = || -> io::Result<()> {
+            let mut command = Command::new(std::env::current_exe()?);
+            command.current_dir(&self.path).arg("node").arg("--data").arg(self.data(node));
+            command.args(["--listen", &node.address, "--name", &node.name, "--machine", &node.name]);
+            command.args(["--cluster-id", &self.plan.cluster.id]).args(self.plan.settings.as_arguments());
+            if self.plan.settings.etcd.is_empty() {
+                command.args(self.nodes().iter().take(SEEDS_MAX).map(|seed| format!("--join={}", seed.address)));
+            }
+            ["logs", "pids"].iter().try_for_each(|name| fs::create_dir_all(self.path.join(name)))?;
+            let log = OpenOptions::new().create(true).append(true).open(self.log(node))?;
+            let group = Group::spawn(command, &self.data(node), log)?;
+            replace(&self.path.join("pids").join(&node.name), &group.pid.to_string()).inspect_err(|_| group.kill())
+        };
+        spawn().map_err(|why| Failure::Failed(format!("{} cannot be started: {why}", node.name)))
+    }
+}
+
+/// Writes a line to a file, so that a reader sees either the old content or the new.
+fn replace(path: &Path, line: &str) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    fs::write(&draft, format!("{line}\n"))?;
+    File::open(&draft)?.sync_all()?;
+    fs::rename(draft, path)
+}
+
+pub fn unusable(path: &Path, why: io::Error) -> Failure {
+    Failure::BadInput(format!("{} cannot be used as a cluster's folder: {why}", path.display()))
+}

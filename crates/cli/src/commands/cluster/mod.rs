@@ -1,0 +1,213 @@
+//! `seamline cluster`: nodes on this machine, each a process group with a folder and ports of its own.
+
+mod folder;
+mod processes;
+mod survey;
+
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use clap::Subcommand;
+use seamline_io::Size;
+use seamline_node::{ClusterFile, Member};
+
+use self::folder::Folder;
+use self::survey::{Status, Surveyor};
+use super::node::Settings;
+use crate::failure::Failure;
+use crate::terminal::{note, print};
+
+/// How long nodes may take to start, or to end once killed. It is only ever reached when something is wrong.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a cluster in DIR, or the one that is there again, and return once it takes jobs
+    Up {
+        dir: PathBuf,
+        /// The number of nodes [default: as before, or 3]
+        #[arg(long, value_name = "N")]
+        nodes: Option<NonZero<usize>>,
+        #[command(flatten, next_help_heading = "For each node (threads and memory default to an equal share)")]
+        settings: Settings,
+    },
+    /// Show the nodes
+    Status {
+        dir: PathBuf,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start one stopped node again, on whatever its disk holds
+    Start { dir: PathBuf, name: String },
+    /// Start one more node, and print its name
+    Add { dir: PathBuf },
+    /// Let a node hand over its work, and then remove it and its disk
+    Leave { dir: PathBuf, name: String },
+    /// Stop every node. The disks stay, and `up` goes on from them
+    Down { dir: PathBuf },
+}
+
+pub fn run(command: Command) -> Result<(), Failure> {
+    match command {
+        Command::Up { dir, nodes, settings } => up(&dir, nodes.map(NonZero::get), settings),
+        Command::Status { dir, json } => status(&Folder::open(&dir)?, json),
+        Command::Start { dir, name } => changing(&dir, |folder| start(folder, folder.node(&name)?)),
+        Command::Add { dir } => changing(&dir, add),
+        Command::Leave { dir, name } => leave(&dir, &name),
+        Command::Down { dir } => changing(&dir, |folder| stop(folder, folder.nodes())),
+    }
+}
+
+fn changing(dir: &Path, change: impl FnOnce(&mut Folder) -> Result<(), Failure>) -> Result<(), Failure> {
+    Folder::open(dir)?;
+    let _lock = Folder::lock(dir)?;
+    change(&mut Folder::open(dir)?)
+}
+
+fn up(dir: &Path, nodes: Option<usize>, settings: Settings) -> Result<(), Failure> {
+    std::fs::create_dir_all(dir).map_err(|why| folder::unusable(dir, why))?;
+    let lock = Folder::lock(dir)?;
+    let folder = plan(dir, nodes, settings)?;
+    let stopped: Vec<Member> = folder.nodes().iter().filter(|node| !is_running(&folder, node)).cloned().collect();
+    stop(&folder, &stopped)?;
+    let spawned = stopped.iter().try_for_each(|node| folder.spawn(node));
+    drop(lock);
+    if let Err(failure) = spawned.and_then(|()| wait(&folder, folder.nodes(), survey::lack)) {
+        return stop(&folder, &stopped).and(Err(failure));
+    }
+    note(format!("{} nodes are up. Give jobs `--cluster {}`.", folder.nodes().len(), dir.display()));
+    Ok(())
+}
+
+/// Opens or creates the folder, and brings its plan in line with what was asked for.
+fn plan(dir: &Path, nodes: Option<usize>, settings: Settings) -> Result<Folder, Failure> {
+    let exists = dir.join(ClusterFile::NAME).exists();
+    let mut folder = if exists { Folder::open(dir)? } else { Folder::create(dir, equal_shares(nodes.unwrap_or(3)))? };
+    let (before, old) = (folder.nodes().len(), &folder.plan.settings);
+    let nodes = nodes.unwrap_or(if exists { before } else { 3 });
+    if nodes < before {
+        return Err(Failure::BadInput(format!(
+            "{} has {before} nodes; remove some with `cluster leave`",
+            dir.display()
+        )));
+    }
+    let settings = settings.or(old.clone());
+    if exists && (settings.replicas, &settings.etcd) != (old.replicas, &old.etcd) {
+        return Err(Failure::BadInput(
+            "a cluster keeps its --replicas and --etcd; make a new one to change them".into(),
+        ));
+    }
+    if let Some(replicas) = settings.replicas.filter(|replicas| replicas.get() as usize > nodes) {
+        return Err(Failure::BadInput(format!("{replicas} replicas need {replicas} nodes, and --nodes is {nodes}")));
+    }
+    let etcd_program = settings.etcd_program.as_ref().map(|_| settings.find_etcd()).transpose()?;
+    if settings.etcd.is_empty() {
+        settings.find_etcd()?;
+    }
+    folder.plan.settings = Settings { etcd_program, ..settings };
+    (before..nodes).try_for_each(|_| folder.add_node().map(drop))?;
+    folder.save().map(|()| folder)
+}
+
+fn equal_shares(nodes: usize) -> Settings {
+    Settings {
+        threads: NonZero::new((seamline_node::default_threads() / nodes).max(1)),
+        memory: Some(Size(seamline_node::default_memory_bytes() / nodes as u64)),
+        replicas: NonZero::new(nodes.min(3) as u32),
+        ..Settings::default()
+    }
+}
+
+fn status(folder: &Folder, json: bool) -> Result<(), Failure> {
+    let nodes = Surveyor::new()?.survey(folder, folder.nodes());
+    if json {
+        return print(serde_json::json!({"id": folder.plan.cluster.id, "nodes": nodes}));
+    }
+    for node in nodes {
+        let state = [(node.up, "up"), (node.running, "silent"), (true, "down")].into_iter().find(|it| it.0);
+        let roles =
+            [node.leader.then_some("leader"), node.seat.then_some("etcd"), node.trouble.as_deref().filter(|_| node.up)];
+        let pid = node.pid.filter(|_| node.running).map_or(String::new(), |pid| format!("pid {pid}"));
+        let (state, roles) = (state.map_or("", |it| it.1), roles.into_iter().flatten().collect::<Vec<_>>().join(", "));
+        print(format!("{:<6}{state:<8}{:<23}{pid:<13}{roles}", node.name, node.address).trim_end())?;
+    }
+    Ok(())
+}
+
+fn start(folder: &Folder, node: &Member) -> Result<(), Failure> {
+    // One that was killed just now may still be on its way out.
+    let is_over = |group: processes::Group| !group.is_running() || group.ends_within(Duration::from_secs(2));
+    if !folder.group(node).is_none_or(is_over) {
+        note(format!("{} is running already.", node.name));
+        return Ok(());
+    }
+    let nodes = std::slice::from_ref(node);
+    stop(folder, nodes)?;
+    folder.spawn(node)?;
+    wait(folder, nodes, |nodes| (!nodes[0].up).then(|| format!("{} does not answer", node.name)))
+}
+
+fn add(folder: &mut Folder) -> Result<(), Failure> {
+    let node = folder.add_node()?;
+    folder.save()?;
+    start(folder, &node)?;
+    print(&node.name)
+}
+
+fn leave(dir: &Path, name: &str) -> Result<(), Failure> {
+    let folder = Folder::open(dir)?;
+    let node = folder.node(name)?;
+    // The store, too, can move only among three machines.
+    let needed = folder.plan.settings.replicas.map_or(0, |replicas| replicas.get() as usize).max(3);
+    let others = Surveyor::new()?.survey(&folder, folder.nodes()).iter().filter(|it| it.up && it.name != name).count();
+    if others < needed {
+        let why = format!("{name} cannot leave while only {others} other nodes are up, of the {needed} needed");
+        return Err(Failure::Failed(format!("{why}; add one first with `seamline cluster add {}`", dir.display())));
+    }
+    if let Some(group) = folder.group(node) {
+        group.ask_to_leave();
+        group.ends_within(Duration::MAX);
+    }
+    changing(dir, |folder| {
+        folder.plan.cluster.nodes.retain(|other| other != node);
+        folder.save()?;
+        let _ = std::fs::remove_dir_all(folder.data(node));
+        Ok(())
+    })
+}
+
+fn stop(folder: &Folder, nodes: &[Member]) -> Result<(), Failure> {
+    let groups: Vec<_> = nodes.iter().filter_map(|node| folder.group(node)).collect();
+    groups.iter().for_each(|group| group.kill());
+    match groups.iter().find(|group| !group.ends_within(PATIENCE)) {
+        Some(group) => Err(Failure::Failed(format!("process group {} was killed, but does not end", group.pid))),
+        None => Ok(()),
+    }
+}
+
+fn is_running(folder: &Folder, node: &Member) -> bool {
+    folder.group(node).is_some_and(|group| group.is_running())
+}
+
+/// Waits until these nodes lack nothing.
+fn wait(folder: &Folder, nodes: &[Member], lack: impl Fn(&[Status]) -> Option<String>) -> Result<(), Failure> {
+    let (surveyor, start) = (Surveyor::new()?, Instant::now());
+    while let Some(lack) = lack(&surveyor.survey(folder, nodes)) {
+        if let Some(node) = nodes.iter().find(|node| !is_running(folder, node)) {
+            let log = std::fs::read_to_string(folder.log(node)).unwrap_or_default();
+            return Err(Failure::Failed(format!(
+                "{} has exited: {}",
+                node.name,
+                log.lines().last().unwrap_or_default()
+            )));
+        }
+        if start.elapsed() > PATIENCE {
+            let log = folder.log(&nodes[0]);
+            return Err(Failure::Failed(format!("not ready after {PATIENCE:?}: {lack}; see {}", log.display())));
+        }
+        std::thread::sleep(Duration::from_millis(20 + 2 * nodes.len() as u64));
+    }
+    Ok(())
+}

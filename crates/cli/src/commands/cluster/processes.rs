@@ -1,0 +1,82 @@
+//! The processes of one local node, as Linux shows them in `/proc`.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process, kill_process_group, setsid};
+
+/// The process group that a node was last started in. Its number is the node's pid.
+#[derive(Clone, Debug)]
+pub struct Group {
+    pub pid: u32,
+    /// The node's data folder. The node and its etcd both name it, which tells them from later users of the number.
+    mark: Vec<u8>,
+}
+
+impl Group {
+    pub fn new(pid: u32, data: &Path) -> Group {
+        Group { pid, mark: data.as_os_str().as_encoded_bytes().into() }
+    }
+
+    /// Starts a command in a session of its own, which no terminal or parent can take down with it.
+    pub fn spawn(mut command: Command, data: &Path, log: File) -> io::Result<Group> {
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // SAFETY: the closure makes one system call and allocates nothing.
+        unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
+        Ok(Group::new(command.spawn()?.id(), data))
+    }
+
+    /// Whether the node's own process exists, frozen or not.
+    pub fn is_running(&self) -> bool {
+        self.holds(self.pid)
+    }
+
+    /// Asks the node to hand over its work and exit.
+    pub fn ask_to_leave(&self) {
+        if let Some(pid) = Pid::from_raw(self.pid as i32).filter(|_| self.is_running()) {
+            let _ = kill_process(pid, Signal::USR1);
+        }
+    }
+
+    /// Kills the whole group, frozen or not. A node has nothing to put in order first: any stop is a crash to it.
+    pub fn kill(&self) {
+        if let Some(pid) = Pid::from_raw(self.pid as i32).filter(|_| !self.is_empty()) {
+            let _ = kill_process_group(pid, Signal::KILL);
+        }
+    }
+
+    /// Waits until no process of the group is left, and says whether that came about within `limit`.
+    pub fn ends_within(&self, limit: Duration) -> bool {
+        let start = Instant::now();
+        while !self.is_empty() {
+            if start.elapsed() > limit {
+                return false;
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        true
+    }
+
+    fn is_empty(&self) -> bool {
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        !self.is_running() && !entries.filter_map(|it| it.file_name().to_str()?.parse().ok()).any(|pid| self.holds(pid))
+    }
+
+    fn holds(&self, pid: u32) -> bool {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+        let fields: Vec<&str> = stat.rsplit(')').next().unwrap_or_default().split_whitespace().collect();
+        let (Some(&state), Some(&group), Some(&threads)) = (fields.first(), fields.get(2), fields.get(17)) else {
+            return false;
+        };
+        if group.parse() != Ok(self.pid) || (state == "Z" && matches!(threads, "0" | "1")) {
+            return false;
+        }
+        // A process that is on its way out has no command line any more, but may still hold its ports.
+        let line = fs::read(format!("/proc/{pid}/cmdline"));
+        line.is_ok_and(|line| line.is_empty() || line.windows(self.mark.len()).any(|part| part == self.mark))
+    }
+}

@@ -1,0 +1,101 @@
+//! Asks all the nodes of a local cluster how they are, at once, so that frozen ones cost one wait between them.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use seamline_node::Member;
+use seamline_node::api::NodeView;
+use seamline_node::etcd::{SEATS, StoreReport};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::folder::Folder;
+use crate::failure::Failure;
+
+const ANSWER_LIMIT: Duration = Duration::from_millis(1500);
+
+/// A node, as `cluster status` shows it.
+#[derive(Serialize)]
+pub struct Status {
+    pub name: String,
+    /// Of its present process, or its last.
+    pub pid: Option<u32>,
+    pub data: PathBuf,
+    /// It answers.
+    pub up: bool,
+    pub leader: bool,
+    /// Its process exists, though it may be frozen.
+    pub running: bool,
+    pub address: String,
+    /// It runs a voting member of the store.
+    pub seat: bool,
+    /// The number of the store that it knows: 1 until a store has been lost.
+    pub store: Option<u64>,
+    /// Why it would not take a job now.
+    pub trouble: Option<String>,
+    /// The nodes that are up, as far as it has heard from the leader.
+    pub nodes_up: usize,
+}
+
+/// Sends the questions.
+pub struct Surveyor {
+    runtime: tokio::runtime::Runtime,
+    http: reqwest::Client,
+}
+
+impl Surveyor {
+    pub fn new() -> Result<Surveyor, Failure> {
+        let failed = |why: &dyn std::error::Error| Failure::Failed(format!("the nodes cannot be asked: {why}"));
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(|why| failed(&why))?;
+        let http = reqwest::Client::builder().no_proxy().timeout(ANSWER_LIMIT).pool_max_idle_per_host(0).build();
+        Ok(Surveyor { runtime, http: http.map_err(|why| failed(&why))? })
+    }
+
+    pub fn survey(&self, folder: &Folder, nodes: &[Member]) -> Vec<Status> {
+        self.runtime.block_on(futures_util::future::join_all(nodes.iter().map(|node| self.status(folder, node))))
+    }
+
+    async fn status(&self, folder: &Folder, node: &Member) -> Status {
+        let view = self.get::<NodeView>(node, "node").await.filter(|view| view.cluster == folder.plan.cluster.id);
+        let store = if view.is_some() { self.get::<StoreReport>(node, "store").await } else { None };
+        let charter = store.as_ref().and_then(|store| store.charter.as_ref());
+        let sitting = store.as_ref().and_then(|store| store.standing.sitting);
+        let trouble = match &view {
+            None => Some("it does not answer".into()),
+            Some(view) => {
+                let leaderless = (!view.ready).then(|| "there is no leader that takes jobs".into());
+                store.as_ref().and_then(|store| store.trouble.clone()).or(leaderless)
+            }
+        };
+        let group = folder.group(node);
+        Status {
+            name: node.name.clone(),
+            pid: group.as_ref().map(|group| group.pid),
+            data: folder.data(node),
+            up: view.is_some(),
+            leader: view.as_ref().is_some_and(|view| view.leader),
+            running: group.is_some_and(|group| group.is_running()),
+            address: node.address.clone(),
+            seat: charter.is_some_and(|charter| charter.voters().any(|seat| Some(seat.ticket) == sitting)),
+            store: charter.map(|charter| charter.generation.number),
+            nodes_up: view.map_or(0, |view| view.nodes_up),
+            trouble,
+        }
+    }
+
+    async fn get<T: DeserializeOwned>(&self, node: &Member, what: &str) -> Option<T> {
+        self.http.get(format!("http://{}/v1/{what}", node.address)).send().await.ok()?.json().await.ok()
+    }
+}
+
+/// What a cluster whose nodes have all been started still lacks, to take jobs and to outlast the loss of any node.
+pub fn lack(nodes: &[Status]) -> Option<String> {
+    if let Some((node, trouble)) = nodes.iter().find_map(|node| Some((node, node.trouble.as_ref()?))) {
+        return Some(format!("{}: {trouble}", node.name));
+    }
+    if nodes.iter().all(|node| !node.leader || node.nodes_up < nodes.len()) {
+        return Some("the leader has not heard from every node".into());
+    }
+    let wants_seats = nodes.len() >= SEATS && nodes.iter().any(|node| node.store.is_some());
+    (wants_seats && nodes.iter().filter(|node| node.seat).count() < SEATS).then(|| "the store has empty seats".into())
+}

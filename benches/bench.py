@@ -10,11 +10,13 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tools"))
 
+import check  # noqa: E402
 import jobs  # noqa: E402
 
 # A child's peak memory starts from its parent's, so the parent must be small: this one has about 8 MB.
 LAUNCHER = """
-import os, sys, time
+import os, resource, sys, time
+resource.setrlimit(resource.RLIMIT_CPU, [int(sys.argv.pop(1))] * 2)
 started = time.perf_counter()
 _, status, usage = os.wait4(os.posix_spawn(sys.argv[1], sys.argv[1:], os.environ), 0)
 print(time.perf_counter() - started, usage.ru_utime + usage.ru_stime, usage.ru_maxrss * 1024, file=sys.stderr)
@@ -45,19 +47,22 @@ def scratch():
     return tempfile.TemporaryDirectory(prefix="seamline-bench-")
 
 
-def measure(*command):
-    """Runs a whole process. Returns it, and what it cost."""
-    launcher = [sys.executable, "-S", "-I", "-c", LAUNCHER]
+def measure(*command, cpu_limit=86400):
+    """Runs a whole process, for at most `cpu_limit` seconds. Returns it, and what it cost."""
+    launcher = [sys.executable, "-S", "-I", "-c", LAUNCHER, str(cpu_limit)]
     process = subprocess.run(launcher + [str(word) for word in command], capture_output=True, text=True)
     process.args = process.args[len(launcher) :]
-    return process, Cost(*map(float, process.stderr.split()[-3:]))
+    cost = Cost(*map(float, process.stderr.split()[-3:]))
+    last_report = process.stdout.splitlines()[-1:]
+    check.require(process.returncode == 0 or cost.cpu_seconds < 0.95 * cpu_limit, f"out of time after {''.join(last_report)[:130]}")
+    return process, cost
 
 
-def label(model, *options, binary=None):
+def label(model, *options, binary=None, **limits):
     """Like jobs.label, with the cost as well."""
     with scratch() as folder:
         output = Path(folder, "labels.npy")
-        process, cost = measure(binary or jobs.binary(), "label", model, "-o", output, "--json", *options)
+        process, cost = measure(binary or jobs.binary(), "label", model, "-o", output, "--json", *options, **limits)
         job = jobs.Job.read(process, output)
     return job.check(model) if Path(model).is_dir() else job, cost
 

@@ -34,7 +34,7 @@ def run(a, case):
         if not folder.exists():
             scenes.make(name, seed).write(folder)
         try:
-            job, cost = bench.label(folder, "--threads", a.threads, *scenes.options(name))
+            job, cost = bench.label(folder, "--threads", a.threads, *scenes.options(name), cpu_limit=a.patience)
         except check.Broken as broken:
             return [name, seed, *[""] * 6, f"BROKEN: {' '.join(str(broken).split())}"], False
         gap, wrong = math.inf if job.done["gap"] is None else job.done["gap"], scenes.wrong_pixels(folder, job.labels)
@@ -50,6 +50,7 @@ if __name__ == "__main__":
     cli.add_argument("patterns", nargs="*", default=["*"], help="names of scenes, or patterns such as '*-t64'")
     cli.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 2), help="scenes at a time")
     cli.add_argument("--threads", type=int, default=2, help="for each scene")
+    cli.add_argument("--patience", type=int, default=600, help="CPU seconds for each scene")
     cli.add_argument("--keep", type=Path, help="keep the scenes and TRW-S's figures here, and reuse those that are here")
     a = cli.parse_args()
     names = [name for name in scenes.CATALOGUE if any(fnmatch.fnmatch(name, pattern) for pattern in a.patterns)]

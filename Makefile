@@ -3,9 +3,10 @@
 #   make          builds target/release/seamline, and installs etcd for its clusters
 #   make demo     labels a mosaic, leaves a picture in out/, and prints the proven gap
 #   make test     formatting, lints, Rust tests with the doc examples, and the Python tests from outside
-#   make bench    the benchmarks that need one machine
+#   make bench    the benchmarks that need one machine; BENCHES=one_thread picks some
 
 SEAMLINE := target/release/seamline
+BENCHES := one_thread full_table peak_memory border_bytes hard_scenes cold_files
 NEED := bash tools/need.sh
 # The Rust tests run tools/mosaic.py with this too.
 export PYTHON := $(CURDIR)/.venv/bin/python
@@ -40,11 +41,8 @@ test-python: all .venv/requirements.txt
 
 bench: all .venv/requirements.txt
 	"$(PYTHON)" -m pip install --quiet --disable-pip-version-check -r benches/requirements.txt
-	"$(PYTHON)" benches/one_thread.py
-	"$(PYTHON)" benches/full_table.py
-	"$(PYTHON)" benches/peak_memory.py
-	"$(PYTHON)" benches/border_bytes.py
-	"$(PYTHON)" benches/hard_scenes.py
+	@missed=; for name in $(BENCHES); do printf '\n## %s\n\n' $$name; "$(PYTHON)" benches/$$name.py || missed="$$missed $$name"; done; \
+	[ -z "$$missed" ] || { echo "missed a bar or failed:$$missed"; exit 1; }
 
 .venv/requirements.txt: tests/requirements.txt
 	@$(NEED) venv

@@ -143,21 +143,14 @@ impl View {
         if charter.hosts().any(|host| host.address == self.me.host.address) {
             return self.circle();
         }
-        let mut seats = charter.seats.iter().map(|seat| seat.host.address.clone());
+        let circle = self.circle();
+        let any_two = [random, random >> 16].map(|random| circle[random % circle.len()].clone());
         if charter.roster.len() < ROSTER_MAX && charter.roster.iter().all(|host| host.machine != self.me.host.machine) {
-            return seats.chain(self.circle().into_iter().cycle().nth(random % ROSTER_MAX)).collect();
+            return charter.seats.iter().map(|seat| seat.host.address.clone()).chain(any_two).collect();
         }
-        // The rest of a large cluster calls about every tenth time, to keep its charter fresh and to offer itself.
-        let is_due = random.is_multiple_of(10) || (needed && self.lease_left(now) < LEASE / 2);
-        if !is_due {
-            return Vec::new();
-        }
-        let (circle, random) = (self.circle(), random / 10);
-        seats
-            .nth(random % charter.seats.len().max(1))
-            .into_iter()
-            .chain([circle[random % circle.len()].clone()])
-            .collect()
+        // The rest of a large cluster calls every few seconds, which keeps its charter fresh and offers it as a spare.
+        let is_due = self.waited(now) >= PLEDGE || (needed && self.lease_left(now) < LEASE / 2);
+        any_two.into_iter().filter(|_| is_due).collect()
     }
 
     /// What this node says when it greets.

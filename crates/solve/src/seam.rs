@@ -81,6 +81,8 @@ pub(crate) struct SeamSums {
     pub doubt: i64,
     /// The first and the second side's offers at their labels.
     pub offered: [i64; 2],
+    /// Whether, on a watched edge, a label that is best for one side is not for the other: news is still crossing.
+    pub has_news: bool,
 }
 
 /// Both sides of a seam, seen from the tile that has it on `side`.
@@ -121,12 +123,17 @@ impl<'a, W: Word> Seam<'a, W> {
             let (x, y) = (self.first.labels[i], self.second.labels[i]);
             let offered = [a.as_flattened()[x as usize].wide(), b.as_flattened()[y as usize].wide()];
             let energy = penalty.charge(strength, x, y);
+            let is_watched = self.first.watched[i] || self.second.watched[i];
+            if is_watched && strength > W::ZERO {
+                let best = [least::<S, W>(a), least::<S, W>(b)].map(W::In::<S>::splat);
+                sums.has_news |= a.iter().zip(&*b).any(#[inline(always)] |(a, b)| best[0].equal(Vector::load(a)) != best[1].equal(Vector::load(b)) && best[0].equal(Vector::load(a)) & best[1].equal(Vector::load(b)) != 0);
+            }
             let bound = self.belief::<S>(strength, a, b) + least::<S, W>(b).wide();
             let slack = offered[0] + energy + offered[1] - bound;
             sums.bound += bound;
             sums.energy += energy;
             sums.slack += slack;
-            sums.doubt += if self.first.watched[i] || self.second.watched[i] { slack } else { 0 };
+            sums.doubt += if is_watched { slack } else { 0 };
             sums.offered = [sums.offered[0] + offered[0], sums.offered[1] + offered[1]];
         }));
         sums
@@ -147,7 +154,7 @@ impl<'a, W: Word> Seam<'a, W> {
     ///
     /// Labels are steered as TRW-S rounds, a tile at a time: the second side takes the first's labels as given, and
     /// the first follows its multipliers, with ties going the second's way. So agreement spreads from the top left.
-    pub fn handshake(&self, yields: bool) -> Beyond<W> {
+    pub fn handshake(&self, yields: bool, first_takes: Option<bool>, ties: bool) -> Beyond<W> {
         let (units, other) = (self.units, if self.side.is_first() { &self.second } else { &self.first });
         let (mut multipliers, mut steering) = (Vec::new(), Vec::new());
         vectorised!(units.isa, S => self.each_edge(#[inline(always)] |i, strength, a, b| {
@@ -156,7 +163,8 @@ impl<'a, W: Word> Seam<'a, W> {
                 self.belief::<S>(strength, a, b);
                 level::<S, W>(b, W::MAX);
                 for (a, belief) in a.iter_mut().zip(&*b) {
-                    *a = W::In::<S>::load(a).add(Vector::splat(cap)).sub(W::In::<S>::load(belief).half()).lanes();
+                    let taken = match first_takes { None => W::In::<S>::load(belief).half(), Some(true) => W::In::<S>::load(belief), _ => Vector::splat(W::ZERO) };
+                    *a = W::In::<S>::load(a).add(Vector::splat(cap + cap)).sub(taken).lanes();
                 }
             }
             level::<S, W>(a, cap);
@@ -165,7 +173,7 @@ impl<'a, W: Word> Seam<'a, W> {
                 units.penalty.complement::<S>(Way::Backward, strength, a);
             }
             multipliers.extend_from_slice(a);
-            if let Some(&label) = other.labels.get(i) {
+            if let Some(&label) = other.labels.get(i) && (yields || ties) {
                 self.steer(strength, label, yields, a.as_flattened_mut());
             }
             steering.extend_from_slice(a);

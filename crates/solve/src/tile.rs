@@ -88,14 +88,28 @@ impl<W: Word> Solver for TileSolver<W> {
         }
         let (before, tally): (Note, Tally) = (codec::decode(&turn.record.note), codec::decode(turn.tally));
         let tolerance = self.config.tolerance / f64::from(1 << codec::decode::<Directive>(turn.directive).squeeze);
-        if before.is_labeled && tally.doubt == 0 && tally.worst.slack <= share(tolerance, tally.worst.bound) {
+        if before.is_labeled
+            && tally.doubt == 0
+            && !tally.has_news
+            && tally.worst.slack <= share(tolerance, tally.worst.bound)
+        {
             return Ok(None);
         }
 
         let rect = self.tiling.rect(turn.tile);
+        let (row, column) = self.tiling.position(turn.tile);
+        let is_turn = (row + column + u64::from(turn.round)) % 2 == 0;
+        if crate::knob("CHESS", 0.) == 1. && before.is_labeled && !is_turn {
+            let note = codec::encode(&Note { pixel_sweeps: before.pixel_sweeps + 1, ..before });
+            return Ok(Some(Step {
+                record: Record { note, ..turn.record.clone() },
+                state: Bytes::copy_from_slice(turn.state),
+            }));
+        }
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
         for (side, seam) in self.seams(turn.tile, turn.record, turn.inbox) {
-            beyond[side as usize] = Some(seam.handshake(!side.is_first()));
+            let takes = (crate::knob("CHESS", 0.) > 0.).then_some(is_turn == side.is_first());
+            beyond[side as usize] = Some(seam.handshake(!side.is_first(), takes, crate::knob("TIES", 1.) > 0.));
         }
         let labels = decode_labels(&turn.record.output, rect);
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
@@ -135,6 +149,7 @@ impl<W: Word> Solver for TileSolver<W> {
             return Tally::default();
         }
         let (mut energy, mut bound, mut doubt) = (note.energy, note.bound, note.doubt);
+        let mut has_news = false;
         // Doubled, since each seam counts half.
         let (mut slack, mut local_energy) = (2 * (note.energy - note.bound), 2 * note.energy);
         for (side, seam) in self.seams(tile, record, inbox) {
@@ -145,6 +160,7 @@ impl<W: Word> Solver for TileSolver<W> {
             slack += sums.slack - 2 * sums.offered[usize::from(!side.is_first())];
             local_energy += sums.energy;
             doubt += sums.doubt;
+            has_news |= sums.has_news;
         }
         let worst = TileGap { tile, slack: (slack + 1) / 2, bound: (local_energy - slack) / 2 };
         let few_edges = 4 * self.units.penalty.cap(self.units.strength(self.grid.strength_max())).wide();
@@ -156,6 +172,7 @@ impl<W: Word> Solver for TileSolver<W> {
             energy: energy.into(),
             bound: bound.into(),
             doubt: (doubt >> self.units.shift).into(),
+            has_news,
             worst,
             border_bytes: note.border_bytes,
             pixel_sweeps: note.pixel_sweeps,

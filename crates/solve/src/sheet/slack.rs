@@ -7,7 +7,7 @@ use seamline_model::{Label, Side};
 
 use super::Sheet;
 use super::block::Block;
-use crate::simd::{LANES, Lanes, Word, vectorised};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word, vectorised};
 
 /// A labeling's energy and slack, by block. A block's energy includes the edges to its left and above, but no seam.
 pub(crate) struct Slack {
@@ -37,13 +37,13 @@ impl<W: Word> Sheet<'_, W> {
         vectorised!(self.units.isa, S => for index in 0..self.blocks.len() {
             let reads = [Some(index), self.beside(index, Side::Left), self.beside(index, Side::Top)];
             if reads.into_iter().flatten().any(|index| self.blocks[index].is_awake) {
-                (slack.energies[index], slack.blocks[index]) = self.measure_block(index, labels);
+                (slack.energies[index], slack.blocks[index]) = self.measure_block::<S>(index, labels);
             }
         })
     }
 
     #[inline(always)]
-    fn measure_block(&self, index: usize, labels: &[Label]) -> (i64, i64) {
+    fn measure_block<S: Simd>(&self, index: usize, labels: &[Label]) -> (i64, i64) {
         let label =
             |block: &Block<W>, (y, x): (usize, usize)| labels[(block.top + y) * self.rect.width + block.left + x];
         let at = |block: &Block<W>, pixel, lanes: &[Lanes<W>]| {
@@ -55,7 +55,16 @@ impl<W: Word> Sheet<'_, W> {
             let pixels = (0..block.length(side)).map(|i| (i, block.pixel_along(side, i)));
             match (&block.rims[side as usize], self.beside(index, side)) {
                 (Some(rim), _) => {
-                    pixels.for_each(|(i, pixel)| messages -= at(block, pixel, &rim.offers[i * block.vectors()..]))
+                    let n = block.vectors();
+                    for ((_, pixel), (offer, steering)) in
+                        pixels.zip(rim.offers.chunks_exact(n).zip(rim.steering.chunks_exact(n)))
+                    {
+                        let mut least = W::In::<S>::splat(W::MAX);
+                        for (offer, steering) in offer.iter().zip(steering) {
+                            least = least.min(W::In::<S>::load(offer).add(Vector::load(steering)));
+                        }
+                        messages += at(block, pixel, steering) - least.least().wide();
+                    }
                 }
                 (None, Some(other)) if !side.is_first() => {
                     for (i, pixel) in pixels {

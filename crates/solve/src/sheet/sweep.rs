@@ -99,23 +99,27 @@ impl<W: Word> Block<W> {
         }
     }
 
-    /// Leaves the offers that a pass made through `side` with the seam, if there is one.
+    /// Leaves with the seam on `side`, if there is one, a part of what a pass brought there.
     ///
-    /// A pass that is still to come must see them gone. It is told `cap - offer`, and the sum of the caps is returned.
+    /// The forward pass drains the whole sheet towards its right and lower sides, so only half is left there, and the
+    /// backward pass takes the other half to the other two. It is told `cap - offer`; the sum of the caps is returned.
     #[inline(always)]
     fn offer_to_seam<S: Simd>(&mut self, side: Side, penalty: &Penalty<W>) -> i64 {
         let Some(mut rim) = self.rims[side as usize].take() else { return 0 };
-        self.read_side(side, &mut rim.offers);
-        self.rims[side as usize] = Some(rim);
-        let mut caps = 0;
-        for i in 0..self.length(side) {
+        let (n, mut caps) = (self.vectors(), 0);
+        let halve = side.is_first() || crate::knob("HALVE", 0.) > 0.;
+        for (i, (offer, multiplier)) in rim.offers.chunks_exact_mut(n).zip(rim.multipliers.chunks_exact(n)).enumerate()
+        {
             let pixel = self.pixel_along(side, i);
             let cap = penalty.cap(self.strength(pixel, side));
-            for message in self.message_mut(pixel, side) {
-                *message = W::In::<S>::splat(cap).sub(Vector::load(message)).lanes();
+            let (load, all) = (W::In::<S>::load, W::In::<S>::splat(cap));
+            for ((offer, multiplier), message) in offer.iter_mut().zip(multiplier).zip(self.message_mut(pixel, side)) {
+                let part = if halve { load(message).add(all).sub(load(multiplier)).half() } else { load(message) };
+                (*offer, *message) = (part.lanes(), all.sub(part).lanes());
             }
             caps += cap.wide();
         }
+        self.rims[side as usize] = Some(rim);
         caps
     }
 

@@ -1,9 +1,18 @@
 //! The bytes of records. They come from this crate and travel under checksums, so one that does not decode is a bug.
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
 use seamline_model::{Label, Rect};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use zstd::bulk::{Compressor, Decompressor};
+
+thread_local! {
+    // Making a context asks the processor for its features, which costs a virtual machine more than a border does.
+    static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(1).expect("level 1 exists").into();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("plain data encodes").into_boxed_slice().into()
@@ -15,7 +24,7 @@ pub(crate) fn decode<T: DeserializeOwned + Default>(bytes: &[u8]) -> T {
 }
 
 pub(crate) fn compress(bytes: &[u8]) -> Bytes {
-    zstd::bulk::compress(bytes, 1).expect("compression in memory").into_boxed_slice().into()
+    COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes)).expect("compression in memory").into_boxed_slice().into()
 }
 
 /// The most bytes that [`compress`] gives.
@@ -25,10 +34,14 @@ pub(crate) fn compressed_max(bytes: usize) -> usize {
 
 pub(crate) fn decompress(bytes: &[u8]) -> Vec<u8> {
     let size = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
-    size.map_or(Vec::new(), |size| zstd::bulk::decompress(bytes, size as usize).expect("a record of this version"))
+    size.map_or(Vec::new(), |size| inflate(bytes, size as usize).expect("a record of this version"))
+}
+
+fn inflate(bytes: &[u8], size_max: usize) -> Option<Vec<u8>> {
+    DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(bytes, size_max)).ok()
 }
 
 /// A tile's labels, row by row, from the output of its record. `None` if that is not the output of such a tile.
 pub fn decode_labels(output: &[u8], rect: Rect) -> Option<Vec<Label>> {
-    zstd::bulk::decompress(output, rect.area()).ok().filter(|labels| labels.len() == rect.area())
+    inflate(output, rect.area()).filter(|labels| labels.len() == rect.area())
 }

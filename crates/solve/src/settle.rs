@@ -14,6 +14,7 @@ pub(crate) struct Solved {
     pub slack: Slack,
     pub pixel_sweeps: u64,
     pub is_settled: bool,
+    pub cuts_paid: bool,
 }
 
 pub(crate) fn settle<W: Word>(
@@ -21,6 +22,7 @@ pub(crate) fn settle<W: Word>(
     loader: &mut Loader<'_, W>,
     before: Option<Vec<Label>>,
     tolerance: f64,
+    may_cut: bool,
 ) -> Result<Solved, InputError> {
     let (pixels, blocks) = (sheet.rect.area(), sheet.blocks.len());
     let is_first = before.is_none();
@@ -63,15 +65,22 @@ pub(crate) fn settle<W: Word>(
             );
         }
         if is_settled(sheet, &slack) {
-            return Ok(Solved { labels, slack, pixel_sweeps, is_settled: true });
+            return Ok(Solved { labels, slack, pixel_sweeps, is_settled: true, cuts_paid: false });
         }
         wake_troubled(sheet, &slack, target);
         if pixel_sweeps >= budget || turn >= knob("TURNS", 12.) as u32 {
-            if knob("EXPAND", 1.) > 0. {
+            let before = slack.total();
+            if may_cut || sheet.awake().len() <= blocks / 8 {
                 sheet.expand(&mut labels, &proposal);
                 sheet.measure(&labels, &mut slack);
             }
-            return Ok(Solved { is_settled: is_settled(sheet, &slack), labels, slack, pixel_sweeps });
+            return Ok(Solved {
+                is_settled: is_settled(sheet, &slack),
+                cuts_paid: before - slack.total() > before / 8,
+                labels,
+                slack,
+                pixel_sweeps,
+            });
         }
         let allowance = share(knob("REGRET", 1.), target) / blocks as i64;
         for index in sheet.awake() {

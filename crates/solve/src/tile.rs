@@ -20,7 +20,7 @@ const BAD_PATCH: f64 = 10.0;
 
 /// All tiles together may keep this much, and more only if that is less than [`KEPT_BYTES_MIN`] a pixel.
 const KEPT_BYTES: u64 = 256 << 20;
-const KEPT_BYTES_MIN: u64 = 24;
+const KEPT_BYTES_MIN: u64 = 14;
 
 /// In a model that keeps the least, a Potts offer sets at most this many labels apart.
 const DISTINCT_MAX: usize = 24;
@@ -39,6 +39,7 @@ pub(crate) trait Solver: Send + Sync {
 struct Note {
     /// Whether the tile has a labeling yet.
     is_labeled: bool,
+    cuts_paid: bool,
     input_digest: u64,
     ceiling: i64,
     energy: i64,
@@ -109,7 +110,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
         for (side, seam) in self.seams(turn.tile, turn.record, turn.inbox) {
             let takes = (crate::knob("CHESS", 0.) > 0.).then_some(is_turn == side.is_first());
-            beyond[side as usize] = Some(seam.handshake(!side.is_first(), takes, crate::knob("TIES", 1.) > 0.));
+            beyond[side as usize] = Some(seam.handshake(!side.is_first(), takes, crate::knob("TIES", 0.) > 0.));
         }
         let labels = decode_labels(&turn.record.output, rect);
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
@@ -119,7 +120,13 @@ impl<W: Word> Solver for TileSolver<W> {
             let why = format!("{name} changed under the job, near row {top}, column {left}; submit it again");
             return Err(InputError::Changed(why));
         }
-        let solved = settle(&mut sheet, &mut loader, labels, tolerance)?;
+        let solved = settle(
+            &mut sheet,
+            &mut loader,
+            labels,
+            tolerance,
+            before.cuts_paid || turn.round % crate::knob("CUTS", 8.) as u32 == 4,
+        )?;
         if let Some(certificate) = certificate {
             certificate.take_in(&sheet);
         }
@@ -127,6 +134,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let borders = self.borders(turn.tile, &sheet, &solved.labels);
         let note = Note {
             is_labeled: true,
+            cuts_paid: solved.cuts_paid,
             input_digest,
             ceiling: sheet.ceiling,
             energy: solved.slack.energy(),

@@ -45,8 +45,18 @@ solver as it first ran, twice each (`benches/cold_files.py` is the rerunnable fo
 | **Cold, a patch at a time** | **14.2, 14.2** | 1.01 |
 | The same, with the file evicted every second (one run) | 14.7 | 1.25 |
 
-The last line stands in for a file larger than memory. The extra quarter is what the solver reads twice. On one thread
-reading and solving still take turns; nothing fetches the next tile while this one is solved.
+The last line stands in for a file larger than memory. The extra quarter is what the solver reads twice.
+
+That still left a cold job at 1.87 times the solving time in the benchmark, against a bar of 2, and a faster solver
+would make it worse: reading and solving took turns. So the solver now says which tile it is about to load
+(`Grid::expect`), and the disk works on the later patches while the first are processed. With a later solver, in seconds:
+
+| Cached | Cold, no hint | **Cold, this tile announced** | Cold, this tile and the next |
+|---|---|---|---|
+| 7.2, 6.9, 7.0 | 11.4, 9.8, 9.8 | **9.5, 8.4, 7.7** | 8.7, 8.2, 7.5 |
+
+The next tile gains a little more, but it is a guess: on a cluster that tile may be another machine's. We left it out.
+Hints start only once a read has missed the cache, so a cached file pays nothing.
 
 ## Check once, open cheaply
 

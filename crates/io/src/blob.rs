@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use seamline_model::InputError;
 
@@ -23,6 +24,9 @@ pub trait Blob: Send + Sync {
     fn read_runs(&self, offset: u64, stride: u64, run: usize, into: &mut [u8]) -> Result<(), InputError> {
         (0..).zip(into.chunks_exact_mut(run)).try_for_each(|(i, into)| self.read_at(offset + i * stride, into))
     }
+
+    /// Says that `runs` such runs will be read soon.
+    fn expect_runs(&self, _offset: u64, _stride: u64, _run: usize, _runs: usize) {}
 
     /// When it was last written, in seconds and nanoseconds since 1970. `None` for what cannot change.
     fn modified(&self) -> Option<(i64, i64)> {
@@ -66,7 +70,7 @@ impl Files for Directory {
         let file = File::open(&path).map_err(|error| unreadable(&name, &error))?;
         let opened = file.metadata().map_err(|error| unreadable(&name, &error))?;
         cache::forbid_readahead(&file);
-        Ok(Some(Arc::new(OpenFile { name, file, opened })))
+        Ok(Some(Arc::new(OpenFile { name, file, opened, is_cold: false.into() })))
     }
 }
 
@@ -74,6 +78,8 @@ struct OpenFile {
     name: String,
     file: File,
     opened: Metadata,
+    /// Whether a read has had to wait for the disk. Until then, hints would only cost time.
+    is_cold: AtomicBool,
 }
 
 impl Blob for OpenFile {
@@ -99,8 +105,17 @@ impl Blob for OpenFile {
         let runs = into.len() / run;
         let mut chunks = into.chunks_exact_mut(run).enumerate();
         let hits = chunks.position(|(i, into)| !cache::read(&self.file, start(i), into)).unwrap_or(runs);
-        (hits..runs).for_each(|i| cache::request(&self.file, start(i), run));
+        if hits < runs {
+            self.is_cold.store(true, Ordering::Relaxed);
+            self.expect_runs(start(hits), stride, run, runs - hits);
+        }
         into.chunks_exact_mut(run).enumerate().skip(hits).try_for_each(|(i, into)| self.read_at(start(i), into))
+    }
+
+    fn expect_runs(&self, offset: u64, stride: u64, run: usize, runs: usize) {
+        if self.is_cold.load(Ordering::Relaxed) {
+            (0..runs as u64).for_each(|i| cache::request(&self.file, offset + i * stride, run));
+        }
     }
 
     fn modified(&self) -> Option<(i64, i64)> {

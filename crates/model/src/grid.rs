@@ -144,4 +144,7 @@ pub trait Grid: Send + Sync {
 
     /// Fills `patch` with the part of the model that touches `rect`, which lies inside the grid.
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError>;
+
+    /// Says that `rect` will be read soon, so that a disk can start on it. It changes nothing that is read.
+    fn expect(&self, _rect: Rect) {}
 }

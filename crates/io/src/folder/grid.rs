@@ -79,6 +79,10 @@ impl Grid for FolderGrid {
         true
     }
 
+    fn expect(&self, rect: Rect) {
+        self.arrays.scores.expect(rect);
+    }
+
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
         let Arrays { shape, right, down, .. } = &self.arrays;
         patch.resize(rect, shape.labels);

@@ -44,6 +44,7 @@ impl<'a, W: Word> Loader<'a, W> {
 
     /// The sheet, and a digest of what was read if that could ever change.
     pub fn load(&mut self, prior: Prior<'_>) -> Result<(Sheet<'a, W>, u64), InputError> {
+        self.grid.expect(self.rect);
         let mut sheet = Sheet { units: self.units, rect: self.rect, blocks: Vec::new(), ceiling: 0 };
         let (mut state, mut digest) = (prior.state, XxHash3_64::new());
         let columns = sheet.columns().min(BLOCKS_IN_PATCH);

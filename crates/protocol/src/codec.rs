@@ -1,5 +1,32 @@
 //! Encoding and hashing.
 
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    let mut bytes = Vec::with_capacity(encoded_len(value));
+    append(value, &mut bytes);
+    bytes.into()
+}
+
+pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("writing to memory cannot fail");
+}
+
+pub fn encoded_len(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("every sequence here knows its length")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}
+
+/// Decodes a value from the start of `bytes`, and gives what follows it too.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    postcard::take_from_bytes(bytes).ok()
+}
+
 /// The first 64 bits of the BLAKE3 hash of some pieces.
 pub fn hash64(pieces: &[&[u8]]) -> u64 {
     let mut hasher = blake3::Hasher::new();
@@ -7,4 +34,12 @@ pub fn hash64(pieces: &[&[u8]]) -> u64 {
         hasher.update(piece);
     }
     u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// A cheap hash of two numbers, for breaking ties without a random generator.
+pub fn mix(a: u64, b: u64) -> u64 {
+    let x = a.wrapping_add(b.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ (x >> 31)
 }

@@ -110,6 +110,6 @@ pub enum Bug {
     ReportBeforeCommit,
     /// The leader goes on counting the copies that a node had in an earlier life.
     CountWipedReplica,
-    /// A restored shard keeps the first border that it finds for each seam, not the last.
+    /// A restored shard overlooks the last borders in its log, and goes on from those before.
     StaleMultiplier,
 }

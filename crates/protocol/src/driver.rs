@@ -12,6 +12,8 @@ use crate::{Address, Finished, JobId, Packet, Reply, Request, Task};
 pub enum Input {
     /// Time passed; see [`Node::wake_after`](crate::Node::wake_after).
     Tick,
+    /// The node is to hand over its work and its copies; see [`Node::has_left`](crate::Node::has_left).
+    Leave,
     /// A peer's packet arrived, on either lane.
     Packet(Packet),
     /// A client asks. The number is the driver's own and comes back with exactly one [`Output::Reply`].

@@ -1,0 +1,40 @@
+//! Reading a disk from outside.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use seamline_model::Round;
+
+use crate::JobId;
+use crate::entry::Sealed;
+use crate::holder::Copy;
+use crate::storage::{Key, frame, segment_of};
+
+/// A copy of a shard that a disk holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holding {
+    /// The job.
+    pub job: JobId,
+    /// The shard, from 0.
+    pub shard: u32,
+    /// The job can resume from this round with this copy.
+    pub through: Round,
+}
+
+/// What a node would find on a disk with these files. For checking from outside that saved rounds are durable.
+pub fn audit<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<Holding> {
+    let mut copies = BTreeMap::new();
+    for (_, content) in files.into_iter().filter(|(name, _)| segment_of(name).is_some()) {
+        for frame in frame::all(&Bytes::copy_from_slice(content)) {
+            if let (Key::Entry { of, .. }, Ok(entry)) = (frame.key, Sealed::try_from(frame.value)) {
+                copies.entry(of).or_insert_with(Copy::default).insert(of, entry.head, 0);
+            }
+        }
+    }
+    let mut reach = BTreeMap::new();
+    for (of, copy) in copies.into_iter().filter(|(_, copy)| copy.next > 0) {
+        let through: &mut Round = reach.entry((of.run.job, of.shard)).or_default();
+        *through = (copy.next - 1).max(*through);
+    }
+    reach.into_iter().map(|((job, shard), through)| Holding { job, shard, through }).collect()
+}

@@ -1,0 +1,150 @@
+//! What every part of a node shares: its settings, its clock and its ways out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::link::Links;
+use crate::message::Message;
+use crate::{Address, Bug, Config, DiskOp, JobId, Output, StoreOp};
+
+pub struct Context {
+    pub config: Config,
+    /// The time for which this node has been awake. All timeouts use it, so that a node that was frozen, or whose
+    /// clock jumped, does not wake to find everybody else overdue.
+    pub now: Duration,
+    /// The driver's clock. It is only shown to people.
+    pub wall: Duration,
+    pub outputs: VecDeque<Output>,
+    /// Messages from this node to itself.
+    pub local: VecDeque<Message>,
+    pub links: Links,
+    /// The bytes sent for each job since the leader was last told.
+    pub wire_bytes: BTreeMap<JobId, u64>,
+    pub bug: Option<Bug>,
+    last_id: u64,
+}
+
+impl Context {
+    pub fn new(config: Config) -> Context {
+        Context {
+            links: Links::new(&config),
+            config,
+            now: Duration::ZERO,
+            wall: Duration::ZERO,
+            outputs: VecDeque::new(),
+            local: VecDeque::new(),
+            wire_bytes: BTreeMap::new(),
+            bug: None,
+            last_id: 0,
+        }
+    }
+
+    pub fn set_clock(&mut self, wall: Duration) {
+        if !self.wall.is_zero() {
+            self.now += wall.saturating_sub(self.wall).min(self.config.heartbeat);
+        }
+        self.wall = wall;
+    }
+
+    pub fn since(&self, then: Duration) -> Duration {
+        self.now.saturating_sub(then)
+    }
+
+    pub fn address(&self) -> &Address {
+        &self.config.profile.address
+    }
+
+    pub fn has_bug(&self, bug: Bug) -> bool {
+        cfg!(feature = "planted-bugs") && self.bug == Some(bug)
+    }
+
+    /// A number not used before in this life.
+    pub fn new_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    /// A number not used before in any life of any node, but by chance.
+    pub fn new_nonce(&mut self) -> u64 {
+        crate::codec::mix(self.config.incarnation, self.new_id())
+    }
+
+    pub fn send(&mut self, to: &Address, message: Message) {
+        if to == self.address() {
+            return self.local.push_back(message);
+        }
+        let job = message.job();
+        let bytes = self.links.send(self.now, to, message);
+        if let Some(job) = job {
+            *self.wire_bytes.entry(job).or_default() += bytes as u64;
+        }
+    }
+
+    pub fn disk(&mut self, op: DiskOp) -> u64 {
+        let id = self.new_id();
+        self.outputs.push_back(Output::Disk(id, op));
+        id
+    }
+
+    pub fn store(&mut self, op: StoreOp) -> u64 {
+        let id = self.new_id();
+        self.outputs.push_back(Output::Store(id, op));
+        id
+    }
+
+    pub fn log(&mut self, line: String) {
+        self.outputs.push_back(Output::Log(line));
+    }
+}
+
+/// When to ask again, and whom. Data is pushed once and never resent unasked: whoever lacks it asks until it comes.
+#[derive(Clone, Debug, Default)]
+pub struct Retry {
+    due: Duration,
+    tries: u32,
+    turn: usize,
+    asked: Option<Address>,
+}
+
+impl Retry {
+    /// Something came, or is expected unasked: wait a heartbeat for the next thing.
+    pub fn rest(&mut self, cx: &Context) {
+        (self.due, self.tries) = (cx.now + cx.config.heartbeat, 0);
+    }
+
+    /// Ask at the next chance.
+    pub fn hurry(&mut self) {
+        (self.due, self.tries) = (Duration::ZERO, 0);
+    }
+
+    /// Ask somebody else at the next chance.
+    pub fn pass(&mut self) {
+        self.due = Duration::ZERO;
+        self.asked = None;
+        self.turn += 1;
+    }
+
+    /// The source has nothing. Its fellows are asked at once, but only in the first go round.
+    pub fn pass_if_first(&mut self) {
+        if self.tries < 3 {
+            self.pass();
+        }
+    }
+
+    pub fn is_due(&self, cx: &Context) -> bool {
+        cx.now >= self.due
+    }
+
+    /// The source to ask now. Sources take turns, except that one which is busy sending to us keeps its turn for a
+    /// while: on a slow link the answer is probably in its queue, and asking another would fetch it twice.
+    pub fn source(&mut self, cx: &Context, sources: &[&Address]) -> Option<Address> {
+        let busy = |asked: &Address| cx.links.is_busy(cx.now, asked) && self.tries % 4 != 0;
+        if self.tries > 0 && self.asked.as_ref().is_some_and(|asked| !busy(asked)) {
+            self.turn += 1;
+        }
+        self.tries += 1;
+        self.due = cx.now + cx.config.heartbeat * self.tries.min(4);
+        self.asked = sources.get(self.turn % sources.len().max(1)).map(|&source| source.clone());
+        self.asked.clone()
+    }
+}

@@ -1,0 +1,125 @@
+//! Finding the leader, and taking its place.
+//!
+//! The leader's [`Seat`] is one key of the store. Every transaction of the leader compares that key with the value
+//! that it last wrote and writes a new one, so a deposed leader can commit nothing, and neither can one whose store has
+//! been rolled back. There are no leases: a node that has heard nothing from the leader, and sees the seat stand still
+//! as well, swaps itself in.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{decode, encode};
+use crate::context::Context;
+use crate::{Address, StoreOp, StoreReply};
+
+pub const SEAT_KEY: &str = "leader";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seat {
+    /// Names one node's time as leader. It is random, since a counter would repeat after a rollback.
+    pub term: u64,
+    /// Counts the term's transactions.
+    pub beat: u64,
+    pub address: Address,
+    pub incarnation: u64,
+    /// How many nodes the leader hears.
+    pub nodes: u32,
+    /// It hears too few. It may be the one that is cut off, so a node that cannot hear it may try its luck.
+    pub weak: bool,
+}
+
+pub enum Outcome {
+    /// This is who leads.
+    Follow(Seat),
+    /// We do, after this leader.
+    Won(Seat, Option<Seat>),
+}
+
+#[derive(Default)]
+pub struct Election {
+    /// The store operation that is out, when it was sent, and the seat that it claims.
+    pending: Option<(u64, Duration, Option<Seat>)>,
+    next_look: Duration,
+    /// The seat's last value, and when that was first seen.
+    seen: Option<(Bytes, Duration)>,
+    /// Why the store did not answer, if it did not.
+    pub store_error: Option<String>,
+    /// No claim is made before this time.
+    abstain_until: Duration,
+}
+
+impl Election {
+    /// Reads the seat, unless that has just been done.
+    pub fn look(&mut self, cx: &mut Context, urgent: bool) {
+        if self.pending.take_if(|(_, sent, _)| cx.since(*sent) > cx.config.failure_timeout).is_some() {
+            self.store_error = Some("the store does not answer".into());
+        }
+        if self.pending.is_none() && (urgent || cx.now >= self.next_look) {
+            self.pending = Some((cx.store(StoreOp::Read(SEAT_KEY.into())), cx.now, None));
+            self.next_look = cx.now + cx.config.heartbeat;
+        }
+    }
+
+    /// This node has stopped leading. If the seat is still its own, others get the first chance at it.
+    pub fn step_down(&mut self, cx: &mut Context, store_error: Option<String>) {
+        self.store_error = store_error;
+        self.abstain_until = if cx.config.is_alone() { cx.now } else { cx.now + cx.config.failure_timeout * 3 / 2 };
+        self.look(cx, true);
+    }
+
+    /// `silence` is the time since any leader was heard. A node without a view would make a poorer leader.
+    pub fn store_done(
+        &mut self,
+        cx: &mut Context,
+        id: u64,
+        outcome: &Result<StoreReply, String>,
+        silence: Duration,
+        has_view: bool,
+        leads: bool,
+    ) -> Option<Outcome> {
+        let (.., claim) = self.pending.take_if(|(pending, ..)| *pending == id)?;
+        self.store_error = outcome.as_ref().err().cloned();
+        match (outcome.as_ref().ok()?, claim) {
+            (StoreReply::Swapped(true), Some(seat)) => {
+                Some(Outcome::Won(seat, self.seen.take().and_then(|(value, _)| decode(&value))))
+            }
+            (StoreReply::Values(values), None) => {
+                let value = values.iter().find(|(key, _)| key == SEAT_KEY).map(|(_, value)| value.clone());
+                if self.seen.as_ref().map(|(seen, _)| seen) != value.as_ref() {
+                    self.seen = value.clone().map(|value| (value, cx.now));
+                }
+                let seat: Option<Seat> = value.as_deref().and_then(decode);
+                if !leads && seat.as_ref().is_none_or(|seat| self.is_vacant(cx, seat, silence, has_view)) {
+                    self.claim(cx, value);
+                    return None;
+                }
+                seat.map(Outcome::Follow)
+            }
+            _ => {
+                self.look(cx, true);
+                None
+            }
+        }
+    }
+
+    fn is_vacant(&self, cx: &Context, seat: &Seat, silence: Duration, has_view: bool) -> bool {
+        let (heartbeat, timeout) = (cx.config.heartbeat, cx.config.failure_timeout);
+        let timeout = if has_view { timeout } else { timeout + heartbeat };
+        // Looking began two heartbeats into the silence, and the leader's last transaction may be younger than that.
+        let still =
+            self.seen.as_ref().is_some_and(|(_, since)| cx.since(*since) + 3 * heartbeat >= timeout.max(5 * heartbeat));
+        let ours = cx.config.is_alone() || seat.incarnation == cx.config.incarnation;
+        cx.now >= self.abstain_until && (ours || (still && silence >= timeout) || (seat.weak && silence >= 2 * timeout))
+    }
+
+    fn claim(&mut self, cx: &mut Context, expect: Option<Bytes>) {
+        let (address, incarnation) = (cx.address().clone(), cx.config.incarnation);
+        let nodes = expect.as_deref().and_then(decode::<Seat>).map_or(0, |seat| seat.nodes);
+        let seat = Seat { term: cx.new_nonce(), beat: 0, address, incarnation, nodes, weak: false };
+        let swap =
+            StoreOp::Swap { key: SEAT_KEY.into(), expect, put: vec![(SEAT_KEY.into(), encode(&seat))], delete: vec![] };
+        self.pending = Some((cx.store(swap), cx.now, Some(seat)));
+    }
+}

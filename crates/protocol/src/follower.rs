@@ -1,0 +1,198 @@
+//! A node's session with the leader. Every node has one, the leader's own included.
+//!
+//! A session belongs to one life of the node and one term of the leader, and starts with a complete report. So what a
+//! disk held in an earlier life counts for nothing until it has been read and shown again. Later reports carry only
+//! what has changed, and whatever a report carried is sent again until one that includes it is acknowledged.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seamline_model::Round;
+
+use crate::context::Context;
+use crate::election::Seat;
+use crate::holder::Holder;
+use crate::ledger::Version;
+use crate::message::{Message, News, Report};
+use crate::plan::ShardId;
+use crate::view::{Change, View};
+use crate::world::World;
+use crate::{Address, JobId};
+
+/// The least time between two reports of a node, or two broadcasts of the leader, for each node in the cluster. It
+/// holds the leader to 5,000 reports a second, and costs a small cluster nothing.
+const GAP_PER_NODE: Duration = Duration::from_micros(200);
+const OFFER_PARTS_MAX: usize = 1024;
+
+pub fn gap(cx: &Context, nodes: usize) -> Duration {
+    (GAP_PER_NODE * nodes.saturating_sub(1) as u32).min(cx.config.heartbeat / 2)
+}
+
+#[derive(Default)]
+struct Session {
+    ticket: u64,
+    number: u64,
+    acknowledged: bool,
+    view: Option<u64>,
+    /// What the reports since the last acknowledged one have carried: copies with how far they reached, and ledgers.
+    copies: BTreeMap<ShardId, Round>,
+    ledgers: BTreeSet<JobId>,
+    waiting: bool,
+    lacking: Vec<(JobId, Option<Version>)>,
+}
+
+#[derive(Default)]
+pub struct Follower {
+    /// The leader's address and term, from the store.
+    leader: Option<(Address, u64)>,
+    session: Option<Session>,
+    last_heard: Duration,
+    last_sent: Option<Duration>,
+    /// Whether the view is one that the present leader sent.
+    pub is_current: bool,
+}
+
+impl Follower {
+    /// Silence counts from when the node is able to listen.
+    pub fn start(&mut self, cx: &Context) {
+        self.last_heard = cx.now;
+    }
+
+    pub fn silence(&self, cx: &Context) -> Duration {
+        cx.since(self.last_heard)
+    }
+
+    /// The leader, if it has been heard lately.
+    pub fn leader(&self) -> Option<&Address> {
+        self.leader.as_ref().filter(|_| self.session.is_some()).map(|(address, _)| address)
+    }
+
+    pub fn follow(&mut self, cx: &mut Context, seat: &Seat) {
+        if self.leader.as_ref().is_none_or(|(_, term)| *term != seat.term) {
+            self.leader = Some((seat.address.clone(), seat.term));
+            self.end_session();
+            cx.log(format!("the leader is {}", seat.address));
+        }
+    }
+
+    fn end_session(&mut self) {
+        (self.session, self.last_sent, self.is_current) = (None, None, false);
+    }
+
+    pub fn expired(&mut self, ticket: u64) {
+        if self.session.as_ref().is_some_and(|session| session.ticket == ticket) {
+            self.end_session();
+        }
+    }
+
+    pub fn welcome(&mut self, cx: &Context, world: &mut World, holder: &mut Holder, offer: (u64, u64, u64)) {
+        let (term, incarnation, ticket) = offer;
+        let expected =
+            self.leader.as_ref().is_some_and(|leader| leader.1 == term) && incarnation == cx.config.incarnation;
+        if expected && self.session.is_none() {
+            (self.session, self.last_sent) = (Some(Session { ticket, ..Session::default() }), None);
+            self.last_heard = cx.now;
+            world.witness.changed = world.witness.ledgers.keys().copied().collect();
+            holder.changed = holder.shards().collect();
+            holder.changed.clone().into_iter().for_each(|of| holder.reported(of, None));
+        }
+    }
+
+    pub fn tick(&mut self, cx: &Context) {
+        // Falling silent in turn makes the leader stop counting on a node that cannot hear it.
+        if self.session.is_some() && self.silence(cx) > cx.config.failure_timeout {
+            self.end_session();
+        }
+    }
+
+    /// When the next report is due, given whether there is anything new to say.
+    pub fn due(&self, cx: &Context, world: &World, has_news: bool) -> Option<Duration> {
+        self.leader.as_ref()?;
+        let eager =
+            self.session.as_ref().is_some_and(|session| !session.waiting && (has_news || !session.lacking.is_empty()));
+        let pause = if eager { gap(cx, world.view.members.len()) } else { cx.config.heartbeat };
+        Some(self.last_sent.map_or(Duration::ZERO, |sent| sent + pause))
+    }
+
+    /// Completes a report and sends it, or asks for a session.
+    pub fn report(&mut self, cx: &mut Context, world: &mut World, holder: &mut Holder, mut report: Report) {
+        let Some((leader, term)) = &self.leader else { return };
+        self.last_sent = Some(cx.now);
+        let Some(session) = &mut self.session else {
+            return cx.send(leader, Message::Join { term: *term, incarnation: cx.config.incarnation });
+        };
+        (session.number, session.waiting) = (session.number + 1, true);
+        (report.ticket, report.number, report.view) = (session.ticket, session.number, session.view);
+        report.profile = (!session.acknowledged).then(|| cx.config.profile.clone());
+        session.copies.extend(std::mem::take(&mut holder.changed).into_iter().map(|of| (of, 0)));
+        for (&of, next) in &mut session.copies {
+            let copy = holder.report(world, of);
+            *next = copy.next;
+            report.copies.push(copy);
+        }
+        session.ledgers.append(&mut world.witness.changed);
+        report.ledgers = session.ledgers.iter().map(|&job| world.witness.report(job)).collect();
+        for (job, version) in session.lacking.drain(..) {
+            report.offers.extend(world.ledger(job).map(|ledger| ledger.since(&version.unwrap_or_default())));
+        }
+        report.offers.iter_mut().for_each(|offer| offer.parts.truncate(OFFER_PARTS_MAX));
+        cx.send(leader, Message::Report(Box::new(report)));
+    }
+
+    /// Takes the session's part of some news and the view, and gives the jobs that it touches if it is for us.
+    pub fn take(
+        &mut self,
+        cx: &Context,
+        world: &mut World,
+        holder: &mut Holder,
+        news: &News,
+    ) -> Option<BTreeSet<JobId>> {
+        let session = self.session.as_mut().filter(|session| session.ticket == news.ticket)?;
+        self.last_heard = cx.now;
+        if session.waiting && news.report == session.number {
+            (session.waiting, session.acknowledged) = (false, true);
+            session.ledgers.clear();
+            session.lacking.clone_from(&news.lacking);
+            std::mem::take(&mut session.copies).into_iter().for_each(|(of, next)| holder.reported(of, Some(next)));
+        }
+        let mut touched = BTreeSet::new();
+        let Some(update) = news.view.as_ref().filter(|update| Some(update.version) > session.view) else {
+            return Some(touched);
+        };
+        let changes = if update.whole {
+            touched.extend(std::mem::take(&mut world.view).jobs.into_keys());
+            &update.changes[..]
+        } else {
+            let unseen = session.view.map(|version| (update.version - version) as usize);
+            let first = unseen.and_then(|unseen| update.changes.len().checked_sub(unseen));
+            let Some(first) = first else { return Some(touched) };
+            &update.changes[first..]
+        };
+        for change in changes {
+            touched.extend(touches(&world.view, change));
+            world.view.apply(change);
+        }
+        (session.view, self.is_current) = (Some(update.version), true);
+        if update.whole || world.me.is_none() {
+            world.me = world.view.place_of(cx.address());
+        }
+        Some(touched)
+    }
+}
+
+/// The jobs whose runners and holders have to look at a change.
+fn touches(view: &View, change: &Change) -> Vec<JobId> {
+    match change {
+        Change::Member(..) => {
+            view.jobs.iter().filter(|(_, view)| !view.standing.retired).map(|(&job, _)| job).collect()
+        }
+        Change::Standing(new) => {
+            let old = view.jobs.get(&new.run.job).map(|view| &view.standing);
+            let same = old.is_some_and(|old| {
+                (old.run, old.frontier, old.foldable, old.retired) == (new.run, new.frontier, new.foldable, new.retired)
+            });
+            if same { Vec::new() } else { vec![new.run.job] }
+        }
+        Change::Slots { job, .. } | Change::Remove(job) => vec![*job],
+    }
+}

@@ -1,0 +1,149 @@
+//! Where clients' requests wait: for the leader's answer, or for something to tell a watcher.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::codec::{encode, hash64};
+use crate::context::Context;
+use crate::message::Message;
+use crate::world::World;
+use crate::{Address, Cursor, JobId, JobState, JobStatus, Output, Refusal, Reply, Request, Update};
+
+const REPORTS_MAX: u32 = 1024;
+
+/// What this node can say for the cluster just now.
+pub struct Situation<'a> {
+    pub leader: Option<&'a Address>,
+    /// Why nothing can be saved, if the node has been without a leader for long.
+    pub stranded: Option<String>,
+}
+
+struct Question {
+    client: u64,
+    request: Request,
+    since: Duration,
+    /// The leader that was last asked, and when.
+    asked: Option<(Address, Duration)>,
+}
+
+#[derive(Default)]
+pub struct Front {
+    questions: BTreeMap<u64, Question>,
+    watches: Vec<(u64, JobId, Cursor, Duration)>,
+}
+
+pub fn reply(cx: &mut Context, client: u64, reply: Result<Reply, Refusal>) {
+    cx.outputs.push_back(Output::Reply(client, reply.unwrap_or_else(Reply::Refused)));
+}
+
+impl Front {
+    pub fn len(&self) -> usize {
+        self.questions.len() + self.watches.len()
+    }
+
+    pub fn ask(&mut self, cx: &mut Context, world: &World, client: u64, request: Request) {
+        match request {
+            Request::Watch(job, cursor) if world.plan(job).is_some() => {
+                self.watches.push((client, job, cursor, cx.now))
+            }
+            // The number is random because an answer to an earlier life of this node may still be on its way.
+            _ => drop(self.questions.insert(cx.new_nonce(), Question { client, request, since: cx.now, asked: None })),
+        }
+    }
+
+    pub fn answered(&mut self, cx: &mut Context, id: u64, answer: Reply) {
+        let Some(Question { client, request, .. }) = self.questions.remove(&id) else { return };
+        match (request, answer) {
+            // The job exists, though this node has not heard of it yet.
+            (Request::Watch(job, cursor), Reply::Status(_)) => self.watches.push((client, job, cursor, cx.now)),
+            (_, answer) => reply(cx, client, Ok(answer)),
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, world: &World, situation: &Situation) {
+        self.questions.retain(|&id, question| {
+            let stranded = situation.stranded.is_some() && cx.since(question.since) >= cx.config.heartbeat;
+            if stranded || (cx.since(question.since) > 3 * cx.config.failure_timeout && !cx.config.is_alone()) {
+                reply(cx, question.client, unconfirmed(world, situation, &question.request));
+                return false;
+            }
+            let is_fresh = |(asked, when): &(Address, Duration)| {
+                Some(asked) == situation.leader && cx.since(*when) < 2 * cx.config.heartbeat
+            };
+            if let Some(leader) = situation.leader.filter(|_| !question.asked.as_ref().is_some_and(is_fresh)) {
+                let request = if let Request::Watch(job, _) = question.request {
+                    Request::Status(job)
+                } else {
+                    question.request.clone()
+                };
+                cx.send(leader, Message::Ask { id, request: Box::new(request) });
+                question.asked = Some((leader.clone(), cx.now));
+            }
+            true
+        });
+        self.watches.retain(|&(client, job, cursor, since)| {
+            let (update, timed_out) =
+                (update(world, situation, job, cursor), cx.since(since) >= 2 * cx.config.heartbeat);
+            let is_news = |update: &Update| update.cursor != cursor || update.status.state.has_ended();
+            let gone = world.ledger(job).is_some_and(|ledger| ledger.fate.forgotten);
+            let answer = match update {
+                Some(update) if timed_out || is_news(&update) => Ok(Reply::Update(update)),
+                None if gone => Err(Refusal::NoSuchJob(job)),
+                None if timed_out => Err(Refusal::Unavailable("this node has not caught up yet".into())),
+                _ => return true,
+            };
+            reply(cx, client, answer);
+            false
+        });
+    }
+}
+
+/// A job as this node knows it. A node that has had no view since it started goes by its own disk.
+fn status(world: &World, situation: &Situation, job: JobId) -> Option<JobStatus> {
+    let (ledger, standing) = (world.ledger(job)?, world.view.jobs.get(&job).map(|view| &view.standing));
+    let state = situation.stranded.clone().map(JobState::Paused).or_else(|| Some(standing?.state.clone()))?;
+    let shown = standing.map_or(ledger.version(), |standing| standing.shown);
+    let progress =
+        standing.filter(|standing| standing.frontier == shown.rounds).map_or(0, |standing| standing.progress);
+    ledger.status(&shown, state, f32::from(progress) / 1000.0).filter(|_| shown.header && shown.nonce == ledger.nonce)
+}
+
+fn unconfirmed(world: &World, situation: &Situation, request: &Request) -> Result<Reply, Refusal> {
+    let reason = situation.stranded.clone().unwrap_or_else(|| "the leader has not answered".into());
+    let known = match request {
+        Request::Status(job) if situation.stranded.is_some() => status(world, situation, *job).map(Reply::Status),
+        Request::Jobs if situation.stranded.is_some() => {
+            let mut jobs: Vec<_> =
+                world.witness.ledgers.keys().filter_map(|&job| status(world, situation, job)).collect();
+            jobs.sort_by_key(|status| status.submitted);
+            Some(Reply::Jobs(jobs))
+        }
+        _ => None,
+    };
+    known.ok_or(Refusal::Unavailable(reason))
+}
+
+fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> Option<Update> {
+    let (ledger, mut status) = (world.ledger(job)?, status(world, situation, job)?);
+    let shown = world.view.jobs.get(&job).map(|view| view.standing.shown).unwrap_or_default();
+    // Without a view, what is on our disk may never have been shown. It can wait: the job is paused.
+    let known = if shown.header { status.saved_round } else { cursor.round.min(status.saved_round) };
+    let last = known.min(cursor.round.saturating_add(REPORTS_MAX));
+    if last < status.saved_round || !shown.header {
+        let state = situation.stranded.clone().map_or(JobState::Running, JobState::Paused);
+        status = ledger.status(&crate::ledger::Version { rounds: last + 1, ..Default::default() }, state, 0.0)?;
+    }
+    // A node that is behind the watcher has nothing to say, unless that is a pause or an end.
+    if last < cursor.round && status.state == JobState::Running {
+        return None;
+    }
+    let rounds = ledger.rounds.iter().take(last as usize + 1).skip(cursor.round as usize + 1);
+    let reports = rounds.filter_map(|round| round.verdict.report.clone()).collect();
+    let notes = ledger.fate.recomputed.iter().take(shown.fate[5] as usize);
+    let recomputed: Vec<_> = notes.skip(cursor.recomputed as usize).copied().collect();
+    let state = hash64(&[&encode(&(&status.state, status.progress))]) as u32;
+    status.saved_round = status.saved_round.max(if status.state.has_ended() { 0 } else { cursor.round });
+    let cursor =
+        Cursor { round: last.max(cursor.round), recomputed: cursor.recomputed + recomputed.len() as u32, state };
+    Some(Update { reports, recomputed, status, cursor })
+}

@@ -1,0 +1,116 @@
+//! What the holders have shown the leader of one run: how far each copy reaches, and each shard's marks.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use seamline_model::{Program, Round};
+
+use crate::entry::Mark;
+use crate::message::CopyReport;
+use crate::plan::Shard;
+use crate::view::Place;
+
+/// Tallies are summed by blocks of so many shards, so that those asleep cost next to nothing.
+const BLOCK: usize = 64;
+
+#[derive(Clone, Copy)]
+pub struct Copy {
+    pub place: Place,
+    pub folded: Round,
+    pub next: Round,
+    /// Its holder has told us the marks from this round on.
+    from: Round,
+}
+
+impl Copy {
+    pub fn vouches_for(&self, round: Round) -> bool {
+        (self.from..self.next).contains(&round)
+    }
+}
+
+#[derive(Default)]
+struct Known {
+    copies: Vec<Copy>,
+    /// Each holds until the next.
+    marks: BTreeMap<Round, Mark>,
+}
+
+impl Known {
+    fn mark(&self, round: Round) -> Option<(Round, &Mark)> {
+        self.marks.range(..=round).next_back().map(|(&since, mark)| (since, mark))
+    }
+}
+
+#[derive(Default)]
+pub struct Copies {
+    shards: Vec<Known>,
+    /// The sums of the blocks' tallies, and their round.
+    blocks: (Vec<Bytes>, Option<Round>),
+}
+
+impl Copies {
+    pub fn of(&self, shard: Shard) -> &[Copy] {
+        self.shards.get(shard as usize).map_or(&[], |known| &known.copies)
+    }
+
+    /// How far the best copy of a shard reaches.
+    pub fn reach(&self, shard: Shard) -> Round {
+        self.of(shard).iter().map(|copy| copy.next).max().unwrap_or(0)
+    }
+
+    pub fn reach_at(&self, shard: Shard, place: Place) -> Round {
+        self.of(shard).iter().find(|copy| copy.place == place).map_or(0, |copy| copy.next)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.shards.iter().all(|known| known.copies.is_empty())
+    }
+
+    /// Takes a holder's word. The error is a round for which another holder has a different mark.
+    pub fn note(&mut self, place: Place, report: CopyReport) -> Result<(), Round> {
+        let shard = report.of.shard as usize;
+        if shard >= self.shards.len() {
+            self.shards.resize_with(shard + 1, Known::default);
+        }
+        let known = &mut self.shards[shard];
+        let old = known.copies.extract_if(.., |copy| copy.place == place).next();
+        if report.next > 0 {
+            let from = old.filter(|old| report.from <= old.next).map_or(report.from, |old| old.from.min(report.from));
+            known.copies.push(Copy { place, folded: report.folded, next: report.next, from });
+        }
+        for (round, mark) in report.marks {
+            if *known.marks.entry(round).or_insert_with(|| mark.clone()) != mark {
+                return Err(round);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn forget(&mut self, place: Place) {
+        self.shards.iter_mut().for_each(|known| known.copies.retain(|copy| copy.place != place));
+    }
+
+    /// The sums of the digests and of the balances in a round.
+    pub fn digest(&self, round: Round) -> (u64, u64) {
+        let marks = self.shards.iter().filter_map(|known| known.mark(round));
+        marks.fold((0, 0), |sum, (_, mark)| (sum.0.wrapping_add(mark.digest), sum.1.wrapping_add(mark.balance)))
+    }
+
+    /// The sum of a round's tallies. Marks that no later round needs are dropped.
+    pub fn tally(&mut self, program: &dyn Program, round: Round) -> Bytes {
+        let (sums, summed) = &mut self.blocks;
+        let follows = summed.replace(round).is_some_and(|summed| summed + 1 == round);
+        sums.resize(self.shards.len().div_ceil(BLOCK), Bytes::new());
+        for (block, sum) in self.shards.chunks_mut(BLOCK).zip(sums.iter_mut()) {
+            if !follows || block.iter().any(|known| known.marks.contains_key(&round)) {
+                let marks = block.iter().filter_map(|known| known.mark(round));
+                *sum = marks.fold(Bytes::new(), |sum, (_, mark)| program.merge(&sum, &mark.tally));
+                for known in block {
+                    let since = known.mark(round).map_or(0, |(since, _)| since);
+                    known.marks.retain(|&at, _| at >= since);
+                }
+            }
+        }
+        sums.iter().fold(Bytes::new(), |total, sum| program.merge(&total, sum))
+    }
+}

@@ -1,0 +1,190 @@
+//! A job as the leader has it. A fact about it passes through three hands:
+//!
+//! 1. It enters the *draft*: a round does once a majority of every shard's holders have it on disk.
+//! 2. It is *committed* in the store. Now runners act on it.
+//! 3. It is *shown* to clients, once most nodes have it on disk too, so that not even the store's loss takes it back.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_model::{InputError, Program, Round};
+
+use super::copies::Copies;
+use crate::context::Context;
+use crate::ledger::{Ledger, SavedRound, Version};
+use crate::plan::{Plan, RunId, Shard};
+use crate::view::{Slot, Standing};
+use crate::{JobId, JobState, Recomputed};
+
+pub struct Job {
+    pub draft: Ledger,
+    pub committed: Ledger,
+    pub unshown: VecDeque<Version>,
+    pub shown: Version,
+
+    pub state: JobState,
+    /// The first round of the present run that is not saved.
+    pub frontier: Round,
+    /// The copies are known to hold what was committed. Nothing is judged until they are.
+    pub verified: bool,
+    /// The shards before this one were ready for the next step when last looked at.
+    cursor: Shard,
+    /// Shards whose logs have been made again since the copies were last verified.
+    pub remade: BTreeSet<Shard>,
+    /// How far the lost shards had come in all, and since when.
+    pub stuck: Option<(u64, Duration)>,
+    /// The rounds that clients are fetching, and when they last said so.
+    pub pins: BTreeMap<Round, Duration>,
+    pub retired: bool,
+    /// When it last ran, or was being fetched.
+    pub last_active: Duration,
+    pub progress: u16,
+    pub wire_bytes: u64,
+    /// Its slots have to be looked at: now, or some time soon.
+    pub unsettled: bool,
+    pub stirred: bool,
+    pub last_paced: Duration,
+}
+
+impl Job {
+    pub fn new(cx: &Context, job: JobId, nonce: u32) -> Job {
+        Job {
+            draft: Ledger::new(job, nonce),
+            committed: Ledger::new(job, nonce),
+            unshown: VecDeque::new(),
+            shown: Version::default(),
+            state: JobState::Running,
+            frontier: 0,
+            verified: false,
+            cursor: 0,
+            remade: BTreeSet::new(),
+            stuck: None,
+            pins: BTreeMap::new(),
+            retired: false,
+            last_active: cx.now,
+            progress: 0,
+            wire_bytes: 0,
+            unsettled: true,
+            stirred: false,
+            last_paced: cx.now,
+        }
+    }
+
+    pub fn plan(&self) -> Option<Plan> {
+        self.committed.header.as_ref().map(|header| header.plan)
+    }
+
+    /// The committed ledger has grown from this version and run.
+    pub fn note_commit(&mut self, (then, run): (Version, RunId)) {
+        let ledger = &self.committed;
+        self.unshown.push_back(ledger.version());
+        if ledger.run() != run {
+            (self.frontier, self.verified, self.stuck, self.retired) = (0, false, None, false);
+            self.remade.clear();
+        }
+        if !ledger.is_rewound() && self.frontier != ledger.len() {
+            (self.frontier, self.progress) = (ledger.len(), 0);
+        }
+        let now = ledger.version();
+        self.unsettled |=
+            (now.header, now.nonce, now.fate) != (then.header, then.nonce, then.fate) || ledger.has_ended();
+    }
+
+    pub fn fail(&mut self, cx: &mut Context, error: InputError) {
+        if self.draft.fate.failure.is_none() && self.draft.header.is_some() {
+            cx.log(format!("job {} fails: {error}", self.draft.job));
+            self.draft.fate.failure = Some(error);
+        }
+    }
+
+    pub fn diverged(&mut self, cx: &mut Context, round: Round) {
+        let title = self.draft.header.as_ref().map_or("", |header| &header.submission.title);
+        let message = format!("the input of {title} has changed: round {round} gave different records when run again");
+        self.fail(cx, InputError::Changed(message));
+    }
+
+    /// Whether every shard passes a test. Asked after every report, so it resumes where it last failed.
+    fn all(&mut self, shards: Shard, test: impl Fn(Shard) -> bool) -> bool {
+        self.cursor = (self.cursor..shards).chain(0..self.cursor.min(shards)).find(|&at| !test(at)).unwrap_or(shards);
+        self.cursor == shards
+    }
+
+    /// Checks that the copies of the last saved round are those that were committed, and owns up to any that had to
+    /// be made again.
+    pub fn verify(&mut self, cx: &mut Context, copies: &Copies, slots: &[Slot]) {
+        let (shards, rewound) = (slots.len() as Shard, self.draft.is_rewound());
+        if self.verified || (rewound && self.frontier < self.draft.len()) {
+            return;
+        }
+        if let Some(round) = self.draft.len().checked_sub(1) {
+            if !self.all(shards, |shard| copies.of(shard).iter().any(|copy| copy.vouches_for(round))) {
+                return;
+            }
+            if copies.digest(round).0 != self.draft.rounds[round as usize].digest {
+                return self.diverged(cx, round);
+            }
+            let shards = if rewound { shards } else { std::mem::take(&mut self.remade).len() as u32 };
+            if shards > 0 {
+                cx.log(format!("job {}: {shards} shards were recomputed, and match the digest", self.draft.job));
+                self.draft.fate.recomputed.push(Recomputed { shards, round });
+            }
+        }
+        self.draft.fate.caught_up = self.draft.fate.rewinds;
+        self.verified = true;
+        self.unsettled |= slots.iter().any(|slot| slot.lost);
+    }
+
+    fn is_durable(&mut self, quorum: usize, copies: &Copies, slots: &[Slot], round: Round, with_marks: bool) -> bool {
+        self.all(slots.len() as Shard, |shard| {
+            let held = copies.of(shard).iter().filter(|copy| slots[shard as usize].holders.contains(&copy.place));
+            held.filter(|copy| if with_marks { copy.vouches_for(round) } else { copy.next > round }).count() >= quorum
+        })
+    }
+
+    /// Moves the frontier of a rewound run through the rounds that are saved already.
+    pub fn catch_up(&mut self, cx: &Context, copies: &Copies, slots: &[Slot]) {
+        while self.frontier < self.committed.len()
+            && self.is_durable(cx.config.quorum(), copies, slots, self.frontier, false)
+        {
+            (self.frontier, self.progress) = (self.frontier + 1, 0);
+        }
+    }
+
+    /// Judges every round that has become durable.
+    pub fn judge(&mut self, cx: &mut Context, program: &dyn Program, copies: &mut Copies, slots: &[Slot]) {
+        let Some(header) = self.draft.header.clone() else { return };
+        while !self.draft.has_ended() && self.is_durable(cx.config.quorum(), copies, slots, self.draft.len(), true) {
+            let round = self.draft.len();
+            let (digest, balance) = copies.digest(round);
+            if balance != 0 {
+                return self.diverged(cx, round);
+            }
+            let last = self.draft.rounds.last();
+            let verdict =
+                program.judge(round, last.map_or(&[], |last| &last.verdict.memo), &copies.tally(program, round));
+            let elapsed = cx.wall.saturating_sub(header.submitted);
+            let wire_bytes = last.map_or(0, |last| last.wire_bytes) + std::mem::take(&mut self.wire_bytes);
+            self.draft.rounds.push(Arc::new(SavedRound { verdict, digest, elapsed, wire_bytes }));
+        }
+    }
+
+    /// The rounds before this one may be folded: they are shown, and no fetch needs an older best.
+    pub fn foldable(&self) -> Round {
+        let shown = self.shown.rounds.min(self.frontier);
+        let best = self.committed.best_at(shown.saturating_sub(1));
+        self.pins.keys().filter(|&&pin| Some(pin) != best).map(|pin| pin.saturating_add(1)).fold(shown, Round::min)
+    }
+
+    pub fn standing(&self) -> Standing {
+        Standing {
+            run: self.committed.run(),
+            state: self.state.clone(),
+            frontier: self.frontier,
+            shown: self.shown,
+            foldable: self.foldable(),
+            retired: self.retired,
+            progress: self.progress,
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The leader's sessions with the nodes, and the view that it publishes to them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use seamline_model::InputError;
+
+use super::job::Job;
+use crate::ledger::Version;
+use crate::message::{LedgerReport, Load, News, ViewNews};
+use crate::plan::{RunId, ShardId};
+use crate::view::{Change, Place, View};
+use crate::{Address, JobId};
+
+/// A node that is further behind gets the whole view.
+const CHANGES_KEPT: usize = 1 << 14;
+const NEWS_PARTS_MAX: usize = 2048;
+
+/// The view, and its latest changes.
+pub struct Board {
+    pub view: View,
+    pub version: u64,
+    changes: VecDeque<Change>,
+}
+
+impl Board {
+    pub fn new(view: View) -> Board {
+        Board { view, version: 0, changes: VecDeque::new() }
+    }
+
+    pub fn post(&mut self, change: Change) {
+        self.view.apply(&change);
+        self.version += 1;
+        self.changes.push_back(change);
+        if self.changes.len() > CHANGES_KEPT {
+            self.changes.pop_front();
+        }
+    }
+
+    fn since(&self, version: Option<u64>) -> Option<ViewNews> {
+        let unseen = version.and_then(|version| self.version.checked_sub(version));
+        let (whole, changes) = match unseen.and_then(|unseen| self.changes.len().checked_sub(unseen as usize)) {
+            Some(first) => (false, self.changes.range(first..).cloned().collect()),
+            None => (true, self.view.changes()),
+        };
+        (whole || !changes.is_empty()).then_some(ViewNews { whole, changes, version: self.version })
+    }
+}
+
+/// A node that is up, and what it last said.
+#[derive(Default)]
+pub struct Peer {
+    pub ticket: u64,
+    pub report: u64,
+    pub last_heard: Duration,
+    pub view: Option<u64>,
+    pub ledgers: BTreeMap<JobId, LedgerReport>,
+    /// The jobs whose ledgers may differ from ours.
+    pub unequal: BTreeSet<JobId>,
+    pub loads: BTreeMap<RunId, Load>,
+    /// The version that last changed its shards. Loads from before it are out of date.
+    pub reassigned: u64,
+    pub input_errors: Vec<(JobId, InputError)>,
+    pub disk_error: Option<String>,
+    pub disk_used: u64,
+    pub leaving: bool,
+    pub discard: Vec<ShardId>,
+}
+
+impl Peer {
+    pub fn is_fit(&self) -> bool {
+        self.disk_error.is_none() && !self.leaving
+    }
+
+    pub fn input_error(&self, job: JobId) -> Option<&InputError> {
+        self.input_errors.iter().find(|(of, _)| *of == job).map(|(_, error)| error)
+    }
+
+    pub fn known(&self, job: JobId) -> Version {
+        self.ledgers.get(&job).map(|report| report.known).unwrap_or_default()
+    }
+
+    /// The ledgers of which it has more than we do, and our versions.
+    pub fn lacking(&self, jobs: &BTreeMap<JobId, Job>) -> Vec<(JobId, Option<Version>)> {
+        let ours = self.unequal.iter().map(|&id| (id, jobs.get(&id).map(|job| job.draft.version())));
+        ours.filter(|&(id, ours)| self.known(id).adds_to(&ours.unwrap_or_default())).collect()
+    }
+
+    pub fn news(&mut self, jobs: &BTreeMap<JobId, Job>, board: Option<&Board>) -> News {
+        let lacking = self.lacking(jobs);
+        let (mut ledgers, mut room) = (Vec::new(), NEWS_PARTS_MAX);
+        for id in std::mem::take(&mut self.unequal) {
+            let known = self.known(id);
+            let ours = jobs.get(&id).map(|job| &job.committed).filter(|ours| !known.covers(&ours.version()));
+            let is_ahead = lacking.iter().any(|(job, _)| *job == id);
+            if is_ahead || ours.is_some() {
+                self.unequal.insert(id);
+            }
+            if let Some(ours) = ours.filter(|_| room > 0 && !is_ahead) {
+                let mut delta = ours.since(&known);
+                delta.parts.truncate(room);
+                room -= delta.parts.len();
+                ledgers.push(delta);
+            }
+        }
+        let view = board.and_then(|board| board.since(self.view));
+        News {
+            ticket: self.ticket,
+            report: self.report,
+            ledgers,
+            lacking,
+            view,
+            discard: std::mem::take(&mut self.discard),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Peers {
+    pub up: BTreeMap<Place, Peer>,
+    pub places: BTreeMap<Address, Place>,
+    /// The sessions on offer: an incarnation, a ticket, and when it was asked for.
+    pub offers: BTreeMap<Address, (u64, u64, Duration)>,
+}
+
+impl Peers {
+    /// The number of machines with a node that is up and passes a test.
+    pub fn machines(&self, view: &View, test: impl Fn(&Peer) -> bool) -> usize {
+        let passing = self.up.iter().filter(|(_, peer)| test(peer));
+        passing.map(|(&place, _)| &view.members[place as usize].profile.machine).collect::<BTreeSet<_>>().len()
+    }
+}

@@ -1,0 +1,234 @@
+//! Bringing a job's slots in line with the nodes that are up and the copies that they have shown.
+//!
+//! One procedure serves a new job, a death, a return and a power cut: keep what still stands, and fill what is empty.
+
+use super::admission::{disk_needed, memory_needed, shortage, sum};
+use super::copies::Copies;
+use super::job::Job;
+use super::peers::Peers;
+use super::pool::Pool;
+use super::{Leader, is_at_work};
+use crate::codec::mix;
+use crate::context::Context;
+use crate::plan::{Plan, Shard};
+use crate::view::{Change, Place, Slot, View, slot_changes};
+use crate::{JobId, JobState};
+
+/// So many neighbouring shards share their holders. Few groups to a node mean few connections, and few sets of three
+/// machines whose loss together would matter; several mean that a dead node's copies are rebuilt from several disks.
+const GROUP: Shard = 8;
+
+impl Leader {
+    /// The nodes with all that the jobs have of them.
+    pub(super) fn pool(&self) -> Pool {
+        let mut pool = Pool::new(&self.board.view, &self.peers);
+        for (id, view) in &self.board.view.jobs {
+            let Some((job, plan)) = self.jobs.get(id).and_then(|job| Some((job, job.plan()?))) else { continue };
+            for slot in view.slots.iter().filter(|_| !job.retired) {
+                slot.holders.iter().for_each(|&place| pool.add_holder(&plan, place));
+                slot.runner.filter(|_| is_at_work(job, slot)).inspect(|&place| pool.add_runner(&plan, place));
+            }
+        }
+        pool
+    }
+
+    /// Looks at every job that asks for it, oldest first.
+    pub(super) fn place(&mut self, cx: &mut Context) {
+        let unsettled = self.jobs.iter().filter(|(_, job)| job.unsettled);
+        let mut order: Vec<_> =
+            unsettled.filter_map(|(&id, job)| Some((job.committed.header.as_ref()?.submitted, id))).collect();
+        if order.is_empty() {
+            return;
+        }
+        order.sort_unstable();
+        let mut pool = self.pool();
+        for (_, id) in order {
+            self.place_job(cx, &mut pool, id);
+        }
+    }
+
+    fn place_job(&mut self, cx: &mut Context, pool: &mut Pool, id: JobId) {
+        let no_disk = self.lack_of_disk(id);
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        let Some(plan) = job.plan() else { return };
+        (job.unsettled, job.stirred) = (false, false);
+        let (run, view) = (job.committed.run(), &self.board.view);
+        let old = view.run(run).map_or(Vec::new(), |view| view.slots.clone());
+        let copies = self.copies.entry(run).or_default();
+        let started = !old.is_empty() || job.committed.len() > 0;
+        let mut slots = old.clone();
+        slots.resize(plan.shards as usize, Slot::default());
+
+        let too_few = lack_of_machines(cx, view, &self.peers);
+        if too_few.is_none() {
+            mark_lost(cx, job, copies, &mut slots, self.last_turnover, self.peers.up.len() * 2 > view.members.len());
+        }
+        let wait = |reason| if started { JobState::Paused(reason) } else { JobState::Queued(reason) };
+        let state = match (too_few, no_disk.filter(|_| !started)) {
+            (Some(reason), _) => JobState::Paused(reason),
+            (None, Some(reason)) => JobState::Queued(reason),
+            (None, None) => assign_runners(view, &self.peers, pool, job, &plan, &mut slots)
+                .map_or_else(wait, |()| JobState::Running),
+        };
+        if job.committed.has_ended() && job.committed.len() == 0 {
+            slots.fill(Slot::default());
+        } else if started || state == JobState::Running {
+            assign_holders(pool, job, &plan, copies, &mut slots);
+        } else {
+            slots.clear();
+        }
+        order_discards(&mut self.peers, job, &plan, copies, &slots);
+
+        if state != job.state && !job.committed.has_ended() {
+            cx.log(format!("job {id} is {state:?}"));
+        }
+        job.state = state;
+        self.publish(id);
+        self.post_slots(id, &old, &slots);
+    }
+
+    pub(super) fn post_slots(&mut self, job: JobId, old: &[Slot], new: &[Slot]) {
+        slot_changes(job, old, new).into_iter().for_each(|change| self.post(change));
+    }
+
+    pub(super) fn post(&mut self, change: Change) {
+        self.board.post(change);
+        self.has_news = true;
+    }
+
+    /// Why a job that has not started cannot have its disk yet. Jobs that run are allowed their worst.
+    fn lack_of_disk(&self, id: JobId) -> Option<String> {
+        let has_started = |id: &JobId| self.board.view.jobs.get(id).is_some_and(|view| !view.slots.is_empty());
+        let plan = self.jobs.get(&id).filter(|job| !job.committed.has_ended() && !has_started(&id))?.plan()?;
+        let profiles = self.profiles();
+        let memory = sum(profiles.iter().map(|profile| crate::plan::job_memory(profile.memory)));
+        let running = self.jobs.iter().filter(|(id, job)| !job.committed.has_ended() && has_started(id));
+        let reserved =
+            sum(running.filter_map(|(_, job)| job.plan()).map(|plan| disk_needed(&plan, profiles.len(), memory)));
+        let used = sum(self.peers.up.values().map(|peer| peer.disk_used));
+        let free = sum(profiles.iter().map(|profile| profile.disk)).saturating_sub(reserved).saturating_sub(used);
+        let needed = disk_needed(&plan, profiles.len(), memory);
+        let others = self.jobs.iter().any(|(other, job)| *other != id && job.plan().is_some());
+        (needed > free && others).then(|| shortage("disk", needed, free) + " until other jobs end or are forgotten")
+    }
+}
+
+fn lack_of_machines(cx: &Context, view: &View, peers: &Peers) -> Option<String> {
+    let (machines, replicas) = (peers.machines(view, |peer| peer.is_fit()), cx.config.replicas());
+    let disk_error = peers.up.iter().find_map(|(&place, peer)| Some((place, peer.disk_error.as_ref()?)));
+    (machines < replicas).then(|| match disk_error {
+        Some((place, error)) => {
+            let name = &view.members[place as usize].profile.name;
+            format!("{machines} machines are up with a disk that works; {replicas} replicas need {replicas} ({name}: {error})")
+        }
+        None if machines == 1 => format!("1 machine is up; {replicas} replicas need {replicas}"),
+        None => format!("{machines} machines are up; {replicas} replicas need {replicas}"),
+    })
+}
+
+/// Flags the shards of which no copy reaches the frontier. They are made again from their neighbours' logs. If those
+/// have been folded and the copies do not come back, the whole job is.
+fn mark_lost(
+    cx: &mut Context,
+    job: &mut Job,
+    copies: &Copies,
+    slots: &mut [Slot],
+    last_turnover: std::time::Duration,
+    most_are_up: bool,
+) {
+    let (id, shards) = (job.committed.job, 0..slots.len() as Shard);
+    if job.committed.is_rewound() {
+        // A log is only folded behind the frontier, which a new leader may not have been told.
+        let folded = shards.clone().flat_map(|shard| copies.of(shard)).map(|copy| copy.folded).max();
+        job.frontier = job.frontier.max(folded.unwrap_or(0).min(job.committed.len()));
+    }
+    let wanted = job.committed.fate.failure.is_none() && (!job.retired || !job.pins.is_empty());
+    let lost: Vec<Shard> = shards.clone().filter(|&shard| wanted && copies.reach(shard) < job.frontier).collect();
+    if lost.iter().any(|&shard| !slots[shard as usize].lost) {
+        cx.log(format!("job {id}: every copy of {} shards is gone; recomputing them", lost.len()));
+    }
+    if lost.is_empty() {
+        job.stuck = None;
+        return slots.iter_mut().for_each(|slot| slot.lost &= wanted && !job.verified && !job.committed.is_rewound());
+    }
+    lost.iter().for_each(|&shard| slots[shard as usize].lost = true);
+    (job.verified, job.retired, job.last_active) = (false, false, cx.now);
+
+    let reach = lost.iter().map(|&shard| u64::from(copies.reach(shard))).sum();
+    let since =
+        job.stuck.filter(|&(was, _)| was == reach && job.state == JobState::Running).map_or(cx.now, |(_, since)| since);
+    job.stuck = Some((reach, since));
+    let patience = cx.config.failure_timeout * if most_are_up { 3 } else { 15 };
+    let is_folded = |shard: Shard| copies.of(shard).iter().any(|copy| copy.folded > 0);
+    if cx.since(since.max(last_turnover)) > patience
+        && shards.into_iter().any(is_folded)
+        && job.draft.run() == job.committed.run()
+    {
+        cx.log(format!("job {id}: the neighbours' logs are folded; rewinding to round 0"));
+        job.draft.fate.rewinds += 1;
+    }
+}
+
+/// Gives every shard that needs one a runner, or none of them, so that a job that cannot run holds no memory.
+fn assign_runners(
+    view: &View,
+    peers: &Peers,
+    pool: &mut Pool,
+    job: &Job,
+    plan: &Plan,
+    slots: &mut [Slot],
+) -> Result<(), String> {
+    let id = job.committed.job;
+    let can_run =
+        |place: Place| peers.up.get(&place).is_some_and(|peer| peer.is_fit() && peer.input_error(id).is_none());
+    let needs_runner = |slot: &&mut Slot| is_at_work(job, slot) && !slot.runner.is_some_and(can_run);
+    let orphans: Vec<&mut Slot> = slots.iter_mut().filter(needs_runner).collect();
+    if orphans.is_empty() {
+        return Ok(());
+    }
+    // By name, so that after a power cut a shard is likely to run where it did, beside a copy of its log.
+    let mut candidates: Vec<Place> = peers.up.keys().copied().filter(|&place| can_run(place)).collect();
+    candidates.sort_by_key(|&place| &view.members[place as usize].profile.name);
+    if let Some(runners) = pool.choose_runners(plan, &candidates, orphans.len()) {
+        orphans.into_iter().zip(runners).for_each(|(slot, runner)| slot.runner = Some(runner));
+        return Ok(());
+    }
+    let own = slots.iter_mut().filter_map(|slot| slot.runner.take()).filter(|&place| can_run(place)).count() as u64;
+    let available = pool.free_memory_of(plan, &candidates).saturating_add(own * plan.shard_memory());
+    Err(match peers.up.values().find_map(|peer| peer.input_error(id)) {
+        Some(error) => format!("too few nodes can read the input: {error}"),
+        None => shortage("memory", memory_needed(plan, peers.up.len()), available),
+    })
+}
+
+fn assign_holders(pool: &mut Pool, job: &Job, plan: &Plan, copies: &Copies, slots: &mut [Slot]) {
+    let mut chosen: Vec<Place> = Vec::new();
+    let mut group = (0, None);
+    for (shard, slot) in (0..).zip(slots) {
+        slot.holders = pool.keep_holders(plan, slot, copies, shard, job.frontier);
+        let kept = slot.holders.len();
+        if kept == plan.replicas as usize {
+            continue;
+        }
+        if shard >= group.0 + GROUP || slot.runner != group.1 {
+            // A runner that holds its own shard saves a third of the traffic.
+            (group, chosen) = ((shard, slot.runner), slot.runner.filter(|_| kept == 0).into_iter().collect());
+        }
+        pool.fill_holders(plan, &mut slot.holders, &chosen, mix(job.committed.job.0, shard.into()));
+        chosen = slot.holders[kept..].to_vec();
+    }
+}
+
+/// A copy outside the holders may go once all of those are complete.
+fn order_discards(peers: &mut Peers, job: &Job, plan: &Plan, copies: &Copies, slots: &[Slot]) {
+    let ended = job.committed.has_ended();
+    for (shard, slot) in (0..).zip(slots) {
+        let complete = slot.holders.iter().filter(|&&place| copies.reach_at(shard, place) >= job.frontier).count();
+        let is_safe = complete == plan.replicas as usize || (ended && job.committed.len() == 0);
+        for copy in copies.of(shard).iter().filter(|copy| is_safe && !slot.holders.contains(&copy.place)) {
+            if let Some(peer) = peers.up.get_mut(&copy.place).filter(|_| ended || copy.next <= job.frontier) {
+                peer.discard.push(job.committed.run().shard(shard));
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The clients' requests that only the leader can answer.
+//!
+//! An answer waits for two things: a transaction begun after the request came, which proves that no other leader has
+//! shown anything, and for all that was drafted by then to be shown. So no answer is behind an earlier one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Leader;
+use super::admission::estimate;
+use super::job::Job;
+use crate::codec::encoded_len;
+use crate::context::Context;
+use crate::ledger::{Header, Version};
+use crate::message::Message;
+use crate::plan::Plan;
+use crate::{Address, Best, JobId, JobStatus, Profile, Refusal, Reply, Request, Submission};
+
+const WAITING_MAX: usize = 4096;
+const UNFINISHED_JOBS_MAX: usize = 1000;
+
+pub struct Waiter {
+    from: Address,
+    id: u64,
+    request: Request,
+    since: Duration,
+    /// The beat to be confirmed and the versions to be shown; `None` until the request has been acted on.
+    needs: Option<(u64, Vec<(JobId, Version)>)>,
+}
+
+impl Leader {
+    pub fn ask(&mut self, cx: &Context, from: Address, id: u64, request: Request) {
+        if self.waiters.len() < WAITING_MAX
+            && !self.waiters.iter().any(|waiter| (waiter.id, &waiter.from) == (id, &from))
+        {
+            self.waiters.push(Waiter { from, id, request, since: cx.now, needs: None });
+        }
+    }
+
+    pub(super) fn awaits_beat(&self) -> bool {
+        self.waiters.iter().filter_map(|waiter| waiter.needs.as_ref()).any(|(beat, _)| *beat > self.committer.seat.beat)
+    }
+
+    pub(super) fn serve(&mut self, cx: &mut Context) {
+        for mut waiter in std::mem::take(&mut self.waiters) {
+            let reply = match &waiter.needs {
+                None => self.act(cx, &waiter.request).map(|concerned| {
+                    let jobs = self.jobs.iter().filter(|(id, _)| concerned.is_none_or(|concerned| concerned == **id));
+                    let unshown = jobs
+                        .map(|(&id, job)| (id, job.draft.version()))
+                        .filter(|(id, draft)| !self.jobs[id].shown.covers(draft));
+                    waiter.needs = Some((self.committer.seat.beat + 1, unshown.collect()));
+                    None
+                }),
+                Some((beat, versions)) => {
+                    let is_shown = |(id, version): &(JobId, Version)| self.jobs[id].shown.covers(version);
+                    let ready = self.committer.confirmed_beat >= *beat && versions.iter().all(is_shown);
+                    if ready { self.answer(cx, &waiter.request).map(Some) } else { Ok(None) }
+                }
+            };
+            match reply.unwrap_or_else(|refusal| Some(Reply::Refused(refusal))) {
+                Some(reply) => cx.send(&waiter.from, Message::Answer { id: waiter.id, reply: Box::new(reply) }),
+                None if cx.since(waiter.since) < 2 * cx.config.failure_timeout => self.waiters.push(waiter),
+                None => {}
+            }
+        }
+    }
+
+    /// The nodes that are up.
+    pub(super) fn profiles(&self) -> Vec<&Profile> {
+        self.peers.up.keys().map(|&place| &self.board.view.members[place as usize].profile).collect()
+    }
+
+    fn plan(&self, cx: &Context, submission: &Submission) -> Result<(Plan, crate::Estimate), Refusal> {
+        let (outline, needs) = (submission.outline, submission.outline.needs);
+        let sizes = [needs.workspace_bytes, needs.state_bytes, needs.border_bytes, needs.output_bytes];
+        if outline.tiles == 0 || outline.lag == 0 || sizes.iter().any(|&bytes| bytes >> 44 > 0) {
+            return Err(Refusal::Invalid("the job's outline makes no sense".into()));
+        }
+        if encoded_len(submission) > Submission::BYTES_MAX {
+            return Err(Refusal::Invalid(format!("a submission may have at most {} bytes", Submission::BYTES_MAX)));
+        }
+        // While too few are up to run anything, a job is measured against the cluster that may come back.
+        let mut nodes = self.profiles();
+        if self.peers.machines(&self.board.view, |_| true) < cx.config.replicas() {
+            nodes = self.board.view.members.iter().map(|member| &member.profile).collect();
+        }
+        let plan = Plan::new(submission, &cx.config, &nodes);
+        Ok((plan, estimate(&plan, &nodes)))
+    }
+
+    /// Drafts what a request changes, and gives the job that it concerns, if it is only one.
+    fn act(&mut self, cx: &mut Context, request: &Request) -> Result<Option<JobId>, Refusal> {
+        let id = match request {
+            Request::Submit(submission) => return self.submit(cx, submission).map(Some),
+            Request::Status(id) | Request::Cancel(id) | Request::Forget(id) | Request::Fetch(id) => *id,
+            _ => return Ok(None),
+        };
+        match (request, self.jobs.get_mut(&id).map(|job| &mut job.draft)) {
+            (Request::Cancel(_), Some(draft)) if !draft.has_ended() => draft.fate.cancelled = true,
+            (Request::Forget(_), Some(draft)) if draft.has_ended() => draft.forget(),
+            (Request::Forget(_), Some(_)) => {
+                return Err(Refusal::Invalid(format!("job {id} has not ended; cancel it first")));
+            }
+            _ => {}
+        }
+        self.drafted.extend(self.jobs.contains_key(&id).then_some(id));
+        Ok(Some(id))
+    }
+
+    fn submit(&mut self, cx: &mut Context, submission: &Submission) -> Result<JobId, Refusal> {
+        let id = JobId::of(&submission.key);
+        if let Some(draft) = self
+            .jobs
+            .get(&id)
+            .map(|job| &job.draft)
+            .filter(|draft| draft.version() != Version { nonce: draft.nonce, ..Version::default() })
+        {
+            let same = draft.header.as_ref().is_some_and(|header| header.submission.spec == submission.spec);
+            return same.then_some(id).ok_or_else(|| {
+                Refusal::Invalid(format!("that key belongs to job {id}, which is another job or has been forgotten"))
+            });
+        }
+        let (plan, estimate) = self.plan(cx, submission)?;
+        if let Some(reason) = estimate.refusal {
+            return Err(Refusal::TooLarge(reason));
+        }
+        if self.jobs.values().filter(|job| !job.draft.has_ended()).count() >= UNFINISHED_JOBS_MAX {
+            return Err(Refusal::Unavailable(format!("{UNFINISHED_JOBS_MAX} jobs are waiting already")));
+        }
+        let nonce = cx.new_nonce() as u32;
+        let mut job = Job::new(cx, id, nonce);
+        job.draft.header = Some(Arc::new(Header { submission: submission.clone(), plan, submitted: cx.wall }));
+        self.jobs.insert(id, job);
+        self.drafted.insert(id);
+        Ok(id)
+    }
+
+    fn status(&self, id: JobId) -> Result<JobStatus, Refusal> {
+        let status = |job: &Job| job.committed.status(&job.shown, job.state.clone(), f32::from(job.progress) / 1000.0);
+        let status =
+            self.jobs.get(&id).filter(|job| job.shown.header).and_then(status).ok_or(Refusal::NoSuchJob(id))?;
+        Ok(JobStatus { confirmed: true, ..status })
+    }
+
+    fn answer(&mut self, cx: &Context, request: &Request) -> Result<Reply, Refusal> {
+        match request {
+            Request::Submit(submission) => self.status(JobId::of(&submission.key)).map(Reply::Status),
+            Request::DryRun(submission) => Ok(Reply::Estimate(self.plan(cx, submission)?.1)),
+            Request::Status(id) | Request::Cancel(id) => self.status(*id).map(Reply::Status),
+            Request::Forget(id) => self.jobs.get(id).map(|_| Reply::Forgotten).ok_or(Refusal::NoSuchJob(*id)),
+            Request::Fetch(id) => self.best(cx, *id).map(Reply::Best),
+            Request::Jobs => {
+                let mut jobs: Vec<JobStatus> = self.jobs.keys().filter_map(|&id| self.status(id).ok()).collect();
+                jobs.sort_by_key(|status| status.submitted);
+                Ok(Reply::Jobs(jobs))
+            }
+            _ => Err(Refusal::Invalid("any node answers that by itself".into())),
+        }
+    }
+
+    fn best(&mut self, cx: &Context, id: JobId) -> Result<Best, Refusal> {
+        let status = self.status(id)?;
+        let ledger = &self.jobs[&id].committed;
+        let round = ledger.best_at(status.saved_round).filter(|&round| round > 0).ok_or(Refusal::NothingSaved(id))?;
+        let report = ledger.rounds[round as usize].verdict.report.clone().unwrap_or_default();
+        let spec = ledger.header.as_ref().map(|header| header.submission.spec.clone()).unwrap_or_default();
+        self.pin(cx, id, round);
+        Ok(Best { round, report, spec, status })
+    }
+}

@@ -1,0 +1,198 @@
+//! The leader's dealings with each node: letting it join, taking its reports, sending it news, giving it up.
+
+use seamline_model::InputError;
+
+use super::job::Job;
+use super::peers::Peer;
+use super::{Leader, Phase};
+use crate::context::Context;
+use crate::message::{CopyReport, Message, Report};
+use crate::view::{Change, Place};
+use crate::{Address, Bug, JobState, Member, Profile};
+
+const SHARDS_MAX: u32 = 1 << 20;
+
+impl Leader {
+    pub fn join(&mut self, cx: &mut Context, from: Address, term: u64, incarnation: u64) {
+        if term != self.committer.seat.term {
+            return;
+        }
+        let standing = self.peers.offers.get(&from).filter(|offer| offer.0 == incarnation).map(|offer| offer.1);
+        let ticket = standing.unwrap_or_else(|| cx.new_nonce());
+        if self.phase > Phase::Loading {
+            cx.send(&from, Message::Welcome { term, incarnation, ticket });
+        }
+        self.peers.offers.insert(from, (incarnation, ticket, cx.now));
+    }
+
+    pub(super) fn welcome_all(&mut self, cx: &mut Context) {
+        for (address, &(incarnation, ticket, _)) in &self.peers.offers {
+            cx.send(address, Message::Welcome { term: self.committer.seat.term, incarnation, ticket });
+        }
+    }
+
+    /// Begins a session. What the node showed in any earlier one is forgotten.
+    fn admit(&mut self, cx: &mut Context, profile: Profile, incarnation: u64, ticket: u64) -> Place {
+        let next = self.board.view.members.len() as Place;
+        let place = *self.peers.places.entry(profile.address.clone()).or_insert(next);
+        self.turn_over(cx, place);
+        cx.log(format!("{} has joined", profile.name));
+        let member = Member { profile, incarnation, up: true };
+        if self.board.view.members.get(place as usize) != Some(&member) {
+            self.post(Change::Member(place, member));
+        }
+        let unequal = self.jobs.keys().copied().collect();
+        self.peers.up.insert(place, Peer { ticket, unequal, ..Peer::default() });
+        place
+    }
+
+    pub(super) fn bury(&mut self, cx: &mut Context, place: Place) {
+        let member = self.board.view.members[place as usize].clone();
+        if member.up {
+            cx.log(format!("{} is down", member.profile.name));
+            self.peers.up.remove(&place);
+            self.turn_over(cx, place);
+            self.post(Change::Member(place, Member { up: false, ..member }));
+        }
+    }
+
+    fn turn_over(&mut self, cx: &Context, place: Place) {
+        if !cx.has_bug(Bug::CountWipedReplica) {
+            self.copies.values_mut().for_each(|copies| copies.forget(place));
+        }
+        self.unsettle();
+        self.last_turnover = cx.now;
+    }
+
+    fn unsettle(&mut self) {
+        self.jobs.values_mut().for_each(|job| job.unsettled = true);
+        self.reported
+            .extend(self.jobs.iter().filter(|(_, job)| !job.retired || !job.unshown.is_empty()).map(|(&id, _)| id));
+    }
+
+    pub fn report(&mut self, cx: &mut Context, from: Address, mut report: Report) {
+        let known = self.peers.places.get(&from).copied();
+        let current = known.filter(|place| self.peers.up.get(place).is_some_and(|peer| peer.ticket == report.ticket));
+        let offer = self.peers.offers.get(&from).filter(|offer| offer.1 == report.ticket).copied();
+        let is_first = report.profile.is_some();
+        let place = match (current, offer, report.profile.take().filter(|profile| profile.address == from)) {
+            (Some(place), ..) => place,
+            (None, Some((incarnation, ticket, _)), Some(profile)) => {
+                self.peers.offers.remove(&from);
+                self.admit(cx, profile, incarnation, ticket)
+            }
+            _ => return cx.send(&from, Message::Expired { ticket: report.ticket }),
+        };
+        let Some(peer) = self.peers.up.get_mut(&place).filter(|peer| report.number > peer.report) else { return };
+        (peer.report, peer.last_heard, peer.view, peer.disk_used) =
+            (report.number, cx.now, report.view, report.disk_used);
+        if report.view >= Some(peer.reassigned) {
+            peer.loads = std::mem::take(&mut report.loads).into_iter().collect();
+        }
+        for ledger in &report.ledgers {
+            peer.ledgers.insert(ledger.job, *ledger);
+            peer.unequal.insert(ledger.job);
+            self.reported.insert(ledger.job);
+        }
+        self.unanswered.insert(place);
+        self.take_offers(cx, place, &report);
+        self.take_troubles(cx, place, &report);
+        report.copies.into_iter().for_each(|copy| self.take_copy(cx, place, copy, is_first));
+        report.pins.into_iter().for_each(|(job, round)| self.pin(cx, job, round));
+        for (id, bytes) in report.wire_bytes {
+            self.jobs.entry(id).and_modify(|job| job.wire_bytes = job.wire_bytes.saturating_add(bytes));
+        }
+    }
+
+    /// Drafts again what the store has lost and a node has kept.
+    fn take_offers(&mut self, cx: &mut Context, place: Place, report: &Report) {
+        for offer in &report.offers {
+            let job = self.jobs.entry(offer.job).or_insert_with(|| Job::new(cx, offer.job, offer.nonce));
+            if self.peers.up[&place].known(offer.job).adds_to(&job.draft.version()) {
+                cx.log(format!("job {}: restoring the store from a witness", offer.job));
+                job.draft.apply(offer);
+                job.verified = false;
+                self.drafted.insert(offer.job);
+            }
+        }
+    }
+
+    fn take_troubles(&mut self, cx: &mut Context, place: Place, report: &Report) {
+        for (id, error) in report.input_errors.iter().filter(|(_, error)| !matches!(error, InputError::Unreadable(_))) {
+            // Work done ahead of a job's end does not count against it.
+            if let Some(job) = self
+                .jobs
+                .get_mut(id)
+                .filter(|job| !job.draft.has_ended() || job.stuck.is_some() || job.draft.is_rewound())
+            {
+                job.fail(cx, error.clone());
+                self.drafted.insert(*id);
+            }
+        }
+        let Some(peer) = self.peers.up.get_mut(&place) else { return };
+        if (&peer.input_errors, &peer.disk_error, peer.leaving)
+            != (&report.input_errors, &report.disk_error, report.leaving)
+        {
+            (peer.input_errors, peer.disk_error, peer.leaving) =
+                (report.input_errors.clone(), report.disk_error.clone(), report.leaving);
+            self.unsettle();
+        }
+    }
+
+    fn take_copy(&mut self, cx: &mut Context, place: Place, copy: CopyReport, is_first: bool) {
+        let (of, next) = (copy.of, copy.next);
+        let job = self.jobs.get_mut(&of.run.job).filter(|job| job.draft.run() == of.run);
+        if of.shard >= job.as_ref().and_then(|job| job.plan()).map_or(SHARDS_MAX, |plan| plan.shards) {
+            return;
+        }
+        let copies = self.copies.entry(of.run).or_default();
+        let (reach, own_reach) = (copies.reach(of.shard), copies.reach_at(of.shard, place));
+        let outcome = copies.note(place, copy);
+        let Some(job) = job else { return };
+        if let Err(round) = outcome {
+            job.diverged(cx, round);
+            self.drafted.insert(of.run.job);
+        }
+        if !is_first
+            && reach < job.frontier
+            && next >= job.frontier
+            && self.board.view.slot(of).is_some_and(|slot| slot.lost)
+        {
+            job.remade.insert(of.shard);
+        }
+        job.unsettled |= next < own_reach.min(job.frontier) && copies.reach(of.shard) < job.frontier;
+        job.stirred = true;
+        self.reported.insert(of.run.job);
+    }
+
+    pub(super) fn check_sessions(&mut self, cx: &mut Context) {
+        let timeout = cx.config.failure_timeout;
+        self.peers.offers.retain(|_, (.., asked)| cx.now < *asked + timeout);
+        let silent = self.peers.up.iter().filter(|(_, peer)| cx.since(peer.last_heard) > timeout);
+        for place in silent.map(|(&place, _)| place).collect::<Vec<_>>() {
+            self.bury(cx, place);
+        }
+        // The judge is part of the program, so a leader that cannot open one makes way for a node that can.
+        let me = self.peers.places.get(cx.address()).and_then(|place| self.peers.up.get(place));
+        let runs = |id| self.jobs.get(id).is_some_and(|job| job.state == JobState::Running && !job.draft.has_ended());
+        let is_blind = me.is_some_and(|me| me.input_errors.iter().any(|(id, _)| runs(id)));
+        self.blind_since = is_blind.then(|| self.blind_since.unwrap_or(cx.now));
+        if self.blind_since.is_some_and(|since| cx.since(since) > 3 * timeout) {
+            self.resignation = Some("it cannot read the input of a job".into());
+        }
+    }
+
+    pub(super) fn send_news(&mut self, cx: &mut Context) {
+        if self.due(cx).is_some_and(|due| due <= cx.now) {
+            (self.has_news, self.last_broadcast) = (false, cx.now);
+            self.unanswered.extend(self.peers.up.keys());
+        }
+        let board = (self.phase == Phase::Leading).then_some(&self.board);
+        while let Some(place) = self.unanswered.pop_first() {
+            if let Some(peer) = self.peers.up.get_mut(&place) {
+                let news = Box::new(peer.news(&self.jobs, board));
+                cx.send(&self.board.view.members[place as usize].profile.address, Message::News(news));
+            }
+        }
+    }
+}

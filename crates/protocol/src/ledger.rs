@@ -1,0 +1,229 @@
+//! All that is agreed about a job: what was submitted, each saved round's verdict, and how it stopped.
+//!
+//! A ledger only grows, and since rounds are deterministic two copies never disagree about one. So copies merge, and
+//! the same [`Part`]s serve as the store's values, as news, and as each node's own record, from which a lost store is
+//! filled again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_model::{InputError, Round, Verdict};
+use serde::{Deserialize, Serialize};
+
+use crate::plan::{Plan, RunId};
+use crate::{JobId, JobState, JobStatus, Recomputed, Submission};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub submission: Submission,
+    pub plan: Plan,
+    pub submitted: Duration,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SavedRound {
+    pub verdict: Verdict,
+    /// The sum of the shards' digests.
+    pub digest: u64,
+    pub elapsed: Duration,
+    pub wire_bytes: u64,
+}
+
+/// What can happen to a job besides rounds. Each field only ever rises.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Fate {
+    pub cancelled: bool,
+    pub failure: Option<InputError>,
+    /// All else is dropped. This much stays, or a node that was away would bring the job back.
+    pub forgotten: bool,
+    /// How often the job has been started again from round 0, and how often it has caught up with its saved rounds.
+    pub rewinds: u32,
+    pub caught_up: u32,
+    pub recomputed: Vec<Recomputed>,
+}
+
+impl Fate {
+    fn version(&self) -> [u32; 6] {
+        let (cancelled, failed, forgotten) = (self.cancelled, self.failure.is_some(), self.forgotten);
+        [cancelled.into(), failed.into(), forgotten.into(), self.rewinds, self.caught_up, self.recomputed.len() as u32]
+    }
+
+    fn merge(&mut self, other: &Fate) {
+        self.cancelled |= other.cancelled;
+        self.failure = self.failure.take().or_else(|| other.failure.clone());
+        self.forgotten |= other.forgotten;
+        self.rewinds = self.rewinds.max(other.rewinds);
+        self.caught_up = self.caught_up.max(other.caught_up);
+        self.recomputed.extend(other.recomputed.iter().skip(self.recomputed.len()));
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Part {
+    Header(Arc<Header>),
+    Round(Round, Arc<SavedRound>),
+    Fate(Fate),
+}
+
+/// A part's name. What it names never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PartName {
+    Header,
+    Round(Round),
+    Fate([u32; 6]),
+}
+
+impl Part {
+    pub fn name(&self) -> PartName {
+        match self {
+            Part::Header(_) => PartName::Header,
+            Part::Round(round, _) => PartName::Round(*round),
+            Part::Fate(fate) => PartName::Fate(fate.version()),
+        }
+    }
+}
+
+/// Some parts of a ledger, in the order of their names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delta {
+    pub job: JobId,
+    pub nonce: u32,
+    pub parts: Vec<Part>,
+}
+
+/// How much of a ledger there is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// Tells apart two submissions with one key, the first of which was lost before it was confirmed.
+    pub nonce: u32,
+    pub header: bool,
+    pub rounds: Round,
+    pub fate: [u32; 6],
+}
+
+impl Version {
+    pub fn is_forgotten(&self) -> bool {
+        self.fate[2] > 0
+    }
+
+    pub fn covers(&self, other: &Version) -> bool {
+        if self.is_forgotten() || other.is_forgotten() {
+            return self.is_forgotten();
+        }
+        let fate = self.fate.iter().zip(other.fate).all(|(&own, other)| own >= other);
+        !other.header || (self.header && self.nonce == other.nonce && self.rounds >= other.rounds && fate)
+    }
+
+    /// Whether a ledger of this version has something that the leader's should take.
+    pub fn adds_to(&self, leader: &Version) -> bool {
+        let rival = leader.header && self.nonce != leader.nonce && !self.is_forgotten();
+        !leader.covers(self) && (!rival || self.rounds > leader.rounds)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    pub job: JobId,
+    pub nonce: u32,
+    pub header: Option<Arc<Header>>,
+    pub rounds: Vec<Arc<SavedRound>>,
+    pub fate: Fate,
+}
+
+impl Ledger {
+    pub fn new(job: JobId, nonce: u32) -> Ledger {
+        Ledger { job, nonce, header: None, rounds: Vec::new(), fate: Fate::default() }
+    }
+
+    pub fn version(&self) -> Version {
+        Version { nonce: self.nonce, header: self.header.is_some(), rounds: self.len(), fate: self.fate.version() }
+    }
+
+    /// The number of saved rounds, round 0 included.
+    pub fn len(&self) -> Round {
+        self.rounds.len() as Round
+    }
+
+    pub fn run(&self) -> RunId {
+        RunId { job: self.job, attempt: self.nonce.wrapping_add(self.fate.rewinds) }
+    }
+
+    pub fn is_rewound(&self) -> bool {
+        self.fate.rewinds > self.fate.caught_up
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ending(&self.version()).is_some() || self.header.is_none()
+    }
+
+    /// The best round as of a saved round.
+    pub fn best_at(&self, round: Round) -> Option<Round> {
+        self.rounds.get(round as usize).map(|saved| saved.verdict.best_round)
+    }
+
+    /// The parts that a ledger of some version lacks.
+    pub fn since(&self, version: &Version) -> Delta {
+        let version = if version.nonce == self.nonce { *version } else { Version::default() };
+        let header = self.header.clone().filter(|_| !version.header).map(Part::Header);
+        let rounds = (version.rounds..self.len()).map(|round| Part::Round(round, self.rounds[round as usize].clone()));
+        let fate = (self.fate.version() != version.fate).then(|| Part::Fate(self.fate.clone()));
+        Delta { job: self.job, nonce: self.nonce, parts: header.into_iter().chain(rounds).chain(fate).collect() }
+    }
+
+    /// Takes what follows on from what it has. A rival submission's header replaces everything.
+    pub fn apply(&mut self, delta: &Delta) {
+        let forgets = delta.parts.iter().any(|part| matches!(part, Part::Fate(fate) if fate.forgotten));
+        if delta.nonce != self.nonce && !self.fate.forgotten {
+            if !forgets && !matches!(delta.parts.first(), Some(Part::Header(_))) {
+                return;
+            }
+            *self = Ledger::new(self.job, delta.nonce);
+        }
+        for part in &delta.parts {
+            match part {
+                Part::Header(header) => self.header = Some(header.clone()),
+                Part::Round(round, saved) if *round == self.len() && self.header.is_some() => {
+                    self.rounds.push(saved.clone());
+                }
+                Part::Round(..) => {}
+                Part::Fate(fate) => self.fate.merge(fate),
+            }
+        }
+        if self.fate.forgotten {
+            self.forget();
+        }
+    }
+
+    pub fn forget(&mut self) {
+        (self.header, self.rounds, self.fate) = (None, Vec::new(), Fate { forgotten: true, ..Fate::default() });
+    }
+
+    fn ending(&self, shown: &Version) -> Option<JobState> {
+        let last = self.rounds[..shown.rounds.min(self.len()) as usize].last();
+        let failed = self.fate.failure.clone().filter(|_| shown.fate[1] > 0).map(JobState::Failed);
+        let cancelled = (shown.fate[0] > 0).then_some(JobState::Cancelled);
+        failed.or_else(|| last?.verdict.ending.clone().map(JobState::Done)).or(cancelled)
+    }
+
+    /// The job as of the version that clients may see, in `state` unless it has ended.
+    pub fn status(&self, shown: &Version, state: JobState, progress: f32) -> Option<JobStatus> {
+        let header = self.header.as_ref()?;
+        let rounds = shown.rounds.min(self.len());
+        let last = self.rounds[..rounds as usize].last();
+        let ending = self.ending(&Version { rounds, ..*shown }).filter(|_| rounds == shown.rounds);
+        Some(JobStatus {
+            job: self.job,
+            title: header.submission.title.clone(),
+            progress: if ending.is_some() { 0.0 } else { progress },
+            state: ending.unwrap_or(state),
+            saved_round: rounds.saturating_sub(1),
+            report: last.and_then(|last| last.verdict.report.clone()),
+            confirmed: false,
+            tiles: header.plan.outline.tiles,
+            shards: header.plan.shards,
+            submitted: header.submitted,
+            elapsed: last.map_or(Duration::ZERO, |last| last.elapsed),
+            wire_bytes: last.map_or(0, |last| last.wire_bytes),
+        })
+    }
+}

@@ -1,0 +1,255 @@
+//! What nodes say to each other. Any message may be lost or come twice.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::{InputError, Round, TileId};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{Border, Mark, Sealed};
+use crate::ledger::{Delta, Version};
+use crate::plan::{RunId, Shard, ShardId};
+use crate::view::Change;
+use crate::{BlobId, JobId, Lane, Profile, Reply, Request};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// A new leader to the nodes that it knows of: look in the store.
+    Hello,
+    /// A node without a session, to the leader.
+    Join {
+        term: u64,
+        incarnation: u64,
+    },
+    /// The leader offers that life of the node a session. It replaces any other once a report shows the ticket.
+    Welcome {
+        term: u64,
+        incarnation: u64,
+        ticket: u64,
+    },
+    /// The leader does not know this ticket, or no longer.
+    Expired {
+        ticket: u64,
+    },
+    Report(Box<Report>),
+    News(Box<News>),
+    /// A client's request that only the leader can answer.
+    Ask {
+        id: u64,
+        request: Box<Request>,
+    },
+    Answer {
+        id: u64,
+        reply: Box<Reply>,
+    },
+
+    /// The borders towards shard `to` that changed in a round; often none.
+    Borders {
+        of: ShardId,
+        to: Shard,
+        round: Round,
+        borders: Vec<Border>,
+    },
+    WantBorders {
+        of: ShardId,
+        to: Shard,
+        from: Round,
+    },
+    /// A new entry, from its runner to a holder.
+    Entry {
+        of: ShardId,
+        entry: Sealed,
+    },
+    /// Asks for a shard's log from a round on.
+    WantLog {
+        of: ShardId,
+        from: Round,
+        asker: Role,
+    },
+    /// The start of what was asked for, which is a base if the round itself has been folded.
+    Log {
+        of: ShardId,
+        from: Round,
+        asker: Role,
+        entries: Vec<Sealed>,
+        more: bool,
+    },
+    WantOutputs {
+        id: u64,
+        of: ShardId,
+        round: Round,
+        tiles: Vec<TileId>,
+    },
+    Outputs {
+        id: u64,
+        shard: Shard,
+        outputs: Result<Vec<Bytes>, Absent>,
+    },
+
+    /// Keep this blob, and say so once it is on disk.
+    KeepBlob(BlobId, Bytes),
+    KeptBlob(BlobId),
+    /// You should have these blobs.
+    OfferBlobs(Vec<BlobId>),
+    WantBlob(BlobId),
+    Blob(BlobId, Option<Bytes>),
+}
+
+/// What a node does for a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    Runner,
+    Holder,
+}
+
+/// Why a holder has no outputs to give.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Absent {
+    NotYet,
+    Folded,
+}
+
+/// A node to the leader: its heartbeat, and what has changed since the last report that was acknowledged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub ticket: u64,
+    pub number: u64,
+    /// Present until a report of the session is acknowledged. Such a report is complete.
+    pub profile: Option<Profile>,
+    pub view: Option<u64>,
+    pub ledgers: Vec<LedgerReport>,
+    /// What the node knows of jobs and the leader does not, because the store has lost it.
+    pub offers: Vec<Delta>,
+    pub copies: Vec<CopyReport>,
+    pub loads: Vec<(RunId, Load)>,
+    pub input_errors: Vec<(JobId, InputError)>,
+    pub disk_error: Option<String>,
+    pub disk_used: u64,
+    pub leaving: bool,
+    /// Jobs that a client is fetching, and the round.
+    pub pins: Vec<(JobId, Round)>,
+    pub wire_bytes: Vec<(JobId, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LedgerReport {
+    pub job: JobId,
+    pub known: Version,
+    pub durable: Version,
+}
+
+/// What a node has on disk of one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub of: ShardId,
+    /// The rounds before this one are folded into a base.
+    pub folded: Round,
+    /// Every round before this one is durable.
+    pub next: Round,
+    /// The marks are those of the rounds from this one on: the first, unless it was reported before, and each change.
+    pub from: Round,
+    pub marks: Vec<(Round, Mark)>,
+}
+
+/// How a node is getting on with a job. Times are those of the node as a whole, with all its threads.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    /// The first round not saved, as far as the node knows.
+    pub frontier: Round,
+    /// The tiles that have done that round.
+    pub tiles_done: u32,
+    /// The time until all have.
+    pub backlog: Duration,
+    /// The time that a whole round has lately taken.
+    pub pace: Duration,
+    /// The time for one tile that is awake, if known.
+    pub tile_time: Option<Duration>,
+    /// The shards that it would get to last.
+    pub spare: Vec<Spare>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Spare {
+    pub shard: Shard,
+    /// Its part of the backlog.
+    pub left: Duration,
+    /// The time to do the frontier round from its start, with the replay that a move would need.
+    pub redo: Duration,
+    /// Its part of the pace.
+    pub pace: Duration,
+}
+
+/// The leader to a node: its heartbeat, and all that the node has not reported knowing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct News {
+    pub ticket: u64,
+    /// The last report that the leader has taken in.
+    pub report: u64,
+    pub ledgers: Vec<Delta>,
+    /// The leader's versions of ledgers of which the node has more.
+    pub lacking: Vec<(JobId, Option<Version>)>,
+    pub view: Option<ViewNews>,
+    /// Copies that are no longer needed.
+    pub discard: Vec<ShardId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViewNews {
+    /// Whether the changes start from an empty view. Otherwise each of them makes one version.
+    pub whole: bool,
+    pub changes: Vec<Change>,
+    /// The version after the changes.
+    pub version: u64,
+}
+
+/// Two large messages to one peer with the same subject say the same, or the later one can wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject {
+    Report,
+    News,
+    Request(u64, Shard),
+    Reply(u64, Shard),
+    Borders(ShardId, Shard, Round),
+    Log(ShardId, Round, Role),
+    Blob(BlobId, bool),
+    Other,
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        use Message::*;
+        match self {
+            Hello | Join { .. } | Welcome { .. } | Expired { .. } | Report(_) | News(_) => Lane::Control,
+            Ask { .. } | Answer { .. } => Lane::Control,
+            _ => Lane::Bulk,
+        }
+    }
+
+    pub fn subject(&self) -> Subject {
+        match *self {
+            Message::Report(_) => Subject::Report,
+            Message::News(_) => Subject::News,
+            Message::Ask { id, .. } => Subject::Request(id, 0),
+            Message::Answer { id, .. } => Subject::Reply(id, 0),
+            Message::WantOutputs { id, of, .. } => Subject::Request(id, of.shard),
+            Message::Outputs { id, shard, .. } => Subject::Reply(id, shard),
+            Message::Borders { of, to, round, .. } => Subject::Borders(of, to, round),
+            Message::Entry { of, ref entry } => Subject::Log(of, entry.head.round, Role::Holder),
+            Message::Log { of, from, asker, .. } => Subject::Log(of, from, asker),
+            Message::KeepBlob(id, _) => Subject::Blob(id, true),
+            Message::Blob(id, _) => Subject::Blob(id, false),
+            _ => Subject::Other,
+        }
+    }
+
+    /// The job whose traffic this is.
+    pub fn job(&self) -> Option<JobId> {
+        use Message::*;
+        match self {
+            Borders { of, .. } | WantBorders { of, .. } | Entry { of, .. } | WantLog { of, .. } | Log { of, .. } => {
+                Some(of.run.job)
+            }
+            _ => None,
+        }
+    }
+}

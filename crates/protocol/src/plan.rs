@@ -1,0 +1,168 @@
+//! How a job is cut into shards, and what those need. Admission and every node's allocator use these same figures.
+
+use std::ops::Range;
+
+use seamline_model::{Round, TileId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Config, JobId, Mode, Outline, Profile, Submission};
+
+/// A shard's number within its job.
+pub type Shard = u32;
+
+/// One attempt at a job. There is a second only if saved records were lost that no neighbour's log can make again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunId {
+    pub job: JobId,
+    pub attempt: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ShardId {
+    pub run: RunId,
+    pub shard: Shard,
+}
+
+impl RunId {
+    pub fn shard(self, shard: Shard) -> ShardId {
+        ShardId { run: self, shard }
+    }
+}
+
+/// A shard with its worst data is no larger, unless it is a single tile: it must fit in a message, and in memory a few
+/// times over.
+const SHARD_BYTES_MAX: u64 = 64 << 20;
+/// Beyond this many shards the leader's work for a round would begin to show.
+const SHARDS_DEFAULT_MAX: u64 = 1 << 14;
+const SHARDS_MAX: u64 = 1 << 20;
+/// What is kept in memory of a tile that is spilled, and of a shard, beside borders.
+const TILE_OVERHEAD_BYTES: u64 = 256;
+const SHARD_OVERHEAD_BYTES: u64 = 4096;
+/// Shards take turns to save their states, so that only one in so many does in any round.
+pub const STAGGER: u32 = 4;
+
+/// What is fixed about a job when it is submitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    pub outline: Outline,
+    pub shards: u32,
+    pub window: Round,
+    pub replicas: u32,
+    pub replay_rounds: u32,
+    /// Whether tiles' states are ever logged. Without them the log serves results, but cannot restore a shard.
+    pub resumable: bool,
+    pub alone: bool,
+}
+
+impl Plan {
+    pub fn new(submission: &Submission, config: &Config, nodes: &[&Profile]) -> Plan {
+        let outline = submission.outline;
+        let mut plan = Plan {
+            outline,
+            shards: 1,
+            window: submission.window.unwrap_or(outline.lag).clamp(1, outline.lag),
+            replicas: config.replicas() as u32,
+            replay_rounds: config.replay_rounds,
+            resumable: config.mode != Mode::Scratch,
+            alone: config.is_alone(),
+        };
+        let threads: u64 = nodes.iter().map(|node| u64::from(node.threads)).sum();
+        let default = (threads * u64::from(config.shards_per_thread)).min(SHARDS_DEFAULT_MAX);
+        let memory = nodes.iter().map(|node| node.memory).max().unwrap_or(0);
+        let tiles_max = ((memory / 32).min(SHARD_BYTES_MAX) / plan.tile_bytes().max(1)).max(1);
+        let tiles = u64::from(outline.tiles);
+        let shards = submission.shards.map_or(default, u64::from).max(tiles.div_ceil(tiles_max));
+        plan.shards = shards.clamp(1, tiles.min(SHARDS_MAX)) as u32;
+        plan
+    }
+
+    pub fn tiles(&self, shard: Shard) -> Range<u32> {
+        let first = |shard: u32| (u64::from(shard) * u64::from(self.outline.tiles) / u64::from(self.shards)) as u32;
+        first(shard)..first(shard + 1)
+    }
+
+    pub fn shard_of(&self, tile: TileId) -> Shard {
+        (((u64::from(tile.0) + 1) * u64::from(self.shards) - 1) / u64::from(self.outline.tiles)) as Shard
+    }
+
+    fn tiles_max(&self) -> u64 {
+        u64::from(self.outline.tiles.div_ceil(self.shards))
+    }
+
+    fn record_bytes(&self) -> u64 {
+        self.outline.needs.border_bytes + self.outline.needs.output_bytes
+    }
+
+    fn logged_state_bytes(&self) -> u64 {
+        if self.resumable { self.outline.needs.state_bytes } else { 0 }
+    }
+
+    fn tile_bytes(&self) -> u64 {
+        self.record_bytes() + self.outline.needs.state_bytes
+    }
+
+    /// The borders that one shard tells others in a round. A compact area of n tiles has about 2 / sqrt(n) of its
+    /// borders on the outside.
+    fn seam_bytes(&self) -> u64 {
+        let tiles = self.tiles_max();
+        self.outline.needs.border_bytes.saturating_mul(tiles.min(2 * tiles.isqrt() + 1))
+    }
+
+    /// The bytes that a shard may log before it saves its states, which lets the log be folded.
+    pub fn log_bytes(&self) -> u64 {
+        (2 * self.record_bytes()).max(self.logged_state_bytes() / 4).saturating_mul(self.tiles_max())
+    }
+
+    /// Memory that a shard holds for as long as a node runs it. Its records and states are not in this, since they
+    /// can be spilled. The frontier round's borders are, and with peers its entry, which is kept until it is saved.
+    pub fn shard_memory(&self) -> u64 {
+        let unsaved = self.record_bytes() + self.logged_state_bytes() / u64::from(STAGGER);
+        let tile = TILE_OVERHEAD_BYTES + if self.alone { 0 } else { unsaved };
+        tile.saturating_mul(self.tiles_max()).saturating_add(SHARD_OVERHEAD_BYTES + 2 * self.seam_bytes())
+    }
+
+    /// Memory for each task that runs: the program's workspace, and the shard that it works on.
+    pub fn task_memory(&self) -> u64 {
+        self.outline.needs.workspace_bytes.saturating_add(self.tile_bytes().saturating_mul(self.tiles_max()))
+    }
+
+    /// Memory that a node needs once, to write, fold and send whole shards.
+    pub fn node_memory(&self) -> u64 {
+        (self.record_bytes() + self.logged_state_bytes()).saturating_mul(2 * self.tiles_max())
+    }
+
+    /// Disk for one copy of a shard: a base with the best outputs, the log since, and an eighth for what is being
+    /// replaced.
+    pub fn copy_disk(&self) -> u64 {
+        let base = self.record_bytes() + self.logged_state_bytes() + self.outline.needs.output_bytes;
+        let bytes = base.saturating_mul(self.tiles_max()).saturating_add(self.log_bytes());
+        bytes.saturating_add(bytes / 8)
+    }
+
+    /// Disk for a shard that does not fit in memory.
+    pub fn spill_disk(&self) -> u64 {
+        self.tile_bytes().saturating_mul(self.tiles_max())
+    }
+}
+
+/// The part of a node's memory for each of its queues: to the network, to the disk and from the disk.
+pub fn queue_bytes(memory: u64) -> u64 {
+    (memory / 32).min(128 << 20)
+}
+
+/// The part of a node's memory that is left for shards and tasks.
+pub fn job_memory(memory: u64) -> u64 {
+    memory - 3 * queue_bytes(memory)
+}
+
+/// An amount for people, and exactly.
+pub fn show_bytes(bytes: u64) -> String {
+    let power = (bytes.max(1).ilog2() / 10).min(5);
+    match power {
+        0 => format!("{bytes} bytes"),
+        _ => {
+            let unit = ["KiB", "MiB", "GiB", "TiB", "PiB"][power as usize - 1];
+            format!("{:.1} {unit} ({bytes} bytes)", bytes as f64 / (1u64 << (10 * power)) as f64)
+        }
+    }
+}

@@ -1,0 +1,417 @@
+//! A node's durable map from names to immutable values, kept as a log of segment files.
+//!
+//! All shards and jobs share the segment being written, so one sync serves everything that arrived during the last.
+//! No file is appended to after a failure or a restart, so a torn end stays an end. A segment is deleted once nothing
+//! in it is wanted, and one that is mostly unwanted has the rest written again. A removed value may therefore be
+//! found again after a restart, which is harmless: it is still true.
+
+pub mod frame;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::Round;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::ledger::PartName;
+use crate::plan::{ShardId, queue_bytes};
+use crate::{Bug, DiskOp, DiskReply, JobId};
+
+const PROBE_FILE: &str = "probe";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Key {
+    /// `folded` is 1 for a base and 2 for results, which take the place of the plain entry.
+    Entry {
+        of: ShardId,
+        round: Round,
+        folded: u8,
+    },
+    Ledger {
+        job: JobId,
+        nonce: u32,
+        part: PartName,
+    },
+}
+
+pub enum Event {
+    /// This value is on disk: just written, or found at the start.
+    Durable(Key, Bytes),
+    /// The value could not be written, or has been found damaged.
+    Lost(Key),
+    /// The values of a [`Storage::read`], unless one of them is no longer there.
+    Read(u64, Option<Vec<Bytes>>),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Location {
+    segment: u64,
+    offset: u64,
+    length: u64,
+}
+
+#[derive(Default)]
+struct Segment {
+    bytes: u64,
+    wanted_bytes: u64,
+    failing_since: Option<Duration>,
+}
+
+/// One append and its sync.
+struct Batch {
+    segment: u64,
+    values: Vec<(Key, Bytes, Location)>,
+    error: Option<String>,
+}
+
+struct Reading {
+    keys: Vec<Key>,
+    values: Vec<Bytes>,
+    answers: usize,
+}
+
+enum Step {
+    Append,
+    Sync,
+    Read(u64, Key, Location),
+    /// Syncs a segment found at the start.
+    Settle(u64),
+    /// Reads a whole segment: at the start to learn what it holds, later to check it or to empty it.
+    Sweep(u64),
+    Probe,
+}
+
+#[derive(Default)]
+pub struct Storage {
+    index: BTreeMap<Key, Location>,
+    segments: BTreeMap<u64, Segment>,
+    steps: BTreeMap<u64, Step>,
+    pub events: VecDeque<Event>,
+    /// The segments still to be read at the start; `None` until the folder is listed.
+    unread: Option<VecDeque<u64>>,
+    sweeping: bool,
+    /// The next sweep waits for a tick.
+    sweep_failed: bool,
+    last_scrub: (Duration, u64),
+
+    last_segment: u64,
+    open: Option<u64>,
+    queue: VecDeque<(Key, Bytes)>,
+    /// What is queued or being written, and its length.
+    pending: BTreeMap<Key, u64>,
+    pending_bytes: u64,
+    batch: Option<Batch>,
+    last_write: Duration,
+    /// Why the last write failed, and its length. Nothing is written until a probe of that length succeeds.
+    failure: Option<(String, u64)>,
+
+    waiting_reads: VecDeque<(u64, Vec<Key>)>,
+    readings: BTreeMap<u64, Reading>,
+    reading_bytes: u64,
+}
+
+fn file_name(segment: u64) -> String {
+    format!("{segment:012}.log")
+}
+
+pub fn segment_of(file: &str) -> Option<u64> {
+    file.strip_suffix(".log")?.parse().ok()
+}
+
+impl Storage {
+    pub fn start(&mut self, files: &[(String, u64)]) {
+        for (segment, bytes) in files.iter().filter_map(|(name, bytes)| Some((segment_of(name)?, *bytes))) {
+            self.segments.insert(segment, Segment { bytes, ..Segment::default() });
+            self.last_segment = self.last_segment.max(segment);
+        }
+        self.unread = Some(self.segments.keys().copied().collect());
+    }
+
+    pub fn has_listing(&self) -> bool {
+        self.unread.is_some()
+    }
+
+    /// Whether all that the disk held at the start has been found.
+    pub fn is_ready(&self) -> bool {
+        self.unread.as_ref().is_some_and(VecDeque::is_empty)
+    }
+
+    pub fn is_durable(&self, key: &Key) -> bool {
+        self.index.contains_key(key)
+    }
+
+    pub fn is_known(&self, key: &Key) -> bool {
+        self.is_durable(key) || self.pending.contains_key(key)
+    }
+
+    /// Whether the disk is behind, so that nothing more should be given to it that can be asked for again.
+    pub fn is_congested(&self, cx: &Context) -> bool {
+        self.pending_bytes > queue_bytes(cx.config.profile.memory)
+    }
+
+    pub fn error(&self) -> Option<&String> {
+        self.failure.as_ref().map(|(error, _)| error)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.segments.values().map(|segment| segment.bytes).sum()
+    }
+
+    pub fn put(&mut self, key: Key, value: Bytes) {
+        if self.failure.is_none() && !self.pending.contains_key(&key) {
+            self.pending.insert(key, value.len() as u64);
+            self.pending_bytes += value.len() as u64;
+            self.queue.push_back((key, value));
+        }
+    }
+
+    pub fn remove(&mut self, key: &Key) {
+        self.unqueue(key);
+        self.unindex(key);
+    }
+
+    /// Removes the keys from `first` to `last`.
+    pub fn remove_all(&mut self, first: Key, last: Key) {
+        let pending = self.pending.range(first..=last).map(|(key, _)| *key);
+        let keys: Vec<Key> = self.index.range(first..=last).map(|(key, _)| *key).chain(pending).collect();
+        keys.iter().for_each(|key| self.remove(key));
+    }
+
+    pub fn read(&mut self, id: u64, keys: Vec<Key>) {
+        self.waiting_reads.push_back((id, keys));
+    }
+
+    fn unqueue(&mut self, key: &Key) -> bool {
+        self.pending.remove(key).inspect(|bytes| self.pending_bytes -= bytes).is_some()
+    }
+
+    fn unindex(&mut self, key: &Key) {
+        if let Some(old) = self.index.remove(key) {
+            self.segments.entry(old.segment).or_default().wanted_bytes -= old.length;
+        }
+    }
+
+    fn found(&mut self, key: Key, value: Bytes, location: Location) {
+        if !self.is_durable(&key) {
+            self.events.push_back(Event::Durable(key, value));
+        }
+        self.unindex(&key);
+        self.index.insert(key, location);
+        self.segments.entry(location.segment).or_default().wanted_bytes += location.length;
+    }
+
+    fn damaged(&mut self, cx: &mut Context, key: Key, location: Location) {
+        if self.index.get(&key) == Some(&location) {
+            cx.log(format!("{} is damaged at byte {}", file_name(location.segment), location.offset));
+            self.remove(&key);
+            self.events.push_back(Event::Lost(key));
+        }
+    }
+
+    /// Starts whatever can be started.
+    pub fn flush(&mut self, cx: &mut Context) {
+        if let Some(&segment) = self.unread.as_ref().and_then(VecDeque::front).filter(|_| !self.sweeping) {
+            // After a mere restart a file can be read though it was never synced.
+            self.steps.insert(cx.disk(DiskOp::Sync(file_name(segment))), Step::Settle(segment));
+            self.sweeping = true;
+        }
+        if self.batch.is_none() && self.is_ready() {
+            self.write(cx);
+        }
+        while self.reading_bytes <= queue_bytes(cx.config.profile.memory) / 2
+            && let Some((id, keys)) = self.waiting_reads.pop_front()
+        {
+            let locations: Option<Vec<Location>> = keys.iter().map(|key| self.index.get(key).copied()).collect();
+            let Some(locations) = locations.filter(|locations| !locations.is_empty()) else {
+                self.events.push_back(Event::Read(id, keys.is_empty().then(Vec::new)));
+                continue;
+            };
+            for (&key, location @ Location { segment, offset, length }) in keys.iter().zip(locations) {
+                let op = cx.disk(DiskOp::Read { file: file_name(segment), offset, length });
+                self.steps.insert(op, Step::Read(id, key, location));
+                self.reading_bytes += length;
+            }
+            self.readings.insert(id, Reading { keys, values: Vec::new(), answers: 0 });
+        }
+    }
+
+    fn write(&mut self, cx: &mut Context) {
+        self.queue.retain(|(key, _)| self.pending.contains_key(key));
+        if self.queue.is_empty() {
+            return;
+        }
+        let number = *self.open.get_or_insert(self.last_segment + 1);
+        self.last_segment = number;
+        let segment = self.segments.entry(number).or_default();
+        let (mut pieces, mut values) = (Vec::new(), Vec::new());
+        while self.open.is_some()
+            && let Some((key, value)) = self.queue.pop_front()
+        {
+            let prefix = frame::prefix(&key, &value);
+            let length = (prefix.len() + value.len()) as u64;
+            values.push((key, value.clone(), Location { segment: number, offset: segment.bytes, length }));
+            pieces.extend([prefix, value]);
+            segment.bytes += length;
+            self.open = self.open.filter(|_| segment.bytes < cx.config.segment_bytes);
+        }
+        self.steps.insert(cx.disk(DiskOp::Append(file_name(number), pieces)), Step::Append);
+        self.steps.insert(cx.disk(DiskOp::Sync(file_name(number))), Step::Sync);
+        self.batch = Some(Batch { segment: number, values, error: None });
+        self.last_write = cx.now;
+    }
+
+    fn sweep(&mut self, cx: &mut Context, segment: u64) {
+        let op = DiskOp::Read { file: file_name(segment), offset: 0, length: self.segments[&segment].bytes };
+        self.steps.insert(cx.disk(op), Step::Sweep(segment));
+        self.sweeping = true;
+    }
+
+    /// Takes the outcome of a disk operation, if it was one of ours.
+    pub fn disk_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<DiskReply, String>) {
+        match self.steps.remove(&id) {
+            Some(step @ (Step::Append | Step::Sync)) => {
+                let Some(mut batch) = self.batch.take() else { return };
+                batch.error = batch.error.or(outcome.clone().err());
+                if matches!(step, Step::Sync) || cx.has_bug(Bug::AcknowledgeBeforeSync) {
+                    self.steps.retain(|_, step| !matches!(step, Step::Sync));
+                    self.written(cx, batch);
+                } else {
+                    self.batch = Some(batch);
+                }
+            }
+            Some(Step::Read(id, key, location)) => {
+                let data = self.unless_passing(cx, location.segment, outcome);
+                self.was_read(cx, id, key, location, data);
+            }
+            Some(Step::Settle(segment)) => match self.unless_passing(cx, segment, outcome) {
+                Some(_) if outcome.is_ok() => self.sweep(cx, segment),
+                Some(nothing) => self.swept(cx, segment, &nothing),
+                None => self.sweep_failed = true,
+            },
+            Some(Step::Sweep(segment)) => match self.unless_passing(cx, segment, outcome) {
+                Some(data) => self.swept(cx, segment, &data),
+                None => self.sweep_failed = true,
+            },
+            Some(Step::Probe) if outcome.is_ok() && self.failure.take().is_some() => {
+                cx.log("the disk takes writes again".into());
+            }
+            Some(Step::Probe) | None => {}
+        }
+    }
+
+    /// What a read gave. An error may pass, so a segment is only taken to be gone when it has failed for long.
+    fn unless_passing(&mut self, cx: &Context, segment: u64, outcome: &Result<DiskReply, String>) -> Option<Bytes> {
+        let Some(segment) = self.segments.get_mut(&segment) else { return Some(Bytes::new()) };
+        segment.failing_since = outcome.is_err().then(|| segment.failing_since.unwrap_or(cx.now));
+        match outcome {
+            Ok(DiskReply::Data(data)) => Some(data.clone()),
+            _ => segment
+                .failing_since
+                .is_none_or(|since| cx.since(since) > 5 * cx.config.failure_timeout)
+                .then(Bytes::new),
+        }
+    }
+
+    fn written(&mut self, cx: &mut Context, batch: Batch) {
+        let Some(error) = batch.error else {
+            for (key, value, location) in batch.values {
+                if self.unqueue(&key) {
+                    self.found(key, value, location);
+                }
+            }
+            return;
+        };
+        cx.log(format!("cannot write {}: {error}", file_name(batch.segment)));
+        self.failure = Some((error, batch.values.iter().map(|(.., location)| location.length).sum()));
+        (self.open, self.pending_bytes) = (None, 0);
+        self.queue.clear();
+        let lost = std::mem::take(&mut self.pending).into_keys().filter(|key| !self.index.contains_key(key));
+        self.events.extend(lost.map(Event::Lost));
+    }
+
+    fn was_read(&mut self, cx: &mut Context, id: u64, key: Key, location: Location, data: Option<Bytes>) {
+        self.reading_bytes -= location.length;
+        let value =
+            data.as_ref().and_then(|data| frame::at(data, 0)).filter(|frame| frame.key == key).map(|frame| frame.value);
+        if value.is_none() && data.is_some() {
+            self.damaged(cx, key, location);
+        }
+        let Some(mut reading) = self.readings.remove(&id) else { return };
+        reading.values.extend(value);
+        reading.answers += 1;
+        if reading.answers < reading.keys.len() {
+            self.readings.insert(id, reading);
+        } else {
+            self.events.push_back(Event::Read(id, (reading.values.len() == reading.answers).then_some(reading.values)));
+        }
+    }
+
+    fn swept(&mut self, cx: &mut Context, segment: u64, data: &Bytes) {
+        self.sweeping = false;
+        let location = |frame: &frame::Frame| Location { segment, offset: frame.offset, length: frame.length };
+        let frames = frame::all(data);
+        if self.unread.as_mut().and_then(VecDeque::pop_front).is_some() {
+            return frames.iter().for_each(|frame| self.found(frame.key, frame.value.clone(), location(frame)));
+        }
+        let wanted: Vec<_> =
+            frames.iter().filter(|frame| self.index.get(&frame.key) == Some(&location(frame))).collect();
+        let Some(&Segment { wanted_bytes, .. }) = self.segments.get(&segment) else { return };
+        if wanted.iter().map(|frame| frame.length).sum::<u64>() < wanted_bytes {
+            let is_missing = |key: &Key| !wanted.iter().any(|frame| frame.key == *key);
+            let here = self.index.iter().filter(|(key, location)| location.segment == segment && is_missing(key));
+            for (key, location) in here.map(|(key, location)| (*key, *location)).collect::<Vec<_>>() {
+                self.damaged(cx, key, location);
+            }
+        }
+        if self.is_sparse(cx, segment) {
+            wanted.into_iter().for_each(|frame| self.put(frame.key, frame.value.clone()));
+        }
+    }
+
+    fn is_sparse(&self, cx: &Context, segment: u64) -> bool {
+        let Segment { bytes, wanted_bytes, .. } = self.segments[&segment];
+        let disk_is_tight = self.bytes() > cx.config.profile.disk / 4 * 3;
+        bytes - wanted_bytes.min(bytes) > if disk_is_tight { bytes / 8 } else { bytes / 2 }
+    }
+
+    /// Cleans up, looks for damage at a slow pace, and tries a failed disk again.
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.sweeping &= !std::mem::take(&mut self.sweep_failed);
+        if !self.is_ready() {
+            return;
+        }
+        let resting = cx.since(self.last_write) > cx.config.failure_timeout && self.batch.is_none();
+        self.open = self.open.filter(|&open| !(resting && self.is_sparse(cx, open)));
+        let busy = [self.open, self.batch.as_ref().map(|batch| batch.segment)];
+        self.segments.retain(|&number, segment| {
+            let keep = segment.wanted_bytes > 0 || busy.contains(&Some(number));
+            keep || (cx.disk(DiskOp::Delete(file_name(number))), false).1
+        });
+        if let Some((_, bytes)) = self.failure {
+            if resting && !self.steps.values().any(|step| matches!(step, Step::Probe)) {
+                let zeros = Bytes::from(vec![0; bytes.min(cx.config.segment_bytes) as usize]);
+                self.steps.insert(cx.disk(DiskOp::Append(PROBE_FILE.into(), vec![zeros])), Step::Probe);
+                cx.disk(DiskOp::Delete(PROBE_FILE.into()));
+                self.last_write = cx.now;
+            }
+        } else if !self.sweeping && !self.is_congested(cx) {
+            self.sweep_next(cx, &busy);
+        }
+    }
+
+    fn sweep_next(&mut self, cx: &mut Context, busy: &[Option<u64>]) {
+        let closed = self.segments.iter().filter(|(number, _)| !busy.contains(&Some(**number)));
+        let emptiest = closed.min_by_key(|(_, segment)| segment.wanted_bytes * 1024 / segment.bytes.max(1));
+        if let Some((&segment, _)) = emptiest.filter(|(segment, _)| self.is_sparse(cx, **segment)) {
+            self.sweep(cx, segment);
+        } else if cx.since(self.last_scrub.0) > 2 * cx.config.failure_timeout && self.batch.is_none() {
+            let next = self.segments.range(self.last_scrub.1 + 1..).chain(&self.segments).next();
+            if let Some((&segment, _)) = next {
+                self.last_scrub = (cx.now, segment);
+                self.sweep(cx, segment);
+            }
+        }
+    }
+}

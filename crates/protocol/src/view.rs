@@ -1,0 +1,139 @@
+//! Who is up, and who runs and holds each shard. The leader decides it, and every node has a copy.
+//!
+//! A view is advice. No promise rests on it: any node may compute any shard, and only what holders report from their
+//! disks saves a round. So it is not in the store, and a new leader simply starts from its own copy.
+
+use std::collections::BTreeMap;
+
+use seamline_model::Round;
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::Version;
+use crate::plan::{RunId, Shard, ShardId};
+use crate::{Address, JobId, JobState, Member};
+
+/// A node's place in [`View::members`].
+pub type Place = u32;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    pub runner: Option<Place>,
+    /// On distinct machines.
+    pub holders: Vec<Place>,
+    /// No copy reaches the last saved round, so the runner must make the log again.
+    pub lost: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub run: RunId,
+    /// Queued, running or paused. An ended job runs only to make lost results again.
+    pub state: JobState,
+    /// The first round of this run that is not saved.
+    pub frontier: Round,
+    /// How much of the ledger clients may see: what would outlast the loss of the store.
+    pub shown: Version,
+    /// Logs may be folded up to the rounds before this one.
+    pub foldable: Round,
+    /// The job ended a while ago, and only its results need be kept.
+    pub retired: bool,
+    /// The thousandths of the frontier round that are done.
+    pub progress: u16,
+}
+
+#[derive(Clone, Debug)]
+pub struct JobView {
+    pub standing: Standing,
+    /// By shard; none until the job starts.
+    pub slots: Vec<Slot>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Member(Place, Member),
+    Standing(Standing),
+    /// The slots of some consecutive shards. Slots are added in order.
+    Slots {
+        job: JobId,
+        first: Shard,
+        count: u32,
+        slot: Slot,
+    },
+    Remove(JobId),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct View {
+    pub members: Vec<Member>,
+    pub jobs: BTreeMap<JobId, JobView>,
+}
+
+impl View {
+    pub fn apply(&mut self, change: &Change) {
+        match change {
+            Change::Member(place, member) => match self.members.get_mut(*place as usize) {
+                Some(known) => known.clone_from(member),
+                None => self.members.push(member.clone()),
+            },
+            Change::Standing(standing) => match self.jobs.get_mut(&standing.run.job) {
+                Some(job) if job.standing.run == standing.run => job.standing.clone_from(standing),
+                _ => drop(self.jobs.insert(standing.run.job, JobView { standing: standing.clone(), slots: vec![] })),
+            },
+            Change::Slots { job, first, count, slot } => {
+                let end = *first as usize + *count as usize;
+                let Some(job) = self.jobs.get_mut(job).filter(|_| end <= 1 << 20) else { return };
+                job.slots.resize(job.slots.len().max(end), Slot::default());
+                job.slots[*first as usize..end].fill(slot.clone());
+            }
+            Change::Remove(job) => drop(self.jobs.remove(job)),
+        }
+    }
+
+    /// The changes that make this view from an empty one.
+    pub fn changes(&self) -> Vec<Change> {
+        let mut changes: Vec<_> =
+            (0..).zip(&self.members).map(|(at, member)| Change::Member(at, member.clone())).collect();
+        for (&job, view) in &self.jobs {
+            changes.push(Change::Standing(view.standing.clone()));
+            changes.extend(slot_changes(job, &[], &view.slots));
+        }
+        changes
+    }
+
+    pub fn place_of(&self, address: &Address) -> Option<Place> {
+        self.members.iter().position(|member| member.profile.address == *address).map(|place| place as Place)
+    }
+
+    pub fn run(&self, run: RunId) -> Option<&JobView> {
+        self.jobs.get(&run.job).filter(|job| job.standing.run == run)
+    }
+
+    pub fn slot(&self, id: ShardId) -> Option<&Slot> {
+        self.run(id.run)?.slots.get(id.shard as usize)
+    }
+
+    pub fn runner(&self, id: ShardId) -> Option<&Member> {
+        self.members.get(self.slot(id)?.runner? as usize)
+    }
+
+    /// A shard's holders, `me` first if it is one.
+    pub fn holders(&self, id: ShardId, me: &Address) -> Vec<&Address> {
+        let places = self.slot(id).map_or(&[][..], |slot| &slot.holders);
+        let members = places.iter().filter_map(|&place| self.members.get(place as usize));
+        let mut holders: Vec<_> = members.map(|member| &member.profile.address).collect();
+        holders.sort_by_key(|&address| address != me);
+        holders
+    }
+}
+
+/// The changes from one list of slots to another, with equal neighbours sharing one.
+pub fn slot_changes(job: JobId, old: &[Slot], new: &[Slot]) -> Vec<Change> {
+    let mut changes = Vec::new();
+    for (shard, new) in (0..).zip(new).filter(|&(shard, new)| old.get(shard as usize) != Some(new)) {
+        match changes.last_mut() {
+            Some(Change::Slots { first, count, slot, .. }) if *first + *count == shard && slot == new => *count += 1,
+            _ => changes.push(Change::Slots { job, first: shard, count: 1, slot: new.clone() }),
+        }
+    }
+    changes
+}

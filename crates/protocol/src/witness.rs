@@ -1,0 +1,104 @@
+//! A node's own copy of every ledger. It tells runners their directives and watchers their reports, and on disk it is
+//! the witness against a store that has lost its memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::JobId;
+use crate::codec::{decode, encode};
+use crate::ledger::{Delta, Ledger, Part, PartName, Version};
+use crate::message::LedgerReport;
+use crate::storage::{Key, Storage};
+
+#[derive(Default)]
+pub struct Witness {
+    pub ledgers: BTreeMap<JobId, Ledger>,
+    durable: BTreeMap<JobId, Version>,
+    /// Ledgers that are not all on disk.
+    unsaved: BTreeSet<JobId>,
+    /// Ledgers of which the leader has to be told.
+    pub changed: BTreeSet<JobId>,
+    /// What has been found on disk while starting.
+    found: BTreeMap<(JobId, u32), BTreeMap<PartName, Part>>,
+}
+
+impl Witness {
+    pub fn found(&mut self, job: JobId, nonce: u32, value: &[u8]) {
+        self.found.entry((job, nonce)).or_default().extend(decode::<Part>(value).map(|part| (part.name(), part)));
+    }
+
+    /// Puts together what was found.
+    pub fn start(&mut self, storage: &mut Storage) {
+        for ((job, nonce), parts) in std::mem::take(&mut self.found) {
+            let delta = Delta { job, nonce, parts: parts.into_values().collect() };
+            let mut ledger = Ledger::new(job, nonce);
+            ledger.apply(&delta);
+            if ledger.version().adds_to(&self.version(job)) {
+                self.apply(storage, &delta);
+            }
+        }
+    }
+
+    pub fn version(&self, job: JobId) -> Version {
+        self.ledgers.get(&job).map(Ledger::version).unwrap_or_default()
+    }
+
+    pub fn apply(&mut self, storage: &mut Storage, delta: &Delta) {
+        let job = delta.job;
+        let ledger = self.ledgers.entry(job).or_insert_with(|| Ledger::new(job, delta.nonce));
+        let before = ledger.version();
+        ledger.apply(delta);
+        let after = ledger.version();
+        if after.nonce != before.nonce || after.is_forgotten() != before.is_forgotten() {
+            let key = |part| Key::Ledger { job, nonce: before.nonce, part };
+            storage.remove_all(key(PartName::Header), key(PartName::Fate([u32::MAX; 6])));
+            self.durable.remove(&job);
+        }
+        // Even with nothing new, the leader evidently does not know what we have.
+        self.changed.insert(job);
+        self.save(storage, job);
+    }
+
+    pub fn lost(&mut self, job: JobId) {
+        self.durable.remove(&job);
+        self.unsaved.insert(job);
+        self.changed.insert(job);
+    }
+
+    /// Writes what the disk lacks of a ledger, and notes how much it has.
+    pub fn save(&mut self, storage: &mut Storage, job: JobId) {
+        let Some(ledger) = self.ledgers.get(&job) else { return };
+        let durable = self.durable.entry(job).or_insert(Version { nonce: ledger.nonce, ..Version::default() });
+        let (before, mut unbroken) = (*durable, true);
+        for part in ledger.since(&before).parts {
+            let key = Key::Ledger { job, nonce: ledger.nonce, part: part.name() };
+            if !storage.is_known(&key) {
+                storage.put(key, encode(&part));
+            }
+            unbroken &= storage.is_durable(&key);
+            match part.name() {
+                _ if !unbroken => {}
+                PartName::Header => durable.header = true,
+                PartName::Round(round) => durable.rounds = round + 1,
+                PartName::Fate(fate) => durable.fate = fate,
+            }
+        }
+        if *durable != before {
+            self.changed.insert(job);
+        }
+        if unbroken {
+            self.unsaved.remove(&job)
+        } else {
+            self.unsaved.insert(job)
+        };
+    }
+
+    pub fn tick(&mut self, storage: &mut Storage) {
+        if storage.error().is_none() {
+            self.unsaved.clone().into_iter().for_each(|job| self.save(storage, job));
+        }
+    }
+
+    pub fn report(&self, job: JobId) -> LedgerReport {
+        LedgerReport { job, known: self.version(job), durable: self.durable.get(&job).copied().unwrap_or_default() }
+    }
+}

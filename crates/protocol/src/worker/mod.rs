@@ -1,0 +1,296 @@
+//! The shards that a node runs, and the sharing of its threads and memory among them.
+
+mod cargo;
+mod run;
+mod runner;
+mod seams;
+mod shard;
+mod task;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use cargo::SPILL_PREFIX;
+use run::Run;
+use runner::{Runner, Wish};
+use seamline_model::Round;
+use task::Outcome;
+pub use task::{Finished, Task};
+
+use crate::context::Context;
+use crate::entry::{Border, Sealed};
+use crate::message::Load;
+use crate::plan::{RunId, Shard, ShardId, job_memory};
+use crate::programs::Programs;
+use crate::world::World;
+use crate::{Address, DiskReply, JobId, JobState, Output};
+
+/// A task that is with the driver.
+struct Out {
+    of: ShardId,
+    life: u64,
+    round: Round,
+    started: Duration,
+}
+
+/// How a node's memory is divided.
+struct Budget {
+    /// How many tasks may run at once.
+    lanes: usize,
+    /// What is left for tiles and for what is kept until it is saved.
+    room: u64,
+}
+
+#[derive(Default)]
+pub struct Worker {
+    runs: BTreeMap<JobId, Run>,
+    tasks: BTreeMap<u64, Out>,
+    /// Spills and recalls that are with the disk, and whether each is a spill.
+    moving: BTreeMap<u64, (ShardId, bool)>,
+    /// Why the last spill failed, and when.
+    spill_error: Option<(String, Duration)>,
+    /// Whether the leader would want to hear of our load.
+    pub changed: bool,
+}
+
+impl Worker {
+    fn run(&mut self, run: RunId) -> Option<&mut Run> {
+        self.runs.get_mut(&run.job).filter(|known| known.id == run)
+    }
+
+    fn with<T>(&mut self, id: ShardId, action: impl FnOnce(&mut Runner) -> T) -> Option<T> {
+        self.run(id.run)?.with(id.shard, action)
+    }
+
+    fn restart(&mut self, cx: &mut Context, world: &World, id: ShardId) {
+        if let Some(run) = self.run(id.run) {
+            run.start(cx, world, id.shard);
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    pub fn spill_error(&self) -> Option<&String> {
+        self.spill_error.as_ref().map(|(error, _)| error)
+    }
+
+    /// The bytes of tiles, borders and entries that are in memory and not out in tasks.
+    pub fn bytes(&self) -> u64 {
+        self.runs.values().map(|run| run.cargo_bytes + run.kept_bytes).sum()
+    }
+
+    /// Follows a change in a job's slots, frontier or ledger.
+    pub fn reconcile(&mut self, cx: &mut Context, world: &World, job: JobId) {
+        let ledger = world.ledger(job);
+        let view = ledger.and_then(|ledger| world.view.run(ledger.run()));
+        let slots = view.map_or(&[][..], |view| &view.slots);
+        let ended = ledger.is_none_or(|ledger| ledger.has_ended() && !ledger.is_rewound());
+        let is_mine =
+            |shard: Shard| slots.get(shard as usize).is_some_and(|slot| world.is_runner(slot) && (slot.lost || !ended));
+        let id = view.map(|view| view.standing.run);
+        if let Some(run) = self.runs.get_mut(&job) {
+            for shard in run.shards() {
+                if Some(run.id) == id && is_mine(shard) {
+                    run.with(shard, |runner| runner.reconcile(cx, world));
+                } else {
+                    run.stop(cx, shard);
+                }
+            }
+        }
+        self.runs.retain(|_, run| !run.rounds.is_empty());
+        let (Some(id), Some(header)) = (id, ledger.and_then(|ledger| ledger.header.as_ref())) else { return };
+        let served = self.runs.values().map(|run| run.served).min().unwrap_or_default();
+        for shard in (0..header.plan.shards).filter(|&shard| is_mine(shard)) {
+            let run = self.runs.entry(job).or_insert_with(|| Run::new(id, header.clone(), served));
+            if run.runner(shard).is_none() {
+                run.start(cx, world, shard);
+            }
+        }
+    }
+
+    pub fn hear(&mut self, of: ShardId, to: Shard, round: Round, borders: Vec<Border>) {
+        self.with(of.run.shard(to), |runner| {
+            if round >= runner.next {
+                runner.seams.hear(of.shard, round, borders);
+            }
+        });
+    }
+
+    pub fn want_borders(&mut self, cx: &mut Context, asker: &Address, of: ShardId, to: Shard, from: Round) {
+        self.with(of, |runner| runner.seams.repeat(cx, asker, of, to, from));
+    }
+
+    /// Answers a holder. A runner that has dropped what is needed starts again.
+    pub fn want_log(&mut self, cx: &mut Context, world: &World, holder: &Address, of: ShardId, from: Round) {
+        let given = self.with(of, |runner| runner.give_log(cx, world, holder, from));
+        if given == Some(false) {
+            self.restart(cx, world, of);
+        }
+    }
+
+    pub fn take_log(
+        &mut self,
+        cx: &mut Context,
+        world: &World,
+        holder: Address,
+        of: ShardId,
+        log: (Round, Vec<Sealed>, bool),
+    ) {
+        self.with(of, |runner| runner.take_log(cx, world, holder, log.0, log.1, log.2));
+    }
+
+    pub fn finished(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, finished: Finished) {
+        let Some(Out { of, life, round, started }) = self.tasks.remove(&finished.id) else { return };
+        let Some(run) = self.run(of.run) else { return };
+        let took = cx.since(started);
+        run.served += took;
+        if let Ok(Outcome::Advanced(_, awake)) = &finished.outcome {
+            run.note_speed(round, took, awake);
+        }
+        if run.runner(of.shard).is_none_or(|runner| runner.life != life) {
+            return;
+        }
+        match finished.outcome {
+            Ok(outcome) => {
+                let advanced = matches!(outcome, Outcome::Advanced(..));
+                run.with(of.shard, |runner| runner.finish(cx, world, outcome, took));
+                self.changed |= advanced && run.runner(of.shard).is_some_and(|runner| runner.tiles_left(round).0 == 0);
+            }
+            Err(error) => {
+                programs.fail(cx, of.run.job, error);
+                run.start(cx, world, of.shard);
+            }
+        }
+    }
+
+    pub fn disk_done(&mut self, cx: &mut Context, world: &World, op: u64, outcome: &Result<DiskReply, String>) {
+        let Some((of, is_spill)) = self.moving.remove(&op) else { return };
+        let data = outcome
+            .as_ref()
+            .ok()
+            .map(|reply| if let DiskReply::Data(data) = reply { data.clone() } else { Bytes::new() });
+        if is_spill {
+            self.spill_error = outcome.clone().err().map(|error| (error, cx.now));
+        }
+        if self.with(of, |runner| runner.cargo.disk_done(cx, op, data)) == Some(false) {
+            self.restart(cx, world, of);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, world: &World) {
+        self.spill_error.take_if(|(_, when)| cx.since(*when) > cx.config.failure_timeout);
+        for run in self.runs.values_mut() {
+            for shard in run.shards() {
+                if run.with(shard, |runner| runner.tick(cx, world)) == Some(false) {
+                    run.start(cx, world, shard);
+                }
+            }
+        }
+    }
+
+    pub fn loads(&self, cx: &Context, world: &World) -> Vec<(RunId, Load)> {
+        let threads = self.budget(cx).lanes as u32;
+        let load = |run: &Run| Some((run.id, run.load(world.view.run(run.id)?.standing.frontier, threads)));
+        self.runs.values().filter_map(load).collect()
+    }
+
+    fn budget(&self, cx: &Context) -> Budget {
+        let plans = || self.runs.values().map(|run| &run.header.plan);
+        let memory = job_memory(cx.config.profile.memory);
+        let memory = memory.saturating_sub(plans().map(|plan| plan.node_memory()).max().unwrap_or(0));
+        let shards: u64 = self.runs.values().map(|run| run.rounds.len() as u64 * run.header.plan.shard_memory()).sum();
+        let task = plans().map(|plan| plan.task_memory()).max().unwrap_or(0).max(1);
+        let lanes = (memory.saturating_sub(shards) / task).clamp(1, cx.config.profile.threads.max(1).into());
+        let workspace = plans().map(|plan| plan.outline.needs.workspace_bytes).max().unwrap_or(0);
+        Budget { lanes: lanes as usize, room: memory.saturating_sub(lanes * workspace) }
+    }
+
+    /// Starts as many tasks as there are threads and memory for. The job that has had the least goes first.
+    pub fn schedule(&mut self, cx: &mut Context, world: &World, programs: &mut Programs) {
+        let budget = self.budget(cx);
+        if self.bytes() > budget.room && self.spill(cx, &budget) {
+            return;
+        }
+        let mut jobs: Vec<(Duration, JobId)> = self.runs.iter().map(|(&job, run)| (run.served, job)).collect();
+        jobs.sort_unstable();
+        for (_, job) in jobs {
+            while self.tasks.len() + self.moving.len() < budget.lanes
+                && self.grant(cx, world, programs, job, &budget).is_some()
+            {}
+        }
+    }
+
+    /// Spills the shard that will be needed last, and says whether memory is worth waiting for.
+    fn spill(&mut self, cx: &mut Context, budget: &Budget) -> bool {
+        if self.spill_error.is_some() || self.moving.values().any(|&(_, is_spill)| is_spill) {
+            return true;
+        }
+        for run in self.runs.values_mut() {
+            let soon: Vec<Shard> = run.wishes.iter().take(budget.lanes).map(|&(.., shard)| shard).collect();
+            let idle =
+                |&shard: &Shard| !soon.contains(&shard) && run.runner(shard).is_some_and(|runner| runner.tasks == 0);
+            if let Some(shard) = run.resident.iter().rev().map(|&(_, shard)| shard).find(idle) {
+                let op = run.with(shard, |runner| runner.cargo.spill(cx));
+                self.moving.extend(op.map(|op| (op, (run.id.shard(shard), true))));
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Takes one step towards a job's most urgent wish, if that may be granted.
+    fn grant(
+        &mut self,
+        cx: &mut Context,
+        world: &World,
+        programs: &mut Programs,
+        job: JobId,
+        budget: &Budget,
+    ) -> Option<()> {
+        let kept_bytes: u64 = self.runs.values().map(|run| run.kept_bytes).sum();
+        let run = self.runs.get_mut(&job)?;
+        let standing = &world.view.run(run.id)?.standing;
+        let program = programs.get(cx, job, &run.header).filter(|_| standing.state == JobState::Running)?;
+        let recalled = |shard| self.moving.values().any(|&moving| moving == (run.id.shard(shard), false));
+        let &(round, wish, shard) = run.wishes.iter().find(|&&(.., shard)| !recalled(shard))?;
+        let of = run.id.shard(shard);
+        if wish == Wish::Begin {
+            let directive = directive_if_due(world, run, round, kept_bytes > budget.room / 2)?;
+            return run.with(shard, |runner| runner.begin(cx, world, directive));
+        }
+        if wish == Wish::Seal && run.with(shard, |runner| runner.seal_if_quiet(cx, world, &*program))? {
+            return Some(());
+        }
+        if !run.runner(shard)?.cargo.is_here() {
+            self.moving.insert(run.with(shard, |runner| runner.cargo.recall(cx))??, (of, false));
+            return Some(());
+        }
+        // Threads share a shard only when there are too few shards of this round to go round.
+        let rivals = run.wishes.iter().take(budget.lanes).take_while(|wish| wish.0 == round).count();
+        let (share, awake_max) = ((budget.lanes - self.tasks.len()).div_ceil(rivals.max(1)), run.awake_max(round));
+        let (work, life) = run.with(shard, |runner| (runner.work(cx, share, awake_max), runner.life))?;
+        let id = cx.new_id();
+        self.tasks.insert(id, Out { of, life, round, started: cx.now });
+        cx.outputs.push_back(Output::Run(Task { id, program, work }));
+        Some(())
+    }
+}
+
+/// The directive for a round, if the round may begin.
+fn directive_if_due(world: &World, run: &Run, round: Round, memory_is_short: bool) -> Option<Bytes> {
+    let (plan, ledger) = (&run.header.plan, world.ledger(run.id.job)?);
+    let frontier = world.view.run(run.id)?.standing.frontier;
+    // Alone, once every shard has done the frontier round its verdict is a moment away, and may end the job.
+    let verdict_is_near = plan.alone && run.rounds.first().is_some_and(|&(oldest, _)| oldest > frontier);
+    let window = if memory_is_short || verdict_is_near { 1 } else { plan.window };
+    if round >= frontier.saturating_add(window) || world.end(run.id.job).is_some_and(|end| round >= end) {
+        return None;
+    }
+    match round.checked_sub(plan.outline.lag) {
+        Some(source) => Some(ledger.rounds.get(source as usize)?.verdict.directive.clone()),
+        None => Some(Bytes::new()),
+    }
+}

@@ -1,0 +1,153 @@
+//! The shards of one job that a node runs: which is most urgent, how much memory they hold, how long they will take.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_model::Round;
+
+use super::runner::{Runner, Wish};
+use crate::context::Context;
+use crate::ledger::Header;
+use crate::message::{Load, Spare};
+use crate::plan::{RunId, Shard};
+use crate::world::World;
+
+/// A task stops taking further tiles after about this long.
+const TASK_TIME: Duration = Duration::from_millis(25);
+const SPARE_SHARDS: usize = 8;
+
+/// A runner as it was last entered in the run's indices and sums.
+#[derive(Default)]
+struct Account {
+    next: Round,
+    wish: Option<Wish>,
+    cargo_bytes: u64,
+    kept_bytes: u64,
+}
+
+/// Recent advancing: its seconds, the tiles asked and those awake. Older tasks count for less and less.
+#[derive(Clone, Copy, Default)]
+struct Speed {
+    seconds: f64,
+    asked: f64,
+    awake: f64,
+}
+
+pub struct Run {
+    pub id: RunId,
+    pub header: Arc<Header>,
+    runners: BTreeMap<Shard, (Runner, Account)>,
+    /// Oldest round first, so that work done ahead never holds up the frontier.
+    pub wishes: BTreeSet<(Round, Wish, Shard)>,
+    pub rounds: BTreeSet<(Round, Shard)>,
+    /// The shards whose tiles are in memory.
+    pub resident: BTreeSet<(Round, Shard)>,
+    pub cargo_bytes: u64,
+    pub kept_bytes: u64,
+    /// The thread time that it has had, for sharing the node between jobs.
+    pub served: Duration,
+    /// For round 0, round 1 and all later ones, which differ too much to share a guess.
+    speeds: [Speed; 3],
+}
+
+impl Run {
+    pub fn new(id: RunId, header: Arc<Header>, served: Duration) -> Run {
+        let (runners, wishes, rounds, resident, speeds) = Default::default();
+        Run { id, header, runners, wishes, rounds, resident, cargo_bytes: 0, kept_bytes: 0, served, speeds }
+    }
+
+    pub fn shards(&self) -> Vec<Shard> {
+        self.runners.keys().copied().collect()
+    }
+
+    pub fn runner(&self, shard: Shard) -> Option<&Runner> {
+        self.runners.get(&shard).map(|(runner, _)| runner)
+    }
+
+    /// Does something to a runner, and keeps the indices true.
+    pub fn with<T>(&mut self, shard: Shard, action: impl FnOnce(&mut Runner) -> T) -> Option<T> {
+        let (runner, old) = self.runners.get_mut(&shard)?;
+        let (tasks, was_here) = (runner.tasks, runner.cargo.tiles.len());
+        let result = action(runner);
+        let same_cargo = (tasks, was_here) == (runner.tasks, runner.cargo.tiles.len());
+        let cargo_bytes = if same_cargo { old.cargo_bytes } else { runner.cargo.bytes() };
+        let new = Account { next: runner.next, wish: runner.wish(), cargo_bytes, kept_bytes: runner.kept_bytes() };
+        let old = std::mem::take(old);
+        self.strike(shard, &old);
+        self.wishes.extend(new.wish.map(|wish| (new.next, wish, shard)));
+        self.rounds.insert((new.next, shard));
+        self.resident.extend((new.cargo_bytes > 0).then_some((new.next, shard)));
+        self.cargo_bytes += new.cargo_bytes;
+        self.kept_bytes += new.kept_bytes;
+        self.runners.get_mut(&shard)?.1 = new;
+        Some(result)
+    }
+
+    fn strike(&mut self, shard: Shard, account: &Account) {
+        if let Some(wish) = account.wish {
+            self.wishes.remove(&(account.next, wish, shard));
+        }
+        self.rounds.remove(&(account.next, shard));
+        self.resident.remove(&(account.next, shard));
+        self.cargo_bytes -= account.cargo_bytes;
+        self.kept_bytes -= account.kept_bytes;
+    }
+
+    /// Starts a shard from its log, whatever the node had of it.
+    pub fn start(&mut self, cx: &mut Context, world: &World, shard: Shard) {
+        self.stop(cx, shard);
+        let runner = Runner::new(cx, world, self.id.shard(shard), self.header.plan);
+        self.runners.insert(shard, (runner, Account::default()));
+        self.with(shard, |_| ());
+    }
+
+    pub fn stop(&mut self, cx: &mut Context, shard: Shard) {
+        if let Some((mut runner, account)) = self.runners.remove(&shard) {
+            runner.cargo.discard_file(cx);
+            self.strike(shard, &account);
+        }
+    }
+
+    pub fn note_speed(&mut self, round: Round, took: Duration, awake: &[bool]) {
+        let speed = &mut self.speeds[round.min(2) as usize];
+        let keep = 1.0 - 1.0 / 32.0;
+        speed.seconds = speed.seconds * keep + took.as_secs_f64();
+        speed.asked = speed.asked * keep + awake.len() as f64;
+        speed.awake = speed.awake * keep + awake.iter().filter(|&&awake| awake).count() as f64;
+    }
+
+    /// The speed in a round, or failing that in the one before.
+    fn speed(&self, round: Round) -> Option<&Speed> {
+        self.speeds[..=round.min(2) as usize].iter().rev().find(|speed| speed.asked > 0.0)
+    }
+
+    /// How many awake tiles make a task.
+    pub fn awake_max(&self, round: Round) -> usize {
+        let speed = self.speeds[round.min(2) as usize];
+        ((TASK_TIME.as_secs_f64() * speed.awake / speed.seconds.max(1e-6)) as usize).max(1)
+    }
+
+    pub fn load(&self, frontier: Round, threads: u32) -> Load {
+        let speed = self.speed(frontier);
+        let per_tile = Duration::from_secs_f64(speed.map_or(0.0, |speed| speed.seconds / speed.asked)) / threads;
+        let paces: Vec<Duration> = self.runners.values().filter_map(|(runner, _)| runner.pace()).collect();
+        let usual_pace = paces.iter().sum::<Duration>() / paces.len().max(1) as u32;
+        let busy = speed.filter(|speed| speed.awake >= 1.0);
+        let tile_time = busy.map(|speed| Duration::from_secs_f64(speed.seconds / speed.awake) / threads);
+        let mut load = Load { frontier, tile_time, ..Load::default() };
+        for (&shard, (runner, _)) in &self.runners {
+            let (left, all) = runner.tiles_left(frontier);
+            let pace = runner.pace().unwrap_or(usual_pace) / threads;
+            load.spare.push(Spare { shard, left: per_tile * left, redo: per_tile * all + runner.replay, pace });
+            load.tiles_done += all - left;
+            load.backlog += per_tile * left;
+            load.pace += pace;
+        }
+        load.spare.sort_by_key(|spare| {
+            std::cmp::Reverse((spare.left.as_nanos() * 8 / spare.redo.as_nanos().max(1), spare.shard))
+        });
+        load.spare.truncate(SPARE_SHARDS);
+        load
+    }
+}

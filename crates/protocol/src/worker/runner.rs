@@ -1,0 +1,337 @@
+//! One shard on the node that runs it.
+//!
+//! ```text
+//! Loading -> Restoring -> Resting -> Advancing -> Listening -> Sealing
+//!                            ^____________________________________|
+//! ```
+//!
+//! Neighbours are told a round's borders as soon as its tiles have advanced, before anything is durable: a lost record
+//! is made again bit for bit. The round's entry goes to the holders once the neighbours' borders have come.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::{Program, Round};
+
+use super::cargo::Cargo;
+use super::seams::Seams;
+use super::shard::{self, Books, Happened, Index, Layout};
+use super::task::{Outcome, Work};
+use crate::context::{Context, Retry};
+use crate::entry::{self, Sealed};
+use crate::holder::LOG_ANSWER_BYTES;
+use crate::message::{Message, Role};
+use crate::plan::{Plan, ShardId};
+use crate::world::World;
+use crate::{Address, Bug};
+
+enum Stage {
+    /// Getting the log from the holders. These have given all that they have.
+    Loading(Retry, BTreeSet<Address>),
+    Restoring,
+    Resting,
+    /// The tiles still to be asked.
+    Advancing(VecDeque<Index>),
+    Listening,
+    Sealing,
+}
+
+/// What a runner wants a thread for. Within a round, the earlier goes first: it holds up more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wish {
+    Seal,
+    Restore,
+    Continue,
+    Begin,
+}
+
+pub struct Runner {
+    id: ShardId,
+    plan: Plan,
+    /// Tells this runner's tasks from those of an earlier one of the same shard.
+    pub life: u64,
+    born: Duration,
+    stage: Stage,
+    /// The round being worked on.
+    pub next: Round,
+    pub tasks: u32,
+    /// The tiles that are out in tasks.
+    lent: u32,
+    layout: Option<Arc<Layout>>,
+    pub cargo: Cargo,
+    books: Books,
+    directive: Bytes,
+    awake: Vec<Index>,
+    pub seams: Seams,
+    /// Entries that holders may still need from us.
+    kept: BTreeMap<Round, Sealed>,
+    /// The time spent on this round and the two before.
+    spent: [Duration; 3],
+    /// The time spent since the last snapshot, which another node would have to spend again.
+    pub replay: Duration,
+}
+
+impl Runner {
+    pub fn new(cx: &mut Context, world: &World, id: ShardId, plan: Plan) -> Runner {
+        let mut runner = Runner {
+            id,
+            plan,
+            life: cx.new_id(),
+            born: cx.now,
+            stage: Stage::Loading(Retry::default(), BTreeSet::new()),
+            next: 0,
+            tasks: 0,
+            lent: 0,
+            layout: None,
+            cargo: Cargo::default(),
+            books: Books::default(),
+            directive: Bytes::new(),
+            awake: Vec::new(),
+            seams: Seams::default(),
+            kept: BTreeMap::new(),
+            spent: Default::default(),
+            replay: Duration::ZERO,
+        };
+        runner.load(cx, world, false);
+        runner
+    }
+
+    fn frontier(&self, world: &World) -> Round {
+        world.view.run(self.id.run).map_or(0, |view| view.standing.frontier)
+    }
+
+    fn is_lost(&self, world: &World) -> bool {
+        world.view.slot(self.id).is_some_and(|slot| slot.lost)
+    }
+
+    /// Asks for more of the log, until it reaches the last saved round or it is known that no copy does.
+    fn load(&mut self, cx: &mut Context, world: &World, more: bool) {
+        let (frontier, lost) = (self.frontier(world), self.is_lost(world));
+        let Stage::Loading(retry, exhausted) = &mut self.stage else { return };
+        let holders = world.view.holders(self.id, cx.address());
+        let untried: Vec<&Address> = holders.iter().copied().filter(|&holder| !exhausted.contains(holder)).collect();
+        if !more && (self.next >= frontier || (lost && untried.is_empty())) {
+            self.stage = Stage::Restoring;
+        } else if retry.is_due(cx)
+            && let Some(source) = retry.source(cx, if untried.is_empty() { &holders } else { &untried })
+        {
+            cx.send(&source, Message::WantLog { of: self.id, from: self.next, asker: Role::Runner });
+        }
+    }
+
+    pub fn take_log(
+        &mut self,
+        cx: &mut Context,
+        world: &World,
+        holder: Address,
+        from: Round,
+        entries: Vec<Sealed>,
+        more: bool,
+    ) {
+        let Stage::Loading(retry, exhausted) = &mut self.stage else { return };
+        if from != self.next {
+            return;
+        }
+        for entry in entries {
+            if entry::follows(&entry.head, self.next) {
+                if entry.head.kind.is_folded() {
+                    self.kept.clear();
+                }
+                self.next = entry.head.round.saturating_add(1);
+                self.kept.insert(entry.head.round, entry);
+            }
+        }
+        if more {
+            retry.hurry();
+        } else if exhausted.insert(holder) {
+            retry.pass();
+        }
+        self.load(cx, world, more);
+    }
+
+    /// Answers a holder that has missed entries, and says whether that was possible.
+    pub fn give_log(&self, cx: &mut Context, world: &World, holder: &Address, from: Round) -> bool {
+        if self.layout.is_none() || from >= self.next {
+            return true;
+        }
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let mut rest = self.kept.range(from..).map(|(_, entry)| entry).peekable();
+        if !rest.peek().is_some_and(|first| entry::follows(&first.head, from)) {
+            return from < self.frontier(world) && !self.is_lost(world);
+        }
+        while let Some(entry) = rest.next_if(|_| bytes < LOG_ANSWER_BYTES) {
+            bytes += entry.bytes.len() as u64;
+            entries.push(entry.clone());
+        }
+        cx.send(holder, Message::Log { of: self.id, from, asker: Role::Holder, entries, more: rest.peek().is_some() });
+        true
+    }
+
+    /// Follows a change in the job's slots or frontier.
+    pub fn reconcile(&mut self, cx: &mut Context, world: &World) {
+        if self.layout.is_none() {
+            return self.load(cx, world, false);
+        }
+        if !self.is_lost(world) {
+            let frontier = self.frontier(world);
+            self.seams.forget_before(frontier);
+            self.kept = self.kept.split_off(&frontier);
+        }
+        self.seams.follow(cx, world, self.id, self.next);
+    }
+
+    /// Repeats what is overdue, and says whether the runner is still of use: the log may have overtaken it.
+    pub fn tick(&mut self, cx: &mut Context, world: &World) -> bool {
+        match self.stage {
+            Stage::Loading(..) => self.load(cx, world, false),
+            Stage::Listening => self.seams.ask(cx, world, self.id, self.next, false),
+            _ => {}
+        }
+        let overtaken = self.layout.is_some() && self.next < self.frontier(world) && !self.is_lost(world);
+        !overtaken || cx.since(self.born) < cx.config.heartbeat
+    }
+
+    pub fn wish(&self) -> Option<Wish> {
+        match &self.stage {
+            Stage::Restoring if self.tasks == 0 => Some(Wish::Restore),
+            Stage::Resting => Some(Wish::Begin),
+            Stage::Advancing(queue) if !queue.is_empty() => Some(Wish::Continue),
+            Stage::Listening if self.seams.has_heard(self.next) => Some(Wish::Seal),
+            _ => None,
+        }
+    }
+
+    pub fn kept_bytes(&self) -> u64 {
+        self.kept.values().map(|entry| entry.bytes.len() as u64).sum::<u64>() + self.seams.bytes
+    }
+
+    /// How many tiles have yet to be asked in a round, and how many are asked in all.
+    pub fn tiles_left(&self, round: Round) -> (u32, u32) {
+        let all = self.plan.tiles(self.id.shard).len() as u32;
+        match &self.stage {
+            _ if self.next > round => (0, all),
+            Stage::Resting if self.next == round => (self.books.restless.len() as u32, all),
+            Stage::Advancing(queue) if self.next == round => (queue.len() as u32 + self.lent, all),
+            Stage::Listening | Stage::Sealing if self.next == round => (0, all),
+            _ => (all, all),
+        }
+    }
+
+    /// The time that a round takes. The lesser of two, so that a freeze does not pass for slowness.
+    pub fn pace(&self) -> Option<Duration> {
+        Some(self.spent[1].min(self.spent[2])).filter(|_| !self.spent[2].is_zero())
+    }
+
+    /// Begins the next round. If no tile has to be asked, that is all there is to it.
+    pub fn begin(&mut self, cx: &mut Context, world: &World, directive: Bytes) {
+        let all = self.plan.tiles(self.id.shard).len() as u32;
+        let restless = std::mem::take(&mut self.books.restless);
+        self.stage = Stage::Advancing(if directive == self.directive { restless.into() } else { (0..all).collect() });
+        self.directive = directive;
+        self.tell_if_advanced(cx, world);
+    }
+
+    /// Seals a round in which nothing happened, which needs neither a thread nor the tiles.
+    pub fn seal_if_quiet(&mut self, cx: &mut Context, world: &World, program: &dyn Program) -> bool {
+        let Some(layout) = self.layout.clone() else { return false };
+        let quiet = self.awake.is_empty() && self.seams.is_quiet(self.next);
+        if !quiet || self.books.saves_states(&layout, self.next) {
+            return false;
+        }
+        let happened = self.happened();
+        let entry = shard::seal(program, &layout, &mut [], &mut self.books, happened);
+        self.sealed(cx, world, entry);
+        true
+    }
+
+    fn happened(&mut self) -> Happened {
+        let (awake, heard) = (std::mem::take(&mut self.awake), self.seams.take(self.next));
+        Happened { round: self.next, directive: self.directive.clone(), awake, heard }
+    }
+
+    /// The work for its wish: a `share`th of the tiles still to be asked, if that is what it is.
+    pub fn work(&mut self, cx: &mut Context, share: usize, awake_max: usize) -> Work {
+        self.tasks += 1;
+        self.cargo.discard_file(cx);
+        let Some(layout) = self.layout.clone() else {
+            let (log, stale) = (self.kept.values().cloned().collect(), cx.has_bug(Bug::StaleMultiplier));
+            return Work::Restore { plan: self.plan, shard: self.id.shard, log, stale };
+        };
+        let Stage::Advancing(queue) = &mut self.stage else {
+            self.stage = Stage::Sealing;
+            let (tiles, books) = (std::mem::take(&mut self.cargo.tiles), std::mem::take(&mut self.books));
+            return Work::Seal { layout, tiles, books, happened: self.happened() };
+        };
+        let indices = queue.drain(..queue.len().div_ceil(share));
+        let tiles: Vec<_> = indices.map(|at| (at, std::mem::take(&mut self.cargo.tiles[at as usize]))).collect();
+        self.lent += tiles.len() as u32;
+        let first = self.plan.tiles(self.id.shard).start;
+        Work::Advance { first, round: self.next, directive: self.directive.clone(), tiles, awake_max }
+    }
+
+    pub fn finish(&mut self, cx: &mut Context, world: &World, outcome: Outcome, took: Duration) {
+        self.tasks -= 1;
+        match outcome {
+            Outcome::Restored(layout, restored) => {
+                self.seams.open(layout.seams());
+                for (round, borders) in restored.told {
+                    self.seams.tell(cx, self.id, &self.plan, round, borders);
+                }
+                (self.layout, self.cargo.tiles, self.books) = (Some(layout), restored.tiles, restored.books);
+                (self.stage, self.replay, self.born) = (Stage::Resting, took, cx.now);
+                self.reconcile(cx, world);
+            }
+            Outcome::Advanced(tiles, awake) => {
+                let Stage::Advancing(queue) = &mut self.stage else { return };
+                self.lent -= tiles.len() as u32;
+                self.spent[0] += took;
+                for (at, (index, tile)) in tiles.into_iter().enumerate().rev() {
+                    self.cargo.tiles[index as usize] = tile;
+                    match awake.get(at) {
+                        Some(true) => self.awake.push(index),
+                        Some(false) => {}
+                        None => queue.push_front(index),
+                    }
+                }
+                self.tell_if_advanced(cx, world);
+            }
+            Outcome::Sealed(tiles, books, entry) => {
+                (self.cargo.tiles, self.books) = (tiles, books);
+                self.spent[0] += took;
+                self.sealed(cx, world, entry);
+            }
+        }
+    }
+
+    fn tell_if_advanced(&mut self, cx: &mut Context, world: &World) {
+        let (Stage::Advancing(queue), Some(layout)) = (&self.stage, &self.layout) else { return };
+        if !queue.is_empty() || self.tasks > 0 {
+            return;
+        }
+        self.awake.sort_unstable();
+        let written = self.awake.iter().map(|&index| layout.told(index, &self.cargo.tiles[index as usize]));
+        let borders = written.flat_map(|written| written.told().collect::<Vec<_>>()).collect();
+        self.seams.tell(cx, self.id, &self.plan, self.next, borders);
+        self.stage = Stage::Listening;
+        if self.next < self.frontier(world) {
+            self.seams.ask(cx, world, self.id, self.next, true);
+        }
+    }
+
+    fn sealed(&mut self, cx: &mut Context, world: &World, entry: Sealed) {
+        for holder in world.view.holders(self.id, cx.address()) {
+            cx.send(holder, Message::Entry { of: self.id, entry: entry.clone() });
+        }
+        let plain = entry.head.kind == entry::Kind::Plain;
+        self.replay = if plain { self.replay + self.spent[0] } else { Duration::ZERO };
+        self.spent = [Duration::ZERO, self.spent[0].max(Duration::from_nanos(1)), self.spent[1]];
+        // A node that is alone hands the entry to itself, which cannot fail short of the disk's failing.
+        if !self.plan.alone {
+            self.kept.insert(self.next, entry);
+        }
+        self.next += 1;
+        self.stage = Stage::Resting;
+    }
+}

@@ -1,0 +1,40 @@
+//! What a node believes about the cluster and its jobs.
+
+use seamline_model::Round;
+
+use crate::JobId;
+use crate::ledger::Ledger;
+use crate::plan::Plan;
+use crate::view::{Place, Slot, View};
+use crate::witness::Witness;
+
+#[derive(Default)]
+pub struct World {
+    pub view: View,
+    /// This node's place in the view.
+    pub me: Option<Place>,
+    pub witness: Witness,
+}
+
+impl World {
+    pub fn ledger(&self, job: JobId) -> Option<&Ledger> {
+        self.witness.ledgers.get(&job)
+    }
+
+    pub fn plan(&self, job: JobId) -> Option<&Plan> {
+        Some(&self.ledger(job)?.header.as_ref()?.plan)
+    }
+
+    /// The first round that an ended job does not have.
+    pub fn end(&self, job: JobId) -> Option<Round> {
+        self.ledger(job).filter(|ledger| ledger.has_ended()).map(Ledger::len)
+    }
+
+    pub fn is_holder(&self, slot: &Slot) -> bool {
+        self.me.is_some_and(|me| slot.holders.contains(&me))
+    }
+
+    pub fn is_runner(&self, slot: &Slot) -> bool {
+        self.me.is_some() && slot.runner == self.me
+    }
+}

@@ -15,7 +15,6 @@ KINDS = {
     "mosaic": lambda rng: scenes.aerial(rng, (SIZE, SIZE), noise=None),
     "all hot": lambda rng: scenes.aerial(rng, (SIZE, SIZE), noise=24),
     "logits": lambda rng: scenes.SQUARES["logits"](rng, SIZE),
-    "cloud": lambda rng: scenes.SQUARES["cloud"](rng, SIZE),
 }
 
 

@@ -63,11 +63,9 @@ def test_a_job_cut_short_is_certified_too(tmp_path, name, rounds):
     assert job.done["status"] != "round_limit" or job.done["round"] == rounds
 
 
-@pytest.mark.parametrize("name", ["hot-t64", "logits-t64", "tree-t64", "full-table-t64", "most-labels"])
+@pytest.mark.parametrize("name", ["hot", "hot-spot", "runner-up", "cloud-decoy", "logits", "two-scales", "tree", "full-table"])
 def test_the_bound_holds_for_all_labels_when_few_are_in_play(tmp_path, name):
-    scene = scenes.make(name, 1)
-    corner = scenes.Scene(scene.scores[:67, :71], scene.right[:67, :70], scene.down[:66, :71], scene.penalty)
-    jobs.label(corner.write(tmp_path), "--tile", 32, certify=True)
+    jobs.label(scenes.SQUARES[name](np.random.default_rng(1), 71).write(tmp_path), "--tile", 32, certify=True)
 
 
 def test_the_checker_rejects_a_bound_that_is_not_proved(tmp_path):

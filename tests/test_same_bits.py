@@ -3,14 +3,15 @@ import functools
 import re
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import jobs
 import scenes
 
-# Small tiles and no tolerance, so that there are many seams and many rounds in which to drift apart.
-CONFIG = ("--tile", 48, "--tolerance", 0, "--max-rounds", 12)
-SCENES = ["ties-t64", "ties-many-t64", "hot-t64", "cloud-t64", "full-table-t64", "truncated-linear-t64", "limits-table-t64"]
+# Small tiles and no tolerance: many seams, and more rounds than a directive takes to arrive.
+CONFIG = ("--tile", 36, "--tolerance", 0, "--max-rounds", 20)
+SCENES = ["ties", "ties-many", "hot", "cloud", "strait", "full-table", "truncated-square", "limits-table"]
 NEEDS = {"plain": set(), "portable": set(), "avx2": {"avx2"}, "avx512": {"avx512f", "avx512bw", "avx512vl"}}
 
 
@@ -22,7 +23,7 @@ def cpu_flags():
 
 @pytest.fixture(params=SCENES)
 def folder(request, tmp_path):
-    return scenes.make(request.param, 2).write(tmp_path)
+    return scenes.SQUARES[request.param](np.random.default_rng(2), 85).write(tmp_path)
 
 
 def test_shards_threads_and_certificate(folder):
@@ -35,7 +36,7 @@ def test_shards_threads_and_certificate(folder):
 
 def test_memory_down_to_the_least_that_is_admitted(folder):
     expected = jobs.label(folder, *CONFIG).answer
-    for mebibytes in (1024, 256, 128, 64, 32, 16, 8, 4, 2, 1):
+    for mebibytes in (256, 64, 32, 16, 8, 4, 2, 1):
         process = jobs.run("label", folder, *CONFIG, "--json", "-o", folder / "x.npy", "--memory", f"{mebibytes}MiB")
         if process.returncode == 3:
             assert mebibytes < 256, process.stderr

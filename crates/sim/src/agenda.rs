@@ -36,6 +36,11 @@ impl<E> Agenda<E> {
         self.now
     }
 
+    /// How many events there have been, or are due.
+    pub fn events(&self) -> u64 {
+        self.added
+    }
+
     /// Adds an event at a time, or now if that has passed.
     pub fn at(&mut self, time: Micros, event: E) {
         self.added += 1;

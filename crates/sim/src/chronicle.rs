@@ -6,7 +6,7 @@ use std::fmt;
 use crate::agenda::{Micros, SECOND};
 
 /// The longest line of a trace.
-const LINE_MAX: usize = 400;
+const LINE_MAX: usize = 600;
 
 /// How much of a run is printed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

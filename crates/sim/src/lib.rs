@@ -39,5 +39,5 @@ pub use chronicle::{Detail, Reached};
 pub use cluster::Tamper;
 pub use faults::Fault;
 pub use referee::{Promise, Violation};
-pub use run::run;
+pub use run::{Passed, run};
 pub use sweep::Sweep;

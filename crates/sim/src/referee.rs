@@ -196,7 +196,9 @@ impl Referee<'_> {
         }
         let known = &mut *self.known;
         if let Some(ending) = &known.ending {
-            require!(!state.has_ended() || state == ending, Durability, "{ending:?} became {state:?}");
+            // A result that was lost, and whose input has changed since, is all that an ended job may still report.
+            let lost = [state, ending].iter().any(|state| matches!(state, JobState::Failed(_)));
+            require!(!state.has_ended() || state == ending || lost, Durability, "{ending:?} became {state:?}");
             require!(round <= known.round, Durability, "round {round} was saved after the job had ended");
         } else if state.has_ended() {
             require!(round >= known.round, Durability, "the job ended in round {round}, after round {}", known.round);

@@ -21,15 +21,24 @@ const SCRUB: Micros = 10 * SECOND;
 /// What a node or the store may keep when there is no job.
 const IDLE_DISK_BYTES: u64 = 4 << 10;
 
-/// Runs a seed, and gives what it reached.
-pub fn run(seed: u64, detail: Detail, tamper: Option<Tamper>) -> Result<Reached, Violation> {
+/// A run that kept every promise.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Passed {
+    /// What it reached.
+    pub reached: Reached,
+    /// How many events it had.
+    pub events: u64,
+}
+
+/// Runs a seed.
+pub fn run(seed: u64, detail: Detail, tamper: Option<Tamper>) -> Result<Passed, Violation> {
     let course = || {
         let mut world = World::new(seed, detail, tamper);
         let outcome = world.live();
         if let Err(violation) = &outcome {
             world.cluster.tell(format_args!("VIOLATION {violation}"));
         }
-        outcome.map(|()| world.cluster.chronicle.reached)
+        outcome.map(|()| Passed { events: world.cluster.events(), reached: world.cluster.chronicle.reached })
     };
     catch_unwind(AssertUnwindSafe(course)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());

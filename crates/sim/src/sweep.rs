@@ -9,7 +9,7 @@ use std::thread;
 use crate::chronicle::Detail;
 use crate::cluster::Tamper;
 use crate::referee::Violation;
-use crate::run::run;
+use crate::run::{Passed, run};
 
 /// How many failures are spelt out.
 const FAILURES_SHOWN: usize = 30;
@@ -19,7 +19,9 @@ const FAILURES_SHOWN: usize = 30;
 pub struct Sweep {
     /// How many passed.
     pub passed: u64,
-    /// Those that did not.
+    /// The events in those.
+    pub events: u64,
+    /// Those that did not pass.
     pub failures: BTreeMap<u64, Violation>,
     /// How many of those that passed reached each fault and each way of recovering.
     pub reached: BTreeMap<String, u64>,
@@ -39,7 +41,8 @@ impl Sweep {
                 let outcome = run(seed, Detail::Silent, tamper.clone());
                 let sweep = &mut lock().1;
                 match outcome {
-                    Ok(reached) => {
+                    Ok(Passed { reached, events }) => {
+sweep.events += events;
                         sweep.passed += 1;
                         reached.into_iter().for_each(|what| *sweep.reached.entry(what).or_default() += 1);
                     }
@@ -62,6 +65,6 @@ impl fmt::Display for Sweep {
         if let Some(seed) = self.failures.keys().next() {
             writeln!(f, "Replay one with: cargo run -p seamline-sim -- replay {seed}")?;
         }
-        write!(f, "{} seeds kept every promise, and {} did not", self.passed, self.failures.len())
+        write!(f, "{} seeds kept every promise through {} events, and {} did not", self.passed, self.events, self.failures.len())
     }
 }

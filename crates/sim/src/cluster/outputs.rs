@@ -1,0 +1,167 @@
+//! What becomes of each thing that a node asks for: packets, tasks, and operations on its disk and the store.
+
+use bytes::Bytes;
+use seamline_protocol::{Address, DiskOp, Input, Lane, Output, Packet, StoreOp, StoreReply};
+
+use super::{Cluster, Deed, Event, Local, Notice, STORE};
+use crate::agenda::{MILLI, Micros};
+use crate::chronicle::Detail;
+use crate::host::Host;
+use crate::store::Health;
+
+impl<A> Cluster<A> {
+    pub(super) fn perform(&mut self, host: usize, output: Output) {
+        let now = self.now();
+        match output {
+            Output::Send { to, lane, packet } => self.send(host, &to, lane, packet),
+            Output::Reply(ticket, reply) => {
+                if !self.process(host).tickets.remove(&ticket) {
+                    return self.breach(host, format_args!("an answer that nobody waits for: {reply:?}"));
+                }
+                self.notices.extend([Notice::Reply(ticket, Box::new(reply)), Notice::Did(host, Deed::Answered)]);
+            }
+            Output::Open(job, spec) => {
+                let Some(source) = self.sources.get(&spec) else { return self.breach(host, "a spec was garbled") };
+                let opened = Input::Opened(job, self.hosts[host].mount.open(source));
+                let delay = self.dice.scale(100..=20 * MILLI);
+                self.schedule(host, now + delay, Local::Input(opened));
+            }
+            Output::Run(task) => {
+                let finished = task.run();
+                let Host { mount, hardware, load, config, .. } = &mut self.hosts[host];
+                let (length, threads) =
+                    (1 + mount.take_spent() * hardware.slowness_percent / 100, config.profile.threads);
+                load.computing += length;
+                self.trace(format_args!("n{host} runs a task of {length} us"));
+                let process = self.process(host);
+                process.tasks += 1;
+                let (tasks, stolen) = (process.tasks, process.stolen);
+                self.schedule(host, now + length, Local::Finish { finished, stolen });
+                if tasks > threads {
+                    self.breach(host, format_args!("{tasks} tasks on {threads} threads"));
+                }
+            }
+            Output::Disk(number, op) => {
+                let length = self.disk_time(host, &op);
+                let process = self.process(host);
+                process.disk_free_at = process.disk_free_at.max(now) + length;
+                let time = process.disk_free_at;
+                self.schedule(host, time, Local::Disk(number, op));
+            }
+            Output::Store(number, op) => self.use_store(host, number, op),
+            Output::Log(line) => self.tell(format_args!("n{host}: {line}")),
+        }
+    }
+
+    fn send(&mut self, from: usize, to: &Address, lane: Lane, packet: Bytes) {
+        let (now, bytes) = (self.now(), packet.len() as u64);
+        let Some(&to) = self.numbers.get(to).filter(|&&to| to != from && packet.len() <= Packet::BYTES_MAX) else {
+            return self.breach(from, format_args!("a packet of {bytes} bytes for {to}"));
+        };
+        let load = &mut self.hosts[from].load;
+        load.sent_bytes += bytes;
+        match lane {
+            Lane::Control => load.control_bytes += bytes,
+            Lane::Bulk => self.notices.push_back(Notice::Did(from, Deed::Sent)),
+        }
+        for time in self.network.send(now, from, to, lane, bytes).into_iter().flatten() {
+            self.agenda.at(time, Event::Arrival { from, to, lane, packet: packet.clone() });
+        }
+    }
+
+    pub(super) fn receive(&mut self, from: usize, to: usize, lane: Lane, packet: Bytes) {
+        if self.hosts[to].process.is_none() || !self.network.carries(from, to) {
+            return;
+        }
+        if lane == Lane::Control {
+            let load = &mut self.hosts[to].load;
+            load.control_packets += 1;
+            load.control_bytes += packet.len() as u64;
+        }
+        let garbled = self.network.garble(&packet);
+        match Packet::decode(garbled.clone().unwrap_or(packet)) {
+            Ok(packet) => {
+                self.trace(format_args!("n{to} <- n{from} {packet:?}"));
+                self.give(to, Input::Packet(packet));
+            }
+            Err(_) if garbled.is_some() => self.chronicle.reach("a garbled packet is refused"),
+            Err(error) => self.breach(from, format_args!("a packet that its peer cannot read: {error}")),
+        }
+    }
+
+    fn disk_time(&mut self, host: usize, op: &DiskOp) -> Micros {
+        let hardware = self.hosts[host].hardware;
+        let moving = |bytes: u64| 10 + bytes.saturating_mul(1_000_000) / hardware.disk_bytes_per_second;
+        match op {
+            DiskOp::Sync(_) => self.dice.among(hardware.sync / 4..=hardware.sync),
+            DiskOp::Append(_, pieces) => moving(pieces.iter().map(|piece| piece.len() as u64).sum()),
+            DiskOp::Read { length, .. } => moving((*length).min(self.hosts[host].disk.used())),
+            DiskOp::List | DiskOp::Delete(_) => moving(0),
+        }
+    }
+
+    pub(super) fn use_disk(&mut self, host: usize, number: u64, op: DiskOp) {
+        let deed = match &op {
+            DiskOp::Append(file, _) => Some((Deed::Appended, file)),
+            DiskOp::Sync(file) => Some((Deed::Synced, file)),
+            DiskOp::Delete(file) => Some((Deed::Deleted, file)),
+            DiskOp::List | DiskOp::Read { .. } => None,
+        };
+        match deed {
+            Some((deed, file)) => {
+                self.trace(format_args!("n{host} {deed:?} {file}"));
+                self.hosts[host].load.syncs += u64::from(deed == Deed::Synced);
+                self.notices.push_back(Notice::Did(host, deed));
+            }
+            None => self.trace(format_args!("n{host} {op:?}")),
+        }
+        let outcome = self.hosts[host].disk.apply(op, &mut self.dice);
+        if outcome.is_err() {
+            self.chronicle.reach("a disk operation fails");
+        }
+        self.give(host, Input::Disk(number, outcome));
+    }
+
+    fn use_store(&mut self, host: usize, number: u64, op: StoreOp) {
+        if let Err(excess) = self.store.admit(&op) {
+            return self.breach(host, excess);
+        }
+        if matches!(op, StoreOp::Swap { .. }) {
+            self.notices.push_back(Notice::Did(host, Deed::Proposed));
+        }
+        let (now, life) = (self.now(), self.process(host).life);
+        let fate =
+            self.store.fate(self.network.carries(host, STORE), self.network.carries(STORE, host), &mut self.dice);
+        if let Some(delay) = fate.error {
+            self.schedule(host, now + delay, Local::Input(unavailable(number)));
+        }
+        if let Some(delay) = fate.effect {
+            self.agenda
+                .after(delay, Event::Effect { op, host, waiting: fate.error.is_none().then_some((life, number)) });
+        }
+    }
+
+    pub(super) fn take_effect(&mut self, op: StoreOp, host: usize, waiting: Option<(u64, u64)>) {
+        if let StoreOp::Swap { put, delete, .. } = &op
+            && self.chronicle.detail == Detail::Everything
+        {
+            let put: Vec<_> = put.iter().map(|(key, _)| key).collect();
+            self.trace(format_args!("the store weighs n{host}'s put {put:?}, delete {delete:?}"));
+        }
+        let outcome = (self.store.health != Health::Down).then(|| self.store.content.apply(op));
+        match (&outcome, waiting) {
+            (Some(StoreReply::Swapped(true)), None) => self.chronicle.reach("a commit succeeds unheard"),
+            (Some(StoreReply::Swapped(false)), _) => self.chronicle.reach("a commit is fenced off"),
+            _ => {}
+        }
+        if let Some((life, number)) = waiting {
+            let input = outcome.map_or_else(|| unavailable(number), |reply| Input::Store(number, Ok(reply)));
+            let delay = self.dice.scale(100..=MILLI);
+            self.agenda.after(delay, Event::Local { host, life, what: Local::Input(input) });
+        }
+    }
+}
+
+fn unavailable(number: u64) -> Input {
+    Input::Store(number, Err("1 of the 3 machines that keep the store answers; it needs 2".into()))
+}

@@ -7,11 +7,15 @@ use seamline_protocol::{MemoryStore, Mode};
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::cluster::{Deed, STORE};
 use crate::disk::{Ailment, Disk};
+use crate::host::Host;
 use crate::network::Weather;
 use crate::referee::Violation;
 use crate::scenario::{HOSTS_MAX, Peril};
 use crate::store::Health;
 use crate::world::{Alarm, World};
+
+/// Long enough for a job to owe its clients a pause.
+const SHORTAGE: Micros = 40 * SECOND;
 
 /// A kind of fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,8 +58,10 @@ pub enum Fault {
     OldStore,
     /// A new node joins.
     Join,
-    /// A node goes for good, with its disk.
+    /// A node is asked to leave, and is scrapped with its disk as soon as it says that it has.
     Leave,
+    /// A node is scrapped with its disk, without warning.
+    Scrap,
     /// A machine cannot read the input.
     Unreadable,
     /// A job's input changes.
@@ -78,13 +84,15 @@ pub enum Remedy {
 pub struct Plots {
     /// The deed after which the next host to do it loses power.
     pub ambush: Option<Deed>,
+    /// No new fault strikes before this time.
+    pub truce_until: Micros,
     old_disk: Option<(usize, Disk)>,
     old_store: Option<MemoryStore>,
 }
 
 impl Fault {
     /// Every kind.
-    pub const ALL: [Fault; 22] = {
+    pub const ALL: [Fault; 23] = {
         use Fault::*;
         [
             Kill,
@@ -107,6 +115,7 @@ impl Fault {
             OldStore,
             Join,
             Leave,
+            Scrap,
             Unreadable,
             ChangedInput,
         ]
@@ -134,7 +143,10 @@ impl World {
             Fault::Blackout => self.black_out(0, length)?,
             Fault::Shortage => {
                 let spared = self.dice.below(self.scenario.config.replicas());
-                self.black_out(spared, 45 * SECOND)?
+                self.scenario.faults.retain(|&other| other != fault);
+                self.scenario.storm += SHORTAGE;
+                self.plots.truce_until = self.cluster.now() + SHORTAGE;
+                self.black_out(spared, SHORTAGE)?
             }
             Fault::Ambush => {
                 use Deed::*;
@@ -145,7 +157,7 @@ impl World {
                 self.cluster.freeze(host, length);
                 true
             }
-            Fault::Wipe | Fault::OldDisk | Fault::Corrupt | Fault::Leave => self.damage(fault, host, length)?,
+            Fault::Wipe | Fault::OldDisk | Fault::Corrupt | Fault::Scrap => self.damage(fault, host, length)?,
             Fault::Disaster => {
                 let hosts: Vec<_> = (0..self.cluster.hosts.len()).filter(|_| self.dice.percent(80)).collect();
                 hosts.into_iter().try_fold(false, |any, host| Ok(self.damage(Fault::Wipe, host, length)? || any))?
@@ -157,7 +169,11 @@ impl World {
                 self.cluster.join(self.scenario.host(&mut self.dice, self.cluster.hosts.len()));
                 true
             }
-            Fault::Join => false,
+            Fault::Leave if self.can_spare(host) && self.cluster.hosts[host].process.is_some() => {
+                self.cluster.ask_to_leave(host);
+                true
+            }
+            Fault::Join | Fault::Leave => false,
             Fault::ChangedInput => self.change_input(),
         };
         if struck {
@@ -201,6 +217,29 @@ impl World {
         leader.or_else(|| self.dice.pick((0..hosts.len()).filter(|&host| !hosts[host].retired))).unwrap_or(0)
     }
 
+    /// Scraps the nodes that say that they have left. What they held gets no credit: they were to hand it over.
+    pub(crate) fn see_off(&mut self) -> Result<(), Violation> {
+        for number in 0..self.cluster.hosts.len() {
+            if self.cluster.hosts[number].process.as_ref().is_some_and(|process| process.node.has_left()) {
+                self.cluster.kill(number);
+                self.cluster.tell(format_args!("n{number} has left"));
+                self.cluster.chronicle.reach("a node hands over and leaves");
+                let host = &mut self.cluster.hosts[number];
+                (host.retired, host.disk) = (true, Disk::default());
+                self.copies.touch(number);
+                (0..self.known.len()).try_for_each(|job| self.check_durable(job))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether enough machines would stay for all replicas without this host.
+    fn can_spare(&self, host: usize) -> bool {
+        let others = self.cluster.hosts.iter().enumerate().filter(|&(other, _)| other != host).map(|(_, other)| other);
+        let staying: BTreeSet<_> = others.filter(|other| !other.retired && !other.leaving).map(Host::machine).collect();
+        staying.len() >= self.scenario.config.replicas()
+    }
+
     fn mend_after(&mut self, length: Micros, remedy: Remedy) -> bool {
         self.cluster.alarm(length, Alarm::Remedy(remedy));
         true
@@ -240,10 +279,8 @@ impl World {
             (_, old) => old.unwrap_or((host, Disk::default())),
         };
         let damaged = self.copies.damaged().iter().filter(|&machine| machine != hosts[host].machine()).count();
-        let others = hosts.iter().enumerate().filter(|&(other, stays)| other != host && !stays.retired);
-        let staying: BTreeSet<_> = others.map(|(_, host)| host.machine()).collect();
         if (self.scenario.peril == Peril::Store && damaged >= config.replicas() - config.quorum())
-            || (fault == Fault::Leave && staying.len() < config.replicas())
+            || (fault == Fault::Scrap && !self.can_spare(host))
         {
             return Ok(false);
         }
@@ -260,7 +297,7 @@ impl World {
         host.disk = old;
         host.disk.ailment = None;
         host.disk.cut_power(&mut self.dice);
-        host.retired |= fault == Fault::Leave;
+        host.retired |= fault == Fault::Scrap;
         Ok(true)
     }
 

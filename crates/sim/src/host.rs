@@ -40,6 +40,8 @@ pub struct Host {
     pub clock_skew: i64,
     /// The node, unless it is down.
     pub process: Option<Process>,
+    /// Whether its node has been asked to leave.
+    pub leaving: bool,
     /// Whether it has left for good.
     pub retired: bool,
     /// What it has done in all its lives.
@@ -95,7 +97,7 @@ impl Host {
     /// A host with an empty disk, not started yet.
     pub fn new(config: Config, hardware: Hardware) -> Host {
         let (disk, mount, load) = Default::default();
-        Host { config, hardware, disk, mount, clock_skew: 0, process: None, retired: false, load }
+        Host { config, hardware, disk, mount, clock_skew: 0, process: None, leaving: false, retired: false, load }
     }
 
     /// What its clock shows.

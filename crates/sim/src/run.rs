@@ -92,9 +92,16 @@ impl World {
                 since = self.cluster.now();
             }
             let limit = PATIENCE + self.replay_time();
-            require!(self.cluster.now() - since <= limit, Progress, "clients wait in vain: {:?}", self.known);
+            require!(self.cluster.now() - since <= limit, Progress, "clients wait in vain, at {:?}", self.standings());
         }
         Ok(())
+    }
+
+    /// Each job's name, its last round shown, and whether it has ended.
+    fn standings(&self) -> Vec<String> {
+        let ended = |known: &Known| if known.ending.is_some() { ", ended" } else { "" };
+        let jobs = self.scenario.jobs.iter().zip(&self.known);
+        jobs.map(|(job, known)| format!("{} in round {}{}", job.id(), known.round, ended(known))).collect()
     }
 
     /// How long the slowest host would take to compute every job alone.

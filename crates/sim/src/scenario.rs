@@ -105,7 +105,8 @@ impl Scenario {
         let jobs = jobs.collect();
         let share = dice.one_of(&[15, 30, 60]);
         // A cramped cluster that shrinks for good may rightly pause for good.
-        let is_fair = |&fault: &Fault| fault.can_strike(mode) && !(cramped && fault == Fault::Leave);
+        let is_fair =
+            |&fault: &Fault| fault.can_strike(mode) && !(cramped && matches!(fault, Fault::Leave | Fault::Scrap));
         let faults = Fault::ALL.into_iter().filter(is_fair).filter(|_| dice.percent(share)).collect();
         let (gap, peril) = (storm / dice.scale(2..=60), dice.one_of(&[Peril::Disks, Peril::Disks, Peril::Store]));
         Scenario { config, hosts, jobs, storm, gap, faults, peril }

@@ -42,7 +42,7 @@ impl Sweep {
                 let sweep = &mut lock().1;
                 match outcome {
                     Ok(Passed { reached, events }) => {
-sweep.events += events;
+                        sweep.events += events;
                         sweep.passed += 1;
                         reached.into_iter().for_each(|what| *sweep.reached.entry(what).or_default() += 1);
                     }
@@ -65,6 +65,12 @@ impl fmt::Display for Sweep {
         if let Some(seed) = self.failures.keys().next() {
             writeln!(f, "Replay one with: cargo run -p seamline-sim -- replay {seed}")?;
         }
-        write!(f, "{} seeds kept every promise through {} events, and {} did not", self.passed, self.events, self.failures.len())
+        write!(
+            f,
+            "{} seeds kept every promise through {} events, and {} did not",
+            self.passed,
+            self.events,
+            self.failures.len()
+        )
     }
 }

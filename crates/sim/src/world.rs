@@ -144,7 +144,8 @@ impl World {
                     self.strike(fault)?;
                     // Faults come in bursts, so that one strikes in the recovery from another.
                     let gap = if self.dice.percent(30) { self.scenario.gap / 20 } else { 2 * self.scenario.gap };
-                    self.cluster.alarm(self.dice.among(0..=gap), Alarm::Fault);
+                    let truce = self.plots.truce_until.saturating_sub(self.cluster.now());
+                    self.cluster.alarm(truce + self.dice.among(0..=gap), Alarm::Fault);
                 }
             }
             Alarm::Ambush(host) if self.storming => {
@@ -174,7 +175,7 @@ impl World {
             let waited = self.awake_for(*host, *asked);
             require!(waited <= ANSWER_WITHIN, Contract, "n{host} never answers {:?}", client.request);
         }
-        Ok(())
+        self.see_off()
     }
 
     /// For how much of the time from `since` until now a node has run without a break.
@@ -205,7 +206,7 @@ impl World {
     }
 
     /// The latest round shown is on a majority of machines. Only showing a round or deleting a file can change that.
-    fn check_durable(&mut self, number: usize) -> Result<(), Violation> {
+    pub fn check_durable(&mut self, number: usize) -> Result<(), Violation> {
         let (Known { shards: Some(shards), round, forgetting: false, .. }, true) =
             (&self.known[number], self.known[number].round > 0 && self.scenario.config.mode != Mode::Scratch)
         else {

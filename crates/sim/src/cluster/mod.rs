@@ -11,9 +11,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use seamline_protocol::{
-    Address, DiskOp, Finished, Input, Lane, Node, Output, Reply, Request, StoreOp,
-};
+use seamline_protocol::{Address, DiskOp, Finished, Input, Lane, Node, Output, Reply, Request, StoreOp};
 
 use crate::agenda::{Agenda, Micros};
 use crate::chronicle::{Chronicle, Detail};
@@ -167,7 +165,7 @@ impl<A> Cluster<A> {
         self.tamper.iter().for_each(|tamper| tamper(&mut node));
         *process = Some(Process::new(node, life, now));
         self.tell(format_args!("n{host} starts"));
-        self.give(host, Input::Tick);
+        self.give(host, if self.hosts[host].leaving { Input::Leave } else { Input::Tick });
     }
 
     /// Ends a node's process, and returns the node. What it wrote stays, synced or not.
@@ -184,6 +182,12 @@ impl<A> Cluster<A> {
         process.busy_until = process.busy_until.max(now) + length;
         process.awake_since = process.busy_until;
         process.stolen += length;
+    }
+
+    /// Asks a node to hand over what it runs and holds.
+    pub fn ask_to_leave(&mut self, host: usize) {
+        self.hosts[host].leaving = true;
+        self.give(host, Input::Leave);
     }
 
     /// Gives a node a client's request.

@@ -148,8 +148,11 @@ impl<A> Cluster<A> {
             let put: Vec<_> = put.iter().map(|(key, _)| key).collect();
             self.trace(format_args!("the store weighs n{host}'s put {put:?}, delete {delete:?}"));
         }
+        // A claim to the lead, or the leader's sign of life, changes one key.
+        let commits = matches!(&op, StoreOp::Swap { put, .. } if put.len() > 1);
         let outcome = (self.store.health != Health::Down).then(|| self.store.content.apply(op));
         match (&outcome, waiting) {
+            _ if !commits => {}
             (Some(StoreReply::Swapped(true)), None) => self.chronicle.reach("a commit succeeds unheard"),
             (Some(StoreReply::Swapped(false)), _) => self.chronicle.reach("a commit is fenced off"),
             _ => {}

@@ -6,10 +6,11 @@
 use std::fmt;
 use std::sync::Arc;
 
-use seamline_model::{Lockstep, Needs, Program, Round, Shape, TileId, Tiling};
+use seamline_model::{Lockstep, Program, Round, TileId, Tiling};
 use seamline_protocol::{
     Config, Cursor, JobId, JobState, Mode, Outline, Profile, Refusal, Reply, Request, Submission, Update,
 };
+use seamline_solve::{LabelConfig, Labeling};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::Detail;
@@ -19,16 +20,6 @@ use crate::host::{Hardware, Host, Load};
 use crate::input::Source;
 use crate::referee::{Promise, Violation, require};
 use crate::toy::Toy;
-
-/// The side of a tile, and what the labeling job claims for one.
-const TILE: u64 = 256;
-const CLAIMS: Needs = Needs {
-    workspace_bytes: 150 << 20,
-    state_bytes: 24 * TILE * TILE,
-    border_bytes: 80 << 10,
-    output_bytes: 66 << 10,
-    tile_micros: 40 * MILLI,
-};
 
 /// The job is submitted this long after the nodes start.
 const WARM_UP: Micros = 20 * SECOND;
@@ -120,10 +111,11 @@ struct Course<'a> {
 impl Trial {
     /// Runs the job, and checks its ending against [`Lockstep`]'s.
     pub fn run(&self) -> Result<Timing, Violation> {
-        let shape = Shape { height: self.side, width: self.side, labels: 180 };
-        let tiling = Tiling::new(shape, TILE).expect("the side is positive, and not absurd");
+        let mosaic = seamline_io::open(&format!("mosaic:{0}x{0},seed=1", self.side));
+        let real = mosaic.and_then(|grid| Labeling::new(grid, LabelConfig::default())).expect("the side is sensible");
+        let tiling = real.tiling();
         let (bedtime, last_round) = self.rounds.map_or((2, 3), |rounds| (Round::MAX, rounds));
-        let source = self.source(Arc::new(Toy::standing_in(tiling, CLAIMS, bedtime, last_round)), tiling);
+        let source = self.source(Arc::new(Toy::standing_in(tiling, real.needs(), bedtime, last_round)), tiling);
         let mount = Arc::<crate::input::Mount>::default();
         let program = mount.open(&source).expect("the input is sound");
         let truth =

@@ -248,7 +248,8 @@ pub struct Update {
     pub reports: Vec<String>,
     /// Recomputations after the cursor's.
     pub recomputed: Vec<Recomputed>,
-    /// The job after those reports. Once its state has ended there is nothing more.
+    /// The job after those reports. Once its state has ended there is nothing more. A node that is behind the cursor
+    /// answers only to tell of a pause, and its `saved_round` is then its own.
     pub status: JobStatus,
     /// For the next request.
     pub cursor: Cursor,

@@ -87,9 +87,14 @@ impl Gathering {
             return Err(Refusal::NoSuchJob(job));
         }
         if cx.since(self.last_progress) > 3 * cx.config.failure_timeout {
-            return Err(Refusal::Unavailable(format!(
-                "some outputs of round {round} are out of reach, or being recomputed"
-            )));
+            return Err(Refusal::Unavailable(
+                match world.ledger(job).and_then(|ledger| ledger.fate.failure.as_ref()) {
+                    Some(error) => {
+                        format!("some outputs of round {round} are out of reach, and cannot be recomputed: {error}")
+                    }
+                    None => format!("some outputs of round {round} are out of reach, or being recomputed"),
+                },
+            ));
         }
         let (Some(ledger), Some(plan)) = (world.ledger(job), world.plan(job)) else { return Ok(None) };
         let Some(best) = ledger.best_at(round) else { return Ok(None) };
@@ -105,10 +110,9 @@ impl Gathering {
             missing
         });
         for (&shard, (places, retry)) in missing.iter_mut().take(SHARDS_AT_ONCE) {
-            // What is being made again is not served before it has been checked.
             let of = ledger.run().shard(shard);
-            let is_sound = !ledger.is_rewound() && world.view.slot(of).is_some_and(|slot| !slot.lost);
-            if is_sound
+
+            if world.is_verified(of.run)
                 && retry.is_due(cx)
                 && let Some(holder) = retry.source(cx, &world.view.holders(of, cx.address()))
             {

@@ -142,7 +142,7 @@ fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> O
     let notes = ledger.fate.recomputed.iter().take(shown.fate[5] as usize);
     let recomputed: Vec<_> = notes.skip(cursor.recomputed as usize).copied().collect();
     let state = hash64(&[&encode(&(&status.state, status.progress))]) as u32;
-    status.saved_round = status.saved_round.max(if status.state.has_ended() { 0 } else { cursor.round });
+
     let cursor =
         Cursor { round: last.max(cursor.round), recomputed: cursor.recomputed + recomputed.len() as u32, state };
     Some(Update { reports, recomputed, status, cursor })

@@ -106,7 +106,7 @@ impl Holder {
             self.copies.range(first..).map(|(id, _)| *id).take_while(|id| id.run.job == job).collect();
         for id in held {
             // Only a view vouches that our ledger is the present one.
-            if forgotten || (id.run != run && world.view.run(run).is_some()) {
+            if ledger.has_outlived(id.run) && (forgotten || world.view.run(run).is_some()) {
                 self.discard(storage, id);
             } else {
                 self.grown.insert(id);
@@ -245,13 +245,15 @@ impl Holder {
     pub fn want_outputs(
         &mut self,
         cx: &mut Context,
+        world: &World,
         storage: &mut Storage,
         to: Address,
         request: (u64, ShardId, Round),
         tiles: Vec<TileId>,
     ) {
         let (id, of, round) = request;
-        let Some(copy) = self.copies.get(&of).filter(|copy| copy.next > round) else {
+        // What has been made again is not served before it has been checked.
+        let Some(copy) = self.copies.get(&of).filter(|copy| copy.next > round && world.is_verified(of.run)) else {
             return cx.send(&to, Message::Outputs { id, shard: of.shard, outputs: Err(Absent::NotYet) });
         };
         let needed = copy.log(0).take_while(|(head, _)| head.round <= round || head.kind.is_folded());

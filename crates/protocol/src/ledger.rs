@@ -144,12 +144,19 @@ impl Ledger {
         self.rounds.len() as Round
     }
 
+    /// The run whose records count. If a rewind fails, that is the run before it again: its copies may yet return.
     pub fn run(&self) -> RunId {
-        RunId { job: self.job, attempt: self.nonce.wrapping_add(self.fate.rewinds) }
+        let attempt = if self.is_rewound() { self.fate.rewinds } else { self.fate.caught_up };
+        RunId { job: self.job, attempt: self.nonce.wrapping_add(attempt) }
+    }
+
+    /// Whether a run's records are of no more use.
+    pub fn has_outlived(&self, run: RunId) -> bool {
+        self.fate.forgotten || (run != self.run() && run.attempt != self.nonce.wrapping_add(self.fate.caught_up))
     }
 
     pub fn is_rewound(&self) -> bool {
-        self.fate.rewinds > self.fate.caught_up
+        self.fate.rewinds > self.fate.caught_up && self.fate.failure.is_none()
     }
 
     pub fn has_ended(&self) -> bool {
@@ -202,7 +209,8 @@ impl Ledger {
         let last = self.rounds[..shown.rounds.min(self.len()) as usize].last();
         let failed = self.fate.failure.clone().filter(|_| shown.fate[1] > 0).map(JobState::Failed);
         let cancelled = (shown.fate[0] > 0).then_some(JobState::Cancelled);
-        failed.or_else(|| last?.verdict.ending.clone().map(JobState::Done)).or(cancelled)
+        // A failure after the end only means that lost results cannot be made again.
+        last.and_then(|last| last.verdict.ending.clone()).map(JobState::Done).or(cancelled).or(failed)
     }
 
     /// The job as of the version that clients may see, in `state` unless it has ended.

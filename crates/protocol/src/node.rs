@@ -192,7 +192,7 @@ impl Node {
                 worker.take_log(cx, world, from, of, (round, entries, more))
             }
             (Message::WantOutputs { id, of, round, tiles }, _) => {
-                holder.want_outputs(cx, storage, from, (id, of, round), tiles)
+                holder.want_outputs(cx, world, storage, from, (id, of, round), tiles)
             }
             (Message::Outputs { id, shard, outputs }, _) => self.fetcher.take(cx, id, shard, outputs),
             (message, _) => self.blobs.receive(cx, from, message),

@@ -31,6 +31,8 @@ pub struct Standing {
     pub state: JobState,
     /// The first round of this run that is not saved.
     pub frontier: Round,
+    /// The copies are known to hold what was committed.
+    pub verified: bool,
     /// How much of the ledger clients may see: what would outlast the loss of the store.
     pub shown: Version,
     /// Logs may be folded up to the rounds before this one.

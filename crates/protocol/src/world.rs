@@ -4,7 +4,7 @@ use seamline_model::Round;
 
 use crate::JobId;
 use crate::ledger::Ledger;
-use crate::plan::Plan;
+use crate::plan::{Plan, RunId};
 use crate::view::{Place, Slot, View};
 use crate::witness::Witness;
 
@@ -28,6 +28,10 @@ impl World {
     /// The first round that an ended job does not have.
     pub fn end(&self, job: JobId) -> Option<Round> {
         self.ledger(job).filter(|ledger| ledger.has_ended()).map(Ledger::len)
+    }
+
+    pub fn is_verified(&self, run: RunId) -> bool {
+        self.view.run(run).is_some_and(|view| view.standing.verified)
     }
 
     pub fn is_holder(&self, slot: &Slot) -> bool {

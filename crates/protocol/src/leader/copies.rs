@@ -44,6 +44,8 @@ impl Known {
 #[derive(Default)]
 pub struct Copies {
     shards: Vec<Known>,
+    /// The first round for which two holders have shown different marks.
+    dispute: Option<Round>,
     /// The sums of the blocks' tallies, and their round.
     blocks: (Vec<Bytes>, Option<Round>),
 }
@@ -80,10 +82,15 @@ impl Copies {
         }
         for (round, mark) in report.marks {
             if *known.marks.entry(round).or_insert_with(|| mark.clone()) != mark {
+                self.dispute = Some(self.dispute.map_or(round, |first| first.min(round)));
                 return Err(round);
             }
         }
         Ok(())
+    }
+
+    pub fn disagree_by(&self, round: Round) -> bool {
+        self.dispute.is_some_and(|first| first <= round)
     }
 
     pub fn forget(&mut self, place: Place) {

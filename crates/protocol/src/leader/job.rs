@@ -121,7 +121,7 @@ impl Job {
             if !self.all(shards, |shard| copies.of(shard).iter().any(|copy| copy.vouches_for(round))) {
                 return;
             }
-            if copies.digest(round).0 != self.draft.rounds[round as usize].digest {
+            if copies.disagree_by(round) || copies.digest(round).0 != self.draft.rounds[round as usize].digest {
                 return self.diverged(cx, round);
             }
             let shards = if rewound { shards } else { std::mem::take(&mut self.remade).len() as u32 };
@@ -130,7 +130,9 @@ impl Job {
                 self.draft.fate.recomputed.push(Recomputed { shards, round });
             }
         }
-        self.draft.fate.caught_up = self.draft.fate.rewinds;
+        if rewound {
+            self.draft.fate.caught_up = self.draft.fate.rewinds;
+        }
         self.verified = true;
         self.unsettled |= slots.iter().any(|slot| slot.lost);
     }
@@ -181,6 +183,7 @@ impl Job {
             run: self.committed.run(),
             state: self.state.clone(),
             frontier: self.frontier,
+            verified: self.verified,
             shown: self.shown,
             foldable: self.foldable(),
             retired: self.retired,

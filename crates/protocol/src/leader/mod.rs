@@ -72,7 +72,7 @@ pub struct Leader {
 
 /// Whether a shard needs a runner.
 fn is_at_work(job: &Job, slot: &Slot) -> bool {
-    !job.committed.has_ended() || slot.lost || (job.committed.is_rewound() && job.committed.fate.failure.is_none())
+    !job.committed.has_ended() || slot.lost || job.committed.is_rewound()
 }
 
 impl Leader {
@@ -171,6 +171,12 @@ impl Leader {
                 .filter(|(member, place)| member.up && !self.peers.up.contains_key(place))
                 .count()
                 <= 1;
+        // What was shown is with most of the last leader's nodes, so only most of them can vouch for the store.
+        let enough = match self.expected {
+            Some(nodes) => self.peers.up.len() * 2 > nodes,
+            None => self.peers.machines(&self.board.view, |_| true) >= cx.config.replicas(),
+        };
+        let patience = if enough { patience } else { 5 * cx.config.failure_timeout };
         let waited = cx.since(self.began) >= patience && !self.peers.up.is_empty();
         (all_came || waited)
             && self.drafted.is_empty()
@@ -213,12 +219,13 @@ impl Leader {
         let Some(job) = self.jobs.get_mut(&id) else { return };
         let (run, was) = (job.committed.run(), job.draft.version());
         let slots = self.board.view.run(run).map_or(&[][..], |view| &view.slots);
-        let is_live = job.draft.run() == run && job.draft.fate.failure.is_none() && job.state == JobState::Running;
-        if let Some(header) = job.draft.header.clone().filter(|_| is_live && !slots.is_empty()) {
+
+        if let Some(header) = job.draft.header.clone().filter(|_| job.draft.run() == run && !slots.is_empty()) {
             let copies = self.copies.entry(run).or_default();
             job.catch_up(cx, copies, slots);
             job.verify(cx, copies, slots);
             if !job.draft.has_ended()
+                && job.state == JobState::Running
                 && let Some(program) = programs.get(cx, id, &header)
                 && job.verified
             {

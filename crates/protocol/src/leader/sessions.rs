@@ -150,6 +150,7 @@ impl Leader {
         let outcome = copies.note(place, copy);
         let Some(job) = job else { return };
         if let Err(round) = outcome {
+            job.verified &= round >= job.draft.len();
             job.diverged(cx, round);
             self.drafted.insert(of.run.job);
         }

@@ -178,7 +178,7 @@ impl<'a, W: Word> Seam<'a, W> {
             }
             steering.extend_from_slice(a);
         }));
-        Beyond { multipliers, steering, labels: other.labels.clone() }
+        Beyond { halvings: 0, multipliers, steering, labels: other.labels.clone() }
     }
 
     /// Turns an edge's multiplier into its steering, given the label beyond it.

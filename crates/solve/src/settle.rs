@@ -23,16 +23,28 @@ pub(crate) fn settle<W: Word>(
     before: Option<Vec<Label>>,
     tolerance: f64,
     may_cut: bool,
+    phase: usize,
 ) -> Result<Solved, InputError> {
     let (pixels, blocks) = (sheet.rect.area(), sheet.blocks.len());
     let is_first = before.is_none();
     let budget = if is_first { knob("BUDGET1", 24.) } else { knob("BUDGET", 12.) } as u64 * pixels as u64;
     let (mut labels, mut slack, mut pixel_sweeps) = (before.unwrap_or_default(), Slack::new(blocks), 0);
+    let mut count = phase * 2;
     for turn in 0.. {
         let awake: usize =
             sheet.blocks.iter().filter(|block| block.is_awake).map(|block| block.height * block.width).sum();
         for _ in 0..if turn == 0 { knob("FIRST", 3.) as u32 } else { (knob("NEXT", 2.) as u32 + turn / 3).min(6) } {
-            sheet.sweep();
+            let pat = if is_first { knob("PAT1", 1.) } else { knob("PAT", 1.) } as u64;
+            let pat: Vec<u8> = pat.to_string().bytes().map(|b| b - b'0').collect();
+            let mut set = |sheet: &mut Sheet<'_, W>| {
+                count += 1;
+                let s = pat[(count - 1) % pat.len()];
+                sheet.blocks.iter_mut().for_each(|b| b.split = if b.is_blank { s } else { 1 })
+            };
+            set(sheet);
+            sheet.pass_forward();
+            set(sheet);
+            sheet.pass_backward();
             pixel_sweeps += awake as u64;
         }
         let mut proposal = labels.clone();

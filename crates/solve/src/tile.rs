@@ -109,8 +109,18 @@ impl<W: Word> Solver for TileSolver<W> {
         }
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
         for (side, seam) in self.seams(turn.tile, turn.record, turn.inbox) {
-            let takes = (crate::knob("CHESS", 0.) > 0.).then_some(is_turn == side.is_first());
-            beyond[side as usize] = Some(seam.handshake(!side.is_first(), takes, crate::knob("TIES", 0.) > 0.));
+            let d = crate::knob("PHASE", 0.) as u32;
+            let mut takes = (crate::knob("CHESS", 0.) > 0.).then_some(is_turn == side.is_first());
+            let mut halvings = u32::from(side.is_first());
+            if d > 0 && turn.round > 1 {
+                let fwd = |r: u32| r / d % 2 == 0;
+                takes = Some(!fwd(turn.round));
+                halvings = if fwd(turn.round + 1) == side.is_first() { 0 } else { 3 };
+            }
+            if crate::knob("KEEP", 0.) > 0. && turn.round > 1 && is_turn == false {
+            } else if crate::knob("KEEP", 0.) > 0. && turn.round > 1 {
+            }
+            beyond[side as usize] = Some(Beyond { halvings, ..seam.handshake(!side.is_first(), takes, false) });
         }
         let labels = decode_labels(&turn.record.output, rect);
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
@@ -126,6 +136,7 @@ impl<W: Word> Solver for TileSolver<W> {
             labels,
             tolerance,
             before.cuts_paid || turn.round % crate::knob("CUTS", 8.) as u32 == 4,
+            turn.round as usize,
         )?;
         if let Some(certificate) = certificate {
             certificate.take_in(&sheet);

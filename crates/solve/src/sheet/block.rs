@@ -19,6 +19,7 @@ pub(crate) struct Rim<W> {
     pub multipliers: Vec<Lanes<W>>,
     /// What a labeling is charged for the world beyond the seam.
     pub steering: Vec<Lanes<W>>,
+    pub halvings: u32,
     /// What the last sweep offered to the seam.
     pub offers: Vec<Lanes<W>>,
 }
@@ -41,6 +42,7 @@ pub(crate) struct Block<W> {
     pub bound: i64,
     pub is_blank: bool,
     pub is_awake: bool,
+    pub split: u8,
 }
 
 /// The index into [`Block::edges`] of the edges that cross a side.

@@ -133,8 +133,20 @@ impl<'a, W: Word> Loader<'a, W> {
             strengths: strengths.into_iter().map(|strength| units.strength(strength)).collect(),
         });
         let (top, left, rims) = (place.top as usize, place.left as usize, Default::default());
-        let mut block =
-            Block { top, left, height, width, palette, costs, edges, rims, bound: 0, is_blank, is_awake: true };
+        let mut block = Block {
+            top,
+            left,
+            height,
+            width,
+            palette,
+            costs,
+            edges,
+            rims,
+            bound: 0,
+            is_blank,
+            is_awake: true,
+            split: 1,
+        };
         for side in Side::ALL.into_iter().filter(|&side| self.is_outer(place, side)) {
             self.attach::<S>(&mut block, side);
         }
@@ -186,7 +198,7 @@ impl<'a, W: Word> Loader<'a, W> {
             }
         }
         let [multipliers, steering, offers] = own;
-        block.rims[side as usize] = Some(Rim { multipliers, steering, offers });
+        block.rims[side as usize] = Some(Rim { halvings: beyond.halvings, multipliers, steering, offers });
     }
 }
 

@@ -35,6 +35,7 @@ pub(crate) struct Beyond<W> {
     pub multipliers: Vec<Lanes<W>>,
     /// What a labeling is charged for each label of each border pixel.
     pub steering: Vec<Lanes<W>>,
+    pub halvings: u32,
     /// The neighbour's labels along the seam; none before its first labeling.
     pub labels: Vec<Label>,
 }

@@ -57,6 +57,7 @@ pub(super) fn by_diagonals(height: usize, width: usize, way: Way, mut visit: imp
 #[inline(always)]
 fn pass_fast<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way, n: usize, is_potts: bool) -> i64 {
     let (height, width, costs) = (block.height, block.width, &block.costs[..]);
+    let split = block.split;
     let [across, down] = &mut block.edges;
     let (across_strengths, across) = (&across.strengths[..], &mut across.messages[..]);
     let (down_strengths, down) = (&down.strengths[..], &mut down.messages[..]);
@@ -89,7 +90,8 @@ fn pass_fast<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way,
             };
             let [first, second] = ahead;
             let caps = [strengths[0] * largest, strengths[1] * largest];
-            constants += offer::<S, W>(&costs[pixel * n..][..n], scale, behind[0], behind[1], first, second, caps);
+            constants +=
+                offer::<S, W>(&costs[pixel * n..][..n], scale, behind[0], behind[1], first, second, caps, split);
             if !is_potts {
                 for (i, offer) in [first, second].into_iter().enumerate() {
                     if is_inner[i] {
@@ -112,6 +114,7 @@ fn offer<S: Simd, W: Word>(
     across: &mut [Lanes<W>],
     down: &mut [Lanes<W>],
     caps: [W; 2],
+    split: u8,
 ) -> i64 {
     let (load, splat) = (W::In::<S>::load, W::In::<S>::splat);
     let (mut least_across, mut least_down) = (splat(W::MAX), splat(W::MAX));
@@ -120,7 +123,13 @@ fn offer<S: Simd, W: Word>(
         let own = W::In::<S>::widen(&costs[i]).min(clip).mul(unit).add(from_across).add(from_down);
         let belief = own.add(load(&behind_across[i])).add(load(&behind_down[i]));
         let share = match caps.map(|cap| cap == W::ZERO) {
-            [false, false] => belief.half(),
+            [false, false] => match split {
+                1 => belief.half(),
+                2 => belief,
+                3 => splat(W::ZERO),
+                4 => belief.sub(belief.half().half().half()),
+                _ => belief.half().half().half(),
+            },
             [false, true] => belief,
             [true, _] => splat(W::ZERO),
         };

@@ -57,7 +57,7 @@ impl<W: Word> Sheet<'_, W> {
                 match self.pair(index, side) {
                     Some([block, other]) if other.is_awake => constants += block.send::<S>(side, other, &units.penalty),
                     Some([block, other]) => constants += block.pay_debt::<S>(side, other, &units.penalty),
-                    None => _ = self.blocks[index].offer_to_seam::<S>(side, &units.penalty),
+                    None => constants += self.blocks[index].offer_to_seam::<S>(side, &units.penalty),
                 }
             }
             self.blocks[index].bound += constants;
@@ -107,17 +107,28 @@ impl<W: Word> Block<W> {
     fn offer_to_seam<S: Simd>(&mut self, side: Side, penalty: &Penalty<W>) -> i64 {
         let Some(mut rim) = self.rims[side as usize].take() else { return 0 };
         let (n, mut caps) = (self.vectors(), 0);
-        let halve = side.is_first() || crate::knob("HALVE", 0.) > 0.;
         for (i, (offer, multiplier)) in rim.offers.chunks_exact_mut(n).zip(rim.multipliers.chunks_exact(n)).enumerate()
         {
             let pixel = self.pixel_along(side, i);
             let cap = penalty.cap(self.strength(pixel, side));
+            let mut excess = i64::MAX;
             let (load, all) = (W::In::<S>::load, W::In::<S>::splat(cap));
             for ((offer, multiplier), message) in offer.iter_mut().zip(multiplier).zip(self.message_mut(pixel, side)) {
-                let part = if halve { load(message).add(all).sub(load(multiplier)).half() } else { load(message) };
+                let mut part = load(message);
+                for _ in 0..rim.halvings {
+                    part = part.add(all).sub(load(multiplier)).half();
+                }
+                if rim.halvings > 2 {
+                    part = all.sub(load(multiplier));
+                }
+                excess = excess.min(load(message).add(all).sub(part).least().wide() - cap.wide());
                 (*offer, *message) = (part.lanes(), all.sub(part).lanes());
             }
-            caps += cap.wide();
+            if side.is_first() {
+                caps += cap.wide();
+            } else {
+                caps += excess;
+            }
         }
         self.rims[side as usize] = Some(rim);
         caps

@@ -28,7 +28,7 @@ pub(crate) struct Tally {
     /// A lower bound on the energy.
     pub bound: i128,
     pub doubt: i128,
-    pub has_news: bool,
+    pub unrest: u8,
     /// The worst tile. In one tile's tally, that tile.
     pub worst: TileGap,
     /// Sums over all rounds so far.
@@ -60,7 +60,7 @@ impl Tally {
             energy: self.energy + other.energy,
             bound: self.bound + other.bound,
             doubt: self.doubt + other.doubt,
-            has_news: self.has_news || other.has_news,
+            unrest: self.unrest.max(other.unrest),
             worst: if rank(self.worst) < rank(other.worst) { other.worst } else { self.worst },
             border_bytes: self.border_bytes + other.border_bytes,
             pixel_sweeps: self.pixel_sweeps + other.pixel_sweeps,

@@ -39,6 +39,8 @@ pub(crate) struct Border {
     pub labels: Vec<Label>,
     /// The edges in or beside a blank area.
     pub watched: Vec<bool>,
+    /// The number of seams across which this tile's trouble may still wake others.
+    pub unrest: u8,
 }
 
 impl Border {
@@ -81,8 +83,8 @@ pub(crate) struct SeamSums {
     pub doubt: i64,
     /// The first and the second side's offers at their labels.
     pub offered: [i64; 2],
-    /// Whether, on a watched edge, a label that is best for one side is not for the other: news is still crossing.
-    pub has_news: bool,
+    /// How much of the other side's unrest reaches this one.
+    pub unrest: u8,
 }
 
 /// Both sides of a seam, seen from the tile that has it on `side`.
@@ -124,10 +126,6 @@ impl<'a, W: Word> Seam<'a, W> {
             let offered = [a.as_flattened()[x as usize].wide(), b.as_flattened()[y as usize].wide()];
             let energy = penalty.charge(strength, x, y);
             let is_watched = self.first.watched[i] || self.second.watched[i];
-            if is_watched && strength > W::ZERO {
-                let best = [least::<S, W>(a), least::<S, W>(b)].map(W::In::<S>::splat);
-                sums.has_news |= a.iter().zip(&*b).any(#[inline(always)] |(a, b)| best[0].equal(Vector::load(a)) != best[1].equal(Vector::load(b)) && best[0].equal(Vector::load(a)) & best[1].equal(Vector::load(b)) != 0);
-            }
             let bound = self.belief::<S>(strength, a, b) + least::<S, W>(b).wide();
             let slack = offered[0] + energy + offered[1] - bound;
             sums.bound += bound;
@@ -136,7 +134,9 @@ impl<'a, W: Word> Seam<'a, W> {
             sums.doubt += if is_watched { slack } else { 0 };
             sums.offered = [sums.offered[0] + offered[0], sums.offered[1] + offered[1]];
         }));
-        sums
+        let unrest = if self.side.is_first() { self.second.unrest } else { self.first.unrest };
+        let is_watched = self.first.watched.contains(&true) || self.second.watched.contains(&true);
+        SeamSums { unrest: if is_watched { unrest } else { (unrest == crate::tile::UNREST_MAX).into() }, ..sums }
     }
 
     /// Turns `b` into the edge's belief about the first pixel, `a + send(b)`, less the constant that it returns.

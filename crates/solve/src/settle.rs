@@ -24,6 +24,7 @@ pub(crate) fn settle<W: Word>(
     tolerance: f64,
     may_cut: bool,
     phase: usize,
+    unrest: bool,
 ) -> Result<Solved, InputError> {
     let (pixels, blocks) = (sheet.rect.area(), sheet.blocks.len());
     let is_first = before.is_none();
@@ -76,10 +77,11 @@ pub(crate) fn settle<W: Word>(
                 awake / 256
             );
         }
-        if is_settled(sheet, &slack) {
+        let pumps = unrest && sheet.blocks.iter().any(|b| b.is_blank);
+        if is_settled(sheet, &slack) && (!pumps || pixel_sweeps >= budget || turn >= 3) {
             return Ok(Solved { labels, slack, pixel_sweeps, is_settled: true, cuts_paid: false });
         }
-        wake_troubled(sheet, &slack, target);
+        wake_troubled(sheet, &slack, target, pumps);
         if pixel_sweeps >= budget || turn >= knob("TURNS", 12.) as u32 {
             let before = slack.total();
             if may_cut || sheet.awake().len() <= blocks / 8 {
@@ -107,7 +109,7 @@ pub(crate) fn settle<W: Word>(
 }
 
 /// Wakes the blocks with the most slack, until the others have half the target left, and those beside them.
-fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64) {
+fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64, pumps: bool) {
     let mut troubled: Vec<usize> = (0..sheet.blocks.len()).filter(|&index| slack.blocks[index] > 0).collect();
     troubled.sort_by_key(|&index| slack.blocks[index]);
     let mut left = 0;
@@ -116,7 +118,7 @@ fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64) 
         left > share(knob("LEAVE", 0.5), target) || sheet.is_watched(index)
     });
     // The cause of slack in a blank area may lie anywhere in it.
-    let is_doubtful = sheet.doubt(slack) > 0;
+    let is_doubtful = pumps || sheet.doubt(slack) > 0;
     let mut awake: Vec<bool> = (0..sheet.blocks.len()).map(|index| is_doubtful && sheet.is_watched(index)).collect();
     for index in troubled {
         awake[index] = true;

@@ -25,6 +25,8 @@ const KEPT_BYTES_MIN: u64 = 14;
 /// In a model that keeps the least, a Potts offer sets at most this many labels apart.
 const DISTINCT_MAX: usize = 24;
 
+pub(crate) const UNREST_MAX: u8 = 32;
+
 /// [`TileSolver`] without its choice of word.
 pub(crate) trait Solver: Send + Sync {
     fn shift(&self) -> u32;
@@ -40,6 +42,7 @@ struct Note {
     /// Whether the tile has a labeling yet.
     is_labeled: bool,
     cuts_paid: bool,
+    unrest: u8,
     input_digest: u64,
     ceiling: i64,
     energy: i64,
@@ -89,11 +92,13 @@ impl<W: Word> Solver for TileSolver<W> {
         }
         let (before, tally): (Note, Tally) = (codec::decode(&turn.record.note), codec::decode(turn.tally));
         let tolerance = self.config.tolerance / f64::from(1 << codec::decode::<Directive>(turn.directive).squeeze);
-        if before.is_labeled
-            && tally.doubt == 0
-            && !tally.has_news
-            && tally.worst.slack <= share(tolerance, tally.worst.bound)
-        {
+        let is_troubled = tally.doubt > 0 || tally.worst.slack > share(tolerance, tally.worst.bound);
+        let unrest = if tally.doubt > 0 || (is_troubled && turn.round >= crate::knob("LATE", 4.) as u32) {
+            UNREST_MAX
+        } else {
+            tally.unrest.saturating_sub(1)
+        };
+        if before.is_labeled && !is_troubled && tally.unrest == 0 && before.unrest == 0 {
             return Ok(None);
         }
 
@@ -137,14 +142,16 @@ impl<W: Word> Solver for TileSolver<W> {
             tolerance,
             before.cuts_paid || turn.round % crate::knob("CUTS", 8.) as u32 == 4,
             turn.round as usize,
+            unrest > 0,
         )?;
         if let Some(certificate) = certificate {
             certificate.take_in(&sheet);
         }
 
-        let borders = self.borders(turn.tile, &sheet, &solved.labels);
+        let borders = self.borders(turn.tile, &sheet, &solved.labels, unrest);
         let note = Note {
             is_labeled: true,
+            unrest,
             cuts_paid: solved.cuts_paid,
             input_digest,
             ceiling: sheet.ceiling,
@@ -168,7 +175,7 @@ impl<W: Word> Solver for TileSolver<W> {
             return Tally::default();
         }
         let (mut energy, mut bound, mut doubt) = (note.energy, note.bound, note.doubt);
-        let mut has_news = false;
+        let mut unrest = 0;
         // Doubled, since each seam counts half.
         let (mut slack, mut local_energy) = (2 * (note.energy - note.bound), 2 * note.energy);
         for (side, seam) in self.seams(tile, record, inbox) {
@@ -179,7 +186,7 @@ impl<W: Word> Solver for TileSolver<W> {
             slack += sums.slack - 2 * sums.offered[usize::from(!side.is_first())];
             local_energy += sums.energy;
             doubt += sums.doubt;
-            has_news |= sums.has_news;
+            unrest = unrest.max(sums.unrest);
         }
         let worst = TileGap { tile, slack: (slack + 1) / 2, bound: (local_energy - slack) / 2 };
         let few_edges = 4 * self.units.penalty.cap(self.units.strength(self.grid.strength_max())).wide();
@@ -191,7 +198,7 @@ impl<W: Word> Solver for TileSolver<W> {
             energy: energy.into(),
             bound: bound.into(),
             doubt: (doubt >> self.units.shift).into(),
-            has_news,
+            unrest,
             worst,
             border_bytes: note.border_bytes,
             pixel_sweeps: note.pixel_sweeps,
@@ -234,7 +241,7 @@ impl<W: Word> TileSolver<W> {
         Ok(Step { record: Record { borders, note, output: Bytes::new() }, state: Bytes::new() })
     }
 
-    fn borders(&self, tile: TileId, sheet: &Sheet<'_, W>, labels: &[Label]) -> Vec<Bytes> {
+    fn borders(&self, tile: TileId, sheet: &Sheet<'_, W>, labels: &[Label], unrest: u8) -> Vec<Bytes> {
         let border = |(side, _): (Side, TileId)| {
             let border = Border {
                 strengths: if side.is_first() { sheet.strengths(sheet.along(side), side) } else { Vec::new() },
@@ -244,6 +251,7 @@ impl<W: Word> TileSolver<W> {
                     .map(|(y, x)| sheet.is_watched(y / EDGE * sheet.columns() + x / EDGE))
                     .collect(),
                 offers: Vec::new(),
+                unrest,
             };
             self.seal(border, sheet.offers(side))
         };

@@ -1,0 +1,73 @@
+"""Clusters of real processes with real etcd. See rig.py for what can be done to them."""
+import contextlib
+import os
+from dataclasses import dataclass
+
+import numpy as np
+import pytest
+
+import jobs
+import network
+import rig
+
+ROUNDS = 100
+
+
+@dataclass
+class Work:
+    """A job, and the answer that one process gives."""
+
+    arguments: tuple
+    expected: jobs.Job
+
+
+def write_frustrated(folder, side, seed):
+    """Random scores and a table under which neighbours dislike each other: no tile settles, so every round is work."""
+    draw, labels = np.random.default_rng(seed).integers, 4
+    arrays = {
+        "scores": draw(0, 100, (side, side, labels)),
+        "right": draw(0, 4, (side, side - 1)),
+        "down": draw(0, 4, (side - 1, side)),
+        "penalty": draw(0, 60, (labels, labels)) + 60 * np.eye(labels),
+    }
+    for name, values in arrays.items():
+        np.save(folder / f"{name}.npy", values.astype(np.int16))
+    return folder
+
+
+@pytest.fixture(scope="session")
+def work(tmp_path_factory):
+    """Thirty-six tiles for a hundred rounds, sized so that a few nodes take some seconds on a small machine or a large."""
+    tile = 28 if len(os.sched_getaffinity(0)) >= 8 else 16
+    model = write_frustrated(tmp_path_factory.mktemp("model"), 6 * tile, seed=1)
+    arguments = (model, "--tile", tile, "--tolerance", 0, "--max-rounds", ROUNDS)
+    expected = jobs.label(*arguments)
+    assert len(expected.rounds) == ROUNDS, "the job has become too easy to have faults in"
+    return Work(arguments, expected)
+
+
+@pytest.fixture
+def folders(tmp_path):
+    """Makes clusters that are not yet up, and leaves nothing of them."""
+    made = []
+
+    def make(kind=rig.Cluster):
+        made.append(kind(tmp_path / f"cluster{len(made)}"))
+        return made[-1]
+
+    yield make
+    with contextlib.ExitStack() as stack:
+        for cluster in made:
+            stack.callback(cluster.close)
+
+
+@pytest.fixture
+def up(folders):
+    """Starts a cluster of so many one-thread nodes."""
+    return lambda nodes, *options: folders().up("--nodes", nodes, "--threads", 1, *options)
+
+
+@pytest.fixture
+def relayed(folders):
+    """Starts a cluster whose network can be cut: one node for each letter, which names its machine."""
+    return lambda machines: folders(network.Relayed).up(machines)

@@ -1,0 +1,133 @@
+"""Nodes started by hand with `seamline node`, whose every connection passes through a relay that can be cut.
+
+Node i listens on one loopback address and advertises another, where the relay listens. Nothing needs privileges.
+"""
+import asyncio
+import collections
+import contextlib
+import json
+import os
+import random
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import jobs
+import rig
+
+FIRST_PORT, PORTS_PER_NODE = 9000, 3
+
+
+def loopback_address():
+    """One of 16 million, so that tests which run at the same time do not collide."""
+    draw = random.SystemRandom().randint
+    return f"127.{draw(1, 254)}.{draw(0, 255)}.{draw(1, 254)}"
+
+
+class Relayed(rig.Cluster):
+    """A cluster with partitions. Clients reach every node directly, whichever side it is on."""
+
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.inner, self.outer = loopback_address(), loopback_address()
+        self.cuts = set()
+        self.passed, self.lost = collections.Counter(), collections.Counter()
+        self.children, self.servers = [], []
+        self.loop = asyncio.new_event_loop()
+        threading.Thread(target=self.loop.run_forever, daemon=True).start()
+
+    def up(self, machines):
+        """One node for each entry of `machines`, all started at once. The first three are the seeds."""
+        ports = {f"n{i + 1}": FIRST_PORT + PORTS_PER_NODE * i for i in range(len(machines))}
+        for name, port in ports.items():
+            asyncio.run_coroutine_threadsafe(self.listen(name, port), self.loop).result()
+        self.describe(ports)
+        seeds = ",".join(f"{self.outer}:{port}" for port in list(ports.values())[:3])
+        for (name, port), machine in zip(ports.items(), machines):
+            options = dict(data=self.disk(name), listen=f"{self.inner}:{port}", advertise=self.outer, join=seeds, name=name)
+            options |= dict(machine=machine, threads=1, memory="1GiB")
+            command = [jobs.binary(), "node", *(f"--{key}={value}" for key, value in options.items())]
+            with open(self.folder / "logs" / f"{name}.log", "a") as log:
+                self.children.append(subprocess.Popen(command, stderr=log, start_new_session=True))
+            self.pids[name] = self.children[-1].pid
+            (self.folder / "pids" / name).write_text(str(self.pids[name]))
+        is_ready = lambda node: node["trouble"] is None and node["nodes_up"] == len(ports)
+        rig.until(lambda: all(map(is_ready, self.nodes().values())), "every node to be ready")
+        self.seats()
+        return self
+
+    def describe(self, ports):
+        """Writes what clients and `cluster status` read."""
+        for name in ("logs", "pids"):
+            (self.folder / name).mkdir(parents=True)
+        nodes = [{"name": name, "address": f"{self.inner}:{port}"} for name, port in ports.items()]
+        plan = {"id": "seamline", "nodes": nodes, "settings": {"etcd": []}, "next_address": "127.0.0.1:1", "next_number": 0}
+        (self.folder / "cluster.json").write_text(json.dumps(plan))
+
+    def cut(self, senders, receivers):
+        """From now on, whatever these send to those is lost without a word."""
+        self.cuts |= {(sender, receiver) for sender in senders for receiver in receivers}
+        self.last_fault = time.time()
+
+    def partition(self, *side):
+        others = [name for name in self.pids if name not in side]
+        self.cut(side, others)
+        self.cut(others, side)
+
+    def heal(self):
+        self.cuts = set()
+
+    async def listen(self, name, first_port):
+        for port in range(first_port, first_port + PORTS_PER_NODE):
+            relay = lambda reader, writer, port=port: self.relay(name, port, reader, writer)
+            self.servers.append(await asyncio.start_server(relay, self.outer, port))
+
+    async def relay(self, name, port, reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            caller = self.owner(writer.get_extra_info("peername")[1], port)
+            far_reader, far_writer = await asyncio.open_connection(self.inner, port)
+            await asyncio.gather(self.pump((caller, name), reader, far_writer), self.pump((name, caller), far_reader, writer))
+
+    async def pump(self, link, reader, writer):
+        """Copies one direction. A stream that has lost bytes cannot go on, so it is closed once its link is whole."""
+        has_hole = False
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while (data := await reader.read(1 << 16)) and not (has_hole and link not in self.cuts):
+                has_hole = link in self.cuts
+                (self.lost if has_hole else self.passed)[link] += len(data)
+                if not has_hole:
+                    writer.write(data)
+                    await writer.drain()
+
+    def owner(self, from_port, to_port):
+        """The node whose process, or whose etcd, made this connection to the relay."""
+        remote = bytes(map(int, self.outer.split(".")))[::-1].hex().upper() + f":{to_port:04X}"
+        rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines() if remote in line)
+        sockets = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{from_port:04X}") and row[2] == remote}
+        for name, pid in list(self.pids.items()):
+            if sockets & open_files(pid):
+                return name
+        raise ConnectionError("the caller has gone")
+
+    def close(self):
+        try:
+            super().close()
+        finally:
+            for child in self.children:
+                child.kill()
+                child.wait()
+            for server in self.servers:
+                self.loop.call_soon_threadsafe(server.close)
+
+
+def open_files(pid):
+    """What a process and its children have open."""
+    found = set()
+    for path in Path(f"/proc/{pid}/fd").glob("*"):
+        with contextlib.suppress(OSError):
+            found.add(os.readlink(path))
+    for path in Path(f"/proc/{pid}/task").glob("*/children"):
+        with contextlib.suppress(OSError):
+            found = found.union(*map(open_files, path.read_text().split()))
+    return found

@@ -1,0 +1,225 @@
+"""A cluster of real processes, the faults that can be done to it, and a client that follows one job throughout.
+
+Nothing here measures speed. Tests wait for what they need to see, and the one time limit only catches a hang.
+"""
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+
+import check
+import jobs
+
+HANG_SECONDS = int(os.environ.get("SEAMLINE_TEST_HANG_SECONDS", 300))
+
+# No shard runs more than 16 rounds ahead, so after this many every shard has worked since whatever came before.
+BEYOND_THE_WINDOW = 20
+
+
+def until(look, what):
+    """Returns the first true thing that `look` gives."""
+    deadline = time.monotonic() + HANG_SECONDS
+    while not (found := look()):
+        assert time.monotonic() < deadline, f"waited in vain for {what}"
+        time.sleep(0.02)
+    return found
+
+
+def succeed(*arguments):
+    process = jobs.run(*arguments, timeout=HANG_SECONDS)
+    assert process.returncode == 0, f"exit {process.returncode} from {' '.join(process.args)}\n{process.stderr}"
+    return process.stdout
+
+
+def processes_in(group):
+    """The pid and state of each process of a group that has not exited."""
+    found = {}
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError, IndexError):
+            fields = (path / "stat").read_text().rpartition(")")[2].split()
+            if int(fields[2]) == group and (fields[0] != "Z" or int(fields[17]) > 1):
+                found[int(path.name)] = fields[0]
+    return found
+
+
+class Cluster:
+    """What `seamline cluster up` makes. Nodes are known by their names."""
+
+    def __init__(self, folder):
+        self.folder, self.pids, self.clients = folder, {}, []
+        self.last_fault = None
+
+    def up(self, *options):
+        succeed("cluster", "up", self.folder, *options)
+        self.nodes()
+        return self
+
+    def down(self):
+        succeed("cluster", "down", self.folder)
+
+    def nodes(self):
+        nodes = json.loads(succeed("cluster", "status", self.folder, "--json"))["nodes"]
+        self.pids = {node["name"]: node["pid"] for node in nodes}
+        return {node["name"]: node for node in nodes}
+
+    def having(self, key):
+        """The nodes that are "up", are the "leader", or have a "seat"."""
+        return [name for name, node in self.nodes().items() if node[key]]
+
+    def leader(self):
+        return until(lambda: names if len(names := self.having("leader")) == 1 else None, "one leader")[0]
+
+    def workers(self):
+        leader = self.leader()
+        return [name for name in self.pids if name != leader]
+
+    def seats(self):
+        return until(lambda: names if len(names := self.having("seat")) == 3 else None, "three seats")
+
+    def disk(self, name):
+        return self.folder / name
+
+    def signal(self, number, names):
+        for name in names:
+            os.killpg(self.pids[name], number)
+
+    def kill(self, *names):
+        self.signal(signal.SIGKILL, names)
+        until(lambda: not any(processes_in(self.pids[name]) for name in names), f"{names} to die")
+        self.last_fault = time.time()
+
+    def freeze(self, *names):
+        self.signal(signal.SIGSTOP, names)
+        self.last_fault = time.time()
+
+    def thaw(self, *names):
+        self.last_fault = time.time()
+        self.signal(signal.SIGCONT, names)
+
+    @contextlib.contextmanager
+    def held(self):
+        """Holds every node still, so that the job cannot run away while a test arranges its fault."""
+        names = [name for name, pid in self.pids.items() if processes_in(pid)]
+        self.signal(signal.SIGSTOP, names)
+        try:
+            yield
+        finally:
+            self.thaw(*(name for name in names if processes_in(self.pids[name])))
+
+    def start(self, *names):
+        for name in names:
+            succeed("cluster", "start", self.folder, name)
+            self.pids[name] = int((self.folder / "pids" / name).read_text())
+
+    def wipe(self, *names):
+        for name in names:
+            shutil.rmtree(self.disk(name))
+
+    def copy_disk(self, name, to):
+        subprocess.run(["cp", "-a", "--sparse=always", self.disk(name), to], check=True)
+
+    def add(self):
+        name = succeed("cluster", "add", self.folder).strip()
+        self.last_fault = time.time()
+        return name
+
+    def leave(self, name):
+        """Only the asking counts as the fault: the node may take the rest of the job to hand over."""
+        self.last_fault = time.time()
+        succeed("cluster", "leave", self.folder, name)
+
+    def ask(self, *arguments, at=None):
+        """The JSON lines of a command about jobs, which is sent to any node, or first to the one named."""
+        where = f"http://{self.nodes()[at]['address']}" if at else self.folder
+        return jobs.events_of(succeed(*arguments, "--cluster", where, "--json"))
+
+    def status(self, job, at=None):
+        return self.ask("status", job, at=at)[0]
+
+    def jobs(self):
+        return self.ask("jobs")[0]["jobs"]
+
+    def fetch(self, job):
+        self.ask("fetch", job, "-o", self.folder / "fetched.npy")
+        return np.load(self.folder / "fetched.npy")
+
+    def follow(self, *arguments, output=True):
+        """Starts `seamline label` on this cluster."""
+        path = self.folder / f"labels-{len(self.clients)}.npy" if output else None
+        self.clients.append(Client(path, *arguments, "--cluster", self.folder))
+        return self.clients[-1]
+
+    def finish(self, client, expected):
+        """Demands the answer of the single process, and that the job's last round was saved after the last fault."""
+        assert client.job().answer == expected.answer
+        status = self.status(client.id())
+        assert status["state"] == "done"
+        assert status["submitted"] + status["seconds"] > self.last_fault, "the job was over before the fault"
+
+    def close(self):
+        for client in self.clients:
+            client.process.kill()
+        self.down()
+        for log in sorted(self.folder.glob("logs/*.log")):
+            text = log.read_text(errors="replace")
+            print(f"--- {log.name}", *text.splitlines()[-60:], sep="\n")
+            assert "panicked" not in text, f"{log.name} shows a panic"
+        shutil.rmtree(self.folder)
+
+
+class Client:
+    """One `seamline label`, started once, and all that it has printed so far."""
+
+    def __init__(self, output, *arguments):
+        self.output, self.events = output, []
+        command = [str(part) for part in (jobs.binary(), "label", *arguments, *(("-o", output) if output else ()), "--json")]
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        self.reader = threading.Thread(target=self.read, daemon=True)
+        self.reader.start()
+
+    def read(self):
+        for line in self.process.stdout:
+            self.events.append(json.loads(line))
+
+    def seen(self, kind):
+        return [event for event in list(self.events) if event["event"] == kind]
+
+    def wait_for(self, kind, count=1):
+        """Waits for so many events of a kind, and returns the last of them."""
+
+        def look():
+            has_ended = not self.reader.is_alive()
+            found = self.seen(kind)[count - 1 :]
+            assert found or not has_ended, f"no {kind} number {count} in {self.events[-3:]}: {self.process.stderr.read()}"
+            return found
+
+        return until(look, f"{kind} number {count}")[0]
+
+    def id(self):
+        return self.wait_for("submitted")["job"]
+
+    def round(self):
+        return len(self.seen("round"))
+
+    def advance(self, rounds=1):
+        """Waits for so many more rounds."""
+        self.wait_for("round", self.round() + rounds)
+
+    def end(self):
+        """Its exit code and what it wrote to standard error."""
+        self.reader.join(HANG_SECONDS)
+        assert not self.reader.is_alive(), f"the client hangs after {self.events[-3:]}"
+        return self.process.wait(), self.process.stderr.read()
+
+    def job(self):
+        code, message = self.end()
+        assert code == 0, message
+        check.check_reports(self.events)
+        return jobs.Job(self.events, np.load(self.output))

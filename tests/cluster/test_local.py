@@ -1,0 +1,90 @@
+"""`seamline cluster` and `seamline node` themselves, as CONTRACT.md gives them."""
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import jobs
+import network
+import rig
+
+SMALL = ("mosaic:100x150,seed=2", "--tile", 32)
+
+
+def test_status_tells_the_dead_and_the_frozen_and_down_leaves_nothing(up):
+    cluster = up(5)
+    nodes = cluster.nodes()
+    assert all(node["up"] and Path(node["data"]).is_dir() for node in nodes.values())
+    assert [len(cluster.having(role)) for role in ("leader", "seat")] == [1, 3]
+    for node in nodes.values():
+        assert os.getpgid(node["pid"]) == node["pid"]
+        assert len(rig.processes_in(node["pid"])) == 1 + node["seat"]
+        assert int(node["address"].rpartition(":")[2]) + 2 < 16384
+
+    cluster.kill("n1")
+    cluster.freeze("n2")
+    rig.until(lambda: cluster.having("up") == ["n3", "n4", "n5"], "the status to show who is up")
+    assert cluster.having("running") == ["n2", "n3", "n4", "n5"]
+    cluster.down()
+    assert not any(rig.processes_in(node["pid"]) for node in nodes.values())
+    assert not cluster.having("up")
+
+
+def test_etcd_does_not_outlive_its_node(up):
+    cluster = up(3)
+    os.kill(cluster.pids["n1"], signal.SIGKILL)
+    rig.until(lambda: not rig.processes_in(cluster.pids["n1"]), "its etcd to end")
+
+
+def test_clusters_started_at_the_same_moment_do_not_collide_even_while_down(folders):
+    sleeper = folders().up("--nodes", 3)
+    sleeper.down()
+    clusters = [folders() for _ in range(3)]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda cluster: cluster.up("--nodes", 3, "--threads", 1), clusters))
+    clusters.append(sleeper.up())
+    clients = [cluster.follow(*SMALL) for cluster in clusters]
+    expected = jobs.label(*SMALL)
+    for cluster, client in zip(clusters, clients):
+        assert client.job().answer == expected.answer
+        assert [job["job"] for job in cluster.jobs()] == [client.id()]
+
+
+@pytest.mark.parametrize("nodes", [1, 2, 3])
+def test_up_goes_on_from_where_down_stopped(up, work, nodes):
+    cluster = up(nodes)
+    client = cluster.follow(*work.arguments)
+    client.advance(3)
+    with cluster.held():
+        cluster.down()
+    cluster.up()
+    cluster.finish(client, work.expected)
+
+
+def test_start_leaves_a_running_node_alone_and_a_disk_has_one_node(up):
+    cluster = up(1)
+    before = dict(cluster.pids)
+    cluster.start("n1")
+    assert cluster.pids == before
+    second = jobs.run("node", "--data", cluster.disk("n1"), "--listen", f"{network.loopback_address()}:9000")
+    assert second.returncode == 1 and str(cluster.disk("n1")) in second.stderr
+    assert cluster.follow(*SMALL).job().answer == jobs.label(*SMALL).answer
+
+
+@pytest.mark.parametrize(
+    "arguments, complaint",
+    [
+        (("cluster", "status", "DIR"), "holds no cluster"),
+        (("cluster", "down", "DIR"), "holds no cluster"),
+        (("cluster", "up", "DIR", "--nodes", 0), "--nodes"),
+        (("cluster", "up", "DIR", "--nodes", 2, "--replicas", 3), "3 replicas need 3 nodes"),
+        (("cluster", "up", "DIR", "--etcd-program", "no-such-etcd"), "etcd-server"),
+        (("node", "--data", "DIR", "--join", "a b"), "no address"),
+        (("node", "--data", "DIR", "--join", "a", "--etcd", "b:2379"), "--etcd"),
+    ],
+)
+def test_bad_usage_is_named(tmp_path, arguments, complaint):
+    process = jobs.run(*(tmp_path / "cluster" if word == "DIR" else word for word in arguments))
+    assert process.returncode == 2 and complaint in process.stderr, process.stderr

@@ -1,0 +1,50 @@
+"""Nodes come and go, and jobs share them."""
+import jobs
+import rig
+
+
+def test_nodes_join_and_the_first_ones_leave_during_a_job(up, work):
+    cluster = up(3)
+    first, client = [cluster.leader(), *cluster.workers()], cluster.follow(*work.arguments, "--rounds-ahead", 2)
+    client.advance(2)
+    assert jobs.run("cluster", "leave", cluster.folder, first[0]).returncode == 1, "two nodes cannot hold three replicas"
+    joined = [cluster.add() for _ in first]
+    for name in first:
+        cluster.leave(name)
+        assert not cluster.disk(name).exists()
+    cluster.finish(client, work.expected)
+    assert not client.seen("paused") and not client.seen("recomputed")
+    assert cluster.seats() == joined and {node["store"] for node in cluster.nodes().values()} == {1}
+
+
+def test_several_jobs_run_at_once_through_a_crash(up, work):
+    cluster = up(4)
+    small = [(f"mosaic:200x300,seed={seed}", "--tile", 64) for seed in range(3)]
+    expected = [jobs.label(*arguments) for arguments in small]
+    leader, clients = cluster.leader(), [cluster.follow(*work.arguments, "--shards", shards) for shards in (5, 36)]
+    for client in clients:
+        client.wait_for("round", 2)
+    with cluster.held():
+        cluster.kill(leader)
+        latecomers = [cluster.follow(*arguments) for arguments in small]
+    for client in clients:
+        cluster.finish(client, work.expected)
+    assert [client.job().answer for client in latecomers] == [job.answer for job in expected]
+    assert len(cluster.jobs()) == 5
+
+
+def test_a_job_that_fits_only_later_waits_says_why_and_keeps_its_place_through_a_crash(up, work):
+    cluster = up(3)
+    needed = cluster.ask("label", *work.arguments, "--dry-run")[0]["disk_needed_bytes"]
+    cluster.down()
+    cluster.up("--disk", needed // 2)  # A job and a half, on the three together.
+
+    leader, first = cluster.leader(), cluster.follow(*work.arguments)
+    first.id()
+    second = cluster.follow(*work.arguments)
+    assert "disk" in second.wait_for("queued")["reason"]
+    assert not second.seen("round")
+    cluster.kill(leader)
+    cluster.start(leader)
+    cluster.finish(first, work.expected)
+    cluster.finish(second, work.expected)

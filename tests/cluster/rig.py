@@ -144,7 +144,7 @@ class Cluster:
         return self.ask("status", job, at=at)[0]
 
     def jobs(self):
-        return self.ask("jobs")[0]["jobs"]
+        return self.ask("jobs")
 
     def fetch(self, job):
         self.ask("fetch", job, "-o", self.folder / "fetched.npy")

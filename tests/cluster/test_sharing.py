@@ -1,6 +1,7 @@
 """Nodes come and go, and jobs share them."""
+from concurrent.futures import ThreadPoolExecutor
+
 import jobs
-import rig
 
 
 def test_nodes_join_and_the_first_ones_leave_during_a_job(up, work):
@@ -9,9 +10,9 @@ def test_nodes_join_and_the_first_ones_leave_during_a_job(up, work):
     client.advance(2)
     assert jobs.run("cluster", "leave", cluster.folder, first[0]).returncode == 1, "two nodes cannot hold three replicas"
     joined = [cluster.add() for _ in first]
-    for name in first:
-        cluster.leave(name)
-        assert not cluster.disk(name).exists()
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(cluster.leave, first))
+    assert not any(cluster.disk(name).exists() for name in first)
     cluster.finish(client, work.expected)
     assert not client.seen("paused") and not client.seen("recomputed")
     assert cluster.seats() == joined and {node["store"] for node in cluster.nodes().values()} == {1}

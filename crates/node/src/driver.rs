@@ -38,6 +38,8 @@ enum Event {
     Packet(Packet, OwnedSemaphorePermit),
     Request(Request, oneshot::Sender<Reply>),
     Roster(oneshot::Sender<Roster>),
+    /// The sender is dropped once the node has left.
+    Leave(oneshot::Sender<()>),
     Stop,
 }
 
@@ -70,6 +72,7 @@ impl Driver {
             clock: Clock::start(),
             asked: HashMap::new(),
             requests: 0,
+            leaving: None,
         };
         std::thread::Builder::new().name("protocol".into()).spawn(move || {
             // A broken invariant ends the process, whose work the cluster then does elsewhere.
@@ -109,6 +112,13 @@ impl Driver {
         let (answer, roster) = oneshot::channel();
         self.post(Event::Roster(answer));
         roster.await.unwrap_or_default()
+    }
+
+    /// Has the node hand over its work and its copies, and waits until it has.
+    pub async fn leave(&self) {
+        let (leaving, left) = oneshot::channel();
+        self.post(Event::Leave(leaving));
+        let _ = left.await;
     }
 
     fn request(&self, request: Request) -> oneshot::Receiver<Reply> {
@@ -156,6 +166,7 @@ struct Loop<S> {
     openers: Pool,
     asked: HashMap<u64, oneshot::Sender<Reply>>,
     requests: u64,
+    leaving: Option<oneshot::Sender<()>>,
 }
 
 impl<S: Surroundings> Loop<S> {
@@ -165,6 +176,7 @@ impl<S: Surroundings> Loop<S> {
             while let Some(output) = self.node.poll() {
                 self.start(output);
             }
+            self.leaving.take_if(|_| self.node.has_left());
             let first = inbox.recv_timeout(self.node.wake_after()).unwrap_or(Event::Input(Input::Tick));
             for event in std::iter::once(first).chain(inbox.try_iter().take(BATCH_MAX)) {
                 let input = match event {
@@ -179,6 +191,10 @@ impl<S: Surroundings> Loop<S> {
                         self.node.handle(self.clock.now(), Input::Tick);
                         let _ = answer.send(self.node.roster());
                         continue;
+                    }
+                    Event::Leave(leaving) => {
+                        self.leaving = Some(leaving);
+                        Input::Leave
                     }
                     Event::Stop => return,
                 };

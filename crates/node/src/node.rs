@@ -58,6 +58,7 @@ impl Node {
 
     /// Hands over all that this node does for the cluster. When this returns, to stop it costs nothing.
     pub async fn leave(&self) {
+        self.driver.leave().await;
         self.store.leave(HANDOVER_LIMIT).await;
     }
 

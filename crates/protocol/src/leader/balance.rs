@@ -5,6 +5,7 @@
 //! that it could finish sooner than its owner, even one that is begun. Over many short rounds it is the *pace*: a node
 //! that needs longer than most for every round sheds shards. A freeze changes neither by enough to move anything.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Leader;
@@ -17,6 +18,9 @@ use crate::{JobId, JobState};
 
 /// A node is slow if its pace exceeds the median by this factor.
 const SLOW: f64 = 1.15;
+
+/// A move throws work away and rests on guesses, so without a limit a shard could be passed around for ever.
+const MOVES_MAX: u32 = 2;
 
 struct Scales<'a> {
     plan: Plan,
@@ -95,12 +99,15 @@ impl Leader {
         let (run, frontier, heartbeat) = (job.committed.run(), job.frontier, cx.config.heartbeat);
         let mut scales = Scales { plan: job.plan()?, pool, loads: Vec::new(), takers: Vec::new(), moves: Vec::new() };
         let slots = &self.board.view.run(run)?.slots;
+        if job.moves.0 != frontier {
+            job.moves = (frontier, BTreeMap::new());
+        }
         for (&place, peer) in &self.peers.up {
             let mut load = peer.loads.get(&run).cloned().unwrap_or(Load { frontier, ..Load::default() });
             let is_movable = |spare: &Spare| {
                 slots.get(spare.shard as usize).is_some_and(|slot| slot.runner == Some(place) && !slot.lost)
             };
-            load.spare.retain(is_movable);
+            load.spare.retain(|spare| is_movable(spare) && job.moves.1.get(&spare.shard) < Some(&MOVES_MAX));
             let is_current = peer.view >= Some(peer.reassigned) && cx.since(peer.last_heard) < heartbeat * 3 / 2;
             if is_current
                 && peer.is_fit()
@@ -145,6 +152,7 @@ impl Leader {
         }
 
         let Scales { loads, moves, .. } = scales;
+        moves.iter().for_each(|&(shard, ..)| *job.moves.1.entry(shard).or_default() += 1);
         for (shard, giver, taker) in moves {
             let slot = Slot { runner: Some(loads[taker].0), ..self.board.view.slot(run.shard(shard))?.clone() };
             self.post(Change::Slots { job: id, first: shard, count: 1, slot });

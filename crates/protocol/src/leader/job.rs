@@ -45,6 +45,8 @@ pub struct Job {
     pub unsettled: bool,
     pub stirred: bool,
     pub last_paced: Duration,
+    /// A frontier, and how often each shard has been moved while it stood.
+    pub moves: (Round, BTreeMap<Shard, u32>),
 }
 
 impl Job {
@@ -68,6 +70,7 @@ impl Job {
             unsettled: true,
             stirred: false,
             last_paced: cx.now,
+            moves: Default::default(),
         }
     }
 

@@ -83,6 +83,7 @@ impl Leader {
             cx.log(format!("job {id} is {state:?}"));
         }
         job.state = state;
+        self.drafted.extend((job.draft.run() != run).then_some(id));
         self.publish(id);
         self.post_slots(id, &old, &slots);
     }

@@ -1,6 +1,6 @@
 //! Which machines hold which shards, read from the synced bytes on their disks and from nothing else.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_model::Round;
 use seamline_protocol::{Holding, JobId, audit};
@@ -10,9 +10,12 @@ use crate::host::Host;
 /// The auditor of all disks.
 #[derive(Default)]
 pub struct Copies {
-    /// What each disk held when it was last read, unless it has changed since.
-    read: Vec<Option<Vec<Holding>>>,
-    /// What disks held just before a fault damaged them. It was durable, and its loss is not the protocol's doing.
+    /// What a disk held when it was last read, unless it has changed since. Its originals count.
+    read: BTreeMap<usize, Vec<Holding>>,
+    /// Files as they were before they were corrupted. A node cannot know of that until it reads them, so they count
+    /// for it until it next starts.
+    originals: BTreeMap<usize, Vec<(String, Vec<u8>)>>,
+    /// What disks held just before a fault destroyed it. It was durable, and its loss is not the protocol's doing.
     destroyed: Vec<(usize, Holding)>,
     damaged: BTreeSet<String>,
 }
@@ -20,14 +23,28 @@ pub struct Copies {
 impl Copies {
     /// Takes note that the synced content of a disk may have changed.
     pub fn touch(&mut self, host: usize) {
-        self.read.get_mut(host).into_iter().for_each(|read| *read = None);
+        self.read.remove(&host);
     }
 
     /// Takes note that a fault is about to destroy some or all of a disk's content.
     pub fn condemn(&mut self, hosts: &[Host], host: usize) {
-        self.refresh(hosts);
-        self.destroyed.extend(self.read[host].take().into_iter().flatten().map(|holding| (host, holding)));
+        let holdings = self.holdings(hosts, host).to_vec();
+        self.destroyed.extend(holdings.into_iter().map(|holding| (host, holding)));
         self.damaged.insert(hosts[host].machine().into());
+        self.touch(host);
+    }
+
+    /// Takes note of what a file held before it was corrupted under a running node.
+    pub fn keep_original(&mut self, host: usize, name: String, content: Vec<u8>) {
+        self.originals.entry(host).or_default().push((name, content));
+    }
+
+    /// Takes note that a node has stopped. Its next life answers for what is really on the disk.
+    pub fn end_life(&mut self, hosts: &[Host], host: usize) {
+        if self.originals.contains_key(&host) {
+            self.condemn(hosts, host);
+            self.originals.remove(&host);
+        }
     }
 
     /// The machines on which a fault has ever damaged a disk.
@@ -35,31 +52,35 @@ impl Copies {
         &self.damaged
     }
 
-    /// For each shard of a job, the machines whose disks could resume it from a round now.
-    pub fn present<'a>(&mut self, hosts: &'a [Host], job: JobId, shards: u32, round: Round) -> Vec<BTreeSet<&'a str>> {
-        self.refresh(hosts);
-        let mut machines = vec![BTreeSet::new(); shards as usize];
-        for (host, read) in hosts.iter().zip(&self.read) {
-            for holding in read.iter().flatten().filter(|holding| holding.job == job && holding.through >= round) {
-                machines[holding.shard as usize].insert(host.machine());
-            }
-        }
-        machines
-    }
-
-    /// The same, with the machines that could until a fault struck them.
+    /// For each shard of a job, the machines whose disks could resume it from a round, or could until a fault struck.
     pub fn saved<'a>(&mut self, hosts: &'a [Host], job: JobId, shards: u32, round: Round) -> Vec<BTreeSet<&'a str>> {
-        let mut machines = self.present(hosts, job, shards, round);
-        for (host, holding) in self.destroyed.iter().filter(|(_, held)| held.job == job && held.through >= round) {
-            machines[holding.shard as usize].insert(hosts[*host].machine());
-        }
-        machines
+        (0..hosts.len()).for_each(|host| _ = self.holdings(hosts, host));
+        let present = self.read.iter().flat_map(|(&host, holdings)| holdings.iter().map(move |&held| (host, held)));
+        machines(hosts, present.chain(self.destroyed.iter().copied()), job, shards, round)
     }
 
-    fn refresh(&mut self, hosts: &[Host]) {
-        self.read.resize(hosts.len(), None);
-        for (host, read) in hosts.iter().zip(&mut self.read) {
-            read.get_or_insert_with(|| audit(host.disk.durable()));
-        }
+    fn holdings(&mut self, hosts: &[Host], host: usize) -> &[Holding] {
+        let originals = self.originals.get(&host).into_iter().flatten().map(|(name, content)| (&**name, &**content));
+        self.read.entry(host).or_insert_with(|| audit(originals.chain(hosts[host].disk.durable())))
     }
+}
+
+/// For each shard of a job, the machines whose disks could resume it from a round now. Nothing is excused.
+pub fn present(hosts: &[Host], job: JobId, shards: u32, round: Round) -> Vec<BTreeSet<&str>> {
+    let on_disk = |host: usize| audit(hosts[host].disk.durable()).into_iter().map(move |held| (host, held));
+    machines(hosts, (0..hosts.len()).flat_map(on_disk), job, shards, round)
+}
+
+fn machines(
+    hosts: &[Host],
+    holdings: impl Iterator<Item = (usize, Holding)>,
+    job: JobId,
+    shards: u32,
+    round: Round,
+) -> Vec<BTreeSet<&str>> {
+    let mut machines = vec![BTreeSet::new(); shards as usize];
+    for (host, holding) in holdings.filter(|(_, held)| held.job == job && held.through >= round) {
+        machines[holding.shard as usize].insert(hosts[host].machine());
+    }
+    machines
 }

@@ -99,11 +99,13 @@ impl Disk {
         harmed
     }
 
-    /// Flips a bit of some file, zeroes a stretch of it, cuts it short or removes it. Says which, if there is a file.
-    pub fn corrupt(&mut self, dice: &mut Dice) -> Option<String> {
+    /// Flips a bit of some file, zeroes a stretch of it, cuts it short or removes it. If there is a file, gives
+    /// its name, what it held, and what was done.
+    pub fn corrupt(&mut self, dice: &mut Dice) -> Option<(String, Vec<u8>, String)> {
         let name = dice.pick(self.files.iter().filter(|(_, file)| !file.content.is_empty()))?.0.clone();
         let file = self.files.get_mut(&name)?;
         let (at, length) = (dice.below(file.content.len()), file.content.len());
+        let original = file.content[..file.synced.unwrap_or(0)].to_vec();
         let how = match dice.below(5) {
             0 | 1 => {
                 file.content[at] ^= 1 << dice.below(8);
@@ -123,7 +125,7 @@ impl Disk {
                 "removed"
             }
         };
-        Some(format!("{name}: {how} at {at} of {length}"))
+        Some((name, original, format!("{how} at {at} of {length}")))
     }
 
     /// What is certain to survive a power cut.

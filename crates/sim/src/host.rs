@@ -40,6 +40,8 @@ pub struct Host {
     pub clock_skew: i64,
     /// The node, unless it is down.
     pub process: Option<Process>,
+    /// When the node last went down.
+    pub down_since: Micros,
     /// Whether its node has been asked to leave.
     pub leaving: bool,
     /// Whether it has left for good.
@@ -97,7 +99,18 @@ impl Host {
     /// A host with an empty disk, not started yet.
     pub fn new(config: Config, hardware: Hardware) -> Host {
         let (disk, mount, load) = Default::default();
-        Host { config, hardware, disk, mount, clock_skew: 0, process: None, leaving: false, retired: false, load }
+        Host {
+            config,
+            hardware,
+            disk,
+            mount,
+            clock_skew: 0,
+            process: None,
+            down_since: 0,
+            leaving: false,
+            retired: false,
+            load,
+        }
     }
 
     /// What its clock shows.

@@ -8,6 +8,7 @@ use crate::agenda::{Micros, SECOND};
 use crate::chronicle::{Detail, Reached};
 use crate::client::Client;
 use crate::cluster::Tamper;
+use crate::copies::present;
 use crate::faults::Remedy;
 use crate::referee::{Known, Promise, Violation, require};
 use crate::world::{IDLE_MEMORY_BYTES, World};
@@ -140,9 +141,7 @@ impl World {
             if self.scenario.config.mode == Mode::Scratch || job.source.has_changed() {
                 continue;
             }
-            for (shard, machines) in
-                self.copies.present(&self.cluster.hosts, job.id(), shards, round).iter().enumerate()
-            {
+            for (shard, machines) in present(&self.cluster.hosts, job.id(), shards, round).iter().enumerate() {
                 let enough = machines.len() >= self.scenario.config.replicas();
                 require!(enough, Repair, "shard {shard} of {} stays on {machines:?} alone", job.id());
             }

@@ -41,8 +41,6 @@ pub struct World {
     pub storming: bool,
     questions: BTreeMap<u64, Question>,
     tickets: u64,
-    /// Since when fewer machines have been up than there are replicas.
-    short_since: Option<Micros>,
 }
 
 /// The world's own events.
@@ -88,9 +86,8 @@ impl World {
 
         let known = vec![Known::default(); scenario.jobs.len()];
         let (copies, plots, questions) = Default::default();
-        let (owners, storming, tickets, short_since) = (0, true, 0, None);
-        let mut world =
-            World { scenario, cluster, dice, copies, plots, known, owners, storming, questions, tickets, short_since };
+        let (owners, storming, tickets) = (0, true, 0);
+        let mut world = World { scenario, cluster, dice, copies, plots, known, owners, storming, questions, tickets };
         for number in 0..world.known.len() {
             let job = &world.scenario.jobs[number];
             world.employ(job.start, Client::owner(number, job));
@@ -163,9 +160,6 @@ impl World {
             Alarm::Impatience(ticket) => self.give_up(ticket),
             Alarm::Inspection | Alarm::Fault | Alarm::Ambush(_) | Alarm::Visitor => {}
         }
-        let up = self.cluster.hosts.iter().filter(|host| host.process.is_some());
-        let short = up.map(|host| host.machine()).collect::<BTreeSet<_>>().len() < self.scenario.config.replicas();
-        self.short_since = short.then(|| self.short_since.unwrap_or(self.cluster.now()));
         Ok(())
     }
 
@@ -182,6 +176,14 @@ impl World {
     fn awake_for(&self, host: usize, since: Micros) -> Micros {
         let process = self.cluster.hosts[host].process.as_ref();
         process.map_or(0, |process| self.cluster.now().saturating_sub(since.max(process.awake_since)))
+    }
+
+    /// Whether a node has been awake, and too few machines have been up, since 30 seconds before a request.
+    fn must_pause(&self, host: usize, asked: Micros) -> bool {
+        let Some(since) = asked.checked_sub(PAUSE_WITHIN) else { return false };
+        let were_up = self.cluster.hosts.iter().filter(|host| host.process.is_some() || host.down_since > since);
+        were_up.map(|host| host.machine()).collect::<BTreeSet<_>>().len() < self.scenario.config.replicas()
+            && self.awake_for(host, since) == self.cluster.now() - since
     }
 
     fn watch(&mut self, host: usize, deed: Deed) -> Result<(), Violation> {
@@ -245,8 +247,7 @@ impl World {
     fn hear(&mut self, ticket: u64, reply: &Reply) -> Result<(), Violation> {
         let Question { client, host, asked, before, awaited } = self.questions.remove(&ticket).expect("a ticket");
         self.cluster.tell(format_args!("n{host} answers {}", crate::gist::Exchange(&client.request, reply)));
-        let waited = self.cluster.now() - asked;
-        let must_pause = self.short_since.is_some_and(|since| self.awake_for(host, since) >= PAUSE_WITHIN + waited);
+        let must_pause = self.must_pause(host, asked);
         let (blobs_lost, shown) = (self.blobs_lost(), self.known[client.job].round);
         let (job, known) = (&self.scenario.jobs[client.job], &mut self.known[client.job]);
         Referee { job, before: &before, known, must_pause, blobs_lost }.judge(&client.request, reply)?;

@@ -171,6 +171,7 @@ impl<A> Cluster<A> {
     /// Ends a node's process, and returns the node. What it wrote stays, synced or not.
     pub fn kill(&mut self, host: usize) -> Option<Node> {
         let process = self.hosts[host].process.take()?;
+        self.hosts[host].down_since = self.now();
         self.notices.extend(process.tickets.into_iter().map(Notice::Hangup));
         Some(process.node)
     }
@@ -179,9 +180,9 @@ impl<A> Cluster<A> {
     pub fn freeze(&mut self, host: usize, length: Micros) {
         let now = self.now();
         let Some(process) = &mut self.hosts[host].process else { return };
-        process.busy_until = process.busy_until.max(now) + length;
+        process.stolen += (now + length).saturating_sub(process.busy_until.max(now));
+        process.busy_until = process.busy_until.max(now + length);
         process.awake_since = process.busy_until;
-        process.stolen += length;
     }
 
     /// Asks a node to hand over what it runs and holds.

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use seamline_io::OutputError;
 use seamline_model::InputError;
+use seamline_node::api;
 
 /// Each holds one message that names the cause and the fix.
 #[derive(Debug)]
@@ -52,6 +53,19 @@ impl From<InputError> for Failure {
         match error {
             InputError::Invalid(why) => Failure::BadInput(why),
             InputError::Changed(why) | InputError::Unreadable(why) => Failure::Failed(why),
+        }
+    }
+}
+
+impl From<api::Error> for Failure {
+    fn from(error: api::Error) -> Failure {
+        use api::Error::*;
+        match error {
+            Invalid(why) | NotFound(why) => Failure::BadInput(why),
+            Refused(why) => Failure::Refused(why),
+            Unreadable(why) | NothingSaved(why) | Superseded(why) | Unavailable(why) | Stopped(why) => {
+                Failure::Failed(why)
+            }
         }
     }
 }

@@ -16,6 +16,7 @@ mod pool;
 mod service;
 mod spec;
 mod tiles;
+mod units;
 mod upload;
 
 pub use client::{Alone, Client};

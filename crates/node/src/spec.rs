@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::Input;
 use crate::driver::Driver;
+use crate::units::Scaled;
 use crate::upload::Upload;
 
 #[derive(Serialize, Deserialize)]
@@ -29,7 +30,7 @@ pub(crate) enum Source {
 /// The driver's [`Opener`](crate::driver::Opener).
 pub(crate) fn open(spec: &[u8], driver: &Driver) -> Result<Arc<dyn Program>, InputError> {
     let spec = Spec::decode(spec)?;
-    Ok(Arc::new(spec.program(spec.grid(driver)?)?))
+    spec.program(spec.grid(driver)?)
 }
 
 impl Spec {
@@ -60,8 +61,16 @@ impl Spec {
         }
     }
 
-    pub fn program(&self, grid: Arc<dyn Grid>) -> Result<Labeling, InputError> {
-        Labeling::new(grid, self.config.clone())
+    pub fn program(&self, grid: Arc<dyn Grid>) -> Result<Arc<dyn Program>, InputError> {
+        let program = Labeling::new(grid, self.config)?.with_isa(seamline_io::chosen_isa()?);
+        let fraction_bits = match &self.source {
+            Source::Shared(model) => model.fraction_bits(),
+            Source::Uploaded(upload) => upload.fraction_bits,
+        };
+        Ok(match fraction_bits {
+            None => Arc::new(program),
+            Some(fraction_bits) => Arc::new(Scaled { program, fraction_bits }),
+        })
     }
 
     /// The tiles of a job that was admitted. Unlike its program they need no input, which may be gone by now.

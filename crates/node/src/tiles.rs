@@ -13,15 +13,15 @@ const BATCH_PIXELS: usize = 4 << 20;
 const BATCHES_IN_FLIGHT: usize = 3;
 
 /// Gives `sink` the labels of every tile that meets `window`, row by row. `outputs` gets those of a batch of tiles.
+/// The inner error is the sink's.
 pub(crate) async fn read<Outputs, E>(
     tiling: Tiling,
     window: Rect,
     outputs: impl Fn(Vec<TileId>) -> Outputs,
     mut sink: impl FnMut(Rect, &[Label]) -> Result<(), E>,
-) -> Result<(), E>
+) -> Result<Result<(), E>, Error>
 where
     Outputs: Future<Output = Result<Vec<Bytes>, Error>>,
-    E: From<Error>,
 {
     let batch = (BATCH_PIXELS / tiling.rect(TileId(0)).area()).clamp(1, TILES_PER_REQUEST_MAX);
     let batches = stream::iter(tiling.covering(window)).chunks(batch).map(|tiles| {
@@ -37,10 +37,12 @@ where
             let garbled = || {
                 Error::Unavailable(format!("the labels of tile {} make no sense; is the cluster this version?", tile.0))
             };
-            sink(rect, &labels.ok_or_else(garbled)?)?;
+            if let Err(error) = sink(rect, &labels.ok_or_else(garbled)?) {
+                return Ok(Err(error));
+            }
         }
     }
-    Ok(())
+    Ok(Ok(()))
 }
 
 /// Each output after its length in four bytes, and then a checksum of it all: TCP's is too short for gigabytes.

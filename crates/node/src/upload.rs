@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use seamline_io::Model;
 use seamline_model::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Patch, Rect, Shape, TileId, Tiling};
 use seamline_protocol::{BlobId, Reply, Request};
 use serde::{Deserialize, Serialize};
@@ -28,21 +29,32 @@ pub struct Upload {
     pub(crate) shape: Shape,
     penalty: Option<Vec<u32>>,
     strength_max: u32,
+    pub(crate) fraction_bits: Option<u32>,
     /// The height and width of a block.
     block: u64,
     /// Each block's blob, in the order of [`Tiling`].
-    blobs: Vec<String>,
+    pub(crate) blobs: Vec<String>,
 }
 
 impl Upload {
-    /// The blocks in which to send a grid that is to be solved in tiles of this size.
-    pub(crate) fn blocks_for(grid: &dyn Grid, tile: u64) -> Result<Tiling, Error> {
-        let shape = grid.shape();
-        let sizes = (5..=20).map(|power| 1 << power).filter_map(|edge| Tiling::new(shape, edge));
+    /// Plans the upload of a model that is to be solved in tiles of this size. The plan will do for an estimate, and
+    /// for a job once it has been [carried out](crate::Client::upload).
+    pub fn plan(model: &Model, tile: u64) -> Result<Upload, Error> {
+        let (grid, shape) = (model.open()?, model.shape());
+        let sizes = (5..=20).filter_map(|power| Tiling::new(shape, 1 << power));
         let allowed =
             sizes.filter(|&blocks| largest_block_bytes(blocks) <= BlobId::BYTES_MAX && blocks.tiles() <= BLOCKS_MAX);
-        allowed.min_by_key(|blocks| blocks.edge().abs_diff(tile)).ok_or_else(|| {
+        let blocks = allowed.min_by_key(|blocks| blocks.edge().abs_diff(tile.min(1 << 20))).ok_or_else(|| {
             Error::Refused(format!("{} is too large to upload; put it at a path that every node can read", grid.name()))
+        })?;
+        Ok(Upload {
+            name: grid.name().to_owned(),
+            shape,
+            penalty: grid.penalty().map(<[u32]>::to_vec),
+            strength_max: grid.strength_max(),
+            fraction_bits: model.fraction_bits(),
+            block: blocks.edge(),
+            blobs: vec![BlobId([0; 32]).to_string(); blocks.tiles() as usize],
         })
     }
 
@@ -54,11 +66,6 @@ impl Upload {
         blob.extend(patch.scores.iter().flat_map(|score| score.to_le_bytes()));
         blob.extend(patch.across.iter().chain(&patch.along).flat_map(|strength| strength.to_le_bytes()));
         Ok(blob.into())
-    }
-
-    pub(crate) fn new(grid: &dyn Grid, blocks: Tiling, blobs: Vec<String>) -> Upload {
-        let (name, penalty) = (grid.name().to_owned(), grid.penalty().map(<[u32]>::to_vec));
-        Upload { name, shape: grid.shape(), penalty, strength_max: grid.strength_max(), block: blocks.edge(), blobs }
     }
 
     pub(crate) fn blobs(&self) -> Result<Vec<BlobId>, InputError> {
@@ -89,7 +96,7 @@ impl Upload {
     }
 
     /// The blocks, if the description keeps all that a [`Grid`] promises. It came from a client, so it may not.
-    fn blocks(&self) -> Option<Tiling> {
+    pub(crate) fn blocks(&self) -> Option<Tiling> {
         let labels = Some(self.shape.labels).filter(|labels| (2..=LABELS_MAX).contains(labels))?;
         let blocks = Tiling::new(self.shape, self.block).filter(|_| self.block <= 1 << 20)?;
         let table = self.penalty.as_deref();
@@ -208,11 +215,12 @@ mod tests {
     use super::*;
 
     fn upload(grid: &dyn Grid) -> (Upload, HashMap<BlobId, Bytes>) {
-        let blocks = Upload::blocks_for(grid, 32).unwrap();
+        let plan = Upload::plan(&Model::describe(grid.name()).unwrap(), 32).unwrap();
+        let blocks = plan.blocks().unwrap();
         let blobs: Vec<_> =
             (0..blocks.tiles()).map(|id| Upload::encode(grid, blocks.rect(TileId(id))).unwrap()).collect();
         let names = blobs.iter().map(|blob| BlobId::of(blob).to_string()).collect();
-        (Upload::new(grid, blocks, names), blobs.into_iter().map(|blob| (BlobId::of(&blob), blob)).collect())
+        (Upload { blobs: names, ..plan }, blobs.into_iter().map(|blob| (BlobId::of(&blob), blob)).collect())
     }
 
     #[test]

@@ -17,6 +17,7 @@ const TILE_PIXELS_MAX: u64 = 1 << 31;
 
 /// Everything, besides the model, that decides a labeling job's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct LabelConfig {
     /// The gap at which the job may end.
     pub tolerance: f64,

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod export;
+mod jobs;
 mod label;
 mod node;
 
@@ -21,6 +22,8 @@ pub enum Command {
     Cluster(cluster::Command),
     /// Run one node of a cluster
     Node(node::Arguments),
+    #[command(flatten)]
+    Jobs(jobs::Command),
     /// Write a model as a folder of int16 arrays
     Export(export::Arguments),
 }
@@ -31,6 +34,7 @@ impl Command {
             Command::Label(arguments) => label::run(arguments),
             Command::Cluster(command) => cluster::run(command),
             Command::Node(arguments) => node::run(arguments),
+            Command::Jobs(command) => command.run(),
             Command::Export(arguments) => export::run(arguments),
         }
     }

@@ -1,7 +1,10 @@
 //! Shows a job's events: as lines of JSON for programs, or as a progress bar and a summary for people.
 
+pub mod listing;
 mod progress;
 mod summary;
+
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
@@ -9,63 +12,63 @@ use crate::failure::Failure;
 use crate::terminal;
 use progress::Progress;
 
+const PROGRESS_EVENT_PERIOD: Duration = Duration::from_millis(900);
+
 /// Follows one job.
 pub struct Reporter {
     json: bool,
-    fraction_bits: Option<u32>,
     progress: Progress,
+    /// When a `progress` event was last printed, and that event, if `--json` is to print them at all.
+    printed: Option<(Instant, Value)>,
 }
 
 impl Reporter {
-    /// `fraction_bits` is [the model's](seamline_io::Model::fraction_bits).
-    pub fn new(json: bool, fraction_bits: Option<u32>) -> Reporter {
-        Reporter { json, fraction_bits, progress: Progress::new(!json) }
+    pub fn new(json: bool) -> Reporter {
+        Reporter { json, progress: Progress::new(!json), printed: None }
     }
 
-    /// Tells how much of a round is done, from 0 to 1. Cheap enough to call for every tile.
-    pub fn progress(&mut self, round: u32, done: f32) {
-        self.progress.show(&format!("round {round}"), done);
+    /// Lets `--json` print about one `progress` event a second. Without them two runs of a job print the same lines.
+    pub fn with_progress_events(self) -> Reporter {
+        Reporter { printed: self.json.then(|| (Instant::now(), Value::Null)), ..self }
     }
 
-    /// Tells the same of any other long step, such as `writing`.
+    /// Tells how much of a long step, such as `writing`, is done, from 0 to 1. Cheap enough to call for every tile.
     pub fn step(&mut self, name: &str, done: f32) {
         self.progress.show(name, done);
     }
 
     /// Takes the next event, a JSON object. Give `done` only once the output is in place.
     pub fn event(&mut self, event: &Value) -> Result<(), Failure> {
-        let mut event = event.clone();
-        if let Some(bits) = self.fraction_bits {
-            restore_units(&mut event, bits);
-        }
         match event["event"].as_str() {
             Some("round") => self.progress.set_standing(format!("gap {}", summary::percent(&event["gap"]))),
+            Some("progress") => return self.progress(event),
             Some("done") => self.progress.clear(),
             _ => {}
         }
         self.progress.aside(|| match (self.json, event["event"].as_str()) {
-            (true, _) => terminal::print(&event),
-            (false, Some("done")) => terminal::print(summary::of_ending(&event)),
+            (true, _) => terminal::print(event),
+            (false, Some("done")) => terminal::print(summary::of_ending(event)),
             (false, _) => {
-                summary::of_news(&event).into_iter().for_each(terminal::note);
+                summary::of_news(event).into_iter().for_each(terminal::note);
                 Ok(())
             }
         })
     }
 
+    fn progress(&mut self, event: &Value) -> Result<(), Failure> {
+        let round = event["saved_round"].as_u64().unwrap_or(0) + 1;
+        self.step(&format!("round {round}"), event["progress"].as_f64().unwrap_or(0.0) as f32);
+        match &mut self.printed {
+            Some((when, last)) if when.elapsed() >= PROGRESS_EVENT_PERIOD && last != event => {
+                (*when, *last) = (Instant::now(), event.clone());
+                self.progress.aside(|| terminal::print(event))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Adds a line to the summary, such as the name of a file that was written. With `--json` there is no summary.
     pub fn remark(&self, line: impl std::fmt::Display) -> Result<(), Failure> {
         if self.json { Ok(()) } else { self.progress.aside(|| terminal::print(line)) }
-    }
-}
-
-/// The solver saw a model with fractions as integers. Its figures go back into the user's units, beside the step.
-fn restore_units(event: &mut Value, fraction_bits: u32) {
-    let quantum = 1.0 / (1u64 << fraction_bits) as f64;
-    for key in ["bound", "score"] {
-        if let Some(value) = event[key].as_f64() {
-            event[key] = (value * quantum).into();
-            event["quantum"] = quantum.into();
-        }
     }
 }

@@ -27,9 +27,10 @@ pub fn of_ending(done: &Value) -> String {
     lines.join("\n")
 }
 
-/// What to tell a person of an event before the last, if anything. Rounds show in the progress bar.
+/// What to tell a person of an event before the last, if anything. Rounds show in the progress bar, and a bad
+/// ending as the command's error.
 pub fn of_news(event: &Value) -> Option<String> {
-    let name = event["event"].as_str().filter(|&name| name != "round")?;
+    let name = event["event"].as_str().filter(|name| !["round", "failed", "cancelled"].contains(name))?;
     let details = event.as_object()?.iter().filter(|(key, _)| *key != "event");
     let details: Vec<String> = details
         .map(|(key, value)| if key == "reason" { text(value) } else { format!("{key} {}", text(value)) })
@@ -46,7 +47,7 @@ pub fn percent(gap: &Value) -> String {
     }
 }
 
-fn number(value: &Value) -> String {
+pub fn number(value: &Value) -> String {
     match value.as_i64() {
         Some(whole) => format!("{}{}", if whole < 0 { "-" } else { "" }, HumanCount(whole.unsigned_abs())),
         None => value.to_string(),

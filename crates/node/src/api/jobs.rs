@@ -27,14 +27,14 @@ pub struct JobRequest {
     /// How many shards carry the tiles.
     pub shards: Option<NonZero<u32>>,
     /// How many rounds beyond the last saved one a shard may run. 1 is a barrier.
-    pub window: Option<NonZero<Round>>,
+    pub rounds_ahead: Option<NonZero<Round>>,
 }
 
 impl JobRequest {
     /// A request with a new key.
     pub fn new(model: Input, config: LabelConfig) -> JobRequest {
         let key = format!("{:016x}{:016x}", crate::machine::random(), crate::machine::random());
-        JobRequest { key, model, config, shards: None, window: None }
+        JobRequest { key, model, config, shards: None, rounds_ahead: None }
     }
 }
 
@@ -129,6 +129,7 @@ impl From<JobStatus> for JobView {
 
 /// What a job needs for the worst data, over all nodes, beside what they have.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename = "estimate")]
 #[allow(missing_docs)]
 pub struct EstimateView {
     pub tiles: u32,

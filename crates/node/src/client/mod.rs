@@ -13,7 +13,7 @@ use seamline_model::{Grid, Label, Rect, Round, TileId};
 use serde_json::Value;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::api::{BestView, Error, EstimateView, Input, JobId, JobRequest, JobView, Narrator, Position};
+use crate::api::{BestView, Error, EstimateView, JobId, JobRequest, JobView, Narrator, Position};
 use crate::driver::Driver;
 use crate::service::Service;
 use crate::tiles;
@@ -89,23 +89,25 @@ impl Client {
         }
     }
 
-    /// Sends a model for a job with tiles of this size. `progress` is told the pixels in each piece that is safe.
-    pub fn upload(&self, grid: &Arc<dyn Grid>, tile: u64, progress: impl Fn(u64)) -> Result<Input, Error> {
-        let blocks = Upload::blocks_for(&**grid, tile)?;
+    /// Carries out a [plan](Upload::plan). `progress` is told which part of the model is safe, from 0 to 1.
+    pub fn upload(&self, grid: &Arc<dyn Grid>, plan: &mut Upload, mut progress: impl FnMut(f32)) -> Result<(), Error> {
+        let blocks = plan.blocks().filter(|blocks| blocks.shape() == grid.shape()).expect("the plan is this grid's");
         let puts = stream::iter(0..blocks.tiles()).map(async |block| {
             let (grid, block) = (grid.clone(), blocks.rect(TileId(block)));
             let content = tokio::task::spawn_blocking(move || Upload::encode(&*grid, block))
                 .await
                 .expect("reading does not panic")?;
-            let blob = match &self.place {
-                Place::Alone(_, service, _) => service.put_blob(content).await?.to_string(),
-                Place::Cluster(remote) => remote.put_blob(content).await?,
-            };
-            progress(block.area() as u64);
-            Ok::<_, Error>(blob)
+            match &self.place {
+                Place::Alone(_, service, _) => service.put_blob(content).await.map(|blob| blob.to_string()),
+                Place::Cluster(remote) => remote.put_blob(content).await,
+            }
         });
-        let blobs = self.runtime.block_on(puts.buffered(UPLOADS_IN_FLIGHT).try_collect())?;
-        Ok(Input::Uploaded(Upload::new(&**grid, blocks, blobs)))
+        let blobs = puts.buffered(UPLOADS_IN_FLIGHT).enumerate().map(|(place, blob)| {
+            progress((place + 1) as f32 / blocks.tiles() as f32);
+            blob
+        });
+        plan.blobs = self.runtime.block_on(blobs.try_collect())?;
+        Ok(())
     }
 
     /// Every job that is remembered, oldest first.
@@ -184,14 +186,14 @@ impl Client {
     }
 
     /// Gives `sink` each tile that meets `window`, row by row. After [`Error::Superseded`], start again from
-    /// [`Client::best`].
-    pub fn read_labels<E: From<Error>>(
+    /// [`Client::best`]. The inner error is the sink's.
+    pub fn read_labels<E>(
         &self,
         job: JobId,
         best: &BestView,
         window: Rect,
         sink: impl FnMut(Rect, &[Label]) -> Result<(), E>,
-    ) -> Result<(), E> {
+    ) -> Result<Result<(), E>, Error> {
         let outputs = async |wanted| match &self.place {
             Place::Alone(_, service, _) => service.outputs(job, best.round, wanted).await,
             Place::Cluster(remote) => remote.outputs(job, best.round, wanted).await,

@@ -59,7 +59,7 @@ pub(super) async fn labels(
         }
         Ok::<_, Error>(())
     })
-    .await?;
+    .await??;
     let headers =
         [("seamline-round", best.round.to_string()), ("seamline-shape", format!("{}x{}", window.height, window.width))];
     Ok((headers, labels).into_response())

@@ -1,20 +1,25 @@
 //! `seamline label`: checks all that can be checked, runs the job, and only then touches the outputs.
 
 mod outputs;
+mod request;
 
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Instant;
 
 use seamline_io::Size;
-use seamline_model::{Lockstep, Program};
-use seamline_solve::{LabelConfig, Labeling, decode_labels};
-use serde_json::Value;
+use seamline_node::api::{JobId, Window};
+use seamline_node::{Alone, Client};
+use seamline_solve::{LabelConfig, Labeling};
+use serde_json::{Value, json};
 
-use super::describe;
+use super::jobs::copy_labels;
+use super::{describe, threads_or_all};
 use crate::failure::Failure;
-use crate::report::Reporter;
+use crate::report::{Reporter, listing};
+use crate::terminal;
 use outputs::Outputs;
+use request::Request;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -22,8 +27,8 @@ pub struct Arguments {
     model: String,
 
     /// Where the labels go: .npy for the array, .png for a picture
-    #[arg(short, long, value_name = "OUT")]
-    output: PathBuf,
+    #[arg(short, long, value_name = "OUT", required_unless_present_any = ["detach", "dry_run"])]
+    output: Option<PathBuf>,
 
     /// Also write multipliers that prove the bound to tools/check.py. They must fit in memory
     #[arg(long, value_name = "CERT.npz")]
@@ -33,11 +38,18 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
 
+    /// Print the memory, disk and time that the job would need, and start nothing
+    #[arg(long)]
+    dry_run: bool,
+
     #[command(flatten, next_help_heading = "What decides the answer")]
     answer: Answer,
 
     #[command(flatten, next_help_heading = "What changes no bit of it")]
     resources: Resources,
+
+    #[command(flatten, next_help_heading = "On a cluster, which changes no bit either")]
+    on: OnCluster,
 }
 
 #[derive(clap::Args)]
@@ -74,6 +86,33 @@ struct Resources {
     /// The most memory to use, such as 4GiB [default: three quarters of the machine's]
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
+
+    /// Save every round in this folder, so that the same command resumes the job if it is interrupted
+    #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
+    state: Option<PathBuf>,
+
+    /// How far tiles may run beyond the last saved round. 1 is a barrier [default: as far as the solver allows]
+    #[arg(long, value_name = "N")]
+    rounds_ahead: Option<NonZero<u32>>,
+}
+
+#[derive(clap::Args)]
+struct OnCluster {
+    /// The folder of `seamline cluster up`, or http://HOST:PORT of any node. Its nodes have their own threads and memory
+    #[arg(long, value_name = "DIR_OR_URL")]
+    cluster: Option<String>,
+
+    /// Leave once the job is safely submitted. `seamline watch` follows it, and `seamline fetch` writes its labels
+    #[arg(long, requires = "cluster", conflicts_with = "certificate")]
+    detach: bool,
+
+    /// Send the model's files to the cluster [default: only if some node cannot read them]
+    #[arg(long, requires = "cluster")]
+    upload: bool,
+
+    /// Commands with the same key are one job, so that a script can safely be run again [default: a new one]
+    #[arg(long, requires = "cluster")]
+    key: Option<String>,
 }
 
 fn tolerance(text: &str) -> Result<f64, &'static str> {
@@ -88,41 +127,77 @@ impl Answer {
     }
 }
 
+impl Resources {
+    fn memory(&self) -> Size {
+        self.memory.unwrap_or_else(|| Size(seamline_node::default_memory_bytes()))
+    }
+}
+
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let start = Instant::now();
-    let memory = arguments.resources.memory.unwrap_or_else(|| Size(seamline_node::default_memory_bytes()));
     let model = describe(&arguments.model)?;
     let labeling = Labeling::new(model.open()?, arguments.answer.config())?.with_isa(seamline_io::chosen_isa()?);
-    let mut outputs = Outputs::claim(&arguments, &model, &labeling, memory)?;
-    let needed = Size(labeling.needs().workspace_bytes);
-    if needed > memory {
-        let (needed, memory) = (needed.exactly(), memory.exactly());
-        return Err(Failure::Refused(format!("memory: the job needs {needed}, and {memory} are available")));
-    }
-
-    let mut reporter = Reporter::new(arguments.json, model.fraction_bits());
-    let mut job = Lockstep::new(&labeling);
-    let mut ending = loop {
-        reporter.progress(job.verdicts().len() as u32, 0.0);
-        let verdict = job.step()?;
-        verdict.report.iter().try_for_each(|report| reporter.event(&event_of(report)))?;
-        if let Some(ending) = &verdict.ending {
-            break event_of(ending);
-        }
+    let output = arguments.output.as_ref().filter(|_| !arguments.on.detach && !arguments.dry_run);
+    let outputs = match output.map(|output| Outputs::claim(output, &arguments, &model, &labeling)).transpose() {
+        Err(Failure::BadInput(why)) => return Err(Failure::BadInput(why)),
+        outputs => outputs,
     };
 
-    let tiling = labeling.tiling();
-    for tile in tiling.covering(tiling.shape().rect()) {
-        let labels = decode_labels(&job.best_outputs()[tile.0 as usize], tiling.rect(tile));
-        outputs.labels.write(tiling.rect(tile), &labels.expect("an output of this job"))?;
+    let (client, mut reporter) = start_client(&arguments)?;
+    let request = Request::new(&client, &arguments, &model)?;
+    if arguments.dry_run {
+        return dry_run(&request, arguments.json);
     }
-    let written = outputs.publish(&labeling, &mut reporter)?;
+    // A refusal names all that falls short: for the job, and for its output.
+    let room = if outputs.is_err() { request.check_room() } else { Ok(()) };
+    let ((), outputs) = Failure::both(room, outputs)?;
+    let job = request.submit(&mut reporter)?;
+    if arguments.on.cluster.is_some() {
+        reporter.event(&json!({"event": "submitted", "job": job.to_string()}))?;
+    }
+    let Some(mut outputs) = outputs else { return reporter.remark(job) };
 
-    ending["stats"]["seconds"] = start.elapsed().as_secs_f64().into();
-    reporter.event(&ending)?;
+    let mut done = follow(&client, job, &mut reporter)?;
+    let (best, whole) = (client.best(job)?, Window(model.shape().rect()));
+    if !copy_labels(&client, job, &best, whole, &mut outputs.labels, &mut reporter)? {
+        return Err(Failure::Failed(format!("the result of job {job} was removed while it was being fetched")));
+    }
+    // Frees the job's memory for the certificate.
+    drop(client);
+    let written = outputs.publish(&labeling, &mut reporter)?;
+    if arguments.on.cluster.is_none() {
+        done["stats"]["seconds"] = start.elapsed().as_secs_f64().into();
+    }
+    reporter.event(&done)?;
     reporter.remark(written)
 }
 
-fn event_of(line: &str) -> Value {
-    serde_json::from_str(line).expect("the judge writes JSON")
+fn start_client(arguments: &Arguments) -> Result<(Client, Reporter), Failure> {
+    let (resources, reporter) = (&arguments.resources, Reporter::new(arguments.json));
+    let Some(cluster) = &arguments.on.cluster else {
+        let state = resources.state.clone().filter(|_| !arguments.dry_run);
+        let alone = Alone { threads: threads_or_all(resources.threads), memory_bytes: resources.memory().0, state };
+        return Ok((Client::alone(alone)?, reporter));
+    };
+    let client = Client::connect(cluster)?;
+    Ok((if arguments.dry_run { client } else { client.patient() }, reporter.with_progress_events()))
+}
+
+fn dry_run(request: &Request, json: bool) -> Result<(), Failure> {
+    let estimate = request.estimate()?;
+    terminal::print(if json { json!(estimate).to_string() } else { listing::of_estimate(&estimate) })?;
+    estimate.refusal.map_or(Ok(()), |why| Err(Failure::Refused(why)))
+}
+
+/// Reports a job up to its `done` event, which is returned: it is shown only once the output is in place.
+fn follow(client: &Client, job: JobId, reporter: &mut Reporter) -> Result<Value, Failure> {
+    let mut done = Value::Null;
+    client.follow(job, 1, |event| {
+        if event["event"] != "done" {
+            return reporter.event(event);
+        }
+        done = event.clone();
+        Ok(())
+    })?;
+    Ok(done)
 }

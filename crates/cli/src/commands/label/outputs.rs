@@ -19,15 +19,16 @@ pub struct Outputs {
 }
 
 impl Outputs {
-    pub fn claim(arguments: &Arguments, model: &Model, labeling: &Labeling, memory: Size) -> Result<Outputs, Failure> {
-        check_is_no_input(&arguments.output, model)?;
-        let labels = LabelFile::create(&arguments.output, model.shape().rect());
+    pub fn claim(output: &Path, arguments: &Arguments, model: &Model, labeling: &Labeling) -> Result<Outputs, Failure> {
+        check_is_no_input(output, model)?;
+        let labels = LabelFile::create(output, model.shape().rect());
         let certificate = arguments.certificate.as_ref().map(|path| CertificateFile::create(path, model.shape()));
-        let room = certificate.as_ref().map_or(Ok(()), |_| check_room_to_certify(labeling, memory));
+        let room =
+            certificate.as_ref().map_or(Ok(()), |_| check_room_to_certify(labeling, arguments.resources.memory()));
         let (labels, certificate) = (labels.map_err(Failure::from), certificate.transpose().map_err(Failure::from));
         let ((labels, certificate), ()) = Failure::both(Failure::both(labels, certificate), room)?;
 
-        let mut remark = format!("wrote {}", arguments.output.display());
+        let mut remark = format!("wrote {}", output.display());
         if labels.step() > 1 {
             remark += &format!(" (one row and column in {})", labels.step());
         }

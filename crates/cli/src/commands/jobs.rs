@@ -1,0 +1,147 @@
+//! The commands about jobs that a cluster already has: `jobs`, `status`, `watch`, `cancel`, `forget` and `fetch`.
+
+use std::path::PathBuf;
+
+use seamline_io::LabelFile;
+use seamline_node::Client;
+use seamline_node::api::{BestView, Error, JobId, JobView, Window};
+use serde_json::json;
+
+use crate::failure::Failure;
+use crate::report::{Reporter, listing};
+use crate::terminal;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List a cluster's jobs, oldest first
+    Jobs(Cluster),
+    /// Say where a job stands
+    Status(Job),
+    /// Follow a job to its end
+    Watch {
+        #[command(flatten)]
+        job: Job,
+        /// The first round to show
+        #[arg(long, value_name = "ROUND", default_value_t = 1)]
+        from: u32,
+    },
+    /// Write the best labeling that a job has saved so far
+    Fetch {
+        #[command(flatten)]
+        job: Job,
+        /// Where the labels go: .npy for the array, .png for a picture
+        #[arg(short, long, value_name = "OUT")]
+        output: PathBuf,
+        /// Only these pixels
+        #[arg(long, value_name = "TOP,LEFT,HxW")]
+        window: Option<Window>,
+    },
+    /// Stop a job. What it has saved can still be fetched
+    Cancel(Job),
+    /// Remove a job that has ended, with its results and its uploaded input
+    Forget(Job),
+}
+
+#[derive(clap::Args)]
+pub struct Cluster {
+    /// The folder of `seamline cluster up`, or http://HOST:PORT of any node (or of several, with commas)
+    #[arg(long, value_name = "DIR_OR_URL")]
+    cluster: String,
+
+    /// Print one JSON object a line
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Job {
+    /// The job, as `label` and `jobs` name it
+    job: JobId,
+
+    #[command(flatten)]
+    on: Cluster,
+}
+
+impl Command {
+    pub fn run(self) -> Result<(), Failure> {
+        match self {
+            Command::Jobs(on) => on.list(),
+            Command::Status(Job { job, on }) => on.show(&on.connect()?.status(job)?),
+            Command::Cancel(Job { job, on }) => on.show(&on.connect()?.cancel(job)?),
+            Command::Forget(Job { job, on }) => Ok(on.connect()?.forget(job)?),
+            Command::Watch { job, from } => job.watch(from),
+            Command::Fetch { job, output, window } => job.fetch(output, window),
+        }
+    }
+}
+
+impl Cluster {
+    fn connect(&self) -> Result<Client, Error> {
+        Client::connect(&self.cluster)
+    }
+
+    fn list(&self) -> Result<(), Failure> {
+        let jobs = self.connect()?.jobs()?;
+        if self.json {
+            jobs.iter().try_for_each(|job| self.show(job))
+        } else {
+            terminal::print(listing::of_jobs(&jobs))
+        }
+    }
+
+    fn show(&self, job: &JobView) -> Result<(), Failure> {
+        terminal::print(if self.json { json!(job).to_string() } else { listing::of_job(job) })
+    }
+}
+
+impl Job {
+    fn watch(&self, from: u32) -> Result<(), Failure> {
+        let mut reporter = Reporter::new(self.on.json).with_progress_events();
+        self.on.connect()?.follow(self.job, from, |event| {
+            if event["event"] == "round" {
+                reporter.remark(listing::of_round(event))?;
+            }
+            reporter.event(event)
+        })
+    }
+
+    fn fetch(&self, output: PathBuf, window: Option<Window>) -> Result<(), Failure> {
+        let (client, mut reporter) = (self.on.connect()?, Reporter::new(self.on.json));
+        loop {
+            let best = client.best(self.job)?;
+            let shape = best.tiling.shape();
+            let window = window.unwrap_or(Window(shape.rect())).within(shape)?;
+            let mut file = LabelFile::create(&output, window)?;
+            if copy_labels(&client, self.job, &best, Window(window), &mut file, &mut reporter)? {
+                file.finish()?.publish()?;
+                reporter.event(&best.report)?;
+                return reporter.remark(format_args!(
+                    "wrote {}, from {}",
+                    output.display(),
+                    listing::of_round(&best.report)
+                ));
+            }
+        }
+    }
+}
+
+/// Fills a file with a window of a saved labeling. Gives `false` if a better round replaced that one meanwhile.
+pub fn copy_labels(
+    client: &Client,
+    job: JobId,
+    best: &BestView,
+    Window(window): Window,
+    file: &mut LabelFile,
+    reporter: &mut Reporter,
+) -> Result<bool, Failure> {
+    let mut pixels = 0;
+    let copied = client.read_labels(job, best, window, |tile, labels| {
+        pixels += tile.intersection(window).map_or(0, |part| part.area());
+        reporter.step("writing", pixels as f32 / window.area() as f32);
+        file.write(tile, labels)
+    });
+    match copied {
+        Err(Error::Superseded(_)) => Ok(false),
+        copied => Ok(copied?.map(|()| true)?),
+    }
+}

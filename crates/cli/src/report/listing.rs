@@ -1,0 +1,83 @@
+//! Jobs and estimates in words.
+
+use std::time::Duration;
+
+use indicatif::{HumanCount, HumanDuration};
+use seamline_io::Size;
+use seamline_node::api::{EstimateView, JobView, State};
+use serde_json::Value;
+
+use super::summary::{number, percent};
+
+/// A table, with the reason for each job that waits or has failed.
+pub fn of_jobs(jobs: &[JobView]) -> String {
+    let row = |[job, state, round, gap, time, model]: [&str; 6]| {
+        format!("{job:<16}  {state:<11}  {round:>5}  {gap:>9}  {time:>9}  {model}")
+    };
+    let mut lines = vec![row(["JOB", "STATE", "ROUND", "GAP", "TIME", "MODEL"])];
+    for job in jobs {
+        let gap =
+            latest(job).filter(|event| event["gap"].is_number()).map_or("-".into(), |event| percent(&event["gap"]));
+        lines.push(row([
+            &job.job,
+            state(job),
+            &job.saved_round.to_string(),
+            &gap,
+            &format!("{:.1} s", job.seconds),
+            &job.model,
+        ]));
+        lines.extend(job.reason.iter().map(|reason| format!("{:<18}{reason}", "")));
+    }
+    lines.join("\n")
+}
+
+pub fn of_job(job: &JobView) -> String {
+    let mut lines = vec![format!("job {}: {}", job.job, state(job))];
+    let mut add = |name: &str, value: &str| lines.push(format!("  {name:<7} {value}"));
+    job.reason.iter().for_each(|reason| add("reason", reason));
+    add("model", &format!("{}, as {} tiles in {} shards", job.model, HumanCount(job.tiles.into()), job.shards));
+    add(
+        "saved",
+        &latest(job).map_or("nothing yet".into(), |event| format!("{}, after {:.1} s", of_round(event), job.seconds)),
+    );
+    if matches!(job.state, State::Running | State::Paused) {
+        add("next", &format!("round {} is {:.0}% done", job.saved_round + 1, 100.0 * job.progress));
+    }
+    if !job.confirmed {
+        add("note", "no leader confirms this; the job may have got further");
+    }
+    lines.join("\n")
+}
+
+pub fn of_round(event: &Value) -> String {
+    let (score, bound) = (number(&event["score"]), number(&event["bound"]));
+    format!("round {}: score {score}, bound {bound}, gap {}", event["round"], percent(&event["gap"]))
+}
+
+pub fn of_estimate(estimate: &EstimateView) -> String {
+    let share = |needed, available| format!("{} for the worst data, of {}", Size(needed), Size(available));
+    let time = HumanDuration(Duration::try_from_secs_f64(estimate.seconds.max(1.0)).unwrap_or(Duration::MAX));
+    let lines = [
+        format!("{} tiles in {} shards", HumanCount(estimate.tiles.into()), estimate.shards),
+        format!("  memory  {}", share(estimate.memory_needed_bytes, estimate.memory_available_bytes)),
+        format!("  disk    {}", share(estimate.disk_needed_bytes, estimate.disk_available_bytes)),
+        format!("  time    about {time}, for an ordinary scene"),
+    ];
+    lines.join("\n")
+}
+
+/// A job that is done goes by its ending, since only `converged` is a success.
+fn state(job: &JobView) -> &str {
+    match job.state {
+        State::Queued => "queued",
+        State::Running => "running",
+        State::Paused => "paused",
+        State::Done => job.done.as_ref().and_then(|done| done["status"].as_str()).unwrap_or("done"),
+        State::Cancelled => "cancelled",
+        State::Failed => "failed",
+    }
+}
+
+fn latest(job: &JobView) -> Option<&Value> {
+    job.done.as_ref().or(job.report.as_ref())
+}

@@ -1,0 +1,62 @@
+//! The solver sees a model with fractions as integers. Here its reports go back into the user's units, before they are
+//! saved, so that no client needs to know.
+
+use bytes::Bytes;
+use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+use serde_json::Value;
+
+/// A program whose model was multiplied by 2^`fraction_bits`.
+pub(crate) struct Scaled<P> {
+    pub program: P,
+    pub fraction_bits: u32,
+}
+
+impl<P> Scaled<P> {
+    fn restore(&self, report: String) -> String {
+        let mut event: Value = serde_json::from_str(&report).expect("the judge writes JSON");
+        let quantum = 1.0 / (1u64 << self.fraction_bits.min(63)) as f64;
+        for key in ["bound", "score"] {
+            if let Some(value) = event[key].as_f64() {
+                event[key] = (value * quantum).into();
+                event["quantum"] = quantum.into();
+            }
+        }
+        event.to_string()
+    }
+}
+
+impl<P: Program> Program for Scaled<P> {
+    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
+        let verdict = self.program.judge(round, memo, tally);
+        let restore = |report| self.restore(report);
+        Verdict { report: verdict.report.map(restore), ending: verdict.ending.map(restore), ..verdict }
+    }
+
+    fn tiles(&self) -> u32 {
+        self.program.tiles()
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.program.neighbours(tile)
+    }
+
+    fn lag(&self) -> Round {
+        self.program.lag()
+    }
+
+    fn needs(&self) -> Needs {
+        self.program.needs()
+    }
+
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        self.program.advance(turn)
+    }
+
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        self.program.tally(tile, record, inbox)
+    }
+
+    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
+        self.program.merge(left, right)
+    }
+}

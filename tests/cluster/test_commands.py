@@ -1,0 +1,140 @@
+"""The commands about jobs, on a cluster to which nothing happens."""
+import json
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import jobs
+import mosaic
+import rig
+
+MOSAIC, CONFIG = "mosaic:200x300,seed=4", ("--tile", 64, "--tolerance", 0, "--max-rounds", 5)
+
+
+@pytest.fixture(scope="module")
+def expected():
+    return jobs.label(MOSAIC, *CONFIG)
+
+
+def on(cluster, *arguments):
+    return jobs.run(*arguments, "--cluster", cluster.folder, timeout=rig.HANG_SECONDS)
+
+
+def rounds_of(events):
+    return [event for event in events if event["event"] == "round"]
+
+
+def test_a_detached_job_is_watched_listed_fetched_and_forgotten(calm, expected, tmp_path):
+    [submitted] = calm.ask("label", MOSAIC, *CONFIG, "--detach")
+    job, last = submitted["job"], expected.done["round"]
+    events = calm.ask("watch", job)
+    [best] = calm.ask("fetch", job, "-o", tmp_path / "x.npy")
+    assert jobs.Job(events, np.load(tmp_path / "x.npy")).answer == expected.answer
+    assert best in expected.rounds and best["score"] == expected.done["score"]
+    assert events[-1]["stats"]["wire_bytes"] > events[-1]["stats"]["border_bytes"]
+
+    for first in (2, last, last + 9):
+        later = calm.ask("watch", job, "--from", first)
+        assert rounds_of(later) == expected.rounds[first - 1 :] and later[-1] == events[-1]
+    status = calm.status(job)
+    assert (status["state"], status["saved_round"], status["confirmed"]) == ("done", last, True)
+    assert status in calm.ask("jobs") and calm.ask("cancel", job) == [status]
+    assert all(job in on(calm, *command).stdout for command in (["jobs"], ["status", job]))
+
+    calm.ask("forget", job)
+    assert on(calm, "status", job).returncode == 2
+
+
+def test_a_window(calm, expected, tmp_path):
+    job, output = calm.ask("label", MOSAIC, *CONFIG, "-o", tmp_path / "whole.npy")[0]["job"], tmp_path / "x.npy"
+    for top, left, height, width in ((0, 0, 200, 300), (63, 127, 2, 2), (199, 299, 1, 1), (10, 70, 150, 3)):
+        calm.ask("fetch", job, "-o", output, "--window", f"{top},{left},{height}x{width}")
+        assert np.array_equal(np.load(output), expected.labels[top : top + height, left : left + width])
+    output.unlink()
+    for window in ("199,0,2x1", "0,300,1x1", "0,0,0x5", f"{2**64 - 1},0,2x2", "everything"):
+        assert on(calm, "fetch", job, "-o", output, "--window", window).returncode == 2 and not output.exists()
+
+
+def test_one_key_is_one_job(calm):
+    submit = lambda _: calm.ask("label", "mosaic:64x64,seed=77", "--detach", "--key", "nightly")[0]["job"]
+    with ThreadPoolExecutor(8) as clients:
+        [job] = set(clients.map(submit, range(8)))
+    assert [other["job"] for other in calm.ask("jobs") if "seed=77" in other["model"]] == [job]
+    assert on(calm, "label", "mosaic:64x64,seed=78", "--detach", "--key", "nightly").returncode == 2
+
+
+def test_a_running_job_is_fetched_and_cancelled(calm, endless, tmp_path):
+    client = calm.follow(*endless)
+    client.advance(2)
+    for command in ("status", "cancel"):
+        seen = client.round()
+        status = calm.ask(command, client.id())[0]
+        [best] = calm.ask("fetch", client.id(), "-o", tmp_path / "x.npy")
+        assert status["saved_round"] >= seen and best["score"] >= max(event["score"] for event in client.seen("round")[:seen])
+        assert jobs.check.Grid(endless[0]).score(np.load(tmp_path / "x.npy")) == best["score"]
+    code, message = client.end()
+    assert (status["state"], code) == ("cancelled", 1) and "cancelled" in message and not client.output.exists()
+
+
+def test_a_dry_run_starts_nothing(calm):
+    [estimate] = calm.ask("label", "mosaic:999x999,seed=88", "--dry-run")
+    assert 0 < estimate["memory_needed_bytes"] <= estimate["memory_available_bytes"] and estimate["seconds"] > 0
+    assert 0 < estimate["disk_needed_bytes"] <= estimate["disk_available_bytes"]
+    for how in ("--dry-run", "--detach"):
+        process = on(calm, "label", "mosaic:4000000x4000000,seed=88", how)
+        assert process.returncode == 3 and "memory" in process.stderr and "disk" in process.stderr
+    assert not [job for job in calm.ask("jobs") if "seed=88" in job["model"]]
+
+
+def test_a_url_does_as_well_as_a_folder(calm, expected):
+    address = json.loads((calm.folder / "cluster.json").read_text())["nodes"][-1]["address"]
+    assert jobs.label(MOSAIC, *CONFIG, "--cluster", f"http://{address}").answer == expected.answer
+
+
+def test_a_folder_of_another_cluster_reaches_no_node(calm, tmp_path):
+    plan = json.loads((calm.folder / "cluster.json").read_text())
+    (tmp_path / "cluster.json").write_text(json.dumps(plan | {"id": "another"}))
+    process = jobs.run("jobs", "--cluster", tmp_path)
+    assert process.returncode == 1 and "no node" in process.stderr
+    assert jobs.run("jobs", "--cluster", tmp_path / "nothing").returncode == 2
+
+
+@pytest.mark.parametrize("scale", [None, 1 / 64], ids=["integers", "fractions"])
+def test_an_uploaded_model_no_longer_needs_its_files(calm, tmp_path, scale):
+    folder = tmp_path / "model"
+    mosaic.write(folder, 4, 0, 0, 200, 300)
+    for name in ("scores.npy", "right.npy", "down.npy") if scale else ():
+        np.save(folder / name, np.load(folder / name).astype(np.float32) * scale)
+    alone = jobs.Job.read(jobs.run("label", folder, *CONFIG, "--json", "-o", tmp_path / "x.npy"), tmp_path / "x.npy")
+    job = calm.ask("label", folder, *CONFIG, "--upload", "--detach")[0]["job"]
+    shutil.rmtree(folder)
+    events = calm.ask("watch", job)
+    calm.ask("fetch", job, "-o", tmp_path / "y.npy")
+    assert jobs.Job(events, np.load(tmp_path / "y.npy")).answer == alone.answer
+
+
+def test_a_model_that_only_the_client_can_see_is_uploaded(calm, expected, tmp_path):
+    private = ["unshare", "--user", "--map-root-user", "--mount"]
+    if not shutil.which("unshare") or subprocess.run([*private, "true"]).returncode:
+        pytest.skip("needs user namespaces, to hide a folder from the nodes")
+    (tmp_path / "hidden").mkdir()
+    script = 'mount -t tmpfs none hidden && "$0" export "$1" -o hidden/model >&2 && shift && exec "$0" label hidden/model "$@"'
+    words = (jobs.binary(), MOSAIC, *CONFIG, "-o", "x.npy", "--json", "--cluster", calm.folder)
+    process = subprocess.run([*private, "sh", "-c", script, *map(str, words)], cwd=tmp_path, capture_output=True, text=True)
+    assert "uploaded" in process.stderr
+    assert jobs.Job.read(process, tmp_path / "x.npy").rounds == expected.rounds
+
+
+def test_an_input_that_changes_stops_the_job_and_is_named(calm, endless):
+    client = calm.follow(*endless)
+    client.advance()
+    with open(endless[0] / "scores.npy", "r+b") as scores:
+        scores.seek(100_000)
+        scores.write(b"\x7f")
+    code, message = client.end()
+    assert code == 1 and "scores.npy has changed" in message and not client.output.exists()
+    status = calm.status(client.id())
+    assert status["state"] == "failed" and "scores.npy" in status["reason"]

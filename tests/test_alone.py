@@ -1,0 +1,79 @@
+"""One process alone: it resumes from --state, keeps to --memory, and opens no socket."""
+import os
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import jobs
+
+CONFIG = ("--tolerance", 0, "--tile", 16, "--max-rounds", 60)
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    """Random, with a table that is no metric, so that it runs to the round limit and its tiles keep state."""
+    folder, draw = tmp_path_factory.mktemp("model"), np.random.default_rng(5).integers
+    np.save(folder / "scores.npy", draw(0, 30, (160, 160, 12), dtype=np.int16))
+    np.save(folder / "right.npy", draw(1, 9, (160, 159), dtype=np.int16))
+    np.save(folder / "down.npy", draw(1, 9, (159, 160), dtype=np.int16))
+    np.save(folder / "penalty.npy", draw(0, 30, (12, 12), dtype=np.int16))
+    return folder
+
+
+def start(*arguments):
+    command = [str(word) for word in (jobs.binary(), "label", *arguments, "--json", "--threads", 1)]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+
+
+def kill_after(process, rounds):
+    """Returns every event that it printed."""
+    lines = [process.stdout.readline() for _ in range(rounds)]
+    process.kill()
+    events = jobs.events_of("".join(lines) + process.stdout.read())
+    assert process.wait() < 0, "the job was over before the kill"
+    return events
+
+
+def test_a_killed_job_resumes_to_the_same_bits(tmp_path, model):
+    expected, state, seen = jobs.label(model, *CONFIG), ("--state", tmp_path / "state"), []
+    for _ in range(3):
+        seen = kill_after(start(model, "-o", tmp_path / "x.npy", *CONFIG, *state), len(seen) + 3)
+        assert seen == expected.rounds[: len(seen)] and not (tmp_path / "x.npy").exists()
+    assert jobs.label(model, *CONFIG, *state, "--threads", 3, "--shards", 5).answer == expected.answer
+
+
+def test_what_was_saved_is_not_computed_again(tmp_path, model):
+    def run():
+        before = os.times()
+        process = jobs.run("label", model, "-o", tmp_path / "x.npy", "--json", *CONFIG, "--state", tmp_path / "state")
+        return jobs.Job.read(process, tmp_path / "x.npy").answer, os.times().children_user - before.children_user
+
+    (first, work), (second, work_again) = run(), run()
+    assert first == second and work_again < work / 4
+
+
+def test_a_state_folder_serves_one_job(tmp_path):
+    common = ("label", "-o", tmp_path / "x.npy", "--state", tmp_path / "state")
+    assert jobs.run(*common, "mosaic:40x40,seed=1").returncode == 0
+    for other in (["mosaic:40x40,seed=2"], ["mosaic:40x40,seed=1", "--tile", 16]):
+        process = jobs.run(*common, *other)
+        assert process.returncode == 2 and "other settings" in process.stderr
+
+
+@pytest.mark.parametrize("damage", [lambda data: data[: len(data) // 2], lambda data: bytes(len(data))], ids=["torn", "zeroed"])
+def test_a_damaged_state_costs_only_time(tmp_path, model, damage):
+    state = ("--state", tmp_path / "state")
+    kill_after(start(model, "-o", tmp_path / "x.npy", *CONFIG, *state), 10)
+    largest = max((tmp_path / "state/files").iterdir(), key=lambda path: path.stat().st_size)
+    largest.write_bytes(damage(largest.read_bytes()))
+    assert jobs.label(model, *CONFIG, *state).answer == jobs.label(model, *CONFIG).answer
+
+
+def test_it_opens_no_socket(tmp_path, model):
+    process = start(model, "-o", tmp_path / "x.npy", *CONFIG)
+    process.stdout.readline()
+    files = [os.path.realpath(path) for path in Path(f"/proc/{process.pid}/fd").iterdir() if int(path.name) > 2]
+    kill_after(process, 0)
+    assert files and not [name for name in files if "socket:" in name]

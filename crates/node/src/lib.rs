@@ -13,10 +13,10 @@ mod machine;
 mod net;
 mod node;
 mod pool;
+mod program;
 mod service;
 mod spec;
 mod tiles;
-mod units;
 mod upload;
 
 pub use client::{Alone, Client};

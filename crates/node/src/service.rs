@@ -111,12 +111,11 @@ impl Service {
 fn submission(request: JobRequest, driver: &Driver) -> Result<Submission, Error> {
     let spec = Spec::new(request.model, request.config)?;
     let grid = spec.grid(driver)?;
-    let (title, mut outline) = (grid.name().to_owned(), Outline::of(&*spec.program(grid)?));
-    let mut blobs = Vec::new();
-    if let Source::Uploaded(upload) = &spec.source {
-        blobs = upload.blobs()?;
-        outline.needs.workspace_bytes += upload.cache_bytes_per_thread();
-    }
+    let (title, outline) = (grid.name().to_owned(), Outline::of(&*spec.program(grid)?));
+    let blobs = match &spec.source {
+        Source::Shared(_) => Vec::new(),
+        Source::Uploaded(upload) => upload.blobs()?,
+    };
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
     Ok(Submission { key: request.key, title, spec: spec.encode(), outline, blobs, shards, window })
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::Input;
 use crate::driver::Driver;
-use crate::units::Scaled;
+use crate::program::Sourced;
 use crate::upload::Upload;
 
 #[derive(Serialize, Deserialize)]
@@ -63,14 +63,11 @@ impl Spec {
 
     pub fn program(&self, grid: Arc<dyn Grid>) -> Result<Arc<dyn Program>, InputError> {
         let program = Labeling::new(grid, self.config)?.with_isa(seamline_io::chosen_isa()?);
-        let fraction_bits = match &self.source {
-            Source::Shared(model) => model.fraction_bits(),
-            Source::Uploaded(upload) => upload.fraction_bits,
+        let (fraction_bits, reading_bytes) = match &self.source {
+            Source::Shared(model) => (model.fraction_bits(), 0),
+            Source::Uploaded(upload) => (upload.fraction_bits, upload.cache_bytes_per_thread()),
         };
-        Ok(match fraction_bits {
-            None => Arc::new(program),
-            Some(fraction_bits) => Arc::new(Scaled { program, fraction_bits }),
-        })
+        Ok(Arc::new(Sourced { program, fraction_bits, reading_bytes }))
     }
 
     /// The tiles of a job that was admitted. Unlike its program they need no input, which may be gone by now.

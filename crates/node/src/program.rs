@@ -1,20 +1,23 @@
-//! The solver sees a model with fractions as integers. Here its reports go back into the user's units, before they are
-//! saved, so that no client needs to know.
+//! The solver's program, with what it cannot know of where its model comes from.
 
 use bytes::Bytes;
 use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
 use serde_json::Value;
 
-/// A program whose model was multiplied by 2^`fraction_bits`.
-pub(crate) struct Scaled<P> {
+pub(crate) struct Sourced<P> {
     pub program: P,
-    pub fraction_bits: u32,
+    /// `Some(k)` if the model has fractions, and the solver sees it multiplied by 2^k. Reports go back into the user's
+    /// units before they are saved, so that no client needs to know.
+    pub fraction_bits: Option<u32>,
+    /// The memory that reading the model takes on each thread.
+    pub reading_bytes: u64,
 }
 
-impl<P> Scaled<P> {
+impl<P> Sourced<P> {
     fn restore(&self, report: String) -> String {
+        let Some(bits) = self.fraction_bits else { return report };
         let mut event: Value = serde_json::from_str(&report).expect("the judge writes JSON");
-        let quantum = 1.0 / (1u64 << self.fraction_bits.min(63)) as f64;
+        let quantum = 1.0 / (1u64 << bits.min(63)) as f64;
         for key in ["bound", "score"] {
             if let Some(value) = event[key].as_f64() {
                 event[key] = (value * quantum).into();
@@ -25,7 +28,7 @@ impl<P> Scaled<P> {
     }
 }
 
-impl<P: Program> Program for Scaled<P> {
+impl<P: Program> Program for Sourced<P> {
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
         let verdict = self.program.judge(round, memo, tally);
         let restore = |report| self.restore(report);
@@ -45,7 +48,8 @@ impl<P: Program> Program for Scaled<P> {
     }
 
     fn needs(&self) -> Needs {
-        self.program.needs()
+        let needs = self.program.needs();
+        Needs { workspace_bytes: needs.workspace_bytes + self.reading_bytes, ..needs }
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {

@@ -26,7 +26,10 @@ struct Follower<'a, Sink> {
     sink: Sink,
     /// The `paused` or `queued` event that still holds. Each new stream begins by repeating it.
     waiting: Option<Value>,
-    heard: Option<Instant>,
+    /// Whether any node has known the job.
+    is_known: bool,
+    /// When the first of the attempts that have failed since the last event did.
+    failing: Option<Instant>,
 }
 
 /// Gives `sink` the events from `position` on, and returns the last.
@@ -37,7 +40,8 @@ pub(super) async fn follow<E: From<Error>>(
     sink: impl FnMut(&Value) -> Result<(), E>,
 ) -> Result<Value, E> {
     let (start, mut denied) = (Instant::now(), None);
-    let mut follower = Follower { remote, job, position, sink, waiting: None, heard: None };
+    let mut follower =
+        Follower { remote, job, position, sink, waiting: None, is_known: remote.is_patient, failing: None };
     loop {
         let mut why = "no node of the cluster answers".to_owned();
         if let Some(node) = remote.node(start).await? {
@@ -46,8 +50,7 @@ pub(super) async fn follow<E: From<Error>>(
                 Ok(last) => return Ok(last),
                 Err(Error::Unavailable(reason)) => (why, denied) = (reason, None),
                 Err(Error::NotFound(reason))
-                    if (follower.heard.is_some() || remote.is_patient)
-                        && denied.get_or_insert(asked).elapsed() < FORGOTTEN_MAX =>
+                    if follower.is_known && denied.get_or_insert(asked).elapsed() < FORGOTTEN_MAX =>
                 {
                     why = reason;
                 }
@@ -55,7 +58,7 @@ pub(super) async fn follow<E: From<Error>>(
             }
             remote.nodes.leave(&node);
         }
-        let silence = follower.heard.unwrap_or(start).elapsed();
+        let silence = follower.failing.get_or_insert_with(Instant::now).elapsed();
         if silence > PAUSE_AFTER && !follower.position.paused {
             follower.tell(&json!({"event": "paused", "reason": why}))?;
         }
@@ -78,7 +81,7 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
                 Ok(event) => event,
                 Err(error) => return Ok(Err(error)),
             };
-            self.heard = Some(Instant::now());
+            (self.is_known, self.failing) = (true, None);
             if event["event"] == "paused" || (self.position.paused && doubted.elapsed() > SECOND_OPINION_EVERY) {
                 if nodes.is_cut_off(node).await {
                     return Ok(Err(Error::Unavailable(format!("{node} is cut off from the leader"))));

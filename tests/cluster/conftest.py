@@ -71,3 +71,20 @@ def up(folders):
 def relayed(folders):
     """Starts a cluster whose network can be cut: one node for each letter, which names its machine."""
     return lambda machines: folders(network.Relayed).up(machines)
+
+
+@pytest.fixture(scope="module")
+def calm(tmp_path_factory):
+    """One cluster for all the tests of a file."""
+    cluster = rig.Cluster(tmp_path_factory.mktemp("calm") / "cluster")
+    try:
+        yield cluster.up("--nodes", 4, "--threads", 1, "--memory", "512MiB", "--disk", "4GiB")
+    finally:
+        cluster.close()
+
+
+@pytest.fixture
+def endless(tmp_path):
+    """The arguments of a job that outlasts any test."""
+    (tmp_path / "endless").mkdir()
+    return write_frustrated(tmp_path / "endless", 640, seed=2), "--tile", 32, "--tolerance", 0

@@ -92,6 +92,7 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
             if Narrator::ending(&event).is_some() {
                 return Ok(Ok(event));
             }
+            nodes.keep_up(node).await;
         }
     }
 

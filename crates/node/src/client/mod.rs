@@ -5,6 +5,7 @@ mod follow;
 mod nodes;
 mod remote;
 
+use std::slice;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -114,9 +115,7 @@ impl Client {
     pub fn jobs(&self) -> Result<Vec<JobView>, Error> {
         match &self.place {
             Place::Alone(_, service, _) => self.runtime.block_on(service.jobs()),
-            Place::Cluster(remote) => {
-                self.runtime.block_on(remote.read("jobs", |jobs: &Vec<JobView>| jobs.iter().all(|job| job.confirmed)))
-            }
+            Place::Cluster(remote) => self.runtime.block_on(remote.read("jobs", Vec::as_slice)),
         }
     }
 
@@ -124,7 +123,7 @@ impl Client {
     pub fn status(&self, job: JobId) -> Result<JobView, Error> {
         match &self.place {
             Place::Alone(_, service, _) => self.runtime.block_on(service.status(job)),
-            Place::Cluster(remote) => self.runtime.block_on(remote.status(job)),
+            Place::Cluster(remote) => self.runtime.block_on(remote.read(&format!("jobs/{job}"), slice::from_ref)),
         }
     }
 
@@ -179,9 +178,9 @@ impl Client {
     pub fn best(&self, job: JobId) -> Result<BestView, Error> {
         match &self.place {
             Place::Alone(_, service, _) => self.runtime.block_on(service.best(job)),
-            Place::Cluster(remote) => {
-                self.runtime.block_on(remote.read(&format!("jobs/{job}/best"), |best: &BestView| best.status.confirmed))
-            }
+            Place::Cluster(remote) => self
+                .runtime
+                .block_on(remote.read(&format!("jobs/{job}/best"), |best: &BestView| slice::from_ref(&best.status))),
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -30,6 +30,9 @@ const HEAD_START: Duration = Duration::from_millis(50);
 /// If this many nodes are alive and have no leader, the rest are unlikely to have one.
 const LEADERLESS_ENOUGH: usize = 12;
 
+/// How often a client asks which nodes there are, and how much less often for each that there is.
+const LEARN_EVERY: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(30)];
+
 /// The nodes of one cluster, as far as a client knows them.
 pub(super) struct Nodes {
     /// What the user called the cluster.
@@ -46,7 +49,8 @@ struct Known {
     addresses: VecDeque<String>,
     /// The node in use, while it gives no reason to leave it.
     current: Option<String>,
-    has_asked_for_members: bool,
+    /// When it last heard which nodes there are.
+    learned: Option<Instant>,
 }
 
 impl Nodes {
@@ -73,16 +77,32 @@ impl Nodes {
         if let Some(node) = self.known.lock().unwrap().current.clone() {
             return Some(node);
         }
-        let (node, view) = self.search().await?;
-        let is_first_contact = {
+        let Some((node, view)) = self.search().await else {
+            if let Ok(listed) = from_folder(Path::new(&self.name)) {
+                self.add(listed.addresses);
+            }
+            return None;
+        };
+        {
             let mut known = self.known.lock().unwrap();
             (known.cluster, known.current) = (Some(view.cluster), Some(node.clone()));
-            !std::mem::replace(&mut known.has_asked_for_members, view.has_leader)
-        };
-        if is_first_contact {
-            self.members(&node).await;
         }
+        self.keep_up(&node).await;
         Some(node)
+    }
+
+    /// Learns of new nodes now and then. A long job may outlive all those that its client began with.
+    pub async fn keep_up(&self, node: &str) {
+        let is_due = {
+            let known = self.known.lock().unwrap();
+            known
+                .learned
+                .is_none_or(|then| then.elapsed() > LEARN_EVERY[0] + LEARN_EVERY[1] * known.addresses.len() as u32)
+        };
+        if is_due {
+            // A node that fails here will fail in what it is really wanted for, too.
+            let _ = timeout(PING_EVERY, self.members(node)).await;
+        }
     }
 
     /// Moves on from a node, which is tried last from now on.
@@ -100,16 +120,20 @@ impl Nodes {
     }
 
     /// Asks a node for the others, and remembers them in case it dies.
-    pub async fn members(&self, node: &str) -> Vec<MemberView> {
-        let answer = self.while_alive(node, json(self.request(node, Method::GET, "nodes"))).await;
-        let members: Vec<MemberView> = answer.unwrap_or_default();
+    pub async fn members(&self, node: &str) -> Result<Vec<MemberView>, Error> {
+        self.known.lock().unwrap().learned = Some(Instant::now());
+        let members: Vec<MemberView> = json(self.request(node, Method::GET, "nodes")).await?;
+        self.add(members.iter().map(|member| member.address.clone()));
+        Ok(members)
+    }
+
+    fn add(&self, addresses: impl IntoIterator<Item = String>) {
         let mut known = self.known.lock().unwrap();
-        for member in &members {
-            if !known.addresses.contains(&member.address) {
-                known.addresses.push_back(member.address.clone());
+        for address in addresses {
+            if !known.addresses.contains(&address) {
+                known.addresses.push_back(address);
             }
         }
-        members
     }
 
     /// Waits for `work`, unless `node` stops answering first.

@@ -1,5 +1,6 @@
 //! Requests to a cluster, repeated on one node after another until one of them gives a verdict.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -38,7 +39,7 @@ pub(super) struct Remote {
     pub nodes: Nodes,
     /// Whether to wait for the cluster for ever, once it has been reached.
     pub is_patient: bool,
-    has_reached: std::cell::Cell<bool>,
+    has_reached: Cell<bool>,
 }
 
 impl Remote {
@@ -83,19 +84,23 @@ impl Remote {
         self.persist(async |node| json(self.nodes.request(node, Method::POST, path).json(request)).await).await
     }
 
-    /// Reads something that says whether the store vouched for it, and prefers an answer for which it did.
-    pub async fn read<T: DeserializeOwned>(&self, path: &str, is_confirmed: impl Fn(&T) -> bool) -> Result<T, Error> {
-        let start = Instant::now();
+    /// Reads something about jobs. Failing an answer that the store vouches for, it gives the one that is furthest on.
+    pub async fn read<T: DeserializeOwned>(&self, path: &str, jobs_in: fn(&T) -> &[JobView]) -> Result<T, Error> {
+        let (start, furthest) = (Instant::now(), Cell::new(None));
+        let rounds = |answer: &T| jobs_in(answer).iter().map(|job| u64::from(job.saved_round) + 1).sum::<u64>();
         self.persist(async |node| {
             let answer = json(self.nodes.request(node, Method::GET, path)).await?;
-            let will_do = is_confirmed(&answer) || start.elapsed() > UNCONFIRMED_MAX;
-            if will_do { Ok(answer) } else { Err(Error::Unavailable("there is no leader".into())) }
+            if jobs_in(&answer).iter().all(|job| job.confirmed) {
+                return Ok(answer);
+            }
+            let answer = furthest.take().filter(|other| rounds(other) > rounds(&answer)).unwrap_or(answer);
+            if start.elapsed() > UNCONFIRMED_MAX {
+                return Ok(answer);
+            }
+            furthest.set(Some(answer));
+            Err(Error::Unavailable("there is no leader".into()))
         })
         .await
-    }
-
-    pub async fn status(&self, job: JobId) -> Result<JobView, Error> {
-        self.read(&format!("jobs/{job}"), |status: &JobView| status.confirmed).await
     }
 
     pub async fn outputs(&self, job: JobId, round: Round, wanted: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
@@ -119,7 +124,7 @@ impl Remote {
 
     /// Asks every node that is up to open a job's model. The error is that of the first which cannot.
     pub async fn check_everywhere(&self, request: &JobRequest) -> Result<(), Error> {
-        let members = self.persist(async |node| Ok(self.nodes.members(node).await)).await?;
+        let members = self.persist(async |node| self.nodes.members(node).await).await?;
         let checks = stream::iter(members.into_iter().filter(|member| member.up)).map(async |member| {
             let check = json::<Value>(self.nodes.request(&member.address, Method::POST, "check").json(request));
             match timeout(CHECK_TIMEOUT, check).await {

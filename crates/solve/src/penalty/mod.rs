@@ -23,8 +23,8 @@ use tree::Tree;
 /// The most vectors that one pixel's labels fill.
 pub(crate) const VECTORS_MAX: usize = LABELS_MAX / LANES;
 
-/// With more rows to try than this, the two scalar scans of a tree are quicker.
-const ROWS_BEFORE_TREE: u32 = 24;
+/// The two scalar scans of a tree take about as long as this many rows.
+const ROWS_BEFORE_TREE: u32 = 64;
 
 /// Which way a message goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,12 +104,10 @@ impl<W: Word> Penalty<W> {
         let rows = &table.rows[way as usize];
         if S::PLAIN {
             rows.send_plain(strength, offer);
-        } else {
-            let contenders = rows.contenders::<S>(strength, offer);
-            match &table.tree {
-                Some(tree) if contenders.count() > ROWS_BEFORE_TREE => tree.send(strength, self.cap(strength), offer),
-                _ => rows.send::<S>(strength, &contenders, offer),
-            }
+        } else if !rows.send::<S>(strength, offer, table.tree.as_ref().map_or(u32::MAX, |_| ROWS_BEFORE_TREE))
+            && let Some(tree) = &table.tree
+        {
+            tree.send(strength, self.cap(strength), offer);
         }
         level::<S, W>(offer, W::MAX)
     }

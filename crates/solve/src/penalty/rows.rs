@@ -16,19 +16,6 @@ pub(super) struct Rows<W> {
     leads: Vec<Lanes<W>>,
 }
 
-/// The rows that may matter to one message.
-pub(super) struct Contenders {
-    best: usize,
-    others: [u16; VECTORS_MAX],
-}
-
-impl Contenders {
-    #[inline(always)]
-    pub fn count(&self) -> u32 {
-        1 + self.others.iter().map(|mask| mask.count_ones()).sum::<u32>()
-    }
-}
-
 impl<W: Word> Rows<W> {
     pub fn new(labels: usize, largest: u32, penalty: impl Fn(usize, usize) -> u32) -> Self {
         let vectors = labels.div_ceil(LANES);
@@ -51,37 +38,35 @@ impl<W: Word> Rows<W> {
         &self.penalties[sender * self.vectors..][..self.vectors]
     }
 
+    /// Turns an offer into its message, unless that takes more than `rows_max` rows. Returns whether it did.
+    ///
+    /// Where the offer's length is a constant, the message never leaves the registers.
     #[inline(always)]
-    pub fn contenders<S: Simd>(&self, strength: W, offer: &[Lanes<W>]) -> Contenders {
+    pub fn send<S: Simd>(&self, strength: W, offer: &mut [Lanes<W>], rows_max: u32) -> bool {
+        let (n, load, strength) = (offer.len(), W::In::<S>::load, W::In::<S>::splat(strength));
         let best = find::<S, W>(offer, W::ZERO);
-        let mut others = [0; VECTORS_MAX];
-        for ((mask, offer), lead) in others.iter_mut().zip(offer).zip(&self.leads[best * self.vectors..]) {
-            let lead = W::In::<S>::load(lead).mul(Vector::splat(strength));
-            *mask = !lead.min(Vector::load(offer)).equal(lead);
+        let (leads, penalties) = (&self.leads[best * n..][..n], &self.penalties[best * n..][..n]);
+        let (mut contenders, mut message) = ([0u64; VECTORS_MAX / 4], [strength; VECTORS_MAX]);
+        for i in 0..n {
+            let lead = load(&leads[i]).mul(strength);
+            contenders[i / 4] |= u64::from(!lead.min(load(&offer[i])).equal(lead)) << (i % 4 * LANES);
+            message[i] = load(&penalties[i]).mul(strength);
         }
-        Contenders { best, others }
-    }
-
-    #[inline(always)]
-    pub fn send<S: Simd>(&self, strength: W, contenders: &Contenders, offer: &mut [Lanes<W>]) {
-        let mut rows = [(0u8, W::ZERO); VECTORS_MAX * LANES];
-        let mut count = 0;
-        for (i, (&mask, lanes)) in contenders.others.iter().zip(&*offer).enumerate() {
-            for lane in ones(mask) {
-                rows[count] = ((i * LANES + lane) as u8, lanes[lane]);
-                count += 1;
+        if contenders.iter().map(|mask| mask.count_ones()).sum::<u32>() > rows_max {
+            return false;
+        }
+        for (word, &mask) in contenders[..n.div_ceil(4)].iter().enumerate() {
+            for sender in ones(mask).map(|bit| 64 * word + bit) {
+                let cost = Vector::splat(offer.as_flattened()[sender]);
+                for (i, penalties) in self.penalties[sender * n..][..n].iter().enumerate() {
+                    message[i] = load(penalties).mul(strength).add(cost).min(message[i]);
+                }
             }
         }
-        let strength = W::In::<S>::splat(strength);
-        for (message, penalties) in offer.iter_mut().zip(self.row(contenders.best)) {
-            *message = strength.mul(Vector::load(penalties)).lanes();
+        for i in 0..n {
+            offer[i] = message[i].lanes();
         }
-        for &(sender, cost) in &rows[..count] {
-            for (message, penalties) in offer.iter_mut().zip(self.row(sender as usize)) {
-                let through = strength.mul(Vector::load(penalties)).add(Vector::splat(cost));
-                *message = through.min(Vector::load(message)).lanes();
-            }
-        }
+        true
     }
 
     /// The plain twin of [`Rows::send`] and of the tree's: every pair of labels.

@@ -37,6 +37,8 @@ pub(super) fn pass<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way
         _ if S::PLAIN => pass_plain::<S, W>(block, units, way),
         (1, true) => pass_fast::<S, W>(block, units, way, 1, true),
         (2, true) => pass_fast::<S, W>(block, units, way, 2, true),
+        (1, false) => pass_fast::<S, W>(block, units, way, 1, false),
+        (2, false) => pass_fast::<S, W>(block, units, way, 2, false),
         (n, is_potts) => pass_fast::<S, W>(block, units, way, n, is_potts),
     }
 }

@@ -106,7 +106,8 @@ pub(crate) trait Vector<W>: Copy {
 
 /// The positions of the ones in a mask, lowest first.
 #[inline(always)]
-pub(crate) fn ones(mut mask: u16) -> impl Iterator<Item = usize> {
+pub(crate) fn ones(mask: impl Into<u64>) -> impl Iterator<Item = usize> {
+    let mut mask = mask.into();
     std::iter::from_fn(move || {
         let lane = (mask != 0).then(|| mask.trailing_zeros() as usize);
         mask &= mask.wrapping_sub(1);
@@ -127,10 +128,14 @@ pub(crate) fn least<S: Simd, W: Word>(vectors: &[Lanes<W>]) -> W {
 /// The first lane of some vectors that holds `word`, which one must.
 #[inline(always)]
 pub(crate) fn find<S: Simd, W: Word>(vectors: &[Lanes<W>], word: W) -> usize {
-    for (i, lanes) in vectors.iter().enumerate() {
-        let mask = W::In::<S>::load(lanes).equal(Vector::splat(word));
+    // Four vectors to a branch, since which of them has it cannot be predicted.
+    for (i, four) in vectors.chunks(4).enumerate() {
+        let mut mask = 0;
+        for (j, lanes) in four.iter().enumerate() {
+            mask |= u64::from(W::In::<S>::load(lanes).equal(Vector::splat(word))) << (j * LANES);
+        }
         if mask != 0 {
-            return i * LANES + mask.trailing_zeros() as usize;
+            return 4 * i * LANES + mask.trailing_zeros() as usize;
         }
     }
     unreachable!("the word was taken from these vectors")

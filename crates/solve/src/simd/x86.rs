@@ -24,8 +24,8 @@ macro_rules! compiled_for {
     };
 }
 
-compiled_for!(with_avx2, Avx2, "avx2,bmi1");
-compiled_for!(with_avx512, Avx512, "avx2,bmi1,avx512f,avx512bw,avx512vl");
+compiled_for!(with_avx2, Avx2, "avx2,bmi1,popcnt");
+compiled_for!(with_avx512, Avx512, "avx2,bmi1,popcnt,avx512f,avx512bw,avx512vl");
 
 pub(crate) struct Avx2;
 

@@ -104,7 +104,7 @@ impl<W: Word> Penalty<W> {
         let rows = &table.rows[way as usize];
         if S::PLAIN {
             rows.send_plain(strength, offer);
-        } else if !rows.send::<S>(strength, offer, table.tree.as_ref().map_or(u32::MAX, |_| ROWS_BEFORE_TREE))
+        } else if !rows.send::<S>(strength, offer, table.tree.as_ref().map(|_| ROWS_BEFORE_TREE))
             && let Some(tree) = &table.tree
         {
             tree.send(strength, self.cap(strength), offer);

@@ -9,8 +9,13 @@
 use super::VECTORS_MAX;
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, find, ones};
 
+/// Up to this many vectors, trying every row is quicker than the branches that would skip some.
+const DENSE_VECTORS_MAX: usize = 2;
+
 /// A table by rows, padded to whole vectors both ways.
 pub(super) struct Rows<W> {
+    labels: usize,
+    largest: W,
     vectors: usize,
     penalties: Vec<Lanes<W>>,
     leads: Vec<Lanes<W>>,
@@ -20,17 +25,18 @@ impl<W: Word> Rows<W> {
     pub fn new(labels: usize, largest: u32, penalty: impl Fn(usize, usize) -> u32) -> Self {
         let vectors = labels.div_ceil(LANES);
         let lanes = vectors * LANES;
-        let pairs = || (0..lanes).flat_map(|x| (0..lanes).map(move |y| (x, y)));
-        let padded: Vec<i32> =
-            pairs().map(|(x, y)| if x.max(y) < labels { penalty(x, y) } else { largest } as i32).collect();
-        let row = |x: usize| &padded[x * lanes..][..lanes];
-        let leads = pairs().map(|(u, x)| row(u).iter().zip(row(x)).fold(0, |lead, (a, b)| lead.max(a - b)));
-        let pack = |values: Vec<W>| values.as_chunks().0.to_vec();
-        Rows {
-            vectors,
-            leads: pack(leads.map(|lead| W::of(lead as u32)).collect()),
-            penalties: pack(padded.iter().map(|&penalty| W::of(penalty as u32)).collect()),
+        let mut penalties = vec![[W::of(largest); LANES]; lanes * vectors];
+        for (x, row) in penalties.as_flattened_mut().chunks_exact_mut(lanes).take(labels).enumerate() {
+            row[..labels].iter_mut().enumerate().for_each(|(y, word)| *word = W::of(penalty(x, y)));
         }
+        let mut leads = vec![[W::ZERO; LANES]; if vectors > DENSE_VECTORS_MAX { lanes * vectors } else { 0 }];
+        let rows = || penalties.as_flattened().chunks_exact(lanes);
+        for (leads, best) in leads.as_flattened_mut().chunks_exact_mut(lanes).zip(rows()) {
+            for (lead, other) in leads.iter_mut().zip(rows()) {
+                *lead = best.iter().zip(other).fold(W::ZERO, |lead, (&a, &b)| lead.max(a - a.min(b)));
+            }
+        }
+        Rows { labels, largest: W::of(largest), vectors, penalties, leads }
     }
 
     #[inline(always)]
@@ -42,29 +48,33 @@ impl<W: Word> Rows<W> {
     ///
     /// Where the offer's length is a constant, the message never leaves the registers.
     #[inline(always)]
-    pub fn send<S: Simd>(&self, strength: W, offer: &mut [Lanes<W>], rows_max: u32) -> bool {
-        let (n, load, strength) = (offer.len(), W::In::<S>::load, W::In::<S>::splat(strength));
-        let best = find::<S, W>(offer, W::ZERO);
-        let (leads, penalties) = (&self.leads[best * n..][..n], &self.penalties[best * n..][..n]);
-        let (mut contenders, mut message) = ([0u64; VECTORS_MAX / 4], [strength; VECTORS_MAX]);
-        for i in 0..n {
-            let lead = load(&leads[i]).mul(strength);
-            contenders[i / 4] |= u64::from(!lead.min(load(&offer[i])).equal(lead)) << (i % 4 * LANES);
-            message[i] = load(&penalties[i]).mul(strength);
-        }
-        if contenders.iter().map(|mask| mask.count_ones()).sum::<u32>() > rows_max {
-            return false;
-        }
-        for (word, &mask) in contenders[..n.div_ceil(4)].iter().enumerate() {
-            for sender in ones(mask).map(|bit| 64 * word + bit) {
-                let cost = Vector::splat(offer.as_flattened()[sender]);
-                for (i, penalties) in self.penalties[sender * n..][..n].iter().enumerate() {
-                    message[i] = load(penalties).mul(strength).add(cost).min(message[i]);
+    pub fn send<S: Simd>(&self, strength: W, offer: &mut [Lanes<W>], rows_max: Option<u32>) -> bool {
+        let (n, load, splat) = (offer.len(), W::In::<S>::load, W::In::<S>::splat);
+        let mut message = [splat(strength * self.largest); VECTORS_MAX];
+        let (message, strength, costs) = (&mut message[..n], splat(strength), offer.as_flattened());
+        if n <= DENSE_VECTORS_MAX {
+            for (row, &cost) in self.penalties.chunks_exact(n).zip(&costs[..self.labels]) {
+                lower::<S, W>(message, row, strength, cost);
+            }
+        } else {
+            let best = find::<S, W>(offer, W::ZERO);
+            let mut contenders = [0u64; VECTORS_MAX / 4];
+            for (i, (lead, offer)) in self.leads[best * n..][..n].iter().zip(&*offer).enumerate() {
+                let lead = load(lead).mul(strength);
+                contenders[i / 4] |= u64::from(!lead.min(load(offer)).equal(lead)) << (i % 4 * LANES);
+            }
+            if rows_max.is_some_and(|max| contenders.iter().map(|mask| mask.count_ones()).sum::<u32>() > max) {
+                return false;
+            }
+            lower::<S, W>(message, &self.penalties[best * n..][..n], strength, W::ZERO);
+            for (word, &mask) in contenders[..n.div_ceil(4)].iter().enumerate() {
+                for sender in ones(mask).map(|bit| 64 * word + bit) {
+                    lower::<S, W>(message, &self.penalties[sender * n..][..n], strength, costs[sender]);
                 }
             }
         }
-        for i in 0..n {
-            offer[i] = message[i].lanes();
+        for (lanes, message) in offer.iter_mut().zip(message) {
+            *lanes = message.lanes();
         }
         true
     }
@@ -79,5 +89,13 @@ impl<W: Word> Rows<W> {
                 *message = (*message).min(cost + strength * penalty);
             }
         }
+    }
+}
+
+/// Lowers a message to what one sender's label allows.
+#[inline(always)]
+fn lower<S: Simd, W: Word>(message: &mut [W::In<S>], row: &[Lanes<W>], strength: W::In<S>, cost: W) {
+    for (message, penalties) in message.iter_mut().zip(row) {
+        *message = strength.mul(Vector::load(penalties)).add(Vector::splat(cost)).min(*message);
     }
 }

@@ -2,9 +2,10 @@
 
 use seamline_model::{Label, Side};
 
+use super::EDGE;
 use super::palette::Palette;
 use crate::penalty::Way;
-use crate::simd::{LANES, Lanes, Word};
+use crate::simd::{LANES, Lanes, Prefetch, Word};
 
 /// The edges of a block that run one way, laid out as in a [`Patch`](seamline_model::Patch).
 pub(crate) struct Edges<W> {
@@ -61,6 +62,18 @@ impl<W: Word> Block<W> {
     #[inline(always)]
     pub fn vectors(&self) -> usize {
         self.palette.vectors()
+    }
+
+    /// Its height, width and vectors.
+    #[inline(always)]
+    pub fn shape(&self) -> [usize; 3] {
+        [self.height, self.width, self.vectors()]
+    }
+
+    /// Brings its costs and messages into the cache, in as many steps as a full block has pixels.
+    #[inline(always)]
+    pub fn prefetch(&self) -> Prefetch {
+        Prefetch::new(&self.costs, &self.edges[0].messages, &self.edges[1].messages, EDGE * EDGE)
     }
 
     /// The number of edges that cross a side.

@@ -15,9 +15,10 @@
 
 use seamline_model::Side;
 
+use super::EDGE;
 use super::block::{Block, axis};
-use crate::penalty::Way;
-use crate::simd::{Lanes, Simd, Vector, Word};
+use crate::penalty::{VECTORS_MAX, Way};
+use crate::simd::{Lanes, Prefetch, Simd, Vector, Word};
 use crate::units::Units;
 
 /// The sides ahead of a pass: the one across, then the one down.
@@ -29,77 +30,99 @@ pub(super) fn ahead(way: Way) -> [Side; 2] {
     }
 }
 
-/// Returns the sum of the constants taken off.
+/// Returns the sum of the constants taken off. Meanwhile `next` is brought into the cache.
 #[inline(always)]
-pub(super) fn pass<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way) -> i64 {
-    // Each arm is a copy of the kernel with its loops unrolled and its branches decided.
-    match (block.vectors(), units.penalty.is_potts()) {
-        _ if S::PLAIN => pass_plain::<S, W>(block, units, way),
-        (1, true) => pass_fast::<S, W>(block, units, way, 1, true),
-        (2, true) => pass_fast::<S, W>(block, units, way, 2, true),
-        (1, false) => pass_fast::<S, W>(block, units, way, 1, false),
-        (2, false) => pass_fast::<S, W>(block, units, way, 2, false),
-        (n, is_potts) => pass_fast::<S, W>(block, units, way, n, is_potts),
+pub(super) fn pass<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way, next: Prefetch) -> i64 {
+    if S::PLAIN {
+        return pass_plain::<S, W>(block, units, way);
+    }
+    // Each arm is a copy of the kernel with its loops unrolled, its branches decided and its indices proven.
+    match (block.shape(), units.penalty.is_potts()) {
+        ([EDGE, EDGE, 1], true) => pass_fast::<S, W>(block, units, way, next, [EDGE, EDGE, 1], true),
+        ([EDGE, EDGE, 2], true) => pass_fast::<S, W>(block, units, way, next, [EDGE, EDGE, 2], true),
+        ([EDGE, EDGE, 3], true) => pass_fast::<S, W>(block, units, way, next, [EDGE, EDGE, 3], true),
+        ([EDGE, EDGE, 4], true) => pass_fast::<S, W>(block, units, way, next, [EDGE, EDGE, 4], true),
+        ([height, width, 1], false) => pass_fast::<S, W>(block, units, way, next, [height, width, 1], false),
+        ([height, width, 2], false) => pass_fast::<S, W>(block, units, way, next, [height, width, 2], false),
+        ([height, width, 3], false) => pass_fast::<S, W>(block, units, way, next, [height, width, 3], false),
+        (shape, is_potts) => pass_fast::<S, W>(block, units, way, next, shape, is_potts),
     }
 }
+
+/// The pixels of a full block, diagonal by diagonal.
+const DIAGONALS: [u8; EDGE * EDGE] = {
+    let (mut order, mut count, mut i) = ([0; EDGE * EDGE], 0, 0);
+    while count < order.len() {
+        let (diagonal, y) = (i / EDGE, i % EDGE);
+        if y <= diagonal && diagonal - y < EDGE {
+            order[count] = (y * EDGE + diagonal - y) as u8;
+            count += 1;
+        }
+        i += 1;
+    }
+    order
+};
 
 /// Visits pixels diagonal by diagonal. That gives the same result as row by row, and the processor can overlap
 /// the pixels of one diagonal, since none waits for another.
 #[inline(always)]
 pub(super) fn by_diagonals(height: usize, width: usize, way: Way, mut visit: impl FnMut(usize, usize)) {
-    let diagonals = height + width - 1;
-    for i in 0..diagonals {
-        let diagonal = if way == Way::Forward { i } else { diagonals - 1 - i };
-        for y in (diagonal + 1).saturating_sub(width)..height.min(diagonal + 1) {
-            visit(y, diagonal - y);
+    for i in 0..DIAGONALS.len() {
+        let pixel = usize::from(DIAGONALS[if way == Way::Forward { i } else { DIAGONALS.len() - 1 - i }]);
+        if pixel / EDGE < height && pixel % EDGE < width {
+            visit(pixel / EDGE, pixel % EDGE);
         }
     }
 }
 
 #[inline(always)]
-fn pass_fast<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way, n: usize, is_potts: bool) -> i64 {
-    let (height, width, costs) = (block.height, block.width, &block.costs[..]);
-    let split = block.split;
-    let [across, down] = &mut block.edges;
-    let (across_strengths, across) = (&across.strengths[..], &mut across.messages[..]);
-    let (down_strengths, down) = (&down.strengths[..], &mut down.messages[..]);
+fn pass_fast<S: Simd, W: Word>(
+    block: &mut Block<W>,
+    units: &Units<W>,
+    way: Way,
+    mut next: Prefetch,
+    [height, width, n]: [usize; 3],
+    is_potts: bool,
+) -> i64 {
+    let (costs, [across, down]) = (&block.costs[..height * width * n], &mut block.edges);
+    let edges = [height * (width + 1), (height + 1) * width];
+    let (across_strengths, across) = (&across.strengths[..edges[0]], &mut across.messages[..edges[0] * n]);
+    let (down_strengths, down) = (&down.strengths[..edges[1]], &mut down.messages[..edges[1] * n]);
     let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.shift))];
     let largest = if is_potts { W::of(1) } else { units.penalty.largest };
-    let mut constants = 0;
+    let (mut constants, mut scratch) = (0, [scale; VECTORS_MAX]);
     by_diagonals(
         height,
         width,
         way,
         #[inline(always)]
         |y, x| {
+            next.step();
             let pixel = y * width + x;
             let (left, right) = across[(pixel + y) * n..][..2 * n].split_at_mut(n);
             let (above, below) = down[pixel * n..][..(width + 1) * n].split_at_mut(width * n);
-            let above = &mut above[..n];
-            let (behind, ahead, strengths, is_inner) = match way {
+            let (above, below) = (&mut above[..n], &mut below[..n]);
+            let (behind, [first, second], strengths, is_inner) = match way {
                 Way::Forward => (
-                    [left, above],
+                    [&*left, &*above],
                     [right, below],
                     [across_strengths[pixel + y + 1], down_strengths[pixel + width]],
                     [x + 1 < width, y + 1 < height],
                 ),
                 Way::Backward => (
-                    [right, below],
+                    [&*right, &*below],
                     [left, above],
                     [across_strengths[pixel + y], down_strengths[pixel]],
                     [x > 0, y > 0],
                 ),
             };
-            let [first, second] = ahead;
-            let caps = [strengths[0] * largest, strengths[1] * largest];
-            constants +=
-                offer::<S, W>(&costs[pixel * n..][..n], scale, behind[0], behind[1], first, second, caps, split);
-            if !is_potts {
-                for (i, offer) in [first, second].into_iter().enumerate() {
-                    if is_inner[i] {
-                        constants += units.penalty.send::<S>(way, strengths[i], offer).wide();
-                    }
-                }
+            let (costs, caps) = (&costs[pixel * n..][..n], [strengths[0] * largest, strengths[1] * largest]);
+            constants += offer::<S, W>(costs, scale, behind, [first, second], caps, &mut scratch[..n]);
+            if !is_potts && is_inner[0] {
+                constants += units.penalty.send::<S>(way, strengths[0], first).wide();
+            }
+            if !is_potts && is_inner[1] {
+                constants += units.penalty.send::<S>(way, strengths[1], second).wide();
             }
         },
     );
@@ -111,39 +134,31 @@ fn pass_fast<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way,
 fn offer<S: Simd, W: Word>(
     costs: &[Lanes<u16>],
     [clip, unit]: [W::In<S>; 2],
-    behind_across: &[Lanes<W>],
-    behind_down: &[Lanes<W>],
-    across: &mut [Lanes<W>],
-    down: &mut [Lanes<W>],
+    behind: [&[Lanes<W>]; 2],
+    [across, down]: [&mut [Lanes<W>]; 2],
     caps: [W; 2],
-    split: u8,
+    offers: &mut [[W::In<S>; 2]],
 ) -> i64 {
     let (load, splat) = (W::In::<S>::load, W::In::<S>::splat);
     let (mut least_across, mut least_down) = (splat(W::MAX), splat(W::MAX));
     for i in 0..costs.len() {
         let (from_across, from_down) = (load(&across[i]), load(&down[i]));
         let own = W::In::<S>::widen(&costs[i]).min(clip).mul(unit).add(from_across).add(from_down);
-        let belief = own.add(load(&behind_across[i])).add(load(&behind_down[i]));
+        let belief = own.add(load(&behind[0][i])).add(load(&behind[1][i]));
         let share = match caps.map(|cap| cap == W::ZERO) {
-            [false, false] => match split {
-                1 => belief.half(),
-                2 => belief,
-                3 => splat(W::ZERO),
-                4 => belief.sub(belief.half().half().half()),
-                _ => belief.half().half().half(),
-            },
+            [false, false] => belief.half(),
             [false, true] => belief,
             [true, _] => splat(W::ZERO),
         };
         let to_across = share.add(splat(caps[0]).sub(from_across));
         let to_down = belief.sub(share).add(splat(caps[1]).sub(from_down));
         (least_across, least_down) = (least_across.min(to_across), least_down.min(to_down));
-        (across[i], down[i]) = (to_across.lanes(), to_down.lanes());
+        offers[i] = [to_across, to_down];
     }
     let (least_across, least_down) = (least_across.least(), least_down.least());
     for i in 0..costs.len() {
-        across[i] = load(&across[i]).sub(splat(least_across)).min(splat(caps[0])).lanes();
-        down[i] = load(&down[i]).sub(splat(least_down)).min(splat(caps[1])).lanes();
+        across[i] = offers[i][0].sub(splat(least_across)).min(splat(caps[0])).lanes();
+        down[i] = offers[i][1].sub(splat(least_down)).min(splat(caps[1])).lanes();
     }
     least_across.wide() + least_down.wide() - caps[0].wide() - caps[1].wide()
 }

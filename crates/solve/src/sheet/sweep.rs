@@ -11,7 +11,7 @@ use super::block::{Block, way_out};
 use super::palette::Translation;
 use super::pass::{ahead, pass};
 use crate::penalty::{Penalty, VECTORS_MAX, Way};
-use crate::simd::{LANES, Lanes, Simd, Vector, Word, vectorised};
+use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, vectorised};
 
 impl<W: Word> Sheet<'_, W> {
     /// One pass forward and one back.
@@ -23,7 +23,7 @@ impl<W: Word> Sheet<'_, W> {
     /// The first half of a sweep. It leaves each inner edge with its message to its second pixel.
     pub fn pass_forward(&mut self) {
         let (units, mut held) = (self.units, [Vec::new(), Vec::new()]);
-        vectorised!(units.isa, S => for index in self.awake() {
+        vectorised!(units.isa, S => for (index, next) in self.tour(Way::Forward) {
             self.blocks[index].take_back_offers();
             for side in ahead(Way::Backward) {
                 if let Some([block, other]) = self.pair(index, side).filter(|[_, other]| !other.is_awake) {
@@ -35,7 +35,7 @@ impl<W: Word> Sheet<'_, W> {
                     block.read_side(side, held);
                 }
             }
-            pass::<S, W>(&mut self.blocks[index], units, Way::Forward);
+            pass::<S, W>(&mut self.blocks[index], units, Way::Forward, next);
             let mut caps = 0;
             for (side, held) in ahead(Way::Forward).into_iter().zip(&held) {
                 match self.pair(index, side) {
@@ -51,8 +51,8 @@ impl<W: Word> Sheet<'_, W> {
     /// The second half of a sweep.
     pub fn pass_backward(&mut self) {
         let units = self.units;
-        vectorised!(units.isa, S => for index in self.awake().into_iter().rev() {
-            let mut constants = pass::<S, W>(&mut self.blocks[index], units, Way::Backward);
+        vectorised!(units.isa, S => for (index, next) in self.tour(Way::Backward) {
+            let mut constants = pass::<S, W>(&mut self.blocks[index], units, Way::Backward, next);
             for side in ahead(Way::Backward) {
                 match self.pair(index, side) {
                     Some([block, other]) if other.is_awake => constants += block.send::<S>(side, other, &units.penalty),
@@ -62,6 +62,16 @@ impl<W: Word> Sheet<'_, W> {
             }
             self.blocks[index].bound += constants;
         })
+    }
+
+    /// The blocks that are awake, in the order of a pass, each with the memory of the one after it.
+    pub(super) fn tour(&self, way: Way) -> Vec<(usize, Prefetch)> {
+        let mut awake = self.awake();
+        if way == Way::Backward {
+            awake.reverse();
+        }
+        let next = |i: usize| self.blocks[awake[(i + 1).min(awake.len() - 1)]].prefetch();
+        (0..awake.len()).map(|i| (awake[i], next(i))).collect()
     }
 
     /// A block and the one beside it.

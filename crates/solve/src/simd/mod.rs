@@ -4,6 +4,7 @@
 //! exact, so every copy gives the same bits.
 
 mod portable;
+mod prefetch;
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod x86;
 
@@ -11,6 +12,7 @@ use std::fmt;
 use std::ops::{Add, Mul, Sub};
 
 pub(crate) use portable::Portable;
+pub(crate) use prefetch::Prefetch;
 pub(crate) use seamline_model::{Isa, Level};
 
 /// The lanes of one vector.

@@ -2,7 +2,8 @@
 //!
 //! The leader has no part in this. Every node ranks the nodes for a blob alike, by a hash of both names, and the first
 //! few machines that are up should have it. Whoever has a blob offers it to those, now and then and whenever a node
-//! comes or goes, and a reader tries the nodes in the same order.
+//! comes or goes, and a reader tries the nodes in the same order. A node that leaves uploads its blobs again, as a
+//! client would, before it lets go of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,6 +21,7 @@ const PREFIX: &str = "blob-";
 /// A blob that no job names is kept this long, so that an upload can finish.
 const UNCLAIMED: Duration = Duration::from_secs(3600);
 const STEPS_MAX: usize = 32;
+const HANDOVERS_MAX: usize = 4;
 
 struct Held {
     length: u64,
@@ -35,9 +37,9 @@ enum Step {
     Read(BlobId, Option<Address>),
 }
 
-/// A client's request.
+/// A client's request, or with no client the handing over of a blob.
 struct Errand {
-    client: u64,
+    client: Option<u64>,
     id: BlobId,
     /// What is to be kept, or `None` if it is to be got.
     content: Option<Bytes>,
@@ -60,6 +62,8 @@ pub struct Blobs {
     copying: Option<(BlobId, Duration)>,
     /// When to offer our blobs next.
     pub next_offer: Duration,
+    /// The node takes no more blobs, and hands over those that it has.
+    pub leaving: bool,
 }
 
 fn file_name(id: BlobId) -> String {
@@ -88,6 +92,10 @@ impl Blobs {
         self.errands.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty() && self.writing.is_empty()
+    }
+
     pub fn bytes(&self) -> u64 {
         self.held.values().map(|held| held.length).sum()
     }
@@ -100,8 +108,7 @@ impl Blobs {
                 Err(Refusal::Invalid(format!("a blob may have at most {} bytes", BlobId::BYTES_MAX))),
             );
         }
-        let (answered, retry) = Default::default();
-        self.errands.push(Errand { client, id, content, answered, retry, since: cx.now });
+        self.errands.push(Errand::new(cx, Some(client), id, content));
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: Address, message: Message) {
@@ -116,7 +123,7 @@ impl Blobs {
             Message::WantBlob(id) => cx.send(&from, Message::Blob(id, None)),
             Message::Blob(id, Some(content)) if BlobId::of(&content) == id => {
                 for errand in self.errands.extract_if(.., |errand| errand.id == id && errand.content.is_none()) {
-                    reply(cx, errand.client, Ok(Reply::Blob(content.clone())));
+                    errand.client.inspect(|&client| reply(cx, client, Ok(Reply::Blob(content.clone()))));
                 }
                 if self.copying.take_if(|(copying, _)| *copying == id).is_some() {
                     self.keep(cx, id, content, None);
@@ -136,6 +143,9 @@ impl Blobs {
     }
 
     fn keep(&mut self, cx: &mut Context, id: BlobId, content: Bytes, sender: Option<Address>) {
+        if self.leaving {
+            return;
+        }
         if let Some(held) = self.held.get_mut(&id) {
             // One found at the start is not overwritten: it may be a good copy, and is checked in its turn.
             held.last_wanted = cx.now;
@@ -146,7 +156,7 @@ impl Blobs {
         }
         if !self.writing.contains_key(&id) && self.steps.len() < STEPS_MAX {
             let length = content.len() as u64;
-            cx.disk(DiskOp::Delete(file_name(id)));
+            self.steps.insert(cx.disk(DiskOp::Delete(file_name(id))), Step::Append(id));
             self.steps.insert(cx.disk(DiskOp::Append(file_name(id), vec![content])), Step::Append(id));
             self.steps.insert(cx.disk(DiskOp::Sync(file_name(id))), Step::Sync(id, length));
             self.writing.insert(id, Vec::new());
@@ -184,6 +194,8 @@ impl Blobs {
                 if !is_intact && self.held.contains_key(&id) {
                     cx.log(format!("{} is damaged", file_name(id)));
                     self.remove(cx, id);
+                } else if self.leaving && reader.is_none() && !self.is_handing_over(id) {
+                    self.errands.push(Errand::new(cx, None, id, Some(content.clone())));
                 } else if self.held.get(&id).is_some_and(|held| !held.sound) {
                     self.steps.insert(cx.disk(DiskOp::Sync(file_name(id))), Step::Sync(id, content.len() as u64));
                 }
@@ -193,16 +205,24 @@ impl Blobs {
         }
     }
 
+    fn is_handing_over(&self, id: BlobId) -> bool {
+        self.errands.iter().any(|errand| errand.id == id && errand.client.is_none())
+    }
+
     fn remove(&mut self, cx: &mut Context, id: BlobId) {
         self.held.remove(&id);
         cx.disk(DiskOp::Delete(file_name(id)));
     }
 
     pub fn flush(&mut self, cx: &mut Context, world: &World) {
-        self.errands.retain_mut(|errand| {
-            let outcome = errand.pursue(cx, world, self.held.contains_key(&errand.id));
-            outcome.map(|outcome| reply(cx, errand.client, outcome)).is_none()
-        });
+        for mut errand in std::mem::take(&mut self.errands) {
+            match (errand.pursue(cx, world, self.held.contains_key(&errand.id)), errand.client) {
+                (None, _) => self.errands.push(errand),
+                (Some(outcome), Some(client)) => reply(cx, client, outcome),
+                (Some(Ok(_)), None) => self.remove(cx, errand.id),
+                (Some(Err(_)), None) => {}
+            }
+        }
         if self.steps.is_empty()
             && let Some((&id, _)) = self.held.iter().find(|(_, held)| !held.sound && held.last_wanted <= cx.now)
         {
@@ -221,6 +241,10 @@ impl Blobs {
 
     /// Offers our blobs to the nodes that should have them, checks one, and removes those that nobody needs.
     pub fn tick(&mut self, cx: &mut Context, world: &World) {
+        if self.leaving {
+            let first = self.held.keys().copied().take(HANDOVERS_MAX).filter(|&id| !self.is_handing_over(id));
+            return first.collect::<Vec<_>>().into_iter().for_each(|id| self.read(cx, id, None));
+        }
         if cx.now < self.next_offer || self.held.is_empty() {
             return;
         }
@@ -243,6 +267,10 @@ impl Blobs {
 }
 
 impl Errand {
+    fn new(cx: &Context, client: Option<u64>, id: BlobId, content: Option<Bytes>) -> Errand {
+        Errand { client, id, content, answered: BTreeSet::new(), retry: Retry::default(), since: cx.now }
+    }
+
     fn pursue(&mut self, cx: &mut Context, world: &World, is_here: bool) -> Option<Result<Reply, Refusal>> {
         if cx.since(self.since) > 6 * cx.config.failure_timeout {
             return Some(Err(Refusal::Unavailable(format!("the nodes for blob {} do not answer", self.id))));
@@ -253,6 +281,7 @@ impl Errand {
         let (ranking, me) = (ranking(world, self.id), cx.address().clone());
         let mut silent: Vec<&Address> =
             ranking.iter().map(|node| node.0).filter(|&node| !self.answered.contains(node)).collect();
+        silent.retain(|&node| self.client.is_some() || *node != me);
         let Some(content) = &self.content else {
             if is_here {
                 silent.insert(0, &me);

@@ -21,6 +21,8 @@ pub struct Context {
     /// The bytes sent for each job since the leader was last told.
     pub wire_bytes: BTreeMap<JobId, u64>,
     pub bug: Option<Bug>,
+    /// Files that are to go, each with the operation that is out for it. One that fails is tried again.
+    deleting: BTreeMap<String, Option<u64>>,
     last_id: u64,
 }
 
@@ -35,6 +37,7 @@ impl Context {
             local: VecDeque::new(),
             wire_bytes: BTreeMap::new(),
             bug: None,
+            deleting: BTreeMap::new(),
             last_id: 0,
         }
     }
@@ -82,8 +85,22 @@ impl Context {
 
     pub fn disk(&mut self, op: DiskOp) -> u64 {
         let id = self.new_id();
+        match &op {
+            DiskOp::Delete(file) => drop(self.deleting.insert(file.clone(), Some(id))),
+            DiskOp::Append(file, _) => drop(self.deleting.remove(file)),
+            _ => {}
+        }
         self.outputs.push_back(Output::Disk(id, op));
         id
+    }
+
+    pub fn disk_done(&mut self, id: u64, succeeded: bool) {
+        self.deleting.retain(|_, op| op.take_if(|op| *op == id).is_none() || !succeeded);
+    }
+
+    pub fn repeat_deletions(&mut self) {
+        let failed: Vec<String> = self.deleting.iter().filter(|(_, op)| op.is_none()).map(|(file, _)| file.clone()).collect();
+        failed.into_iter().for_each(|file| _ = self.disk(DiskOp::Delete(file)));
     }
 
     pub fn store(&mut self, op: StoreOp) -> u64 {

@@ -85,7 +85,7 @@ impl Node {
         self.stirred = true;
         match input {
             Input::Tick => {}
-            Input::Leave => self.leaving = true,
+            Input::Leave => (self.leaving, self.blobs.leaving) = (true, true),
             Input::Packet(packet) => {
                 let from = packet.from.clone();
                 cx.links.receive(cx.now, packet).into_iter().for_each(|message| self.receive(from.clone(), message));
@@ -126,7 +126,8 @@ impl Node {
 
     /// Whether, after [`Input::Leave`], the node runs and holds nothing. With nobody to hand over to, it never does.
     pub fn has_left(&self) -> bool {
-        self.leaving && self.follower.is_current && self.worker.is_idle() && self.holder.shards().next().is_none()
+        let is_empty = self.worker.is_idle() && self.holder.shards().next().is_none() && self.blobs.is_empty();
+        self.leaving && self.follower.is_current && is_empty
     }
 
     /// The bytes of jobs' tiles, borders and entries that the node holds, apart from those out in tasks or in queues.
@@ -227,6 +228,7 @@ impl Node {
 
     fn disk_done(&mut self, id: u64, outcome: &Result<DiskReply, String>) {
         let cx = &mut self.cx;
+        cx.disk_done(id, outcome.is_ok());
         if self.listing.take_if(|listing| *listing == id).is_some() {
             let Ok(DiskReply::Files(files)) = outcome else { return cx.log("cannot list the disk".into()) };
             self.storage.start(files);
@@ -333,6 +335,7 @@ impl Node {
     fn tick(&mut self) {
         let Node { cx, world, storage, .. } = self;
         cx.links.tick(cx.now);
+        cx.repeat_deletions();
         storage.tick(cx);
         if !self.started {
             if self.listing.is_none() && !storage.has_listing() {

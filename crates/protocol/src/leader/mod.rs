@@ -339,6 +339,7 @@ impl Leader {
         if review {
             self.last_review = cx.now;
             self.copies.retain(|_, copies| !copies.is_empty());
+            self.board.trim(&self.peers);
             self.forget_oldest(cx);
         }
     }

@@ -37,6 +37,14 @@ impl Board {
         }
     }
 
+    /// Drops the changes that every node has seen.
+    pub fn trim(&mut self, peers: &Peers) {
+        let seen = peers.up.values().filter_map(|peer| peer.view).min().unwrap_or(self.version);
+        let unseen = self.version.saturating_sub(seen) as usize;
+        self.changes.drain(..self.changes.len().saturating_sub(unseen));
+        self.changes.shrink_to_fit();
+    }
+
     fn since(&self, version: Option<u64>) -> Option<ViewNews> {
         let unseen = version.and_then(|version| self.version.checked_sub(version));
         let (whole, changes) = match unseen.and_then(|unseen| self.changes.len().checked_sub(unseen as usize)) {

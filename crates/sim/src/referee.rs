@@ -123,7 +123,8 @@ impl Referee<'_> {
             }
             (Request::PutBlob(blob), Reply::Stored(id)) => {
                 require!(BlobId::of(blob) == *id, SameBits, "a blob was stored under another name");
-                self.known.blobs += 1;
+                let place = job.blobs.iter().position(|other| other == blob);
+                self.known.blobs = self.known.blobs.max(place.map_or(0, |place| place + 1));
             }
             (Request::GetBlob(id), Reply::Blob(blob)) => {
                 require!(BlobId::of(blob) == *id, SameBits, "blob {id} came back changed");

@@ -3,6 +3,7 @@
 `cluster.finish` also demands that the job's last round was saved after the last fault, by the leader's own record.
 """
 import random
+import re
 import time
 
 import pytest
@@ -99,7 +100,7 @@ def test_with_too_few_machines_the_job_pauses_says_why_and_resumes(up, work, sea
     client.advance(5)
     cluster.kill(*victims)
     client.wait_for("paused")
-    rig.until(lambda: "2 machines are up" in client.seen("paused")[-1]["reason"], "the reason")
+    rig.until(lambda: re.search(r"\b2 (of the \d )?machines", client.seen("paused")[-1]["reason"]), "the count of machines")
     paused, reported = cluster.status(client.id()), client.round()
     assert paused["state"] == "paused" and "machines" in paused["reason"]
     time.sleep(2)

@@ -40,7 +40,7 @@ def work(tmp_path_factory):
     """Thirty-six tiles for a hundred rounds, sized so that a few nodes take some seconds on a small machine or a large."""
     tile = 28 if len(os.sched_getaffinity(0)) >= 8 else 16
     model = write_frustrated(tmp_path_factory.mktemp("model"), 6 * tile, seed=1)
-    arguments = (model, "--tile", tile, "--tolerance", 0, "--max-rounds", ROUNDS)
+    arguments = (model, "--tile", tile, "--tolerance", 0, "--max-rounds", ROUNDS, "--patience", ROUNDS)
     expected = jobs.label(*arguments)
     assert len(expected.rounds) == ROUNDS, "the job has become too easy to have faults in"
     return Work(arguments, expected)

@@ -99,7 +99,8 @@ impl Context {
     }
 
     pub fn repeat_deletions(&mut self) {
-        let failed: Vec<String> = self.deleting.iter().filter(|(_, op)| op.is_none()).map(|(file, _)| file.clone()).collect();
+        let failed: Vec<String> =
+            self.deleting.iter().filter(|(_, op)| op.is_none()).map(|(file, _)| file.clone()).collect();
         failed.into_iter().for_each(|file| _ = self.disk(DiskOp::Delete(file)));
     }
 

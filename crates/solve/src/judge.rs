@@ -126,7 +126,7 @@ impl Judge {
         }
         let is_sure = excess == 0 || is_idle || (tally.doubt == 0 && memo.best_round == round);
         let is_last = round >= self.config.max_rounds;
-        let status = match (is_within, waited >= PATIENCE) {
+        let status = match (is_within, waited >= self.config.patience.unwrap_or(PATIENCE)) {
             (true, has_stalled) if is_sure || has_stalled || is_last => Some("converged"),
             (false, true) => Some("stalled"),
             _ => is_last.then_some("round_limit"),

@@ -23,6 +23,8 @@ pub struct LabelConfig {
     pub tolerance: f64,
     /// The round after which it must.
     pub max_rounds: u32,
+    /// The rounds without progress after which it has stalled, if not as many as the judge thinks right.
+    pub patience: Option<u32>,
     /// The height and width of a tile, in pixels.
     pub tile: u64,
     /// `false` leaves the tiles unconnected. It is there to show what the multipliers are worth.
@@ -31,7 +33,7 @@ pub struct LabelConfig {
 
 impl Default for LabelConfig {
     fn default() -> Self {
-        LabelConfig { tolerance: 0.001, max_rounds: 1000, tile: 256, multipliers: true }
+        LabelConfig { tolerance: 0.001, max_rounds: 1000, patience: None, tile: 256, multipliers: true }
     }
 }
 

@@ -63,6 +63,10 @@ struct Answer {
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     max_rounds: u32,
 
+    /// Give up after this many rounds in which the gap has hardly closed [default: a few dozen]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    patience: Option<u32>,
+
     /// The height and width of a tile. One larger than the model gives the unsplit solver
     #[arg(long, value_name = "PIXELS", default_value_t = LabelConfig::default().tile)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
@@ -122,8 +126,8 @@ fn tolerance(text: &str) -> Result<f64, &'static str> {
 impl Answer {
     #[allow(clippy::needless_update, reason = "the solver may have settings that the command line does not offer")]
     fn config(&self) -> LabelConfig {
-        let Answer { tolerance, max_rounds, tile, no_multipliers } = *self;
-        LabelConfig { tolerance, max_rounds, tile, multipliers: !no_multipliers, ..LabelConfig::default() }
+        let Answer { tolerance, max_rounds, patience, tile, no_multipliers } = *self;
+        LabelConfig { tolerance, max_rounds, patience, tile, multipliers: !no_multipliers, ..LabelConfig::default() }
     }
 }
 

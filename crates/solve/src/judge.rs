@@ -28,6 +28,7 @@ pub(crate) struct Tally {
     /// A lower bound on the energy.
     pub bound: i128,
     pub doubt: i128,
+    /// The most that reaches a tile from its neighbours.
     pub unrest: u8,
     /// The worst tile. In one tile's tally, that tile.
     pub worst: TileGap,
@@ -84,7 +85,7 @@ pub(crate) struct Memo {
     /// The highest lower bound, in the model's units, and the last round that had it.
     bound: i128,
     pub(crate) bound_round: Round,
-    /// The gap and the doubt when each last fell by a hundredth, and the last round in which one did.
+    /// The gap and the doubt when they last fell by 1% and by 5%, and the last round in which one did.
     marks: [Option<i128>; 2],
     progress_round: Round,
     pixel_sweeps: u64,
@@ -114,8 +115,9 @@ impl Judge {
         assert!(excess >= 0, "a bound is below a score");
         let is_within = self.gap(&memo, &memo.best).is_some_and(|gap| gap <= self.config.tolerance);
 
-        for (mark, now) in memo.marks.iter_mut().zip([if is_within { 0 } else { excess }, tally.doubt]) {
-            if now > 0 && mark.is_none_or(|mark| 100 * now <= 99 * mark) {
+        let figures = [(if is_within { 0 } else { excess }, 99), (tally.doubt, 95)];
+        for (mark, (now, percent)) in memo.marks.iter_mut().zip(figures) {
+            if now > 0 && mark.is_none_or(|mark| 100 * now <= percent * mark) {
                 (*mark, memo.progress_round) = (Some(now), round);
             }
         }

@@ -7,11 +7,11 @@ use seamline_model::{Grid, InputError, Rect, Side};
 
 use crate::penalty::{Way, level};
 use crate::seam::Border;
-use crate::sheet::{EDGE, Loader, Prior};
+use crate::sheet::{EDGE, Loader, Prior, Split};
 use crate::simd::{Lanes, Vector, Word, vectorised};
 use crate::units::Units;
 
-/// The offers `a'` for the seam to the right of a tile or below it, and the seam's strengths.
+/// The first side's offers for the seam to the right of a tile or below it, and the seam's strengths.
 pub(crate) fn guess<W: Word>(
     grid: &dyn Grid,
     units: &Units<W>,
@@ -33,7 +33,7 @@ pub(crate) fn guess<W: Word>(
         sheet.along(side).map(|(y, x)| if side.is_upright() { (y, reach - 1) } else { (reach - 1, x) }).collect();
 
     for _ in 1..crate::knob("STRIP", 6.) as usize {
-        sheet.sweep();
+        sheet.sweep(Split::Even);
     }
     sheet.pass_forward();
     let mut offers = sheet.messages(middle.iter().copied(), side);

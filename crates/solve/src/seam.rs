@@ -7,23 +7,23 @@
 //! ```
 //!
 //! Each offer has one writer, so the bound holds for *any* two records, however long either tile has slept. At the
-//! start of a round the edge hands back all that it does not need, by the handshake of MPLP++ (Tourani et al. 2018):
+//! start of a round one side *takes* all that the edge believes, and the other *gives* it:
 //!
 //! ```text
-//! a' = a - (a + send(b) - c) / 2        the first pixel gets half of the edge's belief
-//! second's multiplier = send(a')        the second gets all that is then left for it
-//! first's multiplier  = send(-second's multiplier)
+//! taker's multiplier = send(giver's offer)
+//! giver's multiplier = send(-taker's multiplier)
 //! ```
 //!
-//! The edge's term stays `c`, and neither pixel loses anything, so the bound cannot fall, whoever takes part.
+//! The edge's term stays `c` and neither pixel loses anything, so the bound cannot fall, whoever is awake. Tiles take
+//! by turns, as the squares of a chessboard, so what one offers has crossed whole within two rounds.
 
 use bytes::Bytes;
 use seamline_model::{Label, Side};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
-use crate::penalty::{VECTORS_MAX, Way, level};
-use crate::sheet::Beyond;
+use crate::penalty::{VECTORS_MAX, level};
+use crate::sheet::{Beyond, way_out};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, least, vectorised};
 use crate::sparse;
 use crate::units::Units;
@@ -33,7 +33,7 @@ use crate::units::Units;
 pub(crate) struct Border {
     /// Sent by the first side only.
     pub strengths: Vec<u32>,
-    /// One [`sparse`] vector for each edge. In round 0 the first side sends its guess at `a'`, and the second nothing.
+    /// One [`sparse`] vector for each edge. In round 0 the first side sends a guess, and the second nothing.
     pub offers: Vec<u8>,
     /// None in round 0.
     pub labels: Vec<Label>,
@@ -70,6 +70,9 @@ impl Border {
     }
 }
 
+/// The unrest of a tile that is in trouble itself. It falls by one across each seam of a blank area.
+pub(crate) const UNREST_MAX: u8 = 32;
+
 /// A seam's sums for one round, in the job's units.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct SeamSums {
@@ -81,118 +84,101 @@ pub(crate) struct SeamSums {
     pub slack: i64,
     /// The part of that on watched edges.
     pub doubt: i64,
-    /// The first and the second side's offers at their labels.
-    pub offered: [i64; 2],
-    /// How much of the other side's unrest reaches this one.
-    pub unrest: u8,
+    /// This side's offers at its labels.
+    pub offered: i64,
 }
 
 /// Both sides of a seam, seen from the tile that has it on `side`.
 pub(crate) struct Seam<'a, W> {
     units: &'a Units<W>,
     side: Side,
-    first: Border,
-    second: Border,
+    own: Border,
+    other: Border,
 }
-
-type Buffer<W> = [Lanes<W>; VECTORS_MAX];
 
 impl<'a, W: Word> Seam<'a, W> {
     pub fn new(units: &'a Units<W>, side: Side, own: &[u8], other: &[u8]) -> Self {
-        let (first, second) = if side.is_first() { (own, other) } else { (other, own) };
-        Seam { units, side, first: Border::decode(first), second: Border::decode(second) }
+        Seam { units, side, own: Border::decode(own), other: Border::decode(other) }
     }
 
-    /// Calls `visit` with each edge's number, strength and two offers.
+    /// How much of the other side's unrest reaches this one. Outside a blank area it goes no further.
+    pub fn unrest(&self) -> u8 {
+        let is_watched = self.own.watched.contains(&true) || self.other.watched.contains(&true);
+        if is_watched { self.other.unrest } else { (self.other.unrest == UNREST_MAX).into() }
+    }
+
+    /// Calls `visit` with each edge's number and strength, this side's offer and the other's.
     #[inline(always)]
     fn each_edge(&self, mut visit: impl FnMut(usize, W, &mut [Lanes<W>], &mut [Lanes<W>])) {
-        let mut buffers: [Buffer<W>; 2] = [[[W::ZERO; LANES]; VECTORS_MAX]; 2];
-        let mut streams = [&self.first.offers[..], &self.second.offers[..]];
-        let [a, b] = buffers.each_mut().map(|buffer| &mut buffer[..self.units.vectors()]);
-        for (i, &strength) in self.first.strengths.iter().enumerate() {
+        let mut buffers = [[[W::ZERO; LANES]; VECTORS_MAX]; 2];
+        let mut streams = [&self.own.offers[..], &self.other.offers[..]];
+        let [own, other] = buffers.each_mut().map(|buffer| &mut buffer[..self.units.vectors()]);
+        let first = if self.side.is_first() { &self.own } else { &self.other };
+        for (i, &strength) in first.strengths.iter().enumerate() {
             let strength = W::of(strength);
-            for (stream, offer) in streams.iter_mut().zip([&mut *a, &mut *b]).filter(|(stream, _)| !stream.is_empty()) {
-                sparse::read(stream, offer);
-                offer.as_flattened_mut()[self.units.labels..].fill(self.units.penalty.cap(strength));
+            for (stream, offer) in streams.iter_mut().zip([&mut *own, &mut *other]) {
+                if !stream.is_empty() {
+                    sparse::read(stream, offer);
+                    offer.as_flattened_mut()[self.units.labels..].fill(self.units.penalty.cap(strength));
+                }
             }
-            visit(i, strength, a, b);
+            visit(i, strength, own, other);
         }
     }
 
+    /// Turns an offer that leaves through `side` into its message. Returns the constant taken off.
+    #[inline(always)]
+    fn send<S: Simd>(&self, side: Side, strength: W, offer: &mut [Lanes<W>]) -> i64 {
+        level::<S, W>(offer, W::MAX).wide() + self.units.penalty.send::<S>(way_out(side), strength, offer).wide()
+    }
+
     pub fn sums(&self) -> SeamSums {
-        let (mut sums, penalty) = (SeamSums::default(), &self.units.penalty);
-        vectorised!(self.units.isa, S => self.each_edge(#[inline(always)] |i, strength, a, b| {
-            let (x, y) = (self.first.labels[i], self.second.labels[i]);
-            let offered = [a.as_flattened()[x as usize].wide(), b.as_flattened()[y as usize].wide()];
-            let energy = penalty.charge(strength, x, y);
-            let is_watched = self.first.watched[i] || self.second.watched[i];
-            let bound = self.belief::<S>(strength, a, b) + least::<S, W>(b).wide();
+        let mut sums = SeamSums::default();
+        vectorised!(self.units.isa, S => self.each_edge(#[inline(always)] |i, strength, own, other| {
+            let (x, y) = (self.own.labels[i], self.other.labels[i]);
+            let offered = [own.as_flattened()[x as usize].wide(), other.as_flattened()[y as usize].wide()];
+            let (first, second) = if self.side.is_first() { (x, y) } else { (y, x) };
+            let energy = self.units.penalty.charge(strength, first, second);
+            let constant = self.send::<S>(self.side.opposite(), strength, other);
+            for (belief, message) in own.iter_mut().zip(&*other) {
+                *belief = W::In::<S>::load(belief).add(Vector::load(message)).lanes();
+            }
+            let bound = constant + least::<S, W>(own).wide();
             let slack = offered[0] + energy + offered[1] - bound;
             sums.bound += bound;
             sums.energy += energy;
             sums.slack += slack;
-            sums.doubt += if is_watched { slack } else { 0 };
-            sums.offered = [sums.offered[0] + offered[0], sums.offered[1] + offered[1]];
+            sums.doubt += if self.own.watched[i] || self.other.watched[i] { slack } else { 0 };
+            sums.offered += offered[0];
         }));
-        let unrest = if self.side.is_first() { self.second.unrest } else { self.first.unrest };
-        let is_watched = self.first.watched.contains(&true) || self.second.watched.contains(&true);
-        SeamSums { unrest: if is_watched { unrest } else { (unrest == crate::tile::UNREST_MAX).into() }, ..sums }
-    }
-
-    /// Turns `b` into the edge's belief about the first pixel, `a + send(b)`, less the constant that it returns.
-    #[inline(always)]
-    fn belief<S: Simd>(&self, strength: W, a: &[Lanes<W>], b: &mut [Lanes<W>]) -> i64 {
-        let constant =
-            level::<S, W>(b, W::MAX).wide() + self.units.penalty.send::<S>(Way::Backward, strength, b).wide();
-        for (b, a) in b.iter_mut().zip(a) {
-            *b = W::In::<S>::load(b).add(Vector::load(a)).lanes();
-        }
-        constant
+        sums
     }
 
     /// This side's multipliers for the next round, and how its labeling is steered.
     ///
     /// Labels are steered as TRW-S rounds, a tile at a time: the second side takes the first's labels as given, and
-    /// the first follows its multipliers, with ties going the second's way. So agreement spreads from the top left.
-    pub fn handshake(&self, yields: bool, first_takes: Option<bool>, ties: bool) -> Beyond<W> {
-        let (units, other) = (self.units, if self.side.is_first() { &self.second } else { &self.first });
+    /// the first follows the second's message. So agreement spreads from the top left, and cannot oscillate.
+    pub fn handshake(&self, is_turn_to_take: bool) -> Beyond<W> {
+        // Round 0 leaves one offer, which the other side must take.
+        let takes = self.own.offers.is_empty() || (is_turn_to_take && !self.other.offers.is_empty());
+        let (penalty, way_in) = (&self.units.penalty, way_out(self.side.opposite()));
         let (mut multipliers, mut steering) = (Vec::new(), Vec::new());
-        vectorised!(units.isa, S => self.each_edge(#[inline(always)] |i, strength, a, b| {
-            let cap = units.penalty.cap(strength);
-            if !self.second.offers.is_empty() {
-                self.belief::<S>(strength, a, b);
-                level::<S, W>(b, W::MAX);
-                for (a, belief) in a.iter_mut().zip(&*b) {
-                    let taken = match first_takes { None => W::In::<S>::load(belief).half(), Some(true) => W::In::<S>::load(belief), _ => Vector::splat(W::ZERO) };
-                    *a = W::In::<S>::load(a).add(Vector::splat(cap + cap)).sub(taken).lanes();
-                }
+        vectorised!(self.units.isa, S => self.each_edge(#[inline(always)] |i, strength, own, other| {
+            self.send::<S>(self.side.opposite(), strength, other);
+            if takes {
+                own.copy_from_slice(other);
+            } else {
+                self.send::<S>(self.side, strength, own);
+                penalty.complement::<S>(way_in, strength, own);
             }
-            level::<S, W>(a, cap);
-            units.penalty.send::<S>(Way::Forward, strength, a);
-            if self.side.is_first() {
-                units.penalty.complement::<S>(Way::Backward, strength, a);
+            multipliers.extend_from_slice(own);
+            match self.other.labels.get(i) {
+                None => other.copy_from_slice(own),
+                Some(_) if self.side.is_first() => {}
+                Some(&label) => penalty.charges(way_in, strength, label, other),
             }
-            multipliers.extend_from_slice(a);
-            if let Some(&label) = other.labels.get(i) && (yields || ties) {
-                self.steer(strength, label, yields, a.as_flattened_mut());
-            }
-            steering.extend_from_slice(a);
+            steering.extend_from_slice(other);
         }));
-        Beyond { halvings: 0, multipliers, steering, labels: other.labels.clone() }
-    }
-
-    /// Turns an edge's multiplier into its steering, given the label beyond it.
-    #[inline(always)]
-    fn steer(&self, strength: W, label: Label, yields: bool, steering: &mut [W]) {
-        let penalty = &self.units.penalty;
-        if !yields {
-            steering.iter_mut().for_each(|word| *word = *word + W::of(1));
-            steering[label as usize] = steering[label as usize] - W::of(1);
-        } else if let Some(row) = penalty.row(crate::sheet::way_out(self.side.opposite()), label) {
-            steering.iter_mut().zip(row.as_flattened()).for_each(|(word, &penalty)| *word = strength * penalty);
-        } else {
-            steering.fill(strength);
-            steering[label as usize] = W::ZERO;
-        }
+        Beyond { multipliers, steering, labels: self.other.labels.clone() }
     }
 }

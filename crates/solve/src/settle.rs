@@ -3,53 +3,76 @@
 //! After a few sweeps most blocks have no slack at all. From then on only those that have, and the ring around them,
 //! are swept and labeled. A block whose rest lane wins gets a wider palette, and what sweeps leave is tried with cuts.
 
-use seamline_model::{InputError, Label, Side};
+use seamline_model::{InputError, Label, Round};
 
 use crate::knob;
-use crate::sheet::{Loader, Sheet, Slack};
+use crate::sheet::{Loader, Sheet, Slack, Split};
 use crate::simd::Word;
+
+/// The part of the tolerance that a tile aims at. The rest is left for its seams.
+const OWN_PART: f64 = 0.6;
+
+/// A round's work, in sweeps of the whole tile. The first has more, since an ordinary tile has no other.
+const FIRST_BUDGET: u64 = 24;
+const BUDGET: u64 = 12;
+
+/// The sweeps before each look at the labeling. A look costs about two.
+const SWEEPS: [usize; 12] = [3, 2, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5];
+
+/// Even shares carry belief along a diagonal and back, and sideways only by diffusion. That does for noise, but in a
+/// blank area it must travel far in any direction, so there forward passes take turns along rows and columns.
+const BLANK_SPLITS: [Split; 3] = [Split::Across, Split::Down, Split::Even];
+
+/// Cuts over a large area that did not pay are tried again once in this many rounds.
+const ROUNDS_BETWEEN_CUTS: Round = 8;
+
+/// What a round asks of a tile.
+#[derive(Clone, Copy)]
+pub(crate) struct Orders {
+    pub round: Round,
+    pub tolerance: f64,
+    /// Above 0, blank blocks are swept for the sake of other tiles, whatever their own slack.
+    pub unrest: u8,
+    /// Cuts are worth trying if the sweeps leave more slack than this.
+    pub cut_above: i64,
+}
 
 pub(crate) struct Solved {
     pub labels: Vec<Label>,
     pub slack: Slack,
     pub pixel_sweeps: u64,
     pub is_settled: bool,
-    pub cuts_paid: bool,
+    /// For the next round: 0 if cuts paid, else a little above the slack, so that new trouble is cut at once.
+    pub cut_above: i64,
 }
 
+/// `labels` are those of the last round, if any. They are only ever changed for the better, as now steered.
 pub(crate) fn settle<W: Word>(
     sheet: &mut Sheet<'_, W>,
     loader: &mut Loader<'_, W>,
-    before: Option<Vec<Label>>,
-    tolerance: f64,
-    may_cut: bool,
-    phase: usize,
-    unrest: bool,
+    labels: Option<Vec<Label>>,
+    orders: Orders,
 ) -> Result<Solved, InputError> {
     let (pixels, blocks) = (sheet.rect.area(), sheet.blocks.len());
-    let is_first = before.is_none();
-    let budget = if is_first { knob("BUDGET1", 24.) } else { knob("BUDGET", 12.) } as u64 * pixels as u64;
-    let (mut labels, mut slack, mut pixel_sweeps) = (before.unwrap_or_default(), Slack::new(blocks), 0);
-    let mut count = phase * 2;
-    for turn in 0.. {
-        let awake: usize =
-            sheet.blocks.iter().filter(|block| block.is_awake).map(|block| block.height * block.width).sum();
-        for _ in 0..if turn == 0 { knob("FIRST", 3.) as u32 } else { (knob("NEXT", 2.) as u32 + turn / 3).min(6) } {
-            let pat = if is_first { knob("PAT1", 1.) } else { knob("PAT", 1.) } as u64;
-            let pat: Vec<u8> = pat.to_string().bytes().map(|b| b - b'0').collect();
-            let mut set = |sheet: &mut Sheet<'_, W>| {
-                count += 1;
-                let s = pat[(count - 1) % pat.len()];
-                sheet.blocks.iter_mut().for_each(|b| b.split = if b.is_blank { s } else { 1 })
-            };
-            set(sheet);
-            sheet.pass_forward();
-            set(sheet);
-            sheet.pass_backward();
-            pixel_sweeps += awake as u64;
+    let budget = if labels.is_none() { FIRST_BUDGET } else { BUDGET } * pixels as u64;
+    let carries = orders.unrest > 0 && sheet.blocks.iter().any(|block| block.is_blank);
+    let mut splits = BLANK_SPLITS.into_iter().cycle().skip(orders.round as usize % BLANK_SPLITS.len());
+    let (mut labels, mut slack) = (labels.unwrap_or_default(), Slack::new(blocks));
+    let (mut pixel_sweeps, mut cuts_paid) = (0, false);
+    let target = |slack: &Slack| share(OWN_PART * orders.tolerance, slack.energy());
+    let is_settled = |sheet: &Sheet<'_, W>, slack: &Slack| slack.total() <= target(slack) && !is_doubtful(sheet, slack);
+
+    for (look, mut sweeps) in SWEEPS.into_iter().enumerate() {
+        if carries && look == 1 {
+            sweeps = BUDGET as usize - SWEEPS[0];
         }
-        let mut proposal = labels.clone();
-        proposal.resize(pixels, 0);
+        for split in splits.by_ref().take(sweeps) {
+            sheet.sweep(split);
+        }
+        let awake = sheet.blocks.iter().filter(|block| block.is_awake).map(|block| block.height * block.width);
+        pixel_sweeps += (sweeps * awake.sum::<usize>()) as u64;
+
+        let mut proposal = if labels.is_empty() { vec![0; pixels] } else { labels.clone() };
         let regrets = sheet.round(&mut proposal);
         sheet.polish(&mut proposal);
         if labels.is_empty() {
@@ -57,77 +80,51 @@ pub(crate) fn settle<W: Word>(
         }
         sheet.fuse(&mut labels, &proposal);
         sheet.measure(&labels, &mut slack);
+        if is_settled(sheet, &slack) && !(carries && look == 0) {
+            break;
+        }
 
-        let target = share(knob("TARGET", 0.6) * tolerance, slack.energy());
-        let is_settled = |sheet: &Sheet<'_, W>, slack: &Slack| {
-            slack.total() <= target && sheet.doubt(slack) >> sheet.units.shift == 0
-        };
-        if knob("TRACE", 0.) > 0. {
-            let mut widths = [0; 17];
-            sheet.blocks.iter().for_each(|b| widths[b.vectors()] += 1);
-            eprintln!(
-                "{:?} sweeps {:.1} slack/target {:.2} regret {:.2} doubt {} widths {:?} blank {} awake {}",
-                (sheet.rect.top, sheet.rect.left),
-                pixel_sweeps as f64 / pixels as f64,
-                slack.total() as f64 / target as f64,
-                regrets.iter().sum::<i64>() as f64 / target as f64,
-                sheet.doubt(&slack) >> sheet.units.shift,
-                [1, 2, 3, 4, 6, 12].map(|i| widths[i]),
-                sheet.blocks.iter().filter(|b| b.is_blank).count(),
-                awake / 256
-            );
-        }
-        let pumps = unrest && sheet.blocks.iter().any(|b| b.is_blank);
-        if is_settled(sheet, &slack) && (!pumps || pixel_sweeps >= budget || turn >= 3) {
-            return Ok(Solved { labels, slack, pixel_sweeps, is_settled: true, cuts_paid: false });
-        }
-        wake_troubled(sheet, &slack, target, pumps);
-        if pixel_sweeps >= budget || turn >= knob("TURNS", 12.) as u32 {
-            let before = slack.total();
-            if may_cut || sheet.awake().len() <= blocks / 8 {
+        wake_troubled(sheet, &slack, target(&slack), carries);
+        if pixel_sweeps >= budget || look + 1 == SWEEPS.len() {
+            let is_due = orders.round % ROUNDS_BETWEEN_CUTS == ROUNDS_BETWEEN_CUTS / 2;
+            if slack.total() > orders.cut_above || is_due || sheet.awake().len() <= blocks / 8 {
+                let before = slack.total();
                 sheet.expand(&mut labels, &proposal);
                 sheet.measure(&labels, &mut slack);
+                cuts_paid = before - slack.total() > before / 8;
             }
-            return Ok(Solved {
-                is_settled: is_settled(sheet, &slack),
-                cuts_paid: before - slack.total() > before / 8,
-                labels,
-                slack,
-                pixel_sweeps,
-            });
+            break;
         }
-        let allowance = share(knob("REGRET", 1.), target) / blocks as i64;
+        let allowance = share(knob("REGRET", 1.), target(&slack)) / blocks as i64;
         for index in sheet.awake() {
-            if regrets[index] > if sheet.is_watched(index) { 0 } else { allowance }
-                && !sheet.blocks[index].palette.is_whole()
-            {
+            let allowance = if sheet.is_watched(index) { 0 } else { allowance };
+            if regrets[index] > allowance && !sheet.blocks[index].palette.is_whole() {
                 loader.widen(sheet, index, &labels)?;
             }
         }
     }
-    unreachable!()
+    let cut_above = if cuts_paid { 0 } else { slack.total() + slack.total() / 4 };
+    Ok(Solved { is_settled: is_settled(sheet, &slack), labels, slack, pixel_sweeps, cut_above })
 }
 
-/// Wakes the blocks with the most slack, until the others have half the target left, and those beside them.
-fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64, pumps: bool) {
+/// Slack of less than one of the model's units leaves no room for a better labeling.
+fn is_doubtful<W: Word>(sheet: &Sheet<'_, W>, slack: &Slack) -> bool {
+    sheet.doubt(slack) >> sheet.units.shift > 0
+}
+
+/// Wakes the blocks with the most slack, until the others have half the target left, and those around them.
+fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64, carries: bool) {
     let mut troubled: Vec<usize> = (0..sheet.blocks.len()).filter(|&index| slack.blocks[index] > 0).collect();
     troubled.sort_by_key(|&index| slack.blocks[index]);
     let mut left = 0;
     troubled.retain(|&index| {
         left += slack.blocks[index];
-        left > share(knob("LEAVE", 0.5), target) || sheet.is_watched(index)
+        left > target / 2 || sheet.is_watched(index)
     });
     // The cause of slack in a blank area may lie anywhere in it.
-    let is_doubtful = pumps || sheet.doubt(slack) > 0;
-    let mut awake: Vec<bool> = (0..sheet.blocks.len()).map(|index| is_doubtful && sheet.is_watched(index)).collect();
-    for index in troubled {
-        awake[index] = true;
-        match knob("RING", 8.) as u32 {
-            8 => sheet.around(index).for_each(|near| awake[near] = true),
-            4 => Side::ALL.into_iter().filter_map(|side| sheet.beside(index, side)).for_each(|near| awake[near] = true),
-            _ => {}
-        }
-    }
+    let blanks_too = carries || is_doubtful(sheet, slack);
+    let mut awake: Vec<bool> = (0..sheet.blocks.len()).map(|index| blanks_too && sheet.is_watched(index)).collect();
+    troubled.into_iter().flat_map(|index| sheet.around(index)).for_each(|index| awake[index] = true);
     sheet.blocks.iter_mut().zip(awake).for_each(|(block, is_awake)| block.is_awake = is_awake);
 }
 

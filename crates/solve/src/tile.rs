@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Side, Step, TileId, Tiling, Turn};
+use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Round, Side, Step, TileId, Tiling, Turn};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::Certificate;
 use crate::judge::{Directive, Tally, TileGap};
-use crate::seam::{Border, Seam};
-use crate::settle::{settle, share};
+use crate::seam::{Border, Seam, UNREST_MAX};
+use crate::settle::{Orders, settle, share};
 use crate::sheet::{BLOCKS_IN_PATCH, Beyond, EDGE, Loader, Prior, Sheet};
 use crate::simd::{LANES, Word};
 use crate::units::Units;
@@ -25,7 +25,8 @@ const KEPT_BYTES_MIN: u64 = 14;
 /// In a model that keeps the least, a Potts offer sets at most this many labels apart.
 const DISTINCT_MAX: usize = 24;
 
-pub(crate) const UNREST_MAX: u8 = 32;
+/// From this round on, a tile that is still over the tolerance wakes its neighbours.
+const LATE_ROUND: Round = 4;
 
 /// [`TileSolver`] without its choice of word.
 pub(crate) trait Solver: Send + Sync {
@@ -41,7 +42,7 @@ pub(crate) trait Solver: Send + Sync {
 struct Note {
     /// Whether the tile has a labeling yet.
     is_labeled: bool,
-    cuts_paid: bool,
+    cut_above: i64,
     unrest: u8,
     input_digest: u64,
     ceiling: i64,
@@ -90,42 +91,12 @@ impl<W: Word> Solver for TileSolver<W> {
         if turn.round == 0 {
             return self.open(turn.tile).map(Some);
         }
-        let (before, tally): (Note, Tally) = (codec::decode(&turn.record.note), codec::decode(turn.tally));
-        let tolerance = self.config.tolerance / f64::from(1 << codec::decode::<Directive>(turn.directive).squeeze);
-        let is_troubled = tally.doubt > 0 || tally.worst.slack > share(tolerance, tally.worst.bound);
-        let unrest = if tally.doubt > 0 || (is_troubled && turn.round >= crate::knob("LATE", 4.) as u32) {
-            UNREST_MAX
-        } else {
-            tally.unrest.saturating_sub(1)
-        };
-        if before.is_labeled && !is_troubled && tally.unrest == 0 && before.unrest == 0 {
-            return Ok(None);
-        }
-
-        let rect = self.tiling.rect(turn.tile);
-        let (row, column) = self.tiling.position(turn.tile);
-        let is_turn = (row + column + u64::from(turn.round)) % 2 == 0;
-        if crate::knob("CHESS", 0.) == 1. && before.is_labeled && !is_turn {
-            let note = codec::encode(&Note { pixel_sweeps: before.pixel_sweeps + 1, ..before });
-            return Ok(Some(Step {
-                record: Record { note, ..turn.record.clone() },
-                state: Bytes::copy_from_slice(turn.state),
-            }));
-        }
+        let before: Note = codec::decode(&turn.record.note);
+        let Some(orders) = self.orders(turn, &before) else { return Ok(None) };
+        let (rect, (row, column)) = (self.tiling.rect(turn.tile), self.tiling.position(turn.tile));
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
         for (side, seam) in self.seams(turn.tile, turn.record, turn.inbox) {
-            let d = crate::knob("PHASE", 0.) as u32;
-            let mut takes = (crate::knob("CHESS", 0.) > 0.).then_some(is_turn == side.is_first());
-            let mut halvings = u32::from(side.is_first());
-            if d > 0 && turn.round > 1 {
-                let fwd = |r: u32| r / d % 2 == 0;
-                takes = Some(!fwd(turn.round));
-                halvings = if fwd(turn.round + 1) == side.is_first() { 0 } else { 3 };
-            }
-            if crate::knob("KEEP", 0.) > 0. && turn.round > 1 && is_turn == false {
-            } else if crate::knob("KEEP", 0.) > 0. && turn.round > 1 {
-            }
-            beyond[side as usize] = Some(Beyond { halvings, ..seam.handshake(!side.is_first(), takes, false) });
+            beyond[side as usize] = Some(seam.handshake((row + column + u64::from(turn.round)) % 2 == 0));
         }
         let labels = decode_labels(&turn.record.output, rect);
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
@@ -135,24 +106,16 @@ impl<W: Word> Solver for TileSolver<W> {
             let why = format!("{name} changed under the job, near row {top}, column {left}; submit it again");
             return Err(InputError::Changed(why));
         }
-        let solved = settle(
-            &mut sheet,
-            &mut loader,
-            labels,
-            tolerance,
-            before.cuts_paid || turn.round % crate::knob("CUTS", 8.) as u32 == 4,
-            turn.round as usize,
-            unrest > 0,
-        )?;
+        let solved = settle(&mut sheet, &mut loader, labels, orders)?;
         if let Some(certificate) = certificate {
             certificate.take_in(&sheet);
         }
 
-        let borders = self.borders(turn.tile, &sheet, &solved.labels, unrest);
+        let borders = self.borders(turn.tile, &sheet, &solved.labels, orders.unrest);
         let note = Note {
             is_labeled: true,
-            unrest,
-            cuts_paid: solved.cuts_paid,
+            unrest: orders.unrest,
+            cut_above: solved.cut_above,
             input_digest,
             ceiling: sheet.ceiling,
             energy: solved.slack.energy(),
@@ -183,10 +146,10 @@ impl<W: Word> Solver for TileSolver<W> {
             if side.is_first() {
                 (energy, bound) = (energy + sums.energy, bound + sums.bound);
             }
-            slack += sums.slack - 2 * sums.offered[usize::from(!side.is_first())];
+            slack += sums.slack - 2 * sums.offered;
             local_energy += sums.energy;
             doubt += sums.doubt;
-            unrest = unrest.max(sums.unrest);
+            unrest = unrest.max(seam.unrest());
         }
         let worst = TileGap { tile, slack: (slack + 1) / 2, bound: (local_energy - slack) / 2 };
         let few_edges = 4 * self.units.penalty.cap(self.units.strength(self.grid.strength_max())).wide();
@@ -210,6 +173,20 @@ impl<W: Word> Solver for TileSolver<W> {
 impl<W: Word> TileSolver<W> {
     pub fn new(grid: Arc<dyn Grid>, tiling: Tiling, config: LabelConfig, isa: Isa) -> Self {
         TileSolver { units: Units::new(&*grid, isa), grid, tiling, config }
+    }
+
+    /// What a tile is to do in a round, unless it sleeps.
+    ///
+    /// A tile without slack of its own may be the pipe or the pump for a flow that another needs, most of all in a
+    /// blank area. So trouble spreads *unrest*, and a tile sleeps only when it has neither and has said so.
+    fn orders(&self, turn: Turn<'_>, before: &Note) -> Option<Orders> {
+        let (tally, directive): (Tally, Directive) = (codec::decode(turn.tally), codec::decode(turn.directive));
+        let tolerance = self.config.tolerance / f64::from(1 << directive.squeeze);
+        let is_over = tally.worst.slack > share(tolerance, tally.worst.bound);
+        let is_troubled = tally.doubt > 0 || (is_over && turn.round >= LATE_ROUND);
+        let unrest = if is_troubled { UNREST_MAX } else { tally.unrest.saturating_sub(1) };
+        let is_awake = !before.is_labeled || is_over || unrest.max(tally.unrest).max(before.unrest) > 0;
+        is_awake.then_some(Orders { round: turn.round, tolerance, unrest, cut_above: before.cut_above })
     }
 
     fn kept_bytes_max(&self, pixels: usize) -> usize {

@@ -97,6 +97,17 @@ impl<W: Word> Penalty<W> {
         self.table.as_ref().map(|table| table.rows[way as usize].row(sender as usize))
     }
 
+    /// Writes what an edge charges a sender's label against each of the receiver's.
+    pub fn charges(&self, way: Way, strength: W, sender: Label, charges: &mut [Lanes<W>]) {
+        let charges = charges.as_flattened_mut();
+        if let Some(row) = self.row(way, sender) {
+            charges.iter_mut().zip(row.as_flattened()).for_each(|(charge, &penalty)| *charge = strength * penalty);
+        } else {
+            charges.fill(strength);
+            charges[sender as usize] = W::ZERO;
+        }
+    }
+
     /// Turns an offer into its message, in place. Returns the constant taken off to leave a least value of 0.
     #[inline(always)]
     pub fn send<S: Simd>(&self, way: Way, strength: W, offer: &mut [Lanes<W>]) -> W {

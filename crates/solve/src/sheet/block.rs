@@ -4,6 +4,7 @@ use seamline_model::{Label, Side};
 
 use super::EDGE;
 use super::palette::Palette;
+use super::pass::Split;
 use crate::penalty::Way;
 use crate::simd::{LANES, Lanes, Prefetch, Word};
 
@@ -20,7 +21,6 @@ pub(crate) struct Rim<W> {
     pub multipliers: Vec<Lanes<W>>,
     /// What a labeling is charged for the world beyond the seam.
     pub steering: Vec<Lanes<W>>,
-    pub halvings: u32,
     /// What the last sweep offered to the seam.
     pub offers: Vec<Lanes<W>>,
 }
@@ -43,7 +43,8 @@ pub(crate) struct Block<W> {
     pub bound: i64,
     pub is_blank: bool,
     pub is_awake: bool,
-    pub split: u8,
+    /// How the next pass shares out each belief.
+    pub split: Split,
 }
 
 /// The index into [`Block::edges`] of the edges that cross a side.

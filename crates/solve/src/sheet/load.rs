@@ -8,6 +8,7 @@ use twox_hash::XxHash3_64;
 use super::block::{Block, Edges, Rim, axis};
 use super::keep::KeptBlock;
 use super::palette::{Palette, Translation};
+use super::pass::Split;
 use super::survey::{Scores, Survey};
 use super::{Beyond, EDGE, Sheet};
 use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
@@ -145,7 +146,7 @@ impl<'a, W: Word> Loader<'a, W> {
             bound: 0,
             is_blank,
             is_awake: true,
-            split: 1,
+            split: Split::Even,
         };
         for side in Side::ALL.into_iter().filter(|&side| self.is_outer(place, side)) {
             self.attach::<S>(&mut block, side);
@@ -198,7 +199,7 @@ impl<'a, W: Word> Loader<'a, W> {
             }
         }
         let [multipliers, steering, offers] = own;
-        block.rims[side as usize] = Some(Rim { halvings: beyond.halvings, multipliers, steering, offers });
+        block.rims[side as usize] = Some(Rim { multipliers, steering, offers });
     }
 }
 

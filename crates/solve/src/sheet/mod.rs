@@ -24,6 +24,7 @@ use crate::units::Units;
 pub(crate) use block::{Block, way_out};
 pub(crate) use load::{BLOCKS_IN_PATCH, Loader, Prior};
 use palette::Palette;
+pub(crate) use pass::Split;
 pub(crate) use slack::Slack;
 
 /// The height and width of a block.
@@ -35,7 +36,6 @@ pub(crate) struct Beyond<W> {
     pub multipliers: Vec<Lanes<W>>,
     /// What a labeling is charged for each label of each border pixel.
     pub steering: Vec<Lanes<W>>,
-    pub halvings: u32,
     /// The neighbour's labels along the seam; none before its first labeling.
     pub labels: Vec<Label>,
 }

@@ -117,7 +117,10 @@ impl Survey {
         }
         // A sixteenth of an edge for each pixel is what the border of a square of 64 pixels costs.
         let faint = (self.height * self.width) as u32 * self.cap / 16;
-        self.cap > 0 && totals[..self.labels].iter().filter(|&&total| total <= faint).count() >= 2
+        let totals = &totals[..self.labels];
+        let within = |limit: u32| totals.iter().filter(|&&total| total <= limit).count();
+        // Two labels can also tie because each has half the block, but eight hardly can.
+        self.cap > 0 && (within(faint) >= 2 || within(faint + totals.iter().min().unwrap_or(&0)) >= 8)
     }
 
     /// The smallest palette that has the `required` labels and whose rest lane looks harmless, with its costs.

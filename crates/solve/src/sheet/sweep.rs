@@ -9,14 +9,16 @@ use seamline_model::Side;
 use super::Sheet;
 use super::block::{Block, way_out};
 use super::palette::Translation;
-use super::pass::{ahead, pass};
+use super::pass::{Split, ahead, pass};
 use crate::penalty::{Penalty, VECTORS_MAX, Way};
 use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, vectorised};
 
 impl<W: Word> Sheet<'_, W> {
-    /// One pass forward and one back.
-    pub fn sweep(&mut self) {
+    /// One pass forward and one back. In blank blocks the forward pass shares out beliefs as `blanks` says.
+    pub fn sweep(&mut self, blanks: Split) {
+        self.blocks.iter_mut().filter(|block| block.is_blank).for_each(|block| block.split = blanks);
         self.pass_forward();
+        self.blocks.iter_mut().for_each(|block| block.split = Split::Even);
         self.pass_backward();
     }
 
@@ -57,7 +59,7 @@ impl<W: Word> Sheet<'_, W> {
                 match self.pair(index, side) {
                     Some([block, other]) if other.is_awake => constants += block.send::<S>(side, other, &units.penalty),
                     Some([block, other]) => constants += block.pay_debt::<S>(side, other, &units.penalty),
-                    None => constants += self.blocks[index].offer_to_seam::<S>(side, &units.penalty),
+                    None => _ = self.blocks[index].offer_to_seam::<S>(side, &units.penalty),
                 }
             }
             self.blocks[index].bound += constants;
@@ -121,24 +123,13 @@ impl<W: Word> Block<W> {
         {
             let pixel = self.pixel_along(side, i);
             let cap = penalty.cap(self.strength(pixel, side));
-            let mut excess = i64::MAX;
             let (load, all) = (W::In::<S>::load, W::In::<S>::splat(cap));
             for ((offer, multiplier), message) in offer.iter_mut().zip(multiplier).zip(self.message_mut(pixel, side)) {
-                let mut part = load(message);
-                for _ in 0..rim.halvings {
-                    part = part.add(all).sub(load(multiplier)).half();
-                }
-                if rim.halvings > 2 {
-                    part = all.sub(load(multiplier));
-                }
-                excess = excess.min(load(message).add(all).sub(part).least().wide() - cap.wide());
-                (*offer, *message) = (part.lanes(), all.sub(part).lanes());
+                let (brought, before) = (load(message), all.sub(load(multiplier)));
+                let left = if side.is_first() { brought.add(before).half() } else { brought };
+                (*offer, *message) = (left.lanes(), all.sub(left).lanes());
             }
-            if side.is_first() {
-                caps += cap.wide();
-            } else {
-                caps += excess;
-            }
+            caps += cap.wide();
         }
         self.rims[side as usize] = Some(rim);
         caps

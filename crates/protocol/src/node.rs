@@ -336,6 +336,9 @@ impl Node {
         let Node { cx, world, storage, .. } = self;
         cx.links.tick(cx.now);
         cx.repeat_deletions();
+        // A burst must not keep its memory for good.
+        cx.outputs.shrink_to(64);
+        cx.local.shrink_to(64);
         storage.tick(cx);
         if !self.started {
             if self.listing.is_none() && !storage.has_listing() {

@@ -59,7 +59,10 @@ impl World {
         self.within_patience(World::check_repaired)?;
         self.on_each_job(|world, number| {
             let job = &world.scenario.jobs[number];
-            let blobs = job.submission.blobs.iter().filter(|_| !world.blobs_lost()).map(|&blob| Request::GetBlob(blob));
+            let blobs = job.submission.blobs[..world.known[number].blobs]
+                .iter()
+                .filter(|_| !world.blobs_lost())
+                .map(|&blob| Request::GetBlob(blob));
             blobs.chain([Request::Fetch(job.id())]).collect()
         })?;
 
@@ -83,10 +86,10 @@ impl World {
             .for_each(|remedy| self.apply(remedy));
     }
 
-    /// Waits for all owners. They must be shown a new round, or some node must compute, every so often.
+    /// Waits for all clients. They must be shown a new round, or some node must compute, every so often.
     fn finish_errands(&mut self) -> Result<(), Violation> {
         let (mut since, mut shown) = (self.cluster.now(), 0);
-        while self.owners > 0 {
+        while self.has_clients() {
             self.run_a_second()?;
             let rounds = self.known.iter().map(|known| known.round).sum();
             if std::mem::replace(&mut shown, rounds) < rounds {
@@ -113,11 +116,7 @@ impl World {
 
     fn on_each_job(&mut self, requests: impl Fn(&World, usize) -> Vec<Request>) -> Result<(), Violation> {
         for job in 0..self.known.len() {
-            if self.known[job].shards.is_some() {
-                requests(self, job)
-                    .into_iter()
-                    .for_each(|request| self.employ(0, Client { job, request, owner: true }));
-            }
+            requests(self, job).into_iter().for_each(|request| self.employ(0, Client { job, request, owner: true }));
         }
         self.finish_errands()
     }

@@ -36,7 +36,7 @@ pub struct World {
     /// For each job.
     pub known: Vec<Known>,
     /// The owners that have not finished.
-    pub owners: usize,
+    owners: usize,
     /// Whether faults strike and visitors come.
     pub storming: bool,
     questions: BTreeMap<u64, Question>,
@@ -99,6 +99,11 @@ impl World {
     pub fn employ(&mut self, delay: Micros, client: Client) {
         self.owners += 1;
         self.cluster.alarm(delay, Alarm::Ask(Box::new(client)));
+    }
+
+    /// Whether an owner has not finished, or a request has not been answered.
+    pub fn has_clients(&self) -> bool {
+        self.owners > 0 || !self.questions.is_empty()
     }
 
     /// Runs until the next inspection.

@@ -19,7 +19,9 @@ SMALL = "mosaic:96x130,seed=2,noise=24"
 
 
 def start(*arguments, **streams):
-    return subprocess.Popen([str(a) for a in (jobs.binary(), "label", *arguments)], text=True, **streams)
+    """As from a terminal. A shell that runs the tests in the background would otherwise pass on that Ctrl-C is ignored."""
+    command = [str(a) for a in (jobs.binary(), "label", *arguments)]
+    return subprocess.Popen(command, text=True, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL), **streams)
 
 
 def test_the_summary_gives_the_gap_and_the_worst_tile(tmp_path):

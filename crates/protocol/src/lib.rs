@@ -6,6 +6,8 @@
 //! 2. Call [`Node::poll`] until it returns `None`, and start each [`Output`].
 //! 3. Sleep until there is input, or for [`Node::wake_after`] and then give [`Input::Tick`].
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod audit;
 mod blobs;
 mod client;

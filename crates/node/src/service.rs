@@ -100,7 +100,14 @@ impl Service {
         if !(1..=TILES_PER_REQUEST_MAX).contains(&tiles.len()) {
             return Err(Error::Invalid(format!("ask for 1 to {TILES_PER_REQUEST_MAX} tiles at a time")));
         }
-        ask!(self, Request::Outputs(job, round, tiles), Reply::Outputs(outputs) => outputs)
+        let outputs = ask!(self, Request::Outputs(job, round, tiles), Reply::Outputs(outputs) => outputs);
+        // Only the leader can tell a round that this node has missed from one that there never was.
+        if let Err(Error::Unavailable(_)) = outputs
+            && self.status(job).await.is_ok_and(|status| status.confirmed && status.saved_round < round)
+        {
+            return Err(Error::Invalid(format!("job {job} has not saved round {round}")));
+        }
+        outputs
     }
 
     pub async fn put_blob(&self, content: Bytes) -> Result<BlobId, Error> {

@@ -97,7 +97,10 @@ impl Gathering {
             ));
         }
         let (Some(ledger), Some(plan)) = (world.ledger(job), world.plan(job)) else { return Ok(None) };
-        let Some(best) = ledger.best_at(round) else { return Ok(None) };
+        let Some(best) = ledger.best_at(round) else {
+            let unheard = || Refusal::Unavailable(format!("this node has not heard of round {round}"));
+            return if cx.since(self.last_progress) > cx.config.heartbeat { Err(unheard()) } else { Ok(None) };
+        };
         if best != round || self.tiles.iter().any(|tile| tile.0 >= plan.outline.tiles) {
             return Err(Refusal::Invalid(format!("job {job} has no such tile, or round {round} was never its best")));
         }

@@ -16,7 +16,7 @@ const SILENCE_MAX: Duration = Duration::from_millis(2500);
 /// After this long without a word from any node, the client reports a pause by itself.
 const PAUSE_AFTER: Duration = Duration::from_secs(8);
 
-/// How often, during a pause, the client looks for a node that knows better.
+/// How often the client makes sure that its node is not cut off, and so merely has nothing new to say.
 const SECOND_OPINION_EVERY: Duration = Duration::from_secs(2);
 
 struct Follower<'a, Sink> {
@@ -82,7 +82,7 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
                 Err(error) => return Ok(Err(error)),
             };
             (self.is_known, self.failing) = (true, None);
-            if event["event"] == "paused" || (self.position.paused && doubted.elapsed() > SECOND_OPINION_EVERY) {
+            if event["event"] == "paused" || doubted.elapsed() > SECOND_OPINION_EVERY {
                 if nodes.is_cut_off(node).await {
                     return Ok(Err(Error::Unavailable(format!("{node} is cut off from the leader"))));
                 }

@@ -37,6 +37,16 @@ def test_trws_follows_the_benchmarks_own_on_tsukuba(tmp_path, test_data):
 
 
 @pytest.mark.parametrize("margin", scenes.MARGINS.values())
+def test_guests_on_the_shore_do_not_move_the_optimum(tmp_path, margin):
+    """With many labels there is no minimum cut, but at this size TRW-S proves its own labeling optimal."""
+    scene = blanks.lake(np.random.default_rng(1), size=90, at=5, side=80, core=50, labels=8, margin=margin, guests=6)
+    grid = check.Grid(scene.write(tmp_path))
+    labels = np.zeros(grid.scores.shape[:2], np.uint8)
+    assert yardstick.trws(grid, labels=labels)["gap"] < 1e-5
+    assert scenes.wrong_pixels(tmp_path, labels) == 0
+
+
+@pytest.mark.parametrize("margin", scenes.MARGINS.values())
 @pytest.mark.parametrize("blank", SMALL_BLANKS)
 def test_a_blanks_optimum_is_the_minimum_cut(tmp_path, blank, margin):
     folder = SMALL_BLANKS[blank](np.random.default_rng(1), labels=2, margin=margin).write(tmp_path)

@@ -38,15 +38,18 @@ def _library():
     return library
 
 
-def trws(grid, sweeps=SWEEPS):
-    """The least bound and the best score over `sweeps` sweeps, each a pass forward and back, and their gap."""
+def trws(grid, sweeps=SWEEPS, labels=None):
+    """The least bound and the best score over `sweeps` sweeps, each a pass forward and back, and their gap.
+
+    `labels`, an array of bytes, receives the last sweep's labeling.
+    """
     library, started = _library(), time.perf_counter()
     model = [np.ascontiguousarray(a, np.int16) for a in (grid.scores, grid.right, grid.down)]
     tables = [None if grid.potts else np.ascontiguousarray(t, np.float32) for t in (grid.penalty, grid.penalty.T)]
     messages = [np.zeros((edges.size, grid.labels), np.float32) for edges in (grid.right, grid.down)]
     pointers = tuple(None if a is None else a.ctypes.data for a in model + tables + messages)
     handle = ctypes.pointer(_Grid(grid.scores.shape, pointers))
-    labels = np.zeros(grid.scores.shape[:2], np.uint8)
+    labels = np.zeros(grid.scores.shape[:2], np.uint8) if labels is None else labels
     bound, score = math.inf, -math.inf
     for _ in range(sweeps):
         library.trws_pass(handle, 1)

@@ -54,7 +54,8 @@ def _add_decoy(rng, scene, area, core, host, decoy, margin, dot=1):
 def lake(rng, size, at, side, core, labels, margin, strength=50, noise=0, guests=0, dot=1, penalty=None):
     """A square blank with one label all round its shore, and the decoy in a square of side `core` at its middle.
 
-    `guests` other labels each hold a short stretch of the shore, too short to gain from entering the blank.
+    Up to six `guests` each hold a stretch of the shore. A boundary along those is paid for anyway, so on each side
+    they are shorter in all than the two sides that the decoy would need to reach them.
     A `penalty` must be a metric.
     """
     shape = (size, size + 16)
@@ -63,9 +64,9 @@ def lake(rng, size, at, side, core, labels, margin, strength=50, noise=0, guests
     _pin(scene, ndimage.maximum_filter(area, 7), host)
     if penalty is not None:
         scene.penalty, scene.right, scene.down = penalty, scene.right // penalty.max(), scene.down // penalty.max()
-    stretch = side // (guests + 2)
+    pitch, stretch = side // (guests + 2), (inset - at) // 2
     for i, guest in enumerate(others[:guests], 1):
-        _pin(scene, _mask(shape, at - 3 if i % 2 else at + side, at + i * stretch, 3, stretch), guest)
+        _pin(scene, _mask(shape, at - 3 if i % 2 else at + side, at + i * pitch, 3, stretch), guest)
     _clear(rng, scene, area, strength, noise)
     return _add_decoy(rng, scene, area, _mask(shape, inset, inset, core, core), host, decoy, margin, dot)
 

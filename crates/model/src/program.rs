@@ -52,7 +52,7 @@ pub struct Turn<'a> {
 }
 
 /// The result of a round in which the tile was awake.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     /// What must be saved.
     pub record: Record,

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::entry::{Border, Mark, Sealed};
 use crate::ledger::{Delta, Version};
 use crate::plan::{RunId, Shard, ShardId};
-use crate::view::Change;
+use crate::view::{Change, Place};
+use crate::worker::{Loan, Repayment};
 use crate::{BlobId, JobId, Lane, Profile, Reply, Request};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,6 +87,11 @@ pub enum Message {
         outputs: Result<Vec<Bytes>, Absent>,
     },
 
+    WantLoan(RunId),
+    /// `None` if the lender has nothing left to lend.
+    Loan(Option<Loan>),
+    Repayment(Repayment),
+
     /// Keep this blob, and say so once it is on disk.
     KeepBlob(BlobId, Bytes),
     KeptBlob(BlobId),
@@ -122,6 +128,7 @@ pub struct Report {
     pub offers: Vec<Delta>,
     pub copies: Vec<CopyReport>,
     pub loads: Vec<(RunId, Load)>,
+    pub appetite: Appetite,
     pub input_errors: Vec<(JobId, InputError)>,
     pub disk_error: Option<String>,
     pub disk_used: u64,
@@ -164,19 +171,20 @@ pub struct Load {
     pub pace: Duration,
     /// The time for one tile that is awake, if known.
     pub tile_time: Option<Duration>,
-    /// The shards that it would get to last.
-    pub spare: Vec<Spare>,
+    /// A few shards that it could do without, each with its part of the pace.
+    pub spare: Vec<(Shard, Duration)>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Spare {
-    pub shard: Shard,
-    /// Its part of the backlog.
-    pub left: Duration,
-    /// The time to do the frontier round from its start, with the replay that a move would need.
-    pub redo: Duration,
-    /// Its part of the pace.
-    pub pace: Duration,
+/// How much a node wants to help another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Appetite {
+    /// It has work of a frontier round, its own or borrowed.
+    #[default]
+    None,
+    /// It has only work that is ahead.
+    Ahead,
+    /// It has nothing to do.
+    Idle,
 }
 
 /// The leader to a node: its heartbeat, and all that the node has not reported knowing.
@@ -189,6 +197,8 @@ pub struct News {
     /// The leader's versions of ledgers of which the node has more.
     pub lacking: Vec<(JobId, Option<Version>)>,
     pub view: Option<ViewNews>,
+    /// A node that could use help.
+    pub lender: Option<(RunId, Place)>,
     /// Copies that are no longer needed.
     pub discard: Vec<ShardId>,
 }
@@ -211,6 +221,7 @@ pub enum Subject {
     Reply(u64, Shard),
     Borders(ShardId, Shard, Round),
     Log(ShardId, Round, Role),
+    Loan(ShardId, Round, u32),
     Blob(BlobId, bool),
     Other,
 }
@@ -236,6 +247,8 @@ impl Message {
             Message::Borders { of, to, round, .. } => Subject::Borders(of, to, round),
             Message::Entry { of, ref entry } => Subject::Log(of, entry.head.round, Role::Holder),
             Message::Log { of, from, asker, .. } => Subject::Log(of, from, asker),
+            Message::Loan(Some(ref loan)) => Subject::Loan(loan.of, loan.round, loan.first_tile()),
+            Message::Repayment(ref paid) => Subject::Loan(paid.of, paid.round, paid.first_tile()),
             Message::KeepBlob(id, _) => Subject::Blob(id, true),
             Message::Blob(id, _) => Subject::Blob(id, false),
             _ => Subject::Other,
@@ -249,6 +262,8 @@ impl Message {
             Borders { of, .. } | WantBorders { of, .. } | Entry { of, .. } | WantLog { of, .. } | Log { of, .. } => {
                 Some(of.run.job)
             }
+            Loan(loan) => loan.as_ref().map(|loan| loan.of.run.job),
+            Repayment(paid) => Some(paid.of.run.job),
             _ => None,
         }
     }

@@ -196,6 +196,9 @@ impl Node {
                 holder.want_outputs(cx, world, storage, from, (id, of, round), tiles)
             }
             (Message::Outputs { id, shard, outputs }, _) => self.fetcher.take(cx, id, shard, outputs),
+            (Message::WantLoan(run), _) => worker.lend(cx, world, &from, run),
+            (Message::Loan(loan), _) => worker.borrow(from, loan),
+            (Message::Repayment(paid), _) => worker.repay(cx, world, paid),
             (message, _) => self.blobs.receive(cx, from, message),
         }
     }
@@ -209,6 +212,11 @@ impl Node {
         }
         if news.view.iter().flat_map(|view| &view.changes).any(|change| matches!(change, Change::Member(..))) {
             self.blobs.next_offer = self.blobs.next_offer.min(self.cx.now + self.cx.config.heartbeat);
+        }
+        if let Some((run, lender)) =
+            news.lender.and_then(|(run, at)| Some((run, self.world.view.members.get(at as usize)?)))
+        {
+            self.worker.help(&self.cx, &self.world, run, &lender.profile.address);
         }
         for &of in &news.discard {
             if self.world.view.slot(of).is_some_and(|slot| !self.world.is_holder(slot)) {
@@ -378,6 +386,7 @@ impl Node {
         self.reported_disk_error = self.disk_error().is_some();
         let report = Report {
             loads: self.worker.loads(&self.cx, &self.world),
+            appetite: self.worker.appetite(&self.world),
             input_errors: self.programs.errors(),
             disk_error: self.disk_error().cloned(),
             disk_used: self.storage.bytes() + self.blobs.bytes(),

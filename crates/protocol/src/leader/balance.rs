@@ -1,167 +1,148 @@
-//! Moving shards from nodes that are behind to nodes that are not. Any node gives the same bits, so a move needs no
-//! handover: the new runner starts from the log, and whatever the old one was doing is dropped.
+//! Evening out the work. There are two ways for a node to be behind, and a remedy for each.
 //!
-//! There are two ways to be behind. In a long round it is a *backlog*: a node that has run out of work takes a shard
-//! that it could finish sooner than its owner, even one that is begun. Over many short rounds it is the *pace*: a node
-//! that needs longer than most for every round sheds shards. A freeze changes neither by enough to move anything.
+//! Within a round it has a *backlog*. The leader only names it to nodes that have none, and they borrow its tiles.
+//! Over many rounds it has a slow *pace*. Then shards move: the new runner starts from the log, with no handover.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Leader;
-use super::pool::Pool;
+use super::peers::Peer;
+use crate::codec::mix;
 use crate::context::Context;
-use crate::message::{Load, Spare};
-use crate::plan::{Plan, Shard};
+use crate::message::{Appetite, Load};
+use crate::plan::RunId;
 use crate::view::{Change, Place, Slot};
 use crate::{JobId, JobState};
 
 /// A node is slow if its pace exceeds the median by this factor.
 const SLOW: f64 = 1.15;
+/// One helper is worth its messages for about this much backlog.
+const BACKLOG_PER_HELPER: Duration = Duration::from_millis(100);
 
-/// A move throws work away and rests on guesses, so without a limit a shard could be passed around for ever.
-const MOVES_MAX: u32 = 2;
-
-struct Scales<'a> {
-    plan: Plan,
-    pool: &'a mut Pool,
-    loads: Vec<(Place, Load)>,
-    /// The nodes that may be given a shard, as places in `loads`.
-    takers: Vec<usize>,
-    moves: Vec<(Shard, usize, usize)>,
+/// The nodes that have a backlog, for each appetite.
+#[derive(Default)]
+pub struct Needy {
+    for_idle: Draw,
+    for_ahead: Draw,
 }
 
-impl Scales<'_> {
-    /// What a time on one node would be on another.
-    fn convert(&self, time: Duration, from: usize, to: usize) -> Duration {
-        match (self.loads[from].1.tile_time, self.loads[to].1.tile_time) {
-            (Some(from), Some(to)) if !from.is_zero() => time.mul_f64(to.div_duration_f64(from).clamp(0.01, 100.0)),
-            _ => time,
-        }
-    }
+/// A lottery in which a node's chance is its share of the backlog.
+#[derive(Default)]
+struct Draw {
+    /// Running totals, in microseconds.
+    lots: Vec<(u64, RunId, Place)>,
+    /// The range drawn from. It exceeds the total when there are more helpers than is useful.
+    range: u64,
+}
 
-    /// Repeatedly moves a shard from the node with the most of some measure to the node that would then have the
-    /// least, as long as `worthwhile(giver's, taker's before, taker's after)`.
-    fn level(
-        &mut self,
-        measure: fn(&Load) -> Duration,
-        cost: fn(&Spare) -> Duration,
-        worthwhile: impl Fn(Duration, Duration, Duration) -> bool,
-    ) {
-        let mut givers: Vec<usize> = (0..self.loads.len()).filter(|&at| !self.loads[at].1.spare.is_empty()).collect();
-        let mut takers = self.takers.clone();
-        loop {
-            let Some(at) = (0..givers.len()).max_by_key(|&at| measure(&self.loads[givers[at]].1)) else { return };
-            let (giver, most) = (givers[at], measure(&self.loads[givers[at]].1));
-            let spare = self.loads[giver].1.spare[0];
-            takers.retain(|&taker| worthwhile(most, measure(&self.loads[taker].1), measure(&self.loads[taker].1)));
-            takers.retain(|&taker| self.pool.room(&self.plan, self.loads[taker].0) > 0);
-            let after = |taker: usize| measure(&self.loads[taker].1) + self.convert(cost(&spare), giver, taker);
-            let Some(taker) = takers.iter().copied().min_by_key(|&taker| after(taker)) else { return };
-            let gains = !(spare.left.is_zero() && spare.pace.is_zero()) && !cost(&spare).is_zero();
-            if gains && taker != giver && worthwhile(most, measure(&self.loads[taker].1), after(taker)) {
-                self.shift(spare, giver, taker);
-            } else {
-                self.loads[giver].1.spare.clear();
-            }
-            if self.loads[giver].1.spare.is_empty() {
-                givers.swap_remove(at);
-            }
-        }
+impl Draw {
+    fn add(&mut self, backlog: Duration, run: RunId, place: Place) {
+        self.range = self.range.saturating_add(backlog.as_micros() as u64);
+        self.lots.push((self.range, run, place));
     }
+}
 
-    fn shift(&mut self, spare: Spare, giver: usize, taker: usize) {
-        let (redo, pace) = (self.convert(spare.redo, giver, taker), self.convert(spare.pace, giver, taker));
-        let given = &mut self.loads[giver].1;
-        given.spare.remove(0);
-        (given.backlog, given.pace) = (given.backlog.saturating_sub(spare.left), given.pace.saturating_sub(spare.pace));
-        let (place, taken) = &mut self.loads[taker];
-        (taken.backlog, taken.pace) = (taken.backlog + redo, taken.pace + pace);
-        self.pool.add_runner(&self.plan, *place);
-        self.moves.push((spare.shard, giver, taker));
+impl Needy {
+    /// Whom a node should help, if anyone.
+    pub fn lender_for(&self, peer: &Peer) -> Option<(RunId, Place)> {
+        let draw = match peer.appetite {
+            Appetite::None => return None,
+            Appetite::Ahead => &self.for_ahead,
+            Appetite::Idle => &self.for_idle,
+        };
+        let lot = mix(peer.ticket, peer.report).checked_rem(draw.range)?;
+        draw.lots.get(draw.lots.partition_point(|&(total, ..)| total <= lot)).map(|&(_, run, place)| (run, place))
     }
 }
 
 impl Leader {
     pub(super) fn balance(&mut self, cx: &mut Context) {
-        let running = self.jobs.iter().filter(|(_, job)| job.state == JobState::Running && !job.draft.has_ended());
-        let running: Vec<JobId> = running.map(|(&id, _)| id).collect();
-        if !running.is_empty() && self.peers.up.len() > 1 {
-            let mut pool = self.pool();
-            for id in running {
-                self.balance_job(cx, &mut pool, id);
+        self.find_needy(cx);
+        if cx.since(self.last_paced) >= cx.config.heartbeat && self.peers.up.len() > 1 {
+            self.last_paced = cx.now;
+            let running = self.jobs.iter().filter(|(_, job)| job.state == JobState::Running && !job.draft.has_ended());
+            for id in running.filter(|(_, job)| job.frontier > 3).map(|(&id, _)| id).collect::<Vec<_>>() {
+                self.even_pace(cx, id);
             }
         }
     }
 
-    fn balance_job(&mut self, cx: &mut Context, pool: &mut Pool, id: JobId) -> Option<()> {
-        let job = self.jobs.get_mut(&id)?;
-        let (run, frontier, heartbeat) = (job.committed.run(), job.frontier, cx.config.heartbeat);
-        let mut scales = Scales { plan: job.plan()?, pool, loads: Vec::new(), takers: Vec::new(), moves: Vec::new() };
-        let slots = &self.board.view.run(run)?.slots;
-        if job.moves.0 != frontier {
-            job.moves = (frontier, BTreeMap::new());
-        }
-        for (&place, peer) in &self.peers.up {
-            let mut load = peer.loads.get(&run).cloned().unwrap_or(Load { frontier, ..Load::default() });
-            let is_movable = |spare: &Spare| {
-                slots.get(spare.shard as usize).is_some_and(|slot| slot.runner == Some(place) && !slot.lost)
-            };
-            load.spare.retain(|spare| is_movable(spare) && job.moves.1.get(&spare.shard) < Some(&MOVES_MAX));
-            let is_current = peer.view >= Some(peer.reassigned) && cx.since(peer.last_heard) < heartbeat * 3 / 2;
-            if is_current
-                && peer.is_fit()
-                && peer.input_error(id).is_none()
-                && peer.loads.values().all(|other| other.frontier == frontier || peer.loads.len() > 1)
-            {
-                scales.takers.push(scales.loads.len());
+    fn find_needy(&mut self, cx: &Context) {
+        let mut needy = Needy::default();
+        for (&place, peer) in self.peers.up.iter().filter(|(_, peer)| is_prompt(cx, peer)) {
+            for (&run, load) in peer.loads.iter().filter(|(_, load)| load.backlog > BACKLOG_PER_HELPER) {
+                let Some(job) = self.jobs.get(&run.job).filter(|job| job.frontier == load.frontier) else { continue };
+                needy.for_idle.add(load.backlog, run, place);
+                // Most jobs end within a round or two of the first guess, and then work done ahead is wasted. In a
+                // long job it is not, and it is what lets a brief freeze pass unnoticed.
+                if matches!(job.frontier, 1 | 2) || load.backlog > 2 * cx.config.heartbeat {
+                    needy.for_ahead.add(load.backlog, run, place);
+                }
             }
-            if load.frontier != frontier {
-                load.backlog = Duration::ZERO;
-            }
-            scales.loads.push((place, load));
         }
-
-        // The first rounds after the guess are the long ones. Later a move must beat what a brief freeze would suggest.
-        let margin = if matches!(frontier, 1 | 2) { heartbeat / 5 } else { heartbeat * 2 };
-        let before = scales.loads.clone();
-        scales.level(
-            |load| load.backlog,
-            |spare| spare.redo,
-            |most, idle, after| idle < heartbeat && after + margin < most,
+        let helpers = self.peers.up.values().filter(|peer| peer.appetite != Appetite::None).count() as u64;
+        for draw in [&mut needy.for_idle, &mut needy.for_ahead] {
+            draw.range = draw.range.max(helpers * BACKLOG_PER_HELPER.as_micros() as u64);
+        }
+        self.unanswered.extend(
+            self.peers
+                .up
+                .iter()
+                .filter(|(_, peer)| !peer.has_lender && needy.lender_for(peer).is_some())
+                .map(|(&place, _)| place),
         );
-        if frontier > 3 && cx.since(job.last_paced) >= heartbeat {
-            job.last_paced = cx.now;
-            scales
-                .loads
-                .iter_mut()
-                .zip(before)
-                .filter(|_| scales.moves.is_empty())
-                .for_each(|(load, before)| *load = before);
-            let mut paces: Vec<Duration> =
-                scales.loads.iter().map(|(_, load)| load.pace).filter(|pace| !pace.is_zero()).collect();
-            paces.sort_unstable();
-            let limit = paces
-                .get(paces.len().saturating_sub(1) / 2)
-                .map_or(Duration::MAX, |median| median.mul_f64(SLOW) + heartbeat / 20);
-            scales.level(
-                |load| load.pace,
-                |spare| spare.pace,
-                |most, _, after| most > limit && after.mul_f64(1.05) < most,
-            );
-        }
+        self.needy = needy;
+    }
 
-        let Scales { loads, moves, .. } = scales;
-        moves.iter().for_each(|&(shard, ..)| *job.moves.1.entry(shard).or_default() += 1);
-        for (shard, giver, taker) in moves {
-            let slot = Slot { runner: Some(loads[taker].0), ..self.board.view.slot(run.shard(shard))?.clone() };
-            self.post(Change::Slots { job: id, first: shard, count: 1, slot });
-            for (place, load) in [&loads[giver], &loads[taker]] {
-                let peer = self.peers.up.get_mut(place)?;
-                peer.loads.insert(run, load.clone());
-                peer.reassigned = self.board.version;
+    /// Moves shards from each slow node to whichever node would then be quickest, while that is a clear gain.
+    fn even_pace(&mut self, cx: &Context, id: JobId) -> Option<()> {
+        let (run, plan) = (self.jobs.get(&id)?.committed.run(), self.jobs.get(&id)?.plan()?);
+        let is_sure = |peer: &Peer| {
+            peer.view >= Some(peer.reassigned) && is_prompt(cx, peer) && peer.is_fit() && peer.input_error(id).is_none()
+        };
+        let sure = self.peers.up.iter().filter(|(_, peer)| is_sure(peer));
+        let mut loads: Vec<(Place, Load)> =
+            sure.map(|(&place, peer)| (place, peer.loads.get(&run).cloned().unwrap_or_default())).collect();
+        loads.sort_by_key(|(_, load)| std::cmp::Reverse(load.pace));
+        let median = loads.get(loads.iter().filter(|(_, load)| !load.pace.is_zero()).count() / 2)?.1.pace;
+        // A node with nothing to do, such as one that has just joined, makes all the others slow.
+        let limit = if loads.last()?.1.pace < median / 2 { median / 2 } else { median.mul_f64(SLOW) }
+            + cx.config.heartbeat / 20;
+        let slow = loads.iter().take_while(|(_, load)| load.pace > limit).count();
+        let mut pool = (slow > 0).then(|| self.pool())?;
+        for giver in 0..slow {
+            while let Some((shard, pace)) = loads[giver].1.spare.pop().filter(|_| loads[giver].1.pace > limit) {
+                let after = |taker: usize| loads[taker].1.pace + convert(pace, &loads[giver].1, &loads[taker].1);
+                let takers = (0..loads.len()).filter(|&taker| taker != giver && pool.room(&plan, loads[taker].0) > 0);
+                let taker = takers.min_by_key(|&taker| after(taker))?;
+                let slot = self
+                    .board
+                    .view
+                    .slot(run.shard(shard))
+                    .filter(|slot| slot.runner == Some(loads[giver].0) && !slot.lost);
+                let Some(slot) = slot.filter(|_| after(taker).mul_f64(SLOW) < loads[giver].1.pace) else { break };
+                let slot = Slot { runner: Some(loads[taker].0), ..slot.clone() };
+                (loads[taker].1.pace, loads[giver].1.pace) = (after(taker), loads[giver].1.pace.saturating_sub(pace));
+                pool.add_runner(&plan, loads[taker].0);
+                self.post(Change::Slots { job: id, first: shard, count: 1, slot });
+                for place in [loads[giver].0, loads[taker].0] {
+                    self.peers.up.get_mut(&place)?.reassigned = self.board.version;
+                }
             }
         }
         Some(())
+    }
+}
+
+/// Whether a node is answering just now.
+fn is_prompt(cx: &Context, peer: &Peer) -> bool {
+    cx.since(peer.last_heard) < cx.config.heartbeat * 3 / 2
+}
+
+/// What a time on one node would be on another.
+fn convert(time: Duration, from: &Load, to: &Load) -> Duration {
+    match (from.tile_time, to.tile_time) {
+        (Some(from), Some(to)) if !from.is_zero() => time.mul_f64(to.div_duration_f64(from).clamp(0.01, 100.0)),
+        _ => time,
     }
 }

@@ -44,9 +44,6 @@ pub struct Job {
     /// Its slots have to be looked at: now, or some time soon.
     pub unsettled: bool,
     pub stirred: bool,
-    pub last_paced: Duration,
-    /// A frontier, and how often each shard has been moved while it stood.
-    pub moves: (Round, BTreeMap<Shard, u32>),
 }
 
 impl Job {
@@ -69,8 +66,6 @@ impl Job {
             wire_bytes: 0,
             unsettled: true,
             stirred: false,
-            last_paced: cx.now,
-            moves: Default::default(),
         }
     }
 

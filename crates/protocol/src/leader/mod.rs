@@ -17,6 +17,7 @@ mod sessions;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use balance::Needy;
 use commit::{Committer, Event};
 use copies::Copies;
 use job::Job;
@@ -62,6 +63,8 @@ pub struct Leader {
     has_news: bool,
     last_broadcast: Duration,
     last_review: Duration,
+    last_paced: Duration,
+    needy: Needy,
     /// When a node last came or went.
     last_turnover: Duration,
     /// Since when this node has been unable to open a program that others can.
@@ -109,6 +112,8 @@ impl Leader {
             has_news: false,
             last_broadcast: cx.now,
             last_review: cx.now,
+            last_paced: cx.now,
+            needy: Needy::default(),
             last_turnover: cx.now,
             blind_since: None,
             resignation: None,

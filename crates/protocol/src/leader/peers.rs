@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use seamline_model::InputError;
 
+use super::balance::Needy;
 use super::job::Job;
 use crate::ledger::Version;
-use crate::message::{LedgerReport, Load, News, ViewNews};
+use crate::message::{Appetite, LedgerReport, Load, News, ViewNews};
 use crate::plan::{RunId, ShardId};
 use crate::view::{Change, Place, View};
 use crate::{Address, JobId};
@@ -72,6 +73,9 @@ pub struct Peer {
     pub disk_error: Option<String>,
     pub disk_used: u64,
     pub leaving: bool,
+    pub appetite: Appetite,
+    /// It has been told whom to help since its last report.
+    pub has_lender: bool,
     pub discard: Vec<ShardId>,
 }
 
@@ -94,7 +98,9 @@ impl Peer {
         ours.filter(|&(id, ours)| self.known(id).adds_to(&ours.unwrap_or_default())).collect()
     }
 
-    pub fn news(&mut self, jobs: &BTreeMap<JobId, Job>, board: Option<&Board>) -> News {
+    pub fn news(&mut self, jobs: &BTreeMap<JobId, Job>, board: Option<&Board>, needy: &Needy) -> News {
+        let lender = needy.lender_for(self);
+        self.has_lender = lender.is_some();
         let lacking = self.lacking(jobs);
         let (mut ledgers, mut room) = (Vec::new(), NEWS_PARTS_MAX);
         for id in std::mem::take(&mut self.unequal) {
@@ -118,6 +124,7 @@ impl Peer {
             ledgers,
             lacking,
             view,
+            lender,
             discard: std::mem::take(&mut self.discard),
         }
     }

@@ -86,9 +86,7 @@ impl Leader {
         let Some(peer) = self.peers.up.get_mut(&place).filter(|peer| report.number > peer.report) else { return };
         (peer.report, peer.last_heard, peer.view, peer.disk_used) =
             (report.number, cx.now, report.view, report.disk_used);
-        if report.view >= Some(peer.reassigned) {
-            peer.loads = std::mem::take(&mut report.loads).into_iter().collect();
-        }
+        (peer.loads, peer.appetite) = (std::mem::take(&mut report.loads).into_iter().collect(), report.appetite);
         for ledger in &report.ledgers {
             peer.ledgers.insert(ledger.job, *ledger);
             peer.unequal.insert(ledger.job);
@@ -191,7 +189,7 @@ impl Leader {
         let board = (self.phase == Phase::Leading).then_some(&self.board);
         while let Some(place) = self.unanswered.pop_first() {
             if let Some(peer) = self.peers.up.get_mut(&place) {
-                let news = Box::new(peer.news(&self.jobs, board));
+                let news = Box::new(peer.news(&self.jobs, board, &self.needy));
                 cx.send(&self.board.view.members[place as usize].profile.address, Message::News(news));
             }
         }

@@ -1,6 +1,7 @@
 //! The shards that a node runs, and the sharing of its threads and memory among them.
 
 mod cargo;
+mod helper;
 mod run;
 mod runner;
 mod seams;
@@ -8,30 +9,41 @@ mod shard;
 mod task;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 pub use cargo::SPILL_PREFIX;
+use helper::Helper;
+pub use helper::{Loan, Repayment};
 use run::Run;
 use runner::{Runner, Wish};
-use seamline_model::Round;
-use task::Outcome;
+use seamline_model::{Program, Round};
 pub use task::{Finished, Task};
+use task::{Outcome, Work};
 
 use crate::context::Context;
 use crate::entry::{Border, Sealed};
-use crate::message::Load;
+use crate::message::{Appetite, Load, Message};
 use crate::plan::{RunId, Shard, ShardId, job_memory};
 use crate::programs::Programs;
 use crate::world::World;
 use crate::{Address, DiskReply, JobId, JobState, Output};
 
+/// A loan is as much work as this many tasks.
+const LOAN_TASKS: usize = 3;
+
 /// A task that is with the driver.
 struct Out {
     of: ShardId,
-    life: u64,
-    round: Round,
+    owner: Owner,
     started: Duration,
+}
+
+enum Owner {
+    /// One of our runners, in this life.
+    Runner(u64),
+    Lender(Address),
 }
 
 /// How a node's memory is divided.
@@ -46,10 +58,12 @@ struct Budget {
 pub struct Worker {
     runs: BTreeMap<JobId, Run>,
     tasks: BTreeMap<u64, Out>,
+    helper: Helper,
     /// Spills and recalls that are with the disk, and whether each is a spill.
     moving: BTreeMap<u64, (ShardId, bool)>,
     /// Why the last spill failed, and when.
     spill_error: Option<(String, Duration)>,
+    was_behind: bool,
     /// Whether the leader would want to hear of our load.
     pub changed: bool,
 }
@@ -143,26 +157,86 @@ impl Worker {
     }
 
     pub fn finished(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, finished: Finished) {
-        let Some(Out { of, life, round, started }) = self.tasks.remove(&finished.id) else { return };
-        let Some(run) = self.run(of.run) else { return };
+        let Some(Out { of, owner, started }) = self.tasks.remove(&finished.id) else { return };
         let took = cx.since(started);
-        run.served += took;
-        if let Ok(Outcome::Advanced(_, awake)) = &finished.outcome {
-            run.note_speed(round, took, awake);
-        }
-        if run.runner(of.shard).is_none_or(|runner| runner.life != life) {
-            return;
-        }
-        match finished.outcome {
-            Ok(outcome) => {
-                let advanced = matches!(outcome, Outcome::Advanced(..));
-                run.with(of.shard, |runner| runner.finish(cx, world, outcome, took));
-                self.changed |= advanced && run.runner(of.shard).is_some_and(|runner| runner.tiles_left(round).0 == 0);
+        let (life, outcome) = match (owner, finished.outcome) {
+            (Owner::Lender(lender), Ok(Outcome::Advanced(paid, _))) => {
+                return cx.send(&lender, Message::Repayment(paid));
             }
+            (Owner::Lender(_), Err(error)) => return programs.fail(cx, of.run.job, error),
+            (Owner::Lender(_), Ok(_)) => return,
+            (Owner::Runner(life), outcome) => (life, outcome),
+        };
+        let Some(run) = self.run(of.run) else { return };
+        run.served += took;
+        if let Ok(Outcome::Advanced(paid, _)) = &outcome {
+            run.note_speed(took, paid);
+        }
+        match outcome {
+            _ if run.runner(of.shard).is_none_or(|runner| runner.life != life) => {}
+            Ok(outcome) => run.with(of.shard, |runner| runner.finish(cx, world, outcome, took)).unwrap_or_default(),
             Err(error) => {
                 programs.fail(cx, of.run.job, error);
                 run.start(cx, world, of.shard);
             }
+        }
+    }
+
+    /// Lends a helper some tiles of the shard that we would get to last.
+    pub fn lend(&mut self, cx: &mut Context, world: &World, helper: &Address, id: RunId) {
+        let loan = self.run(id).zip(world.view.run(id)).and_then(|(run, view)| {
+            let (round, most) = (view.standing.frontier, LOAN_TASKS * run.limits(view.standing.frontier).asked);
+            let mut wishes = run.wishes.range((round, Wish::Continue, 0)..(round + 1, Wish::Seal, 0)).rev();
+            let is_here = |shard: Shard| run.runner(shard).is_some_and(|runner| runner.cargo.is_here());
+            // One shard after another, so that few are half done.
+            let begun =
+                wishes.clone().filter(|wish| wish.1 == Wish::Continue && is_here(wish.2)).take(2).collect::<Vec<_>>();
+            let &(_, wish, shard) = if begun.len() > 1 { begun[0] } else { wishes.find(|wish| is_here(wish.2))? };
+            let directive = directive_if_due(world, run, round, false)?;
+            let due = cx.now + run.ask_time(round) * 4 * most as u32 + cx.config.heartbeat / 2;
+            run.with(shard, |runner| {
+                if wish == Wish::Begin {
+                    runner.begin(cx, world, directive);
+                }
+                runner.lend(cx, 4, most, Some(due))
+            })?
+        });
+        self.changed |= loan.is_none();
+        cx.send(helper, Message::Loan(loan));
+    }
+
+    pub fn repay(&mut self, cx: &mut Context, world: &World, paid: Repayment) {
+        if let Some(run) = self.run(paid.of.run) {
+            let time = run.ask_time(paid.round);
+            run.with(paid.of.shard, |runner| runner.repay(cx, world, paid, time));
+        }
+    }
+
+    /// Takes the leader's hint of whom to help, if we are free and have the memory.
+    pub fn help(&mut self, cx: &Context, world: &World, run: RunId, lender: &Address) {
+        let header = world.ledger(run.job).and_then(|ledger| ledger.header.clone());
+        let free = job_memory(cx.config.profile.memory).saturating_sub(self.bytes());
+        if let Some(header) = header.filter(|header| header.plan.task_memory() <= free && lender != cx.address()) {
+            self.helper.serve(run, header, lender.clone());
+        }
+    }
+
+    pub fn borrow(&mut self, lender: Address, loan: Option<Loan>) {
+        self.changed |= self.helper.take(lender, loan);
+    }
+
+    fn is_behind(&self, world: &World) -> bool {
+        let running = |run: &Run| {
+            world.view.run(run.id).map(|view| &view.standing).filter(|standing| standing.state == JobState::Running)
+        };
+        self.runs.values().any(|run| running(run).is_some_and(|standing| run.is_behind(standing.frontier)))
+    }
+
+    pub fn appetite(&self, world: &World) -> Appetite {
+        match () {
+            () if self.helper.lender.is_some() || self.is_behind(world) => Appetite::None,
+            () if self.tasks.values().any(|task| matches!(task.owner, Owner::Runner(_))) => Appetite::Ahead,
+            () => Appetite::Idle,
         }
     }
 
@@ -181,6 +255,7 @@ impl Worker {
     }
 
     pub fn tick(&mut self, cx: &mut Context, world: &World) {
+        self.helper.tick(cx);
         self.spill_error.take_if(|(_, when)| cx.since(*when) > cx.config.failure_timeout);
         for run in self.runs.values_mut() {
             for shard in run.shards() {
@@ -198,7 +273,8 @@ impl Worker {
     }
 
     fn budget(&self, cx: &Context) -> Budget {
-        let plans = || self.runs.values().map(|run| &run.header.plan);
+        let borrowed = || self.helper.lender.iter().map(|lender| &lender.header);
+        let plans = || self.runs.values().map(|run| &run.header).chain(borrowed()).map(|header| &header.plan);
         let memory = job_memory(cx.config.profile.memory);
         let memory = memory.saturating_sub(plans().map(|plan| plan.node_memory()).max().unwrap_or(0));
         let shards: u64 = self.runs.values().map(|run| run.rounds.len() as u64 * run.header.plan.shard_memory()).sum();
@@ -208,7 +284,8 @@ impl Worker {
         Budget { lanes: lanes as usize, room: memory.saturating_sub(lanes * workspace) }
     }
 
-    /// Starts as many tasks as there are threads and memory for. The job that has had the least goes first.
+    /// Starts as many tasks as there are threads and memory for: for frontier rounds, then for other nodes' frontier
+    /// rounds, then ahead. Among jobs, the one that has had the least goes first.
     pub fn schedule(&mut self, cx: &mut Context, world: &World, programs: &mut Programs) {
         let budget = self.budget(cx);
         if self.bytes() > budget.room && self.spill(cx, &budget) {
@@ -216,11 +293,38 @@ impl Worker {
         }
         let mut jobs: Vec<(Duration, JobId)> = self.runs.iter().map(|(&job, run)| (run.served, job)).collect();
         jobs.sort_unstable();
-        for (_, job) in jobs {
-            while self.tasks.len() + self.moving.len() < budget.lanes
-                && self.grant(cx, world, programs, job, &budget).is_some()
-            {}
+        let has_lane = |worker: &Worker| worker.tasks.len() + worker.moving.len() < budget.lanes;
+        for ahead in [false, true] {
+            for &(_, job) in &jobs {
+                while has_lane(self) && self.grant(cx, world, programs, job, &budget, ahead).is_some() {}
+            }
+            while has_lane(self) && self.work_off_loan(cx, programs).is_some() {}
         }
+        let behind = self.is_behind(world);
+        self.changed |= std::mem::replace(&mut self.was_behind, behind) && !behind;
+        match &self.helper.lender {
+            Some(_) if behind => self.helper.lender = None,
+            Some(lender) if world.end(lender.run.job).is_some() => self.helper = Helper::default(),
+            Some(lender) if programs.get(cx, lender.run.job, &lender.header).is_some() => self.helper.ask(cx),
+            _ => {}
+        }
+    }
+
+    fn work_off_loan(&mut self, cx: &mut Context, programs: &mut Programs) -> Option<()> {
+        let (lender, header, loan) = self.helper.loans.pop_front()?;
+        let (of, tiles) = (loan.of, header.plan.tiles(loan.of.shard));
+        let program = programs.get(cx, of.run.job, &header)?;
+        if loan.tiles.iter().all(|&(index, _)| (index as usize) < tiles.len()) {
+            let work = Work::Advance { first: tiles.start, loan, awake_max: usize::MAX };
+            self.start(cx, Out { of, owner: Owner::Lender(lender), started: cx.now }, program, work);
+        }
+        Some(())
+    }
+
+    fn start(&mut self, cx: &mut Context, out: Out, program: Arc<dyn Program>, work: Work) {
+        let id = cx.new_id();
+        self.tasks.insert(id, out);
+        cx.outputs.push_back(Output::Run(Task { id, program, work }));
     }
 
     /// Spills the shard that will be needed last, and says whether memory is worth waiting for.
@@ -231,7 +335,7 @@ impl Worker {
         for run in self.runs.values_mut() {
             let soon: Vec<Shard> = run.wishes.iter().take(budget.lanes).map(|&(.., shard)| shard).collect();
             let idle =
-                |&shard: &Shard| !soon.contains(&shard) && run.runner(shard).is_some_and(|runner| runner.tasks == 0);
+                |&shard: &Shard| !soon.contains(&shard) && run.runner(shard).is_some_and(|runner| !runner.is_busy());
             if let Some(shard) = run.resident.iter().rev().map(|&(_, shard)| shard).find(idle) {
                 let op = run.with(shard, |runner| runner.cargo.spill(cx));
                 self.moving.extend(op.map(|op| (op, (run.id.shard(shard), true))));
@@ -249,13 +353,18 @@ impl Worker {
         programs: &mut Programs,
         job: JobId,
         budget: &Budget,
+        ahead: bool,
     ) -> Option<()> {
         let kept_bytes: u64 = self.runs.values().map(|run| run.kept_bytes).sum();
         let run = self.runs.get_mut(&job)?;
         let standing = &world.view.run(run.id)?.standing;
         let program = programs.get(cx, job, &run.header).filter(|_| standing.state == JobState::Running)?;
         let recalled = |shard| self.moving.values().any(|&moving| moving == (run.id.shard(shard), false));
-        let &(round, wish, shard) = run.wishes.iter().find(|&&(.., shard)| !recalled(shard))?;
+        let &(round, wish, shard) = run
+            .wishes
+            .iter()
+            .find(|&&(.., shard)| !recalled(shard))
+            .filter(|wish| ahead || wish.0 <= standing.frontier)?;
         let of = run.id.shard(shard);
         if wish == Wish::Begin {
             let directive = directive_if_due(world, run, round, kept_bytes > budget.room / 2)?;
@@ -270,11 +379,9 @@ impl Worker {
         }
         // Threads share a shard only when there are too few shards of this round to go round.
         let rivals = run.wishes.iter().take(budget.lanes).take_while(|wish| wish.0 == round).count();
-        let (share, awake_max) = ((budget.lanes - self.tasks.len()).div_ceil(rivals.max(1)), run.awake_max(round));
-        let (work, life) = run.with(shard, |runner| (runner.work(cx, share, awake_max), runner.life))?;
-        let id = cx.new_id();
-        self.tasks.insert(id, Out { of, life, round, started: cx.now });
-        cx.outputs.push_back(Output::Run(Task { id, program, work }));
+        let (share, limits) = ((budget.lanes - self.tasks.len()).div_ceil(rivals.max(1)), run.limits(round));
+        let (work, life) = run.with(shard, |runner| (runner.work(cx, share, limits), runner.life))?;
+        self.start(cx, Out { of, owner: Owner::Runner(life), started: cx.now }, program, work);
         Some(())
     }
 }

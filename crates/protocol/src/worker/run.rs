@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use seamline_model::Round;
 
+use super::helper::Repayment;
 use super::runner::{Runner, Wish};
 use crate::context::Context;
 use crate::ledger::Header;
-use crate::message::{Load, Spare};
+use crate::message::Load;
 use crate::plan::{RunId, Shard};
 use crate::world::World;
 
@@ -32,6 +33,13 @@ struct Speed {
     seconds: f64,
     asked: f64,
     awake: f64,
+}
+
+/// How many tiles make a task: of all that are asked, and of those that turn out to be awake.
+#[derive(Clone, Copy)]
+pub struct TaskLimits {
+    pub asked: usize,
+    pub awake: usize,
 }
 
 pub struct Run {
@@ -109,12 +117,12 @@ impl Run {
         }
     }
 
-    pub fn note_speed(&mut self, round: Round, took: Duration, awake: &[bool]) {
-        let speed = &mut self.speeds[round.min(2) as usize];
-        let keep = 1.0 - 1.0 / 32.0;
+    pub fn note_speed(&mut self, took: Duration, paid: &Repayment) {
+        let speed = &mut self.speeds[paid.round.min(2) as usize];
+        let keep = 7.0 / 8.0;
         speed.seconds = speed.seconds * keep + took.as_secs_f64();
-        speed.asked = speed.asked * keep + awake.len() as f64;
-        speed.awake = speed.awake * keep + awake.iter().filter(|&&awake| awake).count() as f64;
+        speed.asked = speed.asked * keep + paid.steps.len() as f64;
+        speed.awake = speed.awake * keep + paid.steps.iter().filter(|(_, step)| step.is_some()).count() as f64;
     }
 
     /// The speed in a round, or failing that in the one before.
@@ -122,32 +130,37 @@ impl Run {
         self.speeds[..=round.min(2) as usize].iter().rev().find(|speed| speed.asked > 0.0)
     }
 
-    /// How many awake tiles make a task.
-    pub fn awake_max(&self, round: Round) -> usize {
+    /// The time that asking a tile takes, on average.
+    pub fn ask_time(&self, round: Round) -> Duration {
+        Duration::from_secs_f64(self.speed(round).map_or(0.0, |speed| speed.seconds / speed.asked))
+    }
+
+    pub fn limits(&self, round: Round) -> TaskLimits {
         let speed = self.speeds[round.min(2) as usize];
-        ((TASK_TIME.as_secs_f64() * speed.awake / speed.seconds.max(1e-6)) as usize).max(1)
+        let within = |tiles: f64| ((TASK_TIME.as_secs_f64() * tiles / speed.seconds.max(1e-6)) as usize).max(1);
+        TaskLimits { asked: within(speed.asked), awake: within(speed.awake) }
+    }
+
+    /// Whether it has tiles of the frontier round, or an earlier one, that could be worked on now.
+    pub fn is_behind(&self, frontier: Round) -> bool {
+        self.wishes.iter().take_while(|wish| wish.0 <= frontier).any(|wish| wish.1 != Wish::Seal)
     }
 
     pub fn load(&self, frontier: Round, threads: u32) -> Load {
-        let speed = self.speed(frontier);
-        let per_tile = Duration::from_secs_f64(speed.map_or(0.0, |speed| speed.seconds / speed.asked)) / threads;
         let paces: Vec<Duration> = self.runners.values().filter_map(|(runner, _)| runner.pace()).collect();
         let usual_pace = paces.iter().sum::<Duration>() / paces.len().max(1) as u32;
-        let busy = speed.filter(|speed| speed.awake >= 1.0);
+        let busy = self.speed(frontier).filter(|speed| speed.awake >= 1.0);
         let tile_time = busy.map(|speed| Duration::from_secs_f64(speed.seconds / speed.awake) / threads);
         let mut load = Load { frontier, tile_time, ..Load::default() };
         for (&shard, (runner, _)) in &self.runners {
             let (left, all) = runner.tiles_left(frontier);
-            let pace = runner.pace().unwrap_or(usual_pace) / threads;
-            load.spare.push(Spare { shard, left: per_tile * left, redo: per_tile * all + runner.replay, pace });
             load.tiles_done += all - left;
-            load.backlog += per_tile * left;
-            load.pace += pace;
+            load.backlog += self.ask_time(frontier) * left / threads;
+            load.pace += runner.pace().unwrap_or(usual_pace) / threads;
+            load.spare.extend(runner.pace().map(|pace| (shard, pace / threads)));
         }
-        load.spare.sort_by_key(|spare| {
-            std::cmp::Reverse((spare.left.as_nanos() * 8 / spare.redo.as_nanos().max(1), spare.shard))
-        });
-        load.spare.truncate(SPARE_SHARDS);
+        load.spare.sort_by_key(|&(_, pace)| pace);
+        load.spare.drain(..load.spare.len().saturating_sub(SPARE_SHARDS));
         load
     }
 }

@@ -16,6 +16,8 @@ use bytes::Bytes;
 use seamline_model::{Program, Round};
 
 use super::cargo::Cargo;
+use super::helper::{Loan, Repayment};
+use super::run::TaskLimits;
 use super::seams::Seams;
 use super::shard::{self, Books, Happened, Index, Layout};
 use super::task::{Outcome, Work};
@@ -27,13 +29,19 @@ use crate::plan::{Plan, ShardId};
 use crate::world::World;
 use crate::{Address, Bug};
 
+const LOAN_BYTES_MAX: u64 = 2 << 20;
+
 enum Stage {
     /// Getting the log from the holders. These have given all that they have.
     Loading(Retry, BTreeSet<Address>),
     Restoring,
     Resting,
-    /// The tiles still to be asked.
-    Advancing(VecDeque<Index>),
+    Advancing {
+        /// The tiles still to be asked.
+        queue: VecDeque<Index>,
+        /// Those being asked: here, or elsewhere and then with the time at which to give up waiting.
+        out: BTreeMap<Index, Option<Duration>>,
+    },
     Listening,
     Sealing,
 }
@@ -57,8 +65,7 @@ pub struct Runner {
     /// The round being worked on.
     pub next: Round,
     pub tasks: u32,
-    /// The tiles that are out in tasks.
-    lent: u32,
+
     layout: Option<Arc<Layout>>,
     pub cargo: Cargo,
     books: Books,
@@ -69,8 +76,6 @@ pub struct Runner {
     kept: BTreeMap<Round, Sealed>,
     /// The time spent on this round and the two before.
     spent: [Duration; 3],
-    /// The time spent since the last snapshot, which another node would have to spend again.
-    pub replay: Duration,
 }
 
 impl Runner {
@@ -83,7 +88,7 @@ impl Runner {
             stage: Stage::Loading(Retry::default(), BTreeSet::new()),
             next: 0,
             tasks: 0,
-            lent: 0,
+
             layout: None,
             cargo: Cargo::default(),
             books: Books::default(),
@@ -92,7 +97,6 @@ impl Runner {
             seams: Seams::default(),
             kept: BTreeMap::new(),
             spent: Default::default(),
-            replay: Duration::ZERO,
         };
         runner.load(cx, world, false);
         runner
@@ -184,8 +188,11 @@ impl Runner {
 
     /// Repeats what is overdue, and says whether the runner is still of use: the log may have overtaken it.
     pub fn tick(&mut self, cx: &mut Context, world: &World) -> bool {
-        match self.stage {
+        match &mut self.stage {
             Stage::Loading(..) => self.load(cx, world, false),
+            Stage::Advancing { queue, out } => {
+                out.retain(|&index, due| due.is_none_or(|due| due > cx.now) || (queue.push_front(index), false).1);
+            }
             Stage::Listening => self.seams.ask(cx, world, self.id, self.next, false),
             _ => {}
         }
@@ -197,7 +204,7 @@ impl Runner {
         match &self.stage {
             Stage::Restoring if self.tasks == 0 => Some(Wish::Restore),
             Stage::Resting => Some(Wish::Begin),
-            Stage::Advancing(queue) if !queue.is_empty() => Some(Wish::Continue),
+            Stage::Advancing { queue, .. } if !queue.is_empty() => Some(Wish::Continue),
             Stage::Listening if self.seams.has_heard(self.next) => Some(Wish::Seal),
             _ => None,
         }
@@ -213,7 +220,7 @@ impl Runner {
         match &self.stage {
             _ if self.next > round => (0, all),
             Stage::Resting if self.next == round => (self.books.restless.len() as u32, all),
-            Stage::Advancing(queue) if self.next == round => (queue.len() as u32 + self.lent, all),
+            Stage::Advancing { queue, out } if self.next == round => ((queue.len() + out.len()) as u32, all),
             Stage::Listening | Stage::Sealing if self.next == round => (0, all),
             _ => (all, all),
         }
@@ -228,7 +235,8 @@ impl Runner {
     pub fn begin(&mut self, cx: &mut Context, world: &World, directive: Bytes) {
         let all = self.plan.tiles(self.id.shard).len() as u32;
         let restless = std::mem::take(&mut self.books.restless);
-        self.stage = Stage::Advancing(if directive == self.directive { restless.into() } else { (0..all).collect() });
+        let queue = if directive == self.directive { restless.into() } else { (0..all).collect() };
+        self.stage = Stage::Advancing { queue, out: BTreeMap::new() };
         self.directive = directive;
         self.tell_if_advanced(cx, world);
     }
@@ -251,24 +259,63 @@ impl Runner {
         Happened { round: self.next, directive: self.directive.clone(), awake, heard }
     }
 
-    /// The work for its wish: a `share`th of the tiles still to be asked, if that is what it is.
-    pub fn work(&mut self, cx: &mut Context, share: usize, awake_max: usize) -> Work {
+    /// The work for its wish. Advancing takes a `share`th of the tiles still to be asked, within the `limits`.
+    pub fn work(&mut self, cx: &mut Context, share: usize, limits: TaskLimits) -> Work {
         self.tasks += 1;
         self.cargo.discard_file(cx);
         let Some(layout) = self.layout.clone() else {
             let (log, stale) = (self.kept.values().cloned().collect(), cx.has_bug(Bug::StaleMultiplier));
             return Work::Restore { plan: self.plan, shard: self.id.shard, log, stale };
         };
-        let Stage::Advancing(queue) = &mut self.stage else {
-            self.stage = Stage::Sealing;
-            let (tiles, books) = (std::mem::take(&mut self.cargo.tiles), std::mem::take(&mut self.books));
-            return Work::Seal { layout, tiles, books, happened: self.happened() };
-        };
-        let indices = queue.drain(..queue.len().div_ceil(share));
-        let tiles: Vec<_> = indices.map(|at| (at, std::mem::take(&mut self.cargo.tiles[at as usize]))).collect();
-        self.lent += tiles.len() as u32;
-        let first = self.plan.tiles(self.id.shard).start;
-        Work::Advance { first, round: self.next, directive: self.directive.clone(), tiles, awake_max }
+        if let Some(loan) = self.lend(cx, share, limits.asked, None) {
+            return Work::Advance { first: self.plan.tiles(self.id.shard).start, loan, awake_max: limits.awake };
+        }
+        self.stage = Stage::Sealing;
+        let (tiles, books) = (std::mem::take(&mut self.cargo.tiles), std::mem::take(&mut self.books));
+        Work::Seal { layout, tiles, books, happened: self.happened() }
+    }
+
+    /// Copies of some tiles that are still to be asked: for a task here, or for a helper until they are `due`.
+    pub fn lend(&mut self, cx: &mut Context, share: usize, most: usize, due: Option<Duration>) -> Option<Loan> {
+        let Stage::Advancing { queue, out } = &mut self.stage else { return None };
+        let (mut tiles, mut bytes, most) = (Vec::new(), 0, most.min(queue.len().div_ceil(share)));
+        while self.cargo.is_here()
+            && tiles.len() < most
+            && (due.is_none() || bytes < LOAN_BYTES_MAX)
+            && let Some(index) = queue.pop_front()
+        {
+            self.cargo.discard_file(cx);
+            let tile = self.cargo.tiles[index as usize].clone();
+            bytes += tile.bytes();
+            out.insert(index, due);
+            tiles.push((index, tile));
+        }
+        (!tiles.is_empty()).then(|| Loan { of: self.id, round: self.next, directive: self.directive.clone(), tiles })
+    }
+
+    /// Takes the results of tiles that have none yet, whoever computed them. `time` is what each would take here.
+    pub fn repay(&mut self, cx: &mut Context, world: &World, paid: Repayment, time: Duration) {
+        let Stage::Advancing { queue, out } = &mut self.stage else { return };
+        if paid.round != self.next || !self.cargo.is_here() {
+            return;
+        }
+        self.cargo.discard_file(cx);
+        for (index, step) in paid.steps {
+            let mut unqueue = || queue.remove(queue.iter().position(|&queued| queued == index)?);
+            if out.remove(&index).is_some() || unqueue().is_some() {
+                self.spent[0] += time;
+                if let Some(step) = step {
+                    self.cargo.tiles[index as usize].take(step);
+                    self.awake.push(index);
+                }
+            }
+        }
+        self.tell_if_advanced(cx, world);
+    }
+
+    /// Whether results may come at any moment, so that the tiles had better stay in memory.
+    pub fn is_busy(&self) -> bool {
+        self.tasks > 0 || matches!(&self.stage, Stage::Advancing { out, .. } if !out.is_empty())
     }
 
     pub fn finish(&mut self, cx: &mut Context, world: &World, outcome: Outcome, took: Duration) {
@@ -280,22 +327,19 @@ impl Runner {
                     self.seams.tell(cx, self.id, &self.plan, round, borders);
                 }
                 (self.layout, self.cargo.tiles, self.books) = (Some(layout), restored.tiles, restored.books);
-                (self.stage, self.replay, self.born) = (Stage::Resting, took, cx.now);
+                (self.stage, self.born) = (Stage::Resting, cx.now);
                 self.reconcile(cx, world);
             }
-            Outcome::Advanced(tiles, awake) => {
-                let Stage::Advancing(queue) = &mut self.stage else { return };
-                self.lent -= tiles.len() as u32;
-                self.spent[0] += took;
-                for (at, (index, tile)) in tiles.into_iter().enumerate().rev() {
-                    self.cargo.tiles[index as usize] = tile;
-                    match awake.get(at) {
-                        Some(true) => self.awake.push(index),
-                        Some(false) => {}
-                        None => queue.push_front(index),
-                    }
+            Outcome::Advanced(paid, unasked) => {
+                if let (Stage::Advancing { queue, out }, true) = (&mut self.stage, paid.round == self.next) {
+                    unasked
+                        .into_iter()
+                        .rev()
+                        .filter(|index| out.remove(index).is_some())
+                        .for_each(|index| queue.push_front(index));
                 }
-                self.tell_if_advanced(cx, world);
+                let each = took / paid.steps.len().max(1) as u32;
+                self.repay(cx, world, paid, each);
             }
             Outcome::Sealed(tiles, books, entry) => {
                 (self.cargo.tiles, self.books) = (tiles, books);
@@ -306,8 +350,8 @@ impl Runner {
     }
 
     fn tell_if_advanced(&mut self, cx: &mut Context, world: &World) {
-        let (Stage::Advancing(queue), Some(layout)) = (&self.stage, &self.layout) else { return };
-        if !queue.is_empty() || self.tasks > 0 {
+        let (Stage::Advancing { queue, out }, Some(layout)) = (&self.stage, &self.layout) else { return };
+        if !queue.is_empty() || !out.is_empty() {
             return;
         }
         self.awake.sort_unstable();
@@ -324,8 +368,7 @@ impl Runner {
         for holder in world.view.holders(self.id, cx.address()) {
             cx.send(holder, Message::Entry { of: self.id, entry: entry.clone() });
         }
-        let plain = entry.head.kind == entry::Kind::Plain;
-        self.replay = if plain { self.replay + self.spent[0] } else { Duration::ZERO };
+
         self.spent = [Duration::ZERO, self.spent[0].max(Duration::from_nanos(1)), self.spent[1]];
         // A node that is alone hands the entry to itself, which cannot fail short of the disk's failing.
         if !self.plan.alone {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use seamline_model::{InputError, Program, Record, Round, TileId, Turn};
+use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Body, Border, Head, Kind, Mark, Sealed, Written, chain_digest};
@@ -23,7 +23,7 @@ pub struct Layout {
     neighbours: Vec<Vec<TileId>>,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tile {
     record: Record,
     state: Bytes,
@@ -113,20 +113,29 @@ impl Tile {
         (borders.chain(rest).sum::<usize>() + size_of::<Tile>()) as u64
     }
 
-    /// Runs a round, and says whether the tile was awake.
-    pub fn advance(
-        &mut self,
+    /// What a round of the tile gives, unless it sleeps.
+    pub fn step(
+        &self,
         program: &dyn Program,
         tile: TileId,
         round: Round,
         directive: &[u8],
-    ) -> Result<bool, InputError> {
+    ) -> Result<Option<Step>, InputError> {
         let inbox = if round == 0 { &[][..] } else { &self.inbox };
-        let turn = Turn { tile, round, directive, record: &self.record, state: &self.state, inbox, tally: &self.tally };
-        let Some(step) = program.advance(turn)? else { return Ok(false) };
+        program.advance(Turn {
+            tile,
+            round,
+            directive,
+            record: &self.record,
+            state: &self.state,
+            inbox,
+            tally: &self.tally,
+        })
+    }
+
+    pub fn take(&mut self, step: Step) {
         self.replace(step.record);
         self.state = step.state;
-        Ok(true)
     }
 
     fn replace(&mut self, record: Record) {
@@ -286,7 +295,8 @@ fn replay(
     if round > 0 {
         tile.retally(program, step.tile);
     }
-    if tile.advance(program, step.tile, round, directive)? && tile.record == step.record {
+    if let Some(again) = tile.step(program, step.tile, round, directive)?.filter(|again| again.record == step.record) {
+        tile.take(again);
         return Ok(());
     }
     let tile = step.tile.0;

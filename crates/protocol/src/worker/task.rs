@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use seamline_model::{InputError, Program, Round, TileId};
+use seamline_model::{InputError, Program, TileId};
 
+use super::helper::{Loan, Repayment};
 use super::shard::{self, Books, Happened, Index, Layout, Restored, Tile};
 use crate::entry::Sealed;
 use crate::plan::{Plan, Shard};
@@ -33,9 +33,7 @@ pub(super) enum Work {
     /// more urgent work never waits long.
     Advance {
         first: u32,
-        round: Round,
-        directive: Bytes,
-        tiles: Vec<(Index, Tile)>,
+        loan: Loan,
         awake_max: usize,
     },
     Seal {
@@ -48,8 +46,8 @@ pub(super) enum Work {
 
 pub(super) enum Outcome {
     Restored(Arc<Layout>, Restored),
-    /// The tiles, and for as many of them as were asked whether they were awake.
-    Advanced(Vec<(Index, Tile)>, Vec<bool>),
+    /// What the tiles that were asked gave, and the others.
+    Advanced(Repayment, Vec<Index>),
     Sealed(Vec<Tile>, Books, Sealed),
 }
 
@@ -57,7 +55,7 @@ impl Task {
     /// About how many tiles it will work on, from which a simulator can make up a duration.
     pub fn tiles(&self) -> usize {
         match &self.work {
-            Work::Advance { tiles, awake_max, .. } => tiles.len().min(*awake_max),
+            Work::Advance { loan, awake_max, .. } => loan.tiles.len().min(*awake_max),
             Work::Restore { .. } | Work::Seal { .. } => 0,
         }
     }
@@ -76,17 +74,16 @@ impl Work {
                 let restored = shard::restore(program, &layout, &log, stale)?;
                 Ok(Outcome::Restored(layout, restored))
             }
-            Work::Advance { first, round, directive, mut tiles, mut awake_max } => {
-                let mut awake = Vec::new();
-                for (index, tile) in &mut tiles {
-                    let was_awake = tile.advance(program, TileId(first + *index), round, &directive)?;
-                    awake.push(was_awake);
-                    awake_max -= usize::from(was_awake);
-                    if awake_max == 0 {
-                        break;
-                    }
+            Work::Advance { first, loan: Loan { of, round, directive, tiles }, mut awake_max } => {
+                let (mut steps, mut rest) = (Vec::new(), tiles.into_iter());
+                while awake_max > 0
+                    && let Some((index, tile)) = rest.next()
+                {
+                    let step = tile.step(program, TileId(first + index), round, &directive)?;
+                    awake_max -= usize::from(step.is_some());
+                    steps.push((index, step));
                 }
-                Ok(Outcome::Advanced(tiles, awake))
+                Ok(Outcome::Advanced(Repayment { of, round, steps }, rest.map(|(index, _)| index).collect()))
             }
             Work::Seal { layout, mut tiles, mut books, happened } => {
                 let entry = shard::seal(program, &layout, &mut tiles, &mut books, happened);

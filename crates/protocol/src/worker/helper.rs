@@ -1,0 +1,96 @@
+//! Working for another node. One that has done its share of the frontier round borrows tiles, a tenth of a second's
+//! worth at a time, from one that has not.
+//!
+//! A loan is a copy of a pure function's arguments, so nothing changes hands and nothing can be lost. The lender takes
+//! whichever result comes first, and queues the tiles again if none comes soon: that is all there is to backups.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::{Round, Step};
+use serde::{Deserialize, Serialize};
+
+use super::shard::{Index, Tile};
+use crate::Address;
+use crate::context::Context;
+use crate::ledger::Header;
+use crate::message::Message;
+use crate::plan::{RunId, ShardId};
+
+/// Some tiles of one shard, with all that their round depends on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Loan {
+    pub of: ShardId,
+    pub round: Round,
+    pub(super) directive: Bytes,
+    pub(super) tiles: Vec<(Index, Tile)>,
+}
+
+/// What borrowed tiles gave; `None` for those that slept.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Repayment {
+    pub of: ShardId,
+    pub round: Round,
+    pub(super) steps: Vec<(Index, Option<Step>)>,
+}
+
+impl Loan {
+    pub fn first_tile(&self) -> u32 {
+        self.tiles.first().map_or(0, |(index, _)| *index)
+    }
+}
+
+impl Repayment {
+    pub fn first_tile(&self) -> u32 {
+        self.steps.first().map_or(0, |(index, _)| *index)
+    }
+}
+
+/// The node that we are helping.
+pub struct Lender {
+    pub run: RunId,
+    pub header: Arc<Header>,
+    pub address: Address,
+    /// When we asked for the loan that has not come yet.
+    asked: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct Helper {
+    pub lender: Option<Lender>,
+    /// Loans that wait for a thread. The next is asked for as soon as the last has one.
+    pub loans: VecDeque<(Address, Arc<Header>, Loan)>,
+}
+
+impl Helper {
+    pub fn serve(&mut self, run: RunId, header: Arc<Header>, address: Address) {
+        self.lender.get_or_insert(Lender { run, header, address, asked: None });
+    }
+
+    pub fn ask(&mut self, cx: &mut Context) {
+        if let Some(lender) = self.lender.as_mut().filter(|lender| lender.asked.is_none() && self.loans.is_empty()) {
+            lender.asked = Some(cx.now);
+            cx.send(&lender.address, Message::WantLoan(lender.run));
+        }
+    }
+
+    /// Takes the lender's answer, and says whether that was the end of its work.
+    pub fn take(&mut self, from: Address, loan: Option<Loan>) -> bool {
+        let Some(lender) = self.lender.as_mut().filter(|lender| lender.address == from && lender.asked.is_some())
+        else {
+            return false;
+        };
+        lender.asked = None;
+        match loan.filter(|loan| loan.of.run == lender.run && loan.of.shard < lender.header.plan.shards) {
+            Some(loan) => self.loans.push_back((from, lender.header.clone(), loan)),
+            None => self.lender = None,
+        }
+        self.lender.is_none()
+    }
+
+    pub fn tick(&mut self, cx: &Context) {
+        self.lender.take_if(|lender| lender.asked.is_some_and(|asked| cx.since(asked) > cx.config.heartbeat));
+    }
+}

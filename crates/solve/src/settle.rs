@@ -3,7 +3,8 @@
 //! After a few sweeps most blocks have no slack at all. From then on only those that have, and the ring around them,
 //! are swept and labeled. A block whose rest lane wins gets a wider palette, and what sweeps leave is tried with cuts.
 
-use seamline_model::{InputError, Label, Round};
+use seamline_model::{InputError, Label, Rect, Round};
+use twox_hash::XxHash3_64;
 
 use crate::knob;
 use crate::sheet::{Loader, Sheet, Slack, Split};
@@ -19,10 +20,6 @@ const BUDGET: u64 = 12;
 /// The sweeps before each look at the labeling. A look costs about two.
 const SWEEPS: [usize; 12] = [3, 2, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5];
 
-/// Even shares carry belief along a diagonal and back, and sideways only by diffusion. That does for noise, but in a
-/// blank area it must travel far in any direction, so there forward passes take turns along rows and columns.
-const BLANK_SPLITS: [Split; 3] = [Split::Across, Split::Down, Split::Even];
-
 /// Cuts over a large area that did not pay are tried again once in this many rounds.
 const ROUNDS_BETWEEN_CUTS: Round = 8;
 
@@ -31,6 +28,8 @@ const ROUNDS_BETWEEN_CUTS: Round = 8;
 pub(crate) struct Orders {
     pub round: Round,
     pub tolerance: f64,
+    /// Whether the tile's gap was over the tolerance.
+    pub is_over: bool,
     /// Above 0, blank blocks are swept for the sake of other tiles, whatever their own slack.
     pub unrest: u8,
     /// Cuts are worth trying if the sweeps leave more slack than this.
@@ -56,7 +55,7 @@ pub(crate) fn settle<W: Word>(
     let (pixels, blocks) = (sheet.rect.area(), sheet.blocks.len());
     let budget = if labels.is_none() { FIRST_BUDGET } else { BUDGET } * pixels as u64;
     let carries = orders.unrest > 0 && sheet.blocks.iter().any(|block| block.is_blank);
-    let mut splits = BLANK_SPLITS.into_iter().cycle().skip(orders.round as usize % BLANK_SPLITS.len());
+    let mut splits = blank_splits(sheet.rect, orders.round);
     let (mut labels, mut slack) = (labels.unwrap_or_default(), Slack::new(blocks));
     let (mut pixel_sweeps, mut cuts_paid) = (0, false);
     let target = |slack: &Slack| share(OWN_PART * orders.tolerance, slack.energy());
@@ -105,6 +104,16 @@ pub(crate) fn settle<W: Word>(
     }
     let cut_above = if cuts_paid { 0 } else { slack.total() + slack.total() / 4 };
     Ok(Solved { is_settled: is_settled(sheet, &slack), labels, slack, pixel_sweeps, cut_above })
+}
+
+/// Even shares carry belief along a diagonal and back, and sideways only by diffusion. That does for noise, but in a
+/// blank area it must travel far in any direction, so there one sweep in eight goes along rows and one along columns.
+/// A hash picks them: any short cycle leaves belief circling in an orbit that never meets the seam that needs it.
+fn blank_splits(rect: Rect, round: Round) -> impl Iterator<Item = Split> {
+    (0..).map(move |sweep| {
+        let key = [rect.top, rect.left, round.into(), sweep].map(u64::to_le_bytes);
+        [Split::Across, Split::Down, Split::Even][(XxHash3_64::oneshot(key.as_flattened()) % 8).min(2) as usize]
+    })
 }
 
 /// Slack of less than one of the model's units leaves no room for a better labeling.

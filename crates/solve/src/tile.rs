@@ -25,6 +25,12 @@ const KEPT_BYTES_MIN: u64 = 14;
 /// In a model that keeps the least, a Potts offer sets at most this many labels apart.
 const DISTINCT_MAX: usize = 24;
 
+/// A tile closes its own gap first, which would leave the errors lined up along its seams. So one that has had to wake
+/// for being over the tolerance goes on, until this round at most, while its seams have more of the gap than a band of
+/// this many pixels is allowed.
+const MENDING_ROUNDS: Round = 12;
+const SEAM_BAND: f64 = 4.0;
+
 /// From this round on, a tile that is still over the tolerance wakes its neighbours.
 const LATE_ROUND: Round = 4;
 
@@ -43,6 +49,8 @@ struct Note {
     /// Whether the tile has a labeling yet.
     is_labeled: bool,
     cut_above: i64,
+    /// See [`SEAM_BAND`].
+    mends_seams: bool,
     unrest: u8,
     input_digest: u64,
     ceiling: i64,
@@ -115,6 +123,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let note = Note {
             is_labeled: true,
             unrest: orders.unrest,
+            mends_seams: turn.round < MENDING_ROUNDS && (before.mends_seams || orders.is_over),
             cut_above: solved.cut_above,
             input_digest,
             ceiling: sheet.ceiling,
@@ -138,7 +147,7 @@ impl<W: Word> Solver for TileSolver<W> {
             return Tally::default();
         }
         let (mut energy, mut bound, mut doubt) = (note.energy, note.bound, note.doubt);
-        let mut unrest = 0;
+        let (mut unrest, mut seam_slack) = (0, 0);
         // Doubled, since each seam counts half.
         let (mut slack, mut local_energy) = (2 * (note.energy - note.bound), 2 * note.energy);
         for (side, seam) in self.seams(tile, record, inbox) {
@@ -148,6 +157,7 @@ impl<W: Word> Solver for TileSolver<W> {
             }
             slack += sums.slack - 2 * sums.offered;
             local_energy += sums.energy;
+            seam_slack += sums.slack;
             doubt += sums.doubt;
             unrest = unrest.max(seam.unrest());
         }
@@ -155,6 +165,10 @@ impl<W: Word> Solver for TileSolver<W> {
         let few_edges = 4 * self.units.penalty.cap(self.units.strength(self.grid.strength_max())).wide();
         if worst.slack > share(BAD_PATCH * self.config.tolerance, worst.bound).saturating_add(few_edges) {
             doubt = worst.slack;
+        }
+        let seam_tolerance = self.config.tolerance * SEAM_BAND / self.tiling.edge() as f64;
+        if note.mends_seams && seam_slack / 2 > share(seam_tolerance, worst.bound) {
+            doubt = doubt.max(seam_slack);
         }
         Tally {
             ceiling: note.ceiling.into(),
@@ -186,7 +200,7 @@ impl<W: Word> TileSolver<W> {
         let is_troubled = tally.doubt > 0 || (is_over && turn.round >= LATE_ROUND);
         let unrest = if is_troubled { UNREST_MAX } else { tally.unrest.saturating_sub(1) };
         let is_awake = !before.is_labeled || is_over || unrest.max(tally.unrest).max(before.unrest) > 0;
-        is_awake.then_some(Orders { round: turn.round, tolerance, unrest, cut_above: before.cut_above })
+        is_awake.then_some(Orders { is_over, round: turn.round, tolerance, unrest, cut_above: before.cut_above })
     }
 
     fn kept_bytes_max(&self, pixels: usize) -> usize {

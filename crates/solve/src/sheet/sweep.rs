@@ -14,11 +14,10 @@ use crate::penalty::{Penalty, VECTORS_MAX, Way};
 use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, vectorised};
 
 impl<W: Word> Sheet<'_, W> {
-    /// One pass forward and one back. In blank blocks the forward pass shares out beliefs as `blanks` says.
+    /// One pass forward and one back. Blank blocks share out their beliefs as `blanks` says.
     pub fn sweep(&mut self, blanks: Split) {
         self.blocks.iter_mut().filter(|block| block.is_blank).for_each(|block| block.split = blanks);
         self.pass_forward();
-        self.blocks.iter_mut().for_each(|block| block.split = Split::Even);
         self.pass_backward();
     }
 

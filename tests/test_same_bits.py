@@ -1,6 +1,9 @@
 """Reports, labels and digest depend on the model and the config, and on nothing else."""
 import functools
 import re
+import signal
+import subprocess
+import time
 from pathlib import Path
 
 import numpy as np
@@ -50,6 +53,23 @@ def test_instruction_sets(folder, isa):
     if not NEEDS[isa] <= cpu_flags():
         pytest.skip(f"this processor has no {isa}")
     assert jobs.label(folder, *CONFIG, env={"SEAMLINE_ISA": isa}).answer == jobs.label(folder, *CONFIG).answer
+
+
+def test_a_process_that_is_suspended_again_and_again(tmp_path):
+    """As by Ctrl-Z, a closed lid or a starved machine. Every timeout inside it fires, and nothing is wrong."""
+    model, config = scenes.make("ties-t64", 1).write(tmp_path), ("--tile", 64, "--max-rounds", 40)
+    command = [str(word) for word in (jobs.binary(), "label", model, *config, "--threads", 1, "--json", "-o", tmp_path / "x.npy")]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        for pause in [2.5, 6] + [0.6] * 60:
+            time.sleep(0.03)
+            if process.poll() is not None:
+                break
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(pause)
+            process.send_signal(signal.SIGCONT)
+        stdout, stderr = process.communicate()
+    finished = subprocess.CompletedProcess(command, process.returncode, stdout, stderr)
+    assert jobs.Job.read(finished, tmp_path / "x.npy").answer == jobs.label(model, *config).answer
 
 
 def test_the_instruction_set_is_really_chosen_by_the_variable(tmp_path):

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex};
+use std::time::Duration;
 
 /// How a pool's threads compete for a core with the rest of the machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +18,9 @@ pub(crate) enum Priority {
 
 /// At this niceness Linux gives a thread a ninth of an ordinary thread's share, and lets that one wake up at once.
 const BACKGROUND_NICENESS: i32 = 10;
+
+/// A thread that has had no work for this long ends, which also lets the allocator give its memory back.
+const IDLE_MAX: Duration = Duration::from_secs(10);
 
 type Work = Box<dyn FnOnce() + Send>;
 
@@ -88,9 +92,12 @@ impl Shared {
     fn next(&self) -> Option<Work> {
         let mut state = self.state.lock().unwrap();
         state.idle += 1;
-        state = self.wake.wait_while(state, |state| state.queue.is_empty() && !state.closed).unwrap();
+        state =
+            self.wake.wait_timeout_while(state, IDLE_MAX, |state| state.queue.is_empty() && !state.closed).unwrap().0;
+        let work = state.queue.pop_front();
         state.idle -= 1;
-        state.queue.pop_front()
+        state.threads -= usize::from(work.is_none());
+        work
     }
 }
 

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use seamline_io::Size;
 use seamline_protocol::{Address, Config, Lane, MemoryStore, Mode, Profile, StoreOp, StoreReply};
 
 use crate::api::{Error, JobRequest};
@@ -22,6 +23,9 @@ pub struct Alone {
     pub threads: usize,
     /// The memory that the process may use. What does not fit goes to disk.
     pub memory_bytes: u64,
+    /// The disk space to count on, if not what is free. Real data needs a small part of what the worst would, so this
+    /// lets a job try that would be refused. If the disk does fill, the job fails.
+    pub disk_bytes: Option<u64>,
     /// A folder in which to save every round, so that the job can be resumed. Without one, the disk that the job uses
     /// is in the system's temporary folder and goes with the process.
     pub state: Option<PathBuf>,
@@ -29,6 +33,10 @@ pub struct Alone {
 
 impl Alone {
     pub(super) fn start(&self) -> Result<Driver, Error> {
+        self.start_with(|config| config)
+    }
+
+    fn start_with(&self, adjust: fn(Config) -> Config) -> Result<Driver, Error> {
         machine::allow_many_files();
         let (disk, mode) = match &self.state {
             Some(folder) => (Disk::durable(folder).map_err(|error| self.unusable(&error))?, Mode::Alone),
@@ -41,9 +49,9 @@ impl Alone {
             contact: String::new(),
             threads: self.threads.clamp(1, 4096) as u32,
             memory: self.memory_bytes.saturating_sub(OWN_MEMORY_BYTES),
-            disk: disk.capacity_bytes().map_err(|error| self.unusable(&error))?,
+            disk: self.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(|error| self.unusable(&error))?,
         };
-        Driver::start(Config::new(profile, mode, machine::random()), disk, MemoryStore::default(), spec::open)
+        Driver::start(adjust(Config::new(profile, mode, machine::random())), disk, MemoryStore::default(), spec::open)
             .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))
     }
 
@@ -66,6 +74,21 @@ impl Alone {
             }
             Err(error) => Err(self.unusable(&error)),
         }
+    }
+
+    /// Says what the user can do about a refusal.
+    pub(super) fn advise(&self, mut refusal: String) -> String {
+        if refusal.contains("of memory") {
+            let (allowed, tip) =
+                (Size(self.memory_bytes).exactly(), "allow more with --memory, or use a smaller --tile");
+            refusal += &format!(". Of the {allowed} allowed, the process itself takes the rest; {tip}");
+        }
+        if refusal.contains("of disk") {
+            let folder = self.state.clone().unwrap_or_else(std::env::temp_dir);
+            let tip = "ordinary data needs a small part of it: to try anyway, promise the amount with --disk";
+            refusal += &format!(". That disk space, under {}, is for the worst data, and {tip}", folder.display());
+        }
+        refusal
     }
 
     fn unusable(&self, error: &io::Error) -> Error {
@@ -92,5 +115,43 @@ impl Surroundings for MemoryStore {
 
     fn store(&mut self, op: StoreOp, done: Box<dyn FnOnce(Result<StoreReply, String>) + Send>) {
         done(Ok(self.apply(op)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use seamline_model::Lockstep;
+    use seamline_solve::{LabelConfig, Labeling};
+
+    use super::*;
+    use crate::api::Input;
+    use crate::client::{Client, Place};
+    use crate::service::Service;
+
+    /// With so short a heartbeat every retry is always due, as it is now and then on a machine that is overloaded.
+    #[test]
+    fn a_process_whose_timers_always_fire_gives_the_plain_twins_reports() {
+        let (model, config) = (
+            "mosaic:96x96,seed=1,noise=40",
+            LabelConfig { tile: 16, tolerance: 0.0, max_rounds: 12, ..Default::default() },
+        );
+        let labeling = Labeling::new(seamline_io::open(model).unwrap(), config).unwrap();
+        let twin = Lockstep::run(&labeling).unwrap();
+        let expected: Vec<_> = twin.verdicts().iter().filter_map(|verdict| verdict.report.clone()).collect();
+
+        let alone = Alone { threads: 2, memory_bytes: 1 << 30, disk_bytes: None, state: None };
+        let driver = alone.start_with(|config| Config { heartbeat: Duration::from_micros(200), ..config }).unwrap();
+        let place = Place::Alone(alone, Service::new(driver.clone()), driver);
+        let client = Client::new(&mut tokio::runtime::Builder::new_current_thread(), place).unwrap();
+        let (job, mut found) =
+            (client.submit(&JobRequest::new(Input::Named(model.into()), config)).unwrap(), Vec::new());
+        let note = |event: &serde_json::Value| {
+            found.extend((event["event"] == "round").then(|| event.to_string()));
+            Ok::<_, Error>(())
+        };
+        client.follow(job, 1, note).unwrap();
+        assert_eq!(found, expected);
     }
 }

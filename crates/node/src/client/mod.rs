@@ -67,7 +67,10 @@ impl Client {
             Place::Alone(settings, service, _) => {
                 let mut request = request.clone();
                 settings.claim(&mut request)?;
-                self.runtime.block_on(service.submit(request))
+                self.runtime.block_on(service.submit(request)).map_err(|error| match error {
+                    Error::Refused(refusal) => Error::Refused(settings.advise(refusal)),
+                    error => error,
+                })
             }
             Place::Cluster(remote) => self.runtime.block_on(remote.post("jobs", request)),
         }?;
@@ -77,7 +80,10 @@ impl Client {
     /// Says what a job would need, and starts nothing.
     pub fn estimate(&self, request: &JobRequest) -> Result<EstimateView, Error> {
         match &self.place {
-            Place::Alone(_, service, _) => self.runtime.block_on(service.estimate(request.clone())),
+            Place::Alone(settings, service, _) => {
+                let estimate = self.runtime.block_on(service.estimate(request.clone()))?;
+                Ok(EstimateView { refusal: estimate.refusal.map(|refusal| settings.advise(refusal)), ..estimate })
+            }
             Place::Cluster(remote) => self.runtime.block_on(remote.post("estimate", request)),
         }
     }

@@ -91,6 +91,10 @@ struct Resources {
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
 
+    /// The disk space to count on. The job fails if it needs more than is really free [default: what is free]
+    #[arg(long, value_name = "SIZE", conflicts_with = "cluster")]
+    disk: Option<Size>,
+
     /// Save every round in this folder, so that the same command resumes the job if it is interrupted
     #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
     state: Option<PathBuf>,
@@ -180,7 +184,12 @@ fn start_client(arguments: &Arguments) -> Result<(Client, Reporter), Failure> {
     let (resources, reporter) = (&arguments.resources, Reporter::new(arguments.json));
     let Some(cluster) = &arguments.on.cluster else {
         let state = resources.state.clone().filter(|_| !arguments.dry_run);
-        let alone = Alone { threads: threads_or_all(resources.threads), memory_bytes: resources.memory().0, state };
+        let alone = Alone {
+            threads: threads_or_all(resources.threads),
+            memory_bytes: resources.memory().0,
+            disk_bytes: resources.disk.map(|size| size.0),
+            state,
+        };
         return Ok((Client::alone(alone)?, reporter));
     };
     let client = Client::connect(cluster)?;

@@ -128,7 +128,7 @@ impl Holder {
     }
 
     /// The first round that is neither on disk nor on its way there.
-    fn wanted(&self, storage: &Storage, of: ShardId) -> Round {
+    pub fn wanted(&self, storage: &Storage, of: ShardId) -> Round {
         let next = self.copies.get(&of).map_or(0, |copy| copy.next);
         (next..).find(|&round| !storage.is_known(&Key::Entry { of, round, folded: 0 })).unwrap_or(next)
     }

@@ -178,6 +178,9 @@ impl Node {
                 }
             }
             (Message::Entry { of, entry }, _) => holder.take(cx, storage, &from, of, vec![entry], false),
+            // The entry was ahead of this request in our own queue. A runner that is alone keeps no copy to give again.
+            (Message::WantLog { of, from: round, asker: Role::Holder }, _)
+                if from == *cx.address() && round < holder.wanted(storage, of) => {}
             (Message::WantLog { of, from: round, asker }, _) => {
                 let is_given = holder.has(of, round) || asker == Role::Runner;
                 if is_given && (from != *cx.address() || asker == Role::Runner) {

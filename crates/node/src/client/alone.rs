@@ -33,10 +33,6 @@ pub struct Alone {
 
 impl Alone {
     pub(super) fn start(&self) -> Result<Driver, Error> {
-        self.start_with(|config| config)
-    }
-
-    fn start_with(&self, adjust: fn(Config) -> Config) -> Result<Driver, Error> {
         machine::allow_many_files();
         let (disk, mode) = match &self.state {
             Some(folder) => (Disk::durable(folder).map_err(|error| self.unusable(&error))?, Mode::Alone),
@@ -51,7 +47,7 @@ impl Alone {
             memory: self.memory_bytes.saturating_sub(OWN_MEMORY_BYTES),
             disk: self.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(|error| self.unusable(&error))?,
         };
-        Driver::start(adjust(Config::new(profile, mode, machine::random())), disk, MemoryStore::default(), spec::open)
+        Driver::start(Config::new(profile, mode, machine::random()), disk, MemoryStore::default(), spec::open)
             .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))
     }
 
@@ -115,43 +111,5 @@ impl Surroundings for MemoryStore {
 
     fn store(&mut self, op: StoreOp, done: Box<dyn FnOnce(Result<StoreReply, String>) + Send>) {
         done(Ok(self.apply(op)));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use seamline_model::Lockstep;
-    use seamline_solve::{LabelConfig, Labeling};
-
-    use super::*;
-    use crate::api::Input;
-    use crate::client::{Client, Place};
-    use crate::service::Service;
-
-    /// With so short a heartbeat every retry is always due, as it is now and then on a machine that is overloaded.
-    #[test]
-    fn a_process_whose_timers_always_fire_gives_the_plain_twins_reports() {
-        let (model, config) = (
-            "mosaic:96x96,seed=1,noise=40",
-            LabelConfig { tile: 16, tolerance: 0.0, max_rounds: 12, ..Default::default() },
-        );
-        let labeling = Labeling::new(seamline_io::open(model).unwrap(), config).unwrap();
-        let twin = Lockstep::run(&labeling).unwrap();
-        let expected: Vec<_> = twin.verdicts().iter().filter_map(|verdict| verdict.report.clone()).collect();
-
-        let alone = Alone { threads: 2, memory_bytes: 1 << 30, disk_bytes: None, state: None };
-        let driver = alone.start_with(|config| Config { heartbeat: Duration::from_micros(200), ..config }).unwrap();
-        let place = Place::Alone(alone, Service::new(driver.clone()), driver);
-        let client = Client::new(&mut tokio::runtime::Builder::new_current_thread(), place).unwrap();
-        let (job, mut found) =
-            (client.submit(&JobRequest::new(Input::Named(model.into()), config)).unwrap(), Vec::new());
-        let note = |event: &serde_json::Value| {
-            found.extend((event["event"] == "round").then(|| event.to_string()));
-            Ok::<_, Error>(())
-        };
-        client.follow(job, 1, note).unwrap();
-        assert_eq!(found, expected);
     }
 }

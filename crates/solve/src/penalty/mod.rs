@@ -16,7 +16,7 @@ mod tree;
 
 use seamline_model::{LABELS_MAX, Label};
 
-use crate::simd::{LANES, Lanes, Simd, Vector, Word, least};
+use crate::simd::{LANES, Lanes, Portable, Simd, Vector, Word, least};
 use rows::Rows;
 use tree::Tree;
 
@@ -67,9 +67,16 @@ impl<W: Word> Penalty<W> {
         if (0..labels).all(|x| (0..labels).all(|y| at(x, y) == if x == y { 0 } else { largest })) || largest == 0 {
             return Penalty { floor, step: largest, largest: W::of(1), table: None };
         }
-        let rows = [Rows::new(labels, largest, at), Rows::new(labels, largest, |y, x| at(x, y))];
+        let rows = Rows::both_ways::<Portable>(labels, W::of(largest), |x, y| W::of(at(x, y)));
         let tree = Tree::recognise(labels, largest, at);
         Penalty { floor, step: 1, largest: W::of(largest), table: Some(Table { rows, tree }) }
+    }
+
+    /// A penalty in the same units with another square table, none of whose entries is above the largest.
+    #[inline(always)]
+    pub fn with_table<S: Simd>(&self, table: &[W], labels: usize) -> Self {
+        let rows = Rows::both_ways::<S>(labels, self.largest, |x, y| table[x * labels + y]);
+        Penalty { table: Some(Table { rows, tree: None }), ..*self }
     }
 
     pub fn is_potts(&self) -> bool {

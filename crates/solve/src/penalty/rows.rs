@@ -22,21 +22,29 @@ pub(super) struct Rows<W> {
 }
 
 impl<W: Word> Rows<W> {
-    pub fn new(labels: usize, largest: u32, penalty: impl Fn(usize, usize) -> u32) -> Self {
+    /// For each [`Way`](super::Way), rows by the sender's label.
+    #[inline(always)]
+    pub fn both_ways<S: Simd>(labels: usize, largest: W, penalty: impl Fn(usize, usize) -> W) -> [Self; 2] {
         let vectors = labels.div_ceil(LANES);
         let lanes = vectors * LANES;
-        let mut penalties = vec![[W::of(largest); LANES]; lanes * vectors];
-        for (x, row) in penalties.as_flattened_mut().chunks_exact_mut(lanes).take(labels).enumerate() {
-            row[..labels].iter_mut().enumerate().for_each(|(y, word)| *word = W::of(penalty(x, y)));
-        }
-        let mut leads = vec![[W::ZERO; LANES]; if vectors > DENSE_VECTORS_MAX { lanes * vectors } else { 0 }];
-        let rows = || penalties.as_flattened().chunks_exact(lanes);
-        for (leads, best) in leads.as_flattened_mut().chunks_exact_mut(lanes).zip(rows()) {
-            for (lead, other) in leads.iter_mut().zip(rows()) {
-                *lead = best.iter().zip(other).fold(W::ZERO, |lead, (&a, &b)| lead.max(a - a.min(b)));
+        let mut tables = [(); 2].map(|()| vec![[largest; LANES]; lanes * vectors]);
+        let [rows, columns] = tables.each_mut().map(|table| table.as_flattened_mut());
+        for x in 0..labels {
+            for y in 0..labels {
+                (rows[x * lanes + y], columns[y * lanes + x]) = (penalty(x, y), penalty(x, y));
             }
         }
-        Rows { labels, largest: W::of(largest), vectors, penalties, leads }
+        let [rows, columns] = tables;
+        let leads =
+            [leads::<S, W>(&rows, &columns, vectors, largest), leads::<S, W>(&columns, &rows, vectors, largest)];
+        let [forward, backward] = leads;
+        [(rows, forward), (columns, backward)].map(|(penalties, leads)| Rows {
+            labels,
+            largest,
+            vectors,
+            penalties,
+            leads,
+        })
     }
 
     #[inline(always)]
@@ -90,6 +98,23 @@ impl<W: Word> Rows<W> {
             }
         }
     }
+}
+
+/// `[u][x]`, from a table and its transpose. A table whose rows are never skipped needs none.
+#[inline(always)]
+fn leads<S: Simd, W: Word>(rows: &[Lanes<W>], columns: &[Lanes<W>], n: usize, largest: W) -> Vec<Lanes<W>> {
+    let (mut leads, top) = (Vec::new(), W::In::<S>::splat(largest));
+    for row in rows.chunks_exact(n).filter(|_| n > DENSE_VECTORS_MAX) {
+        for i in 0..n {
+            // The largest penalty less the lead, which stays unsigned.
+            let mut least = top;
+            for (&penalty, column) in row.as_flattened().iter().zip(columns.chunks_exact(n)) {
+                least = least.min(W::In::<S>::load(&column[i]).add(Vector::splat(largest - penalty)));
+            }
+            leads.push(top.sub(least).lanes());
+        }
+    }
+    leads
 }
 
 /// Lowers a message to what one sender's label allows.

@@ -5,7 +5,7 @@ use seamline_model::{Label, Side};
 use super::EDGE;
 use super::palette::Palette;
 use super::pass::Split;
-use crate::penalty::Way;
+use crate::penalty::{Penalty, Way};
 use crate::simd::{LANES, Lanes, Prefetch, Word};
 
 /// The edges of a block that run one way, laid out as in a [`Patch`](seamline_model::Patch).
@@ -13,6 +13,14 @@ pub(crate) struct Edges<W> {
     pub strengths: Vec<W>,
     /// `[edge][vector]`. Between sweeps, an inner edge holds its message to its first pixel.
     pub messages: Vec<Lanes<W>>,
+}
+
+impl<W> Edges<W> {
+    /// An edge's message, of `n` vectors.
+    #[inline(always)]
+    pub fn message(&self, edge: usize, n: usize) -> &[Lanes<W>] {
+        &self.messages[edge * n..][..n]
+    }
 }
 
 /// A block's part of a seam, `[edge][vector]` in its own lanes.
@@ -33,6 +41,8 @@ pub(crate) struct Block<W> {
     pub height: usize,
     pub width: usize,
     pub palette: Palette,
+    /// The model's table, merged for the palette. `None` where the model's own penalty serves.
+    pub table: Option<Penalty<W>>,
     /// `[pixel][vector]`, exact, in the model's units.
     pub costs: Vec<Lanes<u16>>,
     /// Those that run across, then those that run down.
@@ -111,6 +121,14 @@ impl<W: Word> Block<W> {
         }
     }
 
+    /// The edges that cross a side.
+    #[inline(always)]
+    pub fn edges_along(&self, side: Side) -> impl Iterator<Item = usize> + use<W> {
+        let (first, step) =
+            (self.edge(self.pixel_along(side, 0), side), if side.is_upright() { self.width + 1 } else { 1 });
+        (0..self.length(side)).map(move |i| first + i * step)
+    }
+
     #[inline(always)]
     pub fn strength(&self, pixel: (usize, usize), side: Side) -> W {
         self.edges[axis(side)].strengths[self.edge(pixel, side)]
@@ -118,7 +136,7 @@ impl<W: Word> Block<W> {
 
     #[inline(always)]
     pub fn message(&self, pixel: (usize, usize), side: Side) -> &[Lanes<W>] {
-        &self.edges[axis(side)].messages[self.edge(pixel, side) * self.vectors()..][..self.vectors()]
+        self.edges[axis(side)].message(self.edge(pixel, side), self.vectors())
     }
 
     #[inline(always)]

@@ -7,9 +7,9 @@ use twox_hash::XxHash3_64;
 
 use super::block::{Block, Edges, Rim, axis};
 use super::keep::KeptBlock;
-use super::palette::{Palette, Translation};
+use super::palette::{Palette, Projection, Translation};
 use super::pass::Split;
-use super::survey::{Scores, Survey};
+use super::survey::{OVERRUN, Scores, Survey};
 use super::{Beyond, EDGE, Sheet};
 use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
 use crate::units::Units;
@@ -25,6 +25,14 @@ pub(crate) struct Prior<'a> {
     pub labels: Option<&'a [Label]>,
 }
 
+/// What a block's palette is to be.
+#[derive(Clone, Copy)]
+enum Wish<'a> {
+    Any,
+    Same(&'a Palette),
+    Wider(&'a Palette),
+}
+
 pub(crate) struct Loader<'a, W> {
     grid: &'a dyn Grid,
     units: &'a Units<W>,
@@ -34,13 +42,11 @@ pub(crate) struct Loader<'a, W> {
     patch: Patch,
     /// The part of the sheet that is in `patch`.
     part: Rect,
-    survey: Survey,
 }
 
 impl<'a, W: Word> Loader<'a, W> {
     pub fn new(grid: &'a dyn Grid, units: &'a Units<W>, rect: Rect, beyond: &'a [Option<Beyond<W>>; 4]) -> Self {
-        let survey = Survey::new(units.labels, rect.area());
-        Loader { grid, units, rect, beyond, patch: Patch::default(), part: Rect::default(), survey }
+        Loader { grid, units, rect, beyond, patch: Patch::default(), part: Rect::default() }
     }
 
     /// The sheet, and a digest of what was read if that could ever change.
@@ -59,7 +65,7 @@ impl<'a, W: Word> Loader<'a, W> {
             }
             vectorised!(self.units.isa, S => for place in pieces(part, EDGE, EDGE) {
                 let kept = KeptBlock::next(&mut state);
-                let (mut block, ceiling) = self.block::<S>(place, kept.as_ref().map(|kept| kept.singles), prior.labels, 0);
+                let (mut block, ceiling) = self.block::<S>(place, kept.as_ref().map_or(Wish::Any, |kept| Wish::Same(&kept.palette)), prior.labels);
                 if let Some(kept) = kept {
                     kept.restore(&mut block);
                 }
@@ -70,7 +76,7 @@ impl<'a, W: Word> Loader<'a, W> {
         Ok((sheet, digest.finish()))
     }
 
-    /// Gives a block twice the lanes or more, first for the labels that are in use around it.
+    /// Gives a block more lanes, first for the labels that are in use around it.
     ///
     /// A new lane starts with the rest lane's messages and costs at least as much, so the bound can only rise.
     pub fn widen(&mut self, sheet: &mut Sheet<'_, W>, index: usize, labels: &[Label]) -> Result<(), InputError> {
@@ -79,12 +85,12 @@ impl<'a, W: Word> Loader<'a, W> {
         self.read(place)?;
         vectorised!(self.units.isa, S => {
             let old = &sheet.blocks[index];
-            let (mut block, _) = self.block::<S>(place, Some(old.palette.singles()), Some(labels), 2 * old.vectors() * LANES);
+            let (mut block, _) = self.block::<S>(place, Wish::Wider(&old.palette), Some(labels));
             let (translation, n) = (Translation::new(&old.palette, &block.palette), block.vectors());
             for (new, edges) in block.edges.iter_mut().zip(&old.edges) {
                 let pairs = new.messages.chunks_exact_mut(n).zip(edges.messages.chunks_exact(old.vectors()));
                 for ((new, old), &strength) in pairs.zip(&edges.strengths) {
-                    translation.apply::<S>(old, self.units.penalty.cap(strength), new);
+                    translation.apply(old, self.units.penalty.cap(strength), new);
                 }
             }
             sheet.blocks[index] = block;
@@ -96,19 +102,13 @@ impl<'a, W: Word> Loader<'a, W> {
         self.part = part;
         self.grid
             .read(Rect { top: self.rect.top + part.top, left: self.rect.left + part.left, ..part }, &mut self.patch)?;
-        self.patch.scores.extend([0; LANES]);
+        self.patch.scores.extend([0; OVERRUN]);
         Ok(())
     }
 
-    /// A block with empty messages, and its part of the ceiling. With `lanes_min` 0, `singles` is the whole palette.
+    /// A block with empty messages, and its part of the ceiling.
     #[inline(always)]
-    fn block<S: Simd>(
-        &mut self,
-        place: Rect,
-        singles: Option<&[Label]>,
-        labels: Option<&[Label]>,
-        lanes_min: usize,
-    ) -> (Block<W>, i64) {
+    fn block<S: Simd>(&mut self, place: Rect, wish: Wish<'_>, labels: Option<&[Label]>) -> (Block<W>, i64) {
         let (units, Rect { height, width, .. }) = (self.units, place);
         let (y, x) = ((place.top - self.part.top) as usize, (place.left - self.part.left) as usize);
         let across = window(&self.patch.across, self.part.width + 1, (y, x), (height, width + 1));
@@ -119,21 +119,25 @@ impl<'a, W: Word> Loader<'a, W> {
         let edges = across.iter().chain(&down).filter(|&&strength| strength > 0).count().max(1) as u64;
         let cap = strength.div_ceil(edges) as u32 * units.penalty.step * units.penalty.largest.get();
 
+        let old = if let Wish::Wider(old) = wish { Some(old) } else { None };
+        let required = self.required(place, old.map(Palette::singles), labels);
         let stride = self.part.width * units.labels;
-        let words = bytemuck::cast_slice(&self.patch.scores[y * stride + x * units.labels..]);
-        self.survey.read::<S>(Scores { words, stride, height, width, labels: units.labels }, cap);
-        let is_blank = self.survey.is_blank();
-        let (palette, costs) = match singles {
-            Some(singles) if lanes_min == 0 => self.survey.costs::<S>(Palette::new(singles.to_vec(), units.labels)),
-            _ if is_blank || !units.penalty.is_potts() => self.survey.costs::<S>(Palette::whole(units.labels)),
-            _ => self.survey.choose::<S>(&self.required(place, singles, labels), lanes_min),
+        let words = bytemuck::cast_slice_mut(&mut self.patch.scores[y * stride + x * units.labels..]);
+        let survey = Survey::new::<S>(Scores { words, stride, height, width, labels: units.labels }, cap);
+        let (top, left, is_blank) = (place.top as usize, place.left as usize, survey.is_blank);
+        let labels = labels.map(|labels| |y: usize, x: usize| labels[(top + y) * self.rect.width + left + x]);
+        let palette = match wish {
+            Wish::Same(palette) => palette.clone(),
+            _ if is_blank => Palette::whole(units.labels),
+            _ => survey.choose::<S>(&required, old, labels, units.penalty.is_potts()),
         };
+        let (costs, table) = (survey.costs::<S>(&palette), palette.merge::<S, W>(&units.penalty, units.labels));
+        let ceiling = survey.ceiling - (own_strength * u64::from(units.penalty.floor)) as i64;
 
         let edges = [across, down].map(|strengths| Edges {
             messages: vec![[W::ZERO; LANES]; strengths.len() * palette.vectors()],
             strengths: strengths.into_iter().map(|strength| units.strength(strength)).collect(),
         });
-        let (top, left, rims) = (place.top as usize, place.left as usize, Default::default());
         let mut block = Block {
             top,
             left,
@@ -142,7 +146,8 @@ impl<'a, W: Word> Loader<'a, W> {
             palette,
             costs,
             edges,
-            rims,
+            table,
+            rims: Default::default(),
             bound: 0,
             is_blank,
             is_awake: true,
@@ -151,7 +156,7 @@ impl<'a, W: Word> Loader<'a, W> {
         for side in Side::ALL.into_iter().filter(|&side| self.is_outer(place, side)) {
             self.attach::<S>(&mut block, side);
         }
-        (block, self.survey.ceiling - (own_strength * u64::from(units.penalty.floor)) as i64)
+        (block, ceiling)
     }
 
     /// The labels that a block's palette must have: those that it had, and those in use in it and right beside it.
@@ -191,11 +196,11 @@ impl<'a, W: Word> Loader<'a, W> {
             return;
         };
         let (n, all) = (block.vectors(), self.units.vectors());
-        let translation = Translation::new(&Palette::whole(self.units.labels), &block.palette);
+        let projection = Projection::new(&block.palette, self.units.labels);
         let mut own: [Vec<Lanes<W>>; 3] = std::array::from_fn(|_| vec![[W::ZERO; LANES]; block.length(side) * n]);
         for (own, theirs) in own.iter_mut().zip([&beyond.multipliers, &beyond.steering]) {
             for (own, theirs) in own.chunks_exact_mut(n).zip(theirs[block.offset(side) * all..].chunks_exact(all)) {
-                translation.apply::<S>(theirs, W::ZERO, own);
+                projection.apply::<S>(theirs, own);
             }
         }
         let [multipliers, steering, offers] = own;

@@ -23,7 +23,6 @@ use crate::simd::{LANES, Lanes, Word};
 use crate::units::Units;
 pub(crate) use block::{Block, way_out};
 pub(crate) use load::{BLOCKS_IN_PATCH, Loader, Prior};
-use palette::Palette;
 pub(crate) use pass::Split;
 pub(crate) use slack::Slack;
 
@@ -116,20 +115,5 @@ impl<W: Word> Sheet<'_, W> {
             block.palette.expand(block.message(pixel, side), self.units.labels, cap, &mut all[start..]);
         }
         all
-    }
-}
-
-impl Palette {
-    /// A vector over all labels from one in this palette's lanes. Lanes beyond the last label get `padding`.
-    fn expand<W: Word>(&self, lanes: &[Lanes<W>], labels: usize, padding: W, all: &mut [Lanes<W>]) {
-        if self.is_whole() {
-            return all.copy_from_slice(lanes);
-        }
-        let (lanes, all) = (lanes.as_flattened(), all.as_flattened_mut());
-        all[..labels].fill(lanes[self.singles().len()]);
-        all[labels..].fill(padding);
-        for (&label, &word) in self.singles().iter().zip(lanes) {
-            all[label as usize] = word;
-        }
     }
 }

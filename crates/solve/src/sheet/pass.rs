@@ -104,6 +104,7 @@ fn pass_fast<S: Simd, W: Word>(
     [height, width, n]: [usize; 3],
     is_potts: bool,
 ) -> i64 {
+    let penalty = block.table.as_ref().unwrap_or(&units.penalty);
     let (costs, split, [across, down]) = (&block.costs[..height * width * n], block.split, &mut block.edges);
     let edges = [height * (width + 1), (height + 1) * width];
     let (across_strengths, across) = (&across.strengths[..edges[0]], &mut across.messages[..edges[0] * n]);
@@ -139,10 +140,10 @@ fn pass_fast<S: Simd, W: Word>(
             let (costs, caps) = (&costs[pixel * n..][..n], [strengths[0] * largest, strengths[1] * largest]);
             constants += offer::<S, W>(costs, scale, behind, [first, second], caps, split, &mut scratch[..n]);
             if !is_potts && is_inner[0] {
-                constants += units.penalty.send::<S>(way, strengths[0], first).wide();
+                constants += penalty.send::<S>(way, strengths[0], first).wide();
             }
             if !is_potts && is_inner[1] {
-                constants += units.penalty.send::<S>(way, strengths[1], second).wide();
+                constants += penalty.send::<S>(way, strengths[1], second).wide();
             }
         },
     );
@@ -186,7 +187,8 @@ fn offer<S: Simd, W: Word>(
 
 /// The plain twin of [`pass_fast`]: row by row, one label at a time, in signed 64-bit integers.
 fn pass_plain<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way) -> i64 {
-    let (n, pixels) = (block.vectors(), block.height * block.width);
+    let (n, pixels, table) = (block.vectors(), block.height * block.width, block.table.take());
+    let penalty = table.as_ref().unwrap_or(&units.penalty);
     let mut constants = 0;
     for i in 0..pixels {
         let index = if way == Way::Forward { i } else { pixels - 1 - i };
@@ -216,8 +218,9 @@ fn pass_plain<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way
             for (message, cost) in message.as_flattened_mut().iter_mut().zip(offer) {
                 *message = W::of((cost - least).min(units.penalty.cap(strength).wide()) as u32);
             }
-            constants += least + if is_inner { units.penalty.send::<S>(way, strength, message).wide() } else { 0 };
+            constants += least + if is_inner { penalty.send::<S>(way, strength, message).wide() } else { 0 };
         }
     }
+    block.table = table;
     constants
 }

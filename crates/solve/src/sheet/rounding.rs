@@ -76,17 +76,18 @@ fn add_side<S: Simd, W: Word>(
 ) {
     let (n, along) = (sums.len(), if side.is_upright() { pixel.0 } else { pixel.1 });
     let (load, splat) = (W::In::<S>::load, W::In::<S>::splat);
+    let (penalty, lane) = (block.table.as_ref().unwrap_or(&units.penalty), block.palette.lane(chosen));
     let rim = block.rims[side as usize].as_ref().filter(|_| pixel == block.pixel_along(side, along));
     for (i, sum) in sums.iter_mut().enumerate() {
         let term = if let Some(rim) = rim {
             load(&rim.steering[along * n + i])
         } else if side.is_first() {
             load(&block.edges[axis(side)].messages[block.edge(pixel, side) * n + i])
-        } else if let Some(row) = units.penalty.row(Way::Forward, chosen) {
+        } else if let Some(row) = penalty.row(Way::Forward, lane as Label) {
             load(&row[i]).mul(splat(block.strength(pixel, side)))
         } else {
             let lanes = load(&std::array::from_fn(|lane| W::of((i * LANES + lane) as u32)));
-            let unlike = lanes.xor(splat(W::of(block.palette.lane(chosen) as u32))).min(splat(W::of(1)));
+            let unlike = lanes.xor(splat(W::of(lane as u32))).min(splat(W::of(1)));
             unlike.mul(splat(block.strength(pixel, side)))
         };
         *sum = term.add(load(sum)).lanes();

@@ -1,29 +1,37 @@
-//! Reads a block's scores once, to choose its palette and turn them into costs.
+//! Looks at a block's scores, to choose its palette and turn them into costs.
 //!
-//! Noise lets any label win a pixel; what counts under smoothing is winning a patch. So costs are summed over cells of
-//! 4 x 4 pixels, and a label ranks by how close it comes to the best in some cell. The choice only affects how tight
-//! the bound is, and a block whose rest lane starts to win is surveyed again with more room.
+//! Noise lets any label win a pixel; what counts under smoothing is beating the label that would otherwise be there. So
+//! each label has a *claim*: the sum, over the pixels, of what it gains on that one. The largest claims get lanes of
+//! their own, until no rest lane has much left. The choice only affects how tight the bound is, and a block in which a
+//! rest lane wins is surveyed again.
+
+use std::array::from_fn;
 
 use seamline_model::{LABELS_MAX, Label};
 
 use super::EDGE;
-use super::palette::{Palette, Translation};
-use crate::penalty::VECTORS_MAX;
-use crate::simd::{LANES, Lanes, Simd, Vector, find, least};
+use super::palette::{Palette, Projection};
+use crate::knob;
+use crate::simd::{LANES, Lanes, Simd, Vector};
 
-const CELL: usize = 8;
-const CELLS: usize = (EDGE / CELL) * (EDGE / CELL);
+/// The height and width of a cell. Until a block has labels, each cell's best label stands in for them.
+const CELL: usize = EDGE / 2;
 
-/// The most that one pixel adds to a cell's sum, which then fits 16 bits.
-const CELL_TERM_MAX: u32 = 1023;
+/// Caps are halved until they are no more than this, so that a cell's sums fit 16 bits.
+const CAP_MAX: u32 = 255;
+
+/// Labels are summed this many vectors at a time, in registers.
+const SPAN: usize = 4;
+
+/// The words that must follow a block's last score.
+pub(super) const OVERRUN: usize = SPAN * LANES;
 
 /// `score ^ FLIP`, read as unsigned, is `32767 - score`.
 const FLIP: u16 = 0x7fff;
 
-/// A block's scores inside a patch. At least [`LANES`] words follow each pixel's last.
-#[derive(Clone, Copy)]
+/// A block's scores inside a patch.
 pub(super) struct Scores<'a> {
-    pub words: &'a [u16],
+    pub words: &'a mut [u16],
     /// Words from one row to the next.
     pub stride: usize,
     pub height: usize,
@@ -31,164 +39,240 @@ pub(super) struct Scores<'a> {
     pub labels: usize,
 }
 
-impl Scores<'_> {
-    /// One pixel's scores, flipped so that less is better, with the worst value in the lanes beyond the last label.
-    #[inline(always)]
-    fn flipped<S: Simd>(&self, y: usize, x: usize, padding: S::Narrow, out: &mut [Lanes<u16>]) {
-        let (words, _) = self.words[y * self.stride + x * self.labels..][..out.len() * LANES].as_chunks();
-        for (out, words) in out.iter_mut().zip(words) {
-            *out = S::Narrow::load(words).xor(Vector::splat(FLIP)).lanes();
-        }
-        let last = &mut out[words.len() - 1];
-        *last = S::Narrow::load(last).or(padding).lanes();
-    }
+/// A pixel's part in a sum: each label adds `weight` times what its cost lies below `mark`.
+#[derive(Clone, Copy, Default)]
+struct Term {
+    /// Where the pixel's words begin.
+    start: usize,
+    mark: u16,
+    weight: u16,
 }
 
-/// A block's costs for all labels, and their sums over cells. One is used for block after block.
-pub(super) struct Survey {
-    labels: usize,
-    height: usize,
-    width: usize,
-    /// `[pixel][vector]`.
-    costs: Vec<Lanes<u16>>,
-    /// `[cell][vector]`, of costs that are halved `halvings` times and clipped.
-    cells: Vec<Lanes<u16>>,
-    halvings: u32,
-    clip: u16,
-    /// The mean cap of the block's edges, halved likewise.
+/// A number for each label.
+type Sums = [u32; LABELS_MAX];
+
+pub(super) struct Survey<'a> {
+    /// Flipped, so that less is better.
+    scores: Scores<'a>,
+    /// All ones in the lanes of a pixel's last vector that lie beyond its last label.
+    padding: Lanes<u16>,
+    /// Each pixel's least word.
+    best: [[u16; EDGE]; EDGE],
+    /// The mean cap of the block's edges, in the model's units.
     cap: u32,
+    /// How often every term of a sum is halved.
+    halvings: u32,
+    /// For each cell, its best label on a sample of its pixels.
+    winners: [[Label; 2]; 2],
+    /// Whether the data hardly tell two labels apart anywhere in the block, so that its label comes from afar.
+    pub is_blank: bool,
     /// The sum of each pixel's best score.
     pub ceiling: i64,
 }
 
-impl Survey {
-    pub fn new(labels: usize, pixels: usize) -> Survey {
-        let vectors = labels.div_ceil(LANES);
-        let (costs, cells) = (vec![[0; LANES]; pixels.min(EDGE * EDGE) * vectors], vec![[0; LANES]; CELLS * vectors]);
-        Survey { labels, height: 0, width: 0, costs, cells, halvings: 0, clip: 0, cap: 0, ceiling: 0 }
-    }
-
-    fn vectors(&self) -> usize {
-        self.labels.div_ceil(LANES)
-    }
-
-    /// The cells that have pixels.
-    fn cells_in_use(&self) -> impl Iterator<Item = usize> + use<> {
-        let columns = self.width.div_ceil(CELL);
-        (0..self.height.div_ceil(CELL) * columns).map(move |i| cell_of(i / columns * CELL, i % columns * CELL))
-    }
-
-    /// Takes in a block, whose edges have the mean cap `cap` in the model's units.
+impl<'a> Survey<'a> {
     #[inline(always)]
-    pub fn read<S: Simd>(&mut self, scores: Scores<'_>, cap: u32) {
-        let n = self.vectors();
-        let clip = (4 * cap).clamp(1, u16::MAX.into());
-        self.halvings = (0..).find(|halvings| clip >> halvings <= CELL_TERM_MAX).unwrap_or(0);
-        (self.clip, self.cap) = ((clip >> self.halvings) as u16, cap >> self.halvings);
-        (self.height, self.width, self.ceiling) = (scores.height, scores.width, 0);
-        self.cells.fill([0; LANES]);
-        let padding = Vector::load(&std::array::from_fn(|i| if (n - 1) * LANES + i < self.labels { 0 } else { !0 }));
-        let (clip, halvings) = (S::Narrow::splat(self.clip), self.halvings);
-        for y in 0..scores.height {
-            for x in 0..scores.width {
-                let costs = &mut self.costs[(y * scores.width + x) * n..][..n];
-                scores.flipped::<S>(y, x, padding, costs);
-                let best = least::<S, u16>(costs);
-                self.ceiling += i64::from((best ^ FLIP) as i16);
-                for (costs, sums) in costs.iter_mut().zip(&mut self.cells[cell_of(y, x) * n..]) {
-                    let mut cost = S::Narrow::load(costs).sub(Vector::splat(best));
-                    *costs = cost.lanes();
-                    for _ in 0..halvings {
-                        cost = cost.half();
-                    }
-                    *sums = cost.min(clip).add(Vector::load(sums)).lanes();
-                }
+    pub fn new<S: Simd>(scores: Scores<'a>, cap: u32) -> Self {
+        let Scores { stride, height, width, labels, .. } = scores;
+        let padding = from_fn(|lane| if lane <= (labels - 1) % LANES { 0 } else { u16::MAX });
+        let halvings = (0..).find(|halvings| cap.min(1 << 14) >> halvings <= CAP_MAX).unwrap_or(0);
+        let (best, winners, cap) = ([[0; EDGE]; EDGE], [[0; 2]; 2], cap.min(1 << 14));
+        let mut survey = Survey { scores, padding, best, cap, halvings, winners, is_blank: false, ceiling: 0 };
+        for y in 0..height {
+            survey.scores.words[y * stride..][..width * labels].iter_mut().for_each(|word| *word ^= FLIP);
+            for x in 0..width {
+                let (last, others) = survey.pixel(y, x).split_last().expect("a label");
+                let mut best = S::Narrow::load(last).or(Vector::load(&padding));
+                others.iter().for_each(|lanes| best = best.min(Vector::load(lanes)));
+                survey.best[y][x] = best.least();
+                survey.ceiling += i64::from((survey.best[y][x] ^ FLIP) as i16);
             }
         }
+        // Every fourth pixel, with every row and column among them, clears nearly all blocks of being blank.
+        let is_sampled =
+            |y: usize, x: usize| (x + [0, 2, 1, 3][y % 4]).is_multiple_of(4) || height * width < CELL * CELL;
+        survey.is_blank = survey.looks_blank::<S>(is_sampled, 3) && survey.looks_blank::<S>(|_, _| true, 1);
+        survey
     }
 
-    /// Whether the data hardly tell two labels apart anywhere in the block, so that its label comes from afar.
     #[inline(always)]
-    pub fn is_blank(&self) -> bool {
-        let mut totals = [0u32; LABELS_MAX];
-        for cell in self.cells_in_use() {
-            let sums = self.cells[cell * self.vectors()..][..self.vectors()].as_flattened();
-            totals.iter_mut().zip(sums).for_each(|(total, &sum)| *total += u32::from(sum));
+    fn start(&self, y: usize, x: usize) -> usize {
+        y * self.scores.stride + x * self.scores.labels
+    }
+
+    #[inline(always)]
+    fn pixel(&self, y: usize, x: usize) -> &[Lanes<u16>] {
+        &self.scores.words[self.start(y, x)..].as_chunks().0[..self.scores.labels.div_ceil(LANES)]
+    }
+
+    /// The top left pixels of the cells.
+    #[inline(always)]
+    fn cells(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
+        let Scores { height, width, .. } = self.scores;
+        [(0, 0), (0, CELL), (CELL, 0), (CELL, CELL)].into_iter().filter(move |&(y, x)| y < height && x < width)
+    }
+
+    /// Sums a term for each pixel of a cell. Those of weight 0 cost no time.
+    #[inline(always)]
+    fn sum<S: Simd>(&self, (top, left): (usize, usize), mut term: impl FnMut(usize, usize) -> (u16, u16)) -> Sums {
+        let (mut terms, mut count) = ([Term::default(); CELL * CELL], 0);
+        for y in top..self.scores.height.min(top + CELL) {
+            for x in left..self.scores.width.min(left + CELL) {
+                let (mark, weight) = term(y, x);
+                terms[count] = Term { start: self.start(y, x), mark, weight };
+                count += usize::from(weight > 0);
+            }
+        }
+        let mut sums = [0; LABELS_MAX];
+        for first in (0..self.scores.labels).step_by(OVERRUN) {
+            let mut span = [S::Narrow::splat(0); SPAN];
+            for term in &terms[..count] {
+                let (mark, weight) = (S::Narrow::splat(term.mark), Vector::splat(term.weight));
+                for (sum, words) in
+                    span.iter_mut().zip(self.scores.words[term.start + first..][..OVERRUN].as_chunks().0)
+                {
+                    *sum = mark.sub(mark.min(Vector::load(words))).halved(self.halvings).mul(weight).add(*sum);
+                }
+            }
+            let span = span.map(
+                #[inline(always)]
+                |sum| sum.lanes(),
+            );
+            sums[first..].iter_mut().zip(span.as_flattened()).for_each(|(sum, &word)| *sum = word.into());
+        }
+        sums
+    }
+
+    /// Finds the cells' winners on some pixels, and tells whether the labels tie there, give or take `leeway` times.
+    #[inline(always)]
+    fn looks_blank<S: Simd>(&mut self, is_sampled: impl Fn(usize, usize) -> bool, leeway: u32) -> bool {
+        // No label is further behind than four edges, since more makes no difference.
+        let (labels, clip) = (self.scores.labels, (4 * self.cap).clamp(1, u16::MAX.into()) as u16);
+        let (mut totals, mut pixels, mut perfect) = ([0; LABELS_MAX], 0, 0);
+        for (top, left) in self.cells() {
+            let sums = self.sum::<S>(
+                (top, left),
+                #[inline(always)]
+                |y, x| {
+                    let (mark, weight) = (self.best[y][x].saturating_add(clip), u16::from(is_sampled(y, x)));
+                    pixels += u32::from(weight);
+                    perfect += u32::from(weight * ((mark - self.best[y][x]) >> self.halvings));
+                    (mark, weight)
+                },
+            );
+            let ranks = (0..).zip(&sums[..labels]).map(|(label, sum): (u32, _)| sum << 8 | (255 - label));
+            self.winners[top / CELL][left / CELL] = !ranks.max().unwrap_or(0) as Label;
+            totals.iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
         }
         // A sixteenth of an edge for each pixel is what the border of a square of 64 pixels costs.
-        let faint = (self.height * self.width) as u32 * self.cap / 16;
-        let totals = &totals[..self.labels];
-        let within = |limit: u32| totals.iter().filter(|&&total| total <= limit).count();
+        let (totals, faint) = (&totals[..labels], leeway * pixels * (self.cap >> self.halvings) / 16);
+        let near = |mark: u32| totals.iter().filter(|&&total| total + faint >= mark).count();
         // Two labels can also tie because each has half the block, but eight hardly can.
-        self.cap > 0 && (within(faint) >= 2 || within(faint + totals.iter().min().unwrap_or(&0)) >= 8)
+        self.cap > 0 && (near(perfect) >= 2 || near(totals.iter().copied().max().unwrap_or(0)) >= 8)
     }
 
-    /// The smallest palette that has the `required` labels and whose rest lane looks harmless, with its costs.
+    /// What each label gains on the label that `rival` gives for each pixel, if that is charged `handicap` more.
     #[inline(always)]
-    pub fn choose<S: Simd>(&self, required: &[Label], lanes_min: usize) -> (Palette, Vec<Lanes<u16>>) {
-        let n = self.vectors();
-        let (mut claims, mut winners) = ([0u32; LABELS_MAX], [0; CELLS]);
-        let reach = (crate::knob("THETA", 1.) * self.cap as f64) as u16;
-        let far = (crate::knob("FAR", 2.) * self.cap as f64) as u16;
-        let boost = crate::knob("BOOST", 4.) as u16;
-        for cell in self.cells_in_use() {
-            let sums = &self.cells[cell * n..][..n];
-            winners[cell] = find::<S, u16>(sums, least::<S, u16>(sums));
-            let mut sums = [[0u16; LANES]; VECTORS_MAX];
-            let (top, left) = (cell / 2 * CELL, cell % 2 * CELL);
-            for y in top..self.height.min(top + CELL) {
-                for x in left..self.width.min(left + CELL) {
-                    let costs = &self.costs[(y * self.width + x) * n..][..n];
-                    let own = costs.as_flattened()[winners[cell]] >> self.halvings;
-                    if own == 0 {
-                        continue;
-                    }
-                    let is_rim = y == 0 || x == 0 || y + 1 == self.height || x + 1 == self.width;
-                    let weight = S::Narrow::splat(if own > far && is_rim { boost } else { 1 });
-                    let own = S::Narrow::splat(own.min(reach));
-                    for (sums, costs) in sums.iter_mut().zip(costs) {
-                        let mut cost = S::Narrow::load(costs);
-                        for _ in 0..self.halvings {
-                            cost = cost.half();
-                        }
-                        *sums = own.sub(own.min(cost)).mul(weight).add(Vector::load(sums)).lanes();
-                    }
-                }
-            }
-            claims.iter_mut().zip(sums.as_flattened()).for_each(|(claim, &sum)| *claim += u32::from(sum));
+    fn claims<S: Simd>(&self, rival: impl Fn(usize, usize) -> Label, handicap: u16) -> Sums {
+        let (&Scores { height, width, .. }, mut claims) = (&self.scores, [0; LABELS_MAX]);
+        let (reach, far) = ((knob("THETA", 1.) * self.cap as f64) as u16, (knob("FAR", 2.) * self.cap as f64) as u16);
+        let boost = knob("BOOST", 4.) as u16;
+        for cell in self.cells() {
+            let sums = self.sum::<S>(
+                cell,
+                #[inline(always)]
+                |y, x| {
+                    let cost = self.scores.words[self.start(y, x) + rival(y, x) as usize] - self.best[y][x];
+                    // A rival that is far out on the block's rim may be a sliver of a large area beyond it.
+                    let is_rim = (y == 0) | (x == 0) | (y + 1 == height) | (x + 1 == width);
+                    let gain = cost.min(reach) + handicap;
+                    (
+                        self.best[y][x].saturating_add(gain),
+                        if is_rim & (cost > far) { boost } else { u16::from(gain > 0) },
+                    )
+                },
+            );
+            claims.iter_mut().zip(sums).for_each(|(claim, sum)| *claim += sum);
         }
+        claims
+    }
+
+    /// The smallest palette that keeps the `required` labels apart and whose rest lanes look harmless.
+    ///
+    /// It is wider than `old` and refines it. `labels` gives a pixel's label, once it has one.
+    #[inline(always)]
+    pub fn choose<S: Simd>(
+        &self,
+        required: &[Label],
+        old: Option<&Palette>,
+        labels: Option<impl Fn(usize, usize) -> Label>,
+        is_potts: bool,
+    ) -> Palette {
         const FIRST: u32 = 1 << 20;
-        for label in required.iter().map(|&label| label as usize).chain(self.cells_in_use().map(|cell| winners[cell])) {
-            claims[label] = FIRST;
-        }
+        let winner = |y: usize, x: usize| self.winners[y / CELL][x / CELL];
+        let handicap = if is_potts { knob("HANDP", 0.) } else { knob("HAND", 0.) } * self.cap as f64;
+        let mut claims = self.claims::<S>(
+            #[inline(always)]
+            |y, x| labels.as_ref().map_or(winner(y, x), |labels| labels(y, x)),
+            handicap as u16,
+        );
+        required.iter().for_each(|&label| claims[label as usize] = FIRST);
+        self.cells().for_each(|(y, x)| claims[winner(y, x) as usize] = FIRST);
         let rank = |(label, &claim): (usize, &u32)| (FIRST - claim) << 8 | label as u32;
-        let mut ranks: Vec<u32> = claims[..self.labels].iter().enumerate().map(rank).collect();
-        for lanes in [LANES, 2 * LANES, 3 * LANES, 4 * LANES, 6 * LANES]
-            .into_iter()
-            .filter(|lanes| (lanes_min..n * LANES).contains(lanes))
-        {
-            let (best, next, rest) = ranks.select_nth_unstable(lanes - 1);
-            let threat: u32 = rest.iter().chain([&*next]).map(|rank| FIRST - (rank >> 8)).sum();
-            if *next >> 8 > 0 && threat <= (crate::knob("THREAT", 64.) * self.cap as f64) as u32 {
-                return self.costs::<S>(Palette::new(best.iter().map(|&rank| rank as Label).collect(), self.labels));
+        let mut ranks: Vec<u32> = claims[..self.scores.labels].iter().enumerate().map(rank).collect();
+        let (lanes_before, rests_before) = old.map_or((0, 0), |old| (old.vectors() * LANES, old.rests()));
+        let lanes_max = if is_potts { self.scores.labels - 1 } else { self.scores.labels / 2 };
+        let ladder: &[(usize, usize)] = match knob("LADDER", 0.) as u32 {
+            0 => &[(16, 1), (32, 1), (32, 16), (48, 16), (64, 16), (96, 16)],
+            1 => &[(16, 1), (16, 4), (32, 4), (32, 8), (48, 16), (64, 16), (96, 16)],
+            2 => &[(16, 1), (32, 1), (48, 16), (64, 16), (96, 16)],
+            3 => &[(16, 2), (32, 4), (48, 8), (64, 16), (96, 16)],
+            4 => &[(16, 1), (32, 8), (48, 16), (64, 16), (96, 16)],
+            _ => &[(16, 1), (32, 1), (48, 1), (64, 1), (96, 1)],
+        };
+        for &(lanes, rests) in ladder {
+            if lanes <= lanes_before || rests < rests_before || lanes > lanes_max {
+                continue;
+            }
+            let (singles, others) = {
+                ranks.select_nth_unstable(lanes - rests);
+                ranks.split_at(lanes - rests)
+            };
+            let (mut threats, mut members) = ([0; LANES], [0; LANES]);
+            for &rank in others {
+                threats[rank as usize & (rests - 1)] += FIRST - (rank >> 8);
+                members[rank as usize & (rests - 1)] += 1;
+            }
+            let limit = if old.is_some() {
+                knob("THREAT2", 32.)
+            } else if rests > 1 {
+                knob("THREAT16", 16.)
+            } else {
+                knob("THREAT", 32.)
+            } * (self.cap >> self.halvings) as f64;
+            if (0..rests).all(|class| members[class] > 0 && threats[class] <= (limit as u32).min(FIRST - 1)) {
+                return Palette::new(singles.iter().map(|&rank| rank as Label).collect(), rests);
             }
         }
-        self.costs::<S>(Palette::whole(self.labels))
+        Palette::whole(self.scores.labels)
     }
 
     /// `[pixel][vector]` in a palette's lanes.
     #[inline(always)]
-    pub fn costs<S: Simd>(&self, palette: Palette) -> (Palette, Vec<Lanes<u16>>) {
-        let translation = Translation::new(&Palette::whole(self.labels), &palette);
-        let mut costs = vec![[0; LANES]; self.height * self.width * palette.vectors()];
-        for (new, old) in costs.chunks_exact_mut(palette.vectors()).zip(self.costs.chunks_exact(self.vectors())) {
-            translation.apply::<S>(old, u16::MAX, new);
+    pub fn costs<S: Simd>(&self, palette: &Palette) -> Vec<Lanes<u16>> {
+        let (&Scores { height, width, labels, .. }, n) = (&self.scores, palette.vectors());
+        let (projection, mut costs) = (Projection::new(palette, labels), vec![[0; LANES]; height * width * n]);
+        let padding = S::Narrow::load(&if palette.is_whole() { self.padding } else { [0; LANES] });
+        for (y, row) in costs.chunks_exact_mut(width * n).enumerate() {
+            for (x, costs) in row.chunks_exact_mut(n).enumerate() {
+                projection.apply::<S>(self.pixel(y, x), costs);
+            }
+            // A second loop, so that no vector is read while its words are still on their way to memory.
+            for (costs, &best) in row.chunks_exact_mut(n).zip(&self.best[y]) {
+                costs.iter_mut().for_each(|lanes| *lanes = S::Narrow::load(lanes).sub(Vector::splat(best)).lanes());
+                costs[n - 1] = S::Narrow::load(&costs[n - 1]).or(padding).lanes();
+            }
         }
-        (palette, costs)
+        costs
     }
-}
-
-#[inline(always)]
-fn cell_of(y: usize, x: usize) -> usize {
-    y / CELL * (EDGE / CELL) + x / CELL
 }

@@ -7,11 +7,12 @@
 use seamline_model::Side;
 
 use super::Sheet;
-use super::block::{Block, way_out};
-use super::palette::Translation;
+use super::block::{Block, axis, way_out};
+use super::palette::Crossing;
 use super::pass::{Split, ahead, pass};
-use crate::penalty::{Penalty, VECTORS_MAX, Way};
+use crate::penalty::{Penalty, VECTORS_MAX, Way, level};
 use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, vectorised};
+use crate::units::Units;
 
 impl<W: Word> Sheet<'_, W> {
     /// One pass forward and one back. Blank blocks share out their beliefs as `blanks` says.
@@ -28,7 +29,7 @@ impl<W: Word> Sheet<'_, W> {
             self.blocks[index].take_back_offers();
             for side in ahead(Way::Backward) {
                 if let Some([block, other]) = self.pair(index, side).filter(|[_, other]| !other.is_awake) {
-                    block.take_debt::<S>(side, other, &units.penalty);
+                    block.take_debt::<S>(side, other, units);
                 }
             }
             for (side, held) in ahead(Way::Forward).into_iter().zip(&mut held) {
@@ -40,7 +41,7 @@ impl<W: Word> Sheet<'_, W> {
             let mut caps = 0;
             for (side, held) in ahead(Way::Forward).into_iter().zip(&held) {
                 match self.pair(index, side) {
-                    Some([block, other]) if other.is_awake => _ = block.send::<S>(side, other, &units.penalty),
+                    Some([block, other]) if other.is_awake => _ = block.send::<S>(side, other, units),
                     Some([block, _]) => block.write_side(side, held),
                     None => caps += self.blocks[index].offer_to_seam::<S>(side, &units.penalty),
                 }
@@ -56,8 +57,8 @@ impl<W: Word> Sheet<'_, W> {
             let mut constants = pass::<S, W>(&mut self.blocks[index], units, Way::Backward, next);
             for side in ahead(Way::Backward) {
                 match self.pair(index, side) {
-                    Some([block, other]) if other.is_awake => constants += block.send::<S>(side, other, &units.penalty),
-                    Some([block, other]) => constants += block.pay_debt::<S>(side, other, &units.penalty),
+                    Some([block, other]) if other.is_awake => constants += block.send::<S>(side, other, units),
+                    Some([block, other]) => constants += block.pay_debt::<S>(side, other, units),
                     None => _ = self.blocks[index].offer_to_seam::<S>(side, &units.penalty),
                 }
             }
@@ -136,48 +137,47 @@ impl<W: Word> Block<W> {
 
     /// Sends the offers that a pass made through `side` to the block there. Returns the constants taken off.
     #[inline(always)]
-    fn send<S: Simd>(&mut self, side: Side, receiver: &mut Block<W>, penalty: &Penalty<W>) -> i64 {
-        let translation = Translation::new(&self.palette, &receiver.palette);
+    fn send<S: Simd>(&self, side: Side, receiver: &mut Block<W>, units: &Units<W>) -> i64 {
+        let (facing, n) = (receiver.edges_along(side.opposite()), receiver.vectors());
+        let crossing = Crossing::new(&self.palette, &receiver.palette, units);
+        let (own, theirs) = (&self.edges[axis(side)], &mut receiver.edges[axis(side)].messages);
         let mut constants = 0;
-        for i in 0..self.length(side) {
-            let (pixel, other) = (self.pixel_along(side, i), receiver.pixel_along(side.opposite(), i));
-            let strength = self.strength(pixel, side);
-            let offer = self.message_mut(pixel, side);
-            constants += penalty.send::<S>(way_out(side), strength, offer).wide();
-            translation.apply::<S>(offer, penalty.cap(strength), receiver.message_mut(other, side.opposite()));
+        for (edge, other) in self.edges_along(side).zip(facing) {
+            let (offer, message) = (own.message(edge, self.vectors()), &mut theirs[other * n..][..n]);
+            constants += crossing.send::<S>(way_out(side), own.strengths[edge], offer, message).wide();
         }
         constants
     }
 
     /// Takes the complement of the messages that a sleeping block to the left or above has already been sent.
     #[inline(always)]
-    fn take_debt<S: Simd>(&mut self, side: Side, sleeper: &Block<W>, penalty: &Penalty<W>) {
-        let translation = Translation::new(&sleeper.palette, &self.palette);
-        let mut debt = [[W::ZERO; LANES]; VECTORS_MAX];
-        let debt = &mut debt[..sleeper.vectors()];
-        for i in 0..self.length(side) {
-            let (pixel, other) = (self.pixel_along(side, i), sleeper.pixel_along(side.opposite(), i));
-            let strength = self.strength(pixel, side);
-            debt.copy_from_slice(sleeper.message(other, side.opposite()));
-            penalty.complement::<S>(Way::Forward, strength, debt);
-            translation.apply::<S>(debt, penalty.cap(strength), self.message_mut(pixel, side));
+    fn take_debt<S: Simd>(&mut self, side: Side, sleeper: &Block<W>, units: &Units<W>) {
+        let (edges, n) = (self.edges_along(side), self.vectors());
+        let crossing = Crossing::new(&sleeper.palette, &self.palette, units);
+        let (own, theirs) = (&mut self.edges[axis(side)], &sleeper.edges[axis(side)]);
+        let debt = &mut [[W::ZERO; LANES]; VECTORS_MAX][..sleeper.vectors()];
+        for (edge, other) in edges.zip(sleeper.edges_along(side.opposite())) {
+            let strength = own.strengths[edge];
+            for (debt, sent) in debt.iter_mut().zip(theirs.message(other, sleeper.vectors())) {
+                *debt = W::In::<S>::splat(units.penalty.cap(strength)).sub(Vector::load(sent)).lanes();
+            }
+            level::<S, W>(debt, W::MAX);
+            crossing.send::<S>(Way::Forward, strength, debt, &mut own.messages[edge * n..][..n]);
         }
     }
 
     /// The least by which the messages that a sleeping block would now be sent exceed those that it has.
     #[inline(always)]
-    fn pay_debt<S: Simd>(&mut self, side: Side, sleeper: &Block<W>, penalty: &Penalty<W>) -> i64 {
-        let translation = Translation::new(&self.palette, &sleeper.palette);
-        let mut sent = [[W::ZERO; LANES]; VECTORS_MAX];
-        let (sent, mut constants) = (&mut sent[..sleeper.vectors()], 0);
-        for i in 0..self.length(side) {
-            let (pixel, other) = (self.pixel_along(side, i), sleeper.pixel_along(side.opposite(), i));
-            let strength = self.strength(pixel, side);
-            let (offer, cap) = (self.message_mut(pixel, side), penalty.cap(strength));
-            constants += penalty.send::<S>(Way::Backward, strength, offer).wide() - cap.wide();
-            translation.apply::<S>(offer, cap, sent);
+    fn pay_debt<S: Simd>(&self, side: Side, sleeper: &Block<W>, units: &Units<W>) -> i64 {
+        let crossing = Crossing::new(&self.palette, &sleeper.palette, units);
+        let (own, theirs) = (&self.edges[axis(side)], &sleeper.edges[axis(side)]);
+        let (sent, mut constants) = (&mut [[W::ZERO; LANES]; VECTORS_MAX][..sleeper.vectors()], 0);
+        for (edge, other) in self.edges_along(side).zip(sleeper.edges_along(side.opposite())) {
+            let (strength, offer) = (own.strengths[edge], own.message(edge, self.vectors()));
+            let cap = units.penalty.cap(strength);
+            constants += crossing.send::<S>(Way::Backward, strength, offer, sent).wide() - cap.wide();
             let mut excess = W::In::<S>::splat(W::MAX);
-            for (sent, owed) in sent.iter().zip(sleeper.message(other, side.opposite())) {
+            for (sent, owed) in sent.iter().zip(theirs.message(other, sleeper.vectors())) {
                 excess = excess.min(W::In::<S>::load(sent).add(Vector::splat(cap)).sub(Vector::load(owed)));
             }
             constants += excess.least().wide();

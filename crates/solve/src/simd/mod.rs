@@ -100,6 +100,8 @@ pub(crate) trait Vector<W>: Copy {
     fn xor(self, other: Self) -> Self;
     /// Each lane halved, rounding down.
     fn half(self) -> Self;
+    /// Each lane halved so many times.
+    fn halved(self, times: u32) -> Self;
     /// The least lane.
     fn least(self) -> W;
     /// Bit `i` says whether lane `i` equals that of `other`.
@@ -204,7 +206,8 @@ mod tests {
 
     fn everything<S: Simd, W: Word>(a: Lanes<W>, b: Lanes<W>, c: Lanes<u16>) -> (Vec<Lanes<W>>, W, u16) {
         let (x, y) = (W::In::<S>::load(&a), W::In::<S>::load(&b));
-        let vectors = [x.add(y), x.sub(y), x.mul(y), x.min(y), x.or(y), x.xor(y), x.half(), Vector::widen(&c)];
+        let vectors =
+            [x.add(y), x.sub(y), x.mul(y), x.min(y), x.or(y), x.xor(y), x.half(), x.halved(5), Vector::widen(&c)];
         (vectors.map(Vector::lanes).to_vec(), x.least(), x.min(y).equal(x))
     }
 

@@ -53,6 +53,11 @@ macro_rules! array_vector {
             }
 
             #[inline(always)]
+            fn halved(self, times: u32) -> Self {
+                from_fn(|i| self[i] >> times)
+            }
+
+            #[inline(always)]
             fn least(self) -> $word {
                 self.iter().fold($word::MAX, |least, &word| least.min(word))
             }

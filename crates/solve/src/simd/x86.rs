@@ -68,6 +68,7 @@ impl Vector<u16> for Narrow {
         fn or(self, other: Self) -> Self { Self(_mm256_or_si256(self.0, other.0)) }
         fn xor(self, other: Self) -> Self { Self(_mm256_xor_si256(self.0, other.0)) }
         fn half(self) -> Self { Self(_mm256_srli_epi16::<1>(self.0)) }
+        fn halved(self, times: u32) -> Self { Self(_mm256_srl_epi16(self.0, _mm_cvtsi32_si128(times as i32))) }
         fn least(self) -> u16 {
             let eight = _mm_min_epu16(_mm256_castsi256_si128(self.0), _mm256_extracti128_si256::<1>(self.0));
             _mm_cvtsi128_si32(_mm_minpos_epu16(eight)) as u16
@@ -102,6 +103,10 @@ impl Vector<u32> for WidePair {
         fn or(self, other: Self) -> Self { Self(_mm256_or_si256(self.0, other.0), _mm256_or_si256(self.1, other.1)) }
         fn xor(self, other: Self) -> Self { Self(_mm256_xor_si256(self.0, other.0), _mm256_xor_si256(self.1, other.1)) }
         fn half(self) -> Self { Self(_mm256_srli_epi32::<1>(self.0), _mm256_srli_epi32::<1>(self.1)) }
+        fn halved(self, times: u32) -> Self {
+            let times = _mm_cvtsi32_si128(times as i32);
+            Self(_mm256_srl_epi32(self.0, times), _mm256_srl_epi32(self.1, times))
+        }
         fn least(self) -> u32 {
             let eight = _mm256_min_epu32(self.0, self.1);
             let four = _mm_min_epu32(_mm256_castsi256_si128(eight), _mm256_extracti128_si256::<1>(eight));
@@ -132,6 +137,7 @@ impl Vector<u32> for Wide {
         fn or(self, other: Self) -> Self { Self(_mm512_or_si512(self.0, other.0)) }
         fn xor(self, other: Self) -> Self { Self(_mm512_xor_si512(self.0, other.0)) }
         fn half(self) -> Self { Self(_mm512_srli_epi32::<1>(self.0)) }
+        fn halved(self, times: u32) -> Self { Self(_mm512_srl_epi32(self.0, _mm_cvtsi32_si128(times as i32))) }
         fn least(self) -> u32 { _mm512_reduce_min_epu32(self.0) }
         fn equal(self, other: Self) -> u16 { _mm512_cmpeq_epu32_mask(self.0, other.0) }
     }

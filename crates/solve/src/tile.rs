@@ -84,10 +84,12 @@ impl<W: Word> Solver for TileSolver<W> {
         let state = (edges * sparse::bytes_max::<W>(lanes) + blocks * (lanes + 8)).min(self.kept_bytes_max(pixels));
         let borders = rim * (sparse::bytes_max::<W>(self.distinct_max() + 1) + 8) + 256;
         let sheet = pixels * lanes * 2 + edges * (lanes + 1) * word + blocks * 1024 + 8 * rim * lanes * word;
+        // A merged table has two ways, and leads for each.
+        let tables = if self.units.penalty.is_potts() { 0 } else { blocks * lanes * lanes * word };
         let reading = 2 * (BLOCKS_IN_PATCH + 2) * EDGE * EDGE * (lanes * 2 + 8);
         Needs {
             // The moves need a cut's node and a few bytes of labels and flags for each pixel.
-            workspace_bytes: (sheet + reading + 160 * pixels + 2 * state + 4 * borders + (1 << 20)) as u64,
+            workspace_bytes: (sheet + tables + reading + 160 * pixels + 2 * state + 4 * borders + (1 << 20)) as u64,
             state_bytes: state as u64,
             border_bytes: codec::compressed_max(borders) as u64,
             output_bytes: codec::compressed_max(pixels) as u64 + 128,

@@ -2,8 +2,9 @@
 //!
 //! A block that is not kept starts its next round with empty messages. That costs sweeps, never validity.
 
+use seamline_model::Label;
+
 use super::block::Block;
-use super::palette::Palette;
 use super::{Sheet, Slack};
 use crate::simd::{LANES, Simd, Word, vectorised};
 use crate::sparse;
@@ -37,7 +38,7 @@ impl<W: Word> Sheet<'_, W> {
 #[inline(always)]
 fn write<S: Simd, W: Word>(block: &Block<W>) -> Vec<u8> {
     let singles = block.palette.singles();
-    let mut bytes = [&[block.palette.rests() as u8, (singles.len() - 1) as u8], singles].concat();
+    let mut bytes = [&[(singles.len() - 1) as u8], singles].concat();
     for edges in &block.edges {
         for message in edges.messages.chunks_exact(block.vectors()) {
             sparse::write::<S, W>(message, block.vectors() * LANES, &mut bytes);
@@ -47,7 +48,7 @@ fn write<S: Simd, W: Word>(block: &Block<W>) -> Vec<u8> {
 }
 
 pub(super) struct KeptBlock<'a> {
-    pub palette: Palette,
+    pub singles: &'a [Label],
     messages: &'a [u8],
 }
 
@@ -57,9 +58,9 @@ impl<'a> KeptBlock<'a> {
         let (header, rest) = state.split_first_chunk::<HEADER_BYTES>()?;
         let (bytes, rest) = rest.split_at(u32::from_le_bytes(*header) as usize);
         *state = rest;
-        let (&[rests, last], bytes) = bytes.split_first_chunk()?;
+        let (&last, bytes) = bytes.split_first()?;
         let (singles, messages) = bytes.split_at(last as usize + 1);
-        Some(KeptBlock { palette: Palette::new(singles.to_vec(), rests.into()), messages })
+        Some(KeptBlock { singles, messages })
     }
 
     #[inline(always)]

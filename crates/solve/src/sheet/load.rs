@@ -29,7 +29,7 @@ pub(crate) struct Prior<'a> {
 #[derive(Clone, Copy)]
 enum Wish<'a> {
     Any,
-    Same(&'a Palette),
+    Same(&'a [Label]),
     Wider(&'a Palette),
 }
 
@@ -65,7 +65,7 @@ impl<'a, W: Word> Loader<'a, W> {
             }
             vectorised!(self.units.isa, S => for place in pieces(part, EDGE, EDGE) {
                 let kept = KeptBlock::next(&mut state);
-                let (mut block, ceiling) = self.block::<S>(place, kept.as_ref().map_or(Wish::Any, |kept| Wish::Same(&kept.palette)), prior.labels);
+                let (mut block, ceiling) = self.block::<S>(place, kept.as_ref().map_or(Wish::Any, |kept| Wish::Same(kept.singles)), prior.labels);
                 if let Some(kept) = kept {
                     kept.restore(&mut block);
                 }
@@ -90,7 +90,7 @@ impl<'a, W: Word> Loader<'a, W> {
             for (new, edges) in block.edges.iter_mut().zip(&old.edges) {
                 let pairs = new.messages.chunks_exact_mut(n).zip(edges.messages.chunks_exact(old.vectors()));
                 for ((new, old), &strength) in pairs.zip(&edges.strengths) {
-                    translation.apply(old, self.units.penalty.cap(strength), new);
+                    translation.apply::<S>(old, self.units.penalty.cap(strength), new);
                 }
             }
             sheet.blocks[index] = block;
@@ -127,9 +127,14 @@ impl<'a, W: Word> Loader<'a, W> {
         let (top, left, is_blank) = (place.top as usize, place.left as usize, survey.is_blank);
         let labels = labels.map(|labels| |y: usize, x: usize| labels[(top + y) * self.rect.width + left + x]);
         let palette = match wish {
-            Wish::Same(palette) => palette.clone(),
+            Wish::Same(singles) => Palette::new(singles.to_vec(), units.labels),
             _ if is_blank => Palette::whole(units.labels),
-            _ => survey.choose::<S>(&required, old, labels, units.penalty.is_potts()),
+            _ => survey.choose::<S>(
+                &required,
+                old.map_or(0, |old| old.vectors() * LANES),
+                labels,
+                units.penalty.is_potts(),
+            ),
         };
         let (costs, table) = (survey.costs::<S>(&palette), palette.merge::<S, W>(&units.penalty, units.labels));
         let ceiling = survey.ceiling - (own_strength * u64::from(units.penalty.floor)) as i64;

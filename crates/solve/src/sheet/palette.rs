@@ -1,11 +1,8 @@
-//! The labels that a block keeps apart, and the lanes in which it lumps the rest.
+//! The labels that a block keeps apart, and the one lane in which it lumps the rest.
 //!
-//! Dropping labels would break the bound. Merging them does not: a *rest* lane costs what its cheapest member costs at
+//! Dropping labels would break the bound. Merging them does not: the *rest* lane costs what its cheapest member costs at
 //! each pixel, and an edge charges two lanes the least that it charges any two of their members. Every labeling of the
 //! full model then has an image in the merged one that costs no more, so the merged model's bound holds for all labels.
-//!
-//! The cheapest of very many labels is cheap everywhere, and would win. So where the noise is strong, the rest is dealt
-//! into several lanes, by label modulo their number.
 
 use seamline_model::{LABELS_MAX, Label};
 
@@ -13,35 +10,35 @@ use crate::penalty::{Penalty, VECTORS_MAX, Way};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word};
 use crate::units::Units;
 
-/// The first lanes are single labels, in ascending order. The rest lanes follow, and fill the last vector.
+/// Lanes `0..singles.len()` are single labels, in ascending order. The last lane is the rest, unless all are single.
 #[derive(Clone)]
 pub(crate) struct Palette {
     singles: Vec<Label>,
-    /// A power of two up to [`LANES`], or 0 if every label is single. None is empty.
-    rests: usize,
     lane_of: [u8; LABELS_MAX],
+    is_whole: bool,
 }
 
 impl Palette {
-    #[inline(always)]
-    pub fn new(mut singles: Vec<Label>, rests: usize) -> Palette {
-        assert!(rests == 0 || (rests.is_power_of_two() && (singles.len() + rests).is_multiple_of(LANES)));
+    /// Either all the labels, or one fewer than fill some vectors.
+    pub fn new(mut singles: Vec<Label>, labels: usize) -> Palette {
+        let is_whole = singles.len() == labels;
+        assert!(is_whole || (singles.len() + 1).is_multiple_of(LANES));
         singles.sort_unstable();
-        let mut lane_of = std::array::from_fn(|label| (singles.len() + (label & rests.saturating_sub(1))) as u8);
+        let mut lane_of = [singles.len() as u8; LABELS_MAX];
         for (lane, &label) in singles.iter().enumerate() {
             lane_of[label as usize] = lane as u8;
         }
-        Palette { singles, rests, lane_of }
+        Palette { singles, lane_of, is_whole }
     }
 
     /// Every label in its own lane.
     pub fn whole(labels: usize) -> Palette {
-        Palette::new((0..labels).map(|label| label as Label).collect(), 0)
+        Palette::new((0..labels).map(|label| label as Label).collect(), labels)
     }
 
     #[inline(always)]
     pub fn is_whole(&self) -> bool {
-        self.rests == 0
+        self.is_whole
     }
 
     #[inline(always)]
@@ -50,16 +47,11 @@ impl Palette {
     }
 
     #[inline(always)]
-    pub fn rests(&self) -> usize {
-        self.rests
-    }
-
-    #[inline(always)]
     pub fn vectors(&self) -> usize {
-        (self.singles.len() + self.rests).div_ceil(LANES)
+        self.singles.len().div_ceil(LANES)
     }
 
-    /// The lane that a label is in, alone or with others.
+    /// The lane that a label is in, alone or with the rest.
     #[inline(always)]
     pub fn lane(&self, label: Label) -> usize {
         self.lane_of[label as usize] as usize
@@ -77,8 +69,8 @@ impl Palette {
         if self.is_whole() {
             return all.copy_from_slice(lanes);
         }
-        let (singles, rests) = lanes.as_flattened().split_at(self.singles.len());
-        all.fill(std::array::from_fn(|lane| rests[lane & (self.rests - 1)]));
+        let (&rest, singles) = lanes.as_flattened().split_last().expect("a lane");
+        all.fill([rest; LANES]);
         let all = all.as_flattened_mut();
         all[labels..].fill(padding);
         for (&label, &word) in self.singles.iter().zip(singles) {
@@ -110,7 +102,7 @@ impl Palette {
 /// Carries vectors over all labels into a palette's lanes: each lane gets the least of its members.
 pub(crate) struct Projection<'a, W> {
     palette: &'a Palette,
-    /// All ones for the labels that are in no rest lane.
+    /// All ones for the labels that are not in the rest.
     outside_rest: [Lanes<W>; VECTORS_MAX],
 }
 
@@ -128,7 +120,7 @@ impl<'a, W: Word> Projection<'a, W> {
         if self.palette.is_whole() {
             return lanes.copy_from_slice(all);
         }
-        let (singles, rests) = lanes.as_flattened_mut().split_at_mut(self.palette.singles.len());
+        let (rest, singles) = lanes.as_flattened_mut().split_last_mut().expect("a lane");
         for (word, &label) in singles.iter_mut().zip(&self.palette.singles) {
             *word = all.as_flattened()[label as usize];
         }
@@ -136,63 +128,54 @@ impl<'a, W: Word> Projection<'a, W> {
         for (all, mask) in all.iter().zip(&self.outside_rest) {
             least = least.min(W::In::<S>::load(all).or(Vector::load(mask)));
         }
-        match rests.len() {
-            1 => rests[0] = least.least(),
-            LANES => rests.copy_from_slice(&least.lanes()),
-            r => {
-                let l = least.lanes();
-                for (i, rest) in rests.iter_mut().enumerate() {
-                    *rest = l[i..].iter().step_by(r).copied().min().unwrap();
-                }
-            }
-        }
+        *rest = least.least();
     }
 }
 
 /// Carries messages from one palette's lanes to another's: each new lane gets the least of those that it overlaps.
-pub(crate) struct Translation {
+pub(crate) struct Translation<W> {
     /// For each single label of the new palette, its old lane.
     sources: [u8; LABELS_MAX],
     singles: usize,
-    /// Pairs of a new rest lane and an old lane that overlaps it.
-    overlaps: [[u8; 2]; LABELS_MAX + 1],
-    overlap_count: usize,
+    /// All ones in the old lanes that do not overlap the new rest lane.
+    outside_rest: [Lanes<W>; VECTORS_MAX],
     is_identity: bool,
+    is_whole: bool,
 }
 
-impl Translation {
+impl<W: Word> Translation<W> {
     #[inline(always)]
     pub fn new(old: &Palette, new: &Palette) -> Self {
-        let (mut sources, mut overlaps, mut count) = ([0; LABELS_MAX], [[0; 2]; LABELS_MAX + 1], 0);
-        let is_identity = old.rests == new.rests && (old.is_whole() || old.singles == new.singles);
-        if !is_identity {
-            sources.iter_mut().zip(&new.singles).for_each(|(source, &label)| *source = old.lane(label) as u8);
-            for (lane, &label) in old.singles.iter().enumerate() {
-                overlaps[count] = [new.lane(label) as u8, lane as u8];
-                count += usize::from(new.own_lane(label).is_none());
-            }
-            for class in 0..if old.is_whole() || new.is_whole() { 0 } else { old.rests.max(new.rests) } {
-                overlaps[count] = [new, old].map(|side| (side.singles.len() + (class & (side.rests - 1))) as u8);
-                count += 1;
-            }
+        let (mut sources, mut outside_rest) = ([0; LABELS_MAX], [[W::ZERO; LANES]; VECTORS_MAX]);
+        let mask = outside_rest.as_flattened_mut();
+        for (source, &label) in sources.iter_mut().zip(&new.singles) {
+            *source = old.lane(label) as u8;
+            mask[old.lane(label)] = W::MAX;
         }
-        Translation { sources, singles: new.singles.len(), overlaps, overlap_count: count, is_identity }
+        // The old rest overlaps the new one, whatever has left it. Lanes beyond the last label overlap nothing.
+        mask[old.singles.len()..old.vectors() * LANES].fill(if old.is_whole { W::MAX } else { W::ZERO });
+        let (is_identity, is_whole) = (old.singles == new.singles, new.is_whole);
+        Translation { sources, singles: new.singles.len(), outside_rest, is_identity, is_whole }
     }
 
-    /// No word of a message is above `cap`.
+    /// Lanes beyond the last label get `cap`, unless the palettes are the same.
     #[inline(always)]
-    pub fn apply<W: Word>(&self, old: &[Lanes<W>], cap: W, new: &mut [Lanes<W>]) {
+    pub fn apply<S: Simd>(&self, old: &[Lanes<W>], cap: W, new: &mut [Lanes<W>]) {
         if self.is_identity {
             return new.copy_from_slice(old);
         }
-        new[new.len() - 1] = [cap; LANES];
-        let (old, new) = (old.as_flattened(), new.as_flattened_mut());
-        for (word, &source) in new[..self.singles].iter_mut().zip(&self.sources) {
-            *word = old[source as usize];
+        let (singles, rest) = new.as_flattened_mut().split_at_mut(self.singles);
+        for (word, &source) in singles.iter_mut().zip(&self.sources) {
+            *word = old.as_flattened()[source as usize];
         }
-        for &[rest, source] in &self.overlaps[..self.overlap_count] {
-            new[rest as usize] = new[rest as usize].min(old[source as usize]);
+        if self.is_whole {
+            return rest.fill(cap);
         }
+        let mut least = W::In::<S>::splat(W::MAX);
+        for (lanes, mask) in old.iter().zip(&self.outside_rest) {
+            least = least.min(W::In::<S>::load(lanes).or(Vector::load(mask)));
+        }
+        rest[0] = least.least();
     }
 }
 
@@ -205,7 +188,7 @@ pub(crate) struct Crossing<'a, W> {
 
 enum Route<'a, W> {
     /// A Potts message is the offer itself.
-    Direct(Translation),
+    Direct(Translation<W>),
     /// Neither block's table has the other's lanes, so the message goes by way of all labels.
     ByLabels(Projection<'a, W>),
 }
@@ -226,7 +209,7 @@ impl<'a, W: Word> Crossing<'a, W> {
         let Units { penalty, labels, .. } = self.units;
         match &self.route {
             Route::Direct(translation) => {
-                translation.apply(offer, strength, message);
+                translation.apply::<S>(offer, strength, message);
                 W::ZERO
             }
             Route::ByLabels(projection) => {

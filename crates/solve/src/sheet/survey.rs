@@ -2,7 +2,7 @@
 //!
 //! Noise lets any label win a pixel; what counts under smoothing is beating the label that would otherwise be there. So
 //! each label has a *claim*: the sum, over the pixels, of what it gains on that one. The largest claims get lanes of
-//! their own, until no rest lane has much left. The choice only affects how tight the bound is, and a block in which a
+//! their own, until the rest lane has little left. The choice only affects how tight the bound is, and a block in which the
 //! rest lane wins is surveyed again.
 
 use std::array::from_fn;
@@ -11,7 +11,6 @@ use seamline_model::{LABELS_MAX, Label};
 
 use super::EDGE;
 use super::palette::{Palette, Projection};
-use crate::knob;
 use crate::simd::{LANES, Lanes, Simd, Vector};
 
 /// The height and width of a cell. Until a block has labels, each cell's best label stands in for them.
@@ -19,6 +18,16 @@ const CELL: usize = EDGE / 2;
 
 /// Caps are halved until they are no more than this, so that a cell's sums fit 16 bits.
 const CAP_MAX: u32 = 255;
+
+/// The sizes of palettes, in lanes, each with the claims that its rest lane may have, in caps. One more vector costs a
+/// wide palette less in proportion, so it is bought sooner.
+const SIZES: [(usize, u32); 7] = [(16, 64), (32, 32), (48, 12), (64, 6), (80, 6), (96, 6), (128, 6)];
+
+/// Under a table the rest lane is also a cheap step between any two labels, so it may have this many times less.
+const TABLE_CAUTION: u32 = 4;
+
+/// A rival that is far behind on the block's rim may be a sliver of a large area beyond it. Such a pixel counts more.
+const SLIVER_WEIGHT: u16 = 4;
 
 /// Labels are summed this many vectors at a time, in registers.
 const SPAN: usize = 4;
@@ -171,25 +180,19 @@ impl<'a> Survey<'a> {
         self.cap > 0 && (near(perfect) >= 2 || near(totals.iter().copied().max().unwrap_or(0)) >= 8)
     }
 
-    /// What each label gains on the label that `rival` gives for each pixel, if that is charged `handicap` more.
+    /// What each label gains on the label that `rival` gives for each pixel: at most a cap a pixel.
     #[inline(always)]
-    fn claims<S: Simd>(&self, rival: impl Fn(usize, usize) -> Label, handicap: u16) -> Sums {
-        let (&Scores { height, width, .. }, mut claims) = (&self.scores, [0; LABELS_MAX]);
-        let (reach, far) = ((knob("THETA", 1.) * self.cap as f64) as u16, (knob("FAR", 2.) * self.cap as f64) as u16);
-        let boost = knob("BOOST", 4.) as u16;
+    fn claims<S: Simd>(&self, rival: impl Fn(usize, usize) -> Label) -> Sums {
+        let (&Scores { height, width, .. }, cap, mut claims) = (&self.scores, self.cap as u16, [0; LABELS_MAX]);
         for cell in self.cells() {
             let sums = self.sum::<S>(
                 cell,
                 #[inline(always)]
                 |y, x| {
                     let cost = self.scores.words[self.start(y, x) + rival(y, x) as usize] - self.best[y][x];
-                    // A rival that is far out on the block's rim may be a sliver of a large area beyond it.
                     let is_rim = (y == 0) | (x == 0) | (y + 1 == height) | (x + 1 == width);
-                    let gain = cost.min(reach) + handicap;
-                    (
-                        self.best[y][x].saturating_add(gain),
-                        if is_rim & (cost > far) { boost } else { u16::from(gain > 0) },
-                    )
+                    let weight = if is_rim & (cost > 2 * cap) { SLIVER_WEIGHT } else { u16::from(cost > 0) };
+                    (self.best[y][x] + cost.min(cap), weight)
                 },
             );
             claims.iter_mut().zip(sums).for_each(|(claim, sum)| *claim += sum);
@@ -197,64 +200,37 @@ impl<'a> Survey<'a> {
         claims
     }
 
-    /// The smallest palette that keeps the `required` labels apart and whose rest lanes look harmless.
-    ///
-    /// It is wider than `old` and refines it. `labels` gives a pixel's label, once it has one.
+    /// The smallest palette of more than `lanes_before` lanes that keeps the `required` labels apart, and whose rest
+    /// lane looks harmless. `labels` gives a pixel's label, once it has one.
     #[inline(always)]
     pub fn choose<S: Simd>(
         &self,
         required: &[Label],
-        old: Option<&Palette>,
+        lanes_before: usize,
         labels: Option<impl Fn(usize, usize) -> Label>,
         is_potts: bool,
     ) -> Palette {
+        /// More than any claim, and than any size allows.
         const FIRST: u32 = 1 << 20;
-        let winner = |y: usize, x: usize| self.winners[y / CELL][x / CELL];
-        let handicap = if is_potts { knob("HANDP", 0.) } else { knob("HAND", 0.) } * self.cap as f64;
+        let (count, winner) = (self.scores.labels, |y: usize, x: usize| self.winners[y / CELL][x / CELL]);
         let mut claims = self.claims::<S>(
             #[inline(always)]
             |y, x| labels.as_ref().map_or(winner(y, x), |labels| labels(y, x)),
-            handicap as u16,
         );
         required.iter().for_each(|&label| claims[label as usize] = FIRST);
         self.cells().for_each(|(y, x)| claims[winner(y, x) as usize] = FIRST);
-        let rank = |(label, &claim): (usize, &u32)| (FIRST - claim) << 8 | label as u32;
-        let mut ranks: Vec<u32> = claims[..self.scores.labels].iter().enumerate().map(rank).collect();
-        let (lanes_before, rests_before) = old.map_or((0, 0), |old| (old.vectors() * LANES, old.rests()));
-        let lanes_max = if is_potts { self.scores.labels - 1 } else { self.scores.labels / 2 };
-        let ladder: &[(usize, usize)] = match knob("LADDER", 0.) as u32 {
-            0 => &[(16, 1), (32, 1), (32, 16), (48, 16), (64, 16), (96, 16)],
-            1 => &[(16, 1), (16, 4), (32, 4), (32, 8), (48, 16), (64, 16), (96, 16)],
-            2 => &[(16, 1), (32, 1), (48, 16), (64, 16), (96, 16)],
-            3 => &[(16, 2), (32, 4), (48, 8), (64, 16), (96, 16)],
-            4 => &[(16, 1), (32, 8), (48, 16), (64, 16), (96, 16)],
-            _ => &[(16, 1), (32, 1), (48, 1), (64, 1), (96, 1)],
-        };
-        for &(lanes, rests) in ladder {
-            if lanes <= lanes_before || rests < rests_before || lanes > lanes_max {
-                continue;
-            }
-            let (singles, others) = {
-                ranks.select_nth_unstable(lanes - rests);
-                ranks.split_at(lanes - rests)
-            };
-            let (mut threats, mut members) = ([0; LANES], [0; LANES]);
-            for &rank in others {
-                threats[rank as usize & (rests - 1)] += FIRST - (rank >> 8);
-                members[rank as usize & (rests - 1)] += 1;
-            }
-            let limit = if old.is_some() {
-                knob("THREAT2", 32.)
-            } else if rests > 1 {
-                knob("THREAT16", 16.)
-            } else {
-                knob("THREAT", 32.)
-            } * (self.cap >> self.halvings) as f64;
-            if (0..rests).all(|class| members[class] > 0 && threats[class] <= (limit as u32).min(FIRST - 1)) {
-                return Palette::new(singles.iter().map(|&rank| rank as Label).collect(), rests);
+        let mut ranks: Vec<u32> =
+            (0..).zip(&claims[..count]).map(|(label, claim)| (FIRST - claim) << 8 | label).collect();
+        // A merged table takes time and room of its own, so it must save half.
+        let (lanes_max, caution) = if is_potts { (count - 1, 1) } else { (count / 2, TABLE_CAUTION) };
+        for (lanes, caps) in SIZES.into_iter().filter(|&(lanes, _)| lanes_before < lanes && lanes <= lanes_max) {
+            let (singles, next, others) = ranks.select_nth_unstable(lanes - 1);
+            let threat: u32 = others.iter().chain([&*next]).map(|rank| FIRST - (rank >> 8)).sum();
+            if threat * caution <= caps * (self.cap >> self.halvings) {
+                return Palette::new(singles.iter().map(|&rank| rank as Label).collect(), count);
             }
         }
-        Palette::whole(self.scores.labels)
+        Palette::whole(count)
     }
 
     /// `[pixel][vector]` in a palette's lanes.

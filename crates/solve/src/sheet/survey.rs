@@ -16,6 +16,9 @@ use crate::simd::{LANES, Lanes, Simd, Vector};
 /// The height and width of a cell. Until a block has labels, each cell's best label stands in for them.
 const CELL: usize = EDGE / 2;
 
+/// Four times this is more than any cost.
+const REACH_MAX: u32 = 1 << 14;
+
 /// Caps are halved until they are no more than this, so that a cell's sums fit 16 bits.
 const CAP_MAX: u32 = 255;
 
@@ -84,8 +87,8 @@ impl<'a> Survey<'a> {
     pub fn new<S: Simd>(scores: Scores<'a>, cap: u32) -> Self {
         let Scores { stride, height, width, labels, .. } = scores;
         let padding = from_fn(|lane| if lane <= (labels - 1) % LANES { 0 } else { u16::MAX });
-        let halvings = (0..).find(|halvings| cap.min(1 << 14) >> halvings <= CAP_MAX).unwrap_or(0);
-        let (best, winners, cap) = ([[0; EDGE]; EDGE], [[0; 2]; 2], cap.min(1 << 14));
+        let halvings = (0..).find(|halvings| cap.min(REACH_MAX) >> halvings <= CAP_MAX).unwrap_or(0);
+        let (best, winners) = ([[0; EDGE]; EDGE], [[0; 2]; 2]);
         let mut survey = Survey { scores, padding, best, cap, halvings, winners, is_blank: false, ceiling: 0 };
         for y in 0..height {
             survey.scores.words[y * stride..][..width * labels].iter_mut().for_each(|word| *word ^= FLIP);
@@ -183,7 +186,7 @@ impl<'a> Survey<'a> {
     /// What each label gains on the label that `rival` gives for each pixel: at most a cap a pixel.
     #[inline(always)]
     fn claims<S: Simd>(&self, rival: impl Fn(usize, usize) -> Label) -> Sums {
-        let (&Scores { height, width, .. }, cap, mut claims) = (&self.scores, self.cap as u16, [0; LABELS_MAX]);
+        let (&Scores { height, width, .. }, cap, mut claims) = (&self.scores, self.cap.min(REACH_MAX) as u16, [0; LABELS_MAX]);
         for cell in self.cells() {
             let sums = self.sum::<S>(
                 cell,

@@ -8,6 +8,8 @@ import contextlib
 import json
 import os
 import random
+import socket
+import struct
 import subprocess
 import threading
 import time
@@ -85,7 +87,7 @@ class Relayed(rig.Cluster):
 
     async def relay(self, name, port, reader, writer):
         with contextlib.closing(writer), contextlib.suppress(OSError):
-            caller = self.owner(writer.get_extra_info("peername")[1], port)
+            caller = self.owner(writer.get_extra_info("peername"), (self.outer, port))
             far_reader, far_writer = await asyncio.open_connection(self.inner, port)
             await asyncio.gather(self.pump((caller, name), reader, far_writer), self.pump((name, caller), far_reader, writer))
 
@@ -100,13 +102,11 @@ class Relayed(rig.Cluster):
                     writer.write(data)
                     await writer.drain()
 
-    def owner(self, from_port, to_port):
+    def owner(self, far_end, near_end):
         """The node whose process, or whose etcd, made this connection to the relay."""
-        remote = bytes(map(int, self.outer.split(".")))[::-1].hex().upper() + f":{to_port:04X}"
-        rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines() if remote in line)
-        sockets = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{from_port:04X}") and row[2] == remote}
+        wanted = f"socket:[{inode_of(far_end, near_end)}]"
         for name, pid in list(self.pids.items()):
-            if sockets & open_files(pid):
+            if wanted in open_files(pid):
                 return name
         raise ConnectionError("the caller has gone")
 
@@ -121,13 +121,24 @@ class Relayed(rig.Cluster):
                 self.loop.call_soon_threadsafe(server.close)
 
 
+def inode_of(source, target):
+    """Asks the kernel for one TCP socket, as sock_diag(7) describes. Reading /proc/net/tcp would stall the relay."""
+    sock_diag, by_family, request, any_state, no_cookie = 4, 20, 1, 0xFFFFFFFF, b"\xff" * 8
+    ends = struct.pack("!HH16s16s4x", source[1], target[1], socket.inet_aton(source[0]), socket.inet_aton(target[0]))
+    body = struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, any_state) + ends + no_cookie
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, sock_diag) as kernel:
+        kernel.send(struct.pack("=IHH8x", 16 + len(body), by_family, request) + body)
+        reply = kernel.recv(4096)
+    return struct.unpack_from("=I", reply, 84)[0] if struct.unpack_from("=H", reply, 4)[0] == by_family else None
+
+
 def open_files(pid):
     """What a process and its children have open."""
-    found = set()
-    for path in Path(f"/proc/{pid}/fd").glob("*"):
-        with contextlib.suppress(OSError):
-            found.add(os.readlink(path))
-    for path in Path(f"/proc/{pid}/task").glob("*/children"):
-        with contextlib.suppress(OSError):
-            found = found.union(*map(open_files, path.read_text().split()))
-    return found
+    with contextlib.suppress(OSError):
+        for number in os.listdir(f"/proc/{pid}/fd"):
+            with contextlib.suppress(OSError):
+                yield os.readlink(f"/proc/{pid}/fd/{number}")
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError):
+                for child in Path(f"/proc/{pid}/task/{thread}/children").read_text().split():
+                    yield from open_files(child)

@@ -22,8 +22,10 @@ const CALL_LIMIT: Duration = Duration::from_secs(1);
 /// A member that has given no status for so long hangs.
 const HANG: Duration = Duration::from_secs(30);
 
-/// Keeps the store `generation` through the member at `host`, which is this node's. Returns if that member hangs.
-pub async fn keep(steward: Arc<Steward>, generation: Generation, host: Host) {
+/// Keeps the store `generation` through this node's member. Returns if that member hangs.
+pub async fn keep(steward: Arc<Steward>, generation: Generation) {
+    // Not at the advertised address: trouble in the network must not pass for a hang. Linux takes 0.0.0.0 for this host.
+    let host = Host::unmet(&steward.listen.to_string());
     let keeper = Keeper { member: Gateway::new(&steward.http, &host.client_url()), steward, generation };
     // Added up a try at a time, so that a pause of the whole machine hardly counts.
     let mut silence = Duration::ZERO;

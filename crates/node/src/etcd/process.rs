@@ -2,14 +2,14 @@
 
 use std::fs::File;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::process::{Child, Command};
 
-use super::charter::{Charter, Seat};
+use super::charter::{Charter, Host, Seat};
 use super::folder::Folder;
 
 /// Settings that every member gets.
@@ -44,7 +44,7 @@ pub fn spawn(program: &Path, folder: &Folder, listen: SocketAddr, charter: &Char
     let members: Vec<String> =
         charter.seats.iter().map(|seat| format!("{}={}", name(seat), seat.host.peer_url())).collect();
     let is_founding = charter.version == 0 && folder.seat().is_none();
-    let url = |ip: IpAddr, offset: u16| format!("http://{}", SocketAddr::new(ip, listen.port().saturating_add(offset)));
+    let listening = Host::unmet(&listen.to_string());
     let log = File::create(folder.member_log()).map_or_else(|_| Stdio::null(), Stdio::from);
     let mut command = Command::new(program);
     command
@@ -52,8 +52,8 @@ pub fn spawn(program: &Path, folder: &Folder, listen: SocketAddr, charter: &Char
         .args(["--name", &name(seat)])
         .arg("--data-dir")
         .arg(folder.member_data(seat.ticket))
-        .args(["--listen-client-urls", &url(listen.ip(), 1), "--advertise-client-urls", &seat.host.client_url()])
-        .args(["--listen-peer-urls", &url(listen.ip(), 2), "--initial-advertise-peer-urls", &seat.host.peer_url()])
+        .args(["--listen-client-urls", &listening.client_url(), "--advertise-client-urls", &seat.host.client_url()])
+        .args(["--listen-peer-urls", &listening.peer_url(), "--initial-advertise-peer-urls", &seat.host.peer_url()])
         .args(["--initial-cluster", &members.join(",")])
         .args(["--initial-cluster-token", &format!("{:016x}", charter.generation.founder.0)])
         .args(["--initial-cluster-state", if is_founding { "new" } else { "existing" }])

@@ -91,7 +91,7 @@ impl Supervisor {
         let seat = charter.seat_of(&greeting.standing.host.address).expect("a duty to start comes from a seat");
         let child = process::spawn(&self.program, &steward.folder, steward.listen, &charter, seat)?;
         let mut keeper = JoinSet::new();
-        keeper.spawn(keeper::keep(steward.clone(), charter.generation, seat.host.clone()));
+        keeper.spawn(keeper::keep(steward.clone(), charter.generation));
         (self.running, self.on_disk) = (Some(Running { child, keeper }), Some(seat.ticket));
         let me = &mut steward.view().me;
         (me.sitting, me.offer) = (Some(seat.ticket), Some(Ticket(random())));

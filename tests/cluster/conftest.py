@@ -3,7 +3,6 @@ import contextlib
 import os
 from dataclasses import dataclass
 
-import numpy as np
 import pytest
 
 import jobs
@@ -21,25 +20,11 @@ class Work:
     expected: jobs.Job
 
 
-def write_frustrated(folder, side, seed):
-    """Random scores and a table under which neighbours dislike each other: no tile settles, so every round is work."""
-    draw, labels = np.random.default_rng(seed).integers, 4
-    arrays = {
-        "scores": draw(0, 100, (side, side, labels)),
-        "right": draw(0, 4, (side, side - 1)),
-        "down": draw(0, 4, (side - 1, side)),
-        "penalty": draw(0, 60, (labels, labels)) + 60 * np.eye(labels),
-    }
-    for name, values in arrays.items():
-        np.save(folder / f"{name}.npy", values.astype(np.int16))
-    return folder
-
-
 @pytest.fixture(scope="session")
 def work(tmp_path_factory):
     """Thirty-six tiles for a hundred rounds, sized so that a few nodes take some seconds on a small machine or a large."""
     tile = 28 if len(os.sched_getaffinity(0)) >= 8 else 16
-    model = write_frustrated(tmp_path_factory.mktemp("model"), 6 * tile, seed=1)
+    model = rig.write_frustrated(tmp_path_factory.mktemp("model"), 6 * tile, seed=1)
     arguments = (model, "--tile", tile, "--tolerance", 0, "--max-rounds", ROUNDS, "--patience", ROUNDS)
     expected = jobs.label(*arguments)
     assert len(expected.rounds) == ROUNDS, "the job has become too easy to have faults in"
@@ -87,4 +72,4 @@ def calm(tmp_path_factory):
 def endless(tmp_path):
     """The arguments of a job that outlasts any test."""
     (tmp_path / "endless").mkdir()
-    return write_frustrated(tmp_path / "endless", 640, seed=2), "--tile", 32, "--tolerance", 0
+    return rig.write_frustrated(tmp_path / "endless", 640, seed=2), "--tile", 32, "--tolerance", 0

@@ -38,6 +38,20 @@ def succeed(*arguments):
     return process.stdout
 
 
+def write_frustrated(folder, side, seed):
+    """Random scores and a table under which neighbours dislike each other: no tile settles, so every round is work."""
+    draw, labels = np.random.default_rng(seed).integers, 4
+    arrays = {
+        "scores": draw(0, 100, (side, side, labels)),
+        "right": draw(0, 4, (side, side - 1)),
+        "down": draw(0, 4, (side - 1, side)),
+        "penalty": draw(0, 60, (labels, labels)) + 60 * np.eye(labels),
+    }
+    for name, values in arrays.items():
+        np.save(folder / f"{name}.npy", values.astype(np.int16))
+    return folder
+
+
 def processes_in(group):
     """The pid and state of each process of a group that has not exited."""
     found = {}
@@ -163,13 +177,14 @@ class Cluster:
         assert status["state"] == "done"
         assert status["submitted"] + status["seconds"] > self.last_fault, "the job was over before the fault"
 
-    def close(self):
+    def close(self, quietly=False):
         for client in self.clients:
             client.process.kill()
         self.down()
         for log in sorted(self.folder.glob("logs/*.log")):
             text = log.read_text(errors="replace")
-            print(f"--- {log.name}", *text.splitlines()[-60:], sep="\n")
+            if not quietly:
+                print(f"--- {log.name}", *text.splitlines()[-60:], sep="\n")
             assert "panicked" not in text, f"{log.name} shows a panic"
         shutil.rmtree(self.folder)
 
@@ -178,7 +193,7 @@ class Client:
     """One `seamline label`, started once, and all that it has printed so far."""
 
     def __init__(self, output, *arguments):
-        self.output, self.events = output, []
+        self.output, self.events, self.times = output, [], []
         command = [str(part) for part in (jobs.binary(), "label", *arguments, *(("-o", output) if output else ()), "--json")]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         self.reader = threading.Thread(target=self.read, daemon=True)
@@ -186,6 +201,7 @@ class Client:
 
     def read(self):
         for line in self.process.stdout:
+            self.times.append(time.time())
             self.events.append(json.loads(line))
 
     def seen(self, kind):

@@ -4,7 +4,7 @@
 //! dropped without a word. So while a call is out, the member is asked for its status, which needs no disk. The call is
 //! given up once the member is silent, has no leader, or has a new one.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use seamline_protocol::{StoreOp, StoreReply};
@@ -25,12 +25,14 @@ pub struct Client {
     prefix: String,
     favourite: AtomicUsize,
     term: AtomicU64,
+    /// Calls that have failed since the last success.
+    failures: AtomicU32,
 }
 
 impl Client {
     /// A client for the keys under `prefix`. Clients with different values of `first` start at different members.
     pub fn new(http: reqwest::Client, prefix: String, first: u16) -> Client {
-        Client { http, prefix, favourite: AtomicUsize::new(first.into()), term: AtomicU64::new(0) }
+        Client { http, prefix, favourite: AtomicUsize::new(first.into()), term: 0.into(), failures: 0.into() }
     }
 
     /// Does an operation at one of `urls`. A swap is never repeated once it may have been received.
@@ -47,10 +49,12 @@ impl Client {
             match result {
                 Ok((reply, term)) => {
                     self.term.store(term, Relaxed);
+                    self.failures.store(0, Relaxed);
                     return Ok(reply);
                 }
                 Err(error) => failure = error,
             }
+            self.failures.fetch_add(1, Relaxed);
             self.favourite.store(turn + 1, Relaxed);
             if matches!((&failure, op), (CallError::Unknown(..), StoreOp::Swap { .. })) {
                 break;
@@ -62,9 +66,11 @@ impl Client {
     /// Returns when a call to this member is no longer worth waiting for.
     async fn watch(&self, member: &Gateway) -> &'static str {
         let mut term = self.term.load(Relaxed);
+        // When every member has failed, it may be the network that is slow.
+        let limit = CHECK_LIMIT * (1 + self.failures.load(Relaxed) / 3).min(4);
         loop {
             sleep(CHECK_EVERY).await;
-            let Ok(Ok(status)) = timeout(CHECK_LIMIT, member.status()).await else { return "it does not answer" };
+            let Ok(Ok(status)) = timeout(limit, member.status()).await else { return "it does not answer" };
             self.term.store(status.raft_term, Relaxed);
             if status.leader == 0 {
                 return "it has no leader";

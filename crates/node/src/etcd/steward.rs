@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::charter::{Charter, Generation, Host, Ticket};
 use super::folder::Folder;
-use super::view::{Answer, Greeting, Standing, View};
+use super::view::{Answer, Greeting, PLEDGE, Standing, View};
 use crate::NodeConfig;
 
 const GREET_EVERY: Duration = Duration::from_millis(500);
@@ -163,11 +163,16 @@ impl Steward {
     /// Greets whoever is due, for ever. At most one greeting to an address is out at a time.
     pub async fn greet(self: Arc<Self>) {
         let (mut out, mut calls) = (BTreeSet::new(), tokio::task::JoinSet::new());
+        // A node outside the roster stays with the two that it has drawn while they serve, and so keeps its connections.
+        let mut draw = random() as usize;
         loop {
             while let Some(Ok(address)) = calls.try_join_next() {
                 out.remove(&address);
             }
-            let due = self.view().due(self.needed.swap(false, Relaxed), random() as usize, Instant::now());
+            if self.view().waited(Instant::now()) > PLEDGE + GREET_LIMIT {
+                draw = random() as usize;
+            }
+            let due = self.view().due(self.needed.swap(false, Relaxed), draw, Instant::now());
             for address in due.into_iter().filter(|address| out.insert(address.clone())) {
                 calls.spawn(self.clone().call(address));
             }
@@ -179,7 +184,9 @@ impl Steward {
     async fn call(self: Arc<Self>, address: String) -> String {
         let asked = Instant::now();
         let greeting = self.view().greeting(asked);
-        let request = self.http.post(format!("http://{address}/v1/store/greet/{}", self.cluster)).timeout(GREET_LIMIT);
+        // One who is not answering gets longer, so that a slow network is not taken for a broken one for ever.
+        let limit = if self.view().heard(&address).is_some() { GREET_LIMIT } else { 2 * GREET_LIMIT };
+        let request = self.http.post(format!("http://{address}/v1/store/greet/{}", self.cluster)).timeout(limit);
         match async { request.json(&greeting).send().await?.error_for_status()?.json::<Answer>().await }.await {
             Ok(answer) => {
                 self.learn(answer.greeting.charter.as_ref()).await;

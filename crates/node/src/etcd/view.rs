@@ -150,7 +150,9 @@ impl View {
         }
         // The rest of a large cluster calls every few seconds, which keeps its charter fresh and offers it as a spare.
         let is_due = self.waited(now) >= PLEDGE || (needed && self.lease_left(now) < LEASE / 2);
-        any_two.into_iter().filter(|_| is_due).collect()
+        let stand_in = any_two.iter().all(|address| self.heard(address).is_none()).then(|| self.present().last());
+        let stand_in = stand_in.flatten().map(|standing| standing.host.address.clone());
+        any_two.into_iter().chain(stand_in).filter(|_| is_due).collect()
     }
 
     /// What this node says when it greets.

@@ -165,7 +165,7 @@ pub struct Load {
     pub frontier: Round,
     /// The tiles that have done that round.
     pub tiles_done: u32,
-    /// The time until all have.
+    /// The time for those that have not, and could be lent.
     pub backlog: Duration,
     /// The time that a whole round has lately taken.
     pub pace: Duration,

@@ -200,7 +200,7 @@ impl Node {
             }
             (Message::Outputs { id, shard, outputs }, _) => self.fetcher.take(cx, id, shard, outputs),
             (Message::WantLoan(run), _) => worker.lend(cx, world, &from, run),
-            (Message::Loan(loan), _) => worker.borrow(from, loan),
+            (Message::Loan(loan), _) => worker.borrow(cx, from, loan),
             (Message::Repayment(paid), _) => worker.repay(cx, world, paid),
             (message, _) => self.blobs.receive(cx, from, message),
         }

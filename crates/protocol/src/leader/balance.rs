@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::Leader;
+use super::job::Job;
 use super::peers::Peer;
 use crate::codec::mix;
 use crate::context::Context;
@@ -71,7 +72,8 @@ impl Leader {
         let mut needy = Needy::default();
         for (&place, peer) in self.peers.up.iter().filter(|(_, peer)| is_prompt(cx, peer)) {
             for (&run, load) in peer.loads.iter().filter(|(_, load)| load.backlog > BACKLOG_PER_HELPER) {
-                let Some(job) = self.jobs.get(&run.job).filter(|job| job.frontier == load.frontier) else { continue };
+                let is_current = |job: &&Job| job.frontier == load.frontier && job.state == JobState::Running;
+                let Some(job) = self.jobs.get(&run.job).filter(is_current) else { continue };
                 needy.for_idle.add(load.backlog, run, place);
                 // Most jobs end within a round or two of the first guess, and then work done ahead is wasted. In a
                 // long job it is not, and it is what lets a brief freeze pass unnoticed.

@@ -19,6 +19,8 @@ use crate::ledger::Header;
 use crate::message::Message;
 use crate::plan::{RunId, ShardId};
 
+const REFUSALS_MAX: usize = 4;
+
 /// Some tiles of one shard, with all that their round depends on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Loan {
@@ -62,11 +64,15 @@ pub struct Helper {
     pub lender: Option<Lender>,
     /// Loans that wait for a thread. The next is asked for as soon as the last has one.
     pub loans: VecDeque<(Address, Arc<Header>, Loan)>,
+    /// The nodes that had nothing to lend within the last heartbeat. The leader may go on naming them for that long.
+    refusals: Vec<(Address, Duration)>,
 }
 
 impl Helper {
     pub fn serve(&mut self, run: RunId, header: Arc<Header>, address: Address) {
-        self.lender.get_or_insert(Lender { run, header, address, asked: None });
+        if self.refusals.len() < REFUSALS_MAX && self.refusals.iter().all(|(refused, _)| *refused != address) {
+            self.lender.get_or_insert(Lender { run, header, address, asked: None });
+        }
     }
 
     pub fn ask(&mut self, cx: &mut Context) {
@@ -77,7 +83,7 @@ impl Helper {
     }
 
     /// Takes the lender's answer, and says whether that was the end of its work.
-    pub fn take(&mut self, from: Address, loan: Option<Loan>) -> bool {
+    pub fn take(&mut self, cx: &Context, from: Address, loan: Option<Loan>) -> bool {
         let Some(lender) = self.lender.as_mut().filter(|lender| lender.address == from && lender.asked.is_some())
         else {
             return false;
@@ -85,12 +91,13 @@ impl Helper {
         lender.asked = None;
         match loan.filter(|loan| loan.of.run == lender.run && loan.of.shard < lender.header.plan.shards) {
             Some(loan) => self.loans.push_back((from, lender.header.clone(), loan)),
-            None => self.lender = None,
+            None => self.refusals.extend(self.lender.take().map(|_| (from, cx.now))),
         }
         self.lender.is_none()
     }
 
     pub fn tick(&mut self, cx: &Context) {
+        self.refusals.retain(|&(_, when)| cx.since(when) < cx.config.heartbeat);
         self.lender.take_if(|lender| lender.asked.is_some_and(|asked| cx.since(asked) > cx.config.heartbeat));
     }
 }

@@ -184,23 +184,29 @@ impl Worker {
 
     /// Lends a helper some tiles of the shard that we would get to last.
     pub fn lend(&mut self, cx: &mut Context, world: &World, helper: &Address, id: RunId) {
-        let loan = self.run(id).zip(world.view.run(id)).and_then(|(run, view)| {
-            let (round, most) = (view.standing.frontier, LOAN_TASKS * run.limits(view.standing.frontier).asked);
-            let mut wishes = run.wishes.range((round, Wish::Continue, 0)..(round + 1, Wish::Seal, 0)).rev();
-            let is_here = |shard: Shard| run.runner(shard).is_some_and(|runner| runner.cargo.is_here());
-            // One shard after another, so that few are half done.
-            let begun =
-                wishes.clone().filter(|wish| wish.1 == Wish::Continue && is_here(wish.2)).take(2).collect::<Vec<_>>();
-            let &(_, wish, shard) = if begun.len() > 1 { begun[0] } else { wishes.find(|wish| is_here(wish.2))? };
-            let directive = directive_if_due(world, run, round, false)?;
-            let due = cx.now + run.ask_time(round) * 4 * most as u32 + cx.config.heartbeat / 2;
-            run.with(shard, |runner| {
-                if wish == Wish::Begin {
-                    runner.begin(cx, world, directive);
-                }
-                runner.lend(cx, 4, most, Some(due))
-            })?
-        });
+        let loan = self
+            .run(id)
+            .zip(world.view.run(id).filter(|view| view.standing.state == JobState::Running))
+            .and_then(|(run, view)| {
+                let (round, most) = (view.standing.frontier, LOAN_TASKS * run.limits(view.standing.frontier).asked);
+                let mut wishes = run.wishes.range((round, Wish::Continue, 0)..(round + 1, Wish::Seal, 0)).rev();
+                let is_here = |shard: Shard| run.runner(shard).is_some_and(|runner| runner.cargo.is_here());
+                // One shard after another, so that few are half done.
+                let begun = wishes
+                    .clone()
+                    .filter(|wish| wish.1 == Wish::Continue && is_here(wish.2))
+                    .take(2)
+                    .collect::<Vec<_>>();
+                let &(_, wish, shard) = if begun.len() > 1 { begun[0] } else { wishes.find(|wish| is_here(wish.2))? };
+                let directive = directive_if_due(world, run, round, false)?;
+                let due = cx.now + run.ask_time(round) * 4 * most as u32 + cx.config.heartbeat / 2;
+                run.with(shard, |runner| {
+                    if wish == Wish::Begin {
+                        runner.begin(cx, world, directive);
+                    }
+                    runner.lend(cx, 4, most, Some(due))
+                })?
+            });
         self.changed |= loan.is_none();
         cx.send(helper, Message::Loan(loan));
     }
@@ -221,8 +227,8 @@ impl Worker {
         }
     }
 
-    pub fn borrow(&mut self, lender: Address, loan: Option<Loan>) {
-        self.changed |= self.helper.take(lender, loan);
+    pub fn borrow(&mut self, cx: &Context, lender: Address, loan: Option<Loan>) {
+        self.changed |= self.helper.take(cx, lender, loan);
     }
 
     fn is_behind(&self, world: &World) -> bool {

@@ -155,7 +155,9 @@ impl Run {
         for (&shard, (runner, _)) in &self.runners {
             let (left, all) = runner.tiles_left(frontier);
             load.tiles_done += all - left;
-            load.backlog += self.ask_time(frontier) * left / threads;
+            let can_lend = matches!(runner.wish(), Some(Wish::Begin | Wish::Continue)) && runner.next == frontier;
+            load.backlog +=
+                self.ask_time(frontier) * if can_lend && runner.cargo.is_here() { left } else { 0 } / threads;
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;
             load.spare.extend(runner.pace().map(|pace| (shard, pace / threads)));
         }

@@ -6,6 +6,7 @@ use seamline_model::Round;
 use seamline_protocol::{Holding, JobId, audit};
 
 use crate::host::Host;
+use crate::scenario::Job;
 
 /// The auditor of all disks.
 #[derive(Default)]
@@ -17,6 +18,8 @@ pub struct Copies {
     originals: BTreeMap<usize, Vec<(String, Vec<u8>)>>,
     /// What disks held just before a fault destroyed it. It was durable, and its loss is not the protocol's doing.
     destroyed: Vec<(usize, Holding)>,
+    /// The hosts of whose losses the leader may not know yet.
+    unconfessed: BTreeSet<usize>,
     damaged: BTreeSet<String>,
 }
 
@@ -30,6 +33,7 @@ impl Copies {
     pub fn condemn(&mut self, hosts: &[Host], host: usize) {
         let holdings = self.holdings(hosts, host).to_vec();
         self.destroyed.extend(holdings.into_iter().map(|holding| (host, holding)));
+        self.unconfessed.insert(host);
         self.damaged.insert(hosts[host].machine().into());
         self.touch(host);
     }
@@ -44,6 +48,17 @@ impl Copies {
         if self.originals.contains_key(&host) {
             self.condemn(hosts, host);
             self.originals.remove(&host);
+        }
+    }
+
+    /// Once a node is back and the leader has let it in, what it lost no longer counts for rounds not judged yet.
+    pub fn end_excuses(&mut self, hosts: &[Host], host: usize, jobs: &[Job]) {
+        if self.unconfessed.contains(&host) && hosts[host].is_admitted() {
+            self.unconfessed.remove(&host);
+            for (_, holding) in self.destroyed.iter_mut().filter(|(loser, _)| *loser == host) {
+                let judged = jobs.iter().find(|job| job.id() == holding.job).map_or(0, |job| job.source.judged());
+                holding.through = holding.through.min(judged);
+            }
         }
     }
 

@@ -123,6 +123,12 @@ impl Host {
         &self.config.profile.machine
     }
 
+    /// Whether its node has been told that the leader knows this life of it.
+    pub fn is_admitted(&self) -> bool {
+        let is_in = |process: &Process| process.node.roster().members.iter().any(|one| one.incarnation == process.life);
+        self.process.as_ref().is_some_and(is_in)
+    }
+
     /// Whether its node believes that it leads. Faults aim by this; no check rests on it.
     pub fn leads(&self) -> bool {
         self.process.as_ref().is_some_and(|process| {

@@ -20,12 +20,15 @@ pub struct Source {
     changed: AtomicBool,
     /// Rounds below this one now come out differently, and the program does not notice.
     altered_below: AtomicU32,
+    /// The latest round that any node has judged.
+    judged: AtomicU32,
 }
 
 impl Source {
     /// An input that has not changed yet.
     pub fn new(program: Arc<dyn Program>, cost: Cost) -> Arc<Source> {
-        Arc::new(Source { program, cost, changed: AtomicBool::new(false), altered_below: AtomicU32::new(0) })
+        let (changed, altered_below, judged) = Default::default();
+        Arc::new(Source { program, cost, changed, altered_below, judged })
     }
 
     /// Changes the input in a way that the program notices.
@@ -36,6 +39,11 @@ impl Source {
     /// Changes the input in a way that shows only when a round up to `saved` is computed again.
     pub fn alter_history(&self, saved: Round) {
         self.altered_below.store(saved + 1, Relaxed);
+    }
+
+    /// The latest round that any node has judged.
+    pub fn judged(&self) -> Round {
+        self.judged.load(Relaxed)
     }
 
     /// Whether the job has an excuse to fail.
@@ -123,6 +131,7 @@ impl Program for Opened {
     }
 
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
+        self.source.judged.fetch_max(round, Relaxed);
         self.source.program.judge(round, memo, tally)
     }
 }

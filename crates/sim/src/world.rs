@@ -198,6 +198,7 @@ impl World {
         }
         match deed {
             Deed::Appended => {
+                self.copies.end_excuses(&self.cluster.hosts, host, &self.scenario.jobs);
                 let (used, limit) =
                     (self.cluster.hosts[host].disk.used(), self.cluster.hosts[host].config.profile.disk);
                 require!(used <= limit, Thrift, "n{host} uses {used} bytes of disk, with a limit of {limit}");

@@ -45,6 +45,8 @@ impl Kind {
 pub struct Head {
     pub round: Round,
     pub kind: Kind,
+    /// The digest of the log before this entry. It keeps a log from being pieced together from two that differ.
+    pub parent: u64,
     pub mark: Mark,
 }
 

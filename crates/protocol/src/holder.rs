@@ -42,10 +42,16 @@ impl Copy {
             self.next = self.next.max(head.round + 1);
         }
         self.entries.insert(head.round, (head, bytes));
-        while self.entries.contains_key(&self.next) {
+        while self.entries.contains_key(&self.next) && !self.is_forked() {
             self.next += 1;
         }
         unwanted
+    }
+
+    /// Whether the next entry is here, but follows other records than these. Only a changed input can do that.
+    fn is_forked(&self) -> bool {
+        let last = self.next.checked_sub(1).and_then(|last| self.entries.get(&last));
+        last.zip(self.entries.get(&self.next)).is_some_and(|((last, _), (next, _))| next.parent != last.mark.digest)
     }
 
     fn base(&self) -> Option<&Head> {
@@ -253,7 +259,10 @@ impl Holder {
     ) {
         let (id, of, round) = request;
         // What has been made again is not served before it has been checked.
-        let Some(copy) = self.copies.get(&of).filter(|copy| copy.next > round && world.is_verified(of.run)) else {
+        let saved = world.view.run(of.run).map_or(0, |view| view.standing.frontier);
+        let is_checked =
+            |copy: &&Copy| world.is_verified(of.run) && copy.reported >= Some(saved.max(round.saturating_add(1)));
+        let Some(copy) = self.copies.get(&of).filter(is_checked) else {
             return cx.send(&to, Message::Outputs { id, shard: of.shard, outputs: Err(Absent::NotYet) });
         };
         let needed = copy.log(0).take_while(|(head, _)| head.round <= round || head.kind.is_folded());
@@ -358,7 +367,7 @@ impl Holder {
     /// What the leader has to know of a copy. Marks begin at the last saved round.
     pub fn report(&self, world: &World, of: ShardId) -> CopyReport {
         let Some(copy) = self.copies.get(&of) else {
-            return CopyReport { of, folded: 0, next: 0, from: 0, marks: Vec::new() };
+            return CopyReport { of, folded: 0, next: 0, from: 0, marks: Vec::new(), forked: false };
         };
         let saved = world.ledger(of.run.job).map_or(0, |ledger| ledger.len());
         let first = saved.saturating_sub(1).max(copy.folded().saturating_sub(1));
@@ -368,7 +377,7 @@ impl Holder {
         };
         let changes = copy.log(from).filter(|(head, _)| last.replace(&head.mark) != Some(&head.mark));
         let marks = changes.map(|(head, _)| (head.round, head.mark.clone())).collect();
-        CopyReport { of, folded: copy.folded(), next: copy.next, from, marks }
+        CopyReport { of, folded: copy.folded(), next: copy.next, from, marks, forked: copy.is_forked() }
     }
 
     /// The leader has the marks of a copy's rounds before `next`, or with `None` has none.

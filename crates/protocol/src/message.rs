@@ -156,6 +156,8 @@ pub struct CopyReport {
     /// The marks are those of the rounds from this one on: the first, unless it was reported before, and each change.
     pub from: Round,
     pub marks: Vec<(Round, Mark)>,
+    /// Round `next` is on disk too, but follows other records than those before it.
+    pub forked: bool,
 }
 
 /// How a node is getting on with a job. Times are those of the node as a whole, with all its threads.

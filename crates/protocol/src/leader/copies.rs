@@ -80,13 +80,11 @@ impl Copies {
             let from = old.filter(|old| report.from <= old.next).map_or(report.from, |old| old.from.min(report.from));
             known.copies.push(Copy { place, folded: report.folded, next: report.next, from });
         }
-        for (round, mark) in report.marks {
-            if *known.marks.entry(round).or_insert_with(|| mark.clone()) != mark {
-                self.dispute = Some(self.dispute.map_or(round, |first| first.min(round)));
-                return Err(round);
-            }
-        }
-        Ok(())
+        let differs = |(round, mark): &(Round, Mark)| known.marks.entry(*round).or_insert_with(|| mark.clone()) != mark;
+        let differing = report.marks.into_iter().find(differs).map(|(round, _)| round);
+        let Some(round) = differing.or(report.forked.then_some(report.next.saturating_sub(1))) else { return Ok(()) };
+        self.dispute = Some(self.dispute.map_or(round, |first| first.min(round)));
+        Err(round)
     }
 
     pub fn disagree_by(&self, round: Round) -> bool {

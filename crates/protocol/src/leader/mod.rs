@@ -49,6 +49,8 @@ pub struct Leader {
     began: Duration,
     /// How many nodes to wait for, if that is known.
     expected: Option<usize>,
+    /// The store was empty, so it may have been lost, and jobs may yet turn up with their witnesses.
+    founded: bool,
     committer: Committer,
     board: Board,
     peers: Peers,
@@ -92,7 +94,9 @@ impl Leader {
         let expected = match &last {
             _ if cx.config.is_alone() => Some(1),
             Some(last) if view.members.is_empty() => Some(last.nodes as usize).filter(|&nodes| nodes > 0),
-            _ => Some(awaited).filter(|&nodes| nodes > 0),
+            // Our view may date from a time when we were cut off, so it can only add to what the store says.
+            Some(last) => Some(awaited.max((last.nodes as usize).saturating_sub(1))).filter(|&nodes| nodes > 0),
+            None => Some(view.members.len()).filter(|&nodes| nodes > 0),
         };
         cx.log("this node leads".into());
         let (jobs, copies, waiters, reported, drafted, unanswered) = Default::default();
@@ -100,6 +104,7 @@ impl Leader {
             phase: Phase::Loading,
             began: cx.now,
             expected,
+            founded: last.is_none() && !cx.config.is_alone(),
             committer: Committer::new(cx, seat),
             board: Board::new(view),
             peers,

@@ -58,7 +58,15 @@ impl Leader {
                     if ready { self.answer(cx, &waiter.request).map(Some) } else { Ok(None) }
                 }
             };
-            match reply.unwrap_or_else(|refusal| Some(Reply::Refused(refusal))) {
+            let may_turn_up = self.founded && cx.since(self.began) < 3 * cx.config.failure_timeout;
+            let reply = reply.unwrap_or_else(|refusal| match refusal {
+                Refusal::NoSuchJob(_) if may_turn_up => {
+                    waiter.needs = None;
+                    None
+                }
+                refusal => Some(Reply::Refused(refusal)),
+            });
+            match reply {
                 Some(reply) => cx.send(&waiter.from, Message::Answer { id: waiter.id, reply: Box::new(reply) }),
                 None if cx.since(waiter.since) < 2 * cx.config.failure_timeout => self.waiters.push(waiter),
                 None => {}

@@ -224,7 +224,7 @@ pub fn seal(
     if kind == Kind::Snapshot {
         body.states = books.unsaved.iter().map(|&at| (layout.id(at), tiles[at as usize].state.clone())).collect();
     }
-    let entry = Sealed::new(Head { round, kind, mark }, &body);
+    let entry = Sealed::new(Head { round, kind, parent: books.mark.digest, mark }, &body);
     books.note_entry(&entry);
     books.restless = stirred.into_iter().collect();
     entry
@@ -255,6 +255,9 @@ pub fn restore(program: &dyn Program, layout: &Layout, log: &[Sealed], stale: bo
     let (mut books, mut told) = (Books::default(), Vec::new());
     for (at, (entry, body)) in log.iter().zip(bodies).enumerate() {
         let (round, mut awake) = (entry.head.round, Vec::new());
+        if !entry.head.kind.is_folded() && entry.head.parent != books.mark.digest {
+            return Err(InputError::Changed(format!("the input has changed: two runs differ before round {round}")));
+        }
         books.note_written(layout, &body.written);
         books.note_entry(entry);
         if !entry.head.kind.is_folded() {

@@ -43,6 +43,18 @@ impl Copies {
         self.originals.entry(host).or_default().push((name, content));
     }
 
+    /// Takes note of a sync. What is added to a corrupted file is in as much danger as what it held.
+    pub fn synced(&mut self, hosts: &[Host], host: usize) {
+        self.touch(host);
+        let Some(originals) = self.originals.get_mut(&host) else { return };
+        for (name, content) in hosts[host].disk.durable() {
+            let versions = || originals.iter().filter(|(other, _)| other == name);
+            if versions().count() > 0 && versions().all(|(_, known)| known != content) {
+                originals.push((name.into(), content.into()));
+            }
+        }
+    }
+
     /// Takes note that a node has stopped. Its next life answers for what is really on the disk.
     pub fn end_life(&mut self, hosts: &[Host], host: usize) {
         if self.originals.contains_key(&host) {

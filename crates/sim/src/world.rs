@@ -203,7 +203,7 @@ impl World {
                     (self.cluster.hosts[host].disk.used(), self.cluster.hosts[host].config.profile.disk);
                 require!(used <= limit, Thrift, "n{host} uses {used} bytes of disk, with a limit of {limit}");
             }
-            Deed::Synced => self.copies.touch(host),
+            Deed::Synced => self.copies.synced(&self.cluster.hosts, host),
             Deed::Deleted => {
                 self.copies.touch(host);
                 (0..self.known.len()).try_for_each(|job| self.check_durable(job))?;

@@ -32,6 +32,8 @@ pub enum Fault {
     Shortage,
     /// A process is stopped, and continued.
     Freeze,
+    /// A driver's thread stalls while its tasks and its disk go on, so that much arrives at once.
+    Stall,
     /// A node comes back with an empty disk.
     Wipe,
     /// A node comes back with an old copy of its disk.
@@ -92,7 +94,7 @@ pub struct Plots {
 
 impl Fault {
     /// Every kind.
-    pub const ALL: [Fault; 23] = {
+    pub const ALL: [Fault; 24] = {
         use Fault::*;
         [
             Kill,
@@ -101,6 +103,7 @@ impl Fault {
             Ambush,
             Shortage,
             Freeze,
+            Stall,
             Wipe,
             OldDisk,
             Corrupt,
@@ -125,8 +128,8 @@ impl Fault {
     pub fn can_strike(self, mode: Mode) -> bool {
         use Fault::*;
         match mode {
-            Mode::Scratch => matches!(self, Freeze | ClockJump),
-            Mode::Alone => matches!(self, Freeze | ClockJump | Kill | PowerCut | Ambush),
+            Mode::Scratch => matches!(self, Freeze | Stall | ClockJump),
+            Mode::Alone => matches!(self, Freeze | Stall | ClockJump | Kill | PowerCut | Ambush),
             Mode::Cluster { .. } => true,
         }
     }
@@ -153,10 +156,8 @@ impl World {
                 self.plots.ambush = Some(self.dice.one_of(&[Sent, Appended, Synced, Deleted, Proposed, Answered]));
                 true
             }
-            Fault::Freeze => {
-                self.cluster.freeze(host, length);
-                true
-            }
+            Fault::Freeze => self.cluster.freeze(host, length),
+            Fault::Stall => self.cluster.stall(host, length / 10),
             Fault::Wipe | Fault::OldDisk | Fault::Corrupt | Fault::Scrap => self.damage(fault, host, length)?,
             Fault::Disaster => {
                 let hosts: Vec<_> = (0..self.cluster.hosts.len()).filter(|_| self.dice.percent(80)).collect();

@@ -18,6 +18,8 @@ const EPOCH: Micros = 1_800_000_000 * SECOND;
 pub struct Hardware {
     /// Its time for a task, in percent of an ordinary machine's.
     pub slowness_percent: u64,
+    /// The longest that a task takes beyond its tiles' rounds.
+    pub task: Micros,
     /// The longest that a sync takes.
     pub sync: Micros,
     /// What its disk reads or writes in a second.

@@ -125,6 +125,7 @@ impl Scenario {
         };
         let hardware = Hardware {
             slowness_percent: dice.one_of(&[50, 100, 100, 100, 200, 1_000]),
+            task: dice.scale(10..=100 * MILLI),
             sync: dice.scale(200..=300 * MILLI),
             disk_bytes_per_second: dice.scale(1 << 20..=1 << 30),
             overhead: dice.scale(1..=MILLI),

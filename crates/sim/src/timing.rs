@@ -191,7 +191,8 @@ impl Trial {
             () if self.uneven => dice.among(70..=140),
             () => 100,
         };
-        let hardware = Hardware { slowness_percent, sync: 5 * MILLI, disk_bytes_per_second: 100 << 20, overhead: 30 };
+        let hardware =
+            Hardware { slowness_percent, task: 200, sync: 5 * MILLI, disk_bytes_per_second: 100 << 20, overhead: 30 };
         Host::new(Config::new(profile, Mode::Cluster { replicas: 3 }, 0), hardware)
     }
 }

@@ -26,6 +26,9 @@ const PATIENCE: Micros = 20 * SECOND;
 /// The memory that a node may hold without a job, and so beyond its limit for jobs.
 pub const IDLE_MEMORY_BYTES: u64 = 256 << 10;
 
+/// A run with more events has nodes that talk in circles. The usual run has a fiftieth of this.
+const EVENTS_MAX: u64 = 1_000_000;
+
 /// One run under way.
 pub struct World {
     pub scenario: Scenario,
@@ -170,6 +173,7 @@ impl World {
 
     fn inspect(&mut self) -> Result<(), Violation> {
         self.cluster.alarm(SECOND, Alarm::Inspection);
+        require!(self.cluster.events() <= EVENTS_MAX, Thrift, "the nodes never stop talking");
         for Question { client, host, asked, .. } in self.questions.values() {
             let waited = self.awake_for(*host, *asked);
             require!(waited <= ANSWER_WITHIN, Contract, "n{host} never answers {:?}", client.request);

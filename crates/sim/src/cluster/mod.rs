@@ -176,13 +176,21 @@ impl<A> Cluster<A> {
         Some(process.node)
     }
 
-    /// Stops a node and its tasks for a while. Its clock runs on.
-    pub fn freeze(&mut self, host: usize, length: Micros) {
+    /// Stops a node and its tasks for a while, and says whether it was up. Its clock runs on.
+    pub fn freeze(&mut self, host: usize, length: Micros) -> bool {
         let now = self.now();
-        let Some(process) = &mut self.hosts[host].process else { return };
+        let Some(process) = &mut self.hosts[host].process else { return false };
         process.stolen += (now + length).saturating_sub(process.busy_until.max(now));
+        self.stall(host, length)
+    }
+
+    /// The same, except that its tasks go on.
+    pub fn stall(&mut self, host: usize, length: Micros) -> bool {
+        let now = self.now();
+        let Some(process) = &mut self.hosts[host].process else { return false };
         process.busy_until = process.busy_until.max(now + length);
         process.awake_since = process.busy_until;
+        true
     }
 
     /// Asks a node to hand over what it runs and holds.

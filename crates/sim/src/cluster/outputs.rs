@@ -29,8 +29,10 @@ impl<A> Cluster<A> {
             Output::Run(task) => {
                 let finished = task.run();
                 let Host { mount, hardware, load, config, .. } = &mut self.hosts[host];
-                let (length, threads) =
-                    (1 + mount.take_spent() * hardware.slowness_percent / 100, config.profile.threads);
+                let (length, threads) = (
+                    self.dice.scale(1..=hardware.task) + mount.take_spent() * hardware.slowness_percent / 100,
+                    config.profile.threads,
+                );
                 load.computing += length;
                 self.trace(format_args!("n{host} runs a task of {length} us"));
                 let process = self.process(host);

@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `labeling`, `judge` | The job: its limits, its reports and when it ends |
 //! | `tile`, `opening` | A tile's round: whether it sleeps, how long it sweeps, what it keeps |
-//! | `seam` | What crosses a seam, and the multipliers that follow from it |
+//! | `seam`, `offers` | What crosses a seam, and the multipliers that follow from it |
 //! | `sheet`, `labels` | Message passing inside a tile, and the labeling that comes of it |
 //! | `penalty`, `units`, `simd` | One message, the integers that it is in, and the instructions that make it |
 //!
@@ -33,6 +33,7 @@ mod codec;
 mod judge;
 mod labeling;
 mod labels;
+mod offers;
 mod opening;
 mod penalty;
 mod seam;

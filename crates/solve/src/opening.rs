@@ -6,7 +6,6 @@
 use seamline_model::{Grid, InputError, Rect, Side};
 
 use crate::penalty::{Way, level};
-use crate::seam::Border;
 use crate::sheet::{EDGE, Loader, Prior, Split};
 use crate::simd::{Lanes, Vector, Word, vectorised};
 use crate::units::Units;
@@ -17,7 +16,7 @@ pub(crate) fn guess<W: Word>(
     units: &Units<W>,
     tile: Rect,
     side: Side,
-) -> Result<(Border, Vec<Lanes<W>>), InputError> {
+) -> Result<(Vec<Lanes<W>>, Vec<u32>), InputError> {
     let reach = (crate::knob("REACH", (EDGE / 2) as f64) as usize).min(if side.is_upright() {
         tile.width
     } else {
@@ -53,5 +52,5 @@ pub(crate) fn guess<W: Word>(
         offer.as_flattened_mut()[units.labels..].fill(cap);
         level::<S, W>(offer, cap);
     });
-    Ok((Border { strengths, ..Border::default() }, offers))
+    Ok((offers, strengths))
 }

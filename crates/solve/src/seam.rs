@@ -22,10 +22,10 @@ use seamline_model::{Label, Side};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
+use crate::offers::Offers;
 use crate::penalty::{VECTORS_MAX, level};
 use crate::sheet::{Beyond, way_out};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, least, vectorised};
-use crate::sparse;
 use crate::units::Units;
 
 /// One tile's side of a seam.
@@ -33,8 +33,8 @@ use crate::units::Units;
 pub(crate) struct Border {
     /// Sent by the first side only.
     pub strengths: Vec<u32>,
-    /// One [`sparse`] vector for each edge. In round 0 the first side sends a guess, and the second nothing.
-    pub offers: Vec<u8>,
+    /// In round 0 the first side sends a guess, and the second nothing.
+    pub offers: Offers,
     /// None in round 0.
     pub labels: Vec<Label>,
     /// The edges in or beside a blank area.
@@ -50,23 +50,6 @@ impl Border {
 
     fn decode(bytes: &[u8]) -> Border {
         codec::decode(&codec::decompress(bytes))
-    }
-
-    /// Writes `[edge][vector]` offers, lowering each until at most `distinct_max` labels lie below its highest value.
-    ///
-    /// A lower offer leaves more with the pixel, so the tile's bound still holds.
-    pub fn set_offers<W: Word>(&mut self, units: &Units<W>, offers: &mut [Lanes<W>], distinct_max: usize) {
-        let bytes_max = sparse::bytes_max::<W>(distinct_max + 1);
-        vectorised!(units.isa, S => for offer in offers.chunks_exact_mut(units.vectors()) {
-            let start = self.offers.len();
-            sparse::write::<S, W>(offer, units.labels, &mut self.offers);
-            if self.offers.len() - start > bytes_max {
-                let ceiling = *offer.as_flattened()[..units.labels].to_vec().select_nth_unstable(distinct_max).1;
-                offer.as_flattened_mut().iter_mut().for_each(|word| *word = ceiling.min(*word));
-                self.offers.truncate(start);
-                sparse::write_around::<S, W>(offer, units.labels, ceiling, &mut self.offers);
-            }
-        });
     }
 }
 
@@ -111,17 +94,13 @@ impl<'a, W: Word> Seam<'a, W> {
     #[inline(always)]
     fn each_edge(&self, mut visit: impl FnMut(usize, W, &mut [Lanes<W>], &mut [Lanes<W>])) {
         let mut buffers = [[[W::ZERO; LANES]; VECTORS_MAX]; 2];
-        let mut streams = [&self.own.offers[..], &self.other.offers[..]];
+        let [mut read_own, mut read_other] = [&self.own, &self.other].map(|side| side.offers.reader(self.units.labels));
         let [own, other] = buffers.each_mut().map(|buffer| &mut buffer[..self.units.vectors()]);
         let first = if self.side.is_first() { &self.own } else { &self.other };
         for (i, &strength) in first.strengths.iter().enumerate() {
             let strength = W::of(strength);
-            for (stream, offer) in streams.iter_mut().zip([&mut *own, &mut *other]) {
-                if !stream.is_empty() {
-                    sparse::read(stream, offer);
-                    offer.as_flattened_mut()[self.units.labels..].fill(self.units.penalty.cap(strength));
-                }
-            }
+            read_own(self.units.penalty.cap(strength), own);
+            read_other(self.units.penalty.cap(strength), other);
             visit(i, strength, own, other);
         }
     }
@@ -133,7 +112,8 @@ impl<'a, W: Word> Seam<'a, W> {
     }
 
     pub fn sums(&self) -> SeamSums {
-        let mut sums = SeamSums::default();
+        let (own, other) = (self.own.offers.floor, self.other.offers.floor);
+        let mut sums = SeamSums { bound: own + other, offered: own, ..SeamSums::default() };
         vectorised!(self.units.isa, S => self.each_edge(#[inline(always)] |i, strength, own, other| {
             let (x, y) = (self.own.labels[i], self.other.labels[i]);
             let offered = [own.as_flattened()[x as usize].wide(), other.as_flattened()[y as usize].wide()];

@@ -1,4 +1,4 @@
-//! A lossless code for messages and offers, in which most labels share one value.
+//! A lossless code for kept messages, in which most labels share one value.
 //!
 //! That value is the cap where a few labels stand out, and something lower in a blank area where most of them tie. A
 //! vector is written as a common value, a count, and that many (lane, value) exceptions.
@@ -10,37 +10,36 @@ pub(crate) fn bytes_max<W>(lanes: usize) -> usize {
     (size_of::<W>() + 1) * lanes
 }
 
-/// Appends the first `lanes` words of `vectors`.
+/// A value that many of the first `lanes` words have, and the number that differ from it.
 #[inline(always)]
-pub(crate) fn write<S: Simd, W: Word>(vectors: &[Lanes<W>], lanes: usize, out: &mut Vec<u8>) {
-    let words = vectors.as_flattened();
-    let (mut common, mut count) = (W::ZERO, usize::MAX);
+pub(crate) fn common<S: Simd, W: Word>(vectors: &[Lanes<W>], lanes: usize) -> (W, usize) {
+    let (words, mut best) = (vectors.as_flattened(), (W::ZERO, usize::MAX));
     for guess in [words[lanes - 1], words[lanes / 2], words[lanes / 3]] {
-        let mut differing = 0;
+        let mut count = 0;
         for i in 0..vectors.len() {
-            differing += exceptions::<S, W>(vectors, i, lanes, guess).count_ones() as usize;
+            count += exceptions::<S, W>(vectors, i, lanes, guess).count_ones() as usize;
         }
-        if differing < count {
-            (common, count) = (guess, differing);
+        if count < best.1 {
+            best = (guess, count);
         }
         if 2 * count <= lanes {
             break;
         }
     }
-    write_around::<S, W>(vectors, lanes, common, out);
+    best
 }
 
-/// As [`write`], given a common value that one of the words has.
+/// Visits those of the first `lanes` words that differ from `common`.
 #[inline(always)]
-pub(crate) fn write_around<S: Simd, W: Word>(vectors: &[Lanes<W>], lanes: usize, common: W, out: &mut Vec<u8>) {
-    out.extend_from_slice(&common.get().to_le_bytes()[..size_of::<W>()]);
-    let count = out.len();
-    out.push(0);
+pub(crate) fn each_exception<S: Simd, W: Word>(
+    vectors: &[Lanes<W>],
+    lanes: usize,
+    common: W,
+    mut visit: impl FnMut(u8, W),
+) {
     for i in 0..vectors.len() {
         for lane in ones(exceptions::<S, W>(vectors, i, lanes, common)) {
-            out[count] += 1;
-            out.push((i * LANES + lane) as u8);
-            out.extend_from_slice(&vectors[i][lane].get().to_le_bytes()[..size_of::<W>()]);
+            visit((i * LANES + lane) as u8, vectors[i][lane]);
         }
     }
 }
@@ -49,6 +48,24 @@ pub(crate) fn write_around<S: Simd, W: Word>(vectors: &[Lanes<W>], lanes: usize,
 fn exceptions<S: Simd, W: Word>(vectors: &[Lanes<W>], i: usize, lanes: usize, common: W) -> u16 {
     let in_use = ((1u32 << lanes.saturating_sub(i * LANES).min(LANES)) - 1) as u16;
     !W::In::<S>::load(&vectors[i]).equal(Vector::splat(common)) & in_use
+}
+
+/// Appends the first `lanes` words of `vectors`.
+#[inline(always)]
+pub(crate) fn write<S: Simd, W: Word>(vectors: &[Lanes<W>], lanes: usize, out: &mut Vec<u8>) {
+    let (common, count) = common::<S, W>(vectors, lanes);
+    out.extend_from_slice(&common.get().to_le_bytes()[..size_of::<W>()]);
+    out.push(count as u8);
+    each_exception::<S, W>(
+        vectors,
+        lanes,
+        common,
+        #[inline(always)]
+        |lane, word| {
+            out.push(lane);
+            out.extend_from_slice(&word.get().to_le_bytes()[..size_of::<W>()]);
+        },
+    );
 }
 
 /// Reads one vector off the front of `bytes`. Lanes that were not written get the common value.

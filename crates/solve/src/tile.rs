@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::certificate::Certificate;
 use crate::judge::{Directive, Tally, TileGap};
+use crate::offers::{COARSE_BITS, Detail, EXACT_BITS, GUESS_BITS, Offers};
 use crate::seam::{Border, Seam, UNREST_MAX};
 use crate::settle::{Orders, settle, share};
 use crate::sheet::{BLOCKS_IN_PATCH, Beyond, EDGE, Loader, Prior, Sheet};
@@ -82,7 +83,7 @@ impl<W: Word> Solver for TileSolver<W> {
             (height * width, height.div_ceil(EDGE) * width.div_ceil(EDGE), 2 * (height + width));
         let edges = 2 * pixels + height * width.div_ceil(EDGE) + width * height.div_ceil(EDGE);
         let state = (edges * sparse::bytes_max::<W>(lanes) + blocks * (lanes + 8)).min(self.kept_bytes_max(pixels));
-        let borders = rim * (sparse::bytes_max::<W>(self.distinct_max() + 1) + 8) + 256;
+        let borders = rim * (Offers::bytes_max::<W>(self.distinct_max()) + 8) + 256;
         let sheet = pixels * lanes * 2 + edges * (lanes + 1) * word + blocks * 1024 + 8 * rim * lanes * word;
         // A merged table has two ways, and leads for each.
         let tables = if self.units.penalty.is_potts() { 0 } else { blocks * lanes * lanes * word };
@@ -121,7 +122,9 @@ impl<W: Word> Solver for TileSolver<W> {
             certificate.take_in(&sheet);
         }
 
-        let borders = self.borders(turn.tile, &sheet, &solved.labels, orders.unrest);
+        // Most tiles never wake again, so only one that has shown itself hard pays for exact offers and kept messages.
+        let is_hard = before.is_labeled || !solved.is_settled;
+        let borders = self.borders(turn.tile, &sheet, &solved.labels, orders.unrest, is_hard);
         let note = Note {
             is_labeled: true,
             unrest: orders.unrest,
@@ -136,8 +139,6 @@ impl<W: Word> Solver for TileSolver<W> {
             pixel_sweeps: before.pixel_sweeps + solved.pixel_sweeps,
             digest: digest(rect, &solved.labels),
         };
-        // Most tiles never wake again, so only one that has shown itself hard pays for keeping its messages.
-        let is_hard = before.is_labeled || !solved.is_settled;
         let state = if is_hard { sheet.keep(&solved.slack, self.kept_bytes_max(rect.area())) } else { Vec::new() };
         let record = Record { borders, note: codec::encode(&note), output: codec::compress(&solved.labels) };
         Ok(Some(Step { record, state: state.into_boxed_slice().into() }))
@@ -224,8 +225,9 @@ impl<W: Word> TileSolver<W> {
         for (side, _) in self.tiling.neighbours(tile) {
             borders.push(match side.is_first() {
                 true => {
-                    let (border, offers) = opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
-                    self.seal(border, offers)
+                    let (offers, strengths) = opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
+                    let offers = self.tell(offers, &strengths, GUESS_BITS);
+                    Border { strengths, offers, ..Border::default() }.encode()
                 }
                 false => Bytes::new(),
             });
@@ -234,29 +236,29 @@ impl<W: Word> TileSolver<W> {
         Ok(Step { record: Record { borders, note, output: Bytes::new() }, state: Bytes::new() })
     }
 
-    fn borders(&self, tile: TileId, sheet: &Sheet<'_, W>, labels: &[Label], unrest: u8) -> Vec<Bytes> {
+    fn borders(&self, tile: TileId, sheet: &Sheet<'_, W>, labels: &[Label], unrest: u8, is_hard: bool) -> Vec<Bytes> {
         let border = |(side, _): (Side, TileId)| {
+            let strengths = sheet.strengths(sheet.along(side), side);
+            let watched: Vec<bool> =
+                sheet.along(side).map(|(y, x)| sheet.is_watched(y / EDGE * sheet.columns() + x / EDGE)).collect();
+            let bits = if is_hard || watched.contains(&true) { EXACT_BITS } else { COARSE_BITS };
             let border = Border {
-                strengths: if side.is_first() { sheet.strengths(sheet.along(side), side) } else { Vec::new() },
+                offers: self.tell(sheet.offers(side), &strengths, bits),
+                strengths: if side.is_first() { strengths } else { Vec::new() },
                 labels: sheet.along(side).map(|(y, x)| labels[y * sheet.rect.width + x]).collect(),
-                watched: sheet
-                    .along(side)
-                    .map(|(y, x)| sheet.is_watched(y / EDGE * sheet.columns() + x / EDGE))
-                    .collect(),
-                offers: Vec::new(),
+                watched,
                 unrest,
             };
-            self.seal(border, sheet.offers(side))
+            border.encode()
         };
         self.tiling.neighbours(tile).map(border).collect()
     }
 
-    fn seal(&self, mut border: Border, mut offers: Vec<[W; LANES]>) -> Bytes {
+    fn tell(&self, mut offers: Vec<[W; LANES]>, strengths: &[u32], bits: u32) -> Offers {
         if !self.config.multipliers {
             offers.fill([W::ZERO; LANES]);
         }
-        border.set_offers(&self.units, &mut offers, self.distinct_max());
-        border.encode()
+        Offers::new(&self.units, offers, strengths, Detail { listed_max: self.distinct_max(), bits })
     }
 }
 

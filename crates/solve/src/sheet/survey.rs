@@ -186,7 +186,8 @@ impl<'a> Survey<'a> {
     /// What each label gains on the label that `rival` gives for each pixel: at most a cap a pixel.
     #[inline(always)]
     fn claims<S: Simd>(&self, rival: impl Fn(usize, usize) -> Label) -> Sums {
-        let (&Scores { height, width, .. }, cap, mut claims) = (&self.scores, self.cap.min(REACH_MAX) as u16, [0; LABELS_MAX]);
+        let (&Scores { height, width, .. }, cap, mut claims) =
+            (&self.scores, self.cap.min(REACH_MAX) as u16, [0; LABELS_MAX]);
         for cell in self.cells() {
             let sums = self.sum::<S>(
                 cell,

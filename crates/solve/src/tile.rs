@@ -19,6 +19,11 @@ use crate::{LabelConfig, codec, decode_labels, opening, sparse};
 /// A tile whose gap is this many times the tolerance keeps the job from converging.
 const BAD_PATCH: f64 = 10.0;
 
+/// Among this many tiles the good make up for the poor, so one wakes only if it is this many times over the tolerance.
+/// Should the sum miss after all, the squeeze takes the leeway away.
+const MANY_TILES: u32 = 1024;
+const LEEWAY: f64 = 4.0;
+
 /// All tiles together may keep this much, and more only if that is less than [`KEPT_BYTES_MIN`] a pixel.
 const KEPT_BYTES: u64 = 256 << 20;
 const KEPT_BYTES_MIN: u64 = 14;
@@ -198,8 +203,10 @@ impl<W: Word> TileSolver<W> {
     /// blank area. So trouble spreads *unrest*, and a tile sleeps only when it has neither and has said so.
     fn orders(&self, turn: Turn<'_>, before: &Note) -> Option<Orders> {
         let (tally, directive): (Tally, Directive) = (codec::decode(turn.tally), codec::decode(turn.directive));
-        let tolerance = self.config.tolerance / f64::from(1 << directive.squeeze);
-        let is_over = tally.worst.slack > share(tolerance, tally.worst.bound);
+        let leeway = if self.tiling.tiles() >= MANY_TILES { LEEWAY } else { 1.0 };
+        let limit = self.config.tolerance * leeway / f64::from(1 << directive.squeeze);
+        let (tolerance, is_over) =
+            (limit.min(self.config.tolerance), tally.worst.slack > share(limit, tally.worst.bound));
         let is_troubled = tally.doubt > 0 || (is_over && turn.round >= LATE_ROUND);
         let unrest = if is_troubled { UNREST_MAX } else { tally.unrest.saturating_sub(1) };
         let is_awake = !before.is_labeled || is_over || unrest.max(tally.unrest).max(before.unrest) > 0;

@@ -20,6 +20,8 @@ pub struct Context {
     pub links: Links,
     /// The bytes sent for each job since the leader was last told.
     pub wire_bytes: BTreeMap<JobId, u64>,
+    /// Whether the node has computing to get on with.
+    pub is_busy: bool,
     pub bug: Option<Bug>,
     /// Files that are to go, each with the operation that is out for it. One that fails is tried again.
     deleting: BTreeMap<String, Option<u64>>,
@@ -36,6 +38,7 @@ impl Context {
             outputs: VecDeque::new(),
             local: VecDeque::new(),
             wire_bytes: BTreeMap::new(),
+            is_busy: false,
             bug: None,
             deleting: BTreeMap::new(),
             last_id: 0,
@@ -51,6 +54,12 @@ impl Context {
 
     pub fn since(&self, then: Duration) -> Duration {
         self.now.saturating_sub(then)
+    }
+
+    /// How long to let writes, or news for the leader, gather. A busy node has better uses for its processor than a
+    /// sync and a report for every shard; an idle one is probably being waited for.
+    pub fn linger(&self) -> Duration {
+        if self.is_busy && !self.config.is_alone() { self.config.heartbeat / 20 } else { Duration::ZERO }
     }
 
     pub fn address(&self) -> &Address {

@@ -110,7 +110,7 @@ impl Follower {
         self.leader.as_ref()?;
         let eager =
             self.session.as_ref().is_some_and(|session| !session.waiting && (has_news || !session.lacking.is_empty()));
-        let pause = if eager { gap(cx, world.view.members.len()) } else { cx.config.heartbeat };
+        let pause = if eager { gap(cx, world.view.members.len()).max(cx.linger()) } else { cx.config.heartbeat };
         Some(self.last_sent.map_or(Duration::ZERO, |sent| sent + pause))
     }
 

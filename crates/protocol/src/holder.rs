@@ -120,8 +120,8 @@ impl Holder {
         }
         let is_mine = |id: ShardId| world.view.slot(id).is_some_and(|slot| world.is_holder(slot));
         self.duties.retain(|&id, _| id.run.job != job || is_mine(id));
-        let shards = world.view.run(run).map_or(0, |view| view.slots.len() as Shard);
-        for id in (0..shards).map(|shard| run.shard(shard)).filter(|&id| is_mine(id)) {
+        let slots = world.view.run(run).map_or(&[][..], |view| &view.slots);
+        for id in (0..).zip(slots).filter(|(_, slot)| world.is_holder(slot)).map(|(shard, _)| run.shard(shard)) {
             self.duties.entry(id).or_default();
             self.ask(cx, world, storage, id);
         }

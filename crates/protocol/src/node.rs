@@ -112,8 +112,10 @@ impl Node {
     /// How long after its last input the node wants a tick, if no other input comes first.
     pub fn wake_after(&self) -> Duration {
         let news = self.leader.as_ref().and_then(|leader| leader.due(&self.cx));
-        let due =
-            [self.report_due(), news].into_iter().flatten().fold(self.last_tick + self.tick_period(), Duration::min);
+        let due = [self.report_due(), self.storage.due(&self.cx), news]
+            .into_iter()
+            .flatten()
+            .fold(self.last_tick + self.tick_period(), Duration::min);
         due.saturating_sub(self.cx.now).max(Duration::from_micros(100))
     }
 
@@ -314,6 +316,7 @@ impl Node {
         if !self.storage.is_congested(&self.cx) {
             self.worker.schedule(&mut self.cx, &self.world, &mut self.programs);
         }
+        self.cx.is_busy = self.worker.is_busy();
         if self.report_due().is_some_and(|due| due <= self.cx.now) {
             self.report();
         }

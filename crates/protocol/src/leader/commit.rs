@@ -47,23 +47,16 @@ pub struct Committer {
     /// The operation that is out for the step, and when it was sent.
     op: Option<u64>,
     sent: Duration,
-    pub last_success: Duration,
+    /// When the last transaction began.
+    pub began: Duration,
     pub error: Option<String>,
 }
 
 impl Committer {
     pub fn new(cx: &mut Context, seat: Seat) -> Committer {
         let (stored, step) = (encode(&seat), Some(Step::Load));
-        let mut committer = Committer {
-            seat,
-            stored,
-            confirmed_beat: 0,
-            step,
-            op: None,
-            sent: cx.now,
-            last_success: cx.now,
-            error: None,
-        };
+        let mut committer =
+            Committer { seat, stored, confirmed_beat: 0, step, op: None, sent: cx.now, began: cx.now, error: None };
         committer.send(cx);
         committer
     }
@@ -72,9 +65,14 @@ impl Committer {
         self.step.is_none()
     }
 
+    /// Whether one step has gone on for so long that another node may well do better.
+    pub fn is_stuck(&self, cx: &Context) -> bool {
+        self.step.is_some() && cx.since(self.began) > 2 * cx.config.failure_timeout
+    }
+
     /// Starts a transaction with as many of these parts as fit.
     pub fn commit(&mut self, cx: &mut Context, deltas: impl Iterator<Item = Delta>) {
-        self.seat.beat += 1;
+        (self.seat.beat, self.began) = (self.seat.beat + 1, cx.now);
         let seat = encode(&self.seat);
         let put = vec![(SEAT_KEY.to_owned(), seat.clone())];
         let mut transaction = Transaction { seat, put, delete: Vec::new(), deltas: Vec::new() };
@@ -136,7 +134,7 @@ impl Committer {
             }
             _ => return Some(Event::Deposed),
         };
-        (self.stored, self.confirmed_beat, self.last_success) = (transaction.seat, self.seat.beat, cx.now);
+        (self.stored, self.confirmed_beat) = (transaction.seat, self.seat.beat);
         Some(Event::Committed(transaction.deltas))
     }
 }

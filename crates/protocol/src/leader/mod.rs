@@ -313,7 +313,7 @@ impl Leader {
     fn commit(&mut self, cx: &mut Context) {
         self.drafted
             .retain(|id| self.jobs.get(id).is_some_and(|job| !job.committed.version().covers(&job.draft.version())));
-        let beat_is_due = !cx.config.is_alone() && cx.since(self.committer.last_success) >= 2 * cx.config.heartbeat;
+        let beat_is_due = !cx.config.is_alone() && cx.since(self.committer.began) >= 2 * cx.config.heartbeat;
         if self.committer.is_idle() && (beat_is_due || !self.drafted.is_empty() || self.awaits_beat()) {
             if self.phase == Phase::Leading {
                 let (nodes, view) = (self.peers.up.len(), &self.board.view);
@@ -328,7 +328,7 @@ impl Leader {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.committer.tick(cx);
-        if !self.committer.is_idle() && cx.since(self.committer.last_success) > 2 * cx.config.failure_timeout {
+        if self.committer.is_stuck(cx) {
             self.resignation = Some("the store does not answer".into());
         }
         self.check_sessions(cx);

@@ -210,6 +210,12 @@ impl Storage {
         }
     }
 
+    /// When the next batch is to be written, if there is one to write.
+    pub fn due(&self, cx: &Context) -> Option<Duration> {
+        let linger = if self.is_congested(cx) { Duration::ZERO } else { cx.linger() };
+        (self.batch.is_none() && self.is_ready() && !self.queue.is_empty()).then(|| self.last_write + linger)
+    }
+
     /// Starts whatever can be started.
     pub fn flush(&mut self, cx: &mut Context) {
         if let Some(&segment) = self.unread.as_ref().and_then(VecDeque::front).filter(|_| !self.sweeping) {
@@ -217,7 +223,7 @@ impl Storage {
             self.steps.insert(cx.disk(DiskOp::Sync(file_name(segment))), Step::Settle(segment));
             self.sweeping = true;
         }
-        if self.batch.is_none() && self.is_ready() {
+        if self.due(cx).is_some_and(|due| due <= cx.now) {
             self.write(cx);
         }
         while self.reading_bytes <= queue_bytes(cx.config.profile.memory) / 2

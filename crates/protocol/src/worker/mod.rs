@@ -87,6 +87,10 @@ impl Worker {
         self.runs.is_empty()
     }
 
+    pub fn is_busy(&self) -> bool {
+        !self.tasks.is_empty()
+    }
+
     pub fn spill_error(&self) -> Option<&String> {
         self.spill_error.as_ref().map(|(error, _)| error)
     }

@@ -16,6 +16,12 @@ pub(crate) struct Edges<W> {
 }
 
 impl<W> Edges<W> {
+    /// The strengths and messages of the first `count` edges. With constants, that spares a kernel its bounds checks.
+    #[inline(always)]
+    pub fn first(&self, count: usize, n: usize) -> (&[W], &[Lanes<W>]) {
+        (&self.strengths[..count], &self.messages[..count * n])
+    }
+
     /// An edge's message, of `n` vectors.
     #[inline(always)]
     pub fn message(&self, edge: usize, n: usize) -> &[Lanes<W>] {

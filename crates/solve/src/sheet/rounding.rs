@@ -4,13 +4,13 @@
 //! against the labels already chosen to its left and above, plus the messages from its right and below. Ties go to
 //! the lowest label. Across a seam, the steering stands in for both.
 
-use seamline_model::{Label, Side};
+use seamline_model::{LABELS_MAX, Label, Side};
 
-use super::Sheet;
-use super::block::{Block, axis};
+use super::block::Block;
 use super::pass::by_diagonals;
+use super::{EDGE, Sheet};
 use crate::penalty::{VECTORS_MAX, Way};
-use crate::simd::{LANES, Lanes, Simd, Vector, Word, find, least, vectorised};
+use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, find, least, vectorised};
 use crate::units::Units;
 
 impl<W: Word> Sheet<'_, W> {
@@ -18,78 +18,90 @@ impl<W: Word> Sheet<'_, W> {
     ///
     /// Returns each block's *regret*: by how much the rest lane would have been preferred to the labels chosen.
     pub fn round(&self, labels: &mut [Label]) -> Vec<i64> {
-        let (units, width, mut regrets) = (self.units, self.rect.width, vec![0; self.blocks.len()]);
-        vectorised!(units.isa, S => for index in self.awake() {
+        let (units, stride, mut regrets) = (self.units, self.rect.width, vec![0; self.blocks.len()]);
+        // Any Potts row is a window on this.
+        let unlike: [W; 2 * LABELS_MAX] = std::array::from_fn(|i| W::of((i != LABELS_MAX).into()));
+        vectorised!(units.isa, S => for (index, next) in self.tour(Way::Forward) {
             let block = &self.blocks[index];
-            regrets[index] = match block.vectors() {
-                1 => round::<S, W>(block, units, labels, width, 1),
-                n => round::<S, W>(block, units, labels, width, n),
+            let rounding = Rounding { block, units, unlike: &unlike, stride };
+            // As in a pass, each arm is a copy of the kernel.
+            regrets[index] = match block.shape() {
+                [EDGE, EDGE, 1] => rounding.run::<S>(labels, next, [EDGE, EDGE, 1]),
+                [EDGE, EDGE, 2] => rounding.run::<S>(labels, next, [EDGE, EDGE, 2]),
+                [EDGE, EDGE, 3] => rounding.run::<S>(labels, next, [EDGE, EDGE, 3]),
+                [EDGE, EDGE, 4] => rounding.run::<S>(labels, next, [EDGE, EDGE, 4]),
+                shape => rounding.run::<S>(labels, next, shape),
             };
         });
         regrets
     }
 }
 
-#[inline(always)]
-fn round<S: Simd, W: Word>(block: &Block<W>, units: &Units<W>, labels: &mut [Label], width: usize, n: usize) -> i64 {
-    let (mut sums, mut regret) = ([[W::ZERO; LANES]; VECTORS_MAX], 0);
-    let (sums, singles) = (&mut sums[..n], block.palette.singles());
-    let (clip, unit) = (W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.shift)));
-    by_diagonals(
-        block.height,
-        block.width,
-        Way::Forward,
-        #[inline(always)]
-        |y, x| {
-            let here = (block.top + y) * width + block.left + x;
-            for (sum, costs) in sums.iter_mut().zip(&block.costs[(y * block.width + x) * n..][..n]) {
-                *sum = W::In::<S>::widen(costs).min(clip).mul(unit).lanes();
-            }
-            // Beyond a side without a seam the strength is 0, and any label will do.
-            add_side::<S, W>(sums, block, units, (y, x), Side::Left, labels[here.saturating_sub(1)]);
-            add_side::<S, W>(sums, block, units, (y, x), Side::Top, labels[here.saturating_sub(width)]);
-            add_side::<S, W>(sums, block, units, (y, x), Side::Right, 0);
-            add_side::<S, W>(sums, block, units, (y, x), Side::Bottom, 0);
-
-            let best = least::<S, W>(sums);
-            let mut lane = find::<S, W>(sums, best);
-            if lane >= singles.len() {
-                let sums = &sums.as_flattened()[..singles.len()];
-                lane = (0..sums.len()).min_by_key(|&lane| sums[lane]).unwrap_or(0);
-                regret += sums[lane].wide() - best.wide();
-            }
-            labels[here] = singles[lane];
-        },
-    );
-    regret
+#[derive(Clone, Copy)]
+struct Rounding<'a, W> {
+    block: &'a Block<W>,
+    units: &'a Units<W>,
+    unlike: &'a [W; 2 * LABELS_MAX],
+    /// The width of the sheet.
+    stride: usize,
 }
 
-/// Adds the term of one edge of a pixel. `chosen` is the label at its other end, if that is to the left or above.
-#[inline(always)]
-fn add_side<S: Simd, W: Word>(
-    sums: &mut [Lanes<W>],
-    block: &Block<W>,
-    units: &Units<W>,
-    pixel: (usize, usize),
-    side: Side,
-    chosen: Label,
-) {
-    let (n, along) = (sums.len(), if side.is_upright() { pixel.0 } else { pixel.1 });
-    let (load, splat) = (W::In::<S>::load, W::In::<S>::splat);
-    let (penalty, lane) = (block.table.as_ref().unwrap_or(&units.penalty), block.palette.lane(chosen));
-    let rim = block.rims[side as usize].as_ref().filter(|_| pixel == block.pixel_along(side, along));
-    for (i, sum) in sums.iter_mut().enumerate() {
-        let term = if let Some(rim) = rim {
-            load(&rim.steering[along * n + i])
-        } else if side.is_first() {
-            load(&block.edges[axis(side)].messages[block.edge(pixel, side) * n + i])
-        } else if let Some(row) = penalty.row(Way::Forward, lane as Label) {
-            load(&row[i]).mul(splat(block.strength(pixel, side)))
-        } else {
-            let lanes = load(&std::array::from_fn(|lane| W::of((i * LANES + lane) as u32)));
-            let unlike = lanes.xor(splat(W::of(lane as u32))).min(splat(W::of(1)));
-            unlike.mul(splat(block.strength(pixel, side)))
-        };
-        *sum = term.add(load(sum)).lanes();
+impl<W: Word> Rounding<'_, W> {
+    #[inline(always)]
+    fn run<S: Simd>(&self, labels: &mut [Label], mut next: Prefetch, [height, width, n]: [usize; 3]) -> i64 {
+        let (Rounding { block, units, stride, .. }, load, splat) = (*self, W::In::<S>::load, W::In::<S>::splat);
+        let (costs, singles) = (&block.costs[..height * width * n], block.palette.singles());
+        let (across_strengths, across) = block.edges[0].first(height * (width + 1), n);
+        let (down_strengths, down) = block.edges[1].first((height + 1) * width, n);
+        let steering = block.rims.each_ref().map(|rim| rim.as_ref().map(|rim| &rim.steering[..]));
+        let (clip, unit, one) = (splat(units.clip), splat(W::of(1 << units.shift)), W::of(1));
+        let (sums, mut regret) = (&mut [[W::ZERO; LANES]; VECTORS_MAX][..n], 0);
+        by_diagonals(
+            height,
+            width,
+            Way::Forward,
+            #[inline(always)]
+            |y, x| {
+                next.step();
+                let (pixel, here) = (y * width + x, (block.top + y) * stride + block.left + x);
+                let seam = |side: Side, is_outer: bool, along: usize| {
+                    steering[side as usize].filter(|_| is_outer).map(|steering| &steering[along * n..][..n])
+                };
+                // Beyond a side without a seam the strength is 0, and any label will do.
+                let (left, left_weight) = match seam(Side::Left, x == 0, y) {
+                    Some(steering) => (steering, one),
+                    None => (self.row(labels[here.saturating_sub(1)], n), across_strengths[pixel + y]),
+                };
+                let (above, above_weight) = match seam(Side::Top, y == 0, x) {
+                    Some(steering) => (steering, one),
+                    None => (self.row(labels[here.saturating_sub(stride)], n), down_strengths[pixel]),
+                };
+                let right = seam(Side::Right, x + 1 == width, y).unwrap_or(&across[(pixel + y + 1) * n..][..n]);
+                let below = seam(Side::Bottom, y + 1 == height, x).unwrap_or(&down[(pixel + width) * n..][..n]);
+                for (i, costs) in costs[pixel * n..][..n].iter().enumerate() {
+                    let behind = load(&left[i]).mul(splat(left_weight)).add(load(&above[i]).mul(splat(above_weight)));
+                    let own = W::In::<S>::widen(costs).min(clip).mul(unit);
+                    sums[i] = own.add(load(&right[i])).add(load(&below[i])).add(behind).lanes();
+                }
+                let best = least::<S, W>(sums);
+                let mut lane = find::<S, W>(sums, best);
+                if lane >= singles.len() {
+                    let rest = W::In::<S>::load(&std::array::from_fn(|i| if i + 1 < LANES { W::ZERO } else { W::MAX }));
+                    sums[n - 1] = load(&sums[n - 1]).or(rest).lanes();
+                    let second = least::<S, W>(sums);
+                    (lane, regret) = (find::<S, W>(sums, second), regret + second.wide() - best.wide());
+                }
+                labels[here] = singles[lane];
+            },
+        );
+        regret
+    }
+
+    /// The penalties between a label to the left or above and each lane.
+    #[inline(always)]
+    fn row(&self, chosen: Label, n: usize) -> &[Lanes<W>] {
+        let (penalty, lane) =
+            (self.block.table.as_ref().unwrap_or(&self.units.penalty), self.block.palette.lane(chosen));
+        &penalty.row(Way::Forward, lane as Label).unwrap_or(self.unlike[LABELS_MAX - lane..].as_chunks().0)[..n]
     }
 }

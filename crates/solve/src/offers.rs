@@ -8,8 +8,8 @@
 use seamline_model::Label;
 use serde::{Deserialize, Serialize};
 
-use crate::penalty::level;
-use crate::simd::{Lanes, Vector, Word, vectorised};
+use crate::penalty::{VECTORS_MAX, level};
+use crate::simd::{LANES, Lanes, Vector, Word, vectorised};
 use crate::sparse;
 use crate::units::Units;
 
@@ -48,12 +48,14 @@ impl Offers {
     }
 
     /// From `[edge][vector]` over all labels.
-    pub fn new<W: Word>(units: &Units<W>, mut offers: Vec<Lanes<W>>, strengths: &[u32], detail: Detail) -> Offers {
+    pub fn new<W: Word>(units: &Units<W>, offers: &[Lanes<W>], strengths: &[u32], detail: Detail) -> Offers {
         let cap = |strength: u32| units.penalty.cap(W::of(strength));
         let cap_max = cap(strengths.iter().copied().max().unwrap_or(0)).get();
         let grain = (u32::BITS - cap_max.leading_zeros()).saturating_sub(detail.bits);
         let mut code = Offers { grain, ..Offers::default() };
-        vectorised!(units.isa, S => for (depths, &strength) in offers.chunks_exact_mut(units.vectors()).zip(strengths) {
+        let depths = &mut [[W::ZERO; LANES]; VECTORS_MAX][..units.vectors()];
+        vectorised!(units.isa, S => for (offer, &strength) in offers.chunks_exact(units.vectors()).zip(strengths) {
+            depths.copy_from_slice(offer);
             code.floor += level::<S, W>(depths, W::MAX).wide();
             let top = cap(strength) + W::of((1 << grain) - 1);
             for lanes in &mut *depths {
@@ -119,7 +121,7 @@ mod tests {
             let grid = DenseGrid { shape, scores: vec![0; LABELS], right: vec![], down: vec![], penalty: None };
             let mut lanes = vec![[CAP; 16]; 3];
             lanes.as_flattened_mut()[..LABELS].copy_from_slice(&offer);
-            let code = Offers::new(&Units::new(&grid, Isa::best()), lanes.clone(), &[CAP.into()], Detail { listed_max, bits });
+            let code = Offers::new(&Units::new(&grid, Isa::best()), &lanes, &[CAP.into()], Detail { listed_max, bits });
             prop_assert!(codec::encode(&code).len() <= Offers::bytes_max::<u16>(listed_max) + 8);
             code.reader(LABELS)(CAP, &mut lanes);
             let is_exact = listed_max == LABELS - 1 && bits == EXACT_BITS;

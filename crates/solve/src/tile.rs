@@ -28,8 +28,12 @@ const LEEWAY: f64 = 4.0;
 const KEPT_BYTES: u64 = 256 << 20;
 const KEPT_BYTES_MIN: u64 = 14;
 
-/// In a model that keeps the least, a Potts offer sets at most this many labels apart.
-const DISTINCT_MAX: usize = 24;
+/// In a Potts model that keeps the least, a border has at most this many bytes an edge, on average.
+const BORDER_BYTES_MAX: usize = 128;
+
+/// The most bytes of an edge besides its offer, and of a border besides its edges.
+const EDGE_BYTES: usize = 8;
+const HEADER_BYTES: usize = 64;
 
 /// A tile closes its own gap first, which would leave the errors lined up along its seams. So one that has had to wake
 /// for being over the tolerance goes on, until this round at most, while its seams have more of the gap than a band of
@@ -88,7 +92,7 @@ impl<W: Word> Solver for TileSolver<W> {
             (height * width, height.div_ceil(EDGE) * width.div_ceil(EDGE), 2 * (height + width));
         let edges = 2 * pixels + height * width.div_ceil(EDGE) + width * height.div_ceil(EDGE);
         let state = (edges * sparse::bytes_max::<W>(lanes) + blocks * (lanes + 8)).min(self.kept_bytes_max(pixels));
-        let borders = rim * (Offers::bytes_max::<W>(self.distinct_max()) + 8) + 256;
+        let borders = rim * self.border_bytes_max() + 4 * HEADER_BYTES;
         let sheet = pixels * lanes * 2 + edges * (lanes + 1) * word + blocks * 1024 + 8 * rim * lanes * word;
         // A merged table has two ways, and leads for each.
         let tables = if self.units.penalty.is_potts() { 0 } else { blocks * lanes * lanes * word };
@@ -97,7 +101,7 @@ impl<W: Word> Solver for TileSolver<W> {
             // The moves need a cut's node and a few bytes of labels and flags for each pixel.
             workspace_bytes: (sheet + tables + reading + 160 * pixels + 2 * state + 4 * borders + (1 << 20)) as u64,
             state_bytes: state as u64,
-            border_bytes: codec::compressed_max(borders) as u64,
+            border_bytes: (4 * codec::compressed_max(borders.div_ceil(4))) as u64,
             output_bytes: codec::compressed_max(pixels) as u64 + 128,
             tile_micros: (pixels * if self.units.penalty.is_potts() { 1 } else { 8 }).div_ceil(2) as u64,
         }
@@ -217,9 +221,11 @@ impl<W: Word> TileSolver<W> {
         (KEPT_BYTES / self.tiling.shape().pixels()).max(KEPT_BYTES_MIN) as usize * pixels
     }
 
-    fn distinct_max(&self) -> usize {
+    /// For each edge, before compression's own overhead.
+    fn border_bytes_max(&self) -> usize {
         let is_tight = self.units.penalty.is_potts() && self.kept_bytes_max(1) == KEPT_BYTES_MIN as usize;
-        (self.units.labels - 1).min(if is_tight { DISTINCT_MAX } else { usize::MAX })
+        let bytes = EDGE_BYTES + Offers::bytes_max::<W>(self.units.labels - 1);
+        if is_tight { bytes.min(BORDER_BYTES_MAX) } else { bytes }
     }
 
     fn seams(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> impl Iterator<Item = (Side, Seam<'_, W>)> {
@@ -233,8 +239,8 @@ impl<W: Word> TileSolver<W> {
             borders.push(match side.is_first() {
                 true => {
                     let (offers, strengths) = opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
-                    let offers = self.tell(offers, &strengths, GUESS_BITS);
-                    Border { strengths, offers, ..Border::default() }.encode()
+                    let border = Border { strengths: strengths.clone(), ..Border::default() };
+                    self.seal(border, offers, &strengths, GUESS_BITS)
                 }
                 false => Bytes::new(),
             });
@@ -250,22 +256,31 @@ impl<W: Word> TileSolver<W> {
                 sheet.along(side).map(|(y, x)| sheet.is_watched(y / EDGE * sheet.columns() + x / EDGE)).collect();
             let bits = if is_hard || watched.contains(&true) { EXACT_BITS } else { COARSE_BITS };
             let border = Border {
-                offers: self.tell(sheet.offers(side), &strengths, bits),
-                strengths: if side.is_first() { strengths } else { Vec::new() },
+                offers: Offers::default(),
+                strengths: if side.is_first() { strengths.clone() } else { Vec::new() },
                 labels: sheet.along(side).map(|(y, x)| labels[y * sheet.rect.width + x]).collect(),
                 watched,
                 unrest,
             };
-            border.encode()
+            self.seal(border, sheet.offers(side), &strengths, bits)
         };
         self.tiling.neighbours(tile).map(border).collect()
     }
 
-    fn tell(&self, mut offers: Vec<[W; LANES]>, strengths: &[u32], bits: u32) -> Offers {
+    /// A border with its offers. They list every label that stands out, unless that takes too many bytes.
+    fn seal(&self, mut border: Border, mut offers: Vec<[W; LANES]>, strengths: &[u32], bits: u32) -> Bytes {
         if !self.config.multipliers {
             offers.fill([W::ZERO; LANES]);
         }
-        Offers::new(&self.units, offers, strengths, Detail { listed_max: self.distinct_max(), bits })
+        let mut encode = |listed_max| {
+            border.offers = Offers::new(&self.units, &offers, strengths, Detail { listed_max, bits });
+            border.encode()
+        };
+        let (bytes, bytes_max) = (encode(self.units.labels - 1), self.border_bytes_max());
+        if bytes.len() <= strengths.len() * bytes_max + HEADER_BYTES {
+            return bytes;
+        }
+        encode((bytes_max - EDGE_BYTES) / Offers::bytes_max::<W>(0) - 1)
     }
 }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -18,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::charter::{Charter, Generation, Host, Ticket};
 use super::folder::Folder;
-use super::view::{Answer, Greeting, PLEDGE, Standing, View};
+use super::view::{Answer, Greeting, LEASE, Standing, View};
 use crate::NodeConfig;
 
 const GREET_EVERY: Duration = Duration::from_millis(500);
@@ -53,7 +52,6 @@ pub struct Steward {
     pub(super) changed: watch::Sender<()>,
     /// Asks for a round of greetings ahead of time.
     pub(super) hurry: Notify,
-    needed: AtomicBool,
 }
 
 /// A fresh random number.
@@ -78,7 +76,6 @@ impl Steward {
             changed: watch::Sender::new(()),
             disk: Default::default(),
             hurry: Notify::new(),
-            needed: AtomicBool::new(false),
             http,
             folder,
         })
@@ -91,10 +88,6 @@ impl Steward {
 
     /// Waits until there is a lease, and returns the store that it is for with its members' URLs.
     pub async fn open(&self) -> Result<(Generation, Vec<String>), String> {
-        self.needed.store(true, Relaxed);
-        if self.leased().is_err() {
-            self.hurry.notify_one();
-        }
         self.wait_for(LEASE_WAIT, |view| (!view.lease_left(Instant::now()).is_zero()).then_some(())).await;
         self.leased()
     }
@@ -163,16 +156,16 @@ impl Steward {
     /// Greets whoever is due, for ever. At most one greeting to an address is out at a time.
     pub async fn greet(self: Arc<Self>) {
         let (mut out, mut calls) = (BTreeSet::new(), tokio::task::JoinSet::new());
-        // A node outside the roster stays with the two that it has drawn while they serve, and so keeps its connections.
+        // A node outside the roster stays with the one that it has drawn while that serves, and keeps its connection.
         let mut draw = random() as usize;
         loop {
             while let Some(Ok(address)) = calls.try_join_next() {
                 out.remove(&address);
             }
-            if self.view().waited(Instant::now()) > PLEDGE + GREET_LIMIT {
+            if self.view().lease_left(Instant::now()) < LEASE / 4 {
                 draw = random() as usize;
             }
-            let due = self.view().due(self.needed.swap(false, Relaxed), draw, Instant::now());
+            let due = self.view().due(draw, Instant::now());
             for address in due.into_iter().filter(|address| out.insert(address.clone())) {
                 calls.spawn(self.clone().call(address));
             }

@@ -137,22 +137,18 @@ impl View {
         circle
     }
 
-    /// Whom to greet now, given whether the store is `needed` here and a random number.
-    pub fn due(&self, needed: bool, random: usize, now: Instant) -> Vec<String> {
-        let Some(charter) = &self.charter else { return self.circle() };
-        if charter.hosts().any(|host| host.address == self.me.host.address) {
-            return self.circle();
-        }
+    /// Whom to greet now. The same `draw` picks the same nodes.
+    pub fn due(&self, draw: usize, now: Instant) -> Vec<String> {
         let circle = self.circle();
-        let any_two = [random, random >> 16].map(|random| circle[random % circle.len()].clone());
+        let is_outsider = |charter: &&Charter| charter.hosts().all(|host| host.address != self.me.host.address);
+        let Some(charter) = self.charter.as_ref().filter(is_outsider) else { return circle };
+        let drawn = [draw, draw >> 16].map(|draw| circle[draw % circle.len()].clone());
         if charter.roster.len() < ROSTER_MAX && charter.roster.iter().all(|host| host.machine != self.me.host.machine) {
-            return charter.seats.iter().map(|seat| seat.host.address.clone()).chain(any_two).collect();
+            return charter.seats.iter().map(|seat| seat.host.address.clone()).chain(drawn).collect();
         }
-        // The rest of a large cluster calls every few seconds, which keeps its charter fresh and offers it as a spare.
-        let is_due = self.waited(now) >= PLEDGE || (needed && self.lease_left(now) < LEASE / 2);
-        let stand_in = any_two.iter().all(|address| self.heard(address).is_none()).then(|| self.present().last());
-        let stand_in = stand_in.flatten().map(|standing| standing.host.address.clone());
-        any_two.into_iter().chain(stand_in).filter(|_| is_due).collect()
+        // The rest of a large cluster calls only to renew its lease, and asks a second node once that is getting late.
+        let left = self.lease_left(now);
+        drawn.into_iter().take(usize::from(left < LEASE / 2) + usize::from(left < LEASE / 3)).collect()
     }
 
     /// What this node says when it greets.

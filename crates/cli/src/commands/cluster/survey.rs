@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use seamline_node::Member;
 use seamline_node::api::NodeView;
 use seamline_node::etcd::{SEATS, StoreReport};
@@ -13,6 +14,9 @@ use super::folder::Folder;
 use crate::failure::Failure;
 
 const ANSWER_LIMIT: Duration = Duration::from_millis(1500);
+
+/// Well within the usual limit of 1,024 open files.
+const CONNECTIONS_MAX: usize = 400;
 
 /// A node, as `cluster status` shows it.
 #[derive(Serialize)]
@@ -52,7 +56,8 @@ impl Surveyor {
     }
 
     pub fn survey(&self, folder: &Folder, nodes: &[Member]) -> Vec<Status> {
-        self.runtime.block_on(futures_util::future::join_all(nodes.iter().map(|node| self.status(folder, node))))
+        let statuses = stream::iter(nodes).map(|node| self.status(folder, node));
+        self.runtime.block_on(statuses.buffered(CONNECTIONS_MAX).collect())
     }
 
     async fn status(&self, folder: &Folder, node: &Member) -> Status {

@@ -101,7 +101,7 @@ impl World {
 
     fn greet(&mut self, i: usize) {
         let (random, now) = (self.draw() as usize, self.now);
-        for address in self.nodes[i].view.due(true, random, now) {
+        for address in self.nodes[i].view.due(random, now) {
             let Some(j) = self.reach(i, |host| host.address == address) else {
                 self.nodes[i].view.unanswered(&address, now);
                 continue;

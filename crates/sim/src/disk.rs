@@ -105,7 +105,7 @@ impl Disk {
         let name = dice.pick(self.files.iter().filter(|(_, file)| !file.content.is_empty()))?.0.clone();
         let file = self.files.get_mut(&name)?;
         let (at, length) = (dice.below(file.content.len()), file.content.len());
-        let original = file.content[..file.synced.unwrap_or(0)].to_vec();
+        let original = file.content.clone();
         let how = match dice.below(5) {
             0 | 1 => {
                 file.content[at] ^= 1 << dice.below(8);

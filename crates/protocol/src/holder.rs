@@ -118,7 +118,15 @@ impl Holder {
                 self.grown.insert(id);
             }
         }
-        let is_mine = |id: ShardId| world.view.slot(id).is_some_and(|slot| world.is_holder(slot));
+        if forgotten {
+            // Entries that are still on their way to the disk belong to no copy yet.
+            let last = crate::plan::RunId { job, attempt: u32::MAX }.shard(Shard::MAX);
+            storage.remove_all(
+                Key::Entry { of: first, round: 0, folded: 0 },
+                Key::Entry { of: last, round: 0, folded: 0 },
+            );
+        }
+        let is_mine = |id: ShardId| !forgotten && world.view.slot(id).is_some_and(|slot| world.is_holder(slot));
         self.duties.retain(|&id, _| id.run.job != job || is_mine(id));
         let slots = world.view.run(run).map_or(&[][..], |view| &view.slots);
         for id in (0..).zip(slots).filter(|(_, slot)| world.is_holder(slot)).map(|(shard, _)| run.shard(shard)) {

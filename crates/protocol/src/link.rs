@@ -194,6 +194,9 @@ impl Links {
                 self.queued_bytes -= link.large_bytes;
                 return false;
             }
+            if link.last_large.is_none_or(|last| now > last + 2 * self.timeout) {
+                link.pieces.clear();
+            }
             link.answer |= link.unanswered_bytes > 0;
             link.probe |= !link.flights.is_empty() && now >= link.last_sent + self.heartbeat / 2;
             if link.answer || link.probe {

@@ -13,7 +13,7 @@ use crate::holder::Holder;
 use crate::leader::Leader;
 use crate::message::{Message, News, Report, Role};
 use crate::programs::Programs;
-use crate::storage::{Event, Key, Storage};
+use crate::storage::{Event, Key, PROBE_FILE, Storage};
 use crate::view::Change;
 use crate::worker::{SPILL_PREFIX, Worker};
 use crate::world::World;
@@ -246,7 +246,7 @@ impl Node {
             let Ok(DiskReply::Files(files)) = outcome else { return cx.log("cannot list the disk".into()) };
             self.storage.start(files);
             self.blobs.start(files);
-            for (name, _) in files.iter().filter(|(name, _)| name.starts_with(SPILL_PREFIX)) {
+            for (name, _) in files.iter().filter(|(name, _)| name.starts_with(SPILL_PREFIX) || name == PROBE_FILE) {
                 cx.disk(DiskOp::Delete(name.clone()));
             }
         }

@@ -19,7 +19,7 @@ use crate::ledger::PartName;
 use crate::plan::{ShardId, queue_bytes};
 use crate::{Bug, DiskOp, DiskReply, JobId};
 
-const PROBE_FILE: &str = "probe";
+pub const PROBE_FILE: &str = "probe";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {

@@ -8,6 +8,16 @@ use crate::agenda::{Micros, SECOND};
 /// The longest line of a trace.
 const LINE_MAX: usize = 600;
 
+/// What only a node's log shows: a phrase in it, and the name under which it is counted.
+const RECOVERIES: [(&str, &str); 6] = [
+    ("is damaged at byte", "a damaged record is found"),
+    ("the disk takes writes again", "a disk recovers"),
+    ("restoring the store", "the store is restored from a witness"),
+    ("rewinding", "a job is rewound"),
+    ("steps down", "a leader steps down"),
+    ("gave different records", "a recomputation exposes a changed input"),
+];
+
 /// How much of a run is printed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Detail {
@@ -39,6 +49,11 @@ impl Chronicle {
             let line: String = line.to_string().chars().take(LINE_MAX).collect();
             println!("{:4}.{:06} {line}", now / SECOND, now % SECOND);
         }
+    }
+
+    /// Takes note of the way of recovering that a line of a node's log tells of, if any.
+    pub fn read_log(&mut self, line: &str) {
+        RECOVERIES.iter().filter(|(phrase, _)| line.contains(phrase)).for_each(|&(_, what)| self.reach(what));
     }
 
     /// Takes note of something worth reaching.

@@ -1,7 +1,7 @@
 //! What clients ask, and what they ask next. They take any node each time, and repeat whatever was not answered.
 
-use seamline_model::{Round, TileId};
-use seamline_protocol::{Cursor, JobState, Refusal, Reply, Request};
+use seamline_model::{Needs, Round, TileId};
+use seamline_protocol::{BlobId, Cursor, JobId, JobState, Outline, Refusal, Reply, Request, Submission};
 
 use crate::dice::Dice;
 use crate::referee::Known;
@@ -14,14 +14,25 @@ pub struct Client {
     pub job: usize,
     /// What it wants now.
     pub request: Request,
-    /// An owner sees its errand through. Anyone else leaves when the first request fails, or the last is met.
-    pub owner: bool,
+    /// How it behaves.
+    pub role: Role,
+}
+
+/// A kind of client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Sees its errand through.
+    Owner,
+    /// Leaves when the first request fails, or the last is met.
+    Visitor,
+    /// Asks for nonsense. Any answer will do, so long as there is one and no job is harmed.
+    Vandal,
 }
 
 impl Client {
     /// Uploads a job's input, submits it, follows it to its end, and fetches all of its result.
     pub fn owner(number: usize, job: &Job) -> Client {
-        Client { job: number, request: upload_or_submit(job, 0), owner: true }
+        Client { job: number, request: upload_or_submit(job, 0), role: Role::Owner }
     }
 
     /// Drops in with a request, given what clients know by now.
@@ -39,21 +50,38 @@ impl Client {
             6 | 7 => Request::Fetch(id),
             _ => Request::Status(id),
         };
-        Client { job: number, request, owner: false }
+        Client { job: number, request, role: Role::Visitor }
+    }
+
+    /// Drops in with numbers at the ends of their ranges.
+    pub fn vandal(number: usize, job: &Job, dice: &mut Dice) -> Client {
+        let mut wild = || dice.one_of(&[0, 1, 2, 1_000, u32::MAX - 1, u32::MAX]);
+        let [workspace_bytes, state_bytes, border_bytes, output_bytes, tile_micros] =
+            [(); 5].map(|()| u64::from(wild()) << (wild() % 33));
+        let needs = Needs { workspace_bytes, state_bytes, border_bytes, output_bytes, tile_micros };
+        let (outline, shards, window) = (Outline { tiles: wild(), lag: wild(), needs }, Some(wild()), Some(wild()));
+        let requests = [
+            Request::DryRun(Submission { outline, shards, window, ..job.submission.clone() }),
+            Request::Watch(job.id(), Cursor { round: wild(), recomputed: wild(), state: wild() }),
+            Request::Outputs(job.id(), wild(), vec![TileId(wild()), TileId(wild())]),
+            Request::GetBlob(BlobId::of(&[])),
+            Request::Cancel(JobId(wild().into())),
+        ];
+        Client { job: number, request: requests[dice.below(requests.len())].clone(), role: Role::Vandal }
     }
 
     /// What the client asks after this reply, or after none. `None` means that it has finished.
     pub fn next(&self, reply: Option<&Reply>, job: &Job, known: &Known, dice: &mut Dice) -> Option<Request> {
-        let id = job.id();
-        let again = self.owner.then(|| self.request.clone());
+        let (id, owner) = (job.id(), self.role == Role::Owner);
+        let again = owner.then(|| self.request.clone());
         match (&self.request, reply) {
             (Request::Fetch(_), Some(Reply::Best(best))) => {
-                // Where an input has changed, outputs that were lost cannot be made again.
-                let wanted = (0..job.submission.outline.tiles).filter(|_| self.owner || dice.percent(50));
+                let wanted = (0..job.submission.outline.tiles).filter(|_| owner || dice.percent(50));
                 Some(Request::Outputs(id, best.round, wanted.map(TileId).collect()))
             }
-            (_, _) if !self.owner => None,
+            (_, _) if !owner => None,
             (Request::Outputs(..), Some(Reply::Refused(Refusal::Superseded(_)))) => Some(Request::Fetch(id)),
+            // Where an input has changed, outputs that were lost cannot be made again.
             (Request::Outputs(..), Some(Reply::Refused(_))) if job.source.has_changed() => None,
             (_, None | Some(Reply::Refused(Refusal::Unavailable(_)))) => again,
             (Request::PutBlob(_), _) => Some(upload_or_submit(job, known.blobs)),

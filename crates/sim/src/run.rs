@@ -6,7 +6,7 @@ use seamline_protocol::{Cursor, JobState, Mode, Request};
 
 use crate::agenda::{Micros, SECOND};
 use crate::chronicle::{Detail, Reached};
-use crate::client::Client;
+use crate::client::{Client, Role};
 use crate::cluster::Tamper;
 use crate::copies::present;
 use crate::faults::Remedy;
@@ -116,7 +116,9 @@ impl World {
 
     fn on_each_job(&mut self, requests: impl Fn(&World, usize) -> Vec<Request>) -> Result<(), Violation> {
         for job in 0..self.known.len() {
-            requests(self, job).into_iter().for_each(|request| self.employ(0, Client { job, request, owner: true }));
+            requests(self, job)
+                .into_iter()
+                .for_each(|request| self.employ(0, Client { job, request, role: Role::Owner }));
         }
         self.finish_errands()
     }

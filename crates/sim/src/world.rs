@@ -6,7 +6,7 @@ use seamline_protocol::{JobState, Mode, Node, Refusal, Reply, Request};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::Detail;
-use crate::client::Client;
+use crate::client::{Client, Role};
 use crate::cluster::{Cluster, Deed, Notice, Tamper};
 use crate::copies::Copies;
 use crate::dice::Dice;
@@ -159,7 +159,10 @@ impl World {
             }
             Alarm::Visitor if self.storming => {
                 let number = self.dice.below(self.known.len());
-                let client = Client::visitor(number, &self.scenario.jobs[number], &self.known[number], &mut self.dice);
+                let client = match (&self.scenario.jobs[number], self.dice.percent(10)) {
+                    (job, true) => Client::vandal(number, job, &mut self.dice),
+                    (job, false) => Client::visitor(number, job, &self.known[number], &mut self.dice),
+                };
                 self.ask(client);
                 self.cluster.alarm(self.dice.among(0..=self.scenario.storm / 20), Alarm::Visitor);
             }
@@ -236,7 +239,7 @@ impl World {
         let hosts = &self.cluster.hosts;
         let host = self.dice.pick((0..hosts.len()).filter(|&host| hosts[host].process.is_some())).unwrap_or(0);
         let known = &mut self.known[client.job];
-        known.cancelling |= matches!(client.request, Request::Cancel(_));
+        known.cancelling |= matches!(client.request, Request::Cancel(_)) && client.role != Role::Vandal;
         known.forgetting |= matches!(client.request, Request::Forget(_));
         self.tickets += 1;
         self.cluster.ask(host, self.tickets, client.request.clone());
@@ -257,6 +260,9 @@ impl World {
     fn hear(&mut self, ticket: u64, reply: &Reply) -> Result<(), Violation> {
         let Question { client, host, asked, before, awaited } = self.questions.remove(&ticket).expect("a ticket");
         self.cluster.tell(format_args!("n{host} answers {}", crate::gist::Exchange(&client.request, reply)));
+        if client.role == Role::Vandal {
+            return Ok(());
+        }
         let must_pause = self.must_pause(host, asked);
         let (blobs_lost, shown) = (self.blobs_lost(), self.known[client.job].round);
         let (job, known) = (&self.scenario.jobs[client.job], &mut self.known[client.job]);
@@ -275,12 +281,12 @@ impl World {
         let Some(request) =
             client.next(reply, &self.scenario.jobs[client.job], &self.known[client.job], &mut self.dice)
         else {
-            self.owners -= usize::from(client.owner);
+            self.owners -= usize::from(client.role == Role::Owner);
             return;
         };
         let delay = match reply {
             None | Some(Reply::Refused(_)) => self.dice.among(100 * MILLI..=SECOND),
-            Some(Reply::Best(_)) if !client.owner => self.dice.scale(100..=20 * SECOND),
+            Some(Reply::Best(_)) if client.role == Role::Visitor => self.dice.scale(100..=20 * SECOND),
             Some(_) => self.dice.scale(100..=20 * MILLI),
         };
         self.cluster.alarm(delay, Alarm::Ask(Box::new(Client { request, ..client })));

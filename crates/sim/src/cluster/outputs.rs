@@ -51,7 +51,10 @@ impl<A> Cluster<A> {
                 self.schedule(host, time, Local::Disk(number, op));
             }
             Output::Store(number, op) => self.use_store(host, number, op),
-            Output::Log(line) => self.tell(format_args!("n{host}: {line}")),
+            Output::Log(line) => {
+                self.chronicle.read_log(&line);
+                self.tell(format_args!("n{host}: {line}"));
+            }
         }
     }
 
@@ -112,6 +115,9 @@ impl<A> Cluster<A> {
         match deed {
             Some((deed, file)) => {
                 self.trace(format_args!("n{host} {deed:?} {file}"));
+                if file.starts_with("spill") {
+                    self.chronicle.reach("tiles are spilled");
+                }
                 self.hosts[host].load.syncs += u64::from(deed == Deed::Synced);
                 self.notices.push_back(Notice::Did(host, deed));
             }

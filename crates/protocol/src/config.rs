@@ -64,6 +64,8 @@ pub struct Config {
     pub segment_bytes: u64,
     /// How many ended jobs are remembered, with their results. Beyond that the oldest is forgotten.
     pub ended_jobs_kept: usize,
+    /// Tiles beyond this many bytes are spilled though there is memory for them, if the disk could take them all.
+    pub resident_bytes: u64,
 }
 
 impl Config {
@@ -80,6 +82,7 @@ impl Config {
             replay_rounds: 32,
             segment_bytes: 8 << 20,
             ended_jobs_kept: 1000,
+            resident_bytes: u64::MAX,
         }
     }
 

@@ -16,13 +16,18 @@ use crate::{machine, spec};
 /// What the process needs besides its job: code, stacks, and the labels on their way to a file.
 const OWN_MEMORY_BYTES: u64 = 16 << 20;
 
+/// What is kept of tiles in memory for each thread, unless the user names an amount. To spill a tile costs far less than
+/// to solve it, but one thread does the spilling for all the solvers.
+const RESIDENT_BYTES_PER_THREAD: u64 = 512 << 20;
+
 /// How one process runs a job. None of it changes a bit of the answer.
 #[derive(Clone, Debug)]
 pub struct Alone {
     /// Threads for the solver.
     pub threads: usize,
-    /// The memory that the process may use. What does not fit goes to disk.
-    pub memory_bytes: u64,
+    /// The memory that the process may use. What does not fit goes to disk. By default it may use
+    /// [most of the machine's](crate::default_memory_bytes), but takes no more than helps.
+    pub memory_bytes: Option<u64>,
     /// The disk space to count on, if not what is free. Real data needs a small part of what the worst would, so this
     /// lets a job try that would be refused. If the disk does fill, the job fails.
     pub disk_bytes: Option<u64>,
@@ -32,6 +37,10 @@ pub struct Alone {
 }
 
 impl Alone {
+    fn memory_bytes(&self) -> u64 {
+        self.memory_bytes.unwrap_or_else(machine::default_memory_bytes)
+    }
+
     pub(super) fn start(&self) -> Result<Driver, Error> {
         machine::allow_many_files();
         let (disk, mode) = match &self.state {
@@ -44,10 +53,14 @@ impl Alone {
             address: "alone".into(),
             contact: String::new(),
             threads: self.threads.clamp(1, 4096) as u32,
-            memory: self.memory_bytes.saturating_sub(OWN_MEMORY_BYTES),
+            memory: self.memory_bytes().saturating_sub(OWN_MEMORY_BYTES),
             disk: self.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(|error| self.unusable(&error))?,
         };
-        Driver::start(Config::new(profile, mode, machine::random()), disk, MemoryStore::default(), spec::open)
+        let mut config = Config::new(profile, mode, machine::random());
+        if self.memory_bytes.is_none() {
+            config.resident_bytes = RESIDENT_BYTES_PER_THREAD * u64::from(config.profile.threads);
+        }
+        Driver::start(config, disk, MemoryStore::default(), spec::open)
             .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))
     }
 
@@ -76,7 +89,7 @@ impl Alone {
     pub(super) fn advise(&self, mut refusal: String) -> String {
         if refusal.contains("of memory") {
             let (allowed, tip) =
-                (Size(self.memory_bytes).exactly(), "allow more with --memory, or use a smaller --tile");
+                (Size(self.memory_bytes()).exactly(), "allow more with --memory, or use a smaller --tile");
             refusal += &format!(". Of the {allowed} allowed, the process itself takes the rest; {tip}");
         }
         if refusal.contains("of disk") {

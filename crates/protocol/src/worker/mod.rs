@@ -291,7 +291,10 @@ impl Worker {
         let task = plans().map(|plan| plan.task_memory()).max().unwrap_or(0).max(1);
         let lanes = (memory.saturating_sub(shards) / task).clamp(1, cx.config.profile.threads.max(1).into());
         let workspace = plans().map(|plan| plan.outline.needs.workspace_bytes).max().unwrap_or(0);
-        Budget { lanes: lanes as usize, room: memory.saturating_sub(lanes * workspace) }
+        let all_spilled = plans().map(|plan| (plan.copy_disk() + plan.spill_disk()).saturating_mul(plan.shards.into()));
+        let may_spill = all_spilled.fold(0, u64::saturating_add) <= cx.config.profile.disk;
+        let resident = if may_spill { cx.config.resident_bytes } else { u64::MAX };
+        Budget { lanes: lanes as usize, room: memory.saturating_sub(lanes * workspace).min(resident) }
     }
 
     /// Starts as many tasks as there are threads and memory for: for frontier rounds, then for other nodes' frontier

@@ -186,7 +186,7 @@ fn start_client(arguments: &Arguments) -> Result<(Client, Reporter), Failure> {
         let state = resources.state.clone().filter(|_| !arguments.dry_run);
         let alone = Alone {
             threads: threads_or_all(resources.threads),
-            memory_bytes: resources.memory().0,
+            memory_bytes: resources.memory.map(|size| size.0),
             disk_bytes: resources.disk.map(|size| size.0),
             state,
         };

@@ -2,26 +2,31 @@
 //!
 //! The influence of noise reaches a few pixels, so the strip's middle edges see nearly what they would in the whole
 //! model. Of the multipliers that their two last messages allow, the guess is the one half-way.
+//!
+//! Good multipliers leave ties, which two tiles would break differently. So the strip's labels go with them, as hints.
 
 use seamline_model::{Grid, InputError, Rect, Side};
 
 use crate::penalty::{Way, level};
+use crate::seam::Border;
 use crate::sheet::{EDGE, Loader, Prior, Split};
 use crate::simd::{Lanes, Vector, Word, vectorised};
 use crate::units::Units;
 
-/// The first side's offers for the seam to the right of a tile or below it, and the seam's strengths.
+/// How far a strip reaches to each side: it is one block wide.
+const REACH: usize = EDGE / 2;
+
+/// More sweeps of the strips save about as many in the tiles as they cost.
+const SWEEPS: usize = 6;
+
+/// The first side's border and offers for the seam to the right of a tile or below it.
 pub(crate) fn guess<W: Word>(
     grid: &dyn Grid,
     units: &Units<W>,
     tile: Rect,
     side: Side,
-) -> Result<(Vec<Lanes<W>>, Vec<u32>), InputError> {
-    let reach = (crate::knob("REACH", (EDGE / 2) as f64) as usize).min(if side.is_upright() {
-        tile.width
-    } else {
-        tile.height
-    });
+) -> Result<(Border, Vec<Lanes<W>>), InputError> {
+    let reach = REACH.min(if side.is_upright() { tile.width } else { tile.height });
     let strip = match side.is_upright() {
         true => Rect { left: tile.right() - reach as u64, width: 2 * reach, ..tile },
         false => Rect { top: tile.bottom() - reach as u64, height: 2 * reach, ..tile },
@@ -31,13 +36,22 @@ pub(crate) fn guess<W: Word>(
     let middle: Vec<_> =
         sheet.along(side).map(|(y, x)| if side.is_upright() { (y, reach - 1) } else { (reach - 1, x) }).collect();
 
-    for _ in 1..crate::knob("STRIP", 6.) as usize {
+    for _ in 1..SWEEPS {
         sheet.sweep(Split::Even);
     }
     sheet.pass_forward();
     let mut offers = sheet.messages(middle.iter().copied(), side);
     sheet.pass_backward();
     let backward = sheet.messages(middle.iter().copied(), side);
+
+    let mut labels = vec![0; strip.area()];
+    sheet.round(&mut labels);
+    sheet.polish(&mut labels);
+    let step = if side.is_upright() { 1 } else { strip.width };
+    let hint = |&(y, x): &(usize, usize)| {
+        (!sheet.locate((y, x)).0.is_blank).then(|| [0, step].map(|step| labels[y * strip.width + x + step]))
+    };
+    let hints = middle.iter().map(hint).collect();
 
     let strengths = sheet.strengths(middle.into_iter(), side);
     let n = units.vectors();
@@ -52,5 +66,5 @@ pub(crate) fn guess<W: Word>(
         offer.as_flattened_mut()[units.labels..].fill(cap);
         level::<S, W>(offer, cap);
     });
-    Ok((offers, strengths))
+    Ok((Border { strengths, hints, ..Border::default() }, offers))
 }

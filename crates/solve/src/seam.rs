@@ -37,6 +37,8 @@ pub(crate) struct Border {
     pub offers: Offers,
     /// None in round 0.
     pub labels: Vec<Label>,
+    /// In round 0, a guess at the labels of each edge's first and second pixel, except in a blank area.
+    pub hints: Vec<Option<[Label; 2]>>,
     /// The edges in or beside a blank area.
     pub watched: Vec<bool>,
     /// The number of seams across which this tile's trouble may still wake others.
@@ -138,10 +140,12 @@ impl<'a, W: Word> Seam<'a, W> {
     ///
     /// Labels are steered as TRW-S rounds, a tile at a time: the second side takes the first's labels as given, and
     /// the first follows the second's message. So agreement spreads from the top left, and cannot oscillate.
+    /// Before there are labels, both sides take round 0's hints as given, and so nearly always meet.
     pub fn handshake(&self, is_turn_to_take: bool) -> Beyond<W> {
         // Round 0 leaves one offer, which the other side must take.
         let takes = self.own.offers.is_empty() || (is_turn_to_take && !self.other.offers.is_empty());
         let (penalty, way_in) = (&self.units.penalty, way_out(self.side.opposite()));
+        let first = if self.side.is_first() { &self.own } else { &self.other };
         let (mut multipliers, mut steering) = (Vec::new(), Vec::new());
         vectorised!(self.units.isa, S => self.each_edge(#[inline(always)] |i, strength, own, other| {
             self.send::<S>(self.side.opposite(), strength, other);
@@ -152,10 +156,11 @@ impl<'a, W: Word> Seam<'a, W> {
                 penalty.complement::<S>(way_in, strength, own);
             }
             multipliers.extend_from_slice(own);
-            match self.other.labels.get(i) {
-                None => other.copy_from_slice(own),
-                Some(_) if self.side.is_first() => {}
-                Some(&label) => penalty.charges(way_in, strength, label, other),
+            match (self.other.labels.get(i), first.hints.get(i)) {
+                (None, Some(Some(hint))) => penalty.charges(way_in, strength, hint[usize::from(self.side.is_first())], other),
+                (None, _) => other.copy_from_slice(own),
+                (Some(_), _) if self.side.is_first() => {}
+                (Some(&label), _) => penalty.charges(way_in, strength, label, other),
             }
             steering.extend_from_slice(other);
         }));

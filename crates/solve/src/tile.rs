@@ -238,8 +238,8 @@ impl<W: Word> TileSolver<W> {
         for (side, _) in self.tiling.neighbours(tile) {
             borders.push(match side.is_first() {
                 true => {
-                    let (offers, strengths) = opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
-                    let border = Border { strengths: strengths.clone(), ..Border::default() };
+                    let (border, offers) = opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
+                    let strengths = border.strengths.clone();
                     self.seal(border, offers, &strengths, GUESS_BITS)
                 }
                 false => Bytes::new(),
@@ -256,11 +256,11 @@ impl<W: Word> TileSolver<W> {
                 sheet.along(side).map(|(y, x)| sheet.is_watched(y / EDGE * sheet.columns() + x / EDGE)).collect();
             let bits = if is_hard || watched.contains(&true) { EXACT_BITS } else { COARSE_BITS };
             let border = Border {
-                offers: Offers::default(),
                 strengths: if side.is_first() { strengths.clone() } else { Vec::new() },
                 labels: sheet.along(side).map(|(y, x)| labels[y * sheet.rect.width + x]).collect(),
                 watched,
                 unrest,
+                ..Border::default()
             };
             self.seal(border, sheet.offers(side), &strengths, bits)
         };

@@ -3,15 +3,14 @@
 //! After a few sweeps most blocks have no slack at all. From then on only those that have, and the ring around them,
 //! are swept and labeled. A block whose rest lane wins gets a wider palette, and what sweeps leave is tried with cuts.
 
-use seamline_model::{InputError, Label, Rect, Round};
+use seamline_model::{InputError, Label, Rect, Round, Side};
 use twox_hash::XxHash3_64;
 
-use crate::knob;
 use crate::sheet::{Loader, Sheet, Slack, Split};
 use crate::simd::Word;
 
 /// The part of the tolerance that a tile aims at. The rest is left for its seams.
-const OWN_PART: f64 = 0.6;
+const OWN_PART: f64 = 0.7;
 
 /// A round's work, in sweeps of the whole tile. The first has more, since an ordinary tile has no other.
 const FIRST_BUDGET: u64 = 24;
@@ -19,6 +18,9 @@ const BUDGET: u64 = 12;
 
 /// The sweeps before each look at the labeling. A look costs about two.
 const SWEEPS: [usize; 12] = [3, 2, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5];
+
+/// Noise loses half its slack in about two sweeps. So a first round that is far from its target looks less often.
+const SWEEPS_MAX: u32 = 6;
 
 /// Cuts over a large area that did not pay are tried again once in this many rounds.
 const ROUNDS_BETWEEN_CUTS: Round = 8;
@@ -65,6 +67,10 @@ pub(crate) fn settle<W: Word>(
         if carries && look == 1 {
             sweeps = BUDGET as usize - SWEEPS[0];
         }
+        if orders.round == 1 && look > 0 {
+            let halvings = (slack.total() / target(&slack).max(1)).checked_ilog2().unwrap_or(0);
+            sweeps = sweeps.max((2 * halvings).min(SWEEPS_MAX) as usize);
+        }
         for split in splits.by_ref().take(sweeps) {
             sheet.sweep(split);
         }
@@ -73,9 +79,11 @@ pub(crate) fn settle<W: Word>(
 
         let mut proposal = if labels.is_empty() { vec![0; pixels] } else { labels.clone() };
         let regrets = sheet.round(&mut proposal);
-        sheet.polish(&mut proposal);
+        // The very first labeling is either good enough or about to be replaced.
         if labels.is_empty() {
             labels.clone_from(&proposal);
+        } else {
+            sheet.polish(&mut proposal);
         }
         sheet.fuse(&mut labels, &proposal);
         sheet.measure(&labels, &mut slack);
@@ -94,7 +102,7 @@ pub(crate) fn settle<W: Word>(
             }
             break;
         }
-        let allowance = share(knob("REGRET", 1.), target(&slack)) / blocks as i64;
+        let allowance = target(&slack) / blocks as i64;
         for index in sheet.awake() {
             let allowance = if sheet.is_watched(index) { 0 } else { allowance };
             if regrets[index] > allowance && !sheet.blocks[index].palette.is_whole() {
@@ -133,7 +141,13 @@ fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64, 
     // The cause of slack in a blank area may lie anywhere in it.
     let blanks_too = carries || is_doubtful(sheet, slack);
     let mut awake: Vec<bool> = (0..sheet.blocks.len()).map(|index| blanks_too && sheet.is_watched(index)).collect();
-    troubled.into_iter().flat_map(|index| sheet.around(index)).for_each(|index| awake[index] = true);
+    for index in troubled {
+        Side::ALL
+            .into_iter()
+            .filter_map(|side| sheet.beside(index, side))
+            .chain([index])
+            .for_each(|near| awake[near] = true);
+    }
     sheet.blocks.iter_mut().zip(awake).for_each(|(block, is_awake)| block.is_awake = is_awake);
 }
 

@@ -6,8 +6,8 @@ mod expansion;
 
 use seamline_model::{Label, Side};
 
-use crate::sheet::Sheet;
-use crate::simd::{LANES, Word};
+use crate::sheet::{EDGE, Sheet};
+use crate::simd::{LANES, Word, ones};
 
 /// Labelings are compared this many pixels at a time, since most of them agree.
 const RUN: usize = 64;
@@ -69,17 +69,24 @@ impl<W: Word> Sheet<'_, W> {
 
     /// Lets each pixel that is awake take a neighbour's label, until none gains by it.
     pub fn polish(&self, labels: &mut [Label]) {
-        let width = self.rect.width;
-        let mut waiting = Vec::new();
+        let (width, mut waiting) = (self.rect.width, Vec::new());
         for block in self.blocks.iter().filter(|block| block.is_awake) {
             for start in (block.top..block.top + block.height).map(|y| y * width + block.left) {
-                for step in [1, width] {
-                    let (row, next) = (&labels[start..][..block.width], labels.get(start + step..).unwrap_or_default());
-                    if !next.starts_with(row) {
-                        let unlike = (start..).zip(row.iter().zip(next)).filter(|(_, (a, b))| a != b);
-                        waiting.extend(unlike.flat_map(|(pixel, _)| [pixel, pixel + step]));
-                    }
+                // At the sheet's ends this compares pixels that are no neighbours, which only costs a visit.
+                let run = |start: usize| labels.get(start..).and_then(|run| run.first_chunk::<EDGE>());
+                let mut unlike = (1u32 << block.width) - 1;
+                if let [Some(row), Some(a), Some(b), Some(c), Some(d)] =
+                    [start, start.wrapping_sub(1), start.wrapping_sub(width), start + 1, start + width].map(run)
+                {
+                    let [row, a, b, c, d] = [row, a, b, c, d].map(|run| u128::from_le_bytes(*run));
+                    let differences = ((row ^ a) | (row ^ b) | (row ^ c) | (row ^ d)).to_le_bytes();
+                    unlike &= if differences == [0; EDGE] {
+                        0
+                    } else {
+                        (0..EDGE).fold(0, |mask, x| mask | u32::from(differences[x] != 0) << x)
+                    };
                 }
+                waiting.extend(ones(unlike).map(|x| start + x));
             }
         }
         while let Some(pixel) = waiting.pop() {
@@ -88,14 +95,19 @@ impl<W: Word> Sheet<'_, W> {
                 continue;
             }
             let links = self.links(place);
-            let energy = |label| {
-                let edges = links.iter().map(|&link| self.charge(link, label, labels[link.other]));
-                self.steered_cost(place, label).map_or(i64::MAX, |cost| cost + edges.sum::<i64>())
-            };
-            let rivals = links.iter().map(|link| labels[link.other]).filter(|&label| label != labels[pixel]);
-            if let Some((least, label)) = rivals.map(|label| (energy(label), label)).min()
-                && least < energy(labels[pixel])
-            {
+            let near = links.map(|link| labels[link.other]);
+            let (own, mut best) = (labels[pixel], None);
+            for (i, label) in [own, near[0], near[1], near[2], near[3]].into_iter().enumerate() {
+                if (i == 0 || (label != own && !near[..i - 1].contains(&label)))
+                    && let Some(mut energy) = self.steered_cost(place, label)
+                {
+                    for (link, other) in links.into_iter().zip(near) {
+                        energy += self.charge(link, label, other);
+                    }
+                    best = best.filter(|&(least, _)| least <= energy).or(Some((energy, label)));
+                }
+            }
+            if let Some((_, label)) = best.filter(|&(_, label)| label != own) {
                 labels[pixel] = label;
                 waiting.extend(links.map(|link| link.other));
             }

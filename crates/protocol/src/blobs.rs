@@ -177,8 +177,10 @@ impl Blobs {
         match (self.steps.remove(&op), outcome) {
             (Some(Step::Append(id) | Step::Sync(id, _)), Err(_)) => {
                 self.steps.retain(|_, step| !matches!(step, Step::Sync(other, _) if *other == id));
-                self.writing.remove(&id);
-                self.remove(cx, id);
+                // One that was found at the start may be the only good copy. It is read and synced again.
+                if self.writing.remove(&id).is_some() {
+                    self.remove(cx, id);
+                }
             }
             (Some(Step::Sync(id, length)), Ok(_)) => {
                 self.held.insert(id, Held { length, sound: true, last_wanted: cx.now });

@@ -51,6 +51,8 @@ pub struct Leader {
     expected: Option<usize>,
     /// The store was empty, so it may have been lost, and jobs may yet turn up with their witnesses.
     founded: bool,
+    /// It has heard as many machines as there are replicas. Until then it cannot vouch for the store.
+    vouches: bool,
     committer: Committer,
     board: Board,
     peers: Peers,
@@ -104,6 +106,7 @@ impl Leader {
             phase: Phase::Loading,
             began: cx.now,
             expected,
+            vouches: false,
             founded: last.is_none() && !cx.config.is_alone(),
             committer: Committer::new(cx, seat),
             board: Board::new(view),
@@ -304,6 +307,7 @@ impl Leader {
                 self.advance(cx, programs, id);
             }
             self.place(cx);
+            self.vouches = self.vouches || self.peers.machines(&self.board.view, |_| true) >= cx.config.replicas();
             self.serve(cx);
         }
         self.commit(cx);

@@ -58,19 +58,23 @@ impl Leader {
                     if ready { self.answer(cx, &waiter.request).map(Some) } else { Ok(None) }
                 }
             };
-            let may_turn_up = self.founded && cx.since(self.began) < 3 * cx.config.failure_timeout;
-            let reply = reply.unwrap_or_else(|refusal| match refusal {
-                Refusal::NoSuchJob(_) if may_turn_up => {
-                    waiter.needs = None;
-                    None
-                }
-                refusal => Some(Reply::Refused(refusal)),
-            });
-            match reply {
+            match reply.unwrap_or_else(|refusal| self.hedge(cx, refusal).map(Reply::Refused)) {
                 Some(reply) => cx.send(&waiter.from, Message::Answer { id: waiter.id, reply: Box::new(reply) }),
                 None if cx.since(waiter.since) < 2 * cx.config.failure_timeout => self.waiters.push(waiter),
                 None => {}
             }
+        }
+    }
+
+    /// The store may have been lost or rolled back, and then a job's witnesses may be among the nodes not heard yet.
+    /// `None` means that the request had better wait for them.
+    fn hedge(&self, cx: &Context, refusal: Refusal) -> Option<Refusal> {
+        match refusal {
+            Refusal::NoSuchJob(_) | Refusal::NothingSaved(_) if !self.vouches => {
+                Some(Refusal::Unavailable(format!("too few machines are up to be sure, but those say: {refusal}")))
+            }
+            Refusal::NoSuchJob(_) if self.founded && cx.since(self.began) < 3 * cx.config.failure_timeout => None,
+            refusal => Some(refusal),
         }
     }
 
@@ -129,6 +133,13 @@ impl Leader {
                 Refusal::Invalid(format!("that key belongs to job {id}, which is another job or has been forgotten"))
             });
         }
+        // It could not be confirmed, and might be the rival of one that the store has lost.
+        let (machines, quorum) = (self.peers.machines(&self.board.view, |_| true), cx.config.quorum());
+        if machines < quorum {
+            return Err(Refusal::Unavailable(format!(
+                "too few machines are up: {machines}, and a job needs {quorum} to be saved"
+            )));
+        }
         let (plan, estimate) = self.plan(cx, submission)?;
         if let Some(reason) = estimate.refusal {
             return Err(Refusal::TooLarge(reason));
@@ -148,7 +159,7 @@ impl Leader {
         let status = |job: &Job| job.committed.status(&job.shown, job.state.clone(), f32::from(job.progress) / 1000.0);
         let status =
             self.jobs.get(&id).filter(|job| job.shown.header).and_then(status).ok_or(Refusal::NoSuchJob(id))?;
-        Ok(JobStatus { confirmed: true, ..status })
+        Ok(JobStatus { confirmed: self.vouches, ..status })
     }
 
     fn answer(&mut self, cx: &Context, request: &Request) -> Result<Reply, Refusal> {

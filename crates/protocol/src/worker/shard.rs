@@ -241,6 +241,8 @@ pub struct Restored {
 /// not have are run again, and each must give the record that was logged.
 pub fn restore(program: &dyn Program, layout: &Layout, log: &[Sealed], stale: bool) -> Result<Restored, InputError> {
     let unreadable = || InputError::Unreadable(format!("the log of shard {} cannot restore it", layout.shard));
+    // Results end a log and hold no records, so there is nothing to restore, and nothing left to run.
+    let log = if log.iter().any(|entry| entry.head.kind == Kind::Results) { &[] } else { log };
     let bodies: Vec<Body> = log.iter().map(Sealed::body).collect::<Option<_>>().ok_or_else(unreadable)?;
     let mut replay_from = vec![0; layout.neighbours.len()];
     for (at, body) in bodies.iter().enumerate() {

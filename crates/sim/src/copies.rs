@@ -107,7 +107,8 @@ fn machines(
 ) -> Vec<BTreeSet<&str>> {
     let mut machines = vec![BTreeSet::new(); shards as usize];
     for (host, holding) in holdings.filter(|(_, held)| held.job == job && held.through >= round) {
-        machines[holding.shard as usize].insert(hosts[host].machine());
+        // A submission that was lost before it was confirmed may have had more shards.
+        machines.get_mut(holding.shard as usize).map(|holders| holders.insert(hosts[host].machine()));
     }
     machines
 }

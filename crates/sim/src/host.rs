@@ -44,6 +44,8 @@ pub struct Host {
     pub process: Option<Process>,
     /// When the node last went down.
     pub down_since: Micros,
+    /// Whether it counts towards the majority that backs a fenced store: from the start, or since it reached the store.
+    pub enrolled: bool,
     /// Whether its node has been asked to leave.
     pub leaving: bool,
     /// Whether it has left for good.
@@ -109,6 +111,7 @@ impl Host {
             clock_skew: 0,
             process: None,
             down_since: 0,
+            enrolled: false,
             leaving: false,
             retired: false,
             load,

@@ -57,6 +57,8 @@ impl Weather {
 pub struct Network {
     /// The state of every link that is not cut.
     pub weather: Weather,
+    /// When the last message that is repeated arrives again.
+    pub last_echo: Micros,
     dice: Dice,
     cut: BTreeSet<(usize, usize)>,
     sending_until: BTreeMap<(usize, Lane), Micros>,
@@ -67,7 +69,7 @@ impl Network {
     /// A whole network in fair weather.
     pub fn new(dice: Dice) -> Network {
         let (cut, sending_until, last_arrival) = Default::default();
-        Network { weather: Weather::FAIR, dice, cut, sending_until, last_arrival }
+        Network { weather: Weather::FAIR, last_echo: 0, dice, cut, sending_until, last_arrival }
     }
 
     /// Loses all that `from` sends to `to`, and nothing that goes the other way.
@@ -100,6 +102,7 @@ impl Network {
             *last = arrival;
         }
         let again = self.dice.percent(weather.repeat_percent).then(|| arrival + self.dice.scale(1..=20 * SECOND));
+        self.last_echo = self.last_echo.max(again.unwrap_or(0));
         [Some(arrival), again]
     }
 

@@ -19,6 +19,9 @@ const PATIENCE: Micros = 120 * SECOND;
 /// Damage that nobody reads is found by scrubbing, which may take this long for each file.
 const SCRUB: Micros = 10 * SECOND;
 
+/// How long a node may keep the part of a message that a stray packet brought.
+const ECHO_KEPT: Micros = 10 * SECOND;
+
 /// What a node or the store may keep when there is no job.
 const IDLE_DISK_BYTES: u64 = 4 << 10;
 
@@ -68,6 +71,9 @@ impl World {
 
         self.on_each_job(|world, number| vec![Request::Forget(world.scenario.jobs[number].id())])?;
         self.within_patience(World::check_clean)?;
+        while self.cluster.now() < self.cluster.network.last_echo + ECHO_KEPT {
+            self.run_a_second()?;
+        }
         for host in 0..self.cluster.hosts.len() {
             let Some(node) = self.cluster.kill(host) else { continue };
             let bytes = self.weigh(host, node)?;

@@ -19,6 +19,9 @@ pub struct Store {
     pub content: MemoryStore,
     /// Whether it answers.
     pub health: Health,
+    /// Whether it answers only while most hosts are up, as the one that nodes keep themselves does. No other store
+    /// can be replaced safely: a few nodes that never heard of a job could not tell its loss from a new cluster.
+    pub fenced: bool,
     /// Operations asked of it so far.
     pub operations: u64,
     /// Bytes that it was asked to write so far.

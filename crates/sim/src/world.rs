@@ -12,7 +12,7 @@ use crate::copies::Copies;
 use crate::dice::Dice;
 use crate::faults::{Plots, Remedy};
 use crate::referee::{Known, Promise, Referee, Violation, require};
-use crate::scenario::Scenario;
+use crate::scenario::{Peril, Scenario};
 
 /// How long a job may take to say that it has too few machines.
 const PAUSE_WITHIN: Micros = 30 * SECOND;
@@ -83,6 +83,8 @@ impl World {
             cluster.sources.insert(job.submission.spec.clone(), job.source.clone());
         }
         (0..scenario.hosts).for_each(|number| cluster.join(scenario.host(&mut dice, number)));
+        cluster.hosts.iter_mut().for_each(|host| host.enrolled = true);
+        cluster.store.fenced = scenario.peril == Peril::Store;
         cluster.alarm(SECOND, Alarm::Inspection);
         cluster.alarm(dice.among(0..=2 * scenario.gap), Alarm::Fault);
         cluster.alarm(0, Alarm::Visitor);

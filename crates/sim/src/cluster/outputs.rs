@@ -130,6 +130,11 @@ impl<A> Cluster<A> {
         self.give(host, Input::Disk(number, outcome));
     }
 
+    fn store_is_backed(&self) -> bool {
+        let roster = || self.hosts.iter().filter(|host| host.enrolled && !host.retired);
+        !self.store.fenced || roster().filter(|host| host.process.is_some()).count() * 2 > roster().count()
+    }
+
     fn use_store(&mut self, host: usize, number: u64, op: StoreOp) {
         if let Err(excess) = self.store.admit(&op) {
             return self.breach(host, excess);
@@ -138,8 +143,11 @@ impl<A> Cluster<A> {
             self.notices.push_back(Notice::Did(host, Deed::Proposed));
         }
         let (now, life) = (self.now(), self.process(host).life);
-        let fate =
-            self.store.fate(self.network.carries(host, STORE), self.network.carries(STORE, host), &mut self.dice);
+        let fate = self.store.fate(
+            self.store_is_backed() && self.network.carries(host, STORE),
+            self.network.carries(STORE, host),
+            &mut self.dice,
+        );
         if let Some(delay) = fate.error {
             self.schedule(host, now + delay, Local::Input(unavailable(number)));
         }
@@ -158,6 +166,7 @@ impl<A> Cluster<A> {
         }
         // A claim to the lead, or the leader's sign of life, changes one key.
         let commits = matches!(&op, StoreOp::Swap { put, .. } if put.len() > 1);
+        self.hosts[host].enrolled = true;
         let outcome = (self.store.health != Health::Down).then(|| self.store.content.apply(op));
         match (&outcome, waiting) {
             _ if !commits => {}

@@ -28,6 +28,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod blanks;
 mod certificate;
 mod codec;
 mod judge;

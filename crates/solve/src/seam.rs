@@ -18,7 +18,7 @@
 //! by turns, as the squares of a chessboard, so what one offers has crossed whole within two rounds.
 
 use bytes::Bytes;
-use seamline_model::{Label, Side};
+use seamline_model::{Label, Round, Side};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
@@ -43,6 +43,8 @@ pub(crate) struct Border {
     pub watched: Vec<bool>,
     /// The number of seams across which this tile's trouble may still wake others.
     pub unrest: u8,
+    /// Makes every border new, so that it wakes a neighbour that rests.
+    pub round: Round,
 }
 
 impl Border {
@@ -57,6 +59,29 @@ impl Border {
 
 /// The unrest of a tile that is in trouble itself. It falls by one across each seam of a blank area.
 pub(crate) const UNREST_MAX: u8 = 32;
+
+/// What a tile's labeling is charged at its seams.
+///
+/// TRW-S rounds by taking the labels behind a pixel as given and following the messages from ahead. Done a tile at a
+/// time, that spreads agreement from one corner, a tile a round, and cannot oscillate. But the corner decides on the
+/// least evidence and never gives way, so two corners take turns, in phases that grow to cross ever wider areas. Each
+/// phase ends with a few rounds of plain descent, in which every tile takes all its neighbours' labels as given.
+enum Steering {
+    FromTopLeft,
+    FromBottomRight,
+    ByLabels,
+}
+
+impl Steering {
+    fn of(round: Round) -> Steering {
+        let phase = round.isqrt().max(2);
+        match (phase + 1).wrapping_pow(2).wrapping_sub(round) {
+            left if left <= phase.min(4) => Steering::ByLabels,
+            _ if phase.is_multiple_of(2) => Steering::FromTopLeft,
+            _ => Steering::FromBottomRight,
+        }
+    }
+}
 
 /// A seam's sums for one round, in the job's units.
 #[derive(Clone, Copy, Default)]
@@ -137,11 +162,13 @@ impl<'a, W: Word> Seam<'a, W> {
     }
 
     /// This side's multipliers for the next round, and how its labeling is steered.
-    ///
-    /// Labels are steered as TRW-S rounds, a tile at a time: the second side takes the first's labels as given, and
-    /// the first follows the second's message. So agreement spreads from the top left, and cannot oscillate.
     /// Before there are labels, both sides take round 0's hints as given, and so nearly always meet.
-    pub fn handshake(&self, is_turn_to_take: bool) -> Beyond<W> {
+    pub fn handshake(&self, is_turn_to_take: bool, round: Round) -> Beyond<W> {
+        let follows_message = match Steering::of(round) {
+            Steering::FromTopLeft => self.side.is_first(),
+            Steering::FromBottomRight => !self.side.is_first(),
+            Steering::ByLabels => false,
+        };
         // Round 0 leaves one offer, which the other side must take.
         let takes = self.own.offers.is_empty() || (is_turn_to_take && !self.other.offers.is_empty());
         let (penalty, way_in) = (&self.units.penalty, way_out(self.side.opposite()));
@@ -159,7 +186,7 @@ impl<'a, W: Word> Seam<'a, W> {
             match (self.other.labels.get(i), first.hints.get(i)) {
                 (None, Some(Some(hint))) => penalty.charges(way_in, strength, hint[usize::from(self.side.is_first())], other),
                 (None, _) => other.copy_from_slice(own),
-                (Some(_), _) if self.side.is_first() => {}
+                (Some(_), _) if follows_message => {}
                 (Some(&label), _) => penalty.charges(way_in, strength, label, other),
             }
             steering.extend_from_slice(other);

@@ -6,6 +6,7 @@
 use seamline_model::{InputError, Label, Rect, Round, Side};
 use twox_hash::XxHash3_64;
 
+use crate::blanks::Blanks;
 use crate::sheet::{Loader, Sheet, Slack, Split};
 use crate::simd::Word;
 
@@ -24,6 +25,9 @@ const SWEEPS_MAX: u32 = 6;
 
 /// Cuts over a large area that did not pay are tried again once in this many rounds.
 const ROUNDS_BETWEEN_CUTS: Round = 8;
+
+/// From this round on, slack is reason enough to widen a block.
+const STUCK_ROUND: Round = 6;
 
 /// What a round asks of a tile.
 #[derive(Clone, Copy)]
@@ -51,17 +55,19 @@ pub(crate) struct Solved {
 pub(crate) fn settle<W: Word>(
     sheet: &mut Sheet<'_, W>,
     loader: &mut Loader<'_, W>,
+    blanks: &Blanks,
     labels: Option<Vec<Label>>,
     orders: Orders,
 ) -> Result<Solved, InputError> {
     let (pixels, blocks) = (sheet.rect.area(), sheet.blocks.len());
     let budget = if labels.is_none() { FIRST_BUDGET } else { BUDGET } * pixels as u64;
-    let carries = orders.unrest > 0 && sheet.blocks.iter().any(|block| block.is_blank);
+    let carries = orders.unrest > 0 && !blanks.is_empty();
     let mut splits = blank_splits(sheet.rect, orders.round);
     let (mut labels, mut slack) = (labels.unwrap_or_default(), Slack::new(blocks));
     let (mut pixel_sweeps, mut cuts_paid) = (0, false);
     let target = |slack: &Slack| share(OWN_PART * orders.tolerance, slack.energy());
-    let is_settled = |sheet: &Sheet<'_, W>, slack: &Slack| slack.total() <= target(slack) && !is_doubtful(sheet, slack);
+    let is_doubtful = |slack: &Slack| blanks.slack(slack) > blanks.allowance(slack, OWN_PART * orders.tolerance);
+    let is_settled = |slack: &Slack| slack.total() <= target(slack) && !is_doubtful(slack);
 
     for (look, mut sweeps) in SWEEPS.into_iter().enumerate() {
         if carries && look == 1 {
@@ -87,13 +93,17 @@ pub(crate) fn settle<W: Word>(
         }
         sheet.fuse(&mut labels, &proposal);
         sheet.measure(&labels, &mut slack);
-        if is_settled(sheet, &slack) && !(carries && look == 0) {
+        if is_settled(&slack) && !(carries && look == 0) {
             break;
         }
 
-        wake_troubled(sheet, &slack, target(&slack), carries);
+        // The cause of slack in a blank area may lie anywhere in it.
+        let blanks_too = carries || is_doubtful(&slack);
+        let watched: Vec<bool> = blanks.watched.iter().map(|&is_watched| is_watched && blanks_too).collect();
+        wake_troubled(sheet, &slack, target(&slack), &watched);
         if pixel_sweeps >= budget || look + 1 == SWEEPS.len() {
-            let is_due = orders.round % ROUNDS_BETWEEN_CUTS == ROUNDS_BETWEEN_CUTS / 2;
+            // Two rounds running, since a tile may rest in one.
+            let is_due = matches!(orders.round % ROUNDS_BETWEEN_CUTS, 4 | 5);
             if slack.total() > orders.cut_above || is_due || sheet.awake().len() <= blocks / 8 {
                 let before = slack.total();
                 sheet.expand(&mut labels, &proposal);
@@ -104,14 +114,16 @@ pub(crate) fn settle<W: Word>(
         }
         let allowance = target(&slack) / blocks as i64;
         for index in sheet.awake() {
-            let allowance = if sheet.is_watched(index) { 0 } else { allowance };
-            if regrets[index] > allowance && !sheet.blocks[index].palette.is_whole() {
+            let allowance = if watched[index] { 0 } else { allowance };
+            // Rounding does not see a rest lane that holds the bound back only as a fraction, so old slack counts too.
+            let is_stuck = look == 0 && orders.round >= STUCK_ROUND && slack.blocks[index] > allowance;
+            if (regrets[index] > allowance || is_stuck) && !sheet.blocks[index].palette.is_whole() {
                 loader.widen(sheet, index, &labels)?;
             }
         }
     }
     let cut_above = if cuts_paid { 0 } else { slack.total() + slack.total() / 4 };
-    Ok(Solved { is_settled: is_settled(sheet, &slack), labels, slack, pixel_sweeps, cut_above })
+    Ok(Solved { is_settled: is_settled(&slack), labels, slack, pixel_sweeps, cut_above })
 }
 
 /// Even shares carry belief along a diagonal and back, and sideways only by diffusion. That does for noise, but in a
@@ -124,23 +136,16 @@ fn blank_splits(rect: Rect, round: Round) -> impl Iterator<Item = Split> {
     })
 }
 
-/// Slack of less than one of the model's units leaves no room for a better labeling.
-fn is_doubtful<W: Word>(sheet: &Sheet<'_, W>, slack: &Slack) -> bool {
-    sheet.doubt(slack) >> sheet.units.shift > 0
-}
-
-/// Wakes the blocks with the most slack, until the others have half the target left, and those around them.
-fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64, carries: bool) {
+/// Wakes the blocks with the most slack, until the others have half the target left, those around them, and the `watched`.
+fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64, watched: &[bool]) {
     let mut troubled: Vec<usize> = (0..sheet.blocks.len()).filter(|&index| slack.blocks[index] > 0).collect();
     troubled.sort_by_key(|&index| slack.blocks[index]);
     let mut left = 0;
     troubled.retain(|&index| {
         left += slack.blocks[index];
-        left > target / 2 || sheet.is_watched(index)
+        left > target / 2 || watched[index]
     });
-    // The cause of slack in a blank area may lie anywhere in it.
-    let blanks_too = carries || is_doubtful(sheet, slack);
-    let mut awake: Vec<bool> = (0..sheet.blocks.len()).map(|index| blanks_too && sheet.is_watched(index)).collect();
+    let mut awake = watched.to_vec();
     for index in troubled {
         Side::ALL
             .into_iter()

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Round, Side, Step, TileId, Tiling, Turn};
 use serde::{Deserialize, Serialize};
 
+use crate::blanks::Blanks;
 use crate::certificate::Certificate;
 use crate::judge::{Directive, Tally, TileGap};
 use crate::offers::{COARSE_BITS, Detail, EXACT_BITS, GUESS_BITS, Offers};
@@ -66,8 +67,9 @@ struct Note {
     ceiling: i64,
     energy: i64,
     bound: i64,
-    /// The slack in and around blank blocks.
-    doubt: i64,
+    /// The slack in and around blank blocks, and how much of that, with the seams', is no cause for doubt.
+    blank_slack: i64,
+    blank_allowance: i64,
     border_bytes: u64,
     pixel_sweeps: u64,
     digest: [u128; 2],
@@ -113,10 +115,10 @@ impl<W: Word> Solver for TileSolver<W> {
         }
         let before: Note = codec::decode(&turn.record.note);
         let Some(orders) = self.orders(turn, &before) else { return Ok(None) };
-        let (rect, (row, column)) = (self.tiling.rect(turn.tile), self.tiling.position(turn.tile));
+        let rect = self.tiling.rect(turn.tile);
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
         for (side, seam) in self.seams(turn.tile, turn.record, turn.inbox) {
-            beyond[side as usize] = Some(seam.handshake((row + column + u64::from(turn.round)) % 2 == 0));
+            beyond[side as usize] = Some(seam.handshake(self.is_taker(turn), turn.round));
         }
         let labels = decode_labels(&turn.record.output, rect);
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
@@ -126,24 +128,30 @@ impl<W: Word> Solver for TileSolver<W> {
             let why = format!("{name} changed under the job, near row {top}, column {left}; submit it again");
             return Err(InputError::Changed(why));
         }
-        let solved = settle(&mut sheet, &mut loader, labels, orders)?;
+        let blanks = Blanks::find(&sheet);
+        let solved = settle(&mut sheet, &mut loader, &blanks, labels, orders)?;
         if let Some(certificate) = certificate {
             certificate.take_in(&sheet);
         }
 
         // Most tiles never wake again, so only one that has shown itself hard pays for exact offers and kept messages.
         let is_hard = before.is_labeled || !solved.is_settled;
-        let borders = self.borders(turn.tile, &sheet, &solved.labels, orders.unrest, is_hard);
+        // Only a wide blank hands on the unrest of others.
+        let unrest = if blanks.is_wide || orders.unrest == UNREST_MAX { orders.unrest } else { 0 };
+        let borders = self.borders(turn, &sheet, &blanks, &solved.labels, unrest, is_hard);
         let note = Note {
             is_labeled: true,
-            unrest: orders.unrest,
-            mends_seams: turn.round < MENDING_ROUNDS && (before.mends_seams || orders.is_over),
+            unrest,
+            mends_seams: self.tiling.tiles() < MANY_TILES
+                && turn.round < MENDING_ROUNDS
+                && (before.mends_seams || orders.is_over),
             cut_above: solved.cut_above,
             input_digest,
             ceiling: sheet.ceiling,
             energy: solved.slack.energy(),
             bound: sheet.bound(),
-            doubt: sheet.doubt(&solved.slack),
+            blank_slack: blanks.slack(&solved.slack),
+            blank_allowance: blanks.allowance(&solved.slack, orders.tolerance),
             border_bytes: before.border_bytes + length(&borders),
             pixel_sweeps: before.pixel_sweeps + solved.pixel_sweeps,
             digest: digest(rect, &solved.labels),
@@ -158,7 +166,7 @@ impl<W: Word> Solver for TileSolver<W> {
         if !note.is_labeled {
             return Tally::default();
         }
-        let (mut energy, mut bound, mut doubt) = (note.energy, note.bound, note.doubt);
+        let (mut energy, mut bound, mut doubt) = (note.energy, note.bound, note.blank_slack);
         let (mut unrest, mut seam_slack) = (0, 0);
         // Doubled, since each seam counts half.
         let (mut slack, mut local_energy) = (2 * (note.energy - note.bound), 2 * note.energy);
@@ -172,6 +180,9 @@ impl<W: Word> Solver for TileSolver<W> {
             seam_slack += sums.slack;
             doubt += sums.doubt;
             unrest = unrest.max(seam.unrest());
+        }
+        if doubt <= note.blank_allowance {
+            doubt = 0;
         }
         let worst = TileGap { tile, slack: (slack + 1) / 2, bound: (local_energy - slack) / 2 };
         let few_edges = 4 * self.units.penalty.cap(self.units.strength(self.grid.strength_max())).wide();
@@ -214,7 +225,21 @@ impl<W: Word> TileSolver<W> {
         let is_troubled = tally.doubt > 0 || (is_over && turn.round >= LATE_ROUND);
         let unrest = if is_troubled { UNREST_MAX } else { tally.unrest.saturating_sub(1) };
         let is_awake = !before.is_labeled || is_over || unrest.max(tally.unrest).max(before.unrest) > 0;
-        is_awake.then_some(Orders { is_over, round: turn.round, tolerance, unrest, cut_above: before.cut_above })
+        // A giver learns nothing new. With unrest on either side of a seam a neighbour is sure to run, and to wake it.
+        let rests = tally.unrest.max(before.unrest) > 0 && self.tiling.tiles() > 1 && !self.is_taker(turn);
+        (is_awake && !rests).then_some(Orders {
+            is_over,
+            round: turn.round,
+            tolerance,
+            unrest,
+            cut_above: before.cut_above,
+        })
+    }
+
+    /// Tiles take their seams' beliefs by turns, as the squares of a chessboard.
+    fn is_taker(&self, turn: Turn<'_>) -> bool {
+        let (row, column) = self.tiling.position(turn.tile);
+        (row + column + u64::from(turn.round)) % 2 == 0
     }
 
     fn kept_bytes_max(&self, pixels: usize) -> usize {
@@ -249,22 +274,31 @@ impl<W: Word> TileSolver<W> {
         Ok(Step { record: Record { borders, note, output: Bytes::new() }, state: Bytes::new() })
     }
 
-    fn borders(&self, tile: TileId, sheet: &Sheet<'_, W>, labels: &[Label], unrest: u8, is_hard: bool) -> Vec<Bytes> {
+    fn borders(
+        &self,
+        turn: Turn<'_>,
+        sheet: &Sheet<'_, W>,
+        blanks: &Blanks,
+        labels: &[Label],
+        unrest: u8,
+        is_hard: bool,
+    ) -> Vec<Bytes> {
         let border = |(side, _): (Side, TileId)| {
             let strengths = sheet.strengths(sheet.along(side), side);
             let watched: Vec<bool> =
-                sheet.along(side).map(|(y, x)| sheet.is_watched(y / EDGE * sheet.columns() + x / EDGE)).collect();
+                sheet.along(side).map(|(y, x)| blanks.watched[y / EDGE * sheet.columns() + x / EDGE]).collect();
             let bits = if is_hard || watched.contains(&true) { EXACT_BITS } else { COARSE_BITS };
             let border = Border {
                 strengths: if side.is_first() { strengths.clone() } else { Vec::new() },
                 labels: sheet.along(side).map(|(y, x)| labels[y * sheet.rect.width + x]).collect(),
                 watched,
                 unrest,
+                round: turn.round,
                 ..Border::default()
             };
             self.seal(border, sheet.offers(side), &strengths, bits)
         };
-        self.tiling.neighbours(tile).map(border).collect()
+        self.tiling.neighbours(turn.tile).map(border).collect()
     }
 
     /// A border with its offers. They list every label that stands out, unless that takes too many bytes.

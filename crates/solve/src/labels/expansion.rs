@@ -11,25 +11,42 @@
 //! for any `h`; half of `B + C - A - D` keeps even areas free of flow. Where a table makes that negative it is raised
 //! to 0, and so the result is only a proposal, to be fused with the labeling.
 
+use std::cmp::Reverse;
+
 use seamline_model::{LABELS_MAX, Label};
 
 use super::cut::Cut;
 use crate::sheet::Sheet;
 use crate::simd::Word;
 
+/// A cut over a blank is dear, and noise puts every label somewhere in it. So only this many, those with the most
+/// votes, may fill any blank that they reach. The others are tried around the blocks where they have this many votes.
+const FAVOURITES: usize = 4;
+const VOTES_MIN: u16 = 16;
+
+/// The votes of a pixel that a seam steers to a label, which may stand for a large area beyond.
+const SEAM_VOTES: u16 = 4;
+
 impl<W: Word> Sheet<'_, W> {
     /// Tries, in the blocks that are awake, each label that is in use close by in `labels` or in `rival`.
     pub fn expand(&self, labels: &mut [Label], rival: &[Label]) {
         let (awake, mut cut) = (self.awake(), Cut::new(labels.len()));
-        let mut in_use = vec![[false; LABELS_MAX]; self.blocks.len()];
-        awake.iter().for_each(|&index| in_use[index] = self.in_use(index, labels, rival));
-        for label in 0..self.units.labels {
+        let (mut votes, mut totals) = (vec![[0; LABELS_MAX]; self.blocks.len()], [0; LABELS_MAX]);
+        for &index in &awake {
+            votes[index] = self.votes(index, labels, rival);
+            totals.iter_mut().zip(votes[index]).for_each(|(total, votes)| *total += usize::from(votes));
+        }
+        let mut ranking: Vec<usize> = (0..self.units.labels).filter(|&label| totals[label] > 0).collect();
+        ranking.sort_by_key(|&label| Reverse(totals[label]));
+        for (rank, label) in ranking.into_iter().enumerate() {
+            let is_favourite = rank < FAVOURITES;
             let mut area = vec![false; self.blocks.len()];
-            let mut sources: Vec<usize> = awake.iter().copied().filter(|&index| in_use[index][label]).collect();
+            let votes_min = if is_favourite { 1 } else { VOTES_MIN };
+            let mut sources: Vec<usize> =
+                awake.iter().copied().filter(|&index| votes[index][label] >= votes_min).collect();
             while let Some(source) = sources.pop() {
                 for index in self.around(source).filter(|&index| self.blocks[index].is_awake) {
-                    // A label that reaches a blank area may fill any of it.
-                    if !std::mem::replace(&mut area[index], true) && self.blocks[index].is_blank {
+                    if !std::mem::replace(&mut area[index], true) && is_favourite && self.blocks[index].is_blank {
                         sources.push(index);
                     }
                 }
@@ -43,19 +60,20 @@ impl<W: Word> Sheet<'_, W> {
         (block.top..block.top + block.height).flat_map(|y| (block.left..block.left + block.width).map(move |x| (y, x)))
     }
 
-    fn in_use(&self, index: usize, labels: &[Label], rival: &[Label]) -> [bool; LABELS_MAX] {
-        let (block, mut in_use) = (&self.blocks[index], [false; LABELS_MAX]);
+    /// For each label, the block's pixels that have it in either labeling, and those that a seam steers to it.
+    fn votes(&self, index: usize, labels: &[Label], rival: &[Label]) -> [u16; LABELS_MAX] {
+        let (block, mut votes) = (&self.blocks[index], [0; LABELS_MAX]);
         for pixel in self.pixels_of(index).map(|(y, x)| y * self.rect.width + x) {
-            in_use[labels[pixel] as usize] = true;
-            in_use[rival[pixel] as usize] = true;
+            votes[labels[pixel] as usize] += 1;
+            votes[rival[pixel] as usize] += 1;
         }
         for rim in block.rims.iter().flatten() {
             for steering in rim.steering.chunks_exact(block.vectors()) {
                 let steered = steering.as_flattened().iter().zip(block.palette.singles());
-                steered.min().into_iter().for_each(|(_, &label)| in_use[label as usize] = true);
+                steered.min().into_iter().for_each(|(_, &label)| votes[label as usize] += SEAM_VOTES);
             }
         }
-        in_use
+        votes
     }
 
     fn expand_label(&self, labels: &mut [Label], label: Label, area: &[bool], cut: &mut Cut) {

@@ -11,7 +11,7 @@ use crate::simd::{LANES, Lanes, Simd, Vector, Word, vectorised};
 
 /// A labeling's energy and slack, by block. A block's energy includes the edges to its left and above, but no seam.
 pub(crate) struct Slack {
-    energies: Vec<i64>,
+    pub energies: Vec<i64>,
     /// With the slacks of the seams, these add up to the gap.
     pub blocks: Vec<i64>,
 }
@@ -106,19 +106,6 @@ impl<W: Word> Sheet<'_, W> {
             }
         }
         (costs << self.units.shift) + edges
-    }
-
-    /// Whether a block is blank or touches one that is. There a small gap can hide a large wrong area.
-    pub fn is_watched(&self, index: usize) -> bool {
-        self.around(index).any(|near| self.blocks[near].is_blank)
-    }
-
-    /// The slack of the watched blocks.
-    pub fn doubt(&self, slack: &Slack) -> i64 {
-        (0..self.blocks.len())
-            .filter(|&index| slack.blocks[index] > 0 && self.is_watched(index))
-            .map(|index| slack.blocks[index])
-            .sum()
     }
 
     /// `[edge][vector]` over all labels: what the last sweep offered to the seam on one side.

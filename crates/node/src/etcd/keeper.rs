@@ -19,6 +19,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(400);
 const RETRY_AFTER: Duration = Duration::from_millis(30);
 const CALL_LIMIT: Duration = Duration::from_secs(1);
 
+/// For what needs the other members, and so their disks. A slow store must not be taken for a lost one.
+const QUORUM_LIMIT: Duration = Duration::from_secs(4);
+
 /// A member that has given no status for so long hangs.
 const HANG: Duration = Duration::from_secs(30);
 
@@ -50,9 +53,9 @@ struct Keeper {
 impl Keeper {
     /// Looks for a quorum and takes the next step if one comes up soon.
     async fn turn(&self) {
-        let (asked, mut charter) = (Instant::now(), self.steward.view().charter().cloned());
+        let mut charter = self.steward.view().charter().cloned();
         let read = StoreOp::Read(CHARTER_KEY.into());
-        let Ok(Ok((StoreReply::Values(mut values), _))) = timeout(CALL_LIMIT, self.member.apply("", &read)).await
+        let Ok(Ok((StoreReply::Values(mut values), _))) = timeout(QUORUM_LIMIT, self.member.apply("", &read)).await
         else {
             return;
         };
@@ -61,7 +64,7 @@ impl Keeper {
         self.steward.learn(read.as_ref()).await;
         // After a restart in place, the store may have an older charter than this node.
         charter = charter.into_iter().chain(read).max_by_key(Charter::stamp);
-        self.steward.saw_quorum(self.generation, asked);
+        self.steward.saw_quorum(self.generation, Instant::now());
         let Ok(Ok(members)) = timeout(CALL_LIMIT, self.member.members()).await else { return };
         let Some(charter) = charter.filter(|charter| charter.generation == self.generation) else { return };
         // The list of members is no older than this charter, and says nothing about a later one.
@@ -69,7 +72,7 @@ impl Keeper {
             next_step(view, &members, Instant::now()).filter(|_| view.charter() == Some(&charter))
         });
         let Some(step) = step.await else { return };
-        match timeout(4 * CALL_LIMIT, self.take(&step, charter, stored)).await {
+        match timeout(QUORUM_LIMIT, self.take(&step, charter, stored)).await {
             Ok(Ok(())) => tracing::info!("etcd: {step}"),
             Ok(Err(error)) => tracing::debug!(%error, "etcd: not yet: {step}"),
             Err(_) => tracing::debug!("etcd: no answer: {step}"),

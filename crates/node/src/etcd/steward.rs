@@ -122,10 +122,10 @@ impl Steward {
     }
 
     /// Notes that this node's member showed a quorum. If that is news, pledges can now be had.
-    pub(super) fn saw_quorum(&self, store: Generation, asked: Instant) {
+    pub(super) fn saw_quorum(&self, store: Generation, at: Instant) {
         let mut view = self.view();
-        let is_news = view.greeting(asked).quiet.is_none_or(|quiet| quiet > 2 * GREET_EVERY);
-        view.saw_quorum(store, asked);
+        let is_news = view.greeting(at).quiet.is_none_or(|quiet| quiet > 2 * GREET_EVERY);
+        view.saw_quorum(store, at);
         if is_news {
             self.hurry.notify_one();
         }

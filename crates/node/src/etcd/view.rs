@@ -207,10 +207,10 @@ impl View {
         self.spares.retain(|spare| spare != address);
     }
 
-    /// Notes that a store had a quorum at some time after `asked`.
-    pub fn saw_quorum(&mut self, store: Generation, asked: Instant) {
+    /// Notes that a store had a quorum at about this time. Only liveness rests on it.
+    pub fn saw_quorum(&mut self, store: Generation, at: Instant) {
         if self.generation() == Some(store) {
-            self.quorum_at = self.quorum_at.max(Some(asked));
+            self.quorum_at = self.quorum_at.max(Some(at));
         }
     }
 

@@ -238,3 +238,16 @@ fn a_quorum_without_most_of_the_machines_is_silent_and_a_majority_without_a_quor
     assert!(cluster.settle().generation > first.generation);
     assert_eq!(cluster.keys(seated[0]), ["new"]);
 }
+
+#[test]
+fn history_is_compacted() {
+    let cluster = Cluster::new(3);
+    cluster.write(0, "key");
+    let url = format!("{}/v3/kv/range", cluster.settle().seats[0].host.client_url());
+    let request = reqwest::Client::builder().no_proxy().build().unwrap().post(url);
+    let request = request.json(&serde_json::json!({"key": "AA==", "revision": "1"}));
+    let read_the_past = || async { request.try_clone()?.send().await.ok()?.text().await.ok() };
+    let runtime = &cluster.nodes[0].as_ref().unwrap().1;
+    until(|| runtime.block_on(read_the_past()).filter(|reply| reply.contains("has been compacted")));
+    assert_eq!(cluster.keys(0), ["key"]);
+}

@@ -22,7 +22,7 @@ const TUNING: &[&str] = &[
     "--strict-reconfig-check=false",
     // Nothing reads old revisions.
     "--auto-compaction-mode=periodic",
-    "--auto-compaction-retention=30s",
+    "--auto-compaction-retention=10s",
     "--snapshot-count=10000",
     "--max-snapshots=2",
     "--max-wals=2",

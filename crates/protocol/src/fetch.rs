@@ -8,7 +8,7 @@ use seamline_model::{Round, TileId};
 
 use crate::context::{Context, Retry};
 use crate::front::reply;
-use crate::message::{Absent, Message};
+use crate::message::{Absent, Message, OutputsRequest};
 use crate::plan::Shard;
 use crate::world::World;
 use crate::{JobId, Refusal, Reply};
@@ -120,7 +120,7 @@ impl Gathering {
                 && let Some(holder) = retry.source(cx, &world.view.holders(of, cx.address()))
             {
                 let tiles = places.iter().map(|&at| self.tiles[at]).collect();
-                cx.send(&holder, Message::WantOutputs { id, of, round, tiles });
+                cx.send(&holder, Message::WantOutputs(OutputsRequest { id, of, round, tiles }));
             }
         }
         Ok(missing.is_empty().then(|| Reply::Outputs(std::mem::take(&mut self.outputs))))

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::election::Seat;
 use crate::holder::Holder;
 use crate::ledger::Version;
-use crate::message::{Message, News, Report};
+use crate::message::{Join, Message, News, Report};
 use crate::plan::ShardId;
 use crate::view::{Change, View};
 use crate::world::World;
@@ -85,8 +85,8 @@ impl Follower {
         }
     }
 
-    pub fn welcome(&mut self, cx: &Context, world: &mut World, holder: &mut Holder, offer: (u64, u64, u64)) {
-        let (term, incarnation, ticket) = offer;
+    pub fn welcome(&mut self, cx: &Context, world: &mut World, holder: &mut Holder, join: Join, ticket: u64) {
+        let Join { term, incarnation } = join;
         let expected =
             self.leader.as_ref().is_some_and(|leader| leader.1 == term) && incarnation == cx.config.incarnation;
         if expected && self.session.is_none() {
@@ -119,7 +119,7 @@ impl Follower {
         let Some((leader, term)) = &self.leader else { return };
         self.last_sent = Some(cx.now);
         let Some(session) = &mut self.session else {
-            return cx.send(leader, Message::Join { term: *term, incarnation: cx.config.incarnation });
+            return cx.send(leader, Message::Join(Join { term: *term, incarnation: cx.config.incarnation }));
         };
         (session.number, session.waiting) = (session.number + 1, true);
         (report.ticket, report.number, report.view) = (session.ticket, session.number, session.view);

@@ -76,7 +76,7 @@ impl Front {
                 } else {
                     question.request.clone()
                 };
-                cx.send(leader, Message::Ask { id, request: Box::new(request) });
+                cx.send(leader, Message::Ask(id, Box::new(request)));
                 question.asked = Some((leader.clone(), cx.now));
             }
             true

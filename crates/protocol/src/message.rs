@@ -18,74 +18,28 @@ pub enum Message {
     /// A new leader to the nodes that it knows of: look in the store.
     Hello,
     /// A node without a session, to the leader.
-    Join {
-        term: u64,
-        incarnation: u64,
-    },
-    /// The leader offers that life of the node a session. It replaces any other once a report shows the ticket.
-    Welcome {
-        term: u64,
-        incarnation: u64,
-        ticket: u64,
-    },
+    Join(Join),
+    /// The leader offers a session by this ticket. It replaces any other once a report shows the ticket.
+    Welcome(Join, u64),
     /// The leader does not know this ticket, or no longer.
-    Expired {
-        ticket: u64,
-    },
+    Expired(u64),
     Report(Box<Report>),
     News(Box<News>),
-    /// A client's request that only the leader can answer.
-    Ask {
-        id: u64,
-        request: Box<Request>,
-    },
-    Answer {
-        id: u64,
-        reply: Box<Reply>,
-    },
+    /// A client's request that only the leader can answer, and a number for it.
+    Ask(u64, Box<Request>),
+    Answer(u64, Box<Reply>),
 
-    /// The borders towards shard `to` that changed in a round; often none.
-    Borders {
-        of: ShardId,
-        to: Shard,
-        round: Round,
-        borders: Vec<Border>,
-    },
-    WantBorders {
-        of: ShardId,
-        to: Shard,
-        from: Round,
-    },
+    /// The borders that changed on a seam in a round; often none.
+    Borders(SeamRound, Vec<Border>),
+    /// Asks for those of this round and later ones.
+    WantBorders(SeamRound),
     /// A new entry, from its runner to a holder.
-    Entry {
-        of: ShardId,
-        entry: Sealed,
-    },
-    /// Asks for a shard's log from a round on.
-    WantLog {
-        of: ShardId,
-        from: Round,
-        asker: Role,
-    },
-    /// The start of what was asked for, which is a base if the round itself has been folded.
-    Log {
-        of: ShardId,
-        from: Round,
-        asker: Role,
-        entries: Vec<Sealed>,
-        more: bool,
-    },
-    WantOutputs {
-        id: u64,
-        of: ShardId,
-        round: Round,
-        tiles: Vec<TileId>,
-    },
-    Outputs {
-        id: u64,
-        shard: Shard,
-        outputs: Result<Vec<Bytes>, Absent>,
-    },
+    Entry(ShardId, Sealed),
+    WantLog(LogRequest),
+    Log(LogAnswer),
+    WantOutputs(OutputsRequest),
+    /// The request's number and shard, and the outputs in the order asked.
+    Outputs(u64, Shard, Result<Vec<Bytes>, Absent>),
 
     WantLoan(RunId),
     /// `None` if the lender has nothing left to lend.
@@ -99,6 +53,52 @@ pub enum Message {
     OfferBlobs(Vec<BlobId>),
     WantBlob(BlobId),
     Blob(BlobId, Option<Bytes>),
+}
+
+/// A term of the leader and a life of a node: what a session is between.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    pub term: u64,
+    pub incarnation: u64,
+}
+
+/// One direction of the seam between two shards, in one round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SeamRound {
+    pub of: ShardId,
+    pub to: Shard,
+    pub round: Round,
+}
+
+/// Asks for a shard's log from a round on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogRequest {
+    pub of: ShardId,
+    pub from: Round,
+    pub asker: Role,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogAnswer {
+    pub request: LogRequest,
+    /// The start of what was asked for. The first is a folded entry if the round itself has been folded.
+    pub entries: Vec<Sealed>,
+    /// Whether the sender has further ones.
+    pub more: bool,
+}
+
+impl LogAnswer {
+    /// It takes no further entry once it has this many bytes.
+    pub const BYTES: u64 = 2 << 20;
+}
+
+/// Asks for the outputs of some of a shard's tiles as of a round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputsRequest {
+    pub id: u64,
+    pub of: ShardId,
+    pub round: Round,
+    pub tiles: Vec<TileId>,
 }
 
 /// What a node does for a shard.
@@ -221,10 +221,11 @@ pub enum Subject {
     News,
     Request(u64, Shard),
     Reply(u64, Shard),
-    Borders(ShardId, Shard, Round),
-    Log(ShardId, Round, Role),
+    Borders(SeamRound),
+    Log(LogRequest),
     Loan(ShardId, Round, u32),
-    Blob(BlobId, bool),
+    KeepBlob(BlobId),
+    Blob(BlobId),
     Other,
 }
 
@@ -232,41 +233,41 @@ impl Message {
     pub fn lane(&self) -> Lane {
         use Message::*;
         match self {
-            Hello | Join { .. } | Welcome { .. } | Expired { .. } | Report(_) | News(_) => Lane::Control,
-            Ask { .. } | Answer { .. } => Lane::Control,
+            Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
             _ => Lane::Bulk,
         }
     }
 
     pub fn subject(&self) -> Subject {
-        match *self {
+        match self {
             Message::Report(_) => Subject::Report,
             Message::News(_) => Subject::News,
-            Message::Ask { id, .. } => Subject::Request(id, 0),
-            Message::Answer { id, .. } => Subject::Reply(id, 0),
-            Message::WantOutputs { id, of, .. } => Subject::Request(id, of.shard),
-            Message::Outputs { id, shard, .. } => Subject::Reply(id, shard),
-            Message::Borders { of, to, round, .. } => Subject::Borders(of, to, round),
-            Message::Entry { of, ref entry } => Subject::Log(of, entry.head.round, Role::Holder),
-            Message::Log { of, from, asker, .. } => Subject::Log(of, from, asker),
-            Message::Loan(Some(ref loan)) => Subject::Loan(loan.of, loan.round, loan.first_tile()),
-            Message::Repayment(ref paid) => Subject::Loan(paid.of, paid.round, paid.first_tile()),
-            Message::KeepBlob(id, _) => Subject::Blob(id, true),
-            Message::Blob(id, _) => Subject::Blob(id, false),
+            Message::Ask(id, _) => Subject::Request(*id, 0),
+            Message::Answer(id, _) => Subject::Reply(*id, 0),
+            Message::WantOutputs(request) => Subject::Request(request.id, request.of.shard),
+            Message::Outputs(id, shard, _) => Subject::Reply(*id, *shard),
+            Message::Borders(seam, _) => Subject::Borders(*seam),
+            Message::Entry(of, entry) => {
+                Subject::Log(LogRequest { of: *of, from: entry.head.round, asker: Role::Holder })
+            }
+            Message::Log(answer) => Subject::Log(answer.request),
+            Message::Loan(Some(loan)) => Subject::Loan(loan.of, loan.round, loan.first_tile()),
+            Message::Repayment(paid) => Subject::Loan(paid.of, paid.round, paid.first_tile()),
+            Message::KeepBlob(id, _) => Subject::KeepBlob(*id),
+            Message::Blob(id, _) => Subject::Blob(*id),
             _ => Subject::Other,
         }
     }
 
     /// The job whose traffic this is.
     pub fn job(&self) -> Option<JobId> {
-        use Message::*;
-        match self {
-            Borders { of, .. } | WantBorders { of, .. } | Entry { of, .. } | WantLog { of, .. } | Log { of, .. } => {
-                Some(of.run.job)
-            }
-            Loan(loan) => loan.as_ref().map(|loan| loan.of.run.job),
-            Repayment(paid) => Some(paid.of.run.job),
-            _ => None,
-        }
+        let of = match self {
+            Message::Borders(seam, _) | Message::WantBorders(seam) => seam.of,
+            Message::Entry(of, _) => *of,
+            Message::WantLog(request) | Message::Log(LogAnswer { request, .. }) => request.of,
+            Message::Loan(Some(Loan { of, .. })) | Message::Repayment(Repayment { of, .. }) => *of,
+            _ => return None,
+        };
+        Some(of.run.job)
     }
 }

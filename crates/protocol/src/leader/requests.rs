@@ -59,7 +59,7 @@ impl Leader {
                 }
             };
             match reply.unwrap_or_else(|refusal| self.hedge(cx, refusal).map(Reply::Refused)) {
-                Some(reply) => cx.send(&waiter.from, Message::Answer { id: waiter.id, reply: Box::new(reply) }),
+                Some(reply) => cx.send(&waiter.from, Message::Answer(waiter.id, Box::new(reply))),
                 None if cx.since(waiter.since) < 2 * cx.config.failure_timeout => self.waiters.push(waiter),
                 None => {}
             }

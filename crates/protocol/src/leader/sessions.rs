@@ -6,28 +6,29 @@ use super::job::Job;
 use super::peers::Peer;
 use super::{Leader, Phase};
 use crate::context::Context;
-use crate::message::{CopyReport, Message, Report};
+use crate::message::{CopyReport, Join, Message, Report};
 use crate::view::{Change, Place};
 use crate::{Address, Bug, JobState, Member, Profile};
 
 const SHARDS_MAX: u32 = 1 << 20;
 
 impl Leader {
-    pub fn join(&mut self, cx: &mut Context, from: Address, term: u64, incarnation: u64) {
+    pub fn join(&mut self, cx: &mut Context, from: Address, join: Join) {
+        let Join { term, incarnation } = join;
         if term != self.committer.seat.term {
             return;
         }
         let standing = self.peers.offers.get(&from).filter(|offer| offer.0 == incarnation).map(|offer| offer.1);
         let ticket = standing.unwrap_or_else(|| cx.new_nonce());
         if self.phase > Phase::Loading {
-            cx.send(&from, Message::Welcome { term, incarnation, ticket });
+            cx.send(&from, Message::Welcome(join, ticket));
         }
         self.peers.offers.insert(from, (incarnation, ticket, cx.now));
     }
 
     pub(super) fn welcome_all(&mut self, cx: &mut Context) {
         for (address, &(incarnation, ticket, _)) in &self.peers.offers {
-            cx.send(address, Message::Welcome { term: self.committer.seat.term, incarnation, ticket });
+            cx.send(address, Message::Welcome(Join { term: self.committer.seat.term, incarnation }, ticket));
         }
     }
 
@@ -81,7 +82,7 @@ impl Leader {
                 self.peers.offers.remove(&from);
                 self.admit(cx, profile, incarnation, ticket)
             }
-            _ => return cx.send(&from, Message::Expired { ticket: report.ticket }),
+            _ => return cx.send(&from, Message::Expired(report.ticket)),
         };
         let Some(peer) = self.peers.up.get_mut(&place).filter(|peer| report.number > peer.report) else { return };
         (peer.report, peer.last_heard, peer.view, peer.disk_used) =

@@ -6,6 +6,7 @@
 //! found again after a restart, which is harmless: it is still true.
 
 pub mod frame;
+mod sweep;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -23,17 +24,16 @@ pub const PROBE_FILE: &str = "probe";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
-    /// `folded` is 1 for a base and 2 for results, which take the place of the plain entry.
-    Entry {
-        of: ShardId,
-        round: Round,
-        folded: u8,
-    },
-    Ledger {
-        job: JobId,
-        nonce: u32,
-        part: PartName,
-    },
+    Entry { of: ShardId, round: Round, form: Form },
+    Ledger { job: JobId, nonce: u32, part: PartName },
+}
+
+/// A later form of a round's entry takes the place of an earlier one, once it is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Form {
+    Single,
+    Base,
+    Results,
 }
 
 pub enum Event {
@@ -268,12 +268,6 @@ impl Storage {
         self.last_write = cx.now;
     }
 
-    fn sweep(&mut self, cx: &mut Context, segment: u64) {
-        let op = DiskOp::Read { file: file_name(segment), offset: 0, length: self.segments[&segment].bytes };
-        self.steps.insert(cx.disk(op), Step::Sweep(segment));
-        self.sweeping = true;
-    }
-
     /// Takes the outcome of a disk operation, if it was one of ours.
     pub fn disk_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<DiskReply, String>) {
         match self.steps.remove(&id) {
@@ -351,73 +345,6 @@ impl Storage {
             self.readings.insert(id, reading);
         } else {
             self.events.push_back(Event::Read(id, (reading.values.len() == reading.answers).then_some(reading.values)));
-        }
-    }
-
-    fn swept(&mut self, cx: &mut Context, segment: u64, data: &Bytes) {
-        self.sweeping = false;
-        let location = |frame: &frame::Frame| Location { segment, offset: frame.offset, length: frame.length };
-        let frames = frame::all(data);
-        if self.unread.as_mut().and_then(VecDeque::pop_front).is_some() {
-            return frames.iter().for_each(|frame| self.found(frame.key, frame.value.clone(), location(frame)));
-        }
-        let wanted: Vec<_> =
-            frames.iter().filter(|frame| self.index.get(&frame.key) == Some(&location(frame))).collect();
-        let Some(&Segment { wanted_bytes, .. }) = self.segments.get(&segment) else { return };
-        if wanted.iter().map(|frame| frame.length).sum::<u64>() < wanted_bytes {
-            let is_missing = |key: &Key| !wanted.iter().any(|frame| frame.key == *key);
-            let here = self.index.iter().filter(|(key, location)| location.segment == segment && is_missing(key));
-            for (key, location) in here.map(|(key, location)| (*key, *location)).collect::<Vec<_>>() {
-                self.damaged(cx, key, location);
-            }
-        }
-        if self.is_sparse(cx, segment) {
-            wanted.into_iter().for_each(|frame| self.put(frame.key, frame.value.clone()));
-        }
-    }
-
-    fn is_sparse(&self, cx: &Context, segment: u64) -> bool {
-        let Segment { bytes, wanted_bytes, .. } = self.segments[&segment];
-        let disk_is_tight = self.bytes() > cx.config.profile.disk / 4 * 3;
-        bytes - wanted_bytes.min(bytes) > if disk_is_tight { bytes / 8 } else { bytes / 2 }
-    }
-
-    /// Cleans up, looks for damage at a slow pace, and tries a failed disk again.
-    pub fn tick(&mut self, cx: &mut Context) {
-        self.sweeping &= !std::mem::take(&mut self.sweep_failed);
-        if !self.is_ready() {
-            return;
-        }
-        let resting = cx.since(self.last_write) > cx.config.failure_timeout && self.batch.is_none();
-        self.open = self.open.filter(|&open| !(resting && self.is_sparse(cx, open)));
-        let busy = [self.open, self.batch.as_ref().map(|batch| batch.segment)];
-        self.segments.retain(|&number, segment| {
-            let keep = segment.wanted_bytes > 0 || busy.contains(&Some(number));
-            keep || (cx.disk(DiskOp::Delete(file_name(number))), false).1
-        });
-        if let Some((_, bytes)) = self.failure {
-            if resting && !self.steps.values().any(|step| matches!(step, Step::Probe)) {
-                let zeros = Bytes::from(vec![0; bytes.min(cx.config.segment_bytes) as usize]);
-                self.steps.insert(cx.disk(DiskOp::Append(PROBE_FILE.into(), vec![zeros])), Step::Probe);
-                cx.disk(DiskOp::Delete(PROBE_FILE.into()));
-                self.last_write = cx.now;
-            }
-        } else if !self.sweeping && !self.is_congested(cx) {
-            self.sweep_next(cx, &busy);
-        }
-    }
-
-    fn sweep_next(&mut self, cx: &mut Context, busy: &[Option<u64>]) {
-        let closed = self.segments.iter().filter(|(number, _)| !busy.contains(&Some(**number)));
-        let emptiest = closed.min_by_key(|(_, segment)| segment.wanted_bytes * 1024 / segment.bytes.max(1));
-        if let Some((&segment, _)) = emptiest.filter(|(segment, _)| self.is_sparse(cx, **segment)) {
-            self.sweep(cx, segment);
-        } else if cx.since(self.last_scrub.0) > 2 * cx.config.failure_timeout && self.batch.is_none() {
-            let next = self.segments.range(self.last_scrub.1 + 1..).chain(&self.segments).next();
-            if let Some((&segment, _)) = next {
-                self.last_scrub = (cx.now, segment);
-                self.sweep(cx, segment);
-            }
         }
     }
 }

@@ -23,8 +23,8 @@ use super::shard::{self, Books, Happened, Index, Layout};
 use super::task::{Outcome, Work};
 use crate::context::{Context, Retry};
 use crate::entry::{self, Sealed};
-use crate::holder::LOG_ANSWER_BYTES;
-use crate::message::{Message, Role};
+
+use crate::message::{LogAnswer, LogRequest, Message, Role};
 use crate::plan::{Plan, ShardId};
 use crate::world::World;
 use crate::{Address, Bug};
@@ -121,21 +121,14 @@ impl Runner {
         } else if retry.is_due(cx)
             && let Some(source) = retry.source(cx, if untried.is_empty() { &holders } else { &untried })
         {
-            cx.send(&source, Message::WantLog { of: self.id, from: self.next, asker: Role::Runner });
+            cx.send(&source, Message::WantLog(LogRequest { of: self.id, from: self.next, asker: Role::Runner }));
         }
     }
 
-    pub fn take_log(
-        &mut self,
-        cx: &mut Context,
-        world: &World,
-        holder: Address,
-        from: Round,
-        entries: Vec<Sealed>,
-        more: bool,
-    ) {
+    pub fn take_log(&mut self, cx: &mut Context, world: &World, holder: Address, answer: LogAnswer) {
+        let LogAnswer { request, entries, more } = answer;
         let Stage::Loading(retry, exhausted) = &mut self.stage else { return };
-        if from != self.next {
+        if request.from != self.next {
             return;
         }
         for entry in entries {
@@ -156,7 +149,8 @@ impl Runner {
     }
 
     /// Answers a holder that has missed entries, and says whether that was possible.
-    pub fn give_log(&self, cx: &mut Context, world: &World, holder: &Address, from: Round) -> bool {
+    pub fn give_log(&self, cx: &mut Context, world: &World, holder: &Address, request: LogRequest) -> bool {
+        let from = request.from;
         if self.layout.is_none() || from >= self.next {
             return true;
         }
@@ -165,11 +159,11 @@ impl Runner {
         if !rest.peek().is_some_and(|first| entry::follows(&first.head, from)) {
             return from < self.frontier(world) && !self.is_lost(world);
         }
-        while let Some(entry) = rest.next_if(|_| bytes < LOG_ANSWER_BYTES) {
+        while let Some(entry) = rest.next_if(|_| bytes < LogAnswer::BYTES) {
             bytes += entry.bytes.len() as u64;
             entries.push(entry.clone());
         }
-        cx.send(holder, Message::Log { of: self.id, from, asker: Role::Holder, entries, more: rest.peek().is_some() });
+        cx.send(holder, Message::Log(LogAnswer { request, entries, more: rest.peek().is_some() }));
         true
     }
 
@@ -191,7 +185,9 @@ impl Runner {
         match &mut self.stage {
             Stage::Loading(..) => self.load(cx, world, false),
             Stage::Advancing { queue, out } => {
-                out.retain(|&index, due| due.is_none_or(|due| due > cx.now) || (queue.push_front(index), false).1);
+                let is_overdue = |due: &Option<Duration>| due.is_some_and(|due| due <= cx.now);
+                out.iter().filter(|(_, due)| is_overdue(due)).for_each(|(&index, _)| queue.push_front(index));
+                out.retain(|_, due| !is_overdue(due));
             }
             Stage::Listening => self.seams.ask(cx, world, self.id, self.next, false),
             _ => {}
@@ -366,7 +362,7 @@ impl Runner {
 
     fn sealed(&mut self, cx: &mut Context, world: &World, entry: Sealed) {
         for holder in world.view.holders(self.id, cx.address()) {
-            cx.send(holder, Message::Entry { of: self.id, entry: entry.clone() });
+            cx.send(holder, Message::Entry(self.id, entry.clone()));
         }
 
         self.spent = [Duration::ZERO, self.spent[0].max(Duration::from_nanos(1)), self.spent[1]];

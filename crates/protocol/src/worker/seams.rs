@@ -7,7 +7,7 @@ use seamline_model::Round;
 use crate::Address;
 use crate::context::{Context, Retry};
 use crate::entry::Border;
-use crate::message::Message;
+use crate::message::{Message, SeamRound};
 use crate::plan::{Plan, Shard, ShardId};
 use crate::world::World;
 
@@ -43,7 +43,7 @@ impl Seams {
         for (&to, seam) in &mut self.seams {
             let borders: Vec<Border> = borders.extract_if(.., |border| plan.shard_of(border.to) == to).collect();
             if let Some((peer, _)) = &seam.peer {
-                cx.send(peer, Message::Borders { of: me, to, round, borders: borders.clone() });
+                cx.send(peer, Message::Borders(SeamRound { of: me, to, round }, borders.clone()));
             }
             seam.told.insert(round, borders);
             seam.retry.rest(cx);
@@ -52,7 +52,7 @@ impl Seams {
 
     pub fn repeat(&self, cx: &mut Context, peer: &Address, me: ShardId, to: Shard, from: Round) {
         for (&round, borders) in self.seams.get(&to).into_iter().flat_map(|seam| seam.told.range(from..)) {
-            cx.send(peer, Message::Borders { of: me, to, round, borders: borders.clone() });
+            cx.send(peer, Message::Borders(SeamRound { of: me, to, round }, borders.clone()));
         }
     }
 
@@ -70,7 +70,7 @@ impl Seams {
         for (shard, peer) in moved {
             self.repeat(cx, &peer, me, shard, 0);
             if !self.heard.contains_key(&(next, shard)) {
-                cx.send(&peer, Message::WantBorders { of: me.run.shard(shard), to: me.shard, from: next });
+                cx.send(&peer, Message::WantBorders(SeamRound { of: me.run.shard(shard), to: me.shard, round: next }));
             }
         }
     }
@@ -107,7 +107,7 @@ impl Seams {
                 let mut sources = if saved { world.view.holders(of, cx.address()) } else { Vec::new() };
                 sources.extend(seam.peer.as_ref().map(|(peer, _)| peer));
                 if let Some(source) = seam.retry.source(cx, &sources) {
-                    cx.send(&source, Message::WantBorders { of, to: me.shard, from: round });
+                    cx.send(&source, Message::WantBorders(SeamRound { of, to: me.shard, round }));
                 }
             }
         }

@@ -1,25 +1,23 @@
-//! One process's part in the protocol: all its roles, and the wiring between them.
+//! One process's part in the protocol: all its roles, and the order in which they act.
 
-use std::collections::BTreeSet;
+mod routing;
+
 use std::time::Duration;
 
 use crate::blobs::Blobs;
 use crate::context::Context;
-use crate::election::{Election, Outcome};
+use crate::election::Election;
 use crate::fetch::Fetcher;
 use crate::follower::Follower;
-use crate::front::{Front, Situation, reply};
+use crate::front::{Front, Situation};
 use crate::holder::Holder;
 use crate::leader::Leader;
-use crate::message::{Message, News, Report, Role};
+use crate::message::Report;
 use crate::programs::Programs;
-use crate::storage::{Event, Key, PROBE_FILE, Storage};
-use crate::view::Change;
-use crate::worker::{SPILL_PREFIX, Worker};
+use crate::storage::Storage;
+use crate::worker::Worker;
 use crate::world::World;
-use crate::{Address, BlobId, Config, DiskOp, DiskReply, Input, JobId, Output, Refusal, Request, Roster, StoreReply};
-
-const REQUESTS_MAX: usize = 4096;
+use crate::{Config, DiskOp, Input, Output, Roster};
 
 /// One process's part in the protocol.
 pub struct Node {
@@ -40,8 +38,7 @@ pub struct Node {
     /// Whether the disk has been read. Until then the node takes no part.
     started: bool,
     leaving: bool,
-    /// The jobs whose slots or ledgers have changed.
-    touched: BTreeSet<JobId>,
+
     /// Whether anything has happened since the consequences were last drawn.
     stirred: bool,
     last_tick: Duration,
@@ -70,7 +67,7 @@ impl Node {
             leader: None,
             started: false,
             leaving: false,
-            touched: BTreeSet::new(),
+
             stirred: false,
             last_tick: Duration::ZERO,
             last_led: Duration::ZERO,
@@ -141,151 +138,6 @@ impl Node {
     #[cfg(feature = "planted-bugs")]
     pub fn plant(&mut self, bug: crate::Bug) {
         self.cx.bug = Some(bug);
-    }
-
-    fn request(&mut self, client: u64, request: Request) {
-        let cx = &mut self.cx;
-        if self.front.len() + self.fetcher.len() + self.blobs.len() >= REQUESTS_MAX {
-            return reply(cx, client, Err(Refusal::Unavailable("this node has too many requests waiting".into())));
-        }
-        match request {
-            Request::Outputs(job, round, tiles) => self.fetcher.ask(cx, client, job, round, tiles),
-            Request::PutBlob(content) => self.blobs.request(cx, client, BlobId::of(&content), Some(content)),
-            Request::GetBlob(id) => self.blobs.request(cx, client, id, None),
-            request => self.front.ask(cx, &self.world, client, request),
-        }
-    }
-
-    fn receive(&mut self, from: Address, message: Message) {
-        let Node { cx, world, storage, worker, holder, leader, .. } = self;
-        match (message, leader) {
-            _ if !self.started => {}
-            (Message::Hello, _) => self.election.look(cx, true),
-            (Message::Join { term, incarnation }, Some(leader)) => leader.join(cx, from, term, incarnation),
-            (Message::Report(report), Some(leader)) => leader.report(cx, from, *report),
-            (Message::Ask { id, request }, Some(leader)) => leader.ask(cx, from, id, *request),
-            (Message::Join { .. } | Message::Report(_) | Message::Ask { .. }, None) => {}
-            (Message::Welcome { term, incarnation, ticket }, _) => {
-                self.follower.welcome(cx, world, holder, (term, incarnation, ticket));
-            }
-            (Message::Expired { ticket }, _) => self.follower.expired(ticket),
-            (Message::News(news), _) => self.take_news(&news),
-            (Message::Answer { id, reply }, _) => self.front.answered(cx, id, *reply),
-
-            (Message::Borders { of, to, round, borders }, _) => worker.hear(of, to, round, borders),
-            (Message::WantBorders { of, to, from: round }, _) => {
-                worker.want_borders(cx, &from, of, to, round);
-                if world.ledger(of.run.job).is_some_and(|ledger| round < ledger.len()) {
-                    holder.want_borders(cx, storage, from, of, to, round);
-                }
-            }
-            (Message::Entry { of, entry }, _) => holder.take(cx, storage, &from, of, vec![entry], false),
-            // The entry was ahead of this request in our own queue. A runner that is alone keeps no copy to give again.
-            (Message::WantLog { of, from: round, asker: Role::Holder }, _)
-                if from == *cx.address() && round < holder.wanted(storage, of) => {}
-            (Message::WantLog { of, from: round, asker }, _) => {
-                let is_given = holder.has(of, round) || asker == Role::Runner;
-                if is_given && (from != *cx.address() || asker == Role::Runner) {
-                    holder.want_log(cx, storage, from, of, round, asker);
-                } else {
-                    worker.want_log(cx, world, &from, of, round);
-                }
-            }
-            (Message::Log { of, asker: Role::Holder, entries, more, .. }, _) => {
-                holder.take(cx, storage, &from, of, entries, more)
-            }
-            (Message::Log { of, from: round, entries, more, .. }, _) => {
-                worker.take_log(cx, world, from, of, (round, entries, more))
-            }
-            (Message::WantOutputs { id, of, round, tiles }, _) => {
-                holder.want_outputs(cx, world, storage, from, (id, of, round), tiles)
-            }
-            (Message::Outputs { id, shard, outputs }, _) => self.fetcher.take(cx, id, shard, outputs),
-            (Message::WantLoan(run), _) => worker.lend(cx, world, &from, run),
-            (Message::Loan(loan), _) => worker.borrow(cx, from, loan),
-            (Message::Repayment(paid), _) => worker.repay(cx, world, paid),
-            (message, _) => self.blobs.receive(cx, from, message),
-        }
-    }
-
-    fn take_news(&mut self, news: &News) {
-        let Some(touched) = self.follower.take(&self.cx, &mut self.world, &mut self.holder, news) else { return };
-        self.touched.extend(touched);
-        for delta in &news.ledgers {
-            self.world.witness.apply(&mut self.storage, delta);
-            self.touched.insert(delta.job);
-        }
-        if news.view.iter().flat_map(|view| &view.changes).any(|change| matches!(change, Change::Member(..))) {
-            self.blobs.next_offer = self.blobs.next_offer.min(self.cx.now + self.cx.config.heartbeat);
-        }
-        if let Some((run, lender)) =
-            news.lender.and_then(|(run, at)| Some((run, self.world.view.members.get(at as usize)?)))
-        {
-            self.worker.help(&self.cx, &self.world, run, &lender.profile.address);
-        }
-        for &of in &news.discard {
-            if self.world.view.slot(of).is_some_and(|slot| !self.world.is_holder(slot)) {
-                self.holder.discard(&mut self.storage, of);
-            }
-        }
-        // Borders and entries may follow in the same batch, and need somebody to take them.
-        self.reconcile();
-    }
-
-    fn reconcile(&mut self) {
-        while let Some(job) = self.touched.pop_first() {
-            self.holder.reconcile(&mut self.cx, &self.world, &mut self.storage, job);
-            self.worker.reconcile(&mut self.cx, &self.world, job);
-        }
-    }
-
-    fn disk_done(&mut self, id: u64, outcome: &Result<DiskReply, String>) {
-        let cx = &mut self.cx;
-        cx.disk_done(id, outcome.is_ok());
-        if self.listing.take_if(|listing| *listing == id).is_some() {
-            let Ok(DiskReply::Files(files)) = outcome else { return cx.log("cannot list the disk".into()) };
-            self.storage.start(files);
-            self.blobs.start(files);
-            for (name, _) in files.iter().filter(|(name, _)| name.starts_with(SPILL_PREFIX) || name == PROBE_FILE) {
-                cx.disk(DiskOp::Delete(name.clone()));
-            }
-        }
-        self.storage.disk_done(cx, id, outcome);
-        self.worker.disk_done(cx, &self.world, id, outcome);
-        self.blobs.disk_done(cx, id, outcome);
-        self.take_storage_events();
-    }
-
-    fn take_storage_events(&mut self) {
-        let Node { cx, world, storage, holder, .. } = self;
-        let mut ledgers = BTreeSet::new();
-        while let Some(event) = storage.events.pop_front() {
-            match event {
-                Event::Durable(Key::Entry { of, .. }, value) => holder.durable(storage, of, value),
-                Event::Durable(Key::Ledger { job, nonce, .. }, value) if !self.started => {
-                    world.witness.found(job, nonce, &value)
-                }
-                Event::Durable(Key::Ledger { job, .. }, _) => drop(ledgers.insert(job)),
-                Event::Lost(key @ Key::Entry { of, .. }) => holder.lost(of, key),
-                Event::Lost(Key::Ledger { job, .. }) => world.witness.lost(job),
-                Event::Read(id, values) => holder.was_read(cx, world, storage, id, values),
-            }
-        }
-        ledgers.into_iter().for_each(|job| world.witness.save(storage, job));
-    }
-
-    fn store_done(&mut self, id: u64, outcome: &Result<StoreReply, String>) {
-        let cx = &mut self.cx;
-        self.leader.iter_mut().for_each(|leader| leader.store_done(cx, id, outcome));
-        let (silence, has_view) = (self.follower.silence(cx), self.world.me.is_some());
-        match self.election.store_done(cx, id, outcome, silence, has_view, self.leader.is_some()) {
-            Some(Outcome::Follow(seat)) => self.follower.follow(cx, &seat),
-            Some(Outcome::Won(seat, last)) => {
-                self.follower.follow(cx, &seat);
-                self.leader = Some(Leader::new(cx, seat, last, self.world.view.clone()));
-            }
-            None => {}
-        }
     }
 
     /// Draws the consequences of all input so far, until the node has nothing more to tell itself.

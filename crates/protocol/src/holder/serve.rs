@@ -1,0 +1,113 @@
+//! Reading a copy back: for a node that lacks the log, a neighbour's borders or a client's outputs, or to fold it.
+
+use bytes::Bytes;
+use seamline_model::Round;
+
+use super::{Copy, Holder, key};
+use crate::Address;
+use crate::context::Context;
+use crate::entry::{self, Kind, Sealed};
+use crate::message::{Absent, LogAnswer, LogRequest, Message, OutputsRequest, Role, SeamRound};
+use crate::plan::ShardId;
+use crate::storage::{Key, Storage};
+use crate::world::World;
+
+const READS_MAX: usize = 4096;
+const BORDER_ROUNDS_MAX: usize = 16;
+
+/// Why part of a log is being read.
+#[derive(PartialEq, Eq)]
+pub enum Purpose {
+    /// And whether there is more than is being read.
+    Log(Address, LogRequest, bool),
+    Borders(Address, SeamRound),
+    Outputs(Address, OutputsRequest),
+    Fold {
+        of: ShardId,
+        best: Round,
+        kind: Kind,
+    },
+}
+
+impl Holder {
+    /// A runner is answered even with nothing, so that it knows to try the next holder.
+    pub fn want_log(&mut self, cx: &mut Context, storage: &mut Storage, to: Address, request: LogRequest) {
+        let (mut keys, mut bytes) = (Vec::new(), 0);
+        let mut log = self.copies.get(&request.of).into_iter().flat_map(|copy| copy.log(request.from)).peekable();
+        while let Some((head, length)) = log.next_if(|_| bytes < LogAnswer::BYTES) {
+            keys.push(key(request.of, head));
+            bytes += length;
+        }
+        let more = { log }.next().is_some();
+        if request.asker == Role::Runner || !keys.is_empty() {
+            self.read(cx, storage, keys, Purpose::Log(to, request, more));
+        }
+    }
+
+    /// Gives a neighbour that is being made again the borders of one saved round after another.
+    pub fn want_borders(&mut self, cx: &mut Context, storage: &mut Storage, to: Address, seam: SeamRound) {
+        let Some(copy) = self.copies.get(&seam.of).filter(|copy| copy.folded() <= seam.round) else { return };
+        let keys = copy.log(seam.round).take(BORDER_ROUNDS_MAX).map(|(head, _)| key(seam.of, head)).collect();
+        self.read(cx, storage, keys, Purpose::Borders(to, seam));
+    }
+
+    /// A copy may have been made again, so it is not served before the leader has checked its marks.
+    pub fn want_outputs(
+        &mut self,
+        cx: &mut Context,
+        world: &World,
+        storage: &mut Storage,
+        to: Address,
+        request: OutputsRequest,
+    ) {
+        let OutputsRequest { id, of, round, .. } = request;
+        let needed = world.view.run(of.run).map_or(0, |view| view.standing.frontier).max(round.saturating_add(1));
+        let is_checked = |copy: &&Copy| world.is_verified(of.run) && copy.reported >= Some(needed);
+        match self.copies.get(&of).filter(is_checked) {
+            Some(copy) => self.read(cx, storage, copy.keys_through(of, round), Purpose::Outputs(to, request)),
+            None => cx.send(&to, Message::Outputs(id, of.shard, Err(Absent::NotYet))),
+        }
+    }
+
+    pub(super) fn read(&mut self, cx: &mut Context, storage: &mut Storage, keys: Vec<Key>, purpose: Purpose) {
+        if self.reads.len() < READS_MAX && !self.reads.values().any(|other| *other == purpose) {
+            let id = cx.new_id();
+            self.reads.insert(id, purpose);
+            storage.read(id, keys);
+        }
+    }
+
+    pub fn was_read(
+        &mut self,
+        cx: &mut Context,
+        world: &World,
+        storage: &mut Storage,
+        id: u64,
+        values: Option<Vec<Bytes>>,
+    ) {
+        let log = values.and_then(|values| values.into_iter().map(|value| Sealed::try_from(value).ok()).collect());
+        let (Some(purpose), Some::<Vec<Sealed>>(log)) = (self.reads.remove(&id), log) else { return };
+        match purpose {
+            Purpose::Log(to, request, more) => cx.send(&to, Message::Log(LogAnswer { request, entries: log, more })),
+            Purpose::Borders(to, seam) => {
+                let Some(plan) = world.plan(seam.of.run.job) else { return };
+                for (round, body) in log.iter().filter_map(|entry| Some((entry.head.round, entry.body()?))) {
+                    let told = body.written.iter().flat_map(|written| written.told());
+                    let borders = told.filter(|border| plan.shard_of(border.to) == seam.to).collect();
+                    cx.send(&to, Message::Borders(SeamRound { round, ..seam }, borders));
+                }
+            }
+            Purpose::Outputs(to, OutputsRequest { id, of, round, tiles }) => {
+                let all = entry::outputs(&log, round);
+                let outputs = all.and_then(|all| tiles.iter().map(|tile| all.get(tile).cloned()).collect());
+                cx.send(&to, Message::Outputs(id, of.shard, outputs.ok_or(Absent::Folded)));
+            }
+            Purpose::Fold { of, best, kind } => {
+                if let Some(folded) = entry::fold(&log, best, kind).filter(|_| self.copies.contains_key(&of)) {
+                    storage.put(key(of, &folded.head), folded.bytes);
+                }
+                self.fold_next(cx, world, storage);
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Which role each input is for.
+
+use std::collections::BTreeSet;
+
+use super::Node;
+use crate::election::Outcome;
+use crate::front::reply;
+use crate::leader::Leader;
+use crate::message::{LogRequest, Message, News, Role};
+use crate::storage::{Event, Key, PROBE_FILE};
+use crate::view::Change;
+use crate::worker::SPILL_PREFIX;
+use crate::{Address, BlobId, DiskOp, DiskReply, Refusal, Request, StoreReply};
+
+const REQUESTS_MAX: usize = 4096;
+
+impl Node {
+    pub(super) fn receive(&mut self, from: Address, message: Message) {
+        let Node { cx, world, storage, worker, holder, leader, .. } = self;
+        match (message, leader) {
+            _ if !self.started => {}
+            (Message::Hello, _) => self.election.look(cx, true),
+            (Message::Join(join), Some(leader)) => leader.join(cx, from, join),
+            (Message::Report(report), Some(leader)) => leader.report(cx, from, *report),
+            (Message::Ask(id, request), Some(leader)) => leader.ask(cx, from, id, *request),
+            (Message::Join(_) | Message::Report(_) | Message::Ask(..), None) => {}
+            (Message::Welcome(join, ticket), _) => self.follower.welcome(cx, world, holder, join, ticket),
+            (Message::Expired(ticket), _) => self.follower.expired(ticket),
+            (Message::News(news), _) => self.take_news(&news),
+            (Message::Answer(id, reply), _) => self.front.answered(cx, id, *reply),
+
+            (Message::Borders(seam, borders), _) => worker.hear(seam, borders),
+            (Message::WantBorders(seam), _) => {
+                worker.want_borders(cx, &from, seam);
+                if world.ledger(seam.of.run.job).is_some_and(|ledger| seam.round < ledger.len()) {
+                    holder.want_borders(cx, storage, from, seam);
+                }
+            }
+            (Message::Entry(of, entry), _) => _ = holder.take(cx, storage, &from, of, vec![entry]),
+            (Message::WantLog(request), _) => self.want_log(from, request),
+            (Message::Log(answer), _) if answer.request.asker == Role::Holder => {
+                holder.take_log(cx, storage, &from, answer)
+            }
+            (Message::Log(answer), _) => worker.take_log(cx, world, from, answer),
+            (Message::WantOutputs(request), _) => holder.want_outputs(cx, world, storage, from, request),
+            (Message::Outputs(id, shard, outputs), _) => self.fetcher.take(cx, id, shard, outputs),
+
+            (Message::WantLoan(run), _) => worker.lend(cx, world, &from, run),
+            (Message::Loan(loan), _) => worker.borrow(cx, from, loan),
+            (Message::Repayment(paid), _) => worker.repay(cx, world, paid),
+            (message, _) => self.blobs.receive(cx, from, message),
+        }
+    }
+
+    /// A log is served from the disk if it can be, and else by the shard's runner.
+    fn want_log(&mut self, from: Address, request: LogRequest) {
+        let Node { cx, world, storage, worker, holder, .. } = self;
+        let is_own = from == *cx.address();
+        if request.asker == Role::Runner || (!is_own && holder.has(request.of, request.from)) {
+            holder.want_log(cx, storage, from, request);
+        } else if !is_own || request.from >= holder.wanted(storage, request.of) {
+            // Otherwise the entry was ahead of our own request in our own queue.
+            worker.want_log(cx, world, &from, request);
+        }
+    }
+
+    fn take_news(&mut self, news: &News) {
+        let Node { cx, world, storage, worker, holder, .. } = self;
+        let Some(mut touched) = self.follower.take(cx, world, holder, news) else { return };
+        for delta in &news.ledgers {
+            world.witness.apply(storage, delta);
+            touched.insert(delta.job);
+        }
+        if news.view.iter().flat_map(|view| &view.changes).any(|change| matches!(change, Change::Member(..))) {
+            self.blobs.next_offer = self.blobs.next_offer.min(cx.now + cx.config.heartbeat);
+        }
+        if let Some((run, place)) = news.lender
+            && let Some(lender) = world.view.members.get(place as usize)
+        {
+            worker.help(cx, world, run, &lender.profile.address);
+        }
+        for &of in news.discard.iter().filter(|&&of| world.view.slot(of).is_some_and(|slot| !world.is_holder(slot))) {
+            holder.discard(storage, of);
+        }
+        for job in touched {
+            holder.reconcile(cx, world, storage, job);
+            worker.reconcile(cx, world, job);
+        }
+    }
+
+    pub(super) fn request(&mut self, client: u64, request: Request) {
+        let cx = &mut self.cx;
+        if self.front.len() + self.fetcher.len() + self.blobs.len() >= REQUESTS_MAX {
+            return reply(cx, client, Err(Refusal::Unavailable("this node has too many requests waiting".into())));
+        }
+        match request {
+            Request::Outputs(job, round, tiles) => self.fetcher.ask(cx, client, job, round, tiles),
+            Request::PutBlob(content) => self.blobs.request(cx, client, BlobId::of(&content), Some(content)),
+            Request::GetBlob(id) => self.blobs.request(cx, client, id, None),
+            request => self.front.ask(cx, &self.world, client, request),
+        }
+    }
+
+    pub(super) fn disk_done(&mut self, id: u64, outcome: &Result<DiskReply, String>) {
+        let cx = &mut self.cx;
+        cx.disk_done(id, outcome.is_ok());
+        if self.listing.take_if(|listing| *listing == id).is_some() {
+            let Ok(DiskReply::Files(files)) = outcome else { return cx.log("cannot list the disk".into()) };
+            self.storage.start(files);
+            self.blobs.start(files);
+            for (name, _) in files.iter().filter(|(name, _)| name.starts_with(SPILL_PREFIX) || name == PROBE_FILE) {
+                cx.disk(DiskOp::Delete(name.clone()));
+            }
+        }
+        self.storage.disk_done(cx, id, outcome);
+        self.worker.disk_done(cx, &self.world, id, outcome);
+        self.blobs.disk_done(cx, id, outcome);
+        self.take_storage_events();
+    }
+
+    pub(super) fn take_storage_events(&mut self) {
+        let Node { cx, world, storage, holder, .. } = self;
+        let mut ledgers = BTreeSet::new();
+        while let Some(event) = storage.events.pop_front() {
+            match event {
+                Event::Durable(Key::Entry { of, .. }, value) => holder.durable(storage, of, value),
+                Event::Durable(Key::Ledger { job, nonce, .. }, value) if !self.started => {
+                    world.witness.found(job, nonce, &value)
+                }
+                Event::Durable(Key::Ledger { job, .. }, _) => drop(ledgers.insert(job)),
+                Event::Lost(key @ Key::Entry { of, .. }) => holder.lost(of, key),
+                Event::Lost(Key::Ledger { job, .. }) => world.witness.lost(job),
+                Event::Read(id, values) => holder.was_read(cx, world, storage, id, values),
+            }
+        }
+        ledgers.into_iter().for_each(|job| world.witness.save(storage, job));
+    }
+
+    pub(super) fn store_done(&mut self, id: u64, outcome: &Result<StoreReply, String>) {
+        let cx = &mut self.cx;
+        self.leader.iter_mut().for_each(|leader| leader.store_done(cx, id, outcome));
+        let (silence, has_view) = (self.follower.silence(cx), self.world.me.is_some());
+        match self.election.store_done(cx, id, outcome, silence, has_view, self.leader.is_some()) {
+            Some(Outcome::Follow(seat)) => self.follower.follow(cx, &seat),
+            Some(Outcome::Won(seat, last)) => {
+                self.follower.follow(cx, &seat);
+                self.leader = Some(Leader::new(cx, seat, last, self.world.view.clone()));
+            }
+            None => {}
+        }
+    }
+}

@@ -88,10 +88,12 @@ impl Service {
     pub async fn best(&self, job: JobId) -> Result<BestView, Error> {
         let best = ask!(self, Request::Fetch(job), Reply::Best(best) => best)?;
         let report = serde_json::from_str(&best.report).expect("the judge writes JSON");
+        let spec = Spec::decode(&best.spec)?;
         Ok(BestView {
             round: best.round,
             report,
-            tiling: Spec::decode(&best.spec)?.tiling(),
+            tiling: spec.tiling(),
+            config: spec.config,
             status: best.status.into(),
         })
     }

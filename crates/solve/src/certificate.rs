@@ -2,18 +2,15 @@
 //!
 //! Tiles do not keep their messages, so the job is replayed up to the round of its best bound. An edge inside a tile
 //! gives its first pixel the last backward message, and its second the complement of that. A cut edge gives each end
-//! the complement of that end's offer.
+//! that end's offer, so that each tile's terms of the bound are those that it committed.
 
 use bytes::Bytes;
-use seamline_model::{
-    InputError, Lockstep, Needs, Program, Record, Rect, Round, Shape, Side, Step, TileId, Turn, Verdict,
-};
+use seamline_model::{InputError, Lockstep, Needs, Program, Record, Rect, Round, Side, Step, TileId, Turn, Verdict};
 
-use crate::judge::Memo;
+use crate::Labeling;
 use crate::penalty::Way;
 use crate::sheet::Sheet;
-use crate::simd::{Lanes, Word, vectorised};
-use crate::{Labeling, codec};
+use crate::simd::{Word, vectorised};
 
 /// Score that is moved from each edge to its first and its second pixel, in units of `2^-shift`.
 pub struct Certificate {
@@ -23,19 +20,17 @@ pub struct Certificate {
     pub right: Vec<i32>,
     /// `[height - 1][width][2][labels]`.
     pub down: Vec<i32>,
-    shape: Shape,
+    /// The pixels whose edges these are.
+    pub window: Rect,
+    labels: usize,
 }
 
-/// Runs the job twice in this thread: once to find the round of its best bound, and once to that round.
-pub fn certify(labeling: &Labeling) -> Result<Certificate, InputError> {
-    let last = Lockstep::run(labeling)?.verdicts().last().map(|verdict| codec::decode::<Memo>(&verdict.memo));
-    let shape @ Shape { height, width, labels } = labeling.tiling().shape();
-    let zeros = |edges: u64| vec![0; edges as usize * 2 * labels];
-    let (right, down) = (zeros(height * (width - 1)), zeros((height - 1) * width));
-    let certificate = Certificate { shift: labeling.solver.shift(), right, down, shape };
+/// Runs the job again in this thread, up to the `bound_round` of its `done` event.
+pub fn certify(labeling: &Labeling, bound_round: Round) -> Result<Certificate, InputError> {
+    let certificate = Certificate::new(labeling, labeling.tiling().shape().rect());
     let recorder = Recorder { labeling, certificate: certificate.into() };
     let mut job = Lockstep::new(&recorder);
-    for _ in 0..=last.unwrap_or_default().bound_round {
+    for _ in 0..=bound_round {
         job.step()?;
     }
     Ok(recorder.certificate.into_inner().expect("no round panicked"))
@@ -74,10 +69,19 @@ impl Program for Recorder<'_> {
 }
 
 impl Certificate {
-    /// Writes the multipliers of a sheet's own pixels.
+    /// One that moves nothing.
+    pub(crate) fn new(labeling: &Labeling, window: Rect) -> Certificate {
+        let (Rect { height, width, .. }, labels) = (window, labeling.tiling().shape().labels);
+        let [right, down] = [height * (width - 1), (height - 1) * width].map(|edges| vec![0; edges * 2 * labels]);
+        Certificate { shift: labeling.solver.shift(), right, down, window, labels }
+    }
+
+    /// Writes the multipliers of those of a sheet's pixels that lie in the window.
     pub(crate) fn take_in<W: Word>(&mut self, sheet: &Sheet<'_, W>) {
         let Rect { top, left, height, width } = sheet.rect;
-        for (y, x) in (0..height).flat_map(|y| (0..width).map(move |x| (y, x))) {
+        let Some(both) = sheet.rect.intersection(self.window) else { return };
+        for place in (both.top..both.bottom()).flat_map(|y| (both.left..both.right()).map(move |x| (y, x))) {
+            let (y, x) = ((place.0 - top) as usize, (place.1 - left) as usize);
             for side in Side::ALL {
                 let is_outer = [x == 0, y == 0, x + 1 == width, y + 1 == height][side as usize];
                 let (first, towards) = match side {
@@ -87,25 +91,29 @@ impl Certificate {
                 };
                 let mut message = sheet.messages([first].into_iter(), towards);
                 let (block, pixel) = sheet.locate((y, x));
+                let (penalty, strength) = (&sheet.units.penalty, block.strength(pixel, side));
                 if towards != side {
-                    let (penalty, strength) = (&sheet.units.penalty, block.strength(pixel, side));
                     vectorised!(sheet.units.isa, S => penalty.complement::<S>(Way::Forward, strength, &mut message));
                 }
-                self.write((top + y as u64, left + x as u64), side, &message);
+                let cap = if is_outer { penalty.cap(strength).get() as i32 } else { 0 };
+                for (score, cost) in self.end(place, side).iter_mut().zip(message.as_flattened()) {
+                    *score = cap - cost.get() as i32;
+                }
             }
         }
     }
 
-    fn write<W: Word>(&mut self, (y, x): (u64, u64), side: Side, message: &[Lanes<W>]) {
-        let Shape { height, width, labels } = self.shape;
+    /// What a pixel gets from the edge on one side of it. Nothing, if that leaves the window.
+    fn end(&mut self, (y, x): (u64, u64), side: Side) -> &mut [i32] {
+        let Rect { top, left, height, width } = self.window;
+        let (y, x) = ((y - top) as usize, (x - left) as usize);
         let (array, edge) = match side {
             Side::Left if x > 0 => (&mut self.right, y * (width - 1) + x - 1),
             Side::Top if y > 0 => (&mut self.down, (y - 1) * width + x),
             Side::Right if x + 1 < width => (&mut self.right, y * (width - 1) + x),
             Side::Bottom if y + 1 < height => (&mut self.down, y * width + x),
-            _ => return,
+            _ => return &mut [],
         };
-        let end = &mut array[(2 * edge as usize + usize::from(!side.is_first())) * labels..][..labels];
-        end.iter_mut().zip(message.as_flattened()).for_each(|(score, cost)| *score = -(cost.get() as i32));
+        &mut array[(2 * edge + usize::from(!side.is_first())) * self.labels..][..self.labels]
     }
 }

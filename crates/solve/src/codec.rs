@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use seamline_model::{Label, Rect};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zstd::bulk::{Compressor, Decompressor};
@@ -37,11 +36,6 @@ pub(crate) fn decompress(bytes: &[u8]) -> Vec<u8> {
     size.map_or(Vec::new(), |size| inflate(bytes, size as usize).expect("a record of this version"))
 }
 
-fn inflate(bytes: &[u8], size_max: usize) -> Option<Vec<u8>> {
+pub(crate) fn inflate(bytes: &[u8], size_max: usize) -> Option<Vec<u8>> {
     DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(bytes, size_max)).ok()
-}
-
-/// A tile's labels, row by row, from the output of its record. `None` if that is not the output of such a tile.
-pub fn decode_labels(output: &[u8], rect: Rect) -> Option<Vec<Label>> {
-    inflate(output, rect.area()).filter(|labels| labels.len() == rect.area())
 }

@@ -87,7 +87,7 @@ pub(crate) struct Memo {
     best: Tally,
     /// The highest lower bound, in the model's units, and the last round that had it.
     bound: i128,
-    pub(crate) bound_round: Round,
+    bound_round: Round,
     /// The gap and the doubt when they last fell by 1% and by 20%, and the last round in which one did.
     marks: [Option<i128>; 2],
     progress_round: Round,
@@ -141,6 +141,8 @@ impl Judge {
         let ending = status.map(|status| {
             let mut done = self.event(json!({"event": "done", "status": status}), round, &memo, &memo.best);
             done["best_round"] = json!(memo.best_round);
+            done["bound_round"] = json!(memo.bound_round);
+            done["tile"] = json!(self.tiling.edge());
             done["stats"] = json!({
                 "cut_edges": self.tiling.cut_edges(),
                 "border_bytes": tally.border_bytes,

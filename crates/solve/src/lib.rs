@@ -7,6 +7,7 @@
 //! | `labeling`, `judge` | The job: its limits, its reports and when it ends |
 //! | `tile`, `opening` | A tile's round: whether it sleeps, how long it sweeps, what it keeps |
 //! | `seam`, `offers` | What crosses a seam, and the multipliers that follow from it |
+//! | `output`, `certificate`, `audit` | What a client gets, and how it can check that |
 //! | `sheet`, `labels` | Message passing inside a tile, and the labeling that comes of it |
 //! | `penalty`, `units`, `simd` | One message, the integers that it is in, and the instructions that make it |
 //!
@@ -28,6 +29,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod audit;
 mod blanks;
 mod certificate;
 mod codec;
@@ -36,6 +38,7 @@ mod labeling;
 mod labels;
 mod offers;
 mod opening;
+mod output;
 mod penalty;
 mod seam;
 mod settle;
@@ -45,9 +48,10 @@ mod sparse;
 mod tile;
 mod units;
 
+pub use audit::{Audit, AuditError, audit};
 pub use certificate::{Certificate, certify};
-pub use codec::decode_labels;
 pub use labeling::{LabelConfig, Labeling};
+pub use output::decode_labels;
 pub use seamline_model::Isa;
 
 pub(crate) fn knob(name: &'static str, default: f64) -> f64 {

@@ -15,7 +15,7 @@ use crate::settle::{Orders, settle, share};
 use crate::sheet::{BLOCKS_IN_PATCH, Beyond, EDGE, Loader, Prior, Sheet};
 use crate::simd::{LANES, Word};
 use crate::units::Units;
-use crate::{LabelConfig, codec, decode_labels, opening, sparse};
+use crate::{LabelConfig, codec, decode_labels, opening, output, sparse};
 
 /// A tile whose gap is this many times the tolerance keeps the job from converging.
 const BAD_PATCH: f64 = 10.0;
@@ -104,7 +104,7 @@ impl<W: Word> Solver for TileSolver<W> {
             workspace_bytes: (sheet + tables + reading + 160 * pixels + 2 * state + 4 * borders + (1 << 20)) as u64,
             state_bytes: state as u64,
             border_bytes: (4 * codec::compressed_max(borders.div_ceil(4))) as u64,
-            output_bytes: codec::compressed_max(pixels) as u64 + 128,
+            output_bytes: output::bytes_max(pixels) as u64 + 128,
             tile_micros: (pixels * if self.units.penalty.is_potts() { 1 } else { 8 }).div_ceil(2) as u64,
         }
     }
@@ -157,7 +157,7 @@ impl<W: Word> Solver for TileSolver<W> {
             digest: digest(rect, &solved.labels),
         };
         let state = if is_hard { sheet.keep(&solved.slack, self.kept_bytes_max(rect.area())) } else { Vec::new() };
-        let record = Record { borders, note: codec::encode(&note), output: codec::compress(&solved.labels) };
+        let record = output::record(turn.round, borders, codec::encode(&note), &solved.labels);
         Ok(Some(Step { record, state: state.into_boxed_slice().into() }))
     }
 

@@ -1,5 +1,6 @@
 //! One module a command. Each has its `Arguments` and a `run`.
 
+mod audit;
 mod cluster;
 mod export;
 mod jobs;
@@ -24,6 +25,8 @@ pub enum Command {
     Node(node::Arguments),
     #[command(flatten)]
     Jobs(jobs::Command),
+    /// Replay one tile of a job, and write multipliers that prove its part of the bound to tools/audit.py
+    Audit(audit::Arguments),
     /// Write a model as a folder of int16 arrays
     Export(export::Arguments),
 }
@@ -35,6 +38,7 @@ impl Command {
             Command::Cluster(command) => cluster::run(command),
             Command::Node(arguments) => node::run(arguments),
             Command::Jobs(command) => command.run(),
+            Command::Audit(arguments) => audit::run(arguments),
             Command::Export(arguments) => export::run(arguments),
         }
     }

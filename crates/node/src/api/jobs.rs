@@ -168,6 +168,8 @@ pub struct BestView {
     pub report: Value,
     /// The grid's size and its tiles.
     pub tiling: Tiling,
+    /// With the model, all that decided it.
+    pub config: LabelConfig,
     /// The job.
     pub status: JobView,
 }

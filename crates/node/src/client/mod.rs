@@ -8,6 +8,7 @@ mod remote;
 use std::slice;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
 use seamline_model::{Grid, Label, Rect, Round, TileId};
@@ -199,11 +200,22 @@ impl Client {
         window: Rect,
         sink: impl FnMut(Rect, &[Label]) -> Result<(), E>,
     ) -> Result<Result<(), E>, Error> {
-        let outputs = async |wanted| match &self.place {
-            Place::Alone(_, service, _) => service.outputs(job, best.round, wanted).await,
-            Place::Cluster(remote) => remote.outputs(job, best.round, wanted).await,
-        };
+        let outputs = |wanted| self.place.outputs(job, best.round, wanted);
         self.runtime.block_on(tiles::read(best.tiling, window, outputs, sink))
+    }
+
+    /// Some tiles' outputs as of a job's [best](Client::best) round, as they were saved.
+    pub fn outputs(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
+        self.runtime.block_on(self.place.outputs(job, round, tiles))
+    }
+}
+
+impl Place {
+    async fn outputs(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
+        match self {
+            Place::Alone(_, service, _) => service.outputs(job, round, tiles).await,
+            Place::Cluster(remote) => remote.outputs(job, round, tiles).await,
+        }
     }
 }
 

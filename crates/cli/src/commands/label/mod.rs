@@ -172,7 +172,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     }
     // Frees the job's memory for the certificate.
     drop(client);
-    let written = outputs.publish(&labeling, &mut reporter)?;
+    let written = outputs.publish(&labeling, &done, &mut reporter)?;
     if arguments.on.cluster.is_none() {
         done["stats"]["seconds"] = start.elapsed().as_secs_f64().into();
     }

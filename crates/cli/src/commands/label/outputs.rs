@@ -3,8 +3,9 @@
 use std::path::Path;
 
 use seamline_io::{CertificateFile, LabelFile, Model, Size};
-use seamline_model::Program;
+use seamline_model::{Program, Round};
 use seamline_solve::{Labeling, certify};
+use serde_json::Value;
 
 use super::Arguments;
 use crate::failure::Failure;
@@ -39,11 +40,12 @@ impl Outputs {
     }
 
     /// Makes the certificate, if one is wanted, and puts the files in place. Returns a line that says so.
-    pub fn publish(self, labeling: &Labeling, reporter: &mut Reporter) -> Result<String, Failure> {
+    pub fn publish(self, labeling: &Labeling, done: &Value, reporter: &mut Reporter) -> Result<String, Failure> {
         let labels = self.labels.finish()?;
         if let Some(file) = self.certificate {
             reporter.step("certifying", 0.0);
-            let proof = certify(labeling)?;
+            let bound_round = done["bound_round"].as_u64().expect("the judge names it");
+            let proof = certify(labeling, bound_round as Round)?;
             file.finish(proof.shift + self.fraction_bits, &proof.right, &proof.down)?.publish()?;
         }
         labels.publish()?;

@@ -1,0 +1,88 @@
+//! `seamline audit`: the multipliers of one tile of a saved labeling, and the sums that were committed for it.
+
+use std::path::PathBuf;
+
+use seamline_io::CertificateFile;
+use seamline_model::{Program, Shape};
+use seamline_node::Client;
+use seamline_node::api::JobId;
+use seamline_solve::{Audit, AuditError, Certificate, Labeling, audit};
+use serde_json::json;
+
+use super::describe;
+use crate::failure::Failure;
+use crate::terminal;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The job, as `label` and `jobs` name it
+    job: JobId,
+
+    /// The folder of `seamline cluster up`, or http://HOST:PORT of any node
+    #[arg(long, value_name = "DIR_OR_URL")]
+    cluster: String,
+
+    /// Any pixel of the tile
+    #[arg(long, value_name = "ROW,COLUMN", value_parser = pixel)]
+    at: (u64, u64),
+
+    /// Where the multipliers go: a certificate for the tile and a pixel more all round
+    #[arg(short, long, value_name = "TILE.npz")]
+    output: PathBuf,
+
+    /// Where this machine finds the job's model [default: where the job did]
+    #[arg(long)]
+    model: Option<String>,
+
+    /// Print one JSON object, with the sums in the certificate's units
+    #[arg(long)]
+    json: bool,
+}
+
+fn pixel(text: &str) -> Result<(u64, u64), &'static str> {
+    let parse = |(row, column): (&str, &str)| Some((row.parse().ok()?, column.parse().ok()?));
+    text.split_once(',').and_then(parse).ok_or("write a pixel as ROW,COLUMN, such as 70000,123")
+}
+
+pub fn run(arguments: Arguments) -> Result<(), Failure> {
+    let Arguments { job, at: (row, column), output, .. } = arguments;
+    let client = Client::connect(&arguments.cluster)?;
+    let best = client.best(job)?;
+    let (tiling, name) = (best.tiling, arguments.model.unwrap_or(best.status.model));
+    let (model, shape @ Shape { height, width, .. }) = (describe(&name)?, tiling.shape());
+    if model.shape() != shape {
+        return Err(Failure::BadInput(format!("{name} has another shape than job {job}; give its own --model")));
+    }
+    if row >= height || column >= width {
+        return Err(Failure::BadInput(format!("{row},{column} does not lie inside the {height}x{width} grid")));
+    }
+    let labeling = Labeling::new(model.open()?, best.config)?.with_isa(seamline_io::chosen_isa()?);
+    let tile = tiling.at(row / tiling.edge(), column / tiling.edge());
+    let tiles = [vec![tile], labeling.neighbours(tile)].concat();
+    let saved: Vec<_> = tiles.iter().copied().zip(client.outputs(job, best.round, tiles.clone())?).collect();
+
+    let Audit { ceiling, score, bound, certificate } = audit(&labeling, tile, &saved).map_err(|why| match why {
+        AuditError::Input(error) => error.into(),
+        AuditError::TooLate(..) => Failure::BadInput(format!("{why}; choose another tile, or label --certificate")),
+        AuditError::Differs(_) => Failure::Failed(format!("{why}; is {name} the job's model, and this its version?")),
+    })?;
+    let Certificate { shift, right, down, window, .. } = certificate;
+    let shift = shift + model.fraction_bits().unwrap_or(0);
+    let file =
+        CertificateFile::create(&output, Shape { height: window.height as u64, width: window.width as u64, ..shape })?;
+    file.finish(shift, &right, &down)?.publish()?;
+
+    let (round, rect) = (best.round, tiling.rect(tile));
+    terminal::print(if arguments.json {
+        let [ceiling, score, bound] = [ceiling, score, bound].map(|sum| sum as i64);
+        let event = json!({"event": "audit", "round": round, "tile": rect, "window": window, "shift": shift,
+            "ceiling": ceiling, "score": score, "bound": bound});
+        event.to_string()
+    } else {
+        let [score, bound] = [score, bound].map(|sum| sum as f64 / f64::from(shift).exp2());
+        let (top, left, output) = (rect.top, rect.left, output.display());
+        format!(
+            "the tile at {top},{left} replays as saved in round {round}: score {score}, bound {bound}\nwrote {output}"
+        )
+    })
+}

@@ -1,0 +1,144 @@
+//! A certificate for one tile of a job that is too large for a whole one.
+//!
+//! A tile's round depends only on its own and its neighbours' records of the round before. So the record of round `r`
+//! can be made again from the tiles within `r` seams, its *light cone*, whatever the size of the grid.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use seamline_model::{InputError, Program, Record, Rect, Round, Step, TileId, Turn};
+
+use crate::{Certificate, Labeling, output};
+
+/// A tile's terms of a saved round's sums: its pixels, and the edges to the right of them and below.
+pub struct Audit {
+    /// The sum of those factors' own maxima. Like the next two, it is in the certificate's units.
+    pub ceiling: i128,
+    /// Their part of the labeling's score.
+    pub score: i128,
+    /// Their part of the bound.
+    pub bound: i128,
+    /// The multipliers of every edge that has an end in the tile. Its window is the tile and a pixel more all round.
+    pub certificate: Certificate,
+}
+
+/// Why a tile could not be audited.
+#[derive(Debug, thiserror::Error)]
+pub enum AuditError {
+    /// The model could not be read.
+    #[error(transparent)]
+    Input(#[from] InputError),
+    /// From some round on tiles follow the judge, who hears from all of them.
+    #[error("it or a neighbour worked in round {0}, and after round {1} a tile depends on the whole grid")]
+    TooLate(Round, Round),
+    /// The job did not commit what this model and this version give.
+    #[error("the saved record of tile {} is not the one that a replay gives", .0.0)]
+    Differs(TileId),
+}
+
+/// Replays a tile. `saved` holds its output and those of its neighbours, all as of one round.
+pub fn audit(labeling: &Labeling, tile: TileId, saved: &[(TileId, Bytes)]) -> Result<Audit, AuditError> {
+    let mut cone = Cone { labeling, last_rounds: BTreeMap::new(), steps: BTreeMap::new() };
+    for (tile, output) in saved {
+        let round = output::round(output).ok_or(AuditError::Differs(*tile))?;
+        // Round 0's verdict has no directive.
+        if round > labeling.lag() {
+            return Err(AuditError::TooLate(round, labeling.lag()));
+        }
+        cone.include(*tile, round);
+    }
+    let (tiling, shift) = (labeling.tiling(), labeling.solver.shift());
+    let mut certificate = Certificate::new(labeling, with_rim(tiling.rect(tile), tiling.shape().rect()));
+    cone.replay(&mut certificate)?;
+    if let Some((tile, _)) = saved.iter().find(|(tile, output)| cone.record(*tile).output != output) {
+        return Err(AuditError::Differs(*tile));
+    }
+    let tally = labeling.solver.tally(tile, cone.record(tile), &cone.inbox(tile));
+    let ceiling = tally.ceiling << shift;
+    Ok(Audit { ceiling, score: ceiling - tally.energy, bound: ceiling - tally.bound, certificate })
+}
+
+fn with_rim(tile: Rect, grid: Rect) -> Rect {
+    let (top, left) = (tile.top.saturating_sub(1), tile.left.saturating_sub(1));
+    let (bottom, right) = (grid.bottom().min(tile.bottom() + 1), grid.right().min(tile.right() + 1));
+    Rect { top, left, height: (bottom - top) as usize, width: (right - left) as usize }
+}
+
+struct Cone<'a> {
+    labeling: &'a Labeling,
+    /// The round through which each tile is needed.
+    last_rounds: BTreeMap<TileId, Round>,
+    steps: BTreeMap<TileId, Step>,
+}
+
+impl Cone<'_> {
+    fn include(&mut self, tile: TileId, round: Round) {
+        if self.last_rounds.get(&tile).is_some_and(|&last| last >= round) {
+            return;
+        }
+        self.last_rounds.insert(tile, round);
+        if let Some(before) = round.checked_sub(1) {
+            self.labeling.neighbours(tile).into_iter().for_each(|other| self.include(other, before));
+        }
+    }
+
+    fn replay(&mut self, certificate: &mut Certificate) -> Result<(), InputError> {
+        let nothing = Step { record: Record::default(), state: Bytes::new() };
+        for round in 0..=self.last_rounds.values().copied().max().unwrap_or(0) {
+            let mut steps = Vec::new();
+            for (&tile, _) in self.last_rounds.iter().filter(|&(_, &last)| last >= round) {
+                let Step { record, state } = self.steps.get(&tile).unwrap_or(&nothing);
+                let inbox = &if round == 0 { Vec::new() } else { self.inbox(tile) };
+                let tally = &if round == 0 { Bytes::new() } else { self.labeling.tally(tile, record, inbox) };
+                let turn = Turn { tile, round, directive: &[], record, state, inbox, tally };
+                steps.extend(self.labeling.solver.advance(turn, Some(certificate))?.map(|step| (tile, step)));
+            }
+            self.steps.extend(steps);
+        }
+        Ok(())
+    }
+
+    fn record(&self, tile: TileId) -> &Record {
+        &self.steps[&tile].record
+    }
+
+    fn inbox(&self, tile: TileId) -> Vec<Bytes> {
+        let border_from = |other: TileId| {
+            let place = self.labeling.neighbours(other).iter().position(|&back| back == tile);
+            self.record(other).borders[place.expect("neighbours are mutual")].clone()
+        };
+        self.labeling.neighbours(tile).into_iter().map(border_from).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use seamline_model::{DenseGrid, Lockstep, Shape};
+
+    use super::*;
+    use crate::LabelConfig;
+
+    #[test]
+    fn only_what_was_committed_replays() {
+        let scores = (0..12 * 12 * 3).map(|i: i32| (i * i * 7919 % 41) as i16).collect();
+        let shape = Shape { height: 12, width: 12, labels: 3 };
+        let grid = DenseGrid { shape, scores, right: vec![9; 132], down: vec![9; 132], penalty: None };
+        let config = LabelConfig { tile: 2, tolerance: 0.0, max_rounds: 3, ..LabelConfig::default() };
+        let labeling = Labeling::new(Arc::new(grid), config).unwrap();
+        let (job, tile) = (Lockstep::run(&labeling).unwrap(), labeling.tiling().at(2, 3));
+        let tiles = labeling.neighbours(tile).into_iter().chain([tile]);
+        let saved: Vec<_> = tiles.map(|tile| (tile, job.records()[tile.0 as usize].output.clone())).collect();
+        assert!(audit(&labeling, tile, &saved).is_ok());
+
+        for (i, (other, output)) in saved.iter().enumerate() {
+            let Record { borders, note, .. } = job.records()[other.0 as usize].clone();
+            let labels = crate::decode_labels(output, labeling.tiling().rect(*other)).unwrap();
+            let mut doctored = saved.clone();
+            let round = output::round(output).unwrap();
+            doctored[i].1 = output::record(round, borders, note.slice(1..), &labels).output;
+            assert!(matches!(audit(&labeling, tile, &doctored), Err(AuditError::Differs(found)) if found == *other));
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! A tile's output: its labels, and a receipt for the rest of the record that they came with.
+//!
+//! Outputs are all that a client can fetch. The receipt lets it [replay](crate::audit) a tile and know that it got the
+//! very note and borders from which the job's sums were made.
+
+use bytes::Bytes;
+use seamline_model::{Label, Record, Rect, Round};
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    round: Round,
+    /// Of the note and the borders.
+    hash: [u8; 16],
+}
+
+/// The most bytes in the output of a tile.
+pub(crate) fn bytes_max(pixels: usize) -> usize {
+    codec::compressed_max(pixels) + size_of::<Receipt>() + 1
+}
+
+/// The record that a tile leaves in `round`.
+pub(crate) fn record(round: Round, borders: Vec<Bytes>, note: Bytes, labels: &[Label]) -> Record {
+    let hash = blake3::hash(&codec::encode(&(&note, &borders)));
+    let receipt = Receipt { round, hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes") };
+    Record { borders, note, output: [codec::encode(&receipt), codec::compress(labels)].concat().into() }
+}
+
+/// The round that made an output.
+pub(crate) fn round(output: &[u8]) -> Option<Round> {
+    postcard::take_from_bytes::<Receipt>(output).ok().map(|(receipt, _)| receipt.round)
+}
+
+/// A tile's labels, row by row, from the output of its record. `None` if that is not the output of such a tile.
+pub fn decode_labels(output: &[u8], rect: Rect) -> Option<Vec<Label>> {
+    let (_, labels) = postcard::take_from_bytes::<Receipt>(output).ok()?;
+    codec::inflate(labels, rect.area()).filter(|labels| labels.len() == rect.area())
+}

@@ -1,0 +1,97 @@
+"""tools/audit.py, which checks samples of a job from outside: it passes true figures and catches doctored ones."""
+import random
+
+import numpy as np
+import pytest
+
+import audit
+import check
+import jobs
+import rig
+
+# Sixteen tiles, of which those at the right and the bottom are cut short.
+MOSAIC = "mosaic:230x200,seed=4,top=900,left=70", "--tile", 64
+
+
+def finished(cluster, scratch, *arguments):
+    name = cluster.ask("label", *arguments, "-o", scratch / "whole.npy")[0]["job"]
+    return audit.Job(name, cluster.folder, scratch)
+
+
+@pytest.fixture(scope="module")
+def job(calm, tmp_path_factory):
+    return finished(calm, tmp_path_factory.mktemp("audit"), *MOSAIC, "--shards", 3)
+
+
+def refusal(job, *options):
+    process = jobs.run("audit", job.name, "--cluster", job.cluster, "-o", job.scratch / "refused.npz", *options)
+    assert not (job.scratch / "refused.npz").exists()
+    return process.returncode, process.stderr
+
+
+def test_the_tiles_of_a_mosaic_hold_and_add_up_to_the_report(job, capsys):
+    audit.audit(job.name, job.cluster, tiles=16, windows=20, seed=1)
+    told = capsys.readouterr().out
+    assert all(part in told for part in ("16 of 16 tiles hold", "inside a shard hold", "between shards hold"))
+
+
+@pytest.mark.parametrize("rounds", [1, 4])
+def test_so_do_those_of_a_table_whose_tiles_never_sleep(calm, tmp_path, rounds):
+    (tmp_path / "model").mkdir()
+    model = rig.write_frustrated(tmp_path / "model", 41, seed=3)
+    job = finished(calm, tmp_path, model, "--tile", 8, "--tolerance", 0, "--max-rounds", rounds, "--upload")
+    audit.check_tiles(job, 36, random.Random(1))
+
+
+def test_doctored_figures_are_caught(job):
+    claim, grid, labels, multipliers = job.evidence(1, 1)
+    proved = audit.check_tile(claim, grid, labels, multipliers)[3]
+    for lie in ({"ceiling": claim["ceiling"] + 1}, {"score": claim["score"] + 1}, {"bound": proved - 1}):
+        with pytest.raises(check.Broken, match=f"committed the {next(iter(lie))}"):
+            audit.check_tile(claim | lie, grid, labels, multipliers)
+    # The last of these pixels lies beyond the tile, across a seam that the tile answers for.
+    for pixel in ((1, 1), (30, 64), (65, 30)):
+        other = labels.copy()
+        other[pixel] = labels[pixel[0] - 1, pixel[1]] if labels[pixel] != labels[pixel[0] - 1, pixel[1]] else (labels[pixel] + 90) % 180
+        with pytest.raises(check.Broken, match="committed the score"):
+            audit.check_tile(claim, grid, other, multipliers)
+    for name in ("right", "down"):
+        with pytest.raises(check.Broken, match="prove only"):
+            audit.check_tile(claim, grid, labels, multipliers | {name: np.zeros_like(multipliers[name])})
+
+
+def test_a_report_that_is_not_the_sum_of_the_tiles_is_caught(calm, tmp_path):
+    job = finished(calm, tmp_path, "mosaic:40x40,seed=2", "--tile", 20, "--max-rounds", 1)
+    done = job.status["done"]
+    for key in ("score", "bound"):
+        job.status["done"] = done | {key: done[key] - 1}
+        with pytest.raises(check.Broken, match=f"{key}s add up"):
+            audit.check_tiles(job, 4, random.Random(1))
+
+
+def test_seams_that_show_are_caught(job, monkeypatch):
+    def spoiled(window, labels=job.labels):
+        labels = labels(window)
+        labels[32, ::4] = labels[::4, 32] = 179
+        return labels
+
+    monkeypatch.setattr(job, "labels", spoiled)
+    with pytest.raises(check.Broken, match="the seams show"):
+        audit.check_seams(job, 20, random.Random(1))
+
+
+def test_shards_are_where_the_cluster_has_them(job):
+    shards = [[job.shard(row, column) for column in range(4)] for row in range(4)]
+    assert shards == [[0, 0, 0, 1], [0, 0, 1, 1], [1, 1, 2, 2], [2, 2, 2, 2]]
+
+
+def test_another_model_does_not_replay(job):
+    code, why = refusal(job, "--at", "70,70", "--model", MOSAIC[0].replace("seed=4", "seed=5"))
+    assert code == 1 and "not the one that a replay gives" in why
+    assert refusal(job, "--at", "70,70", "--model", "mosaic:9x9")[0] == refusal(job, "--at", "230,0")[0] == 2
+
+
+def test_a_tile_that_depends_on_the_whole_grid_is_refused(calm, work, tmp_path):
+    assert work.expected.done["best_round"] > 16
+    code, why = refusal(finished(calm, tmp_path, *work.arguments), "--at", "0,0")
+    assert code == 2 and "--certificate" in why

@@ -1,0 +1,208 @@
+#!/usr/bin/env python3
+"""Checks samples of a finished job that is too large for check.py, sharing no code with the engine.
+
+    audit.py JOB --cluster DIR_OR_URL [--tiles 20] [--windows 20] [--seed S]
+
+Tiles: `seamline audit` gives a tile's multipliers and the sums that were committed for it, and `seamline fetch` its
+labels. From those and the model, its part of the score and of the bound are worked out again. A tile answers for its
+pixels and for the edges to the right of them and below, so the parts of all tiles add up to the job's figures.
+
+Windows, for a mosaic: labels around the corners of tiles, half of them where shards meet, are held against the truth.
+The pixels beside a seam must be wrong no more often than those in any other line.
+
+The program is SEAMLINE_BIN, or this checkout's release build. Exits 1 on the first broken promise.
+"""
+import argparse
+import json
+import random
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+import check
+import jobs
+import mosaic
+from check import require
+
+# The lines at a seam may be this many standard deviations worse than the others.
+DEVIATIONS_MAX = 4
+# Smaller tiles have too few other lines.
+EDGE_MIN = 16
+
+
+class Mosaic:
+    def __init__(self, name):
+        size, *options = name.removeprefix("mosaic:").split(",")
+        options = {key: int(value) for key, value in (option.split("=") for option in options)}
+        self.shape, self.seed, self.noise = tuple(map(int, size.split("x"))), options.get("seed", 1), options.get("noise")
+        self.origin = np.array([options.get("top", 0), options.get("left", 0), 0, 0])
+
+    def grid(self, window, scratch):
+        mosaic.write(scratch, self.seed, *(self.origin + window), self.noise)
+        return check.Grid(scratch)
+
+    def truth(self, window):
+        return mosaic.truth(self.seed, *np.mgrid[slices(self.origin + window)])
+
+
+class Folder:
+    def __init__(self, name):
+        self.folder, self.shape = Path(name), np.load(Path(name, "scores.npy"), mmap_mode="r").shape[:2]
+
+    def grid(self, window, scratch):
+        top, left, height, width = window
+        for name, size in {"scores": (height, width), "right": (height, width - 1), "down": (height - 1, width)}.items():
+            np.save(scratch / f"{name}.npy", np.load(self.folder / f"{name}.npy", mmap_mode="r")[slices((top, left, *size))])
+        if (self.folder / "penalty.npy").exists():
+            np.save(scratch / "penalty.npy", np.load(self.folder / "penalty.npy"))
+        return check.Grid(scratch)
+
+
+def slices(window):
+    top, left, height, width = window
+    return np.s_[top : top + height, left : left + width]
+
+
+class Job:
+    """A finished job, as its cluster shows it to any client. A window is (top, left, height, width)."""
+
+    def __init__(self, name, cluster, scratch):
+        self.name, self.cluster, self.scratch = name, cluster, Path(scratch)
+        self.status = self.ask("status")
+        require(self.status["state"] == "done", f"the job is {self.status['state']}, not done")
+        self.model = (Mosaic if self.status["model"].startswith("mosaic:") else Folder)(self.status["model"])
+        self.edge = self.status["done"]["tile"]
+        self.rows, self.columns = (-(-length // self.edge) for length in self.model.shape)
+
+    def ask(self, command, *options):
+        process = jobs.run(command, self.name, "--cluster", self.cluster, "--json", *options)
+        require(process.returncode == 0, f"seamline {command}: {process.stderr.strip()}")
+        return json.loads(process.stdout.splitlines()[-1])
+
+    def labels(self, window):
+        self.ask("fetch", "-o", self.scratch / "labels.npy", "--window", "{},{},{}x{}".format(*window))
+        return np.load(self.scratch / "labels.npy").astype(np.int64)
+
+    def evidence(self, row, column):
+        """What was committed for a tile, and the model, labels and multipliers of it and a pixel more all round."""
+        claim = self.ask("audit", "--at", f"{row * self.edge},{column * self.edge}", "-o", self.scratch / "tile.npz")
+        window = tuple(claim["window"][key] for key in ("top", "left", "height", "width"))
+        with np.load(self.scratch / "tile.npz") as multipliers:
+            return claim, self.model.grid(window, self.scratch), self.labels(window), dict(multipliers)
+
+    def shard(self, row, column):
+        """Tiles are numbered by halving the longer side again and again, and shards are even ranges of the numbers."""
+        number, place, size = 0, [row, column], [self.rows, self.columns]
+        while size != [1, 1]:
+            axis = int(size[0] < size[1])
+            half = size[axis] // 2
+            if place[axis] < half:
+                size[axis] = half
+            else:
+                number, place[axis], size[axis] = number + half * size[1 - axis], place[axis] - half, size[axis] - half
+        return ((number + 1) * self.status["shards"] - 1) // self.status["tiles"]
+
+
+def recompute(tile, grid, labels, multipliers):
+    """The ceiling, score and bound of the pixels `tile` of a grid, in the multipliers' units. A row at a time."""
+    (rows, columns), shift, right, down = tile, int(multipliers["shift"]), multipliers["right"], multipliers["down"]
+    ceiling = score = bound = 0
+    for y in range(rows.start, rows.stop):
+        pixels = grid.scores[y].astype(np.int64) << shift
+        ceiling += pixels[columns].max(1).sum()
+        score += pixels[np.arange(len(pixels)), labels[y]][columns].sum()
+        pixels[:-1] += right[y, :, 0]
+        pixels[1:] += right[y, :, 1]
+        edges = [(right[y], grid.right[y], labels[y, :-1], labels[y, 1:])]
+        if y > 0:
+            pixels += down[y - 1, :, 1]
+        if y < len(down):
+            pixels += down[y, :, 0]
+            edges.append((down[y], grid.down[y], labels[y], labels[y + 1]))
+        bound += pixels[columns].max(1).sum()
+        for ends, strength, first, second in ([array[columns] for array in edge] for edge in edges):
+            ends, strength = ends.astype(np.int64), strength << shift
+            ceiling -= strength.sum() * grid.penalty.min()
+            score -= (strength * grid.penalty[first, second]).sum()
+            bound -= grid._least_edge_cost(ends[:, 0], ends[:, 1], strength).sum()
+    return int(ceiling), int(score), int(bound)
+
+
+def check_tile(claim, grid, labels, multipliers):
+    """Returns the committed ceiling, score and bound, and the bound that the multipliers prove."""
+    tile, window = claim["tile"], claim["window"]
+    inside = slices((tile["top"] - window["top"], tile["left"] - window["left"], tile["height"], tile["width"]))
+    ceiling, score, proved = recompute(inside, grid, labels, multipliers)
+    where = f"the tile at {tile['top']},{tile['left']}"
+    require(ceiling == claim["ceiling"], f"{where} committed the ceiling {claim['ceiling']}, recomputed {ceiling}")
+    require(score == claim["score"], f"{where} committed the score {claim['score']}, recomputed {score}")
+    require(proved <= claim["bound"], f"{where} committed the bound {claim['bound']}, but its multipliers prove only {proved}")
+    return ceiling, score, claim["bound"], proved
+
+
+def check_tiles(job, count, rng):
+    sums, done, tiles = [], job.status["done"], job.rows * job.columns
+    for tile in rng.sample(range(tiles), min(count, tiles)):
+        evidence = job.evidence(*divmod(tile, job.columns))
+        sums.append(check_tile(*evidence))
+    shift, (ceiling, score, bound, proved) = evidence[0]["shift"], map(sum, zip(*sums))
+    # Committed parts differ from proved ones only by what the code of the borders rounds away.
+    print(f"{len(sums)} of {tiles} tiles hold: score {score >> shift} as committed, bound {bound >> shift} committed and {proved >> shift} proved")
+    if ceiling > bound:
+        print(f"  their gap is {(bound - score) / (ceiling - bound):.4%}; the job reported {done['gap']:.4%}")
+    if len(sums) == tiles:
+        require(score >> shift == done["score"], f"the tiles' scores add up to {score >> shift}, not to {done['score']}")
+    if done["bound_round"] != done["best_round"]:
+        print(f"  these are the bounds of round {done['best_round']}; the one reported is round {done['bound_round']}'s")
+    elif len(sums) == tiles:
+        require(bound >> shift == done["bound"], f"the tiles' bounds add up to {bound >> shift}, not to {done['bound']}")
+
+
+def check_seams(job, count, rng):
+    half = job.edge // 2
+    rows, columns = (max(length - half, 0) // job.edge for length in job.model.shape)
+    kinds = {"inside a shard": [], "between shards": []}
+    for corner in rng.sample(range(rows * columns), min(100 * count, rows * columns)):
+        row, column = divmod(corner, columns)
+        is_shared = len({job.shard(row + y, column + x) for y in (0, 1) for x in (0, 1)}) > 1
+        window = (row + 1) * job.edge - half, (column + 1) * job.edge - half, 2 * half, 2 * half
+        kinds["between shards" if is_shared else "inside a shard"].append(window)
+    for kind, windows in kinds.items():
+        if windows := windows[: -(-count // 2)]:
+            wrong = np.mean([job.labels(window) != job.model.truth(window) for window in windows], axis=0)
+            print(f"{len(windows)} windows {kind} hold: {check_lines(wrong)}")
+
+
+def check_lines(wrong):
+    """`wrong` is a square of error rates with a seam through its middle each way. Lines are taken in pairs."""
+    lines, half = (wrong.mean(0) + wrong.mean(1)) / 2, len(wrong) // 2
+    pairs = (lines[:-1] + lines[1:]) / 2
+    seam, others = pairs[half - 1], np.delete(pairs, [half - 2, half - 1, half])
+    figures = f"accuracy {1 - seam:.2%} beside the seams, {1 - others.mean():.2%} +- {others.std():.2%} in other lines"
+    require(seam <= others.mean() + DEVIATIONS_MAX * others.std(), f"the seams show: {figures}")
+    return figures
+
+
+def audit(name, cluster, tiles, windows, seed):
+    with tempfile.TemporaryDirectory(prefix="seamline-") as scratch:
+        job, rng = Job(name, cluster, scratch), random.Random(seed)
+        print(f"job {name}: {job.status['model']}, digest {job.status['done']['digest']}; sampling with --seed {seed}")
+        if tiles:
+            check_tiles(job, tiles, rng)
+        if windows and isinstance(job.model, Mosaic) and job.edge >= EDGE_MIN:
+            check_seams(job, windows, rng)
+
+
+if __name__ == "__main__":
+    cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    cli.add_argument("job")
+    cli.add_argument("--cluster", required=True, help="the folder of `seamline cluster up`, or http://HOST:PORT")
+    cli.add_argument("--tiles", type=int, default=20)
+    cli.add_argument("--windows", type=int, default=20)
+    cli.add_argument("--seed", type=int, default=random.SystemRandom().randrange(10**6), help="of the sample; a fresh one by default")
+    a = cli.parse_args()
+    try:
+        audit(a.job, a.cluster, a.tiles, a.windows, a.seed)
+    except check.Broken as broken:
+        raise SystemExit(f"broken: {broken}")

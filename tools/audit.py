@@ -8,7 +8,7 @@ labels. From those and the model, its part of the score and of the bound are wor
 pixels and for the edges to the right of them and below, so the parts of all tiles add up to the job's figures.
 
 Windows, for a mosaic: labels around the corners of tiles, half of them where shards meet, are held against the truth.
-The pixels beside a seam must be wrong no more often than those in any other line.
+A seam must have no more wrong pixels beside it than any other line, and no more borders that are not in the truth.
 
 The program is SEAMLINE_BIN, or this checkout's release build. Exits 1 on the first broken promise.
 """
@@ -25,8 +25,8 @@ import jobs
 import mosaic
 from check import require
 
-# The lines at a seam may be this many standard deviations worse than the others.
-DEVIATIONS_MAX = 4
+# A seam may be this many standard deviations worse than the other lines. Errors come in blotches, so tails are long.
+DEVIATIONS_MAX = 5
 # Smaller tiles have too few other lines.
 EDGE_MIN = 16
 
@@ -170,16 +170,19 @@ def check_seams(job, count, rng):
         kinds["between shards" if is_shared else "inside a shard"].append(window)
     for kind, windows in kinds.items():
         if windows := windows[: -(-count // 2)]:
-            wrong = np.mean([job.labels(window) != job.model.truth(window) for window in windows], axis=0)
-            print(f"{len(windows)} windows {kind} hold: {check_lines(wrong)}")
+            pairs = [(job.labels(window), job.model.truth(window)) for window in windows]
+            labels, truth = (np.concatenate([squares, np.transpose(squares, (0, 2, 1))]) for squares in zip(*pairs))
+            right = (labels == truth).mean((0, 1))
+            false_borders = ((np.diff(labels) != 0) & (np.diff(truth) == 0)).mean((0, 1))
+            errors = check_lines("errors", 1 - (right[:-1] + right[1:]) / 2), check_lines("false borders", false_borders)
+            print(f"{len(windows)} windows {kind} hold: accuracy {right.mean():.2%}", *errors, sep="\n  ")
 
 
-def check_lines(wrong):
-    """`wrong` is a square of error rates with a seam through its middle each way. Lines are taken in pairs."""
-    lines, half = (wrong.mean(0) + wrong.mean(1)) / 2, len(wrong) // 2
-    pairs = (lines[:-1] + lines[1:]) / 2
-    seam, others = pairs[half - 1], np.delete(pairs, [half - 2, half - 1, half])
-    figures = f"accuracy {1 - seam:.2%} beside the seams, {1 - others.mean():.2%} +- {others.std():.2%} in other lines"
+def check_lines(name, rates):
+    """`rates` has one for each line between two columns of pixels, and the seam is the middle one."""
+    middle = len(rates) // 2
+    seam, others = rates[middle], np.delete(rates, [middle - 1, middle, middle + 1])
+    figures = f"{name} {seam:.2%} at the seams, {others.mean():.2%} +- {others.std():.2%} at other lines"
     require(seam <= others.mean() + DEVIATIONS_MAX * others.std(), f"the seams show: {figures}")
     return figures
 

@@ -20,7 +20,7 @@ def finished(cluster, scratch, *arguments):
 
 @pytest.fixture(scope="module")
 def job(calm, tmp_path_factory):
-    return finished(calm, tmp_path_factory.mktemp("audit"), *MOSAIC, "--shards", 3)
+    return finished(calm, tmp_path_factory.mktemp("audit"), *MOSAIC)
 
 
 def refusal(job, *options):
@@ -31,8 +31,7 @@ def refusal(job, *options):
 
 def test_the_tiles_of_a_mosaic_hold_and_add_up_to_the_report(job, capsys):
     audit.audit(job.name, job.cluster, tiles=16, windows=20, seed=1)
-    told = capsys.readouterr().out
-    assert all(part in told for part in ("16 of 16 tiles hold", "inside a shard hold", "between shards hold"))
+    assert "16 of 16 tiles hold" in capsys.readouterr().out
 
 
 @pytest.mark.parametrize("rounds", [1, 4])
@@ -52,7 +51,7 @@ def test_doctored_figures_are_caught(job):
     # The last of these pixels lies beyond the tile, across a seam that the tile answers for.
     for pixel in ((1, 1), (30, 64), (65, 30)):
         other = labels.copy()
-        other[pixel] = labels[pixel[0] - 1, pixel[1]] if labels[pixel] != labels[pixel[0] - 1, pixel[1]] else (labels[pixel] + 90) % 180
+        other[pixel] = labels[pixel[0] - 1, pixel[1]] + (labels[pixel] == labels[pixel[0] - 1, pixel[1]])
         with pytest.raises(check.Broken, match="committed the score"):
             audit.check_tile(claim, grid, other, multipliers)
     for name in ("right", "down"):
@@ -69,20 +68,13 @@ def test_a_report_that_is_not_the_sum_of_the_tiles_is_caught(calm, tmp_path):
             audit.check_tiles(job, 4, random.Random(1))
 
 
-def test_seams_that_show_are_caught(job, monkeypatch):
-    def spoiled(window, labels=job.labels):
-        labels = labels(window)
-        labels[32, ::4] = labels[::4, 32] = 179
-        return labels
-
-    monkeypatch.setattr(job, "labels", spoiled)
+def test_seams_do_not_show_unless_the_tiles_are_left_unconnected(calm, tmp_path, capsys):
+    arguments = "mosaic:400x400,seed=5", "--tile", 32, "--max-rounds", 8, "--shards", 8
+    audit.check_seams(finished(calm, tmp_path, *arguments), 60, random.Random(1))
+    told = capsys.readouterr().out
+    assert "30 windows inside a shard hold" in told and "30 windows between shards hold" in told
     with pytest.raises(check.Broken, match="the seams show"):
-        audit.check_seams(job, 20, random.Random(1))
-
-
-def test_shards_are_where_the_cluster_has_them(job):
-    shards = [[job.shard(row, column) for column in range(4)] for row in range(4)]
-    assert shards == [[0, 0, 0, 1], [0, 0, 1, 1], [1, 1, 2, 2], [2, 2, 2, 2]]
+        audit.check_seams(finished(calm, tmp_path, *arguments, "--no-multipliers"), 60, random.Random(1))
 
 
 def test_another_model_does_not_replay(job):

@@ -1,0 +1,83 @@
+"""Records clients of a running cluster while you break it, and then checks the record.
+
+    python3 tools/history record RECORD --nodes alpha:7400,beta:7400,gamma:7400 --seconds 300 --program seamline
+    python3 tools/history check RECORD --program seamline
+
+Give `record` every node of a cluster that has no other jobs, from a machine that no fault touches, and undo the faults
+before its seconds are over. Give `check` the same build. It exits with 1 if a promise is broken.
+"""
+import argparse
+import collections
+import json
+import random
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+sys.path[0] = str(Path(__file__).resolve().parent.parent)
+
+from history import promises
+from history.clients import Recorder
+from history.record import Record
+from history.work import Reference
+
+
+def record(options):
+    recorder = Recorder(options.record, options.nodes.split(","), options.program, options.seed, options.side, options.owners)
+    recorder.start()
+    time.sleep(options.seconds)
+    recorder.finish(options.patience)
+
+
+def check(options):
+    record, reference = Record.read(options.record), Reference(options.program)
+    with ThreadPoolExecutor(options.threads) as pool:
+        list(pool.map(reference.done, set(record.works.values())))
+        list(pool.map(lambda run: reference.run(*run), {(record.works[e["job"]], e["reply"]["round"]) for e in record.answered("fetch")}))
+    summarise(record)
+    chosen = promises.ALWAYS + (promises.nothing_is_recomputed,) * options.no_recomputation
+    broken = promises.breaches(record, reference, chosen)
+    for name in (promise.__name__ for promise in chosen):
+        print(f"{name}: {f'BROKEN {len(broken[name])} times' if name in broken else 'holds'}")
+        for complaint, *entries in broken.get(name, [])[: options.show]:
+            print(f"  {complaint}", *(f"    {json.dumps(entry)[:600]}" for entry in entries), sep="\n")
+    return bool(broken)
+
+
+def summarise(record):
+    count = lambda items: ", ".join(f"{number} {item}" for item, number in collections.Counter(items).most_common())
+    requests = [entry for entry in record.entries if "status" in entry]
+    print(f"seed {record.entries[0]['seed']}, {record.entries[-1]['ended']:.0f} s, {len(record.works)} jobs, {len(requests)} requests")
+    print("requests:", count(entry["op"] for entry in requests))
+    print("answers:", count(f"x {entry['status'] or 'none'}" for entry in requests))
+    print("events:", count(entry["event"]["event"] for entry in record.of("event")))
+    times = [0, *sorted(entry["ended"] for entry in first_sights(record)), record.of("calm")[0]["ended"]]
+    print("no new round in:", ", ".join(f"{a:.0f}-{b:.0f} s" for a, b in zip(times, times[1:]) if b - a > 5) or "no 5 s")
+    for start, end in record.shortages(promises.REPLICAS):
+        told = [entry["ended"] - start + 1 for entry in record.events("paused") if start - 1 < entry["ended"] < end]
+        print(f"too few machines in {start:.0f}-{end:.0f} s;", f"first told after {min(told):.1f} s" if told else "nobody was told")
+
+
+def first_sights(record):
+    return {(entry["job"], entry["event"]["round"]): entry for entry in reversed(record.events("round"))}.values()
+
+
+cli = argparse.ArgumentParser(prog="history", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+commands = cli.add_subparsers(required=True)
+recording, checking = commands.add_parser("record"), commands.add_parser("check")
+for command, run in ((recording, record), (checking, check)):
+    command.set_defaults(run=run)
+    command.add_argument("record", type=Path)
+    command.add_argument("--program", required=True, help="the seamline program")
+recording.add_argument("--nodes", required=True, help="HOST:PORT of every node, with commas")
+recording.add_argument("--seconds", type=float, required=True)
+recording.add_argument("--seed", type=int, default=random.randrange(10**9))
+recording.add_argument("--side", type=int, default=192, help="the largest model's, in pixels")
+recording.add_argument("--owners", type=int, default=4, help="clients that each submit one job after another")
+recording.add_argument("--patience", type=float, default=120, help="seconds that jobs get to end after the faults")
+checking.add_argument("--no-recomputation", action="store_true", help="no disk was lost, and machines failed singly or all at once")
+checking.add_argument("--threads", type=int, default=4)
+checking.add_argument("--show", type=int, default=3, help="how many breaches of each promise")
+options = cli.parse_args()
+sys.exit(options.run(options))

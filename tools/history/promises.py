@@ -1,0 +1,218 @@
+"""The promises. Each takes a record and yields its breaches: what is wrong, and then the entries that show it."""
+import collections
+import math
+
+from .record import ENDS, Frontier, earliest
+
+PAUSE_SECONDS = 30
+REPLICAS = 3
+
+
+def same_bits(record, reference):
+    """Every report and every label, whoever gave it and whenever, is the single process's."""
+    for sight in record.sights:
+        if (work := record.works.get(sight.job)) is None:
+            continue
+        entry, rounds, status = sight.entry, reference.rounds(work), sight.status or {}
+        if sight.round > len(rounds):
+            yield "a round that one process never reaches", entry
+        elif "report" in status and status["report"] != rounds.get(sight.round):
+            yield "a status has another report than one process", entry
+        elif entry["op"] == "event" and entry["event"]["event"] == "round" and entry["event"] != rounds.get(sight.round):
+            yield "a round differs from one process's", entry
+        elif entry["op"] == "fetch" and entry["reply"]["labels"] != reference.window(work, sight.round, entry["window"]):
+            yield "labels differ from one process's", entry
+        elif sight.state == "done" and entry["op"] != "list":
+            if essence(status.get("done") or entry.get("event")) != essence(reference.done(work)):
+                yield "the result differs from one process's", entry
+    for entry in record.of("exit"):
+        if entry["labels"] and (work := record.works[entry["job"]]):
+            if entry["labels"] != reference.window(work, reference.done(work)["best_round"], (0, 0, work.height, work.width)):
+                yield "the output file differs from one process's", entry
+
+
+def essence(done):
+    return done and done | {"stats": [done["stats"][key] for key in ("cut_edges", "border_bytes")]}
+
+
+def no_going_back(record, reference):
+    """A read that begins after another has ended shows no earlier round. Equal bits would hide such a rollback."""
+    frontier = Frontier(record.sights)
+    for sight in record.sights:
+        if sight.current and (seen := frontier.before(sight.job, sight.entry["began"])) and sight.round < seen.round:
+            yield f"job {sight.job} went back from round {seen.round} to {sight.round}", seen.entry, sight.entry
+    for entry in record.of("fetch"):
+        seen = frontier.before(entry["job"], entry["began"])
+        if not seen or not seen.round or entry["status"] not in (200, 409):
+            continue
+        scores = {number: report["score"] for number, report in reference.rounds(record.works[entry["job"]]).items()}
+        best = max(score for number, score in scores.items() if number <= seen.round)
+        if entry["status"] == 409 or scores.get(entry["reply"]["round"], best) < best:
+            yield "a fetch gave less than the best labeling that had been reported", seen.entry, entry
+
+
+def an_end_is_final(record, _):
+    """A job ends once, in one way and at one round, and is cancelled only on request."""
+    cancelled, first, last_round = record.first_asked("cancel"), {}, {}
+    for sight in record.sights:
+        end = first.get(sight.job)
+        if sight.state in ENDS and not end:
+            first[sight.job] = sight
+            if sight.state == "failed" or (sight.state == "cancelled" and sight.entry["ended"] < cancelled[sight.job]):
+                yield f"a job is {sight.state} for no cause", sight.entry
+        elif end and sight.state not in (None, end.state):
+            if sight.state in ENDS or (sight.current and sight.entry["began"] > end.entry["ended"]):
+                yield f"job {sight.job} was {end.state} and then {sight.state}", end.entry, sight.entry
+        if sight.state in ENDS and sight.status:
+            last_round.setdefault(sight.job, sight)
+    for sight in record.sights:
+        if (end := last_round.get(sight.job)) and sight.round > end.round:
+            yield f"job {sight.job} ended at round {end.round} and has a round {sight.round}", end.entry, sight.entry
+    for entry in record.answered("cancel"):
+        if entry["reply"]["state"] not in ENDS:
+            yield "a cancelled job has not ended", entry
+
+
+def nothing_is_lost(record, _):
+    """A confirmed job is known until it is forgotten, and not after. In the end each has ended and can be fetched."""
+    forgetting, forgotten = record.first_asked("forget"), earliest((e["job"], e["ended"]) for e in record.of("forget") if is_gone(e))
+    is_owed = lambda job, entry: record.admitted[job] < entry["began"] and entry["ended"] < forgetting[job]
+    for entry in record.of("status", "fetch", "watch", "cancel"):
+        if entry["status"] == 404 and is_owed(entry["job"], entry):
+            yield "a confirmed job is unknown", entry
+    for entry in record.answered("list"):
+        listed = {status["job"] for status in entry["reply"]}
+        if all(status["confirmed"] for status in entry["reply"]):
+            for job in [job for job in record.works if job not in listed and is_owed(job, entry)][:1]:
+                yield f"job {job} is missing from a list", entry
+    for sight in record.sights:
+        if sight.current and sight.entry["began"] > forgotten[sight.job]:
+            yield f"job {sight.job} was forgotten and is back", sight.entry
+    audit = min((entry["ended"] for entry in record.of("audit")), default=math.inf)
+    ended = {entry["job"] for entry in record.events(*ENDS) if entry["began"] > audit}
+    fetched = {entry["job"] for entry in record.answered("fetch") if entry["began"] > audit}
+    for job, entry in dict(record.admissions).items():
+        if forgetting[job] == math.inf and not (job in ended and job in fetched):
+            yield f"job {job} {'cannot be fetched' if job in ended else 'has not ended'} after the faults", entry
+
+
+def is_gone(forget):
+    return forget["status"] in (200, 204, 404)
+
+
+def one_key_is_one_job(record, _):
+    jobs, keys = {}, {}
+    for job, entry in record.admissions:
+        if jobs.setdefault(entry["key"], job) != job or keys.setdefault(job, entry["key"]) != entry["key"]:
+            yield "keys and jobs do not pair off", entry
+    for job, entry in {sight.job: sight.entry for sight in record.sights if sight.job not in record.works}.items():
+        yield f"no client was given job {job}", entry
+
+
+def rounds_come_in_order(record, _):
+    """In each stream: no gap and no repeat, all the rounds before the end, and `resumed` only after `paused`."""
+    frontier = Frontier(record.sights)
+    for watch, entries in record.streams():
+        expected, paused = watch["first"], watch["paused"]
+        for entry in entries:
+            event, kind = entry["event"], entry["event"]["event"]
+            if kind == "round" and event["round"] != expected:
+                yield f"round {event['round']} came in place of {expected}", entry
+            elif kind in ENDS and (expected <= frontier.round_before(watch["job"], math.inf) or entry is not entries[-1]):
+                yield f"a stream ended before round {expected}, or went on after its end", entry
+            elif kind == "resumed" and not paused:
+                yield "resumed without a pause", entry
+            expected = event["round"] + 1 if kind == "round" else expected
+            paused = kind == "paused" or (paused and kind != "resumed")
+
+
+def bounds_are_bounds(record, _):
+    """No bound of a job is below any of its scores, and none rises. This needs no reference."""
+    reports = collections.defaultdict(dict)
+    for entry in record.events("round", "done"):
+        reports[entry["job"]][entry["event"]["round"], entry["event"]["bound"], entry["event"]["score"]] = entry
+    for seen in reports.values():
+        best, bounds = max(score for _, _, score in seen), [bound for _, bound, _ in sorted(seen)]
+        if min(bounds) < best or bounds != sorted(bounds, reverse=True):
+            yield "a bound rose, or is below a score", seen[min(seen, key=lambda report: report[1])]
+
+
+def a_shortage_pauses(record, _):
+    """After 30 s with too few machines, whoever answers says that the job waits and why, and no round is saved."""
+    frontier = Frontier(record.sights)
+    for entry in record.events("paused", "queued"):
+        if not entry["event"].get("reason"):
+            yield "a pause without a reason", entry
+    for start, end in record.shortages(REPLICAS):
+        due = start + PAUSE_SECONDS
+        for sight in record.sights:
+            if sight.status and due < sight.entry["began"] and sight.entry["ended"] < end and sight.state not in ENDS:
+                if sight.state == "running" or not sight.status["reason"]:
+                    yield f"job {sight.job} is not paused {sight.entry['began'] - start:.0f} s into a shortage", sight.entry
+                if sight.round > frontier.round_before(sight.job, due):
+                    yield f"job {sight.job} saved a round during a shortage", sight.entry
+        for watch, entries in record.streams():
+            told = [entry["event"]["event"] for entry in entries if entry["ended"] < max(due, watch["ended"] + 5)]
+            notices = ["paused"] * watch["paused"] + [kind for kind in told if kind in ("paused", "queued", "resumed", *ENDS)]
+            is_live = any(max(due, watch["ended"] + 5) < entry["ended"] < end for entry in entries)
+            if is_live and notices[-1:] in ([], ["resumed"]):
+                yield "a stream was not told of a pause", watch
+
+
+def too_much_is_refused(record, _):
+    for entry in record.of("overreach"):
+        if entry["status"] not in (None, 503, 507):
+            yield "a job that cannot fit was not refused", entry
+        elif entry["status"] == 507 and not all(word in entry["reply"]["message"] for word in ("memory", "disk", "needs", "available")):
+            yield "a refusal does not say what falls short", entry
+
+
+def good_requests_are_served(record, _):
+    """A request that is right gets an answer or "not now". The program, once it has a job, sees it through."""
+    allowed = {"submit": (), "list": (), "probe": (), "cancel": (404,), "status": (404,), "watch": (404,)}
+    allowed |= {"fetch": (404, 409, 410), "forget": (204, 404)}
+    for entry in record.of(*allowed):
+        if entry["status"] not in (None, 200, 503, *allowed[entry["op"]]):
+            yield f"{entry['op']} was answered with {entry['status']}", entry
+    for entry in record.of("exit"):
+        if (entry["code"], bool(entry["labels"])) != ((0, True) if entry["job"] else (1, False)):
+            yield f"the program exited with {entry['code']}", entry
+
+
+def something_happened(record, _):
+    """A cluster that does nothing breaks no promise above."""
+    calm = min((entry["ended"] for entry in record.of("calm")), default=0)
+    needed = {
+        "no job finished before the faults ended": [entry for entry in record.events("done") if entry["ended"] < calm],
+        "no labels were fetched": record.answered("fetch"),
+        "no status was confirmed": [sight for sight in record.sights if sight.current and sight.entry["op"] == "status"],
+        "no upload was labeled": [entry for entry in record.of("exit") if entry["code"] == 0],
+        "no job was refused": [entry for entry in record.of("overreach") if entry["status"] == 507],
+        "some node never came back": len({e["node"] for e in record.answered("list") if e["began"] > calm}) == len(record.entries[0]["nodes"]),
+    }
+    yield from ((complaint,) for complaint, found in needed.items() if not found)
+
+
+def nothing_is_recomputed(record, _):
+    """Only for runs that lose no disk, and one machine or all at a time: then what was saved must have been durable."""
+    yield from (("a saved round had no copy left", entry) for entry in record.events("recomputed"))
+
+
+ALWAYS = (
+    same_bits,
+    no_going_back,
+    an_end_is_final,
+    nothing_is_lost,
+    one_key_is_one_job,
+    rounds_come_in_order,
+    bounds_are_bounds,
+    a_shortage_pauses,
+    too_much_is_refused,
+    good_requests_are_served,
+    something_happened,
+)
+
+
+def breaches(record, reference, promises=ALWAYS):
+    """For each promise that is broken, its breaches."""
+    return {promise.__name__: found for promise in promises if (found := list(promise(record, reference)))}

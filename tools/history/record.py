@@ -1,0 +1,113 @@
+"""A record, read back and sorted into what was said about each job."""
+import bisect
+import collections
+import gzip
+import itertools
+import json
+import math
+from typing import NamedTuple
+
+from .work import Work
+
+ENDS = ("done", "cancelled", "failed")
+
+
+class Sight(NamedTuple):
+    """What one reply or event showed of one job. `current` if it claims that no client has seen anything later."""
+
+    entry: dict
+    job: str
+    round: int
+    state: str | None
+    current: bool
+    status: dict | None = None
+
+
+class Record:
+    def __init__(self, entries):
+        self.entries, self.by_op = entries, collections.defaultdict(list)
+        for entry in entries:
+            self.by_op[entry["op"]].append(entry)
+        self.admissions = [(entry["reply"]["job"], entry) for entry in self.answered("submit")]
+        self.admissions += [(entry["job"], entry) for entry in self.of("submitted")]
+        self.works = {job: Work(*entry["work"]) for job, entry in self.admissions}
+        self.admitted = earliest((job, entry["ended"]) for job, entry in self.admissions)
+        self.sights = [sight for entry in entries for sight in sights_of(entry)]
+
+    @classmethod
+    def read(cls, path):
+        with (gzip.open if str(path).endswith(".gz") else open)(path, "rt") as lines:
+            return cls([json.loads(line) for line in lines])
+
+    def of(self, *ops):
+        return [entry for op in ops for entry in self.by_op[op]]
+
+    def answered(self, *ops):
+        return [entry for entry in self.of(*ops) if entry["status"] == 200]
+
+    def events(self, *kinds):
+        return [entry for entry in self.of("event") if entry["event"]["event"] in kinds]
+
+    def first_asked(self, op):
+        return earliest((entry["job"], entry["began"]) for entry in self.of(op))
+
+    def streams(self):
+        """Each stream's request, and its events."""
+        events = collections.defaultdict(list)
+        for entry in self.of("event"):
+            events[entry["stream"]].append(entry)
+        return [(watch, events[watch["stream"]]) for watch in self.answered("watch")]
+
+    def shortages(self, replicas):
+        """The stretches of time in which fewer machines than `replicas` answered any probe, with a little cut off each end."""
+        last, found = {}, []
+        for probe in sorted(self.answered("probe"), key=lambda entry: entry["ended"]):
+            machine = probe["reply"]["machine"]
+            times = sorted(last.values(), reverse=True)
+            if len(times) >= replicas and last.get(machine, -math.inf) <= times[replicas - 1] < probe["ended"] - 3:
+                found.append((times[replicas - 1] + 1, probe["ended"] - 1))
+            last[machine] = probe["ended"]
+        return found
+
+
+def earliest(pairs):
+    """For each key its least time, and infinity for any other."""
+    times = collections.defaultdict(lambda: math.inf)
+    for key, time in pairs:
+        times[key] = min(times[key], time)
+    return times
+
+
+def sights_of(entry):
+    op, reply = entry["op"], entry.get("reply")
+    if op == "event":
+        event = entry["event"]
+        if event["event"] in ("round", "done", "progress"):
+            yield Sight(entry, entry["job"], event.get("round", event.get("saved_round")), "done" if event["event"] == "done" else None, False)
+        elif event["event"] in ENDS:
+            yield Sight(entry, entry["job"], 0, event["event"], False)
+    elif entry.get("status") == 200 and op == "fetch":
+        yield Sight(entry, entry["job"], reply["round"], None, False)
+    elif entry.get("status") == 200 and op in ("submit", "status", "cancel", "list"):
+        for status in reply if op == "list" else [reply]:
+            yield Sight(entry, status["job"], status["saved_round"], status["state"], status["confirmed"], status)
+
+
+class Frontier:
+    """For each job and time, the sight of the latest round that any client had by then received."""
+
+    def __init__(self, sights):
+        self.times, self.latest = collections.defaultdict(list), {}
+        by_job = collections.defaultdict(list)
+        for sight in sorted(sights, key=lambda sight: sight.entry["ended"]):
+            by_job[sight.job].append(sight)
+            self.times[sight.job].append(sight.entry["ended"])
+        for job, seen in by_job.items():
+            self.latest[job] = list(itertools.accumulate(seen, lambda a, b: b if b.round > a.round else a))
+
+    def before(self, job, time):
+        count = bisect.bisect_left(self.times[job], time)
+        return self.latest[job][count - 1] if count else None
+
+    def round_before(self, job, time):
+        return sight.round if (sight := self.before(job, time)) else 0

@@ -1,0 +1,185 @@
+"""Many clients on every node while machines fail, with the record held against the promises by tools/history.
+
+Then the checker is checked: each forgery changes the true record in one place, and must be caught by its promise.
+"""
+import copy
+import random
+import shutil
+import time
+
+import jobs
+import rig
+from history import promises
+from history.clients import Recorder
+from history.record import Record
+from history.work import Reference
+
+
+def do_harm(cluster, go_on, spare):
+    cluster.kill(victim := cluster.leader())
+    go_on()
+    cluster.start(victim)
+    for seconds in (2, None):
+        cluster.freeze(victim := cluster.leader())
+        time.sleep(seconds) if seconds else go_on()
+        cluster.thaw(victim)
+        go_on()
+
+    cluster.freeze(victim)
+    cluster.copy_disk(victim, spare)
+    cluster.thaw(victim)
+    go_on()
+    for put_back in (lambda: None, lambda: shutil.move(spare, cluster.disk(victim))):
+        cluster.kill(victim)
+        cluster.wipe(victim)
+        put_back()
+        cluster.start(victim)
+        go_on()
+
+    cluster.kill(*cluster.pids)
+    cluster.start(*cluster.pids)
+    go_on()
+
+
+def test_the_record_keeps_every_promise_and_no_forgery_of_it_does(up, tmp_path):
+    cluster, reference = up(4), Reference(jobs.binary())
+    nodes = [node["address"] for node in cluster.nodes().values()]
+    recorder = Recorder(tmp_path / "record", nodes, jobs.binary(), random.randrange(10**9), side=40, owners=3, works=3).start()
+
+    def go_on():
+        wanted = recorder.finished + 3
+        rig.until(lambda: recorder.finished >= wanted, "more jobs to finish")
+
+    try:
+        go_on()
+        do_harm(cluster, go_on, tmp_path / "old disk")
+        recorder.finish(rig.HANG_SECONDS)
+    finally:
+        recorder.stop()
+    true = Record.read(tmp_path / "record")
+    assert not promises.breaches(true, reference), f"see: python3 tools/history check {tmp_path / 'record'}"
+
+    for promise, forge in FORGERIES:
+        record = Record(copy.deepcopy(true.entries))
+        forge(record)
+        assert promises.breaches(Record(record.entries), reference, [promise]), f"{forge.__name__} went unnoticed"
+
+
+FORGERIES = []
+
+
+def caught_by(promise):
+    return lambda forge: FORGERIES.append((promise, forge)) or forge
+
+
+def last_status(record):
+    """From the audit, so of a job that was seen to end before it was asked for."""
+    return next(entry for entry in reversed(record.answered("status")) if entry["reply"]["state"] == "done" and entry["reply"]["confirmed"])
+
+
+def add(record, op, time, **fields):
+    record.entries.append({"op": op, "began": time, "ended": time, "status": 200, **fields})
+
+
+def add_shortage(record):
+    """After the end, a minute in which two machines answer. Returns a time 40 s into it."""
+    start = record.entries[-1]["ended"]
+    for second in range(62):
+        for machine in ("n1", "n2") + ("n3", "n4") * (second in (0, 61)):
+            add(record, "probe", start + second, reply={"machine": machine})
+    return start + 40
+
+
+@caught_by(promises.same_bits)
+def another_label(record):
+    record.answered("fetch")[-1]["reply"]["labels"] = "0" * 24
+
+
+@caught_by(promises.same_bits)
+def a_bound_that_is_off_by_one(record):
+    record.events("round")[-1]["event"]["bound"] += 1
+
+
+@caught_by(promises.same_bits)
+def another_output_file(record):
+    record.of("exit")[-1]["labels"] = "0" * 24
+
+
+@caught_by(promises.no_going_back)
+def a_true_but_stale_status(record):
+    last_status(record)["reply"]["saved_round"] -= 1
+
+
+@caught_by(promises.no_going_back)
+def a_result_that_is_not_there(record):
+    record.answered("fetch")[-1]["status"] = 409
+
+
+@caught_by(promises.an_end_is_final)
+def a_finished_job_runs_again(record):
+    last_status(record)["reply"]["state"] = "running"
+
+
+@caught_by(promises.nothing_is_lost)
+def a_job_is_unknown(record):
+    last_status(record)["status"] = 404
+
+
+@caught_by(promises.nothing_is_lost)
+def a_job_is_left_off_a_list(record):
+    entry = record.answered("list")[-1]
+    entry["reply"] = [status | {"confirmed": True} for status in entry["reply"][1:]]
+
+
+@caught_by(promises.one_key_is_one_job)
+def a_retry_makes_a_second_job(record):
+    record.answered("submit")[-1]["reply"]["job"] = "0" * 16
+
+
+@caught_by(promises.rounds_come_in_order)
+def a_round_is_repeated(record):
+    record.entries.append(record.events("round")[-1])
+
+
+@caught_by(promises.rounds_come_in_order)
+def a_last_round_is_skipped(record):
+    stream = record.of("exit")[-1]["job"], record.of("exit")[-1]["began"]
+    record.entries.remove([entry for entry in record.events("round") if (entry["job"], entry["began"]) == stream][-1])
+
+
+@caught_by(promises.bounds_are_bounds)
+def a_score_above_its_bound(record):
+    event = record.events("round")[0]["event"]
+    event["score"] = event["bound"] + 1
+
+
+@caught_by(promises.a_shortage_pauses)
+def a_job_runs_on_two_machines(record):
+    add(record, "status", add_shortage(record), reply=last_status(record)["reply"] | {"state": "running"})
+
+
+@caught_by(promises.a_shortage_pauses)
+def a_stream_is_not_told_of_a_pause(record):
+    late, about = add_shortage(record), {"job": "0" * 16, "stream": -1}
+    add(record, "watch", late - 35, **about, first=1, paused=False)
+    add(record, "event", late, **about, event={"event": "progress", "saved_round": 0})
+
+
+@caught_by(promises.too_much_is_refused)
+def a_giant_is_admitted(record):
+    record.of("overreach")[0]["status"] = 200
+
+
+@caught_by(promises.good_requests_are_served)
+def the_program_gives_up(record):
+    record.of("exit")[-1]["code"] = 1
+
+
+@caught_by(promises.something_happened)
+def no_job_finishes(record):
+    record.entries[:] = [entry for entry in record.entries if entry.get("event", {}).get("event") != "done"]
+
+
+@caught_by(promises.nothing_is_recomputed)
+def a_saved_round_has_no_copy(record):
+    add(record, "event", 0, job="0" * 16, stream=-1, event={"event": "recomputed"})

@@ -3,6 +3,7 @@
 // `println!` panics when the reader of a pipe has gone. Use `terminal::print` and `terminal::note`.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod allocator;
 mod commands;
 mod failure;
 mod report;
@@ -11,10 +12,6 @@ mod terminal;
 use std::process::ExitCode;
 
 use clap::Parser;
-
-/// The solver frees and allocates megabytes a tile, which glibc would hand back to the system and fault in again.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Inference on huge graphical models, with a proof, and the same bits on one core or a thousand machines.
 #[derive(Parser)]

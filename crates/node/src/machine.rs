@@ -17,6 +17,12 @@ pub fn default_memory_bytes() -> u64 {
     memory_bytes(read).unwrap_or(MEMORY_BYTES_GUESS) / 4 * 3
 }
 
+/// The part of a process's memory that is left for the protocol, which counts only the bytes that are in use. The
+/// process needs `own_bytes` for itself, and the more it allocates, the more lies idle in the allocator.
+pub(crate) fn memory_for_jobs(memory_bytes: u64, own_bytes: u64) -> u64 {
+    memory_bytes.saturating_sub(own_bytes + memory_bytes.saturating_sub(256 << 20) / 6)
+}
+
 /// The bytes that an ordinary user can still write on the file system that holds `path`.
 pub(crate) fn free_disk_bytes(path: &Path) -> std::io::Result<u64> {
     let space = rustix::fs::statvfs(path)?;

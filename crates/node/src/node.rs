@@ -89,7 +89,7 @@ fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
         address: config.address.as_str().into(),
         contact: String::new(),
         threads: config.threads.max(1) as u32,
-        memory: config.memory_bytes.saturating_sub(OWN_MEMORY_BYTES),
+        memory: machine::memory_for_jobs(config.memory_bytes, OWN_MEMORY_BYTES),
         disk: disk_bytes,
     };
     let defaults = Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random());

@@ -1,16 +1,22 @@
 //! What a node does for a client, whether that calls over HTTP or from the same process.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures_util::{Stream, stream};
 use seamline_model::{Round, TileId};
 use seamline_protocol::{BlobId, JobId, Outline, Reply, Request, Roster, Submission};
 use serde_json::Value;
+use tokio::sync::Semaphore;
 
 use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position};
 use crate::driver::Driver;
 use crate::spec::{Source, Spec};
 
 const KEY_BYTES_MAX: usize = 256;
+
+/// The most requests whose models are being checked at once, each on a thread of its own.
+const PREPARING_MAX: usize = 4;
 
 /// The most tiles whose outputs one request may ask for.
 pub(crate) const TILES_PER_REQUEST_MAX: usize = 1024;
@@ -29,11 +35,12 @@ macro_rules! ask {
 #[derive(Clone)]
 pub(crate) struct Service {
     driver: Driver,
+    preparing: Arc<Semaphore>,
 }
 
 impl Service {
     pub fn new(driver: Driver) -> Service {
-        Service { driver }
+        Service { driver, preparing: Arc::new(Semaphore::new(PREPARING_MAX)) }
     }
 
     pub async fn roster(&self) -> Roster {
@@ -55,8 +62,12 @@ impl Service {
         if !(1..=KEY_BYTES_MAX).contains(&request.key.len()) {
             return Err(Error::Invalid(format!("a job's key must have 1 to {KEY_BYTES_MAX} bytes")));
         }
-        let driver = self.driver.clone();
-        let prepared = tokio::task::spawn_blocking(move || submission(request, &driver)).await;
+        let (driver, turn) = (self.driver.clone(), self.preparing.clone().acquire_owned().await);
+        let prepared = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            submission(request, &driver)
+        })
+        .await;
         prepared.unwrap_or_else(|_| Err(Error::Invalid("the job's description makes no sense".into())))
     }
 

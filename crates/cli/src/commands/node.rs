@@ -120,6 +120,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         .init();
     let node = node_config(&arguments)?;
     let etcd = etcd_config(&arguments, &node)?;
+    crate::allocator::keep_within(node.memory_bytes);
     let failed = |why: std::io::Error| Failure::Failed(format!("the node cannot start: {why}"));
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(node.threads.div_ceil(8)).enable_all().build().map_err(failed)?;

@@ -53,7 +53,7 @@ impl Alone {
             address: "alone".into(),
             contact: String::new(),
             threads: self.threads.clamp(1, 4096) as u32,
-            memory: self.memory_bytes().saturating_sub(OWN_MEMORY_BYTES),
+            memory: machine::memory_for_jobs(self.memory_bytes(), OWN_MEMORY_BYTES),
             disk: self.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(|error| self.unusable(&error))?,
         };
         let mut config = Config::new(profile, mode, machine::random());

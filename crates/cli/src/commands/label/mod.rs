@@ -183,6 +183,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
 fn start_client(arguments: &Arguments) -> Result<(Client, Reporter), Failure> {
     let (resources, reporter) = (&arguments.resources, Reporter::new(arguments.json));
     let Some(cluster) = &arguments.on.cluster else {
+        crate::allocator::keep_within(resources.memory().0);
         let state = resources.state.clone().filter(|_| !arguments.dry_run);
         let alone = Alone {
             threads: threads_or_all(resources.threads),

@@ -10,7 +10,7 @@ import pytest
 import jobs
 
 CONFIG = ("--tolerance", 0, "--tile", 16, "--max-rounds", 60)
-HEAVY = ("mosaic:1024x1024,seed=3,noise=40", "--tile", 64, "--tolerance", 0, "--max-rounds", 2)
+HEAVY = ("mosaic:1280x1280,seed=3,noise=40", "--tile", 64, "--tolerance", 0, "--max-rounds", 2)
 
 
 @pytest.fixture(scope="module")

@@ -96,7 +96,8 @@ pub struct Submission {
     pub outline: Outline,
     /// The uploaded input, which is kept for as long as the job is. Other blobs are removed after an hour.
     pub blobs: Vec<BlobId>,
-    /// The number of shards. There are never more than tiles, nor so few that one is too large to move.
+    /// The number of shards. There are never more than tiles, nor so few that one is too large to move, nor so many
+    /// that their borders do not fit in memory.
     pub shards: Option<u32>,
     /// How many rounds beyond the last saved one a shard may run: 1 is a barrier. At most, and by default, the lag.
     pub window: Option<Round>,

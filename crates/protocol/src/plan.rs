@@ -73,7 +73,22 @@ impl Plan {
         let tiles = u64::from(outline.tiles);
         let shards = submission.shards.map_or(default, u64::from).max(tiles.div_ceil(tiles_max));
         plan.shards = shards.clamp(1, tiles.min(SHARDS_MAX)) as u32;
-        plan
+        plan.fitted(nodes)
+    }
+
+    /// Every shard keeps its borders in memory, so fewer and larger shards may fit where these do not. Failing that,
+    /// the plan that comes nearest is the one to refuse.
+    fn fitted(self, nodes: &[&Profile]) -> Plan {
+        let fewer = |plan: &Plan| Some(Plan { shards: plan.shards * 3 / 4, ..*plan });
+        let plans = || {
+            let smaller = std::iter::successors(fewer(&self), fewer);
+            std::iter::once(self)
+                .chain(smaller.take_while(|plan| plan.shards > 0 && plan.spill_disk() <= SHARD_BYTES_MAX))
+        };
+        let room =
+            |plan: &Plan| nodes.iter().map(|node| plan.shards_in(job_memory(node.memory))).fold(0, u64::saturating_add);
+        let fitting = plans().find(|plan| room(plan) >= plan.shards.into());
+        fitting.or_else(|| plans().min_by_key(|plan| plan.memory_needed(nodes.len()))).unwrap_or(self)
     }
 
     pub fn tiles(&self, shard: Shard) -> Range<u32> {
@@ -129,6 +144,18 @@ impl Plan {
     /// Memory that a node needs once, to write, fold and send whole shards.
     pub fn node_memory(&self) -> u64 {
         (self.record_bytes() + self.logged_state_bytes()).saturating_mul(2 * self.tiles_max())
+    }
+
+    /// How many shards fit in some memory, beside what a node needs to run any.
+    pub fn shards_in(&self, memory: u64) -> u64 {
+        memory.saturating_sub(self.node_memory()).saturating_sub(self.task_memory()) / self.shard_memory()
+    }
+
+    /// The memory that the job needs on so many nodes together.
+    pub fn memory_needed(&self, nodes: usize) -> u64 {
+        let each = self.node_memory().saturating_add(self.task_memory());
+        let nodes = (nodes as u64).clamp(1, self.shards.into());
+        self.shard_memory().saturating_mul(self.shards.into()).saturating_add(each.saturating_mul(nodes))
     }
 
     /// Disk for one copy of a shard: a base with the best outputs, the log since, and an eighth for what is being

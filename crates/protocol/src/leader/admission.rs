@@ -5,25 +5,13 @@ use std::time::Duration;
 use crate::plan::{Plan, job_memory, show_bytes};
 use crate::{Estimate, Profile};
 
-/// How many shards of a job fit in some memory, beside what a node needs to run any.
-pub fn shards_in(plan: &Plan, memory: u64) -> u64 {
-    memory.saturating_sub(plan.node_memory()).saturating_sub(plan.task_memory()) / plan.shard_memory()
-}
-
 pub fn sum(amounts: impl Iterator<Item = u64>) -> u64 {
     amounts.fold(0, u64::saturating_add)
 }
 
-/// The memory that a job needs on so many nodes together.
-pub fn memory_needed(plan: &Plan, nodes: usize) -> u64 {
-    let each = plan.node_memory().saturating_add(plan.task_memory());
-    let nodes = (nodes as u64).clamp(1, plan.shards.into());
-    plan.shard_memory().saturating_mul(plan.shards.into()).saturating_add(each.saturating_mul(nodes))
-}
-
 /// The disk for a job's copies, and for the tiles that `memory` has no room for.
 pub fn disk_needed(plan: &Plan, nodes: usize, memory: u64) -> u64 {
-    let spare = memory.saturating_sub(memory_needed(plan, nodes));
+    let spare = memory.saturating_sub(plan.memory_needed(nodes));
     let spilled = plan.spill_disk().saturating_mul(plan.shards.into()).saturating_sub(spare);
     plan.copy_disk().saturating_mul(u64::from(plan.shards) * u64::from(plan.replicas)).saturating_add(spilled)
 }
@@ -37,10 +25,10 @@ pub fn estimate(plan: &Plan, nodes: &[&Profile]) -> Estimate {
     let memories = || nodes.iter().map(|node| job_memory(node.memory));
     let (memory_available, disk_available) = (sum(memories()), sum(nodes.iter().map(|node| node.disk)));
     let (memory_needed, disk_needed) =
-        (memory_needed(plan, nodes.len()), disk_needed(plan, nodes.len(), memory_available));
+        (plan.memory_needed(nodes.len()), disk_needed(plan, nodes.len(), memory_available));
 
     let mut short = Vec::new();
-    let room = sum(memories().map(|memory| shards_in(plan, memory)));
+    let room = sum(memories().map(|memory| plan.shards_in(memory)));
     if room < plan.shards.into() && memory_needed > memory_available {
         short.push(shortage("memory", memory_needed, memory_available));
     } else if room < plan.shards.into() {

@@ -2,7 +2,7 @@
 //!
 //! One procedure serves a new job, a death, a return and a power cut: keep what still stands, and fill what is empty.
 
-use super::admission::{disk_needed, memory_needed, shortage, sum};
+use super::admission::{disk_needed, shortage, sum};
 use super::copies::Copies;
 use super::job::Job;
 use super::peers::Peers;
@@ -198,7 +198,7 @@ fn assign_runners(
     let available = pool.free_memory_of(plan, &candidates).saturating_add(own * plan.shard_memory());
     Err(match peers.up.values().find_map(|peer| peer.input_error(id)) {
         Some(error) => format!("too few nodes can read the input: {error}"),
-        None => shortage("memory", memory_needed(plan, peers.up.len()), available),
+        None => shortage("memory", plan.memory_needed(peers.up.len()), available),
     })
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use seamline_model::Round;
 
-use super::admission::{shards_in, sum};
+use super::admission::sum;
 use super::copies::Copies;
 use super::peers::Peers;
 use crate::codec::mix;
@@ -85,7 +85,7 @@ impl Pool {
     }
 
     pub fn room(&self, plan: &Plan, place: Place) -> u64 {
-        shards_in(plan, self.free_memory(plan, place))
+        plan.shards_in(self.free_memory(plan, place))
     }
 
     /// Runners for so many shards, if there is room for all: the least busy nodes, each with a stretch of neighbours.

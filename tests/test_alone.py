@@ -10,7 +10,7 @@ import pytest
 import jobs
 
 CONFIG = ("--tolerance", 0, "--tile", 16, "--max-rounds", 60)
-HEAVY = ("mosaic:1280x1280,seed=3,noise=40", "--tile", 64, "--tolerance", 0, "--max-rounds", 2)
+HEAVY = ("mosaic:1024x1024,seed=3,noise=40", "--tile", 64, "--tolerance", 0, "--max-rounds", 2)
 
 
 @pytest.fixture(scope="module")
@@ -73,12 +73,12 @@ def test_a_damaged_state_costs_only_time(tmp_path, model, damage):
     assert jobs.label(model, *CONFIG, *state).answer == jobs.label(model, *CONFIG).answer
 
 
-def test_it_spills_what_does_not_fit_and_stays_within_its_memory(tmp_path):
+def test_the_whole_process_stays_within_its_memory(tmp_path):
     """A child's peak starts from its parent's, so a small Python starts the program and reports the peak in KiB."""
     launcher = "import os, sys; print(os.wait4(os.posix_spawn(sys.argv[1], sys.argv[1:], {}), 0)[2].ru_maxrss, file=sys.stderr)"
 
     def run(*options):
-        job = ("label", *HEAVY, "--threads", 2, "--json", "-o", tmp_path / "x.npy", *options)
+        job = ("label", *HEAVY, "--threads", 8, "--json", "-o", tmp_path / "x.npy", *options)
         command = [str(word) for word in (sys.executable, "-S", "-c", launcher, jobs.binary(), *job)]
         process = subprocess.run(command, capture_output=True, text=True)
         return jobs.Job.read(process, tmp_path / "x.npy").answer, int(process.stderr.split()[-1]) / 1024

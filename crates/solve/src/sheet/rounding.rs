@@ -4,6 +4,8 @@
 //! against the labels already chosen to its left and above, plus the messages from its right and below. Ties go to
 //! the lowest label. Across a seam, the steering stands in for both.
 
+use std::array::from_fn;
+
 use seamline_model::{LABELS_MAX, Label, Side};
 
 use super::block::Block;
@@ -20,7 +22,7 @@ impl<W: Word> Sheet<'_, W> {
     pub fn round(&self, labels: &mut [Label]) -> Vec<i64> {
         let (units, stride, mut regrets) = (self.units, self.rect.width, vec![0; self.blocks.len()]);
         // Any Potts row is a window on this.
-        let unlike: [W; 2 * LABELS_MAX] = std::array::from_fn(|i| W::of((i != LABELS_MAX).into()));
+        let unlike: [W; 2 * LABELS_MAX] = from_fn(|i| W::of((i != LABELS_MAX).into()));
         vectorised!(units.isa, S => for (index, next) in self.tour(Way::Forward) {
             let block = &self.blocks[index];
             let rounding = Rounding { block, units, unlike: &unlike, stride };
@@ -55,6 +57,7 @@ impl<W: Word> Rounding<'_, W> {
         let (down_strengths, down) = block.edges[1].first((height + 1) * width, n);
         let steering = block.rims.each_ref().map(|rim| rim.as_ref().map(|rim| &rim.steering[..]));
         let (clip, unit, one) = (splat(units.clip), splat(W::of(1 << units.shift)), W::of(1));
+        let not_single = load(&from_fn(|i| if (n - 1) * LANES + i < singles.len() { W::ZERO } else { W::MAX }));
         let (sums, mut regret) = (&mut [[W::ZERO; LANES]; VECTORS_MAX][..n], 0);
         by_diagonals(
             height,
@@ -86,8 +89,7 @@ impl<W: Word> Rounding<'_, W> {
                 let best = least::<S, W>(sums);
                 let mut lane = find::<S, W>(sums, best);
                 if lane >= singles.len() {
-                    let rest = W::In::<S>::load(&std::array::from_fn(|i| if i + 1 < LANES { W::ZERO } else { W::MAX }));
-                    sums[n - 1] = load(&sums[n - 1]).or(rest).lanes();
+                    sums[n - 1] = load(&sums[n - 1]).or(not_single).lanes();
                     let second = least::<S, W>(sums);
                     (lane, regret) = (find::<S, W>(sums, second), regret + second.wide() - best.wide());
                 }

@@ -71,7 +71,7 @@ fn file_name(id: BlobId) -> String {
 }
 
 /// The nodes that are up, each with its machine, best first. Second nodes of a machine come last.
-fn ranking<'a>(world: &'a World, id: BlobId) -> Vec<(&'a Address, &'a str)> {
+fn ranking(world: &World, id: BlobId) -> Vec<(&Address, &str)> {
     let seed = u64::from_le_bytes(*id.0.first_chunk().expect("a hash has 32 bytes"));
     let mut nodes: Vec<_> =
         world.view.members.iter().filter(|member| member.up).map(|member| &member.profile).collect();

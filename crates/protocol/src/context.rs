@@ -165,7 +165,7 @@ impl Retry {
     /// The source to ask now. Sources take turns, except that one which is busy sending to us keeps its turn for a
     /// while: on a slow link the answer is probably in its queue, and asking another would fetch it twice.
     pub fn source(&mut self, cx: &Context, sources: &[&Address]) -> Option<Address> {
-        let busy = |asked: &Address| cx.links.is_busy(cx.now, asked) && self.tries % 4 != 0;
+        let busy = |asked: &Address| cx.links.is_busy(cx.now, asked) && !self.tries.is_multiple_of(4);
         if self.tries > 0 && self.asked.as_ref().is_some_and(|asked| !busy(asked)) {
             self.turn += 1;
         }

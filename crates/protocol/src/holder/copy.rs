@@ -93,10 +93,11 @@ impl Copy {
 
     /// The round at which to fold the log, and into what. A short log is left alone, since a neighbour that loses
     /// every copy can be made again from it.
-    pub fn fold_point(&self, plan: &Plan, standing: &Standing) -> Option<(Round, Kind)> {
+    pub fn fold_point(&self, plan: &Plan, standing: &Standing, end: Option<Round>) -> Option<(Round, Kind)> {
         if standing.retired {
-            let last =
-                standing.foldable.checked_sub(1).filter(|&last| last < self.next && last + 1 >= self.folded())?;
+            // A fetch of an older best round holds `foldable` back, and then the results must wait.
+let end = end.filter(|&end| end == standing.foldable && (self.folded()..=self.next).contains(&end))?;
+let last = end.checked_sub(1)?;
             return self.base().is_none_or(|base| base.kind != Kind::Results).then_some((last, Kind::Results));
         }
         let (mut bytes, mut point) = (0, None);

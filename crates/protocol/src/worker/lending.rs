@@ -69,11 +69,14 @@ impl Worker {
         self.runs.values().any(|run| running(run).is_some_and(|standing| run.is_behind(standing.frontier)))
     }
 
+
     pub fn appetite(&self, world: &World) -> Appetite {
-        match () {
-            () if self.helper.lender.is_some() || self.is_behind(world) => Appetite::None,
-            () if self.tasks.values().any(|task| matches!(task.owner, Owner::Runner(_))) => Appetite::Ahead,
-            () => Appetite::Idle,
+        if self.helper.lender.is_some() || self.is_behind(world) {
+            Appetite::None
+        } else if self.tasks.values().any(|task| matches!(task.owner, Owner::Runner(_))) {
+            Appetite::Ahead
+        } else {
+            Appetite::Idle
         }
     }
 

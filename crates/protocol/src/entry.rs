@@ -178,3 +178,39 @@ pub fn fold(log: &[Sealed], best: Round, kind: Kind) -> Option<Sealed> {
     };
     Some(Sealed::new(Head { kind, ..log.last()?.head.clone() }, &body))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A log of two tiles. Each round lists those that were awake; output and state name the round.
+    fn log(rounds: &[&[u32]]) -> Vec<Sealed> {
+        let entry = |(round, awake): (Round, &&[u32])| {
+            let name = Bytes::from(vec![round as u8]);
+            let record = Record { output: name.clone(), ..Record::default() };
+            let step = |&tile| Written { tile: TileId(tile), record: record.clone(), has_state: true, told: vec![] };
+            let states = awake.iter().map(|&tile| (TileId(tile), name.clone())).collect();
+            let body = Body { written: awake.iter().map(step).collect(), states, ..Body::default() };
+            Sealed::new(Head { round, kind: Kind::Snapshot, parent: 0, mark: Mark::default() }, &body)
+        };
+        (0..).zip(rounds).map(entry).collect()
+    }
+
+    fn answer(log: &[Sealed], round: Round) -> Option<Vec<u8>> {
+        Some(outputs(log, round)?.values().map(|output| output[0]).collect())
+    }
+
+    #[test]
+    fn folding_keeps_the_best_outputs_and_refuses_other_old_ones() {
+        let log = log(&[&[0, 1], &[0], &[1], &[0], &[1]]);
+        assert_eq!(answer(&log, 1), Some(vec![1, 0]));
+        let folded = [fold(&log[..4], 1, Kind::Base).unwrap(), log[4].clone()];
+        assert_eq!([1, 2, 4].map(|round| answer(&folded, round)), [Some(vec![1, 0]), None, Some(vec![3, 4])]);
+        let states = folded[0].body().unwrap().states;
+        assert_eq!(states, [(TileId(0), Bytes::from(vec![3])), (TileId(1), Bytes::from(vec![2]))]);
+
+        let results = [fold(&folded, 1, Kind::Results).unwrap()];
+        assert_eq!([1, 4].map(|round| answer(&results, round)), [Some(vec![1, 0]), None]);
+        assert!(results[0].body().unwrap().states.is_empty());
+    }
+}

@@ -5,6 +5,27 @@
 //! 1. Give [`Node::handle`] every [`Input`] that is waiting. The more at once, the better the node batches.
 //! 2. Call [`Node::poll`] until it returns `None`, and start each [`Output`].
 //! 3. Sleep until there is input, or for [`Node::wake_after`] and then give [`Input::Tick`].
+//!
+//! # How it works
+//!
+//! A job's tiles are cut into *shards*. Everything that a shard makes in a round is a pure function of its name, so any
+//! node may compute anything and a duplicate is harmless. Data is pushed once; whoever lacks it asks until it comes.
+//!
+//! Each shard has one *runner*, which advances it and tells its neighbours' runners its borders, and a few *holders*,
+//! which keep its log, one *entry* a round. Holders tell the *leader* how far their disks reach, with each entry's
+//! small *mark*. Once a majority of every shard's holders have a round, the leader judges it and adds it to the job's
+//! *ledger* in the store. Every node keeps the ledgers too, and clients see a round once most nodes have it on disk.
+//! The first round that is not saved is the *frontier*; runners may be a window of rounds ahead of it.
+//!
+//! | Modules | What they are |
+//! |---|---|
+//! | `plan`, `entry`, `ledger`, `view` | The data: shards and their needs, logs, what is agreed, who does what |
+//! | `worker` | Runners, their tasks, spilling, and lending tiles to idle nodes |
+//! | `holder`, `witness`, `blobs`, on `storage` | What a node keeps on disk: logs, ledgers, uploaded input |
+//! | `leader` | Saving rounds, placement, admission, and answers that must be up to date |
+//! | `election`, `follower` | Finding or becoming the leader, and the session with it |
+//! | `front`, `fetch` | Clients' requests, at any node |
+//! | `message`, on `link` | What nodes say, and its packets |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

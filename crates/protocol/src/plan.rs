@@ -193,3 +193,26 @@ pub fn show_bytes(bytes: u64) -> String {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_divide_the_tiles_evenly_and_each_tile_knows_its_shard() {
+        for (tiles, shards) in [(1, 1), (7, 7), (97, 10), (611_524, 12_800), (u32::MAX, 1 << 20)] {
+            let outline = Outline { tiles, lag: 1, needs: Default::default() };
+            let plan =
+                Plan { outline, shards, window: 1, replicas: 3, replay_rounds: 32, resumable: true, alone: false };
+            let mut next = 0;
+            for shard in 0..shards {
+                let range = plan.tiles(shard);
+                assert_eq!(range.start, next);
+                assert!((tiles / shards..=tiles.div_ceil(shards)).contains(&(range.end - range.start)));
+                assert_eq!([range.start, range.end - 1].map(|tile| plan.shard_of(TileId(tile))), [shard; 2]);
+                next = range.end;
+            }
+            assert_eq!(next, tiles);
+        }
+    }
+}

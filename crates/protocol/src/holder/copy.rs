@@ -96,8 +96,8 @@ impl Copy {
     pub fn fold_point(&self, plan: &Plan, standing: &Standing, end: Option<Round>) -> Option<(Round, Kind)> {
         if standing.retired {
             // A fetch of an older best round holds `foldable` back, and then the results must wait.
-let end = end.filter(|&end| end == standing.foldable && (self.folded()..=self.next).contains(&end))?;
-let last = end.checked_sub(1)?;
+            let end = end.filter(|&end| end == standing.foldable && (self.folded()..=self.next).contains(&end))?;
+            let last = end.checked_sub(1)?;
             return self.base().is_none_or(|base| base.kind != Kind::Results).then_some((last, Kind::Results));
         }
         let (mut bytes, mut point) = (0, None);

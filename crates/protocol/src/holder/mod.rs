@@ -165,7 +165,7 @@ impl Holder {
     fn fold(&mut self, cx: &mut Context, world: &World, storage: &mut Storage, of: ShardId) -> Option<()> {
         let copy = self.copies.get_mut(&of)?;
         let standing = &world.view.run(of.run)?.standing;
-let (round, kind) = copy.fold_point(world.plan(of.run.job)?, standing, world.end(of.run.job))?;
+        let (round, kind) = copy.fold_point(world.plan(of.run.job)?, standing, world.end(of.run.job))?;
         let best = world.ledger(of.run.job)?.best_at(round)?;
         if kind == Kind::Results {
             copy.cut_after(of, round).iter().for_each(|key| storage.remove(key));

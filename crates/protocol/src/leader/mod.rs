@@ -12,7 +12,9 @@ mod peers;
 mod placement;
 mod pool;
 mod requests;
+mod review;
 mod sessions;
+mod takeover;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,18 +23,17 @@ use balance::Needy;
 use commit::{Committer, Event};
 use copies::Copies;
 use job::Job;
-use peers::{Board, Peers};
+use peers::{Board, Peer, Peers};
 use requests::Waiter;
-use seamline_model::Round;
 
 use crate::context::Context;
 use crate::election::Seat;
 use crate::follower::gap;
-use crate::ledger::{Delta, Ledger, Version};
+use crate::ledger::Delta;
 use crate::message::Message;
-use crate::plan::{RunId, Shard};
+use crate::plan::RunId;
 use crate::programs::Programs;
-use crate::view::{Change, Place, Slot, View};
+use crate::view::{Change, Place, Slot, Standing, View};
 use crate::{Bug, JobId, JobState, StoreReply};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,16 +91,7 @@ impl Leader {
             peers.places.insert(member.profile.address.clone(), place);
             cx.send(&member.profile.address, Message::Hello);
         }
-        // The last leader is known to be silent, and most nodes witness whatever it did.
-        let silent = last.as_ref().map(|last| &last.address).filter(|&address| address != cx.address());
-        let awaited = view.members.iter().filter(|member| member.up && Some(&member.profile.address) != silent).count();
-        let expected = match &last {
-            _ if cx.config.is_alone() => Some(1),
-            Some(last) if view.members.is_empty() => Some(last.nodes as usize).filter(|&nodes| nodes > 0),
-            // Our view may date from a time when we were cut off, so it can only add to what the store says.
-            Some(last) => Some(awaited.max((last.nodes as usize).saturating_sub(1))).filter(|&nodes| nodes > 0),
-            None => Some(view.members.len()).filter(|&nodes| nodes > 0),
-        };
+        let expected = takeover::expected_nodes(cx, last.as_ref(), &view);
         cx.log("this node leads".into());
         let (jobs, copies, waiters, reported, drafted, unanswered) = Default::default();
         Leader {
@@ -143,18 +135,6 @@ impl Leader {
         }
     }
 
-    fn load(&mut self, cx: &mut Context, ledgers: Vec<Ledger>) {
-        for ledger in ledgers {
-            let job = self.jobs.entry(ledger.job).or_insert_with(|| Job::new(cx, ledger.job, ledger.nonce));
-            if ledger.version().adds_to(&job.draft.version()) {
-                job.draft = ledger.clone();
-                self.committed(&ledger.since(&Version::default()));
-            }
-        }
-        (self.phase, self.began) = (Phase::Gathering, cx.now);
-        self.welcome_all(cx);
-    }
-
     fn committed(&mut self, delta: &Delta) {
         let Some(job) = self.jobs.get_mut(&delta.job) else { return };
         let before = (job.committed.version(), job.committed.run());
@@ -168,63 +148,6 @@ impl Leader {
         }
         self.reported.insert(delta.job);
         self.has_news = true;
-    }
-
-    /// Whether enough nodes have shown what they have, and the store has been given whatever it had lost.
-    fn has_gathered(&self, cx: &Context) -> bool {
-        let is_new = self.jobs.is_empty() && self.expected.is_none();
-        let patience = if is_new { 3 * cx.config.heartbeat } else { cx.config.failure_timeout };
-        let all_came = self.expected.is_some_and(|nodes| self.peers.up.len() >= nodes)
-            && self
-                .board
-                .view
-                .members
-                .iter()
-                .zip(0..)
-                .filter(|(member, place)| member.up && !self.peers.up.contains_key(place))
-                .count()
-                <= 1;
-        // What was shown is with most of the last leader's nodes, so only most of them can vouch for the store.
-        let enough = match self.expected {
-            Some(nodes) => self.peers.up.len() * 2 > nodes,
-            None => self.peers.machines(&self.board.view, |_| true) >= cx.config.replicas(),
-        };
-        let patience = if enough { patience } else { 5 * cx.config.failure_timeout };
-        let waited = cx.since(self.began) >= patience && !self.peers.up.is_empty();
-        (all_came || waited)
-            && self.drafted.is_empty()
-            && self.peers.up.values().all(|peer| peer.lacking(&self.jobs).is_empty())
-    }
-
-    fn begin_leading(&mut self, cx: &mut Context) {
-        self.phase = Phase::Leading;
-        for place in 0..self.board.view.members.len() as Place {
-            if !self.peers.up.contains_key(&place) {
-                self.bury(cx, place);
-            }
-        }
-        for (id, view) in self.board.view.jobs.clone() {
-            match self.jobs.get_mut(&id).filter(|job| job.committed.run() == view.standing.run && job.plan().is_some())
-            {
-                Some(job) => {
-                    job.frontier = job.frontier.max(view.standing.frontier.min(job.committed.len()));
-                    job.retired = view.standing.retired;
-                    if job.committed.version().covers(&view.standing.shown) {
-                        job.shown = view.standing.shown;
-                    }
-                }
-                None => self.post(Change::Remove(id)),
-            }
-        }
-        self.reported.extend(self.jobs.keys());
-        self.has_news = true;
-    }
-
-    fn pin(&mut self, cx: &Context, id: JobId, round: Round) {
-        if let Some(job) = self.jobs.get_mut(&id).filter(|job| job.committed.best_at(round) == Some(round)) {
-            job.unsettled |= job.pins.insert(round, cx.now).is_none() && job.retired;
-            job.last_active = cx.now;
-        }
     }
 
     /// Takes a job as far as its copies and witnesses allow.
@@ -259,8 +182,7 @@ impl Leader {
     fn show(&mut self, cx: &Context, id: JobId) {
         let Some(job) = self.jobs.get_mut(&id) else { return };
         while let Some(version) = job.unshown.front() {
-            let has_it =
-                |peer: &peers::Peer| peer.ledgers.get(&id).is_some_and(|report| report.durable.covers(version));
+            let has_it = |peer: &Peer| peer.ledgers.get(&id).is_some_and(|report| report.durable.covers(version));
             let able = self.peers.up.values().filter(|peer| peer.disk_error.is_none()).count();
             let witnesses = self.peers.up.values().filter(|peer| has_it(peer)).count();
             if witnesses * 2 <= able || self.peers.machines(&self.board.view, has_it) < cx.config.quorum() {
@@ -280,8 +202,7 @@ impl Leader {
             }
         } else if old != Some(&new) {
             // Mere progress can ride on the answers to heartbeats.
-            self.has_news |=
-                old.is_none_or(|old| *old != crate::view::Standing { progress: old.progress, ..new.clone() });
+            self.has_news |= old.is_none_or(|old| *old != Standing { progress: old.progress, ..new.clone() });
             self.board.post(Change::Standing(new));
         }
     }
@@ -340,55 +261,6 @@ impl Leader {
             return;
         }
         self.balance(cx);
-        let review = cx.since(self.last_review) >= cx.config.heartbeat;
-        let unretired: Vec<JobId> = self
-            .jobs
-            .iter()
-            .filter(|(_, job)| job.plan().is_some() && (!job.retired || review))
-            .map(|(&id, _)| id)
-            .collect();
-        for id in unretired {
-            self.review(cx, id, review);
-        }
-        if review {
-            self.last_review = cx.now;
-            self.copies.retain(|_, copies| !copies.is_empty());
-            self.board.trim(&self.peers);
-            self.forget_oldest(cx);
-        }
-    }
-
-    /// Brings a job's progress up to date, and now and then all else that merely changes with time.
-    fn review(&mut self, cx: &mut Context, id: JobId, thorough: bool) {
-        let Some(job) = self.jobs.get_mut(&id) else { return };
-        let (Some(plan), run, timeout) = (job.plan(), job.committed.run(), cx.config.failure_timeout) else { return };
-        if !job.committed.has_ended() {
-            let loads = self.peers.up.values().filter_map(|peer| peer.loads.get(&run));
-            let done: u64 =
-                loads.filter(|load| load.frontier == job.frontier).map(|load| u64::from(load.tiles_done)).sum();
-            job.progress = job.progress.max((done * 1000 / u64::from(plan.outline.tiles)).min(1000) as u16);
-            job.last_active = cx.now;
-        }
-        if thorough {
-            job.pins.retain(|_, renewed| cx.now < *renewed + 15 * timeout);
-            job.unsettled |= job.stirred || job.stuck.is_some() || job.state != JobState::Running;
-            if !job.retired && cx.since(job.last_active) > 5 * timeout && job.foldable() == job.committed.len() {
-                let reaches =
-                    |shard: Shard| self.copies.get(&run).map_or(0, |copies| copies.reach(shard)) >= job.frontier;
-                job.retired = job.committed.fate.failure.is_some()
-                    || (!job.committed.is_rewound() && job.stuck.is_none() && (0..plan.shards).all(reaches));
-            }
-        }
-        self.publish(id);
-    }
-
-    fn forget_oldest(&mut self, cx: &Context) {
-        let ended = || self.jobs.iter().filter(|(_, job)| job.draft.has_ended() && job.draft.header.is_some());
-        let idle = ended().filter(|(_, job)| job.retired && job.pins.is_empty());
-        let oldest = idle.min_by_key(|(_, job)| job.draft.header.as_ref().map(|header| header.submitted));
-        if let Some((&id, _)) = oldest.filter(|_| ended().count() > cx.config.ended_jobs_kept) {
-            self.jobs.entry(id).and_modify(|job| job.draft.forget());
-            self.drafted.insert(id);
-        }
+        self.review_all(cx);
     }
 }

@@ -51,3 +51,29 @@ pub fn all(file: &Bytes) -> Vec<Frame> {
     }
     frames
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::JobId;
+    use crate::ledger::PartName;
+
+    #[test]
+    fn a_flipped_bit_or_a_torn_end_costs_only_its_own_frame() {
+        let key = |round| Key::Ledger { job: JobId(1), nonce: 2, part: PartName::Round(round) };
+        // The values contain the marker, to mislead the search for the next frame.
+        let value = b"..sEaM....sEaM..";
+        let frames: Vec<Vec<u8>> = (0..3).map(|round| [&prefix(&key(round), value)[..], value].concat()).collect();
+        let (file, length) = (frames.concat(), frames[0].len());
+        let keys = |file: Vec<u8>| all(&file.into()).into_iter().map(|frame| frame.key).collect::<Vec<_>>();
+        for bit in 0..file.len() * 8 {
+            let mut damaged = file.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            let others: Vec<Key> = (0..3).filter(|&round| round as usize != bit / 8 / length).map(key).collect();
+            assert_eq!(keys(damaged), others, "bit {bit}");
+        }
+        for end in 0..=file.len() {
+            assert_eq!(keys(file[..end].to_vec()), (0..(end / length) as u32).map(key).collect::<Vec<_>>());
+        }
+    }
+}

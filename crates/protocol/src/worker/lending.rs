@@ -69,7 +69,6 @@ impl Worker {
         self.runs.values().any(|run| running(run).is_some_and(|standing| run.is_behind(standing.frontier)))
     }
 
-
     pub fn appetite(&self, world: &World) -> Appetite {
         if self.helper.lender.is_some() || self.is_behind(world) {
             Appetite::None

@@ -4,6 +4,9 @@
 //! enough to limit the bytes in flight, and to ignore a repeated request whose answer is still on its way, so the
 //! layers above may ask as often as they like without making a slow link slower. Small messages bypass all this.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 

@@ -1,0 +1,83 @@
+//! From winning the seat to leading: reading the store, and hearing enough nodes to know whether it can be trusted.
+
+use super::job::Job;
+use super::{Leader, Phase};
+use crate::context::Context;
+use crate::election::Seat;
+use crate::ledger::{Ledger, Version};
+use crate::view::{Change, Place, View};
+
+/// How many nodes a new leader should hear from, if anything says so.
+pub fn expected_nodes(cx: &Context, last: Option<&Seat>, view: &View) -> Option<usize> {
+    let nodes = match last {
+        _ if cx.config.is_alone() => 1,
+        None => view.members.len(),
+        Some(last) if view.members.is_empty() => last.nodes as usize,
+        Some(last) => {
+            // The last leader is known to be silent, and most nodes witness whatever it did.
+            let is_awaited = |address| address != &last.address || address == cx.address();
+            let awaited = view.members.iter().filter(|member| member.up && is_awaited(&member.profile.address));
+            // Our view may date from a time when we were cut off, so it can only add to what the store says.
+            awaited.count().max((last.nodes as usize).saturating_sub(1))
+        }
+    };
+    (nodes > 0).then_some(nodes)
+}
+
+impl Leader {
+    pub(super) fn load(&mut self, cx: &mut Context, ledgers: Vec<Ledger>) {
+        for ledger in ledgers {
+            let job = self.jobs.entry(ledger.job).or_insert_with(|| Job::new(cx, ledger.job, ledger.nonce));
+            if ledger.version().adds_to(&job.draft.version()) {
+                job.draft = ledger.clone();
+                self.committed(&ledger.since(&Version::default()));
+            }
+        }
+        (self.phase, self.began) = (Phase::Gathering, cx.now);
+        self.welcome_all(cx);
+    }
+
+    /// Whether enough nodes have shown what they have, and the store has been given whatever it had lost.
+    pub(super) fn has_gathered(&self, cx: &Context) -> bool {
+        let (view, up) = (&self.board.view, &self.peers.up);
+        let absent = (0..).zip(&view.members).filter(|(place, member)| member.up && !up.contains_key(place));
+        let all_came = self.expected.is_some_and(|nodes| up.len() >= nodes) && absent.count() <= 1;
+        // What was shown is with most of the last leader's nodes, so only most of them can vouch for the store.
+        let most_came = match self.expected {
+            Some(nodes) => up.len() * 2 > nodes,
+            None => self.peers.machines(view, |_| true) >= cx.config.replicas(),
+        };
+        let is_new_cluster = self.jobs.is_empty() && self.expected.is_none();
+        let patience = match (most_came, is_new_cluster) {
+            (true, true) => 3 * cx.config.heartbeat,
+            (true, false) => cx.config.failure_timeout,
+            (false, _) => 5 * cx.config.failure_timeout,
+        };
+        let waited = cx.since(self.began) >= patience && !up.is_empty();
+        (all_came || waited) && self.drafted.is_empty() && up.values().all(|peer| peer.lacking(&self.jobs).is_empty())
+    }
+
+    pub(super) fn begin_leading(&mut self, cx: &mut Context) {
+        self.phase = Phase::Leading;
+        for place in 0..self.board.view.members.len() as Place {
+            if !self.peers.up.contains_key(&place) {
+                self.bury(cx, place);
+            }
+        }
+        for (id, view) in self.board.view.jobs.clone() {
+            match self.jobs.get_mut(&id).filter(|job| job.committed.run() == view.standing.run && job.plan().is_some())
+            {
+                Some(job) => {
+                    job.frontier = job.frontier.max(view.standing.frontier.min(job.committed.len()));
+                    job.retired = view.standing.retired;
+                    if job.committed.version().covers(&view.standing.shown) {
+                        job.shown = view.standing.shown;
+                    }
+                }
+                None => self.post(Change::Remove(id)),
+            }
+        }
+        self.reported.extend(self.jobs.keys());
+        self.has_news = true;
+    }
+}

@@ -163,7 +163,12 @@ impl Leader {
     }
 
     fn answer(&mut self, cx: &Context, request: &Request) -> Result<Reply, Refusal> {
+        let has_ended = |job: &Job| job.draft.has_ended() && job.shown.covers(&job.draft.version());
         match request {
+            // The job was submitted while the request waited, having found nothing to act on.
+            Request::Cancel(id) | Request::Forget(id) if self.jobs.get(id).is_some_and(|job| !has_ended(job)) => {
+                Err(Refusal::Unavailable(format!("job {id} has only just been submitted; ask again")))
+            }
             Request::Submit(submission) => self.status(JobId::of(&submission.key)).map(Reply::Status),
             Request::DryRun(submission) => Ok(Reply::Estimate(self.plan(cx, submission)?.1)),
             Request::Status(id) | Request::Cancel(id) => self.status(*id).map(Reply::Status),

@@ -17,9 +17,9 @@ HEAVY = ("mosaic:1024x1024,seed=3,noise=40", "--tile", 64, "--tolerance", 0, "--
 def model(tmp_path_factory):
     """Random, with a table that is no metric, so that it runs to the round limit and its tiles keep state."""
     folder, draw = tmp_path_factory.mktemp("model"), np.random.default_rng(5).integers
-    np.save(folder / "scores.npy", draw(0, 30, (64, 64, 12), dtype=np.int16))
-    np.save(folder / "right.npy", draw(1, 9, (64, 63), dtype=np.int16))
-    np.save(folder / "down.npy", draw(1, 9, (63, 64), dtype=np.int16))
+    np.save(folder / "scores.npy", draw(0, 30, (160, 160, 12), dtype=np.int16))
+    np.save(folder / "right.npy", draw(1, 9, (160, 159), dtype=np.int16))
+    np.save(folder / "down.npy", draw(1, 9, (159, 160), dtype=np.int16))
     np.save(folder / "penalty.npy", draw(0, 30, (12, 12), dtype=np.int16))
     return folder
 

@@ -6,6 +6,7 @@
 Tiles: `seamline audit` gives a tile's multipliers and the sums that were committed for it, and `seamline fetch` its
 labels. From those and the model, its part of the score and of the bound are worked out again. A tile answers for its
 pixels and for the edges to the right of them and below, so the parts of all tiles add up to the job's figures.
+Multipliers move score between tiles, so one tile's part of the bound may well be below its part of the score.
 
 Windows, for a mosaic: labels around the corners of tiles, half of them where shards meet, are held against the truth.
 A seam must have no more wrong pixels beside it than any other line, and no more borders that are not in the truth.
@@ -130,7 +131,7 @@ def recompute(tile, grid, labels, multipliers):
 
 
 def check_tile(claim, grid, labels, multipliers):
-    """Returns the committed ceiling, score and bound, and the bound that the multipliers prove."""
+    """Returns the committed score and bound, and the bound that the multipliers prove."""
     tile, window = claim["tile"], claim["window"]
     inside = slices((tile["top"] - window["top"], tile["left"] - window["left"], tile["height"], tile["width"]))
     ceiling, score, proved = recompute(inside, grid, labels, multipliers)
@@ -138,7 +139,7 @@ def check_tile(claim, grid, labels, multipliers):
     require(ceiling == claim["ceiling"], f"{where} committed the ceiling {claim['ceiling']}, recomputed {ceiling}")
     require(score == claim["score"], f"{where} committed the score {claim['score']}, recomputed {score}")
     require(proved <= claim["bound"], f"{where} committed the bound {claim['bound']}, but its multipliers prove only {proved}")
-    return ceiling, score, claim["bound"], proved
+    return score, claim["bound"], proved
 
 
 def check_tiles(job, count, rng):
@@ -146,11 +147,9 @@ def check_tiles(job, count, rng):
     for tile in rng.sample(range(tiles), min(count, tiles)):
         evidence = job.evidence(*divmod(tile, job.columns))
         sums.append(check_tile(*evidence))
-    shift, (ceiling, score, bound, proved) = evidence[0]["shift"], map(sum, zip(*sums))
+    shift, (score, bound, proved) = evidence[0]["shift"], map(sum, zip(*sums))
     # Committed parts differ from proved ones only by what the code of the borders rounds away.
     print(f"{len(sums)} of {tiles} tiles hold: score {score >> shift} as committed, bound {bound >> shift} committed and {proved >> shift} proved")
-    if ceiling > bound:
-        print(f"  their gap is {(bound - score) / (ceiling - bound):.4%}; the job reported {done['gap']:.4%}")
     if len(sums) == tiles:
         require(score >> shift == done["score"], f"the tiles' scores add up to {score >> shift}, not to {done['score']}")
     if done["bound_round"] != done["best_round"]:
@@ -167,24 +166,27 @@ def check_seams(job, count, rng):
         row, column = divmod(corner, columns)
         is_shared = len({job.shard(row + y, column + x) for y in (0, 1) for x in (0, 1)}) > 1
         window = (row + 1) * job.edge - half, (column + 1) * job.edge - half, 2 * half, 2 * half
-        kinds["between shards" if is_shared else "inside a shard"].append(window)
+        # The noise jumps between districts, which doubles the false borders there even where there is no seam.
+        if all(((job.model.origin + window)[:2] + half) % mosaic.DISTRICT):
+            kinds["between shards" if is_shared else "inside a shard"].append(window)
+    showing = []
     for kind, windows in kinds.items():
-        if windows := windows[: -(-count // 2)]:
-            pairs = [(job.labels(window), job.model.truth(window)) for window in windows]
-            labels, truth = (np.concatenate([squares, np.transpose(squares, (0, 2, 1))]) for squares in zip(*pairs))
-            right = (labels == truth).mean((0, 1))
-            false_borders = ((np.diff(labels) != 0) & (np.diff(truth) == 0)).mean((0, 1))
-            errors = check_lines("errors", 1 - (right[:-1] + right[1:]) / 2), check_lines("false borders", false_borders)
-            print(f"{len(windows)} windows {kind} hold: accuracy {right.mean():.2%}", *errors, sep="\n  ")
+        windows = windows[: -(-count // 2)]
+        print(f"{len(windows)} windows {kind}")
+        if windows:
+            for name, rates in rates_by_line(job, windows).items():
+                seam, others = rates[half - 1], np.delete(rates, [half - 2, half - 1, half])
+                print(f"  {name} {seam:.2%} at the seams, {others.mean():.2%} +- {others.std():.2%} at other lines")
+                showing += [f"{name} {kind}"] * bool(seam > others.mean() + DEVIATIONS_MAX * others.std())
+    require(not showing, f"the seams show in {', '.join(showing)}")
 
 
-def check_lines(name, rates):
-    """`rates` has one for each line between two columns of pixels, and the seam is the middle one."""
-    middle = len(rates) // 2
-    seam, others = rates[middle], np.delete(rates, [middle - 1, middle, middle + 1])
-    figures = f"{name} {seam:.2%} at the seams, {others.mean():.2%} +- {others.std():.2%} at other lines"
-    require(seam <= others.mean() + DEVIATIONS_MAX * others.std(), f"the seams show: {figures}")
-    return figures
+def rates_by_line(job, windows):
+    """For each line between two columns of pixels. Rows count as the columns of the mirrored windows."""
+    pairs = [(job.labels(window), job.model.truth(window)) for window in windows]
+    labels, truth = (np.concatenate([squares, np.transpose(squares, (0, 2, 1))]) for squares in zip(*pairs))
+    wrong, false_borders = (labels != truth).mean((0, 1)), ((np.diff(labels) != 0) & (np.diff(truth) == 0)).mean((0, 1))
+    return {"wrong pixels": (wrong[:-1] + wrong[1:]) / 2, "false borders": false_borders}
 
 
 def audit(name, cluster, tiles, windows, seed):

@@ -44,7 +44,7 @@ def test_so_do_those_of_a_table_whose_tiles_never_sleep(calm, tmp_path, rounds):
 
 def test_doctored_figures_are_caught(job):
     claim, grid, labels, multipliers = job.evidence(1, 1)
-    proved = audit.check_tile(claim, grid, labels, multipliers)[3]
+    proved = audit.check_tile(claim, grid, labels, multipliers)[2]
     for lie in ({"ceiling": claim["ceiling"] + 1}, {"score": claim["score"] + 1}, {"bound": proved - 1}):
         with pytest.raises(check.Broken, match=f"committed the {next(iter(lie))}"):
             audit.check_tile(claim | lie, grid, labels, multipliers)
@@ -72,7 +72,7 @@ def test_seams_do_not_show_unless_the_tiles_are_left_unconnected(calm, tmp_path,
     arguments = "mosaic:400x400,seed=5", "--tile", 32, "--max-rounds", 8, "--shards", 8
     audit.check_seams(finished(calm, tmp_path, *arguments), 60, random.Random(1))
     told = capsys.readouterr().out
-    assert "30 windows inside a shard hold" in told and "30 windows between shards hold" in told
+    assert "30 windows inside a shard" in told and "30 windows between shards" in told
     with pytest.raises(check.Broken, match="the seams show"):
         audit.check_seams(finished(calm, tmp_path, *arguments, "--no-multipliers"), 60, random.Random(1))
 

@@ -5,7 +5,6 @@
 //!
 //! The code may lower an offer. That leaves more with the pixel, so the tile's bound still holds.
 
-use seamline_model::Label;
 use serde::{Deserialize, Serialize};
 
 use crate::penalty::{VECTORS_MAX, level};
@@ -37,7 +36,8 @@ pub(crate) struct Offers {
     /// For each edge, the depth of the labels that are not listed, and the number that are.
     commons: Vec<u32>,
     counts: Vec<u8>,
-    labels: Vec<Label>,
+    /// Each listed label less the one before it on its edge. Alike classes tend to have near numbers.
+    steps: Vec<u8>,
     depths: Vec<u32>,
 }
 
@@ -67,13 +67,13 @@ impl Offers {
                 common = *sorted.select_nth_unstable(units.labels - 1 - detail.listed_max).1;
                 depths.as_flattened_mut().iter_mut().for_each(|depth| *depth = common.max(*depth));
             }
-            let before = code.labels.len();
+            let (before, mut last) = (code.steps.len(), 0);
             sparse::each_exception::<S, W>(depths, units.labels, common, |label, depth| {
-                code.labels.push(label);
+                code.steps.push(label - std::mem::replace(&mut last, label));
                 code.depths.push(depth.get());
             });
             code.commons.push(common.get());
-            code.counts.push((code.labels.len() - before) as u8);
+            code.counts.push((code.steps.len() - before) as u8);
         });
         code
     }
@@ -85,7 +85,7 @@ impl Offers {
     /// Gives edge after edge its offer, from its cap. Lanes beyond the last label get the cap.
     #[inline(always)]
     pub fn reader<W: Word>(&self, labels: usize) -> impl FnMut(W, &mut [Lanes<W>]) {
-        let (mut edges, mut listed) = (self.commons.iter().zip(&self.counts), self.labels.iter().zip(&self.depths));
+        let (mut edges, mut listed) = (self.commons.iter().zip(&self.counts), self.steps.iter().zip(&self.depths));
         #[inline(always)]
         move |cap, offer| {
             let Some((&common, &count)) = edges.next() else { return };
@@ -93,7 +93,11 @@ impl Offers {
                 (offer.as_flattened_mut(), |depth: u32| W::of(cap.get().saturating_sub(depth << self.grain)));
             offer[..labels].fill(word(common));
             offer[labels..].fill(cap);
-            listed.by_ref().take(count.into()).for_each(|(&label, &depth)| offer[label as usize] = word(depth));
+            let mut label = 0;
+            for (&step, &depth) in listed.by_ref().take(count.into()) {
+                label += usize::from(step);
+                offer[label] = word(depth);
+            }
         }
     }
 }

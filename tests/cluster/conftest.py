@@ -20,15 +20,25 @@ class Work:
     expected: jobs.Job
 
 
+def make_work(folder, rounds):
+    """Thirty-six tiles, sized so that a hundred rounds take a few nodes some seconds on a small machine or a large."""
+    tile = 28 if len(os.sched_getaffinity(0)) >= 8 else 16
+    model = rig.write_frustrated(folder, 6 * tile, seed=1)
+    arguments = (model, "--tile", tile, "--tolerance", 0, "--max-rounds", rounds, "--patience", rounds)
+    expected = jobs.label(*arguments)
+    assert len(expected.rounds) == rounds, "the job has become too easy to have faults in"
+    return Work(arguments, expected)
+
+
 @pytest.fixture(scope="session")
 def work(tmp_path_factory):
-    """Thirty-six tiles for a hundred rounds, sized so that a few nodes take some seconds on a small machine or a large."""
-    tile = 28 if len(os.sched_getaffinity(0)) >= 8 else 16
-    model = rig.write_frustrated(tmp_path_factory.mktemp("model"), 6 * tile, seed=1)
-    arguments = (model, "--tile", tile, "--tolerance", 0, "--max-rounds", ROUNDS, "--patience", ROUNDS)
-    expected = jobs.label(*arguments)
-    assert len(expected.rounds) == ROUNDS, "the job has become too easy to have faults in"
-    return Work(arguments, expected)
+    return make_work(tmp_path_factory.mktemp("model"), ROUNDS)
+
+
+@pytest.fixture(scope="session")
+def long_work(tmp_path_factory):
+    """For changes that take their time and do not hold the job up meanwhile."""
+    return make_work(tmp_path_factory.mktemp("model"), 4 * ROUNDS)
 
 
 @pytest.fixture

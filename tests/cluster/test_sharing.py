@@ -1,16 +1,20 @@
 """Nodes come and go, and jobs share them."""
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 import jobs
 
 
-def test_nodes_join_and_the_first_ones_leave_during_a_job(up, work):
+@pytest.mark.parametrize("at_once, job", [(3, "work"), (1, "long_work")], ids=["together", "in turn"])
+def test_nodes_join_and_the_first_ones_leave_during_a_job(up, request, at_once, job):
+    work = request.getfixturevalue(job)
     cluster = up(3)
     first, client = [cluster.leader(), *cluster.workers()], cluster.follow(*work.arguments, "--rounds-ahead", 2)
     client.advance(2)
     assert jobs.run("cluster", "leave", cluster.folder, first[0]).returncode == 1, "two nodes cannot hold three replicas"
     joined = [cluster.add() for _ in first]
-    with ThreadPoolExecutor() as pool:
+    with ThreadPoolExecutor(at_once) as pool:
         list(pool.map(cluster.leave, first))
     assert not any(cluster.disk(name).exists() for name in first)
     cluster.finish(client, work.expected)

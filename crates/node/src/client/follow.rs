@@ -82,8 +82,9 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
                 Err(error) => return Ok(Err(error)),
             };
             (self.is_known, self.failing) = (true, None);
-            if event["event"] == "paused" || doubted.elapsed() > SECOND_OPINION_EVERY {
-                if nodes.is_cut_off(node).await {
+            let says_paused = event["event"] == "paused" || (self.position.paused && event["event"] == "progress");
+            if says_paused || doubted.elapsed() > SECOND_OPINION_EVERY {
+                if nodes.leave_if_cut_off(node, says_paused).await {
                     return Ok(Err(Error::Unavailable(format!("{node} is cut off from the leader"))));
                 }
                 doubted = Instant::now();

@@ -27,8 +27,8 @@ const PING_EVERY: Duration = Duration::from_millis(500);
 /// The head start that a node gets before the next is asked too.
 const HEAD_START: Duration = Duration::from_millis(50);
 
-/// If this many nodes are alive and have no leader, the rest are unlikely to have one.
-const LEADERLESS_ENOUGH: usize = 12;
+/// If this many nodes are alive and no better off, the rest are unlikely to be.
+const SAMPLE: usize = 12;
 
 /// How often a client asks which nodes there are, and how much less often for each that there is.
 const LEARN_EVERY: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(30)];
@@ -77,7 +77,7 @@ impl Nodes {
         if let Some(node) = self.known.lock().unwrap().current.clone() {
             return Some(node);
         }
-        let Some((node, view)) = self.search().await else {
+        let Some((node, view)) = self.search(0).await else {
             if let Ok(listed) = from_folder(Path::new(&self.name)) {
                 self.add(listed.addresses);
             }
@@ -113,10 +113,15 @@ impl Nodes {
         known.addresses.push_back(node.to_owned());
     }
 
-    /// Whether `node` is cut off from a leader that another node hears. What it says of a job is then only its own view.
-    pub async fn is_cut_off(&self, node: &str) -> bool {
-        self.ping(node).await.is_none_or(|view| !view.has_leader)
-            && self.search().await.is_some_and(|(_, view)| view.has_leader)
+    /// Moves to a node whose leader hears more nodes than `node`'s does, if `node` has no leader or `says_paused`.
+    /// What a node on the small side of a partition says of a job is only its own view, even if it leads that side.
+    pub async fn leave_if_cut_off(&self, node: &str, says_paused: bool) -> bool {
+        let heard = self.ping(node).await.as_ref().map_or(0, nodes_heard);
+        if heard > 0 && !says_paused {
+            return false;
+        }
+        let better = self.search(heard).await.filter(|(other, view)| other != node && nodes_heard(view) > heard);
+        better.map(|(other, _)| self.known.lock().unwrap().current = Some(other)).is_some()
     }
 
     /// Asks a node for the others, and remembers them in case it dies.
@@ -155,25 +160,30 @@ impl Nodes {
         timeout(PING_TIMEOUT, json(self.request(node, Method::GET, "node"))).await.ok()?.ok()
     }
 
-    /// The first node to say that it has a leader, or else the first to answer at all.
-    async fn search(&self) -> Option<(String, NodeView)> {
+    /// The first node whose leader hears more than `heard` nodes, or else the first to answer at all.
+    async fn search(&self, heard: usize) -> Option<(String, NodeView)> {
         let mut untried = self.known.lock().unwrap().addresses.clone();
-        let (mut pings, mut leaderless) = (FuturesUnordered::new(), Vec::new());
+        let (mut pings, mut others) = (FuturesUnordered::new(), Vec::new());
         let ping = async |node: String| self.ping(&node).await.map(|view| (node, view));
-        while leaderless.len() < LEADERLESS_ENOUGH {
+        while others.len() < SAMPLE {
             pings.extend(untried.pop_front().map(ping));
             // Nodes that are alive have had their say by the time that one of them has, and a little more.
             let wait = if untried.is_empty() { HEAD_START * 10 } else { HEAD_START };
             match timeout(wait, pings.next()).await {
-                Ok(Some(Some((node, view)))) if view.has_leader => return Some((node, view)),
-                Ok(Some(answer)) => leaderless.extend(answer),
+                Ok(Some(Some((node, view)))) if nodes_heard(&view) > heard => return Some((node, view)),
+                Ok(Some(answer)) => others.extend(answer),
                 Ok(None) => break,
-                Err(_) if untried.is_empty() && !leaderless.is_empty() => break,
+                Err(_) if untried.is_empty() && !others.is_empty() => break,
                 Err(_) => {}
             }
         }
-        leaderless.into_iter().next()
+        others.into_iter().next()
     }
+}
+
+/// How many nodes a node's leader hears; none if it has no leader.
+fn nodes_heard(view: &NodeView) -> usize {
+    if view.has_leader { view.nodes_up.max(1) } else { 0 }
 }
 
 fn from_urls(urls: &str) -> Result<Known, Error> {

@@ -1,5 +1,7 @@
 //! Starting, following and stopping jobs.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request, State};
@@ -10,9 +12,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use super::Hosted;
 use crate::api::{Error, EstimateView, JobId, JobRequest, JobView, Position};
+
+/// A stream begins after so long even if the leader has not said where the job stands. It may have a pause to tell of.
+const LEADER_WAIT: Duration = Duration::from_secs(1);
 
 /// The job that a path names.
 pub(super) struct Job(pub JobId);
@@ -87,9 +93,15 @@ pub(super) async fn events(
     Job(job): Job,
     Query(position): Query<Position>,
 ) -> Result<Response, Error> {
+    // This node may be behind one that the reader has heard. Until it has caught up, its progress is not worth telling.
+    let status = timeout(LEADER_WAIT, host.service.status(job)).await.ok().and_then(Result::ok);
+    let saved = status.map_or(0, |status| u64::from(status.saved_round));
+    let is_stale = move |event: &Value| event["event"] == "progress" && event["saved_round"].as_u64() < Some(saved);
     let mut batches = Box::pin(host.service.events(job, position));
     let first = batches.try_next().await?.map(Ok);
     let batches = stream::iter(first).chain(batches).take_while(|batch| std::future::ready(batch.is_ok()));
-    let lines = batches.map_ok(|events| events.iter().map(|event| format!("{event}\n")).collect::<String>());
+    let lines = batches.map_ok(move |events| {
+        events.iter().filter(|event| !is_stale(event)).map(|event| format!("{event}\n")).collect::<String>()
+    });
     Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
 }

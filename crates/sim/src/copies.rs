@@ -13,9 +13,6 @@ use crate::scenario::Job;
 pub struct Copies {
     /// What a disk held when it was last read, unless it has changed since. Its originals count.
     read: BTreeMap<usize, Vec<Holding>>,
-    /// Files as they were before they were corrupted. A node cannot know of that until it reads them, so they count
-    /// for it until it next starts.
-    originals: BTreeMap<usize, Vec<(String, Vec<u8>)>>,
     /// What disks held just before a fault destroyed it. It was durable, and its loss is not the protocol's doing.
     destroyed: Vec<(usize, Holding)>,
     /// The hosts of whose losses the leader may not know yet.
@@ -38,29 +35,12 @@ impl Copies {
         self.touch(host);
     }
 
-    /// Takes note of what a file held before it was corrupted under a running node.
-    pub fn keep_original(&mut self, host: usize, name: String, content: Vec<u8>) {
-        self.originals.entry(host).or_default().push((name, content));
-    }
-
-    /// Takes note of a sync. What is added to a corrupted file is in as much danger as what it held.
-    pub fn synced(&mut self, hosts: &[Host], host: usize) {
-        self.touch(host);
-        let Some(originals) = self.originals.get_mut(&host) else { return };
-        for (name, content) in hosts[host].disk.durable() {
-            let versions = || originals.iter().filter(|(other, _)| other == name);
-            if versions().count() > 0 && versions().all(|(_, known)| known != content) {
-                originals.push((name.into(), content.into()));
-            }
-        }
-    }
-
     /// Takes note that a node has stopped. Its next life answers for what is really on the disk.
-    pub fn end_life(&mut self, hosts: &[Host], host: usize) {
-        if self.originals.contains_key(&host) {
+    pub fn end_life(&mut self, hosts: &mut [Host], host: usize) {
+        if hosts[host].disk.originals().next().is_some() {
             self.condemn(hosts, host);
-            self.originals.remove(&host);
         }
+        hosts[host].disk.forget_originals();
     }
 
     /// Once a node is back and the leader has let it in, what it lost no longer counts for rounds not judged yet.
@@ -87,8 +67,8 @@ impl Copies {
     }
 
     fn holdings(&mut self, hosts: &[Host], host: usize) -> &[Holding] {
-        let originals = self.originals.get(&host).into_iter().flatten().map(|(name, content)| (&**name, &**content));
-        self.read.entry(host).or_insert_with(|| audit(originals.chain(hosts[host].disk.durable())))
+        let disk = &hosts[host].disk;
+        self.read.entry(host).or_insert_with(|| audit(disk.originals().chain(disk.durable())))
     }
 }
 

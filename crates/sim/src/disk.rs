@@ -15,6 +15,8 @@ const UNDELETIONS_MAX: usize = 8;
 pub struct Disk {
     files: BTreeMap<String, File>,
     deleted: Vec<(String, File)>,
+    /// Corrupted files as they were before, and at each sync since.
+    originals: Vec<(String, File)>,
     /// What is wrong with the disk for now.
     pub ailment: Option<Ailment>,
 }
@@ -57,6 +59,11 @@ impl Disk {
                 }
                 file.synced = Some(file.content.len());
                 self.deleted.retain(|(old, _)| *old != name);
+                if self.originals.iter().any(|(corrupted, _)| *corrupted == name) {
+                    self.originals.push((name.clone(), file.clone()));
+                    let versions = self.originals.iter_mut().filter(|(corrupted, _)| *corrupted == name);
+                    versions.for_each(|(_, version)| version.synced = Some(version.content.len()));
+                }
             }
             _ if fails => return Err("Input/output error".into()),
             DiskOp::List => {
@@ -99,13 +106,12 @@ impl Disk {
         harmed
     }
 
-    /// Flips a bit of some file, zeroes a stretch of it, cuts it short or removes it. If there is a file, gives
-    /// its name, what it held, and what was done.
-    pub fn corrupt(&mut self, dice: &mut Dice) -> Option<(String, Vec<u8>, String)> {
+    /// Flips a bit of some file, zeroes a stretch of it, cuts it short or removes it. Says which, if there is a file.
+    pub fn corrupt(&mut self, dice: &mut Dice) -> Option<String> {
         let name = dice.pick(self.files.iter().filter(|(_, file)| !file.content.is_empty()))?.0.clone();
         let file = self.files.get_mut(&name)?;
         let (at, length) = (dice.below(file.content.len()), file.content.len());
-        let original = file.content.clone();
+        self.originals.push((name.clone(), file.clone()));
         let how = match dice.below(5) {
             0 | 1 => {
                 file.content[at] ^= 1 << dice.below(8);
@@ -125,12 +131,22 @@ impl Disk {
                 "removed"
             }
         };
-        Some((name, original, format!("{how} at {at} of {length}")))
+        Some(format!("{name}: {how} at {at} of {length}"))
     }
 
     /// What is certain to survive a power cut.
     pub fn durable(&self) -> impl Iterator<Item = (&str, &[u8])> {
         self.files.iter().filter_map(|(name, file)| Some((name.as_str(), &file.content[..file.synced?])))
+    }
+
+    /// What corrupted files would be certain to hold otherwise. A running node cannot know better until it reads them.
+    pub fn originals(&self) -> impl Iterator<Item = (&str, &[u8])> {
+        self.originals.iter().filter_map(|(name, file)| Some((name.as_str(), &file.content[..file.synced?])))
+    }
+
+    /// Leaves only what is really there.
+    pub fn forget_originals(&mut self) {
+        self.originals.clear();
     }
 
     /// Every file and its length.

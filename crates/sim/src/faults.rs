@@ -223,7 +223,7 @@ impl World {
         for number in 0..self.cluster.hosts.len() {
             if self.cluster.hosts[number].process.as_ref().is_some_and(|process| process.node.has_left()) {
                 self.cluster.kill(number);
-                self.copies.end_life(&self.cluster.hosts, number);
+                self.copies.end_life(&mut self.cluster.hosts, number);
                 self.cluster.tell(format_args!("n{number} has left"));
                 self.cluster.chronicle.reach("a node hands over and leaves");
                 let host = &mut self.cluster.hosts[number];
@@ -254,7 +254,7 @@ impl World {
         let Some(node) = self.cluster.kill(host) else { return Ok(false) };
         self.cluster.tell(format_args!("n{host} is down"));
         self.weigh(host, node)?;
-        self.copies.end_life(&self.cluster.hosts, host);
+        self.copies.end_life(&mut self.cluster.hosts, host);
         if self.scenario.config.mode == Mode::Alone {
             self.cluster.store.content = MemoryStore::default();
         }
@@ -290,13 +290,12 @@ impl World {
 
         self.copies.condemn(hosts, host);
         if fault == Fault::Corrupt {
-            let Some((name, original, how)) = self.cluster.hosts[host].disk.corrupt(&mut self.dice) else {
-                return Ok(false);
-            };
-            self.cluster.tell(format_args!("n{host} {name}: {how}"));
-            if self.cluster.hosts[host].process.is_some() {
-                self.copies.keep_original(host, name, original);
+            let Host { disk, process, .. } = &mut self.cluster.hosts[host];
+            let Some(how) = disk.corrupt(&mut self.dice) else { return Ok(false) };
+            if process.is_none() {
+                disk.forget_originals();
             }
+            self.cluster.tell(format_args!("n{host} {how}"));
             return Ok(self.dice.percent(50) || self.kill(host, length)?);
         }
         self.kill(host, length)?;
@@ -304,6 +303,7 @@ impl World {
         let host = &mut self.cluster.hosts[host];
         host.disk = old;
         host.disk.ailment = None;
+        host.disk.forget_originals();
         host.disk.cut_power(&mut self.dice);
         host.retired |= fault == Fault::Scrap;
         Ok(true)

@@ -11,11 +11,15 @@ use crate::cluster::{Cluster, Deed, Notice, Tamper};
 use crate::copies::Copies;
 use crate::dice::Dice;
 use crate::faults::{Plots, Remedy};
+use crate::host::Host;
 use crate::referee::{Known, Promise, Referee, Violation, require};
 use crate::scenario::{Peril, Scenario};
 
 /// How long a job may take to say that it has too few machines.
 const PAUSE_WITHIN: Micros = 30 * SECOND;
+
+/// How long a death may go unnoticed: three failure timeouts.
+const NOTICE_WITHIN: Micros = 12 * SECOND;
 
 /// How long a node that is awake may keep a client waiting for any answer at all.
 const ANSWER_WITHIN: Micros = 60 * SECOND;
@@ -192,11 +196,14 @@ impl World {
         process.map_or(0, |process| self.cluster.now().saturating_sub(since.max(process.awake_since)))
     }
 
-    /// Whether a node has been awake, and too few machines have been up, since 30 seconds before a request.
+    /// Whether a node has been awake, and too few machines have been up, since 30 seconds before a request. Where
+    /// machines take turns, a node cannot know at once that one has gone.
     fn must_pause(&self, host: usize, asked: Micros) -> bool {
         let Some(since) = asked.checked_sub(PAUSE_WITHIN) else { return false };
-        let were_up = self.cluster.hosts.iter().filter(|host| host.process.is_some() || host.down_since > since);
-        were_up.map(|host| host.machine()).collect::<BTreeSet<_>>().len() < self.scenario.config.replicas()
+        let seems_up = |host: &&Host| host.process.is_some() || host.down_since + NOTICE_WITHIN > asked;
+        let machines: BTreeSet<_> = self.cluster.hosts.iter().filter(seems_up).map(Host::machine).collect();
+        machines.len() < self.scenario.config.replicas()
+            && self.cluster.last_enough <= since
             && self.awake_for(host, since) == self.cluster.now() - since
     }
 
@@ -212,7 +219,7 @@ impl World {
                     (self.cluster.hosts[host].disk.used(), self.cluster.hosts[host].config.profile.disk);
                 require!(used <= limit, Thrift, "n{host} uses {used} bytes of disk, with a limit of {limit}");
             }
-            Deed::Synced => self.copies.synced(&self.cluster.hosts, host),
+            Deed::Synced => self.copies.touch(host),
             Deed::Deleted => {
                 self.copies.touch(host);
                 (0..self.known.len()).try_for_each(|job| self.check_durable(job))?;

@@ -5,7 +5,7 @@
 
 mod outputs;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Instant;
@@ -41,6 +41,8 @@ pub struct Cluster<A> {
     pub chronicle: Chronicle,
     /// What is done to a node that starts.
     pub tamper: Option<Tamper>,
+    /// While there are fewer machines up than replicas, the time since when.
+    pub last_enough: Micros,
     agenda: Agenda<Event<A>>,
     notices: VecDeque<Notice<A>>,
     numbers: BTreeMap<Address, usize>,
@@ -122,6 +124,7 @@ impl<A> Cluster<A> {
             sources: BTreeMap::new(),
             chronicle: Chronicle { detail, ..Chronicle::default() },
             tamper: None,
+            last_enough: 0,
             agenda: Agenda::new(),
             notices: VecDeque::new(),
             numbers: BTreeMap::new(),
@@ -170,6 +173,10 @@ impl<A> Cluster<A> {
 
     /// Ends a node's process, and returns the node. What it wrote stays, synced or not.
     pub fn kill(&mut self, host: usize) -> Option<Node> {
+        let up = self.hosts.iter().filter(|host| host.process.is_some());
+        if up.map(Host::machine).collect::<BTreeSet<_>>().len() >= self.hosts[host].config.replicas() {
+            self.last_enough = self.now();
+        }
         let process = self.hosts[host].process.take()?;
         self.hosts[host].down_since = self.now();
         self.notices.extend(process.tickets.into_iter().map(Notice::Hangup));

@@ -1,0 +1,91 @@
+//! The promises hold for thousands of seeds, those seeds reach what they are meant to, and the checks can fail.
+
+use std::sync::Arc;
+
+use seamline_protocol::Bug;
+use seamline_sim::{Detail, Fault, Promise, Sweep, Tamper, Violation, run};
+
+const SEEDS: u64 = 2_000;
+
+/// Beside every kind of fault, some seed must reach each of these.
+const PATHS: &[&str] = &[
+    "a blob is read after a disk was lost",
+    "a commit is fenced off",
+    "a commit succeeds unheard",
+    "a damaged record is found",
+    "a disk operation fails",
+    "a disk recovers",
+    "a garbled packet is refused",
+    "a job ends in the storm",
+    "a job has paused for want of machines",
+    "a job is cancelled",
+    "a job is queued",
+    "a job is refused",
+    "a job is rewound",
+    "a job stops on a changed input",
+    "a leader steps down",
+    "a node answers without the store",
+    "a node hands over and leaves",
+    "a power cut tears a write",
+    "a recomputation exposes a changed input",
+    "lost records are recomputed",
+    "outputs are fetched in the storm",
+    "the best round is not the last",
+    "the leader dies",
+    "the real solver's labels are fetched",
+    "the store is restored from a witness",
+    "tiles are spilled",
+];
+
+#[test]
+fn every_seed_keeps_every_promise_and_every_path_is_reached() {
+    let sweep = Sweep::of(0..SEEDS, 10, None);
+    println!("{sweep}");
+    assert!(sweep.failures.is_empty(), "some seeds failed: see above");
+
+    let faults = Fault::ALL.iter().map(|fault| format!("fault: {fault:?}"));
+    let wanted = faults.chain(PATHS.iter().map(|path| path.to_string()));
+    let missed: Vec<_> = wanted.filter(|path| !sweep.reached.contains_key(path)).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn a_seed_takes_the_same_course_each_time() {
+    for seed in 0..20 {
+        assert_eq!(run(seed, Detail::Silent, None), run(seed, Detail::Silent, None), "seed {seed}");
+    }
+}
+
+/// Some seed that passes without the bug must break this promise with it.
+fn is_caught(bug: Bug, promise: Promise) {
+    let plant: Tamper = Arc::new(move |node| node.plant(bug));
+    let convicts = |(&seed, violation): (&u64, &Violation)| {
+        violation.promise == promise && run(seed, Detail::Silent, None).is_ok()
+    };
+    let caught = (0..20 * SEEDS).step_by(100).any(|first| {
+        let sweep = Sweep::of(first..first + 100, usize::MAX, Some(plant.clone()));
+        let proof = sweep.failures.iter().find(|&failure| convicts(failure));
+        proof.inspect(|(seed, violation)| println!("{bug:?} is caught by seed {seed}: {violation}")).is_some()
+    });
+    assert!(caught, "{bug:?} went unnoticed");
+}
+
+#[test]
+fn acknowledging_before_the_sync_is_caught() {
+    is_caught(Bug::AcknowledgeBeforeSync, Promise::Durability);
+}
+
+#[test]
+fn reporting_before_the_commit_is_caught() {
+    is_caught(Bug::ReportBeforeCommit, Promise::Durability);
+}
+
+#[test]
+fn counting_a_wiped_replica_is_caught() {
+    is_caught(Bug::CountWipedReplica, Promise::Durability);
+}
+
+#[test]
+fn using_a_stale_multiplier_is_caught() {
+    is_caught(Bug::StaleMultiplier, Promise::SameBits);
+}

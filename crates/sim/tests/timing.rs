@@ -1,0 +1,48 @@
+//! What the design promises of waiting, in simulated time, which no busy machine can disturb.
+
+use seamline_sim::timing::Trial;
+
+/// Sixty rounds of half a second on sixteen machines.
+const SHORT_ROUNDS: Trial = Trial {
+    nodes: 16,
+    side: 3_584,
+    rounds: Some(60),
+    tile_micros: 40_000,
+    window: None,
+    uneven: false,
+    straggler: false,
+    freezes: false,
+    kills: 0,
+    seed: 0,
+    story: false,
+};
+
+/// The main job's rounds and its share of tiles for a machine, on the same sixteen.
+const LONG_ROUND: Trial = Trial { side: 40_000, rounds: None, ..SHORT_ROUNDS };
+
+fn seconds(trial: Trial) -> f64 {
+    trial.run().unwrap_or_else(|violation| panic!("{violation}")).time as f64 / 1e6
+}
+
+#[test]
+fn freezes_vanish_in_the_window_and_not_behind_a_barrier() {
+    let calm = seconds(SHORT_ROUNDS);
+    let frozen = seconds(Trial { freezes: true, ..SHORT_ROUNDS });
+    let barrier = seconds(Trial { freezes: true, window: Some(1), ..SHORT_ROUNDS });
+    assert!(frozen <= 1.25 * calm && frozen < barrier, "{calm} s calm, {frozen} s frozen, {barrier} s with a barrier");
+}
+
+#[test]
+fn a_machine_ten_times_slower_holds_nobody_up() {
+    for trial in [SHORT_ROUNDS, LONG_ROUND] {
+        let (even, slowed) = (seconds(trial.clone()), seconds(Trial { straggler: true, ..trial }));
+        assert!(slowed <= 1.25 * even, "{even} s became {slowed} s");
+    }
+}
+
+#[test]
+fn kills_and_freezes_cost_little() {
+    let calm = seconds(Trial { uneven: true, ..LONG_ROUND });
+    let rough = seconds(Trial { uneven: true, freezes: true, kills: 2, ..LONG_ROUND });
+    assert!(rough <= 1.3 * calm, "{calm} s became {rough} s");
+}

@@ -19,7 +19,8 @@ leader was killed, because then every node reads the seat).
 
 A node takes over when it has heard nothing for 4 s *and* sees the seat stand still. The second condition keeps a node
 that is merely cut off from deposing a healthy leader. A leader that hears too few nodes says so in the seat, and loses
-that protection.
+that protection. At first it said so only once it had begun to lead, and in a test with real processes a node that could
+reach the store but no peer won an election and held the seat for 20 s. It now says so after a second.
 
 Every timeout runs on a clock that advances at most one heartbeat between two inputs. A leader that wakes from a freeze,
 or whose clock jumps, therefore does not find everybody overdue.

@@ -38,6 +38,15 @@ The leader judges a round when a majority of every shard's holders have it. The 
 into the store, then to every node's disk, and clients see the round when most nodes have that. So the store can be lost
 without taking back anything that a client saw.
 
+## Getting it there
+
+An entry is pushed once, and whoever lacks one asks, again and again. On a slow link, resending on a timer would fill the
+link with duplicates. So a link never resends; it only knows which messages are still in flight, and drops a repeat of
+those. Five real nodes sharing a loopback capped at 50 Mbit/s (`tc tbf`; `mosaic:1536x1536 --tile 32 --tolerance 0
+--max-rounds 8`, d780845, one run) took 20.5 s against 6.3 s uncapped, with the same digest. That is just the time for the
+128 MB that crossed the link, of which the protocol counted 114 MB for the job; uncapped it counted 135 MB. No node was
+taken for dead, and none used more than 118 MB of memory.
+
 ## Cleaning up
 
 Holders **fold** their own logs, up to a saved snapshot, into one entry with the last records, the states and the best

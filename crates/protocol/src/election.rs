@@ -44,6 +44,8 @@ pub struct Election {
     next_look: Duration,
     /// The seat's last value, and when that was first seen.
     seen: Option<(Bytes, Duration)>,
+    /// The term that it names, and when that was first seen.
+    term: (u64, Duration),
     /// Why the store did not answer, if it did not.
     pub store_error: Option<String>,
     /// No claim is made before this time.
@@ -91,6 +93,9 @@ impl Election {
                     self.seen = value.clone().map(|value| (value, cx.now));
                 }
                 let seat: Option<Seat> = value.as_deref().and_then(decode);
+                if let Some(seat) = seat.as_ref().filter(|seat| seat.term != self.term.0) {
+                    self.term = (seat.term, cx.now);
+                }
                 if !leads && seat.as_ref().is_none_or(|seat| self.is_vacant(cx, seat, silence, has_view)) {
                     self.claim(cx, value);
                     return None;
@@ -110,8 +115,10 @@ impl Election {
         // Looking began two heartbeats into the silence, and the leader's last transaction may be younger than that.
         let still =
             self.seen.as_ref().is_some_and(|(_, since)| cx.since(*since) + 3 * heartbeat >= timeout.max(5 * heartbeat));
+        // A new leader is weak until nodes join it, so we try that first.
+        let is_out_of_reach = seat.weak && silence >= 2 * timeout && cx.since(self.term.1) >= timeout;
         let ours = cx.config.is_alone() || seat.incarnation == cx.config.incarnation;
-        cx.now >= self.abstain_until && (ours || (still && silence >= timeout) || (seat.weak && silence >= 2 * timeout))
+        cx.now >= self.abstain_until && (ours || (still && silence >= timeout) || is_out_of_reach)
     }
 
     fn claim(&mut self, cx: &mut Context, expect: Option<Bytes>) {

@@ -240,9 +240,12 @@ impl Leader {
             .retain(|id| self.jobs.get(id).is_some_and(|job| !job.committed.version().covers(&job.draft.version())));
         let beat_is_due = !cx.config.is_alone() && cx.since(self.committer.began) >= 2 * cx.config.heartbeat;
         if self.committer.is_idle() && (beat_is_due || !self.drafted.is_empty() || self.awaits_beat()) {
+            let (nodes, view) = (self.peers.up.len(), &self.board.view);
             if self.phase == Phase::Leading {
-                let (nodes, view) = (self.peers.up.len(), &self.board.view);
                 self.committer.seat.nodes = nodes as u32;
+            }
+            // The winner of an election may be the very node that is cut off, so this cannot wait until it leads.
+            if self.phase == Phase::Leading || cx.since(self.began) >= 2 * cx.config.heartbeat {
                 self.committer.seat.weak =
                     nodes * 2 <= view.members.len() || self.peers.machines(view, |_| true) < cx.config.replicas();
             }

@@ -1,7 +1,7 @@
 //! The sending side: a bounded queue for each peer and lane, and a task that empties it into a stream.
 //!
-//! A dead peer refuses the connection, and its queue is thrown away. A frozen one stops reading, and its queue fills.
-//! Neither delays a packet to anybody else.
+//! A dead peer refuses the connection, and its queue is thrown away. A frozen one stops reading, and its queue fills
+//! until an unanswered ping ends the stream. Neither delays a packet to anybody else.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -30,6 +30,12 @@ pub(super) const LINK_BYTES_MAX: usize = 8 << 20;
 const LANE_BYTES_MAX: usize = 48 << 20;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// TCP knows only that the peer's kernel took the bytes. Whether the peer still reads the stream is asked this often.
+const PING_EVERY: Duration = Duration::from_secs(2);
+
+/// How long the answer may take, by lane. On a slow link a ping waits behind a window of records.
+const PING_TIMEOUTS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(15)];
 
 /// The wait after a failure, so that a dead peer is not called once for each packet.
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
@@ -116,7 +122,11 @@ impl Links {
             let (address, traffic) = (address.clone(), traffic.clone());
             async move { timeout(CONNECT_TIMEOUT, Socket::connect(&address, traffic)).await? }
         });
-        let endpoint = Endpoint::from_shared(format!("http://{}", link.address))?.buffer_size(1);
+        let endpoint = Endpoint::from_shared(format!("http://{}", link.address))?
+            .buffer_size(1)
+            .http2_keep_alive_interval(PING_EVERY)
+            .keep_alive_timeout(PING_TIMEOUTS[link.lane as usize])
+            .keep_alive_while_idle(true);
         let mut peer = tonic::client::Grpc::new(endpoint.connect_with_connector(connector).await?);
 
         // The stream of frames belongs to the connection, which may outlive the call. It must then take no more.

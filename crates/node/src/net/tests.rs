@@ -36,6 +36,16 @@ impl Peer {
         tokio::time::timeout(Duration::from_secs(60), self.arrivals.recv()).await.unwrap().unwrap().0
     }
 
+    async fn is_reached_by(&mut self, links: &Arc<Links>) {
+        for _ in 0..6000 {
+            links.send(self.address.clone(), Lane::Control, copy(b"after"));
+            if let Ok(packet) = tokio::time::timeout(Duration::from_millis(10), self.next()).await {
+                return assert_eq!(packet, b"after"[..]);
+            }
+        }
+        panic!("the peer was never reached");
+    }
+
     /// The answer to a stream of these frames.
     async fn answer(&self, cluster: &str, frames: Vec<Frame>) -> Code {
         let channel = Endpoint::from_shared(format!("http://{}", self.address)).unwrap().connect().await.unwrap();
@@ -94,14 +104,18 @@ async fn a_peer_that_comes_back_is_reached_again() {
     peer.server.abort();
     let _ = (&mut peer.server).await;
 
-    let mut peer = Peer::start(&peer.address).await;
-    for _ in 0..6000 {
-        links.send(peer.address.clone(), Lane::Control, copy(b"after"));
-        if let Ok(packet) = tokio::time::timeout(Duration::from_millis(10), peer.next()).await {
-            return assert_eq!(packet, b"after"[..]);
-        }
-    }
-    panic!("the peer was never reached");
+    Peer::start(&peer.address).await.is_reached_by(&links).await;
+}
+
+/// As when the peer froze and then lost its power: its kernel took our bytes, so TCP sees nothing wrong.
+#[tokio::test]
+async fn a_connection_that_nobody_reads_is_given_up() {
+    let (listener, links) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Links::new("ours", Arc::default()));
+    let address = listener.local_addr().unwrap().to_string();
+    links.send(address.as_str().into(), Lane::Control, copy(b"lost"));
+    let _unread = listener.accept().await.unwrap();
+    drop(listener);
+    Peer::start(&address).await.is_reached_by(&links).await;
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ A tile that meets its target in round 1 keeps nothing. If it must wake after all
 and keeps its messages from then on. In the mosaic that is next to no tile, so the main job replicates only borders and labels.
 
 **The budget** is a function of the model's size alone, so that memory pressure changes no bit: 256 MiB for all tiles together, but at
-least 14 bytes a pixel. We first wrote 24, from the memory. The disk binds first: 8 GiB on 400 machines is 1.87 MB for each copy of a tile,
+least 12 bytes a pixel. We first wrote 24, from the memory, and then 14. The disk binds first: a disk of 8 GiB leaves jobs 7, which on 400 machines is 1.63 MB for each copy of a tile,
 and that must hold a saved state, a record, the log since, and the best labels. Within the budget blank blocks come first, then those with
 the most slack around them. A block that is left out starts with empty messages.
 

@@ -27,10 +27,10 @@ const LEEWAY: f64 = 4.0;
 
 /// All tiles together may keep this much, and more only if that is less than [`KEPT_BYTES_MIN`] a pixel.
 const KEPT_BYTES: u64 = 256 << 20;
-const KEPT_BYTES_MIN: u64 = 14;
+const KEPT_BYTES_MIN: u64 = 12;
 
 /// In a Potts model that keeps the least, a border has at most this many bytes an edge, on average.
-const BORDER_BYTES_MAX: usize = 128;
+const BORDER_BYTES_MAX: usize = 80;
 
 /// The most bytes of an edge besides its offer, and of a border besides its edges.
 const EDGE_BYTES: usize = 8;

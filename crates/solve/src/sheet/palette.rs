@@ -11,7 +11,7 @@ use crate::simd::{LANES, Lanes, Simd, Vector, Word};
 use crate::units::Units;
 
 /// Lanes `0..singles.len()` are single labels, in ascending order. The last lane is the rest, unless all are single.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) struct Palette {
     singles: Vec<Label>,
     lane_of: [u8; LABELS_MAX],
@@ -186,6 +186,7 @@ pub(crate) struct Crossing<'a, W> {
     route: Route<'a, W>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "one lives on the stack while a side is sent")]
 enum Route<'a, W> {
     /// A Potts message is the offer itself.
     Direct(Translation<W>),
@@ -219,6 +220,65 @@ impl<'a, W: Word> Crossing<'a, W> {
                 projection.apply::<S>(all, message);
                 constant
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::subsequence;
+    use seamline_model::{DenseGrid, Isa, Shape};
+
+    use super::*;
+    use crate::penalty::level;
+    use crate::simd::{Portable, vectorised};
+
+    const LABELS: usize = 100;
+    const STRENGTH: u16 = 7;
+
+    fn any_palette() -> impl Strategy<Value = Palette> {
+        let singles = |count| subsequence((0..LABELS as Label).collect::<Vec<_>>(), count);
+        prop_oneof![singles(15), singles(47), singles(LABELS)].prop_map(|singles| Palette::new(singles, LABELS))
+    }
+
+    /// The definition: each lane gets the least over every pair of labels that it and a sender's lane stand for.
+    fn by_pairs(penalty: &Penalty<u16>, [sender, receiver]: [&Palette; 2], offer: &[Lanes<u16>]) -> Vec<i64> {
+        let mut message = vec![i64::MAX; receiver.lane_of[..LABELS].iter().max().map_or(0, |&last| last as usize + 1)];
+        for (x, y) in (0..LABELS as Label).flat_map(|x| (0..LABELS as Label).map(move |y| (x, y))) {
+            let through = offer.as_flattened()[sender.lane(x)].wide() + penalty.charge(STRENGTH, x, y);
+            message[receiver.lane(y)] = through.min(message[receiver.lane(y)]);
+        }
+        message
+    }
+
+    proptest! {
+        #[test]
+        fn messages_between_lanes_are_the_least_over_their_labels(
+            (sender, receiver) in (any_palette(), any_palette()),
+            penalty in proptest::option::of(vec(0..30u32, LABELS * LABELS)),
+            costs in vec(0..300u16, LABELS),
+        ) {
+            let shape = Shape { height: 1, width: 1, labels: LABELS };
+            let grid = DenseGrid { shape, scores: vec![0; LABELS], right: vec![], down: vec![], penalty };
+            let units = Units::<u16>::new(&grid, Isa::best());
+            let mut offer = vec![[u16::MAX; LANES]; sender.vectors()];
+            offer.as_flattened_mut().iter_mut().zip(costs).for_each(|(word, cost)| *word = cost);
+            level::<Portable, u16>(&mut offer, units.penalty.cap(STRENGTH));
+            let is_right = |receiver, message: &[Lanes<u16>], constant: u16| {
+                let expected = by_pairs(&units.penalty, [&sender, receiver], &offer);
+                expected.iter().zip(message.as_flattened()).all(|(&expected, &word)| expected == (word + constant).wide())
+            };
+
+            let mut across = vec![[0; LANES]; receiver.vectors()];
+            let crossing = Crossing::new(&sender, &receiver, &units);
+            let constant = vectorised!(units.isa, S => crossing.send::<S>(Way::Forward, STRENGTH, &offer, &mut across));
+            prop_assert!(is_right(&receiver, &across, constant));
+
+            let (mut inside, table) = (offer.clone(), sender.merge::<Portable, u16>(&units.penalty, LABELS));
+            let constant = table.as_ref().unwrap_or(&units.penalty).send::<Portable>(Way::Forward, STRENGTH, &mut inside);
+            prop_assert!(is_right(&sender, &inside, constant));
         }
     }
 }

@@ -187,7 +187,7 @@ impl<'a> Survey<'a> {
     #[inline(always)]
     fn claims<S: Simd>(&self, rival: impl Fn(usize, usize) -> Label) -> Sums {
         let (&Scores { height, width, .. }, cap, mut claims) =
-            (&self.scores, self.cap.min(REACH_MAX) as u16, [0; LABELS_MAX]);
+            (&self.scores, self.cap.clamp(1, REACH_MAX) as u16, [0; LABELS_MAX]);
         for cell in self.cells() {
             let sums = self.sum::<S>(
                 cell,

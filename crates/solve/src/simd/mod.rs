@@ -97,7 +97,6 @@ pub(crate) trait Vector<W>: Copy {
     fn mul(self, other: Self) -> Self;
     fn min(self, other: Self) -> Self;
     fn or(self, other: Self) -> Self;
-    fn xor(self, other: Self) -> Self;
     /// Each lane halved, rounding down.
     fn half(self) -> Self;
     /// Each lane halved so many times.
@@ -206,8 +205,7 @@ mod tests {
 
     fn everything<S: Simd, W: Word>(a: Lanes<W>, b: Lanes<W>, c: Lanes<u16>) -> (Vec<Lanes<W>>, W, u16) {
         let (x, y) = (W::In::<S>::load(&a), W::In::<S>::load(&b));
-        let vectors =
-            [x.add(y), x.sub(y), x.mul(y), x.min(y), x.or(y), x.xor(y), x.half(), x.halved(5), Vector::widen(&c)];
+        let vectors = [x.add(y), x.sub(y), x.mul(y), x.min(y), x.or(y), x.half(), x.halved(5), Vector::widen(&c)];
         (vectors.map(Vector::lanes).to_vec(), x.least(), x.min(y).equal(x))
     }
 

@@ -66,7 +66,6 @@ impl Vector<u16> for Narrow {
         fn mul(self, other: Self) -> Self { Self(_mm256_mullo_epi16(self.0, other.0)) }
         fn min(self, other: Self) -> Self { Self(_mm256_min_epu16(self.0, other.0)) }
         fn or(self, other: Self) -> Self { Self(_mm256_or_si256(self.0, other.0)) }
-        fn xor(self, other: Self) -> Self { Self(_mm256_xor_si256(self.0, other.0)) }
         fn half(self) -> Self { Self(_mm256_srli_epi16::<1>(self.0)) }
         fn halved(self, times: u32) -> Self { Self(_mm256_srl_epi16(self.0, _mm_cvtsi32_si128(times as i32))) }
         fn least(self) -> u16 {
@@ -101,7 +100,6 @@ impl Vector<u32> for WidePair {
         }
         fn min(self, other: Self) -> Self { Self(_mm256_min_epu32(self.0, other.0), _mm256_min_epu32(self.1, other.1)) }
         fn or(self, other: Self) -> Self { Self(_mm256_or_si256(self.0, other.0), _mm256_or_si256(self.1, other.1)) }
-        fn xor(self, other: Self) -> Self { Self(_mm256_xor_si256(self.0, other.0), _mm256_xor_si256(self.1, other.1)) }
         fn half(self) -> Self { Self(_mm256_srli_epi32::<1>(self.0), _mm256_srli_epi32::<1>(self.1)) }
         fn halved(self, times: u32) -> Self {
             let times = _mm_cvtsi32_si128(times as i32);
@@ -135,7 +133,6 @@ impl Vector<u32> for Wide {
         fn mul(self, other: Self) -> Self { Self(_mm512_mullo_epi32(self.0, other.0)) }
         fn min(self, other: Self) -> Self { Self(_mm512_min_epu32(self.0, other.0)) }
         fn or(self, other: Self) -> Self { Self(_mm512_or_si512(self.0, other.0)) }
-        fn xor(self, other: Self) -> Self { Self(_mm512_xor_si512(self.0, other.0)) }
         fn half(self) -> Self { Self(_mm512_srli_epi32::<1>(self.0)) }
         fn halved(self, times: u32) -> Self { Self(_mm512_srl_epi32(self.0, _mm_cvtsi32_si128(times as i32))) }
         fn least(self) -> u32 { _mm512_reduce_min_epu32(self.0) }

@@ -36,14 +36,19 @@ socket. The receiver's window is 256 KiB, to keep the link's own queue short, wh
 
 ## Dead and frozen peers
 
-There are no pings. A leader of 1,000 nodes has 4,000 connections, and the protocol has heartbeats already.
-
 - A dead process refuses the connection. Its queue is thrown away, and it is tried again no sooner than 100 ms later.
 - A frozen one stops reading. Its queue stops at 8 MiB, all queues of a lane at 48 MiB, and an empty queue always takes
   a packet, so frozen peers cannot shut out the others.
 - Behind a partition, TCP would back off until a healed link stayed dead for as long again. `TCP_USER_TIMEOUT` gives
   such a connection up after 8 s.
+- A stream whose peer leaves an HTTP/2 ping unanswered is ended: after 4 s, or 15 s in the bulk lane, where on a slow
+  link the ping waits behind records.
 - A stream is opened at its first packet and closed after 20 s of silence.
+
+At first there were no pings, on the guess that TCP's timeout and the protocol's heartbeats left no case open. A check
+from outside found one: a connection that was accepted during a 2.5 s partition and never read. TCP was content, the
+heartbeats went into that same connection, and the node stayed cut off for the rest of the run, with 657 KB in its
+queue. A peer that freezes and then loses power looks the same. Only an answer from the process shows that it reads.
 
 The first version (d2e9d57) also cut messages into frames, checksummed them and dropped a message that was still in
 the queue, against the collapse in which a slow link carries nothing but repeats. The protocol then turned out to do

@@ -103,9 +103,8 @@ fn status(world: &World, situation: &Situation, job: JobId) -> Option<JobStatus>
     let (ledger, standing) = (world.ledger(job)?, world.view.jobs.get(&job).map(|view| &view.standing));
     let state = situation.stranded.clone().map(JobState::Paused).or_else(|| Some(standing?.state.clone()))?;
     let shown = standing.map_or(ledger.version(), |standing| standing.shown);
-    let progress =
-        standing.filter(|standing| standing.frontier == shown.rounds).map_or(0, |standing| standing.progress);
-    ledger.status(&shown, state, f32::from(progress) / 1000.0).filter(|_| shown.header && shown.nonce == ledger.nonce)
+    let progress = standing.map_or(0.0, |standing| standing.progress_to_report());
+    ledger.status(&shown, state, progress).filter(|_| shown.header && shown.nonce == ledger.nonce)
 }
 
 fn unconfirmed(world: &World, situation: &Situation, request: &Request) -> Result<Reply, Refusal> {

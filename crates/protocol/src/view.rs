@@ -43,6 +43,24 @@ pub struct Standing {
     pub progress: u16,
 }
 
+/// The part of the way to the first report that round 0, which has none, is taken to be.
+const OPENING_SHARE: f32 = 0.1;
+
+impl Standing {
+    /// How near the next report is, from 0 to 1.
+    pub fn progress_to_report(&self) -> f32 {
+        let done = f32::from(self.progress) / 1000.0;
+        match self.frontier {
+            // Saved, but not yet shown.
+            frontier if frontier > self.shown.rounds.max(1) => 1.0,
+            frontier if frontier < self.shown.rounds => 0.0,
+            0 => OPENING_SHARE * done,
+            1 => OPENING_SHARE + (1.0 - OPENING_SHARE) * done,
+            _ => done,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct JobView {
     pub standing: Standing,

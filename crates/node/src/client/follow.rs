@@ -26,6 +26,8 @@ struct Follower<'a, Sink> {
     sink: Sink,
     /// The `paused` or `queued` event that still holds. Each new stream begins by repeating it.
     waiting: Option<Value>,
+    /// The most of the next round that any node has said is done. A new leader begins by knowing of none.
+    progress: f64,
     /// Whether any node has known the job.
     is_known: bool,
     /// When the first of the attempts that have failed since the last event did.
@@ -40,8 +42,16 @@ pub(super) async fn follow<E: From<Error>>(
     sink: impl FnMut(&Value) -> Result<(), E>,
 ) -> Result<Value, E> {
     let (start, mut denied) = (Instant::now(), None);
-    let mut follower =
-        Follower { remote, job, position, sink, waiting: None, is_known: remote.is_patient, failing: None };
+    let mut follower = Follower {
+        remote,
+        job,
+        position,
+        sink,
+        waiting: None,
+        progress: 0.0,
+        is_known: remote.is_patient,
+        failing: None,
+    };
     loop {
         let mut why = "no node of the cluster answers".to_owned();
         if let Some(node) = remote.node(start).await? {
@@ -101,7 +111,10 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
         match event["event"].as_str() {
             Some("paused" | "queued") if self.waiting.as_ref() == Some(event) => return Ok(()),
             Some("paused" | "queued") => self.waiting = Some(event.clone()),
-            Some("resumed" | "round") => self.waiting = None,
+            Some("resumed") => self.waiting = None,
+            Some("round") => (self.waiting, self.progress) = (None, 0.0),
+            Some("progress") if event["progress"].as_f64() < Some(self.progress) => return Ok(()),
+            Some("progress") => self.progress = event["progress"].as_f64().unwrap_or_default(),
             _ => {}
         }
         self.position.pass(event);

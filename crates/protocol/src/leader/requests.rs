@@ -156,7 +156,8 @@ impl Leader {
     }
 
     fn status(&self, id: JobId) -> Result<JobStatus, Refusal> {
-        let status = |job: &Job| job.committed.status(&job.shown, job.state.clone(), f32::from(job.progress) / 1000.0);
+        let status =
+            |job: &Job| job.committed.status(&job.shown, job.state.clone(), job.standing().progress_to_report());
         let status =
             self.jobs.get(&id).filter(|job| job.shown.header).and_then(status).ok_or(Refusal::NoSuchJob(id))?;
         Ok(JobStatus { confirmed: self.vouches, ..status })

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::io::{self, Write};
 
 use crate::agenda::{Micros, SECOND};
 
@@ -47,7 +48,8 @@ impl Chronicle {
     pub fn tell(&self, detail: Detail, now: Micros, line: fmt::Arguments<'_>) {
         if detail <= self.detail {
             let line: String = line.to_string().chars().take(LINE_MAX).collect();
-            println!("{:4}.{:06} {line}", now / SECOND, now % SECOND);
+            // A reader that has seen enough, such as `head`, is no fault of the run's.
+            _ = writeln!(io::stdout(), "{:4}.{:06} {line}", now / SECOND, now % SECOND);
         }
     }
 

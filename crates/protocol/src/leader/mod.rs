@@ -50,8 +50,8 @@ pub struct Leader {
     began: Duration,
     /// How many nodes to wait for, if that is known.
     expected: Option<usize>,
-    /// The store was empty, so it may have been lost, and jobs may yet turn up with their witnesses.
-    founded: bool,
+    /// It found the store empty, or has no view to hold against it. So jobs may yet turn up with their witnesses.
+    is_stranger: bool,
     /// It has heard as many machines as there are replicas. Until then it cannot vouch for the store.
     vouches: bool,
     committer: Committer,
@@ -99,7 +99,7 @@ impl Leader {
             began: cx.now,
             expected,
             vouches: false,
-            founded: last.is_none() && !cx.config.is_alone(),
+            is_stranger: (last.is_none() || view.members.is_empty()) && !cx.config.is_alone(),
             committer: Committer::new(cx, seat),
             board: Board::new(view),
             peers,

@@ -42,6 +42,8 @@ impl Leader {
         let (view, up) = (&self.board.view, &self.peers.up);
         let absent = (0..).zip(&view.members).filter(|(place, member)| member.up && !up.contains_key(place));
         let all_came = self.expected.is_some_and(|nodes| up.len() >= nodes) && absent.count() <= 1;
+        // A stranger has only the store's count to go by, so it gives every node that is awake the time to find it.
+        let all_came = all_came && (!self.is_stranger || cx.since(self.began) >= 4 * cx.config.heartbeat);
         // What was shown is with most of the last leader's nodes, so only most of them can vouch for the store.
         let most_came = match self.expected {
             Some(nodes) => up.len() * 2 > nodes,

@@ -21,7 +21,8 @@ pub(crate) const EXACT_BITS: u32 = u32::BITS;
 /// How much of each offer is told.
 #[derive(Clone, Copy)]
 pub(crate) struct Detail {
-    /// The most labels that are listed. All others sink to the depth of the deepest among them.
+    /// The most labels that are listed. The others are those that lie closest together, since in a blank a label may
+    /// stand out either way. They sink to the depth of the deepest among them.
     pub listed_max: usize,
     /// Depths are rounded up to about this many bits of the side's largest cap.
     pub bits: u32,
@@ -64,8 +65,11 @@ impl Offers {
             let (mut common, count) = sparse::common::<S, W>(depths, units.labels);
             if count > detail.listed_max {
                 let mut sorted = depths.as_flattened()[..units.labels].to_vec();
-                common = *sorted.select_nth_unstable(units.labels - 1 - detail.listed_max).1;
-                depths.as_flattened_mut().iter_mut().for_each(|depth| *depth = common.max(*depth));
+                sorted.sort_unstable();
+                let runs = sorted.windows(units.labels - detail.listed_max).map(|run| run[0]..run[run.len() - 1]);
+                let run = runs.min_by_key(|run| run.end - run.start).expect("a label is not listed");
+                common = run.end;
+                depths.as_flattened_mut().iter_mut().filter(|depth| run.contains(depth)).for_each(|depth| *depth = common);
             }
             let (before, mut last) = (code.steps.len(), 0);
             sparse::each_exception::<S, W>(depths, units.labels, common, |label, depth| {

@@ -9,7 +9,7 @@ use seamline_model::{Grid, InputError, Rect, Side};
 
 use crate::penalty::{Way, level};
 use crate::seam::Border;
-use crate::sheet::{EDGE, Loader, Prior, Split};
+use crate::sheet::{EDGE, Loader, Prior, Seams};
 use crate::simd::{Lanes, Vector, Word, vectorised};
 use crate::units::Units;
 
@@ -37,9 +37,9 @@ pub(crate) fn guess<W: Word>(
         sheet.along(side).map(|(y, x)| if side.is_upright() { (y, reach - 1) } else { (reach - 1, x) }).collect();
 
     for _ in 1..SWEEPS {
-        sheet.sweep(Split::Even);
+        sheet.sweep(Seams::Open);
     }
-    sheet.pass_forward();
+    sheet.pass_forward(Seams::Open);
     let mut offers = sheet.messages(middle.iter().copied(), side);
     sheet.pass_backward();
     let backward = sheet.messages(middle.iter().copied(), side);

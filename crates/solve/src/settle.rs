@@ -3,11 +3,10 @@
 //! After a few sweeps most blocks have no slack at all. From then on only those that have, and the ring around them,
 //! are swept and labeled. A block whose rest lane wins gets a wider palette, and what sweeps leave is tried with cuts.
 
-use seamline_model::{InputError, Label, Rect, Round, Side};
-use twox_hash::XxHash3_64;
+use seamline_model::{InputError, Label, Round, Side};
 
 use crate::blanks::Blanks;
-use crate::sheet::{Loader, Sheet, Slack, Split};
+use crate::sheet::{Loader, Seams, Sheet, Slack};
 use crate::simd::Word;
 
 /// The part of the tolerance that a tile aims at. The rest is left for its seams.
@@ -62,7 +61,6 @@ pub(crate) fn settle<W: Word>(
     let (pixels, blocks) = (sheet.rect.area(), sheet.blocks.len());
     let budget = if labels.is_none() { FIRST_BUDGET } else { BUDGET } * pixels as u64;
     let carries = orders.unrest > 0 && !blanks.is_empty();
-    let mut splits = blank_splits(sheet.rect, orders.round);
     let (mut labels, mut slack) = (labels.unwrap_or_default(), Slack::new(blocks));
     let (mut pixel_sweeps, mut cuts_paid) = (0, false);
     let target = |slack: &Slack| share(OWN_PART * orders.tolerance, slack.energy());
@@ -77,8 +75,9 @@ pub(crate) fn settle<W: Word>(
             let halvings = (slack.total() / target(&slack).max(1)).checked_ilog2().unwrap_or(0);
             sweeps = sweeps.max((2 * halvings).min(SWEEPS_MAX) as usize);
         }
-        for split in splits.by_ref().take(sweeps) {
-            sheet.sweep(split);
+        let goes_on = carries && look == 0;
+        for sweep in 1..=sweeps {
+            sheet.sweep(if sweep < sweeps || goes_on { Seams::Closed } else { Seams::Open });
         }
         let awake = sheet.blocks.iter().filter(|block| block.is_awake).map(|block| block.height * block.width);
         pixel_sweeps += (sweeps * awake.sum::<usize>()) as u64;
@@ -93,7 +92,7 @@ pub(crate) fn settle<W: Word>(
         }
         sheet.fuse(&mut labels, &proposal);
         sheet.measure(&labels, &mut slack);
-        if is_settled(&slack) && !(carries && look == 0) {
+        if is_settled(&slack) && !goes_on {
             break;
         }
 
@@ -104,7 +103,9 @@ pub(crate) fn settle<W: Word>(
         if pixel_sweeps >= budget || look + 1 == SWEEPS.len() {
             // Two rounds running, since a tile may rest in one.
             let is_due = matches!(orders.round % ROUNDS_BETWEEN_CUTS, 4 | 5);
-            if slack.total() > orders.cut_above || is_due || sheet.awake().len() <= blocks / 8 {
+            // Until a wide blank has heard from its shores, dear cuts would only perfect the wrong labeling.
+            let is_early = blanks.is_wide && orders.round < 4;
+            if (slack.total() > orders.cut_above && !is_early) || is_due || sheet.awake().len() <= blocks / 8 {
                 let before = slack.total();
                 sheet.expand(&mut labels, &proposal);
                 sheet.measure(&labels, &mut slack);
@@ -124,16 +125,6 @@ pub(crate) fn settle<W: Word>(
     }
     let cut_above = if cuts_paid { 0 } else { slack.total() + slack.total() / 4 };
     Ok(Solved { is_settled: is_settled(&slack), labels, slack, pixel_sweeps, cut_above })
-}
-
-/// Even shares carry belief along a diagonal and back, and sideways only by diffusion. That does for noise, but in a
-/// blank area it must travel far in any direction, so there one sweep in eight goes along rows and one along columns.
-/// A hash picks them: any short cycle leaves belief circling in an orbit that never meets the seam that needs it.
-fn blank_splits(rect: Rect, round: Round) -> impl Iterator<Item = Split> {
-    (0..).map(move |sweep| {
-        let key = [rect.top, rect.left, round.into(), sweep].map(u64::to_le_bytes);
-        [Split::Across, Split::Down, Split::Even][(XxHash3_64::oneshot(key.as_flattened()) % 8).min(2) as usize]
-    })
 }
 
 /// Wakes the blocks with the most slack, until the others have half the target left, those around them, and the `watched`.

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use seamline_model::{DenseGrid, Grid, Isa, Label, Program, Record, Round, Shape, Side, Step, TileId, Turn};
+use seamline_model::{
+    DenseGrid, Grid, InputError, Isa, Label, Program, Record, Round, Shape, Side, Step, TileId, Turn,
+};
 
 use crate::judge::Tally;
 use crate::offers::{Detail, EXACT_BITS, Offers};
 use crate::seam::{Border, Seam};
-use crate::sheet::{Loader, Prior, Split};
+use crate::sheet::{Loader, Prior, Seams, Slack};
 use crate::simd::{LANES, Word};
 use crate::units::{Units, fits_narrow};
 use crate::{LabelConfig, Labeling, codec};
@@ -37,16 +39,16 @@ fn grids(side_max: u64) -> impl Strategy<Value = DenseGrid> {
     })
 }
 
-/// Each step is the split of the blank blocks, a bit for each block that is awake, and one for each that is widened.
-fn check_sweeps<W: Word>(grid: &DenseGrid, steps: &[(usize, u16, u16)]) -> Result<(), TestCaseError> {
+/// Each step has a bit for each block that is awake, and one for each that is widened.
+fn check_sweeps<W: Word>(grid: &DenseGrid, steps: &[(u16, u16)]) -> Result<(), TestCaseError> {
     let (units, rect) = (Units::<W>::new(grid, Isa::best()), grid.shape.rect());
     let nothing = [const { None }; 4];
     let mut loader = Loader::new(grid, &units, rect, &nothing);
     let (mut sheet, _) = loader.load(Prior::default())?;
     let mut labels: Vec<Label> = vec![0; rect.area()];
-    sheet.sweep(Split::Even);
+    sheet.sweep(Seams::Open);
     sheet.round(&mut labels);
-    for &(split, awake, widened) in steps {
+    for &(awake, widened) in steps {
         let before = sheet.bound();
         for index in 0..sheet.blocks.len() {
             sheet.blocks[index].is_awake = awake >> index & 1 == 1;
@@ -54,7 +56,7 @@ fn check_sweeps<W: Word>(grid: &DenseGrid, steps: &[(usize, u16, u16)]) -> Resul
                 loader.widen(&mut sheet, index, &labels)?;
             }
         }
-        sheet.sweep([Split::Even, Split::Across, Split::Down][split]);
+        sheet.sweep(Seams::Open);
         prop_assert!(sheet.bound() >= before, "the bound fell from {before} to {}", sheet.bound());
     }
     Ok(())
@@ -140,7 +142,7 @@ fn jobs() -> impl Strategy<Value = (DenseGrid, LabelConfig)> {
 
 proptest! {
     #[test]
-    fn no_sweep_lowers_the_bound(grid in grids(50), steps in vec((0..3usize, any::<u16>(), any::<u16>()), 8)) {
+    fn no_sweep_lowers_the_bound(grid in grids(50), steps in vec((any::<u16>(), any::<u16>()), 8)) {
         if fits_narrow(&grid) { check_sweeps::<u16>(&grid, &steps)? } else { check_sweeps::<u32>(&grid, &steps)? }
     }
 
@@ -179,4 +181,33 @@ proptest! {
             prop_assert!(before.step.is_some() || before.inbox != now.inbox || now.step.is_none());
         }
     }
+}
+
+/// In a huge model a tile keeps 14 bytes a pixel, far less than the messages of a blank with many labels in play.
+#[test]
+fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
+    // Label 7 holds the shore. Label 9 gains 1 a pixel inside it, 8,836 in all, and would lose 9,024 along the shore.
+    let (side, labels, strength) = (96, 40, 24);
+    let score =
+        |i: usize| match (i / labels / side % (side - 1) == 0 || i / labels % side % (side - 1) == 0, i % labels) {
+            (true, 7) => 1000,
+            (true, label) => (label + i / labels) as i16 % 50,
+            (false, label) => i16::from(label == 9),
+        };
+    let (shape, strengths) =
+        (Shape { height: side as u64, width: side as u64, labels }, vec![strength; side * (side - 1)]);
+    let scores = (0..side * side * labels).map(score).collect();
+    let grid = DenseGrid { shape, scores, right: strengths.clone(), down: strengths, penalty: None };
+    let (units, nothing) = (Units::<u16>::new(&grid, Isa::best()), [const { None }; 4]);
+    let gap_after = |state: &[u8], sweeps| {
+        let (mut sheet, _) = Loader::new(&grid, &units, shape.rect(), &nothing).load(Prior { state, labels: None })?;
+        (0..sweeps).for_each(|_| sheet.sweep(Seams::Open));
+        let keep = |bytes| sheet.keep(&Slack::new(sheet.blocks.len()), bytes * side * side);
+        assert!(keep(14).len() <= 14 * side * side && keep(1000).len() > 14 * side * side);
+        Ok::<_, InputError>((8836 - (sheet.bound() >> units.shift), keep(14)))
+    };
+    let ((_, state), (cold, _)) = (gap_after(&[], 100)?, gap_after(&[], 5)?);
+    let (warm, _) = gap_after(&state, 5)?;
+    assert!(10 * warm < cold, "the gap is {warm} from the sketch, and {cold} from nothing");
+    Ok(())
 }

@@ -4,7 +4,6 @@ use seamline_model::{Label, Side};
 
 use super::EDGE;
 use super::palette::Palette;
-use super::pass::Split;
 use crate::penalty::{Penalty, Way};
 use crate::simd::{LANES, Lanes, Prefetch, Word};
 
@@ -59,8 +58,6 @@ pub(crate) struct Block<W> {
     pub bound: i64,
     pub is_blank: bool,
     pub is_awake: bool,
-    /// How the next pass shares out each belief.
-    pub split: Split,
 }
 
 /// The index into [`Block::edges`] of the edges that cross a side.

@@ -1,28 +1,58 @@
 //! What a tile keeps between rounds: the palettes and messages of its blocks, as many as its budget holds.
 //!
-//! A block that is not kept starts its next round with empty messages. That costs sweeps, never validity.
+//! Any messages are a valid start, so what is not kept costs sweeps, never validity. A block in noise soon makes its
+//! own again, but a blank's hold a flow that took many rounds to build. So a blank block that does not fit is kept as
+//! a *sketch*: the few labels that stand out, such as the shore's and a decoy's, against the mean of all the others.
+//! A mean of flows is still a flow, and where those labels cost the same it is at least as good as they were.
 
-use seamline_model::Label;
+use std::cmp::Reverse;
+
+use seamline_model::{Label, Side};
 
 use super::block::Block;
 use super::{Sheet, Slack};
+use crate::penalty::level;
 use crate::simd::{LANES, Simd, Word, vectorised};
 use crate::sparse;
+use crate::units::Units;
 
 /// Each block has a header, which is the length of what follows: 0 if it is not kept.
 const HEADER_BYTES: usize = size_of::<u32>();
 
+/// A sketch tells a message in steps of this part of its cap. Twice the labels were worth more than twice the bits.
+const STEPS: i64 = 127;
+
+/// A block that is kept whole has this where a sketch has its number of labels.
+const EXACT: u8 = 0;
+
 impl<W: Word> Sheet<'_, W> {
-    /// At most `bytes_max` bytes. Blank blocks come first, since theirs are the slowest messages to make again.
+    /// At most `bytes_max` bytes. Blank blocks come first, then those with the most slack around them.
     pub fn keep(&self, slack: &Slack, bytes_max: usize) -> Vec<u8> {
         let Some(mut room) = bytes_max.checked_sub(self.blocks.len() * HEADER_BYTES) else { return Vec::new() };
         let mut order: Vec<usize> = (0..self.blocks.len()).collect();
         order.sort_by_cached_key(|&index| {
             (!self.blocks[index].is_blank, -self.around(index).map(|near| slack.blocks[near]).sum::<i64>())
         });
+        let (blanks, others) = order.split_at(order.partition_point(|&index| self.blocks[index].is_blank));
         let mut kept = vec![Vec::new(); self.blocks.len()];
-        for index in order {
-            let bytes = vectorised!(self.units.isa, S => write::<S, W>(&self.blocks[index]));
+        let exact = |&index: &usize| (index, vectorised!(self.units.isa, S => self.blocks[index].exact::<S>()));
+        let mut left = room;
+        let fits = |(index, bytes): (usize, Vec<u8>)| {
+            left = left.checked_sub(bytes.len())?;
+            kept[index] = bytes;
+            Some(())
+        };
+        if blanks.iter().map(exact).try_for_each(fits).is_some() {
+            room = left;
+        } else {
+            // The land beside a blank gets half a share.
+            let share = 2 * room / (2 * blanks.len() + others.len());
+            for &index in blanks {
+                kept[index] = self.blocks[index].sketch(self.units, share);
+                room -= kept[index].len();
+            }
+        }
+        for (index, bytes) in others.iter().map(exact) {
             let Some(left) = room.checked_sub(bytes.len()) else { break };
             (kept[index], room) = (bytes, left);
         }
@@ -35,20 +65,65 @@ impl<W: Word> Sheet<'_, W> {
     }
 }
 
-#[inline(always)]
-fn write<S: Simd, W: Word>(block: &Block<W>) -> Vec<u8> {
-    let singles = block.palette.singles();
-    let mut bytes = [&[(singles.len() - 1) as u8], singles].concat();
-    for edges in &block.edges {
-        for message in edges.messages.chunks_exact(block.vectors()) {
-            sparse::write::<S, W>(message, block.vectors() * LANES, &mut bytes);
-        }
+impl<W: Word> Block<W> {
+    fn heading(&self, sketched: u8) -> Vec<u8> {
+        let singles = self.palette.singles();
+        [&[sketched, (singles.len() - 1) as u8], singles].concat()
     }
-    bytes
+
+    #[inline(always)]
+    fn exact<S: Simd>(&self) -> Vec<u8> {
+        let mut bytes = self.heading(EXACT);
+        for edges in &self.edges {
+            for message in edges.messages.chunks_exact(self.vectors()) {
+                sparse::write::<S, W>(message, self.vectors() * LANES, &mut bytes);
+            }
+        }
+        bytes
+    }
+
+    /// The edges whose messages a forward pass reads before it writes them.
+    fn edges_ahead(&self) -> impl Iterator<Item = ((usize, usize), Side)> + use<W> {
+        let width = self.width;
+        (0..self.height * width)
+            .flat_map(move |i| [Side::Right, Side::Bottom].map(|side| ((i / width, i % width), side)))
+    }
+
+    /// For a block with all labels. Each message has a byte for each label named: how far it lies above the mean.
+    fn sketch(&self, units: &Units<W>, bytes_max: usize) -> Vec<u8> {
+        let label_bytes = 1 + 2 * self.height * self.width;
+        let count = (bytes_max.saturating_sub(units.labels + 2) / label_bytes).min(units.labels - 1);
+        if count == 0 {
+            return Vec::new();
+        }
+        let message = |pixel, side| &self.message(pixel, side).as_flattened()[..units.labels];
+        let sum = |message: &[W]| message.iter().map(|word| word.wide()).sum::<i64>();
+        let mut spreads = vec![0; units.labels];
+        // A quarter of the pixels are enough to tell which labels stand out.
+        for (pixel, side) in self.edges_ahead().filter(|((y, x), _)| (y | x) % 2 == 0) {
+            let message = message(pixel, side);
+            let mean = sum(message) / units.labels as i64;
+            spreads.iter_mut().zip(message).for_each(|(spread, word)| *spread += (word.wide() - mean).abs());
+        }
+        let mut named: Vec<Label> = (0..units.labels).map(|label| label as Label).collect();
+        named.sort_by_key(|&label| Reverse(spreads[label as usize]));
+        named.truncate(count);
+
+        let mut bytes = [&self.heading(count as u8)[..], &named].concat();
+        for (pixel, side) in self.edges_ahead() {
+            let (message, cap) = (message(pixel, side), units.penalty.cap(self.strength(pixel, side)).wide());
+            let words = named.iter().map(|&label| message[label as usize].wide());
+            let mean = (sum(message) - words.clone().sum::<i64>()) / (units.labels - count) as i64;
+            bytes.extend(words.map(|word| (((cap + word - mean) * STEPS + cap / 2) / cap.max(1)) as u8));
+        }
+        bytes
+    }
 }
 
 pub(super) struct KeptBlock<'a> {
     pub singles: &'a [Label],
+    /// The labels of a sketch, or none.
+    named: &'a [Label],
     messages: &'a [u8],
 }
 
@@ -58,18 +133,31 @@ impl<'a> KeptBlock<'a> {
         let (header, rest) = state.split_first_chunk::<HEADER_BYTES>()?;
         let (bytes, rest) = rest.split_at(u32::from_le_bytes(*header) as usize);
         *state = rest;
-        let (&last, bytes) = bytes.split_first()?;
-        let (singles, messages) = bytes.split_at(last as usize + 1);
-        Some(KeptBlock { singles, messages })
+        let (&[sketched, last], bytes) = bytes.split_first_chunk()?;
+        let (singles, bytes) = bytes.split_at(last as usize + 1);
+        let (named, messages) = bytes.split_at(sketched.into());
+        Some(KeptBlock { singles, named, messages })
     }
 
     #[inline(always)]
-    pub fn restore<W: Word>(mut self, block: &mut Block<W>) {
+    pub fn restore<S: Simd, W: Word>(mut self, block: &mut Block<W>, units: &Units<W>) {
         let n = block.vectors();
-        for edges in &mut block.edges {
-            for message in edges.messages.chunks_exact_mut(n) {
+        if self.named.is_empty() {
+            let messages = block.edges.iter_mut().flat_map(|edges| edges.messages.chunks_exact_mut(n));
+            for message in messages {
                 sparse::read(&mut self.messages, message);
             }
+            return;
+        }
+        for ((pixel, side), bytes) in block.edges_ahead().zip(self.messages.chunks_exact(self.named.len())) {
+            let cap = units.penalty.cap(block.strength(pixel, side));
+            let message = block.message_mut(pixel, side);
+            message.fill([cap; LANES]);
+            for (&label, &byte) in self.named.iter().zip(bytes) {
+                message.as_flattened_mut()[label as usize] =
+                    W::of(((i64::from(byte) * cap.wide() + STEPS / 2) / STEPS) as u32);
+            }
+            level::<S, W>(message, cap);
         }
     }
 }

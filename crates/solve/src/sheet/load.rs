@@ -8,7 +8,6 @@ use twox_hash::XxHash3_64;
 use super::block::{Block, Edges, Rim, axis};
 use super::keep::KeptBlock;
 use super::palette::{Palette, Projection, Translation};
-use super::pass::Split;
 use super::survey::{OVERRUN, Scores, Survey};
 use super::{Beyond, EDGE, Sheet};
 use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
@@ -67,7 +66,7 @@ impl<'a, W: Word> Loader<'a, W> {
                 let kept = KeptBlock::next(&mut state);
                 let (mut block, ceiling) = self.block::<S>(place, kept.as_ref().map_or(Wish::Any, |kept| Wish::Same(kept.singles)), prior.labels);
                 if let Some(kept) = kept {
-                    kept.restore(&mut block);
+                    kept.restore::<S, W>(&mut block, self.units);
                 }
                 sheet.blocks.push(block);
                 sheet.ceiling += ceiling;
@@ -88,9 +87,9 @@ impl<'a, W: Word> Loader<'a, W> {
             let (mut block, _) = self.block::<S>(place, Wish::Wider(&old.palette), Some(labels));
             let (translation, n) = (Translation::new(&old.palette, &block.palette), block.vectors());
             for (new, edges) in block.edges.iter_mut().zip(&old.edges) {
-                let pairs = new.messages.chunks_exact_mut(n).zip(edges.messages.chunks_exact(old.vectors()));
-                for ((new, old), &strength) in pairs.zip(&edges.strengths) {
-                    translation.apply::<S>(old, self.units.penalty.cap(strength), new);
+                for (new, old) in new.messages.chunks_exact_mut(n).zip(edges.messages.chunks_exact(old.vectors())) {
+                    // Lanes beyond the last label start as the rest too: with a table, the cap may be more than is due.
+                    translation.apply::<S>(old, old[old.len() - 1][LANES - 1], new);
                 }
             }
             sheet.blocks[index] = block;
@@ -156,7 +155,6 @@ impl<'a, W: Word> Loader<'a, W> {
             bound: 0,
             is_blank,
             is_awake: true,
-            split: Split::Even,
         };
         for side in Side::ALL.into_iter().filter(|&side| self.is_outer(place, side)) {
             self.attach::<S>(&mut block, side);

@@ -23,8 +23,8 @@ use crate::simd::{LANES, Lanes, Word};
 use crate::units::Units;
 pub(crate) use block::{Block, way_out};
 pub(crate) use load::{BLOCKS_IN_PATCH, Loader, Prior};
-pub(crate) use pass::Split;
 pub(crate) use slack::Slack;
+pub(crate) use sweep::Seams;
 
 /// The height and width of a block.
 pub(crate) const EDGE: usize = 16;

@@ -7,7 +7,7 @@
 //! offer_e      = share_e - message_e,    less its least value, cut off at the edge's cap
 //! ```
 //!
-//! Other [`Split`]s serve as well. Both shares are least at the belief's best label, so this is an exact block
+//! Both shares are least at the belief's best label, so this is an exact block
 //! step on the dual: it never lowers the bound. After a pass no pixel holds anything and no edge charges less than 0,
 //! so the least values that were taken off add up to a lower bound on the energy.
 //!
@@ -21,9 +21,8 @@ use crate::penalty::{VECTORS_MAX, Way};
 use crate::simd::{Lanes, Prefetch, Simd, Vector, Word};
 use crate::units::Units;
 
-/// How a pixel shares its belief between the two edges ahead. Any choice is an exact block step.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Split {
+/// How a pixel shares its belief between the two edges ahead.
+enum Split {
     Even,
     Across,
     Down,
@@ -32,9 +31,9 @@ pub(crate) enum Split {
 impl Split {
     /// An edge of strength 0 gets no share.
     #[inline(always)]
-    fn given<W: Word>(self, [across, down]: [W; 2]) -> Split {
+    fn of<W: Word>([across, down]: [W; 2]) -> Split {
         match (across == W::ZERO, down == W::ZERO) {
-            (false, false) => self,
+            (false, false) => Split::Even,
             (false, true) => Split::Across,
             (true, _) => Split::Down,
         }
@@ -105,7 +104,7 @@ fn pass_fast<S: Simd, W: Word>(
     is_potts: bool,
 ) -> i64 {
     let penalty = block.table.as_ref().unwrap_or(&units.penalty);
-    let (costs, split, [across, down]) = (&block.costs[..height * width * n], block.split, &mut block.edges);
+    let (costs, [across, down]) = (&block.costs[..height * width * n], &mut block.edges);
     let edges = [height * (width + 1), (height + 1) * width];
     let (across_strengths, across) = (&across.strengths[..edges[0]], &mut across.messages[..edges[0] * n]);
     let (down_strengths, down) = (&down.strengths[..edges[1]], &mut down.messages[..edges[1] * n]);
@@ -138,7 +137,7 @@ fn pass_fast<S: Simd, W: Word>(
                 ),
             };
             let (costs, caps) = (&costs[pixel * n..][..n], [strengths[0] * largest, strengths[1] * largest]);
-            constants += offer::<S, W>(costs, scale, behind, [first, second], caps, split, &mut scratch[..n]);
+            constants += offer::<S, W>(costs, scale, behind, [first, second], caps, &mut scratch[..n]);
             if !is_potts && is_inner[0] {
                 constants += penalty.send::<S>(way, strengths[0], first).wide();
             }
@@ -158,7 +157,6 @@ fn offer<S: Simd, W: Word>(
     behind: [&[Lanes<W>]; 2],
     [across, down]: [&mut [Lanes<W>]; 2],
     caps: [W; 2],
-    split: Split,
     offers: &mut [[W::In<S>; 2]],
 ) -> i64 {
     let (load, splat) = (W::In::<S>::load, W::In::<S>::splat);
@@ -167,7 +165,7 @@ fn offer<S: Simd, W: Word>(
         let (from_across, from_down) = (load(&across[i]), load(&down[i]));
         let own = W::In::<S>::widen(&costs[i]).min(clip).mul(unit).add(from_across).add(from_down);
         let belief = own.add(load(&behind[0][i])).add(load(&behind[1][i]));
-        let share = match split.given(caps) {
+        let share = match Split::of(caps) {
             Split::Even => belief.half(),
             Split::Across => belief,
             Split::Down => splat(W::ZERO),
@@ -199,12 +197,11 @@ fn pass_plain<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way
             belief.iter_mut().zip(block.message(pixel, side).as_flattened()).for_each(|(b, m)| *b += m.wide());
         }
         let strengths = ahead(way).map(|side| block.strength(pixel, side));
-        let split = block.split.given(strengths);
         for side in ahead(way) {
             let strength = strengths[axis(side)];
             let is_inner = pixel != block.pixel_along(side, if side.is_upright() { pixel.0 } else { pixel.1 });
             let share = |b: i64| {
-                let across = match split {
+                let across = match Split::of(strengths) {
                     Split::Even => b / 2,
                     Split::Across => b,
                     Split::Down => 0,

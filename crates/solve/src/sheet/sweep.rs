@@ -9,21 +9,30 @@ use seamline_model::Side;
 use super::Sheet;
 use super::block::{Block, axis, way_out};
 use super::palette::Crossing;
-use super::pass::{Split, ahead, pass};
+use super::pass::{ahead, pass};
 use crate::penalty::{Penalty, VECTORS_MAX, Way, level};
 use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, vectorised};
 use crate::units::Units;
 
+/// What the seams to the right and below do with the belief that a forward pass drains towards them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Seams {
+    /// They keep half, and the backward pass takes the other half to the other two sides.
+    Open,
+    /// They give it all back. What a seam keeps is taken up again by the next sweep, which carries it
+    /// a step further along the seam. In a blank those steps add up to a current that chokes the rows beside it.
+    Closed,
+}
+
 impl<W: Word> Sheet<'_, W> {
-    /// One pass forward and one back. Blank blocks share out their beliefs as `blanks` says.
-    pub fn sweep(&mut self, blanks: Split) {
-        self.blocks.iter_mut().filter(|block| block.is_blank).for_each(|block| block.split = blanks);
-        self.pass_forward();
+    /// One pass forward and one back.
+    pub fn sweep(&mut self, seams: Seams) {
+        self.pass_forward(seams);
         self.pass_backward();
     }
 
     /// The first half of a sweep. It leaves each inner edge with its message to its second pixel.
-    pub fn pass_forward(&mut self) {
+    pub fn pass_forward(&mut self, seams: Seams) {
         let (units, mut held) = (self.units, [Vec::new(), Vec::new()]);
         vectorised!(units.isa, S => for (index, next) in self.tour(Way::Forward) {
             self.blocks[index].take_back_offers();
@@ -43,7 +52,7 @@ impl<W: Word> Sheet<'_, W> {
                 match self.pair(index, side) {
                     Some([block, other]) if other.is_awake => _ = block.send::<S>(side, other, units),
                     Some([block, _]) => block.write_side(side, held),
-                    None => caps += self.blocks[index].offer_to_seam::<S>(side, &units.penalty),
+                    None => caps += self.blocks[index].offer_to_seam::<S>(side, seams, &units.penalty),
                 }
             }
             self.blocks[index].bound = -caps;
@@ -59,7 +68,7 @@ impl<W: Word> Sheet<'_, W> {
                 match self.pair(index, side) {
                     Some([block, other]) if other.is_awake => constants += block.send::<S>(side, other, units),
                     Some([block, other]) => constants += block.pay_debt::<S>(side, other, units),
-                    None => _ = self.blocks[index].offer_to_seam::<S>(side, &units.penalty),
+                    None => _ = self.blocks[index].offer_to_seam::<S>(side, Seams::Open, &units.penalty),
                 }
             }
             self.blocks[index].bound += constants;
@@ -113,10 +122,9 @@ impl<W: Word> Block<W> {
 
     /// Leaves with the seam on `side`, if there is one, a part of what a pass brought there.
     ///
-    /// The forward pass drains the whole sheet towards its right and lower sides, so only half is left there, and the
-    /// backward pass takes the other half to the other two. It is told `cap - offer`; the sum of the caps is returned.
+    /// The pixel is told `cap - offer`; the sum of the caps is returned.
     #[inline(always)]
-    fn offer_to_seam<S: Simd>(&mut self, side: Side, penalty: &Penalty<W>) -> i64 {
+    fn offer_to_seam<S: Simd>(&mut self, side: Side, seams: Seams, penalty: &Penalty<W>) -> i64 {
         let Some(mut rim) = self.rims[side as usize].take() else { return 0 };
         let (n, mut caps) = (self.vectors(), 0);
         for (i, (offer, multiplier)) in rim.offers.chunks_exact_mut(n).zip(rim.multipliers.chunks_exact(n)).enumerate()
@@ -126,7 +134,11 @@ impl<W: Word> Block<W> {
             let (load, all) = (W::In::<S>::load, W::In::<S>::splat(cap));
             for ((offer, multiplier), message) in offer.iter_mut().zip(multiplier).zip(self.message_mut(pixel, side)) {
                 let (brought, before) = (load(message), all.sub(load(multiplier)));
-                let left = if side.is_first() { brought.add(before).half() } else { brought };
+                let left = match (side.is_first(), seams) {
+                    (true, Seams::Closed) => before,
+                    (true, Seams::Open) => brought.add(before).half(),
+                    (false, _) => brought,
+                };
                 (*offer, *message) = (left.lanes(), all.sub(left).lanes());
             }
             caps += cap.wide();

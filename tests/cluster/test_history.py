@@ -165,6 +165,11 @@ def a_stream_is_not_told_of_a_pause(record):
     add(record, "event", late, **about, event={"event": "progress", "saved_round": 0})
 
 
+@caught_by(promises.no_silent_standstill)
+def a_minute_passes_with_nothing_to_show(record):
+    record.of("calm")[0]["ended"] = record.entries[-1]["ended"] + 60
+
+
 @caught_by(promises.too_much_is_refused)
 def a_giant_is_admitted(record):
     record.of("overreach")[0]["status"] = 200

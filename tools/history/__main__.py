@@ -32,6 +32,8 @@ def record(options):
 
 def check(options):
     record, reference = Record.read(options.record), Reference(options.program)
+    if not record.of("end"):
+        return "the record is cut short: its recorder has died, or is still at work"
     with ThreadPoolExecutor(options.threads) as pool:
         list(pool.map(reference.done, set(record.works.values())))
         list(pool.map(lambda run: reference.run(*run), {(record.works[e["job"]], e["reply"]["round"]) for e in record.answered("fetch")}))
@@ -50,17 +52,14 @@ def summarise(record):
     requests = [entry for entry in record.entries if "status" in entry]
     print(f"seed {record.entries[0]['seed']}, {record.entries[-1]['ended']:.0f} s, {len(record.works)} jobs, {len(requests)} requests")
     print("requests:", count(entry["op"] for entry in requests))
+    print("faults noted:", count(entry["fault"] for entry in record.of("fault") if "fault" in entry) or "none")
     print("answers:", count(f"x {entry['status'] or 'none'}" for entry in requests))
     print("events:", count(entry["event"]["event"] for entry in record.of("event")))
-    times = [0, *sorted(entry["ended"] for entry in first_sights(record)), record.of("calm")[0]["ended"]]
+    times = record.advances()
     print("no new round in:", ", ".join(f"{a:.0f}-{b:.0f} s" for a, b in zip(times, times[1:]) if b - a > 5) or "no 5 s")
     for start, end in record.shortages(promises.REPLICAS):
         told = [entry["ended"] - start + 1 for entry in record.events("paused") if start - 1 < entry["ended"] < end]
         print(f"too few machines in {start:.0f}-{end:.0f} s;", f"first told after {min(told):.1f} s" if told else "nobody was told")
-
-
-def first_sights(record):
-    return {(entry["job"], entry["event"]["round"]): entry for entry in reversed(record.events("round"))}.values()
 
 
 cli = argparse.ArgumentParser(prog="history", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)

@@ -1,5 +1,6 @@
 """The promises. Each takes a record and yields its breaches: what is wrong, and then the entries that show it."""
 import collections
+import itertools
 import math
 
 from .record import ENDS, Frontier, earliest
@@ -159,6 +160,18 @@ def a_shortage_pauses(record, _):
                 yield "a stream was not told of a pause", watch
 
 
+def no_silent_standstill(record, _):
+    """The jobs are small, so a cluster in which every node says that all is well saves some round in 30 s."""
+    nodes = len(record.entries[0]["nodes"])
+    is_well = lambda probe: probe["status"] == 200 and probe["reply"].get("ready") and probe["reply"]["nodes_up"] == nodes
+    excuses = [entry["ended"] for entry in record.of("probe") if not is_well(entry)]
+    excuses += [sight.entry["ended"] for sight in record.sights if sight.state == "paused"]
+    advances = record.advances()
+    for start, end in itertools.pairwise(sorted(advances + [time for time in excuses if time < advances[-1]])):
+        if end - start > PAUSE_SECONDS:
+            yield (f"no round and no reason from {start:.0f} s to {end:.0f} s",)
+
+
 def too_much_is_refused(record, _):
     for entry in record.of("overreach"):
         if entry["status"] not in (None, 503, 507):
@@ -207,6 +220,7 @@ ALWAYS = (
     rounds_come_in_order,
     bounds_are_bounds,
     a_shortage_pauses,
+    no_silent_standstill,
     too_much_is_refused,
     good_requests_are_served,
     something_happened,

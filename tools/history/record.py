@@ -60,14 +60,17 @@ class Record:
 
     def shortages(self, replicas):
         """The stretches of time in which fewer machines than `replicas` answered any probe, with a little cut off each end."""
-        last, found = {}, []
-        for probe in sorted(self.answered("probe"), key=lambda entry: entry["ended"]):
-            machine = probe["reply"]["machine"]
-            times = sorted(last.values(), reverse=True)
-            if len(times) >= replicas and last.get(machine, -math.inf) <= times[replicas - 1] < probe["ended"] - 3:
-                found.append((times[replicas - 1] + 1, probe["ended"] - 1))
-            last[machine] = probe["ended"]
-        return found
+        last, enough = {}, []
+        for probe in self.answered("probe"):
+            last[probe["reply"]["machine"]] = probe["ended"]
+            enough += sorted(last.values(), reverse=True)[replicas - 1 : replicas]
+        return [(start + 1, end - 1) for start, end in itertools.pairwise(enough) if end - start > 3]
+
+    def advances(self):
+        """When the clients began, when any of them was first shown a new round, and when the faults were over."""
+        firsts = earliest(((sight.job, sight.round), sight.entry["ended"]) for sight in self.sights if sight.round)
+        calm = self.of("calm")[0]["ended"]
+        return [0, *sorted(time for time in firsts.values() if time < calm), calm]
 
 
 def earliest(pairs):

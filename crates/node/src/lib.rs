@@ -1,6 +1,14 @@
 //! Drives the protocol's state machines with real threads, disks and sockets.
 //!
 //! Nothing here decides anything about a job. One process alone is the same code without peers, sockets or etcd.
+//!
+//! | Module | Purpose |
+//! |---|---|
+//! | `driver`, `pool`, `disk` | The loop around the state machine, and the threads and files that do what it asks |
+//! | `node`, `net`, [`etcd`] | What a node of a cluster has besides: its peers and its store |
+//! | `spec`, `program`, `upload` | From a job's description to its program, on any node |
+//! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
+//! | `client` | The other end, which outlasts any node; or a driver of its own, to run a job alone |
 
 pub mod api;
 mod client;

@@ -76,7 +76,7 @@ impl Narrator {
             JobState::Failed(error) => {
                 json!({"event": "failed", "reason": error.to_string(), "bad_input": matches!(error, InputError::Invalid(_))})
             }
-            _ => json!({"event": "progress", "saved_round": status.saved_round, "progress": status.progress}),
+            _ => json!({"event": "progress", "saved_round": status.saved_round, "progress": progress(&status)}),
         });
         self.paused = matches!(status.state, JobState::Paused(_));
         (self.cursor, self.told) = (cursor, Some(status.state));
@@ -94,6 +94,11 @@ impl Narrator {
             _ => None,
         }
     }
+}
+
+/// Without the digits that widening the protocol's figure would make up.
+pub(super) fn progress(status: &JobStatus) -> f64 {
+    (f64::from(status.progress) * 1e4).round() / 1e4
 }
 
 pub(super) fn parse(report: &str) -> Value {

@@ -82,7 +82,7 @@ pub struct JobView {
     /// The last saved round; 0 before round 1.
     pub saved_round: Round,
     /// The part of the next round that is done, from 0 to 1.
-    pub progress: f32,
+    pub progress: f64,
     /// Whether the store vouched for this. If not, it is what one node knows: true, but perhaps behind.
     pub confirmed: bool,
     /// The `round` event of the last saved round.
@@ -114,7 +114,7 @@ impl From<JobStatus> for JobView {
             state,
             reason,
             saved_round: status.saved_round,
-            progress: status.progress,
+            progress: super::events::progress(&status),
             confirmed: status.confirmed,
             report: status.report.as_deref().map(super::events::parse),
             done: super::events::done(&status),

@@ -48,6 +48,9 @@ pub struct Trial {
     /// Makes the machines differ up to twofold, and a twentieth of the model five times dearer.
     #[arg(long)]
     pub uneven: bool,
+    /// Like a hard job on shared hosts: tiles keep states, hot spots are 20 times dearer, machines differ sevenfold.
+    #[arg(long)]
+    pub hard: bool,
     /// Makes one machine ten times slower.
     #[arg(long)]
     pub straggler: bool,
@@ -115,7 +118,8 @@ impl Trial {
         let real = mosaic.and_then(|grid| Labeling::new(grid, LabelConfig::default())).expect("the side is sensible");
         let tiling = real.tiling();
         let (bedtime, last_round) = self.rounds.map_or((2, 3), |rounds| (Round::MAX, rounds));
-        let source = self.source(Arc::new(Toy::standing_in(tiling, real.needs(), bedtime, last_round)), tiling);
+        let toy = Toy::standing_in(tiling, real.needs(), bedtime, last_round);
+        let source = self.source(Arc::new(if self.hard { toy.with_states() } else { toy }), tiling);
         let mount = Arc::<crate::input::Mount>::default();
         let program = mount.open(&source).expect("the input is sound");
         let truth =
@@ -148,11 +152,18 @@ impl Trial {
     }
 
     fn source(&self, program: Arc<dyn Program>, tiling: Tiling) -> Arc<Source> {
-        let Trial { tile_micros, uneven, seed, .. } = *self;
+        let Trial { tile_micros, uneven, hard, seed, .. } = *self;
         let cost = move |tile: TileId, round: Round| {
             let (row, column) = tiling.position(tile);
             let patch = (row * 20 / tiling.rows()) << 8 | (column * 20 / tiling.columns());
-            let heat = if uneven && mix(mix(seed) ^ patch).is_multiple_of(20) { 5 } else { 1 };
+            let is_hot = mix(mix(seed) ^ patch).is_multiple_of(20);
+            let heat = if is_hot && hard {
+                20
+            } else if is_hot && uneven {
+                5
+            } else {
+                1
+            };
             let percent = 75 + mix(u64::from(tile.0) << 32 | u64::from(round)) % 51;
             tile_micros * heat * percent / if round == 0 { 800 } else { 100 }
         };
@@ -188,6 +199,7 @@ impl Trial {
         let profile = Profile { name, machine, address, contact, threads: 1, memory: 3_500 << 20, disk: 8 << 30 };
         let slowness_percent = match () {
             () if self.straggler && number == self.nodes / 2 => 1_000,
+            () if self.hard => dice.among(30..=220),
             () if self.uneven => dice.among(70..=140),
             () => 100,
         };

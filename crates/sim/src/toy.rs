@@ -28,6 +28,7 @@ pub struct Toy {
     new_border_percent: u64,
     new_directive_percent: u64,
     state_bytes: u64,
+    state_percent: u64,
     border_bytes: u64,
     output_bytes: u64,
     /// What it claims to need, if more than it does.
@@ -70,6 +71,7 @@ impl Toy {
             sleep_percent: dice.one_of(&[0, 30, 70, 95]),
             new_border_percent: dice.one_of(&[20, 60, 100]),
             new_directive_percent: dice.one_of(&[0, 20, 100]),
+            state_percent: 70,
             state_bytes: dice.one_of(if heavy { &[50_000, 300_000] } else { &[0, 16, 2_000] }),
             border_bytes: dice.one_of(if heavy { &[100, 5_000] } else { &[16, 100] }),
             output_bytes: dice.one_of(if heavy { &[200, 20_000] } else { &[16, 200] }),
@@ -90,11 +92,17 @@ impl Toy {
             sleep_percent: 95,
             new_border_percent: 100,
             new_directive_percent: 0,
+            state_percent: 70,
             state_bytes: 0,
             border_bytes: 50,
             output_bytes: 80,
             claims: Some(claims),
         }
+    }
+
+    /// The same, with tiles that nearly always keep a state, so that a restore has to replay.
+    pub fn with_states(self) -> Toy {
+        Toy { state_bytes: 400, state_percent: 100, ..self }
     }
 }
 
@@ -136,7 +144,7 @@ impl Program for Toy {
         };
         let borders = (0..self.neighbours[turn.tile.0 as usize].len()).map(&mut border).collect();
         let record = Record { borders, note: noise(&mut dice, 8, 8), output: noise(&mut dice, 8, self.output_bytes) };
-        let state = if dice.percent(70) { noise(&mut dice, 0, self.state_bytes) } else { Bytes::new() };
+        let state = if dice.percent(self.state_percent) { noise(&mut dice, 0, self.state_bytes) } else { Bytes::new() };
         Ok(Some(Step { record, state }))
     }
 

@@ -10,6 +10,7 @@ const SHORT_ROUNDS: Trial = Trial {
     tile_micros: 40_000,
     window: None,
     uneven: false,
+    hard: false,
     straggler: false,
     freezes: false,
     kills: 0,

@@ -173,8 +173,19 @@ pub struct Load {
     pub pace: Duration,
     /// The time for one tile that is awake, if known.
     pub tile_time: Option<Duration>,
-    /// A few shards that it could do without, each with its part of the pace.
-    pub spare: Vec<(Shard, Duration)>,
+    /// It has shards whose pace it does not know yet.
+    pub is_settling: bool,
+    /// A few shards that it could do without, the dearest last.
+    pub spare: Vec<Spare>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Spare {
+    pub shard: Shard,
+    /// Its part of the pace.
+    pub pace: Duration,
+    /// The time spent since its last snapshot, which a new runner would spend again.
+    pub replay: Duration,
 }
 
 /// How much a node wants to help another.

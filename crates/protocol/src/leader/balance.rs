@@ -15,8 +15,12 @@ use crate::plan::RunId;
 use crate::view::{Change, Place, Slot};
 use crate::{JobId, JobState};
 
-/// A node is slow if its pace exceeds the median by this factor.
+/// A node is slow if its pace exceeds the mean by this factor.
 const SLOW: f64 = 1.15;
+/// A shard moves only to a node that would still be quicker by this factor,
+const GAIN: f64 = 1.05;
+/// and that would spend no more than so many rounds on replay.
+const REPLAY_ROUNDS: u32 = 4;
 /// One helper is worth its messages for about this much backlog.
 const BACKLOG_PER_HELPER: Duration = Duration::from_millis(100);
 
@@ -99,34 +103,36 @@ impl Leader {
     /// Moves shards from each slow node to whichever node would then be quickest, while that is a clear gain.
     fn even_pace(&mut self, cx: &Context, id: JobId) -> Option<()> {
         let (run, plan) = (self.jobs.get(&id)?.committed.run(), self.jobs.get(&id)?.plan()?);
-        let is_sure = |peer: &Peer| {
-            peer.view >= Some(peer.reassigned) && is_prompt(cx, peer) && peer.is_fit() && peer.input_error(id).is_none()
-        };
-        let sure = self.peers.up.iter().filter(|(_, peer)| is_sure(peer));
-        let mut loads: Vec<(Place, Load)> =
-            sure.map(|(&place, peer)| (place, peer.loads.get(&run).cloned().unwrap_or_default())).collect();
-        loads.sort_by_key(|(_, load)| std::cmp::Reverse(load.pace));
-        let median = loads.get(loads.iter().filter(|(_, load)| !load.pace.is_zero()).count() / 2)?.1.pace;
-        // A node with nothing to do, such as one that has just joined, makes all the others slow.
-        let limit = if loads.last()?.1.pace < median / 2 { median / 2 } else { median.mul_f64(SLOW) }
-            + cx.config.heartbeat / 20;
+        let mut loads = self.settled_loads(cx, run);
+        let mean = loads.iter().map(|(_, load)| load.pace).sum::<Duration>().checked_div(loads.len() as u32)?;
+        let limit = mean.mul_f64(SLOW) + cx.config.heartbeat / 20;
         let slow = loads.iter().take_while(|(_, load)| load.pace > limit).count();
         let mut pool = (slow > 0).then(|| self.pool())?;
+        let mut replays = vec![Duration::ZERO; loads.len()];
         for giver in 0..slow {
-            while let Some((shard, pace)) = loads[giver].1.spare.pop().filter(|_| loads[giver].1.pace > limit) {
-                let after = |taker: usize| loads[taker].1.pace + convert(pace, &loads[giver].1, &loads[taker].1);
-                let takers = (0..loads.len()).filter(|&taker| taker != giver && pool.room(&plan, loads[taker].0) > 0);
-                let taker = takers.min_by_key(|&taker| after(taker))?;
+            while let Some(spare) = loads[giver].1.spare.pop().filter(|_| loads[giver].1.pace > limit) {
+                let (from, given) = &loads[giver];
+                let after = |taker: usize| loads[taker].1.pace + convert(spare.pace, given, &loads[taker].1);
+                // Its replay must fit in the window, or everybody waits for it.
+                let replay = |taker: usize| replays[taker] + convert(spare.replay, given, &loads[taker].1);
+                let will_do = |&taker: &usize| {
+                    !loads[taker].1.is_settling
+                        && after(taker).mul_f64(GAIN) < given.pace
+                        && replay(taker) <= mean * REPLAY_ROUNDS
+                        && pool.room(&plan, loads[taker].0) > 0
+                };
+                let taker = (0..loads.len()).filter(will_do).min_by_key(|&taker| after(taker));
                 let slot = self
                     .board
                     .view
-                    .slot(run.shard(shard))
-                    .filter(|slot| slot.runner == Some(loads[giver].0) && !slot.lost);
-                let Some(slot) = slot.filter(|_| after(taker).mul_f64(SLOW) < loads[giver].1.pace) else { break };
+                    .slot(run.shard(spare.shard))
+                    .filter(|slot| slot.runner == Some(*from) && !slot.lost);
+                let (Some(taker), Some(slot)) = (taker, slot) else { continue };
                 let slot = Slot { runner: Some(loads[taker].0), ..slot.clone() };
-                (loads[taker].1.pace, loads[giver].1.pace) = (after(taker), loads[giver].1.pace.saturating_sub(pace));
+                (loads[taker].1.pace, replays[taker]) = (after(taker), replay(taker));
+                loads[giver].1.pace = loads[giver].1.pace.saturating_sub(spare.pace);
                 pool.add_runner(&plan, loads[taker].0);
-                self.post(Change::Slots { job: id, first: shard, count: 1, slot });
+                self.post(Change::Slots { job: id, first: spare.shard, count: 1, slot });
                 for place in [loads[giver].0, loads[taker].0] {
                     self.peers.up.get_mut(&place)?.reassigned = self.board.version;
                 }
@@ -134,17 +140,28 @@ impl Leader {
         }
         Some(())
     }
+
+    /// The loads of the nodes that could give or take a shard and know of all moves so far, slowest first.
+    fn settled_loads(&self, cx: &Context, run: RunId) -> Vec<(Place, Load)> {
+        let is_able = |peer: &Peer| is_prompt(cx, peer) && peer.is_fit() && peer.input_error(run.job).is_none();
+        let settled = self.peers.up.iter().filter(|(_, peer)| peer.view >= Some(peer.reassigned) && is_able(peer));
+        let load = |(&place, peer): (&Place, &Peer)| (place, peer.loads.get(&run).cloned().unwrap_or_default());
+        let mut loads: Vec<(Place, Load)> = settled.map(load).collect();
+        loads.sort_by_key(|(_, load)| std::cmp::Reverse(load.pace));
+        loads
+    }
+}
+
+/// What a time on one node might be on another. A node whose tiles are quick may be fast or may have easy tiles, so it
+/// gets little credit for that.
+fn convert(time: Duration, from: &Load, to: &Load) -> Duration {
+    match (from.tile_time, to.tile_time) {
+        (Some(from), Some(to)) if !from.is_zero() => time.mul_f64(to.div_duration_f64(from).clamp(0.5, 100.0)),
+        _ => time,
+    }
 }
 
 /// Whether a node is answering just now.
 fn is_prompt(cx: &Context, peer: &Peer) -> bool {
     cx.since(peer.last_heard) < cx.config.heartbeat * 3 / 2
-}
-
-/// What a time on one node would be on another.
-fn convert(time: Duration, from: &Load, to: &Load) -> Duration {
-    match (from.tile_time, to.tile_time) {
-        (Some(from), Some(to)) if !from.is_zero() => time.mul_f64(to.div_duration_f64(from).clamp(0.01, 100.0)),
-        _ => time,
-    }
 }

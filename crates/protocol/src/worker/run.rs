@@ -10,7 +10,7 @@ use super::helper::Repayment;
 use super::runner::{Runner, Wish};
 use crate::context::Context;
 use crate::ledger::Header;
-use crate::message::Load;
+use crate::message::{Load, Spare};
 use crate::plan::{RunId, Shard};
 use crate::world::World;
 
@@ -159,9 +159,10 @@ impl Run {
             load.backlog +=
                 self.ask_time(frontier) * if can_lend && runner.cargo.is_here() { left } else { 0 } / threads;
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;
-            load.spare.extend(runner.pace().map(|pace| (shard, pace / threads)));
+            load.spare.extend(runner.pace().map(|pace| Spare { shard, pace: pace / threads, replay: runner.replay }));
+            load.is_settling |= runner.pace().is_none();
         }
-        load.spare.sort_by_key(|&(_, pace)| pace);
+        load.spare.sort_by_key(|spare| spare.pace);
         load.spare.drain(..load.spare.len().saturating_sub(SPARE_SHARDS));
         load
     }

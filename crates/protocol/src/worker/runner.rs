@@ -76,6 +76,8 @@ pub struct Runner {
     kept: BTreeMap<Round, Sealed>,
     /// The time spent on this round and the two before.
     spent: [Duration; 3],
+    /// The time spent since the last snapshot.
+    pub replay: Duration,
 }
 
 impl Runner {
@@ -97,6 +99,7 @@ impl Runner {
             seams: Seams::default(),
             kept: BTreeMap::new(),
             spent: Default::default(),
+            replay: Duration::ZERO,
         };
         runner.load(cx, world, false);
         runner
@@ -323,7 +326,7 @@ impl Runner {
                     self.seams.tell(cx, self.id, &self.plan, round, borders);
                 }
                 (self.layout, self.cargo.tiles, self.books) = (Some(layout), restored.tiles, restored.books);
-                (self.stage, self.born) = (Stage::Resting, cx.now);
+                (self.stage, self.born, self.replay) = (Stage::Resting, cx.now, took);
                 self.reconcile(cx, world);
             }
             Outcome::Advanced(paid, unasked) => {
@@ -365,6 +368,7 @@ impl Runner {
             cx.send(holder, Message::Entry(self.id, entry.clone()));
         }
 
+        self.replay = if entry.head.kind == entry::Kind::Plain { self.replay + self.spent[0] } else { Duration::ZERO };
         self.spent = [Duration::ZERO, self.spent[0].max(Duration::from_nanos(1)), self.spent[1]];
         // A node that is alone hands the entry to itself, which cannot fail short of the disk's failing.
         if !self.plan.alone {

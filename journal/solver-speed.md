@@ -1,0 +1,84 @@
+# The solver's speed on one thread
+
+**The problem.** One thread must be 100 times faster than two cycles of alpha-expansion, a full 180 x 180 table must cost
+at most 10 times Potts, and a cut edge at most 24 bytes a round. At first the mosaic cost about 320, 450, 1,030 and 3,400 ns
+a pixel at noise 11, 14, 17 and 24, Venus cost 400 ns a pixel a pass, and an edge of the mixed mosaic about 50 bytes.
+
+The development host ran at a load of 20 to 100, and had no cycle counters. There we trusted the shares of a profile and
+exact counts (sweeps, widths, bytes), and times only roughly.
+
+## Where it stands
+
+On a quiet AMD EPYC with AVX2 and no AVX-512: the whole process, in ns a pixel, alternating with the `baseline` commit.
+Medians of three runs (baseline) and six (a8ae4a4).
+
+| `mosaic:1024x1024` | noise 11 | noise 14 | noise 17 | noise 24 |
+|---|---|---|---|---|
+| baseline | 292 | 468 | 992 | 3,077 |
+| a8ae4a4 | 273 | 397 | 789 | 1,479 |
+
+The baseline already has the first two steps below. The three folders of `benches/one_thread.py`, on the same machine:
+
+| Seed | Alpha-expansion | Baseline | a8ae4a4 | Times faster: median | worst |
+|---|---|---|---|---|---|
+| 7351 | 64,400 | 820 | 599 | 107 | 105 |
+| 7352 | 67,500 | 796 | 538 | 125 | 119 |
+| 7353 | 65,500 | 827 | 587 | 112 | 101 |
+
+Alpha-expansion ran once for each folder, nine at a time on 32 cores, which may have slowed it a little. On the busy
+Xeon the benchmark itself gave 90, 103 and 106. **So the bar is only just met, and on a busy host it can be missed.** The
+folder with the hot spot takes half of the time.
+
+## Each bottleneck in turn
+
+1. **A table's message** (77512ed, 159630d). The row kernel cleared a kilobyte and went through memory for each edge.
+   Keeping the message in registers halved the time. Then the branches that skip rows cost more than the rows: up to 32
+   labels, trying every row is quicker. Tsukuba went from 37 to 6 microseconds a pixel for three rounds, Venus from 46 to 10.
+2. **The pass** (159630d). Of about 110 instructions a pixel, 35 were arithmetic, and the rest indices and their checks. A
+   constant table of the diagonals, and copies of the kernel for full blocks of 1 to 4 vectors, let the compiler prove
+   the indices. With a prefetch of the next block, in the same commit, the whole job took 18 to 27% less.
+3. **Hot spots.** Blocks were widened by doubling, up to all labels. See [palettes](palettes.md).
+4. **Tables of 180 labels** got palettes too. `benches/full_table.py` gives 3.0 to 5.0 times Potts, over four runs.
+5. **Looks** were a third of the time in hot spots. Rounding got the treatment of the pass (386c9a6). Polishing
+   visited a pixel up to four times and ran on first labelings that were about to be replaced (ced1128).
+6. **Sweeps that were not needed**, and first rounds that missed. See [tile size and sweeps](tile-size-and-sweeps.md).
+
+What is left is flat. On a mixed mosaic with AVX2: the pass kernel 33%, the sides of blocks 8%, survey and costs 14%,
+making the scores 8%, rounding 6%, measuring and polishing 5%.
+
+## Border bytes
+
+Bytes a cut edge in a job of one round, which sends three offers for each: round 0's guess, and one from each side.
+
+| | noise 11 | noise 14 | noise 17 | noise 24 | Gap at noise 17, % |
+|---|---|---|---|---|---|
+| One stream of labels and 16-bit values | 27 | 46 | 75 | 142 | 0.073 |
+| Depths below the cap, with like numbers together | 21 | 34 | 50 | 79 | 0.073 |
+| And 5 bits for guesses, 7 for tiles that settle at once | 13 | 20 | 30 | 51 | 0.075 |
+| **And labels as steps** (hints had been added) | 12 | 18 | 28 | 44 | 0.072 |
+
+The main job's mix of 4:8:3:1 comes to 20. Two windows in `benches/border_bytes.py` gave 18 and 22. **Missed:** a scene that
+is hot everywhere (42 to 50), and tiles of 64 on one window of the mosaic (27). After round 1 nothing is rounded, so that
+the bound cannot fall.
+
+- Our first rounding cost 0.02% of gap. Offers did not have 0 as their least value, so even the best label was lowered,
+  on every edge. Now the least values travel as one exact sum.
+- Listing at most 14 labels an offer, with a bit less for each depth, brought hot spots to 27 bytes. But the gap went to
+  0.107%, and a second round costs far more than those bytes. A fixed limit of 24 had done the same harm unnoticed, since
+  it applied only to huge models. The limit is now on a whole side's bytes (90a6767).
+- Rounding guesses to the nearest, not downwards, gained nothing clear. Nor did a frame for each plane (0 to 3%) or listing
+  by label instead of by edge (1% better, 19% worse when hot). The highest level of zstd gains 9%; we did not time it.
+
+## What did not work
+
+- **Over-relaxation.** A forward pass may hand on more than the pixel has, since only the backward pass makes the bound.
+  An extra 1/16 or 1/32 saved 3 to 9% of the work, and an extra 1/8 did not converge on ordinary data. Not kept.
+- **Sweeps along rows and columns**, which help in blanks, cost 5 to 14% more work in noise, and up to 2.4 times as much
+  when the backward pass took them too.
+- **Kernels for 5 and 6 vectors:** no gain that we could measure.
+- **Smooth logits** are not as quick as the mosaic. Their near-ties run along whole borders, so the slack starts at 260 times
+  the target, not 15, and round 1 often ends at 0.2 to 0.5%. A larger first budget, more sweeps between looks and earlier cuts
+  each left the number of rounds (7 to 15) about as it was.
+
+Not tried: 32 lanes with AVX-512, shuffles for the sides of blocks (at most 7%), and keeping the table between two blocks,
+whose messages are about a quarter of a table's time.

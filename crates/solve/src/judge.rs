@@ -16,8 +16,11 @@ pub(crate) const LAG: Round = 16;
 /// A job has stalled after this many rounds without progress: time for a directive to arrive and to work.
 const PATIENCE: Round = LAG + 24;
 
-/// Within the tolerance, doubt has this long to fall by a quarter, and a quarter of the rounds so far besides.
-const DOUBT_PATIENCE: Round = 12;
+/// Within the tolerance, a bad patch has less time to mend: a whole large job may be waiting for it.
+const PATCH_PATIENCE: Round = 12;
+
+/// A labeling that costs twice the bound has a whole blank wrong, and shows no progress while its label is on the way.
+const WRONG_BLANK_PATIENCE: Round = 5 * PATIENCE;
 
 /// After this many rounds without progress, tiles that sleep within the tolerance are asked for more.
 const ROUNDS_BEFORE_SQUEEZE: Round = 3;
@@ -31,6 +34,8 @@ pub(crate) struct Tally {
     /// A lower bound on the energy.
     pub bound: i128,
     pub doubt: i128,
+    /// Whether some of that is a blank's.
+    pub doubts_blank: bool,
     /// The most that reaches a tile from its neighbours.
     pub unrest: u8,
     /// The worst tile. In one tile's tally, that tile.
@@ -64,6 +69,7 @@ impl Tally {
             energy: self.energy + other.energy,
             bound: self.bound + other.bound,
             doubt: self.doubt + other.doubt,
+            doubts_blank: self.doubts_blank || other.doubts_blank,
             unrest: self.unrest.max(other.unrest),
             worst: if rank(self.worst) < rank(other.worst) { other.worst } else { self.worst },
             border_bytes: self.border_bytes + other.border_bytes,
@@ -88,11 +94,24 @@ pub(crate) struct Memo {
     /// The highest lower bound, in the model's units, and the last round that had it.
     bound: i128,
     bound_round: Round,
-    /// The gap and the doubt when they last fell by 1% and by 25%, and the last round in which one did.
+    /// The gap and the doubt when each last made progress, and the last round in which one did.
     marks: [Option<i128>; 2],
     progress_round: Round,
     pixel_sweeps: u64,
     directive: Directive,
+}
+
+impl Memo {
+    /// Progress is a fall of a quarter in the doubt, or of 1% to 4% in the gap: more as the job gets older. A gap that
+    /// closes as `1 / round` keeps that up for a thousand rounds, and the luck of a loose model's labelings does not.
+    fn note_progress(&mut self, round: Round, excess: i128, doubt: i128) {
+        let figures = [(excess, 99 - i128::from(round / 50).min(3)), (doubt, 75)];
+        for (mark, (now, percent)) in self.marks.iter_mut().zip(figures) {
+            if now > 0 && mark.is_none_or(|mark| 100 * now <= percent * mark) {
+                (*mark, self.progress_round) = (Some(now), round);
+            }
+        }
+    }
 }
 
 pub(crate) struct Judge {
@@ -118,12 +137,7 @@ impl Judge {
         assert!(excess >= 0, "a bound is below a score");
         let is_within = self.gap(&memo, &memo.best).is_some_and(|gap| gap <= self.config.tolerance);
 
-        let figures = [(if is_within { 0 } else { excess }, 99), (tally.doubt, 75)];
-        for (mark, (now, percent)) in memo.marks.iter_mut().zip(figures) {
-            if now > 0 && mark.is_none_or(|mark| 100 * now <= percent * mark) {
-                (*mark, memo.progress_round) = (Some(now), round);
-            }
-        }
+        memo.note_progress(round, if is_within { 0 } else { excess }, tally.doubt);
         let waited = round - memo.progress_round;
         let is_idle = std::mem::replace(&mut memo.pixel_sweeps, tally.pixel_sweeps) == tally.pixel_sweeps;
         if !is_within && (is_idle || waited >= ROUNDS_BEFORE_SQUEEZE) {
@@ -131,7 +145,11 @@ impl Judge {
         }
         let is_sure = excess == 0 || is_idle || memo.best.doubt == 0;
         let is_last = round >= self.config.max_rounds;
-        let patience = if is_within { DOUBT_PATIENCE + memo.progress_round / 4 } else { PATIENCE };
+        let patience = match (is_within, tally.doubts_blank) {
+            (true, false) => PATCH_PATIENCE,
+            (false, true) if excess > memo.bound => WRONG_BLANK_PATIENCE,
+            _ => PATIENCE,
+        };
         let status = match (is_within, waited >= self.config.patience.unwrap_or(patience)) {
             (true, has_stalled) if is_sure || has_stalled || is_last => Some("converged"),
             (false, true) => Some("stalled"),

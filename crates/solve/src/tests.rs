@@ -183,7 +183,7 @@ proptest! {
     }
 }
 
-/// In a huge model a tile keeps 14 bytes a pixel, far less than the messages of a blank with many labels in play.
+/// In a huge model a tile keeps 12 bytes a pixel, far less than the messages of a blank with many labels in play.
 #[test]
 fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
     // Label 7 holds the shore. Label 9 gains 1 a pixel inside it, 8,836 in all, and would lose 9,024 along the shore.
@@ -203,11 +203,11 @@ fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
         let (mut sheet, _) = Loader::new(&grid, &units, shape.rect(), &nothing).load(Prior { state, labels: None })?;
         (0..sweeps).for_each(|_| sheet.sweep(Seams::Open));
         let keep = |bytes| sheet.keep(&Slack::new(sheet.blocks.len()), bytes * side * side);
-        assert!(keep(14).len() <= 14 * side * side && keep(1000).len() > 14 * side * side);
-        Ok::<_, InputError>((8836 - (sheet.bound() >> units.shift), keep(14)))
+        assert!(keep(12).len() <= 12 * side * side && keep(1000).len() > 12 * side * side);
+        Ok::<_, InputError>((8836 - (sheet.bound() >> units.shift), keep(12)))
     };
-    let ((_, state), (cold, _)) = (gap_after(&[], 100)?, gap_after(&[], 5)?);
+    let ((kept, state), (cold, _)) = (gap_after(&[], 100)?, gap_after(&[], 5)?);
     let (warm, _) = gap_after(&state, 5)?;
-    assert!(10 * warm < cold, "the gap is {warm} from the sketch, and {cold} from nothing");
+    assert!(10 * (warm - kept) < cold - kept, "a gap of {kept} is {warm} from its sketch, and {cold} from nothing");
     Ok(())
 }

@@ -181,7 +181,8 @@ impl<W: Word> Solver for TileSolver<W> {
             doubt += sums.doubt;
             unrest = unrest.max(seam.unrest());
         }
-        if doubt <= note.blank_allowance {
+        let doubts_blank = doubt > note.blank_allowance;
+        if !doubts_blank {
             doubt = 0;
         }
         let worst = TileGap { tile, slack: (slack + 1) / 2, bound: (local_energy - slack) / 2 };
@@ -198,6 +199,7 @@ impl<W: Word> Solver for TileSolver<W> {
             energy: energy.into(),
             bound: bound.into(),
             doubt: (doubt >> self.units.shift).into(),
+            doubts_blank,
             unrest,
             worst,
             border_bytes: note.border_bytes,

@@ -37,6 +37,21 @@ time, when new slack has appeared, or when the area is small.
 We argued against the first two and did not build them. The third is TRW-S rounding with tiles for pixels, one tile a round. It has no cycle, so it
 cannot oscillate, and a whole blank changes its label as a wave from its top left.
 
+Later we built the second after all, as an ending. The top left tile decides on the least evidence and never gives way, so now the waves come from the top left and
+the bottom right by turns, in phases that grow, and each phase ends with four rounds in which labels are taken as given on all sides. Tiles in trouble work as a chessboard, so
+they do not swap. The score against the best of TRW-S, after at most 100 to 150 rounds, with phases of a fixed 8 rounds:
+
+| | `cloud-decoy-t64` | `uneven-t64` | `layers-t64` | `truncated-linear-t64` |
+|---|---|---|---|---|
+| From the top left | -3515 | -888 | -1275 | +1076 |
+| And descent | -3515 | -887 | -1339 | +1192 |
+| And from the bottom right | 0 | -41 | -454 | +1186 |
+
+The second corner is what counts. Descent alone gains little.
+
+**Cuts in a hot spot.** Any label that reached a blank could fill it, and noise puts all 180 there: round 1 of `hot-spot-faint` took 12 s, five sixths of it in cuts. Now only
+the four labels with the most pixels may, and a wide blank is not cut before round 4. Three such labels gave the same scores as six.
+
 **Wrong guesses.**
 - We let the first side break ties towards the second's labels, by one sub-unit an edge. Along a whole side that outweighed the faint evidence
   that had come from far away: `beacon` stalled with every pixel wrong. Without it, it converged.

@@ -39,7 +39,8 @@ after 50 rounds with 64-pixel tiles (100 for the chessboard, which is the same w
 
 The chessboard does most for its work and needs twice the rounds. On a cluster a round has a price of its own, and every round of a
 chessboard leaves half the tiles idle. We took **by turns**: the fewest rounds, and the simplest formula, since the taker's multiplier
-is just the message of the giver's offer. 9c0582a removed the others.
+is just the message of the giver's offer. 9c0582a removed the others. Later the givers learnt to rest where there is unrest, which
+brings back the chessboard in just those places (see [blank areas](blank-areas.md)).
 
 ## How much a tile offers
 **Our worst wrong guess.** We treated a cut edge as TRW-S treats any edge ahead. But our passes are lossless: a forward pass drains

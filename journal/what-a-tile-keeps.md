@@ -16,9 +16,11 @@ and keeps its messages from then on. In the mosaic that is next to no tile, so t
 **The budget** is a function of the model's size alone, so that memory pressure changes no bit: 256 MiB for all tiles together, but at
 least 12 bytes a pixel. We first wrote 24, from the memory, and then 14. The disk binds first: a disk of 8 GiB leaves jobs 7, which on 400 machines is 1.63 MB for each copy of a tile,
 and that must hold a saved state, a record, the log since, and the best labels. Within the budget blank blocks come first, then those with
-the most slack around them. A block that is left out starts with empty messages.
+the most slack around them. A block that is left out starts with empty messages, but a blank that does not fit
+is kept as a sketch (see [blank areas](blank-areas.md)).
 
-**What this costs.** From kept state no step loosens the bound. From a cold or partly kept one, a round can end below the last. Reports
+**What this costs.** From kept state no step loosens the bound. (The property test of that found one that did: widening a block under a table gave
+the lanes beyond the last label too high a message. The bound stayed true, but fell by a few units.) From a cold or partly kept one, a round can end below the last. Reports
 give the best bound so far, so a client never sees that, but in a model of more than about 19 megapixels a hard tile converges more slowly
 than the same tile would in a small one.
 

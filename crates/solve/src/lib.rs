@@ -5,7 +5,8 @@
 //! | Module | What it decides |
 //! |---|---|
 //! | `labeling`, `judge` | The job: its limits, its reports and when it ends |
-//! | `tile`, `opening` | A tile's round: whether it sleeps, how long it sweeps, what it keeps |
+//! | `tile`, `opening` | A tile's round, and the record that it leaves |
+//! | `wake`, `settle`, `blanks` | Whether a tile sleeps, how long it sweeps, and where a small gap is not enough |
 //! | `seam`, `offers` | What crosses a seam, and the multipliers that follow from it |
 //! | `output`, `certificate`, `audit` | What a client gets, and how it can check that |
 //! | `sheet`, `labels` | Message passing inside a tile, and the labeling that comes of it |
@@ -47,6 +48,7 @@ mod simd;
 mod sparse;
 mod tile;
 mod units;
+mod wake;
 
 pub use audit::{Audit, AuditError, audit};
 pub use certificate::{Certificate, certify};

@@ -8,6 +8,7 @@ use seamline_model::{InputError, Label, Round, Side};
 use crate::blanks::Blanks;
 use crate::sheet::{Loader, Seams, Sheet, Slack};
 use crate::simd::Word;
+use crate::wake::Orders;
 
 /// The part of the tolerance that a tile aims at. The rest is left for its seams.
 const OWN_PART: f64 = 0.7;
@@ -22,24 +23,12 @@ const SWEEPS: [usize; 12] = [3, 2, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5];
 /// Noise loses half its slack in about two sweeps. So a first round that is far from its target looks less often.
 const SWEEPS_MAX: u32 = 6;
 
-/// Cuts over a large area that did not pay are tried again once in this many rounds.
+/// Cuts over a large area that did not pay are tried again once in this many rounds, starting with this one.
 const ROUNDS_BETWEEN_CUTS: Round = 8;
+const FIRST_CUTS: Round = 4;
 
 /// From this round on, slack is reason enough to widen a block.
 const STUCK_ROUND: Round = 6;
-
-/// What a round asks of a tile.
-#[derive(Clone, Copy)]
-pub(crate) struct Orders {
-    pub round: Round,
-    pub tolerance: f64,
-    /// Whether the tile's gap was over the tolerance.
-    pub is_over: bool,
-    /// Above 0, blank blocks are swept for the sake of other tiles, whatever their own slack.
-    pub unrest: u8,
-    /// Cuts are worth trying if the sweeps leave more slack than this.
-    pub cut_above: i64,
-}
 
 pub(crate) struct Solved {
     pub labels: Vec<Label>,
@@ -51,12 +40,14 @@ pub(crate) struct Solved {
 }
 
 /// `labels` are those of the last round, if any. They are only ever changed for the better, as now steered.
+/// Cuts are worth trying if the sweeps leave more slack than `cut_above`.
 pub(crate) fn settle<W: Word>(
     sheet: &mut Sheet<'_, W>,
     loader: &mut Loader<'_, W>,
     blanks: &Blanks,
     labels: Option<Vec<Label>>,
     orders: Orders,
+    cut_above: i64,
 ) -> Result<Solved, InputError> {
     let (pixels, blocks) = (sheet.rect.area(), sheet.blocks.len());
     let budget = if labels.is_none() { FIRST_BUDGET } else { BUDGET } * pixels as u64;
@@ -101,11 +92,7 @@ pub(crate) fn settle<W: Word>(
         let watched: Vec<bool> = blanks.watched.iter().map(|&is_watched| is_watched && blanks_too).collect();
         wake_troubled(sheet, &slack, target(&slack), &watched);
         if pixel_sweeps >= budget || look + 1 == SWEEPS.len() {
-            // Two rounds running, since a tile may rest in one.
-            let is_due = matches!(orders.round % ROUNDS_BETWEEN_CUTS, 4 | 5);
-            // Until a wide blank has heard from its shores, dear cuts would only perfect the wrong labeling.
-            let is_early = blanks.is_wide && orders.round < 4;
-            if (slack.total() > orders.cut_above && !is_early) || is_due || sheet.awake().len() <= blocks / 8 {
+            if are_cuts_due(orders.round, blanks, slack.total() > cut_above) || sheet.awake().len() <= blocks / 8 {
                 let before = slack.total();
                 sheet.expand(&mut labels, &proposal);
                 sheet.measure(&labels, &mut slack);
@@ -127,7 +114,15 @@ pub(crate) fn settle<W: Word>(
     Ok(Solved { is_settled: is_settled(&slack), labels, slack, pixel_sweeps, cut_above })
 }
 
-/// Wakes the blocks with the most slack, until the others have half the target left, those around them, and the `watched`.
+/// Over a large area, cuts are dear.
+fn are_cuts_due(round: Round, blanks: &Blanks, look_promising: bool) -> bool {
+    // Until a wide blank has heard from its shores, they would only perfect the wrong labeling.
+    let is_early = blanks.is_wide && round < FIRST_CUTS;
+    // Two rounds running, since a tile may rest in one.
+    (look_promising && !is_early) || (FIRST_CUTS..FIRST_CUTS + 2).contains(&(round % ROUNDS_BETWEEN_CUTS))
+}
+
+/// Wakes the `watched` blocks, and those with the most slack and their neighbours, until half the target is left.
 fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64, watched: &[bool]) {
     let mut troubled: Vec<usize> = (0..sheet.blocks.len()).filter(|&index| slack.blocks[index] > 0).collect();
     troubled.sort_by_key(|&index| slack.blocks[index]);

@@ -9,6 +9,7 @@ use seamline_model::{
     DenseGrid, Grid, InputError, Isa, Label, Program, Record, Round, Shape, Side, Step, TileId, Turn,
 };
 
+use crate::blanks::Blanks;
 use crate::judge::Tally;
 use crate::offers::{Detail, EXACT_BITS, Offers};
 use crate::seam::{Border, Seam};
@@ -202,7 +203,8 @@ fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
     let gap_after = |state: &[u8], sweeps| {
         let (mut sheet, _) = Loader::new(&grid, &units, shape.rect(), &nothing).load(Prior { state, labels: None })?;
         (0..sweeps).for_each(|_| sheet.sweep(Seams::Open));
-        let keep = |bytes| sheet.keep(&Slack::new(sheet.blocks.len()), bytes * side * side);
+        let keep =
+            |bytes| sheet.keep(&Blanks::find(&sheet).watched, &Slack::new(sheet.blocks.len()), bytes * side * side);
         assert!(keep(12).len() <= 12 * side * side && keep(1000).len() > 12 * side * side);
         Ok::<_, InputError>((8836 - (sheet.bound() >> units.shift), keep(12)))
     };

@@ -3,27 +3,22 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Round, Side, Step, TileId, Tiling, Turn};
+use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Side, Step, TileId, Tiling, Turn};
 use serde::{Deserialize, Serialize};
 
 use crate::blanks::Blanks;
 use crate::certificate::Certificate;
-use crate::judge::{Directive, Tally, TileGap};
+use crate::judge::{Tally, TileGap};
 use crate::offers::{COARSE_BITS, Detail, EXACT_BITS, GUESS_BITS, Offers};
 use crate::seam::{Border, Seam, UNREST_MAX};
-use crate::settle::{Orders, settle, share};
+use crate::settle::{settle, share};
 use crate::sheet::{BLOCKS_IN_PATCH, Beyond, EDGE, Loader, Prior, Sheet};
 use crate::simd::{LANES, Word};
 use crate::units::Units;
-use crate::{LabelConfig, codec, decode_labels, opening, output, sparse};
+use crate::{LabelConfig, codec, decode_labels, opening, output, sparse, wake};
 
 /// A tile whose gap is this many times the tolerance keeps the job from converging.
 const BAD_PATCH: f64 = 10.0;
-
-/// Among this many tiles the good make up for the poor, so one wakes only if it is this many times over the tolerance.
-/// Should the sum miss after all, the squeeze takes the leeway away.
-const MANY_TILES: u32 = 1024;
-const LEEWAY: f64 = 4.0;
 
 /// All tiles together may keep this much, and more only if that is less than [`KEPT_BYTES_MIN`] a pixel.
 const KEPT_BYTES: u64 = 256 << 20;
@@ -36,14 +31,8 @@ const BORDER_BYTES_MAX: usize = 80;
 const EDGE_BYTES: usize = 8;
 const HEADER_BYTES: usize = 64;
 
-/// A tile closes its own gap first, which would leave the errors lined up along its seams. So one that has had to wake
-/// for being over the tolerance goes on, until this round at most, while its seams have more of the gap than a band of
-/// this many pixels is allowed.
-const MENDING_ROUNDS: Round = 12;
+/// A tile that mends its seams is in doubt while they have more of the gap than a band of this many pixels is allowed.
 const SEAM_BAND: f64 = 4.0;
-
-/// From this round on, a tile that is still over the tolerance wakes its neighbours.
-const LATE_ROUND: Round = 4;
 
 /// [`TileSolver`] without its choice of word.
 pub(crate) trait Solver: Send + Sync {
@@ -114,11 +103,14 @@ impl<W: Word> Solver for TileSolver<W> {
             return self.open(turn.tile).map(Some);
         }
         let before: Note = codec::decode(&turn.record.note);
-        let Some(orders) = self.orders(turn, &before) else { return Ok(None) };
+        let Some(orders) = wake::orders(turn, self.tiling, self.config.tolerance, before.unrest, before.mends_seams)
+        else {
+            return Ok(None);
+        };
         let rect = self.tiling.rect(turn.tile);
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
         for (side, seam) in self.seams(turn.tile, turn.record, turn.inbox) {
-            beyond[side as usize] = Some(seam.handshake(self.is_taker(turn), turn.round));
+            beyond[side as usize] = Some(seam.handshake(orders.is_taker, turn.round));
         }
         let labels = decode_labels(&turn.record.output, rect);
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
@@ -129,7 +121,7 @@ impl<W: Word> Solver for TileSolver<W> {
             return Err(InputError::Changed(why));
         }
         let blanks = Blanks::find(&sheet);
-        let solved = settle(&mut sheet, &mut loader, &blanks, labels, orders)?;
+        let solved = settle(&mut sheet, &mut loader, &blanks, labels, orders, before.cut_above)?;
         if let Some(certificate) = certificate {
             certificate.take_in(&sheet);
         }
@@ -142,9 +134,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let note = Note {
             is_labeled: true,
             unrest,
-            mends_seams: self.tiling.tiles() < MANY_TILES
-                && turn.round < MENDING_ROUNDS
-                && (before.mends_seams || orders.is_over),
+            mends_seams: orders.mends_seams,
             cut_above: solved.cut_above,
             input_digest,
             ceiling: sheet.ceiling,
@@ -156,7 +146,11 @@ impl<W: Word> Solver for TileSolver<W> {
             pixel_sweeps: before.pixel_sweeps + solved.pixel_sweeps,
             digest: digest(rect, &solved.labels),
         };
-        let state = if is_hard { sheet.keep(&solved.slack, self.kept_bytes_max(rect.area())) } else { Vec::new() };
+        let state = if is_hard {
+            sheet.keep(&blanks.watched, &solved.slack, self.kept_bytes_max(rect.area()))
+        } else {
+            Vec::new()
+        };
         let record = output::record(turn.round, borders, codec::encode(&note), &solved.labels);
         Ok(Some(Step { record, state: state.into_boxed_slice().into() }))
     }
@@ -212,36 +206,6 @@ impl<W: Word> Solver for TileSolver<W> {
 impl<W: Word> TileSolver<W> {
     pub fn new(grid: Arc<dyn Grid>, tiling: Tiling, config: LabelConfig, isa: Isa) -> Self {
         TileSolver { units: Units::new(&*grid, isa), grid, tiling, config }
-    }
-
-    /// What a tile is to do in a round, unless it sleeps.
-    ///
-    /// A tile without slack of its own may be the pipe or the pump for a flow that another needs, most of all in a
-    /// blank area. So trouble spreads *unrest*, and a tile sleeps only when it has neither and has said so.
-    fn orders(&self, turn: Turn<'_>, before: &Note) -> Option<Orders> {
-        let (tally, directive): (Tally, Directive) = (codec::decode(turn.tally), codec::decode(turn.directive));
-        let leeway = if self.tiling.tiles() >= MANY_TILES { LEEWAY } else { 1.0 };
-        let limit = self.config.tolerance * leeway / f64::from(1 << directive.squeeze);
-        let (tolerance, is_over) =
-            (limit.min(self.config.tolerance), tally.worst.slack > share(limit, tally.worst.bound));
-        let is_troubled = tally.doubt > 0 || (is_over && turn.round >= LATE_ROUND);
-        let unrest = if is_troubled { UNREST_MAX } else { tally.unrest.saturating_sub(1) };
-        let is_awake = !before.is_labeled || is_over || unrest.max(tally.unrest).max(before.unrest) > 0;
-        // A giver learns nothing new. With unrest on either side of a seam a neighbour is sure to run, and to wake it.
-        let rests = tally.unrest.max(before.unrest) > 0 && self.tiling.tiles() > 1 && !self.is_taker(turn);
-        (is_awake && !rests).then_some(Orders {
-            is_over,
-            round: turn.round,
-            tolerance,
-            unrest,
-            cut_above: before.cut_above,
-        })
-    }
-
-    /// Tiles take their seams' beliefs by turns, as the squares of a chessboard.
-    fn is_taker(&self, turn: Turn<'_>) -> bool {
-        let (row, column) = self.tiling.position(turn.tile);
-        (row + column + u64::from(turn.round)) % 2 == 0
     }
 
     fn kept_bytes_max(&self, pixels: usize) -> usize {

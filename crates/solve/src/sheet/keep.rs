@@ -1,7 +1,7 @@
 //! What a tile keeps between rounds: the palettes and messages of its blocks, as many as its budget holds.
 //!
 //! Any messages are a valid start, so what is not kept costs sweeps, never validity. A block in noise soon makes its
-//! own again, but a blank's hold a flow that took many rounds to build. So a blank block that does not fit is kept as
+//! own again, but a blank's hold a flow that took many rounds to build. So a blank that does not fit is kept as
 //! a *sketch*: the few labels that stand out, such as the shore's and a decoy's, against the mean of all the others.
 //! A mean of flows is still a flow, and where those labels cost the same it is at least as good as they were.
 
@@ -22,18 +22,18 @@ const HEADER_BYTES: usize = size_of::<u32>();
 /// A sketch tells a message in steps of this part of its cap. Twice the labels were worth more than twice the bits.
 const STEPS: i64 = 127;
 
-/// A block that is kept whole has this where a sketch has its number of labels.
+/// A block that is kept whole has this where a sketch has its number of lanes.
 const EXACT: u8 = 0;
 
 impl<W: Word> Sheet<'_, W> {
-    /// At most `bytes_max` bytes. Blank blocks come first, then those with the most slack around them.
-    pub fn keep(&self, slack: &Slack, bytes_max: usize) -> Vec<u8> {
+    /// At most `bytes_max` bytes. The `watched` blocks, in and around blanks, come first, then those with the most slack around them.
+    pub fn keep(&self, watched: &[bool], slack: &Slack, bytes_max: usize) -> Vec<u8> {
         let Some(mut room) = bytes_max.checked_sub(self.blocks.len() * HEADER_BYTES) else { return Vec::new() };
         let mut order: Vec<usize> = (0..self.blocks.len()).collect();
         order.sort_by_cached_key(|&index| {
-            (!self.blocks[index].is_blank, -self.around(index).map(|near| slack.blocks[near]).sum::<i64>())
+            (!watched[index], -self.around(index).map(|near| slack.blocks[near]).sum::<i64>())
         });
-        let (blanks, others) = order.split_at(order.partition_point(|&index| self.blocks[index].is_blank));
+        let (blanks, others) = order.split_at(order.partition_point(|&index| watched[index]));
         let mut kept = vec![Vec::new(); self.blocks.len()];
         let exact = |&index: &usize| (index, vectorised!(self.units.isa, S => self.blocks[index].exact::<S>()));
         let mut left = room;
@@ -45,7 +45,7 @@ impl<W: Word> Sheet<'_, W> {
         if blanks.iter().map(exact).try_for_each(fits).is_some() {
             room = left;
         } else {
-            // The land beside a blank gets half a share.
+            // Each of the others gets half a share.
             let share = 2 * room / (2 * blanks.len() + others.len());
             for &index in blanks {
                 kept[index] = self.blocks[index].sketch(self.units, share);
@@ -89,31 +89,32 @@ impl<W: Word> Block<W> {
             .flat_map(move |i| [Side::Right, Side::Bottom].map(|side| ((i / width, i % width), side)))
     }
 
-    /// For a block with all labels. Each message has a byte for each label named: how far it lies above the mean.
+    /// Each message has a byte for each lane named: how far it lies above the mean.
     fn sketch(&self, units: &Units<W>, bytes_max: usize) -> Vec<u8> {
-        let label_bytes = 1 + 2 * self.height * self.width;
-        let count = (bytes_max.saturating_sub(units.labels + 2) / label_bytes).min(units.labels - 1);
+        let lanes = self.palette.singles().len() + usize::from(!self.palette.is_whole());
+        let lane_bytes = 1 + 2 * self.height * self.width;
+        let count = (bytes_max.saturating_sub(lanes + 2) / lane_bytes).min(lanes - 1);
         if count == 0 {
             return Vec::new();
         }
-        let message = |pixel, side| &self.message(pixel, side).as_flattened()[..units.labels];
+        let message = |pixel, side| &self.message(pixel, side).as_flattened()[..lanes];
         let sum = |message: &[W]| message.iter().map(|word| word.wide()).sum::<i64>();
-        let mut spreads = vec![0; units.labels];
-        // A quarter of the pixels are enough to tell which labels stand out.
+        let mut spreads = vec![0; lanes];
+        // A quarter of the pixels are enough to tell which lanes stand out.
         for (pixel, side) in self.edges_ahead().filter(|((y, x), _)| (y | x) % 2 == 0) {
             let message = message(pixel, side);
-            let mean = sum(message) / units.labels as i64;
+            let mean = sum(message) / lanes as i64;
             spreads.iter_mut().zip(message).for_each(|(spread, word)| *spread += (word.wide() - mean).abs());
         }
-        let mut named: Vec<Label> = (0..units.labels).map(|label| label as Label).collect();
-        named.sort_by_key(|&label| Reverse(spreads[label as usize]));
+        let mut named: Vec<u8> = (0..lanes).map(|lane| lane as u8).collect();
+        named.sort_by_key(|&lane| Reverse(spreads[lane as usize]));
         named.truncate(count);
 
         let mut bytes = [&self.heading(count as u8)[..], &named].concat();
         for (pixel, side) in self.edges_ahead() {
             let (message, cap) = (message(pixel, side), units.penalty.cap(self.strength(pixel, side)).wide());
-            let words = named.iter().map(|&label| message[label as usize].wide());
-            let mean = (sum(message) - words.clone().sum::<i64>()) / (units.labels - count) as i64;
+            let words = named.iter().map(|&lane| message[lane as usize].wide());
+            let mean = (sum(message) - words.clone().sum::<i64>()) / (lanes - count) as i64;
             bytes.extend(words.map(|word| (((cap + word - mean) * STEPS + cap / 2) / cap.max(1)) as u8));
         }
         bytes
@@ -122,8 +123,8 @@ impl<W: Word> Block<W> {
 
 pub(super) struct KeptBlock<'a> {
     pub singles: &'a [Label],
-    /// The labels of a sketch, or none.
-    named: &'a [Label],
+    /// The lanes of a sketch, or none.
+    named: &'a [u8],
     messages: &'a [u8],
 }
 
@@ -153,8 +154,8 @@ impl<'a> KeptBlock<'a> {
             let cap = units.penalty.cap(block.strength(pixel, side));
             let message = block.message_mut(pixel, side);
             message.fill([cap; LANES]);
-            for (&label, &byte) in self.named.iter().zip(bytes) {
-                message.as_flattened_mut()[label as usize] =
+            for (&lane, &byte) in self.named.iter().zip(bytes) {
+                message.as_flattened_mut()[lane as usize] =
                     W::of(((i64::from(byte) * cap.wide() + STEPS / 2) / STEPS) as u32);
             }
             level::<S, W>(message, cap);

@@ -59,6 +59,11 @@ impl World {
         self.finish_errands()?;
         self.on_each_job(|world, number| vec![Request::Watch(world.scenario.jobs[number].id(), Cursor::default())])?;
 
+        let undisturbed = !self.cluster.chronicle.reached.iter().any(|what| what.starts_with("fault"));
+        if undisturbed && self.known.iter().any(|known| known.shards == Some(1) && known.ending.is_some()) {
+            self.cluster.chronicle.reach("a job runs undisturbed in one shard");
+        }
+
         self.within_patience(World::check_repaired)?;
         self.on_each_job(|world, number| {
             let job = &world.scenario.jobs[number];

@@ -6,7 +6,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use seamline_model::{Lockstep, Program, Round, TileId, Tiling};
+use seamline_model::{Lockstep, Program, Round, TileId};
 use seamline_protocol::{
     Config, Cursor, JobId, JobState, Mode, Outline, Profile, Refusal, Reply, Request, Submission, Update,
 };
@@ -17,9 +17,13 @@ use crate::chronicle::Detail;
 use crate::cluster::{Cluster, Notice};
 use crate::dice::{Dice, mix};
 use crate::host::{Hardware, Host, Load};
-use crate::input::Source;
+use crate::input::{Mount, Source};
 use crate::referee::{Promise, Violation, require};
 use crate::toy::Toy;
+
+/// What a real node offers jobs of a machine with 4 GiB of memory and 8 GiB of disk, rounded down.
+const MEMORY: u64 = (28 << 30) / 10;
+const DISK: u64 = (69 << 30) / 10;
 
 /// The job is submitted this long after the nodes start.
 const WARM_UP: Micros = 20 * SECOND;
@@ -114,19 +118,14 @@ struct Course<'a> {
 impl Trial {
     /// Runs the job, and checks its ending against [`Lockstep`]'s.
     pub fn run(&self) -> Result<Timing, Violation> {
-        let mosaic = seamline_io::open(&format!("mosaic:{0}x{0},seed=1", self.side));
-        let real = mosaic.and_then(|grid| Labeling::new(grid, LabelConfig::default())).expect("the side is sensible");
-        let tiling = real.tiling();
-        let (bedtime, last_round) = self.rounds.map_or((2, 3), |rounds| (Round::MAX, rounds));
-        let toy = Toy::standing_in(tiling, real.needs(), bedtime, last_round);
-        let source = self.source(Arc::new(if self.hard { toy.with_states() } else { toy }), tiling);
-        let mount = Arc::<crate::input::Mount>::default();
+        let source = self.source();
+        let mount = Arc::<Mount>::default();
         let program = mount.open(&source).expect("the input is sound");
         let truth =
             Lockstep::run(&*program).expect("the input is sound").verdicts().last().cloned().unwrap_or_default();
         let work = mount.take_spent();
 
-        let mut course = self.begin(source, &*program);
+        let mut course = self.begin(source);
         let speeds = course.cluster.hosts.iter().map(|host| 100.0 / host.hardware.slowness_percent as f64);
         let ideal = (work as f64 / speeds.sum::<f64>()) as Micros;
         for kill in 0..self.kills {
@@ -151,7 +150,18 @@ impl Trial {
         })
     }
 
-    fn source(&self, program: Arc<dyn Program>, tiling: Tiling) -> Arc<Source> {
+    /// What the cluster answers when the job is submitted.
+    pub fn submit(&self) -> Result<Reply, Violation> {
+        self.begin(self.source()).next_reply()
+    }
+
+    /// A stand-in with the tiles and the needs of the real solver on the mosaic.
+    fn source(&self) -> Arc<Source> {
+        let mosaic = seamline_io::open(&format!("mosaic:{0}x{0},seed=1", self.side));
+        let real = mosaic.and_then(|grid| Labeling::new(grid, LabelConfig::default())).expect("the side is sensible");
+        let (bedtime, last_round) = self.rounds.map_or((2, 3), |rounds| (Round::MAX, rounds));
+        let (tiling, toy) = (real.tiling(), Toy::standing_in(real.tiling(), real.needs(), bedtime, last_round));
+        let program = if self.hard { toy.with_states() } else { toy };
         let Trial { tile_micros, uneven, hard, seed, .. } = *self;
         let cost = move |tile: TileId, round: Round| {
             let (row, column) = tiling.position(tile);
@@ -167,17 +177,17 @@ impl Trial {
             let percent = 75 + mix(u64::from(tile.0) << 32 | u64::from(round)) % 51;
             tile_micros * heat * percent / if round == 0 { 800 } else { 100 }
         };
-        Source::new(program, Box::new(cost))
+        Source::new(Arc::new(program), Box::new(cost))
     }
 
-    fn begin(&self, source: Arc<Source>, program: &dyn Program) -> Course<'_> {
+    fn begin(&self, source: Arc<Source>) -> Course<'_> {
         let mut dice = Dice::new(self.seed);
         let mut cluster = Cluster::new(dice.fork(), if self.story { Detail::Story } else { Detail::Silent });
         let submission = Submission {
             key: self.seed.to_string(),
             title: "trial".into(),
             spec: "trial".into(),
-            outline: Outline::of(program),
+            outline: Outline::of(&*source.program),
             blobs: Vec::new(),
             shards: None,
             window: self.window,
@@ -196,7 +206,7 @@ impl Trial {
     fn host(&self, dice: &mut Dice, number: usize) -> Host {
         let name = format!("n{number}");
         let (machine, address, contact) = (name.clone(), name.as_str().into(), name.clone());
-        let profile = Profile { name, machine, address, contact, threads: 1, memory: 3_500 << 20, disk: 8 << 30 };
+        let profile = Profile { name, machine, address, contact, threads: 1, memory: MEMORY, disk: DISK };
         let slowness_percent = match () {
             () if self.straggler && number == self.nodes / 2 => 1_000,
             () if self.hard => dice.among(30..=220),
@@ -213,16 +223,7 @@ impl Course<'_> {
     /// Runs until the client is told that the job is done, and gives the `done` event.
     fn follow(&mut self) -> Result<String, Violation> {
         loop {
-            let reply = match self.cluster.advance() {
-                Notice::Alarm(alarm) => {
-                    self.ring(alarm)?;
-                    continue;
-                }
-                Notice::Did(..) => continue,
-                Notice::Breach(how) => return Err(Violation { promise: Promise::Contract, how }),
-                Notice::Hangup(_) => Reply::Refused(Refusal::Unavailable(String::new())),
-                Notice::Reply(_, reply) => *reply,
-            };
+            let reply = self.next_reply()?;
             let (asked, job) = (self.request.take().expect("one request is open"), JobId::of(&self.submission.key));
             match reply {
                 Reply::Refused(Refusal::Unavailable(_)) => self.cluster.alarm(100 * MILLI, Alarm::Ask(asked)),
@@ -235,6 +236,18 @@ impl Course<'_> {
                     self.cluster.alarm(MILLI, Alarm::Ask(Request::Watch(job, update.cursor)));
                 }
                 other => return Err(Violation { promise: Promise::Admission, how: format!("{other:?}") }),
+            }
+        }
+    }
+
+    fn next_reply(&mut self) -> Result<Reply, Violation> {
+        loop {
+            match self.cluster.advance() {
+                Notice::Alarm(alarm) => self.ring(alarm)?,
+                Notice::Did(..) => {}
+                Notice::Breach(how) => return Err(Violation { promise: Promise::Contract, how }),
+                Notice::Hangup(_) => return Ok(Reply::Refused(Refusal::Unavailable(String::new()))),
+                Notice::Reply(_, reply) => return Ok(*reply),
             }
         }
     }

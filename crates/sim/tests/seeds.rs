@@ -22,6 +22,7 @@ const PATHS: &[&str] = &[
     "a job is queued",
     "a job is refused",
     "a job is rewound",
+    "a job runs undisturbed in one shard",
     "a job stops on a changed input",
     "a leader steps down",
     "a node answers without the store",

@@ -1,5 +1,6 @@
 //! What the design promises of waiting, in simulated time, which no busy machine can disturb.
 
+use seamline_protocol::{JobState, Refusal, Reply};
 use seamline_sim::timing::Trial;
 
 /// Sixty rounds of half a second on sixteen machines.
@@ -23,6 +24,14 @@ const LONG_ROUND: Trial = Trial { side: 40_000, rounds: None, ..SHORT_ROUNDS };
 
 fn seconds(trial: Trial) -> f64 {
     trial.run().unwrap_or_else(|violation| panic!("{violation}")).time as f64 / 1e6
+}
+
+#[test]
+fn the_main_job_is_admitted_with_ten_machines_missing_and_refused_on_a_hundred() {
+    let answer = |nodes| Trial { nodes, side: 200_000, ..LONG_ROUND }.submit().expect("nodes keep their contract");
+    let (enough, too_few) = (answer(390), answer(100));
+    assert!(matches!(&enough, Reply::Status(status) if status.state == JobState::Running), "{enough:?}");
+    assert!(matches!(&too_few, Reply::Refused(Refusal::TooLarge(reason)) if reason.contains("disk")), "{too_few:?}");
 }
 
 #[test]

@@ -42,7 +42,7 @@ The full job, `--nodes 400 --uneven`, takes 88.5 s, 1.02 times the ideal. With `
 ## Over many rounds: a window, and moves
 
 Loans are for the oldest unsaved round. A node that is slow in *every* round sheds shards, when its time for a round is
-15% over the median. That time is the lesser of its last two, so that a freeze does not pass for slowness. For a freeze
+15% over the mean. That time is the lesser of its last two, so that a freeze does not pass for slowness. For a freeze
 nothing is moved: a shard waits only for its own neighbours, up to 16 rounds ahead, oldest round first, so the nodes
 around the frozen one work on their inner shards.
 
@@ -54,6 +54,23 @@ around the frozen one work on their inner shards.
 | `--freezes`: each node for 2 s, once in 100 s | 228.3 | 1.06 |
 | `--freezes --window 1`: a barrier | 826.9 | 3.85 |
 | `--straggler` | 216.8 | 1.01 |
+
+**The same mistake again.** On 64 real machines a hard job of 100 short rounds left the solvers 23% busy and stopped for 3
+to 4 s at a time. Twelve local nodes did not show it, and neither did the simulator, whose timing tiles had no state and so
+moved for free. `--hard` gives them states, hot spots 20 times dearer, and machines that differ sevenfold. Hot shards were
+wandering towards nodes that merely had easy tiles, and replaying up to 32 rounds at every stop. Now a node with quick
+tiles is taken to be at most twice as fast, a shard moves only if its replay would take under four rounds (so a hot one
+moves just after a snapshot), and a node takes no more until it knows what the last ones cost.
+
+`--nodes 32 --side 11520 --tile-micros 4000 --rounds 100 --hard`:
+
+| Seeds 0, 1, 2 | Times the ideal | Work done | Longest silence |
+|---|---|---|---|
+| Before (c19478d) | 8.6, 6.8, cut off | 186%, 176% | 11.2 s, 6.9 s |
+| After (5c21777) | 1.23, 1.42, 1.37 | 106%, 105%, 106% | 3.0 s, 4.3 s, 4.2 s |
+
+Some stops remain, presumably where a hot shard lands on a slow machine. Handing the states over from the old runner would
+remove the replay altogether, at the price of a second way to start a shard. That is not built.
 
 ## Work done ahead
 

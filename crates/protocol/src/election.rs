@@ -28,6 +28,8 @@ pub struct Seat {
     pub nodes: u32,
     /// It hears too few. It may be the one that is cut off, so a node that cannot hear it may try its luck.
     pub weak: bool,
+    /// It is leaving, and this node is to take over without waiting for its silence.
+    pub heir: Option<Address>,
 }
 
 pub enum Outcome {
@@ -118,13 +120,14 @@ impl Election {
         // A new leader is weak until nodes join it, so we try that first.
         let is_out_of_reach = seat.weak && silence >= 2 * timeout && cx.since(self.term.1) >= timeout;
         let ours = cx.config.is_alone() || seat.incarnation == cx.config.incarnation;
-        cx.now >= self.abstain_until && (ours || (still && silence >= timeout) || is_out_of_reach)
+        let is_heir = seat.heir.as_ref() == Some(cx.address());
+        cx.now >= self.abstain_until && (ours || is_heir || (still && silence >= timeout) || is_out_of_reach)
     }
 
     fn claim(&mut self, cx: &mut Context, expect: Option<Bytes>) {
         let (address, incarnation) = (cx.address().clone(), cx.config.incarnation);
         let nodes = expect.as_deref().and_then(decode::<Seat>).map_or(0, |seat| seat.nodes);
-        let seat = Seat { term: cx.new_nonce(), beat: 0, address, incarnation, nodes, weak: false };
+        let seat = Seat { term: cx.new_nonce(), beat: 0, address, incarnation, nodes, weak: false, heir: None };
         let swap =
             StoreOp::Swap { key: SEAT_KEY.into(), expect, put: vec![(SEAT_KEY.into(), encode(&seat))], delete: vec![] };
         self.pending = Some((cx.store(swap), cx.now, Some(seat)));

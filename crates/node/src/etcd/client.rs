@@ -41,12 +41,7 @@ impl Client {
         let first = self.favourite.load(Relaxed);
         for turn in first..first + urls.len() {
             let member = Gateway::new(&self.http, &urls[turn % urls.len()]);
-            let result = tokio::select! {
-                result = member.apply(&self.prefix, op) => result,
-                trouble = self.watch(&member) => Err(member.unknown(trouble)),
-                () = sleep(CALL_LIMIT) => Err(member.unknown("no answer in time")),
-            };
-            match result {
+            match self.attend(&member, member.apply(&self.prefix, op)).await {
                 Ok((reply, term)) => {
                     self.term.store(term, Relaxed);
                     self.failures.store(0, Relaxed);
@@ -61,6 +56,19 @@ impl Client {
             }
         }
         Err(failure)
+    }
+
+    /// Waits for a call to a member, for as long as that is worth it.
+    pub async fn attend<T>(
+        &self,
+        member: &Gateway,
+        call: impl Future<Output = Result<T, CallError>>,
+    ) -> Result<T, CallError> {
+        tokio::select! {
+            result = call => result,
+            trouble = self.watch(member) => Err(member.unknown(trouble)),
+            () = sleep(CALL_LIMIT) => Err(member.unknown("no answer in time")),
+        }
     }
 
     /// Returns when a call to this member is no longer worth waiting for.

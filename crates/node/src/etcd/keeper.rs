@@ -8,6 +8,7 @@ use seamline_protocol::{StoreOp, StoreReply};
 use tokio::time::{sleep, timeout};
 
 use super::charter::{Charter, Generation, Host};
+use super::client::Client;
 use super::gateway::{CallError, Gateway};
 use super::seats::{Step, next_step};
 use super::steward::Steward;
@@ -19,9 +20,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(400);
 const RETRY_AFTER: Duration = Duration::from_millis(30);
 const CALL_LIMIT: Duration = Duration::from_secs(1);
 
-/// For what needs the other members, and so their disks. A slow store must not be taken for a lost one.
-const QUORUM_LIMIT: Duration = Duration::from_secs(4);
-
 /// A member that has given no status for so long hangs.
 const HANG: Duration = Duration::from_secs(30);
 
@@ -29,7 +27,8 @@ const HANG: Duration = Duration::from_secs(30);
 pub async fn keep(steward: Arc<Steward>, generation: Generation) {
     // Not at the advertised address: trouble in the network must not pass for a hang. Linux takes 0.0.0.0 for this host.
     let host = Host::unmet(&steward.listen.to_string());
-    let keeper = Keeper { member: Gateway::new(&steward.http, &host.client_url()), steward, generation };
+    let (url, client) = (host.client_url(), Client::new(steward.http.clone(), String::new(), 0));
+    let keeper = Keeper { member: Gateway::new(&steward.http, &url), client, url: [url], steward, generation };
     // Added up a try at a time, so that a pause of the whole machine hardly counts.
     let mut silence = Duration::ZERO;
     while silence < HANG {
@@ -47,6 +46,9 @@ pub async fn keep(steward: Arc<Steward>, generation: Generation) {
 struct Keeper {
     steward: Arc<Steward>,
     member: Gateway,
+    /// The same member, for calls that are given up as soon as its leader changes, but not for being slow.
+    client: Client,
+    url: [String; 1],
     generation: Generation,
 }
 
@@ -55,10 +57,7 @@ impl Keeper {
     async fn turn(&self) {
         let mut charter = self.steward.view().charter().cloned();
         let read = StoreOp::Read(CHARTER_KEY.into());
-        let Ok(Ok((StoreReply::Values(mut values), _))) = timeout(QUORUM_LIMIT, self.member.apply("", &read)).await
-        else {
-            return;
-        };
+        let Ok(StoreReply::Values(mut values)) = self.client.apply(&self.url, &read).await else { return };
         let stored = values.pop().map(|(_, value)| value);
         let read: Option<Charter> = stored.as_ref().and_then(|value| serde_json::from_slice(value).ok());
         self.steward.learn(read.as_ref()).await;
@@ -72,10 +71,9 @@ impl Keeper {
             next_step(view, &members, Instant::now()).filter(|_| view.charter() == Some(&charter))
         });
         let Some(step) = step.await else { return };
-        match timeout(QUORUM_LIMIT, self.take(&step, charter, stored)).await {
-            Ok(Ok(())) => tracing::info!("etcd: {step}"),
-            Ok(Err(error)) => tracing::debug!(%error, "etcd: not yet: {step}"),
-            Err(_) => tracing::debug!("etcd: no answer: {step}"),
+        match self.client.attend(&self.member, self.take(&step, charter, stored)).await {
+            Ok(()) => tracing::info!("etcd: {step}"),
+            Err(error) => tracing::debug!(%error, "etcd: not yet: {step}"),
         }
     }
 
@@ -107,7 +105,8 @@ impl Keeper {
         if self.member.apply("", &swap).await?.0 != StoreReply::Swapped(true) {
             return Err(self.member.unknown("another keeper came first"));
         }
-        self.steward.learn(Some(&charter)).await;
-        Ok(())
+        // In a task of its own, since this call may be given up between the disk and the view.
+        let steward = self.steward.clone();
+        tokio::spawn(async move { steward.learn(Some(&charter)).await }).await.map_err(|why| self.member.unknown(why))
     }
 }

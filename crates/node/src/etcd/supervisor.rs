@@ -110,7 +110,10 @@ impl Supervisor {
 async fn failure(running: &mut Option<Running>) -> io::Error {
     let Some(Running { child, keeper }) = running else { return std::future::pending().await };
     tokio::select! {
-        status = child.wait() => status.map_or_else(|error| error, |status| io::Error::other(status.to_string())),
+        status = child.wait() => match status {
+            Ok(status) if status.success() => io::Error::other("it was removed from the store, or told to stop"),
+            other => other.map_or_else(|error| error, |status| io::Error::other(status.to_string())),
+        },
         _ = keeper.join_next() => io::Error::other("it does not answer"),
     }
 }

@@ -2,9 +2,11 @@
 
 use super::job::Job;
 use super::{Leader, Phase};
+use crate::Address;
 use crate::context::Context;
 use crate::election::Seat;
 use crate::ledger::{Ledger, Version};
+use crate::message::Message;
 use crate::view::{Change, Place, View};
 
 /// How many nodes a new leader should hear from, if anything says so.
@@ -57,6 +59,27 @@ impl Leader {
         };
         let waited = cx.since(self.began) >= patience && !up.is_empty();
         (all_came || waited) && self.drafted.is_empty() && up.values().all(|peer| peer.lacking(&self.jobs).is_empty())
+    }
+
+    /// Takes a leader that is leaving a step further: it names an heir in its seat, and once that is stored, resigns.
+    pub fn abdicate(&mut self, cx: &mut Context) {
+        if self.phase < Phase::Leading || !self.committer.is_idle() {
+            return;
+        }
+        if let Some(heir) = &self.committer.seat.heir {
+            cx.send(heir, Message::Hello);
+            self.resignation = Some("it is leaving".into());
+        } else if let Some(heir) = self.heir(cx) {
+            self.committer.seat.heir = Some(heir.clone());
+            self.committer.commit(cx, std::iter::empty());
+        }
+    }
+
+    /// A node that could take over.
+    pub fn heir(&self, cx: &Context) -> Option<&Address> {
+        let staying = self.peers.up.iter().filter(|(_, peer)| !peer.leaving);
+        let mut addresses = staying.map(|(&place, _)| &self.board.view.members[place as usize].profile.address);
+        addresses.rfind(|&address| address != cx.address())
     }
 
     pub(super) fn begin_leading(&mut self, cx: &mut Context) {

@@ -126,7 +126,8 @@ impl Node {
     /// Whether, after [`Input::Leave`], the node runs and holds nothing. With nobody to hand over to, it never does.
     pub fn has_left(&self) -> bool {
         let is_empty = self.worker.is_idle() && self.holder.shards().next().is_none() && self.blobs.is_empty();
-        self.leaving && self.follower.is_current && is_empty
+        let has_abdicated = self.leader.as_ref().is_none_or(|leader| leader.heir(&self.cx).is_none());
+        self.leaving && self.follower.is_current && is_empty && has_abdicated
     }
 
     /// The bytes of jobs' tiles, borders and entries that the node holds, apart from those out in tasks or in queues.
@@ -173,7 +174,9 @@ impl Node {
             self.report();
         }
         let cx = &mut self.cx;
-        self.leader.iter_mut().for_each(|leader| leader.flush(cx, &mut self.programs));
+        self.leader.iter_mut().filter(|_| self.leaving).for_each(|leader| leader.abdicate(cx));
+        let leading = self.leader.iter_mut().filter(|leader| leader.resignation.is_none());
+        leading.for_each(|leader| leader.flush(cx, &mut self.programs));
         if let Some(mut leader) = self.leader.take_if(|leader| leader.resignation.is_some()) {
             cx.log(format!("this node steps down: {}", leader.resignation.take().unwrap_or_default()));
             self.election.step_down(cx, leader.store_error().cloned());

@@ -24,7 +24,8 @@ const BAD_PATCH: f64 = 10.0;
 const KEPT_BYTES: u64 = 256 << 20;
 const KEPT_BYTES_MIN: u64 = 12;
 
-/// In a Potts model that keeps the least, a border has at most this many bytes an edge, on average.
+/// In a Potts model that keeps the least, a border has at most this many bytes an edge, on average. One that keeps
+/// more may send more in proportion.
 const BORDER_BYTES_MAX: usize = 80;
 
 /// The most bytes of an edge besides its offer, and of a border besides its edges.
@@ -214,9 +215,9 @@ impl<W: Word> TileSolver<W> {
 
     /// For each edge, before compression's own overhead.
     fn border_bytes_max(&self) -> usize {
-        let is_tight = self.units.penalty.is_potts() && self.kept_bytes_max(1) == KEPT_BYTES_MIN as usize;
+        let allowed = self.kept_bytes_max(BORDER_BYTES_MAX) / KEPT_BYTES_MIN as usize;
         let bytes = EDGE_BYTES + Offers::bytes_max::<W>(self.units.labels - 1);
-        if is_tight { bytes.min(BORDER_BYTES_MAX) } else { bytes }
+        if self.units.penalty.is_potts() { bytes.min(allowed) } else { bytes }
     }
 
     fn seams(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> impl Iterator<Item = (Side, Seam<'_, W>)> {

@@ -110,9 +110,9 @@ class Relayed(rig.Cluster):
                 return name
         raise ConnectionError("the caller has gone")
 
-    def close(self):
+    def close(self, quietly=False):
         try:
-            super().close()
+            super().close(quietly)
         finally:
             for child in self.children:
                 child.kill()

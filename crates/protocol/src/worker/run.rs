@@ -27,6 +27,13 @@ struct Account {
     kept_bytes: u64,
 }
 
+impl Account {
+    /// A restore goes first however far its log reaches: until it is done, no neighbour gets the frontier's borders.
+    fn place_in_line(&self, shard: Shard) -> Option<(Round, Wish, Shard)> {
+        self.wish.map(|wish| (if wish == Wish::Restore { 0 } else { self.next }, wish, shard))
+    }
+}
+
 /// Recent advancing: its seconds, the tiles asked and those awake. Older tasks count for less and less.
 #[derive(Clone, Copy, Default)]
 struct Speed {
@@ -83,7 +90,7 @@ impl Run {
         let new = Account { next: runner.next, wish: runner.wish(), cargo_bytes, kept_bytes: runner.kept_bytes() };
         let old = std::mem::take(old);
         self.strike(shard, &old);
-        self.wishes.extend(new.wish.map(|wish| (new.next, wish, shard)));
+        self.wishes.extend(new.place_in_line(shard));
         self.rounds.insert((new.next, shard));
         self.resident.extend((new.cargo_bytes > 0).then_some((new.next, shard)));
         self.cargo_bytes += new.cargo_bytes;
@@ -93,8 +100,8 @@ impl Run {
     }
 
     fn strike(&mut self, shard: Shard, account: &Account) {
-        if let Some(wish) = account.wish {
-            self.wishes.remove(&(account.next, wish, shard));
+        if let Some(place) = account.place_in_line(shard) {
+            self.wishes.remove(&place);
         }
         self.rounds.remove(&(account.next, shard));
         self.resident.remove(&(account.next, shard));

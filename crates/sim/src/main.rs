@@ -37,7 +37,7 @@ fn main() -> ExitCode {
         }
         Command::Replay { seed, everything } => {
             let outcome = run(seed, if everything { Detail::Everything } else { Detail::Story }, None);
-            outcome.inspect_err(|violation| println!("{violation}")).is_ok()
+            outcome.inspect_err(|violation| eprintln!("{violation}")).is_ok()
         }
         Command::Time(trial) => {
             let outcome = trial.run().inspect(|timing| println!("{timing}"));

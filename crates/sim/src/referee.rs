@@ -76,6 +76,8 @@ pub struct Known {
     pub ending: Option<JobState>,
     /// How many of its blobs were confirmed as stored.
     pub blobs: usize,
+    /// Whether it was last said to wait for the disk that ended jobs keep.
+    pub crowded_out: bool,
     /// Whether anyone has asked to cancel it.
     pub cancelling: bool,
     /// Whether anyone has asked to forget it.
@@ -196,6 +198,7 @@ impl Referee<'_> {
             require!(self.before.ending.is_none() || state.has_ended(), Durability, "an ended job is {state:?}");
         }
         let known = &mut *self.known;
+        known.crowded_out = matches!(state, JobState::Queued(reason) if reason.contains("forgotten"));
         if let Some(ending) = &known.ending {
             // A result that was lost, and whose input has changed since, is all that an ended job may still report.
             let lost = [state, ending].iter().any(|state| matches!(state, JobState::Failed(_)));

@@ -106,10 +106,25 @@ impl World {
             if std::mem::replace(&mut shown, rounds) < rounds {
                 since = self.cluster.now();
             }
+            if self.cluster.now() - since >= PATIENCE / 2 && self.known.iter().any(|known| known.crowded_out) {
+                self.make_room();
+            }
             let limit = PATIENCE + self.replay_time();
             require!(self.cluster.now() - since <= limit, Progress, "clients wait in vain, at {:?}", self.standings());
         }
         Ok(())
+    }
+
+    /// Forgets the ended jobs, as a job that waits for their disk asks its owner to.
+    fn make_room(&mut self) {
+        for job in 0..self.known.len() {
+            if self.known[job].ending.is_some() && !std::mem::replace(&mut self.known[job].forgetting, true) {
+                self.employ(
+                    0,
+                    Client { job, request: Request::Forget(self.scenario.jobs[job].id()), role: Role::Owner },
+                );
+            }
+        }
     }
 
     /// Each job's name, its last round shown, and whether it has ended.
@@ -150,7 +165,7 @@ impl World {
     fn check_repaired(&mut self) -> Result<(), Violation> {
         for (job, known) in self.scenario.jobs.iter().zip(&self.known) {
             let Known { shards: Some(shards), ending: Some(JobState::Done(_)), round, .. } = *known else { continue };
-            if self.scenario.config.mode == Mode::Scratch || job.source.has_changed() {
+            if self.scenario.config.mode == Mode::Scratch || job.source.has_changed() || known.forgetting {
                 continue;
             }
             for (shard, machines) in present(&self.cluster.hosts, job.id(), shards, round).iter().enumerate() {

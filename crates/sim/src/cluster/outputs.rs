@@ -132,7 +132,8 @@ impl<A> Cluster<A> {
 
     fn store_is_backed(&self) -> bool {
         let roster = || self.hosts.iter().filter(|host| host.enrolled && !host.retired);
-        !self.store.fenced || roster().filter(|host| host.process.is_some()).count() * 2 > roster().count()
+        let (up, all) = (roster().filter(|host| host.process.is_some()).count(), roster().count());
+        !self.store.fenced || up * 2 > all || all == 0
     }
 
     fn use_store(&mut self, host: usize, number: u64, op: StoreOp) {

@@ -71,3 +71,6 @@ These are still worst cases. Borders that could be spilled would lower them furt
 **Without `--memory`** the limit is three quarters of the machine, and a job in which every tile kept its state took all
 that it could: 4.2 GB for 16384 x 16384, or 15.6 bytes a pixel. So by default tiles beyond 512 MiB a thread are spilled
 anyway, if the disk has room for all of them.
+
+An ordinary 16384 x 16384 mosaic (seed 7, one thread, default settings, 014f739) ends in round 1 and spills nothing: its
+peak is 272 MiB, or 1.06 bytes a pixel.

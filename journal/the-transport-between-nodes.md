@@ -76,3 +76,28 @@ checksum on each page would mend that, and were half written, with placement and
 for something smaller: the client reads the grid in square blocks and sends each as one of the protocol's blobs. A tile
 then reads only its own blocks, there is one kind of replication, and any format that the client can read can be sent.
 The price is a limit of 9,000 blocks, about 50 GB with 180 labels, because their names travel with the job.
+
+## What a node costs
+
+128 idle nodes on one host (d940467), without etcd's own processes:
+
+| | CPU | Private memory | Open files |
+|---|---|---|---|
+| a follower | 0.3% of a core | 10 MiB | 37 |
+| the leader | 5% | 32 MiB | 407 |
+
+Four fifths of that CPU is the thread that serves the sockets, not the state machine. An idle node has three threads: a
+pool's threads start when there is work and end after 10 s without.
+
+Eight one-thread nodes against one thread (`benches/local_cluster.py`; the whole command, with its labels written; the
+same bits every time). Other work kept the 32-core host at a load of 35 to 55 throughout, and one thread alone varied by
+a quarter from run to run, so these say little about the worst case. They should be repeated on a quiet machine.
+
+| Mosaic | Commit | Efficiency of each run |
+|---|---|---|
+| 4096 x 4096 | about 2af0547 | 70%, 63% |
+| 6144 x 6144 | 3c8ae9d | 86%, 80%, 69% |
+| 8192 x 8192 | d940467 | 82%, 86%, 63% |
+
+The bar is 70% for the worst run, so as measured it is missed. The nodes sent each other 0.7 bytes a pixel in the last
+row. Fetching a 12000 x 12000 result from them into a file took 0.38 s and 25 MB.

@@ -19,7 +19,7 @@ all: build
 
 build:
 	@$(NEED) compiler
-	cargo build --release --locked
+	cargo build --release --locked -p seamline-cli
 
 demo: build
 	@mkdir -p out

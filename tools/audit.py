@@ -10,6 +10,7 @@ Multipliers move score between tiles, so one tile's part of the bound may well b
 
 Windows, for a mosaic: labels around the corners of tiles, half of them where shards meet, are held against the truth.
 A seam must have no more wrong pixels beside it than any other line, and no more borders that are not in the truth.
+Twenty windows find only gross seams: for the small effect of leaving tiles unconnected, see tests/test_splitting.py.
 
 The program is SEAMLINE_BIN, or this checkout's release build. Exits 1 on the first broken promise.
 """

@@ -68,13 +68,20 @@ def test_a_report_that_is_not_the_sum_of_the_tiles_is_caught(calm, tmp_path):
             audit.check_tiles(job, 4, random.Random(1))
 
 
-def test_seams_do_not_show_unless_the_tiles_are_left_unconnected(calm, tmp_path, capsys):
-    arguments = "mosaic:400x400,seed=5", "--tile", 32, "--max-rounds", 8, "--shards", 8
-    audit.check_seams(finished(calm, tmp_path, *arguments), 60, random.Random(1))
+def test_seams_do_not_show_until_they_are_doctored(calm, tmp_path, capsys):
+    job = finished(calm, tmp_path, "mosaic:400x400,seed=5", "--tile", 32, "--max-rounds", 8, "--shards", 8)
+    audit.check_seams(job, 60, random.Random(1))
     told = capsys.readouterr().out
     assert "30 windows inside a shard" in told and "30 windows between shards" in told
-    with pytest.raises(check.Broken, match="the seams show"):
-        audit.check_seams(finished(calm, tmp_path, *arguments, "--no-multipliers"), 60, random.Random(1))
+
+    def doctored(window, fetch=job.labels):
+        labels = fetch(window)
+        labels[16, ::3] = labels[::3, 16] = 179
+        return labels
+
+    job.labels = doctored
+    with pytest.raises(check.Broken, match="wrong pixels between shards, false borders between shards"):
+        audit.check_seams(job, 60, random.Random(1))
 
 
 def test_another_model_does_not_replay(job):

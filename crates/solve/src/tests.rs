@@ -189,12 +189,12 @@ proptest! {
 fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
     // Label 7 holds the shore. Label 9 gains 1 a pixel inside it, 8,836 in all, and would lose 9,024 along the shore.
     let (side, labels, strength) = (96, 40, 24);
-    let score =
-        |i: usize| match (i / labels / side % (side - 1) == 0 || i / labels % side % (side - 1) == 0, i % labels) {
-            (true, 7) => 1000,
-            (true, label) => (label + i / labels) as i16 % 50,
-            (false, label) => i16::from(label == 9),
-        };
+    let is_shore = |pixel: usize| [pixel / side, pixel % side].iter().any(|&at| at == 0 || at == side - 1);
+    let score = |i: usize| match (is_shore(i / labels), i % labels) {
+        (true, 7) => 1000,
+        (true, label) => (label + i / labels) as i16 % 50,
+        (false, label) => i16::from(label == 9),
+    };
     let (shape, strengths) =
         (Shape { height: side as u64, width: side as u64, labels }, vec![strength; side * (side - 1)]);
     let scores = (0..side * side * labels).map(score).collect();

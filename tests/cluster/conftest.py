@@ -22,7 +22,7 @@ class Work:
 
 def make_work(folder, rounds):
     """Thirty-six tiles, sized so that a hundred rounds take a few nodes some seconds on a small machine or a large."""
-    tile = 28 if len(os.sched_getaffinity(0)) >= 8 else 16
+    tile = 56 if len(os.sched_getaffinity(0)) >= 8 else 32
     model = rig.write_frustrated(folder, 6 * tile, seed=1)
     arguments = (model, "--tile", tile, "--tolerance", 0, "--max-rounds", rounds, "--patience", rounds)
     expected = jobs.label(*arguments)

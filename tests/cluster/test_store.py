@@ -13,9 +13,9 @@ def stores(cluster):
     return {node["store"] for node in cluster.nodes().values() if node["up"]}
 
 
-def test_every_seat_moves_and_the_cluster_restarts_without_its_first_machines(up, work):
+def test_every_seat_moves_and_the_cluster_restarts_without_its_first_machines(up, long_work):
     cluster = up(6)
-    first, client = cluster.seats(), cluster.follow(*work.arguments, "--rounds-ahead", 2)
+    first, client = cluster.seats(), cluster.follow(*long_work.arguments, "--rounds-ahead", 2)
     for victim in first:
         client.advance(2)
         cluster.kill(victim)
@@ -23,7 +23,7 @@ def test_every_seat_moves_and_the_cluster_restarts_without_its_first_machines(up
     survivors = cluster.seats()
     cluster.kill(*survivors)
     cluster.start(*survivors)
-    cluster.finish(client, work.expected)
+    cluster.finish(client, long_work.expected)
     assert stores(cluster) == {1}
 
 
@@ -61,12 +61,12 @@ def test_the_whole_store_is_lost_and_rebuilt_from_the_replicas(up, work, lost):
     assert cluster.fetch(earlier.id()).tobytes() == labels.tobytes()
 
 
-def test_the_small_side_of_a_partition_stops_though_it_has_the_leader_a_quorum_and_three_machines(relayed, work):
+def test_the_small_side_of_a_partition_stops_though_it_has_the_leader_a_quorum_and_three_machines(relayed, long_work):
     cluster = relayed("abcdefg")
     leader = cluster.leader()
     small = [leader, *[name for name in cluster.seats() if name != leader][:2]]
     large = [name for name in cluster.pids if name not in small]
-    client = cluster.follow(*work.arguments, "--rounds-ahead", 2)
+    client = cluster.follow(*long_work.arguments, "--rounds-ahead", 2)
     client.advance(3)
     cluster.partition(*small)
     rig.until(lambda: all(cluster.nodes()[name]["store"] == 2 for name in large), "the large side to found a store")
@@ -74,21 +74,21 @@ def test_the_small_side_of_a_partition_stops_though_it_has_the_leader_a_quorum_a
     client.advance(rig.BEYOND_THE_WINDOW)
     with cluster.held():
         cluster.heal()
-    cluster.finish(client, work.expected)
+    cluster.finish(client, long_work.expected)
     rig.until(lambda: stores(cluster) == {2}, "the small side to follow the new store")
 
 
 @pytest.mark.parametrize("direction", ["mute", "deaf"])
-def test_the_leader_is_cut_off_in_one_direction(relayed, work, direction):
+def test_the_leader_is_cut_off_in_one_direction(relayed, long_work, direction):
     cluster = relayed("abcd")
     leader, workers = cluster.leader(), cluster.workers()
-    client = cluster.follow(*work.arguments)
+    client = cluster.follow(*long_work.arguments)
     client.advance(5)
     cluster.cut(*(([leader], workers) if direction == "mute" else (workers, [leader])))
     client.advance(rig.BEYOND_THE_WINDOW)
     with cluster.held():
         cluster.heal()
-    cluster.finish(client, work.expected)
+    cluster.finish(client, long_work.expected)
 
 
 class TheirEtcd:

@@ -26,6 +26,8 @@ pub struct Waiter {
     since: Duration,
     /// The beat to be confirmed and the versions to be shown; `None` until the request has been acted on.
     needs: Option<(u64, Vec<(JobId, Version)>)>,
+    /// A final refusal waits for the beat too: a leader that has been replaced unawares would judge by an old state.
+    refusal: Option<Refusal>,
 }
 
 impl Leader {
@@ -33,7 +35,7 @@ impl Leader {
         if self.waiters.len() < WAITING_MAX
             && !self.waiters.iter().any(|waiter| (waiter.id, &waiter.from) == (id, &from))
         {
-            self.waiters.push(Waiter { from, id, request, since: cx.now, needs: None });
+            self.waiters.push(Waiter { from, id, request, since: cx.now, needs: None, refusal: None });
         }
     }
 
@@ -44,18 +46,15 @@ impl Leader {
     pub(super) fn serve(&mut self, cx: &mut Context) {
         for mut waiter in std::mem::take(&mut self.waiters) {
             let reply = match &waiter.needs {
-                None => self.act(cx, &waiter.request).map(|concerned| {
-                    let jobs = self.jobs.iter().filter(|(id, _)| concerned.is_none_or(|concerned| concerned == **id));
-                    let unshown = jobs
-                        .map(|(&id, job)| (id, job.draft.version()))
-                        .filter(|(id, draft)| !self.jobs[id].shown.covers(draft));
-                    waiter.needs = Some((self.committer.seat.beat + 1, unshown.collect()));
-                    None
-                }),
+                None => self.begin(cx, &mut waiter).map(|()| None),
                 Some((beat, versions)) => {
                     let is_shown = |(id, version): &(JobId, Version)| self.jobs[id].shown.covers(version);
                     let ready = self.committer.confirmed_beat >= *beat && versions.iter().all(is_shown);
-                    if ready { self.answer(cx, &waiter.request).map(Some) } else { Ok(None) }
+                    match &waiter.refusal {
+                        _ if !ready => Ok(None),
+                        Some(refusal) => Err(refusal.clone()),
+                        None => self.answer(cx, &waiter.request).map(Some),
+                    }
                 }
             };
             match reply.unwrap_or_else(|refusal| self.hedge(cx, refusal).map(Reply::Refused)) {
@@ -64,6 +63,22 @@ impl Leader {
                 None => {}
             }
         }
+    }
+
+    /// Acts on a request, and notes what its answer has to wait for.
+    fn begin(&mut self, cx: &mut Context, waiter: &mut Waiter) -> Result<(), Refusal> {
+        let mut unshown = Vec::new();
+        match self.act(cx, &waiter.request) {
+            Ok(concerned) => {
+                let jobs = self.jobs.iter().filter(|(id, _)| concerned.is_none_or(|concerned| concerned == **id));
+                let behind = jobs.filter(|(_, job)| !job.shown.covers(&job.draft.version()));
+                unshown.extend(behind.map(|(&id, job)| (id, job.draft.version())));
+            }
+            Err(passing @ Refusal::Unavailable(_)) => return Err(passing),
+            Err(refusal) => waiter.refusal = Some(refusal),
+        }
+        waiter.needs = Some((self.committer.seat.beat + 1, unshown));
+        Ok(())
     }
 
     /// The store may have been lost or rolled back, and then a job's witnesses may be among the nodes not heard yet.

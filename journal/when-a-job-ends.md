@@ -19,7 +19,7 @@ A tile that is ten times over the tolerance is in doubt too, and so are seams th
 |---|---|---|
 | Gap within, a bad patch | Doubt down by a quarter | 12 |
 | Gap within, a blank in doubt | The same | 40 |
-| Gap not within | That, or the gap down by 1%; from round 150, by 4% | 40 |
+| Gap not within | That, or the gap down by 4%, or 1% of it closed by the bound | 40 |
 | Gap over 100%, a blank in doubt | The same | 200 |
 
 **Wrong guesses.**
@@ -27,7 +27,8 @@ A tile that is ten times over the tolerance is in doubt too, and so are seams th
   ran all 1,000 rounds.
 - Twelve rounds for a blank too. `lake-noisy-just-loses-t64` then ended in round 40 with a nearly exact bound and the decoy in place. The right label came in
   round 42: a labeling changes as a wave, which needs a phase of steering to itself.
-- 1% of progress at any age. The labelings of a loose model gain that by luck: `ties` ran for 400 rounds and `strong-random` for 437.
+- 1% of the gap from either side. The labelings of a loose model gain that by luck: `ties` ran for 400 rounds and `strong-random` for 437.
+- 4% from either side. `strait-t64` then stalled in round 321 with the wrong labels, while its bound was steadily closing 2% in 40 rounds. The right ones come near round 700.
 - Forty rounds for a maze. Its bound is nearly exact at once and nothing shows progress, until the label arrives, near round 130 or 180.
 
 **What remains.** `converged` proves the gap, and no more. If a blank's doubt stops falling, the job ends without it being settled; `worst_tile` then shows where.

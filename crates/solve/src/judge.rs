@@ -94,18 +94,22 @@ pub(crate) struct Memo {
     /// The highest lower bound, in the model's units, and the last round that had it.
     bound: i128,
     bound_round: Round,
-    /// The gap and the doubt when each last made progress, and the last round in which one did.
+    /// The gap, the doubt and the bound when each last made progress, and the last round in which one did.
     marks: [Option<i128>; 2],
+    bound_mark: i128,
     progress_round: Round,
     pixel_sweeps: u64,
     directive: Directive,
 }
 
 impl Memo {
-    /// Progress is a fall of a quarter in the doubt, or of 1% to 4% in the gap: more as the job gets older. A gap that
-    /// closes as `1 / round` keeps that up for a thousand rounds, and the luck of a loose model's labelings does not.
+    /// Progress is a fall of a quarter in the doubt or of 4% in the gap, or a bound that has closed 1% of the gap.
+    /// Less from the labeling alone is luck, which a loose model has for hundreds of rounds.
     fn note_progress(&mut self, round: Round, excess: i128, doubt: i128) {
-        let figures = [(excess, 99 - i128::from(round / 50).min(3)), (doubt, 75)];
+        if excess > 0 && 100 * (self.bound - self.bound_mark) >= excess {
+            (self.bound_mark, self.progress_round) = (self.bound, round);
+        }
+        let figures = [(excess, 96), (doubt, 75)];
         for (mark, (now, percent)) in self.marks.iter_mut().zip(figures) {
             if now > 0 && mark.is_none_or(|mark| 100 * now <= percent * mark) {
                 (*mark, self.progress_round) = (Some(now), round);
@@ -132,6 +136,9 @@ impl Judge {
         }
         if round == 1 || tally.energy <= memo.best.energy {
             (memo.best, memo.best_round) = (tally, round);
+        }
+        if round == 1 {
+            memo.bound_mark = bound;
         }
         let excess = (memo.best.energy >> self.shift) - memo.bound;
         assert!(excess >= 0, "a bound is below a score");

@@ -60,3 +60,5 @@ the four labels with the most pixels may, and a wide blank is not cut before rou
 - We expected errors to lie evenly. But a tile closes its own gap first, so with 64-pixel tiles at 0.03% the labels differed from the unsplit
   solver's 3.6 times as often beside seams (293 pixels against about 80, six scenes). Now a tile that has had to wake goes on until its seams hold no
   more of the gap than a band of four pixels would: 58 against about 50. It costs such a job 12 rounds instead of 4, and a job that ends in round 1 nothing.
+  With the default tile only one pixel in 64 is beside a seam, and mending took a 2048 x 2048 scene of logits from 4 rounds and 15 sweeps to 13 and 30.
+  So it is done only with tiles of at most 128 pixels, and fewer than 1,024 of them.

@@ -19,8 +19,10 @@ const LEEWAY: f64 = 4.0;
 const LATE_ROUND: Round = 4;
 
 /// A tile closes its own gap first, which would leave the errors lined up along its seams. So, among few tiles, one
-/// that has had to wake for being over the tolerance also mends its seams, until this round at most.
+/// that has had to wake for being over the tolerance also mends its seams, until this round at most. A larger tile than
+/// this has too few pixels beside a seam to pay for that.
 const MENDING_ROUNDS: Round = 12;
+const MENDING_EDGE_MAX: u64 = 128;
 
 /// What a round asks of a tile.
 #[derive(Clone, Copy)]
@@ -43,6 +45,7 @@ pub(crate) fn orders(turn: Turn<'_>, tiling: Tiling, tolerance: f64, told: u8, w
     let is_over = tally.worst.slack > share(limit, tally.worst.bound);
     let is_troubled = tally.doubt > 0 || (is_over && round >= LATE_ROUND);
     let is_taker = (row + column + u64::from(round)) % 2 == 0;
+    let may_mend = is_few && tiling.edge() <= MENDING_EDGE_MAX && round < MENDING_ROUNDS;
     let is_awake = match tally.unrest.max(told) {
         0 => round == 1 || is_over || is_troubled,
         // A giver would learn nothing new. It can rest, since a neighbour is sure to run and so to wake it again.
@@ -52,7 +55,7 @@ pub(crate) fn orders(turn: Turn<'_>, tiling: Tiling, tolerance: f64, told: u8, w
         round,
         tolerance: limit.min(tolerance),
         is_taker,
-        mends_seams: is_few && round < MENDING_ROUNDS && (was_mending || is_over),
+        mends_seams: may_mend && (was_mending || is_over),
         unrest: if is_troubled { UNREST_MAX } else { tally.unrest.saturating_sub(1) },
     })
 }

@@ -1,0 +1,78 @@
+# The independent check
+
+The cluster's tests were written by the people who wrote the cluster. This check was written by somebody who did not
+read it: from the five promises, CONTRACT.md and docs/. The list is [docs/guarantees.md](../docs/guarantees.md), and the
+recorder and the checker are `tools/history`.
+
+## The problem: right bits prove too little
+
+Replay is deterministic. A cluster that reports round 9, loses it and computes it again gives the same answer as one that
+kept its promise. So the checker has to look at *when* things were said.
+
+| Option | Verdict |
+|---|---|
+| Compare the final answer with one process's | Kept, for every report and every window fetched. Blind to rollbacks, as the control below shows |
+| A general search for a linearisation | Not built. A job's state only grows, so "no read shows less than one that ended before it began" is the whole condition, and takes a sort |
+| Read the nodes' disks | It needs the engine's formats, and the simulator does it |
+| Cut the power for real, and forbid `recomputed` | Kept. It is how a client can see that a round was not durable |
+
+Each node has a reader to itself, so that a request is always waiting in the socket of a frozen or deposed leader. When
+too few machines were up is worked out from probes, and not taken from the cluster or from whoever did the harm.
+
+## What was run
+
+Four clients each submit, follow, cancel, fetch and forget one small job after another, with random shards and windows.
+One runs `seamline label --upload` and deletes its files; one joins streams midway; one asks for too much.
+
+| Machines | Faults | Count | Jobs | Requests | Build | Breaches |
+|---|---|---|---|---|---|---|
+| 5 separate | Power cuts that drop unsynced writes: 3 of one, 4 of all; every disk slowed | 8 | 437 | 8,567 | 172b3ef | 0 |
+| 5 separate | 3 two-way and 4 one-way partitions (the leader on the small side in 5); the leader frozen for 2.6 to 12 s; clocks set by an hour or a day; 5% loss with delay | 15 | 608 | 13,544 | 172b3ef | 0 |
+| 5 separate | A disk of 10 operations a second; the leader's disk full; all full; 3 machines down for 42 s; the leader destroyed and replaced | 5 | 662 | 16,794 | 9c871d6 | 0 |
+| 5 separate | Models up to 512 x 512; freezes of 3.7, 4.3 and 5 s around the timeout of 4; power cuts | 6 | 115 | 4,680 | 4441153 | 0 |
+| 4 and 5 local | Kills of one, two or all; freezes; wiped and old disks | 88 | 953 | 16,188 | up to 172b3ef | 0 |
+| 7 local | All three seats of etcd killed or frozen for 22 s | 5 | 594 | 11,617 | 172b3ef | 0 |
+| 5 and 7 local | Cuts through the relay, and freezes | 51 | 210 | 15,249 | up to 172b3ef | **finding 1** |
+| 5 and 7 local | The same kinds, after the fix | 84 | 320 | 12,949 | 9c871d6 | 0 |
+| | | **262** | **3,899** | **99,588** | | |
+
+No wrong bit, rollback or lost job was seen. With three of five machines down, the first client was told after 3.7 s.
+A power cut of all machines cost 7 to 10 s without a new round, and some partitions 15 s.
+
+## Can the checker fail?
+
+- `test_history.py` forges its record in 19 ways, and each must be caught by the promise that it breaks.
+- **A real control**: the same program with `fsync` made a no-op by `LD_PRELOAD`, and two power cuts. `no_going_back`
+  broke 4 times and `nothing_is_lost` 9,065 times. `same_bits` held throughout. So did `nothing_is_recomputed`, which I
+  had expected to catch it: whole jobs vanished instead. That check has so far failed only on a forgery.
+
+## Findings
+
+1. **Links that never came back.** After a cut through the relay healed, a node's queue stayed full for good. Once no
+   round was saved for 20 s, and once for 67 s with all seven nodes up and every job `running`. The transport trusted
+   TCP to notice a dead peer, and the relay acknowledges what it drops, as a proxy may. On real partitions the same
+   build recovered. Fixed with pings, in 9c871d6. **My checker passed both records**, since the jobs ended eventually. I
+   saw it in the list of quiet stretches, and then added `no_silent_standstill`, which fails the second.
+2. **A finished job could not be forgotten**: "has not ended", with status 400. `test_history.py` showed it on two cores,
+   in the hands of the store's author, who traced it to a thawed leader that refused without asking the store, and fixed it.
+3. **Open**: asked about the first, the protocol's author confirmed that a link which stays dead between two workers is
+   not handled. The job says `running` until it heals.
+
+## Fault tests that their authors changed
+
+| Change | Verdict |
+|---|---|
+| Simulator, `Pause`: count the machines that were up at any time in 30 s | The old check was wrong, but this was **looser than needed**: machines taking turns were excused for 30 s. Now 12 s, and only then (d1d7444). Accepted |
+| Simulator, `Durability`: a file corrupted under a running node counts until it restarts | Right: no node can know, and `Repair` reads the real bytes |
+| The same for its unsynced bytes (d6bfea0) | **Looser than needed**: it excused an acknowledgement before the sync. Now they count from the next sync (d1d7444). Accepted |
+| Simulator: overlapping freezes merge | Right: added up, they outlasted the calm in which progress is demanded |
+| Simulator: a store that can be lost is fenced, unless its whole roster has left | Right for the nodes' own store, and tried for real above. The loss of a user's etcd is now not simulated |
+| Simulator: idle memory is weighed 10 s after the last duplicate; a blob stored twice counts once | Same limits. Accepted |
+| Simulator: clients forget ended jobs when another waits for their disk | Same time limit, and the job must then finish. Accepted. It takes the node's word that the disk is short |
+| `--patience 100` in the tests' job | As strict: same model, rounds and guard |
+| The relay asks the kernel for one socket | As strict: it drops the same bytes |
+| SIGINT is reset in the child | As strict, and only now is the signal delivered under a background shell |
+| A pause may say "2 of the 4 machines" | Accepted: the count is still demanded |
+| The first nodes leave together (cfdad40) | **Lost a case.** They now also leave in turn |
+| A smaller model in `test_alone` | Put back |
+| The tests' job has four times the work, and three tests run 400 rounds (6669acf) | Justified: the test failed its own guard, that the job outlast the fault, after the solver grew faster. Faults and assertions are the same. It will recur with each speed-up, until the job is held back and not sized |

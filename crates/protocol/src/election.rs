@@ -28,6 +28,8 @@ pub struct Seat {
     pub nodes: u32,
     /// It hears too few. It may be the one that is cut off, so a node that cannot hear it may try its luck.
     pub weak: bool,
+    /// The store may have been lost lately, and witnesses may still turn up. A successor must not forget that.
+    pub unsure: bool,
     /// It is leaving, and this node is to take over without waiting for its silence.
     pub heir: Option<Address>,
 }
@@ -127,7 +129,8 @@ impl Election {
     fn claim(&mut self, cx: &mut Context, expect: Option<Bytes>) {
         let (address, incarnation) = (cx.address().clone(), cx.config.incarnation);
         let nodes = expect.as_deref().and_then(decode::<Seat>).map_or(0, |seat| seat.nodes);
-        let seat = Seat { term: cx.new_nonce(), beat: 0, address, incarnation, nodes, weak: false, heir: None };
+        let unsure = expect.as_deref().and_then(decode::<Seat>).is_none_or(|seat| seat.unsure);
+        let seat = Seat { term: cx.new_nonce(), beat: 0, address, incarnation, nodes, weak: false, unsure, heir: None };
         let swap =
             StoreOp::Swap { key: SEAT_KEY.into(), expect, put: vec![(SEAT_KEY.into(), encode(&seat))], delete: vec![] };
         self.pending = Some((cx.store(swap), cx.now, Some(seat)));

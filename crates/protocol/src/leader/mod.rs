@@ -50,7 +50,7 @@ pub struct Leader {
     began: Duration,
     /// How many nodes to wait for, if that is known.
     expected: Option<usize>,
-    /// It found the store empty, or has no view to hold against it. So jobs may yet turn up with their witnesses.
+    /// It found the store empty or in doubt, or has no view to hold against it. So jobs may yet turn up with their witnesses.
     is_stranger: bool,
     /// It has heard as many machines as there are replicas. Until then it cannot vouch for the store.
     vouches: bool,
@@ -99,7 +99,8 @@ impl Leader {
             began: cx.now,
             expected,
             vouches: false,
-            is_stranger: (last.is_none() || view.members.is_empty()) && !cx.config.is_alone(),
+            is_stranger: (last.as_ref().is_none_or(|last| last.unsure) || view.members.is_empty())
+                && !cx.config.is_alone(),
             committer: Committer::new(cx, seat),
             board: Board::new(view),
             peers,
@@ -246,6 +247,7 @@ impl Leader {
             }
             // The winner of an election may be the very node that is cut off, so this cannot wait until it leads.
             if self.phase == Phase::Leading || cx.since(self.began) >= 2 * cx.config.heartbeat {
+                self.committer.seat.unsure = self.is_unsure(cx);
                 self.committer.seat.weak =
                     nodes * 2 <= view.members.len() || self.peers.machines(view, |_| true) < cx.config.replicas();
             }

@@ -88,7 +88,7 @@ impl Leader {
             Refusal::NoSuchJob(_) | Refusal::NothingSaved(_) if !self.vouches => {
                 Some(Refusal::Unavailable(format!("too few machines are up to be sure, but those say: {refusal}")))
             }
-            Refusal::NoSuchJob(_) if self.is_stranger && cx.since(self.began) < 3 * cx.config.failure_timeout => None,
+            Refusal::NoSuchJob(_) if self.is_unsure(cx) => None,
             refusal => Some(refusal),
         }
     }

@@ -82,6 +82,11 @@ impl Leader {
         addresses.rfind(|&address| address != cx.address())
     }
 
+    /// Whether jobs that the store has lost may yet turn up.
+    pub(super) fn is_unsure(&self, cx: &Context) -> bool {
+        self.is_stranger && cx.since(self.began) < 3 * cx.config.failure_timeout
+    }
+
     pub(super) fn begin_leading(&mut self, cx: &mut Context) {
         self.phase = Phase::Leading;
         for place in 0..self.board.view.members.len() as Place {

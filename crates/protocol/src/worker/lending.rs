@@ -92,6 +92,7 @@ impl Worker {
 
     /// Asks for the next loan, unless there is work of our own again or the job is over.
     pub(super) fn keep_helping(&mut self, cx: &mut Context, world: &World, programs: &mut Programs) {
+        self.helper.loans.retain(|(.., loan)| world.end(loan.of.run.job).is_none());
         let behind = self.is_behind(world);
         self.changed |= std::mem::replace(&mut self.was_behind, behind) && !behind;
         match &self.helper.lender {

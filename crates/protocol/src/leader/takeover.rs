@@ -57,6 +57,10 @@ impl Leader {
             (true, false) => cx.config.failure_timeout,
             (false, _) => 5 * cx.config.failure_timeout,
         };
+        // A node that is knocking may be the only witness of a store that was lost.
+        let is_outside = |address| self.peers.places.get(address).is_none_or(|place| !up.contains_key(place));
+        let is_knocked = self.is_unsure(cx) && self.peers.offers.keys().any(is_outside);
+        let patience = if is_knocked { patience.max(cx.config.failure_timeout) } else { patience };
         let waited = cx.since(self.began) >= patience && !up.is_empty();
         (all_came || waited) && self.drafted.is_empty() && up.values().all(|peer| peer.lacking(&self.jobs).is_empty())
     }

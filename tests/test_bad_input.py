@@ -149,6 +149,7 @@ def test_a_bad_option(tmp_path, model, option):
     [
         ("mosaic:512x512", ["--memory", "1KiB"], "memory"),
         ("mosaic:512x512", ["--memory", "512MiB", "--certificate", "proof.npz"], "memory"),
+        ("mosaic:200000x200000", ["--tile", "1000000"], "memory"),
         ("mosaic:16000000x16000000", [], "disk"),
     ],
 )

@@ -7,17 +7,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Leader;
-use super::admission::estimate;
+use super::admission::{estimate, shortage, sum};
 use super::job::Job;
 use crate::codec::encoded_len;
 use crate::context::Context;
 use crate::ledger::{Header, Version};
 use crate::message::Message;
-use crate::plan::Plan;
+use crate::plan::{Plan, job_memory};
 use crate::{Address, Best, JobId, JobStatus, Profile, Refusal, Reply, Request, Submission};
 
 const WAITING_MAX: usize = 4096;
 const UNFINISHED_JOBS_MAX: usize = 1000;
+/// No node has this much memory, and below it a plan's sums cannot overflow.
+const TILE_BYTES_MAX: u64 = 1 << 44;
 
 pub struct Waiter {
     from: Address,
@@ -100,8 +102,7 @@ impl Leader {
 
     fn plan(&self, cx: &Context, submission: &Submission) -> Result<(Plan, crate::Estimate), Refusal> {
         let (outline, needs) = (submission.outline, submission.outline.needs);
-        let sizes = [needs.workspace_bytes, needs.state_bytes, needs.border_bytes, needs.output_bytes];
-        if outline.tiles == 0 || outline.lag == 0 || sizes.iter().any(|&bytes| bytes >> 44 > 0) {
+        if outline.tiles == 0 || outline.lag == 0 {
             return Err(Refusal::Invalid("the job's outline makes no sense".into()));
         }
         if encoded_len(submission) > Submission::BYTES_MAX {
@@ -111,6 +112,11 @@ impl Leader {
         let mut nodes = self.profiles();
         if self.peers.machines(&self.board.view, |_| true) < cx.config.replicas() {
             nodes = self.board.view.members.iter().map(|member| &member.profile).collect();
+        }
+        let tile = sum([needs.workspace_bytes, needs.state_bytes, needs.border_bytes, needs.output_bytes].into_iter());
+        if tile > TILE_BYTES_MAX {
+            let most = nodes.iter().map(|node| job_memory(node.memory)).max().unwrap_or(0);
+            return Err(Refusal::TooLarge(shortage("memory for one tile", tile, most)));
         }
         let plan = Plan::new(submission, &cx.config, &nodes);
         Ok((plan, estimate(&plan, &nodes)))

@@ -19,6 +19,11 @@ and that must hold a saved state, a record, the log since, and the best labels. 
 the most slack around them. A block that is left out starts with empty messages, but a blank that does not fit
 is kept as a sketch (see [blank areas](blank-areas.md)).
 
+**A small model was the largest.** With that budget alone, the one tile of a 256 x 256 mosaic could keep 57 MB, and admission counts a state some
+six times: in the solver, in its shard, and on its way to the log. So nodes of 512 MiB refused mosaics of 256 and 512 pixels a side, and took one of 8,192.
+No test saw it. Now a tile keeps at most 16 MiB, or a larger one 256 bytes a pixel, and the smallest needs 172 MiB a node instead of 499.
+Of 13 hard scenes with 180 labels and the default tile, 8 kept their labels and round count, and all converged as before; the worst, `cloud`, took 237 rounds for 165.
+
 **What this costs.** From kept state no step loosens the bound. (The property test of that found one that did: widening a block under a table gave
 the lanes beyond the last label too high a message. The bound stayed true, but fell by a few units.) From a cold or partly kept one, a round can end below the last. Reports
 give the best bound so far, so a client never sees that, but in a model of more than about 19 megapixels a hard tile converges more slowly

@@ -87,6 +87,12 @@ def test_the_whole_process_stays_within_its_memory(tmp_path):
     assert found == expected and peak <= 128 < free_peak
 
 
+@pytest.mark.parametrize("side", [256, 512])
+def test_a_small_model_fits_where_a_large_one_does(side):
+    model = f"mosaic:{side}x{side},seed=1"
+    assert jobs.label(model, "--memory", "256MiB").answer == jobs.label(model).answer
+
+
 def test_it_opens_no_socket(tmp_path, model):
     process = start(model, "-o", tmp_path / "x.npy", *CONFIG)
     process.stdout.readline()

@@ -32,6 +32,14 @@ def test_status_tells_the_dead_and_the_frozen_and_down_leaves_nothing(up):
     assert not cluster.having("up")
 
 
+@pytest.mark.parametrize("memory", ["256MiB", "512MiB"])
+def test_three_small_nodes_take_ordinary_models_with_the_default_tile(up, memory):
+    cluster = up(3, "--memory", memory)
+    for side in (256, 512, 1024):
+        model = f"mosaic:{side}x{side},seed=1"
+        assert cluster.follow(model).job().answer == jobs.label(model).answer
+
+
 def test_etcd_does_not_outlive_its_node(up):
     cluster = up(3)
     os.kill(cluster.pids["n1"], signal.SIGKILL)

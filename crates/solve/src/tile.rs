@@ -24,6 +24,11 @@ const BAD_PATCH: f64 = 10.0;
 const KEPT_BYTES: u64 = 256 << 20;
 const KEPT_BYTES_MIN: u64 = 12;
 
+/// One tile keeps no more than this, or a large one [`KEPT_BYTES_MAX`] a pixel. A node needs room for several copies of
+/// a state, so a small model whose few tiles shared all of [`KEPT_BYTES`] would need more memory than a huge one.
+const TILE_KEPT_BYTES: u64 = 16 << 20;
+const KEPT_BYTES_MAX: u64 = 256;
+
 /// In a Potts model that keeps the least, a border has at most this many bytes an edge, on average. One that keeps
 /// more may send more in proportion.
 const BORDER_BYTES_MAX: usize = 80;
@@ -89,9 +94,10 @@ impl<W: Word> Solver for TileSolver<W> {
         // A merged table has two ways, and leads for each.
         let tables = if self.units.penalty.is_potts() { 0 } else { blocks * lanes * lanes * word };
         let reading = 2 * (BLOCKS_IN_PATCH + 2) * EDGE * EDGE * (lanes * 2 + 8);
+        // The moves need a cut's node for each pixel, and are over before the state is made, in parts and then whole.
+        let (labels, passing) = (16 * pixels, (144 * pixels).max(2 * state));
         Needs {
-            // The moves need a cut's node and a few bytes of labels and flags for each pixel.
-            workspace_bytes: (sheet + tables + reading + 160 * pixels + 2 * state + 4 * borders + (1 << 20)) as u64,
+            workspace_bytes: (sheet + tables + reading + labels + passing + 4 * borders + (1 << 20)) as u64,
             state_bytes: state as u64,
             border_bytes: (4 * codec::compressed_max(borders.div_ceil(4))) as u64,
             output_bytes: output::bytes_max(pixels) as u64 + 128,
@@ -210,7 +216,8 @@ impl<W: Word> TileSolver<W> {
     }
 
     fn kept_bytes_max(&self, pixels: usize) -> usize {
-        (KEPT_BYTES / self.tiling.shape().pixels()).max(KEPT_BYTES_MIN) as usize * pixels
+        let most = (TILE_KEPT_BYTES / self.tiling.rect(TileId(0)).area() as u64).max(KEPT_BYTES_MAX);
+        (KEPT_BYTES / self.tiling.shape().pixels()).clamp(KEPT_BYTES_MIN, most) as usize * pixels
     }
 
     /// For each edge, before compression's own overhead.

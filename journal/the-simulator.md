@@ -37,11 +37,17 @@ The dear bugs were the rare ones.
 | **Uploads were lost** when a node left in good order: it handed over its shards and not its blobs | 1,000 | 66925e3 |
 | An upload's only copy was deleted because a second sync of it failed | 20,000 | 8bafa74 |
 | An ended job "failed on a changed input": a deleted entry from beyond its end came back, and was replayed on top of the results | 20,000 | 8bafa74 |
-| After the store was lost or rolled back, a leader that had heard few nodes denied a job, confirmed an earlier round, or took the same submission as a new job | 3,000, then rarer after each fix | 8b295e8, 96f1fb7, 8bafa74, 04a3fbf |
+| After the store was lost or rolled back, a leader that had heard few nodes denied a job, confirmed an earlier round, or took the same submission as a new job | 3,000, then rarer after each fix | 8b295e8, 96f1fb7, 8bafa74, 04a3fbf, 62de15e, 38b6179 |
+| With no fault at all, a deadlock: memory was short, and a moved shard's restore stood in line behind a round that could not begin without it | 50,000 | 53d73c0 |
 | With no fault at all, the balancer passed a shard on before anyone had finished it, for ever | 150 | 451fa8a; then loans replaced such moves, 693adf3 |
 | A rewind to round 0 was decided and never committed | 150 | 451fa8a |
 | Idle nodes asked for a loan, were refused and asked again, 4,000 times a second | 6 | 8386607 |
 | Left behind for good: files whose deletion failed, entries that reached the disk after their job was forgotten, fragments of lost messages, the probe file, queues sized by one burst | 500 to 10,000 | 66925e3, e50238c, bf36591 |
+
+Seeds 0 to 99,999 were run four times, each after fixing what the run before had found: 4 failed at 04a3fbf, 3 at
+2849e34, 1 at 62de15e and **none at 38b6179** (1.7 billion events, 66 minutes of processor time). Any change to the
+protocol changes the course of most seeds, so each run met new cases, and the next may too. Of the last four, two were
+memory freed late and two a new leader on a lost store. That family's fixes are waits, not proofs.
 
 One of our fixes made a bug: holding back "no such job" let a cancel that came before its job be answered as if it had
 worked. Ten seeds of the next 600 said so (5e84524). We had landed it without a sweep.
@@ -64,6 +70,8 @@ Each was replaced and handed to someone else for review, who found our replaceme
 - **A lost store.** Three nodes that had just joined, alone with an empty store, were blamed for not knowing a job. Nothing
   can tell that from a new cluster. Where the store can be lost it now answers only while most hosts are up, as ours does.
   With somebody else's etcd, lost while most nodes are down, a job can be denied until one of its witnesses is back.
+- A job that waited, as it said, for ended jobs to be forgotten was blamed for waiting. Clients now forget them, and
+  then it must finish. The fenced store stayed down for ever once all who backed it had left in good order.
 - Freezes that overlapped added up and outlasted the calm; idle memory was weighed while a duplicate was still on its way.
 
 ## The planted bugs

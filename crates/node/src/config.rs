@@ -26,7 +26,7 @@ pub struct NodeConfig {
     pub threads: usize,
     /// The memory that it may use.
     pub memory_bytes: u64,
-    /// The disk space that its jobs may use, if less than what is free under `data`.
+    /// The disk space that its jobs may count on, if not what is free under `data`.
     pub disk_bytes: Option<u64>,
 }
 

@@ -38,7 +38,7 @@ impl Node {
         machine::allow_many_files();
         let unusable = |error| format!("{} cannot hold a node's data: {error}", config.data.display());
         let disk = Disk::durable(&config.data).map_err(unusable)?;
-        let disk_bytes = disk.capacity_bytes().map_err(unusable)?.min(config.disk_bytes.unwrap_or(u64::MAX));
+        let disk_bytes = config.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(unusable)?;
         let listener = listen(&config).map_err(|error| format!("cannot listen on {}: {error}", config.listen))?;
         let store = Arc::new(Etcd::start(&config, etcd).map_err(unusable)?);
 

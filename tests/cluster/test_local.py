@@ -35,8 +35,8 @@ def test_status_tells_the_dead_and_the_frozen_and_down_leaves_nothing(up):
 @pytest.mark.parametrize("memory", ["256MiB", "512MiB"])
 def test_three_small_nodes_take_ordinary_models_with_the_default_tile(up, memory):
     cluster = up(3, "--memory", memory)
-    for side in (256, 512, 1024):
-        model = f"mosaic:{side}x{side},seed=1"
+    for shape in ("256x256", "512x512", "1024x1024", "1x300000", "300000x1"):
+        model = f"mosaic:{shape},seed=1"
         assert cluster.follow(model).job().answer == jobs.label(model).answer
 
 

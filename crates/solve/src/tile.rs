@@ -89,7 +89,9 @@ impl<W: Word> Solver for TileSolver<W> {
             (height * width, height.div_ceil(EDGE) * width.div_ceil(EDGE), 2 * (height + width));
         let edges = 2 * pixels + height * width.div_ceil(EDGE) + width * height.div_ceil(EDGE);
         let state = (edges * sparse::bytes_max::<W>(lanes) + blocks * (lanes + 8)).min(self.kept_bytes_max(pixels));
-        let borders = rim * self.border_bytes_max() + 4 * HEADER_BYTES;
+        // In a thin model, most of a tile's rim faces no neighbour.
+        let [across, along] = [self.tiling.columns(), self.tiling.rows()].map(|tiles| (tiles - 1).min(2) as usize);
+        let borders = (across * height + along * width) * self.border_bytes_max() + 4 * HEADER_BYTES;
         let sheet = pixels * lanes * 2 + edges * (lanes + 1) * word + blocks * 1024 + 8 * rim * lanes * word;
         // A merged table has two ways, and leads for each.
         let tables = if self.units.penalty.is_potts() { 0 } else { blocks * lanes * lanes * word };

@@ -55,6 +55,10 @@ Huge pages stay, because the allocator asks for them before `main` has read the 
 back at once; and a sixth of what lies beyond 256 MiB is kept from the protocol, for the allocator. Afterwards limits of
 128, 256 and 512 MiB gave peaks of 83, 209 and 402 MiB on such scenes.
 
+A sixth was a wrong guess. On pure noise with 180 labels in play and the default tile, six threads reached 639 MiB under a limit of 512, and 1,054
+under 1,024. A purge delay of 10 ms still gave 592. Now a thread watches the resident size, and from half the limit on,
+freed memory goes back at once: 408 and 702 MiB, for some 40% more time on that scene.
+
 **The least memory that is admitted** was far too much, because a job got 32 shards for each thread, and every shard keeps
 its borders in memory. A plan now takes fewer shards until it fits. With 32 threads, trying limits a step of about a
 half apart:

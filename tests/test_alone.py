@@ -73,18 +73,29 @@ def test_a_damaged_state_costs_only_time(tmp_path, model, damage):
     assert jobs.label(model, *CONFIG, *state).answer == jobs.label(model, *CONFIG).answer
 
 
-def test_the_whole_process_stays_within_its_memory(tmp_path):
-    """A child's peak starts from its parent's, so a small Python starts the program and reports the peak in KiB."""
+def answer_and_peak(output, *arguments):
+    """The peak is in MiB. A child's starts from its parent's, so a small Python starts the program."""
     launcher = "import os, sys; print(os.wait4(os.posix_spawn(sys.argv[1], sys.argv[1:], {}), 0)[2].ru_maxrss, file=sys.stderr)"
+    job = ("label", *arguments, "--threads", 8, "--json", "-o", output)
+    command = [str(word) for word in (sys.executable, "-S", "-c", launcher, jobs.binary(), *job)]
+    process = subprocess.run(command, capture_output=True, text=True)
+    return jobs.Job.read(process, output).answer, int(process.stderr.split()[-1]) / 1024
 
-    def run(*options):
-        job = ("label", *HEAVY, "--threads", 8, "--json", "-o", tmp_path / "x.npy", *options)
-        command = [str(word) for word in (sys.executable, "-S", "-c", launcher, jobs.binary(), *job)]
-        process = subprocess.run(command, capture_output=True, text=True)
-        return jobs.Job.read(process, tmp_path / "x.npy").answer, int(process.stderr.split()[-1]) / 1024
 
-    (expected, free_peak), (found, peak) = run(), run("--memory", "128MiB")
+def test_the_whole_process_stays_within_its_memory(tmp_path):
+    expected, free_peak = answer_and_peak(tmp_path / "x.npy", *HEAVY)
+    found, peak = answer_and_peak(tmp_path / "x.npy", *HEAVY, "--memory", "128MiB")
     assert found == expected and peak <= 128 < free_peak
+
+
+def test_so_it_does_under_a_wide_limit_when_every_label_is_in_play(tmp_path):
+    draw = np.random.default_rng(3).integers
+    np.save(tmp_path / "scores.npy", draw(-30, 30, (1024, 1024, 180), dtype=np.int8))
+    np.save(tmp_path / "right.npy", draw(100, 200, (1024, 1023), dtype=np.int16))
+    np.save(tmp_path / "down.npy", draw(100, 200, (1023, 1024), dtype=np.int16))
+    _, peak = answer_and_peak(tmp_path / "x.npy", tmp_path, "--max-rounds", 2, "--memory", "512MiB")
+    (tmp_path / "scores.npy").unlink()
+    assert 256 < peak <= 512
 
 
 @pytest.mark.parametrize("side", [256, 512])

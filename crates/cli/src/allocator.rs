@@ -1,5 +1,7 @@
 //! The program's memory allocator.
 
+use std::time::Duration;
+
 /// The solver frees and allocates megabytes a tile, which glibc would hand back to the system and fault in again.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -7,9 +9,32 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Under this limit, what the allocator keeps for reuse would be too large a part of it.
 const TIGHT_BYTES: u64 = 512 << 20;
 
-/// Suits the allocator to a limit on the process's memory. To give freed memory back at once costs a tenth more time.
+/// Too short a time for freed memory to fill half of a limit that is not tight.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// Suits the allocator to a limit on the process's memory. To give freed memory back at once costs a tenth more time
+/// or worse, so under a wide limit that begins only when half is taken, which an ordinary job never reaches.
 pub fn keep_within(memory_bytes: u64) {
     if memory_bytes < TIGHT_BYTES {
-        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+        return stop_keeping();
     }
+    std::thread::spawn(move || {
+        while let Some(bytes) = resident_bytes() {
+            if bytes > memory_bytes / 2 {
+                return stop_keeping();
+            }
+            std::thread::sleep(LOOK_EVERY);
+        }
+    });
+}
+
+fn stop_keeping() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    mimalloc::collect(true);
+}
+
+fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let amount = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(amount.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
 }

@@ -14,7 +14,7 @@ only where it wins. After 60 rounds `strait` had an excess of 4571 instead of 43
 
 ## A current along the seams
 Channels stalled: `bay-wins` at 0.35%, where the unsplit solver passes 0.03%. We blamed the diagonal along which sweeps carry belief, and had already sent
-one sweep in eight along rows and one along columns. **That was the wrong guess.** Excess of `bay-wins` after 300 rounds (tag `tried-blank-splits`):
+one sweep in eight along rows and one along columns. **That was the wrong guess.** Excess of `bay-wins` after 300 rounds (925212f):
 
 | Sweeps along rows and columns | Seams keep a part of each sweep's offer | Excess |
 |---|---|---|
@@ -28,7 +28,7 @@ one answer, the cause is elsewhere. We printed the flow from a certificate, row 
 
 A sweep left half of its belief with the seam below. The next sweep took it back, carried it a pixel or so along the seam, and left it there again, always
 in the same direction. A sweep along rows did the same to a whole side at once. The cure is to make sweeps reversible: the seams give everything back until the
-last sweep before a look. Excess (tag `tried-reflection`):
+last sweep before a look. Excess (ab30e3b):
 
 | | `bay-wins`, 200 rounds | `strait`, 150 | `cloud-decoy`, 30 |
 |---|---|---|---|

@@ -122,7 +122,7 @@ impl Judge {
             }
         }
         let waited = round - memo.progress_round;
-        let is_idle = std::mem::replace(&mut memo.pixel_sweeps, tally.pixel_sweeps) == tally.pixel_sweeps;
+        let is_idle = std::mem::replace(&mut memo.pixel_sweeps, tally.pixel_sweeps) == tally.pixel_sweeps && crate::knob("REST", 0.) == 0.;
         if !is_within && (is_idle || waited >= ROUNDS_BEFORE_SQUEEZE) {
             memo.directive.squeeze = (memo.directive.squeeze + 1).min(8);
         }

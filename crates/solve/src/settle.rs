@@ -53,9 +53,9 @@ pub(crate) fn settle<W: Word>(
     orders: Orders,
 ) -> Result<Solved, InputError> {
     let (pixels, blocks) = (sheet.rect.area(), sheet.blocks.len());
-    let budget = if labels.is_none() { FIRST_BUDGET } else { BUDGET } * pixels as u64;
+    let budget = if labels.is_none() { FIRST_BUDGET } else { knob("BUDGET", 12.) as u64 } * pixels as u64;
     let carries = orders.unrest > 0 && sheet.blocks.iter().any(|block| block.is_blank);
-    let mut splits = blank_splits(sheet.rect, orders.round);
+    let mut count = 0;
     let (mut labels, mut slack) = (labels.unwrap_or_default(), Slack::new(blocks));
     let (mut pixel_sweeps, mut cuts_paid) = (0, false);
     let target = |slack: &Slack| share(OWN_PART * orders.tolerance, slack.energy());
@@ -63,10 +63,21 @@ pub(crate) fn settle<W: Word>(
 
     for (look, mut sweeps) in SWEEPS.into_iter().enumerate() {
         if carries && look == 1 {
-            sweeps = BUDGET as usize - SWEEPS[0];
+            sweeps = knob("BUDGET", 12.) as usize - SWEEPS[0];
         }
-        for split in splits.by_ref().take(sweeps) {
-            sheet.sweep(split);
+        for _ in 0..sweeps {
+            if count > 0 && knob("DEP", 0.) > 0. && orders.round > 1 {
+                sheet.deposit(knob("DEP", 0.) as usize);
+            }
+            let (rect, per_block, per_pass, per_sweep) = (sheet.rect, knob("PB", 0.) as u64, knob("PP", 0.) as u64, knob("PS", 1.) as u64);
+            let (pure, mostly) = (knob("PURE", 2.) as u64, knob("MOSTLY", 0.) as u64);
+            sheet.sweep_with(|block, way| {
+                let key = [rect.top, rect.left, orders.round.into(), count * per_sweep, per_block * block as u64, per_pass * way].map(u64::to_le_bytes);
+                let hash = XxHash3_64::oneshot(key.as_flattened());
+                let (kind, axis) = (hash % 8, (hash >> 8) as usize % 2);
+                if kind < pure { [Split::Across, Split::Down][axis] } else if kind < pure + mostly { [Split::MostlyAcross, Split::MostlyDown][axis] } else { Split::Even }
+            });
+            count += 1;
         }
         let awake = sheet.blocks.iter().filter(|block| block.is_awake).map(|block| block.height * block.width);
         pixel_sweeps += (sweeps * awake.sum::<usize>()) as u64;
@@ -86,7 +97,8 @@ pub(crate) fn settle<W: Word>(
         wake_troubled(sheet, &slack, target(&slack), carries);
         if pixel_sweeps >= budget || look + 1 == SWEEPS.len() {
             let is_due = orders.round % ROUNDS_BETWEEN_CUTS == ROUNDS_BETWEEN_CUTS / 2;
-            if slack.total() > orders.cut_above || is_due || sheet.awake().len() <= blocks / 8 {
+            let is_due = is_due || (knob("REST", 0.) > 0. && orders.round % 8 == 5);
+ if knob("CUT", 1.) > 0. && (slack.total() > orders.cut_above || is_due || sheet.awake().len() <= blocks / 8) {
                 let before = slack.total();
                 sheet.expand(&mut labels, &proposal);
                 sheet.measure(&labels, &mut slack);

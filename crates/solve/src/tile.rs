@@ -110,6 +110,9 @@ impl<W: Word> Solver for TileSolver<W> {
         let before: Note = codec::decode(&turn.record.note);
         let Some(orders) = self.orders(turn, &before) else { return Ok(None) };
         let (rect, (row, column)) = (self.tiling.rect(turn.tile), self.tiling.position(turn.tile));
+        if crate::knob("REST", 0.) > 0. && turn.round > 2 && (row + column + u64::from(turn.round)) % 2 == 1 {
+            return Ok(Some(Step { record: turn.record.clone(), state: Bytes::copy_from_slice(turn.state) }));
+        }
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
         for (side, seam) in self.seams(turn.tile, turn.record, turn.inbox) {
             beyond[side as usize] = Some(seam.handshake((row + column + u64::from(turn.round)) % 2 == 0));

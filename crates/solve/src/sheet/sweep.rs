@@ -22,6 +22,29 @@ impl<W: Word> Sheet<'_, W> {
         self.pass_backward();
     }
 
+    pub fn sweep_with(&mut self, mut split: impl FnMut(usize, u64) -> Split) {
+        self.blocks.iter_mut().enumerate().filter(|(_, block)| block.is_blank).for_each(|(i, block)| block.split = split(i, 0));
+        self.pass_forward();
+        self.blocks.iter_mut().enumerate().filter(|(_, block)| block.is_blank).for_each(|(i, block)| block.split = split(i, 1));
+        self.pass_backward();
+    }
+
+    pub fn deposit(&mut self, halvings: usize) {
+        vectorised!(self.units.isa, S => for block in self.blocks.iter_mut().filter(|block| block.is_blank && block.is_awake) {
+            for side in Side::ALL {
+                let Some(mut rim) = block.rims[side as usize].take() else { continue };
+                for (i, multiplier) in rim.multipliers.chunks_exact_mut(block.vectors()).enumerate() {
+                    for (multiplier, message) in multiplier.iter_mut().zip(block.message(block.pixel_along(side, i), side)) {
+                        let (before, mut now) = (W::In::<S>::load(multiplier), W::In::<S>::load(message));
+                        for _ in 0..halvings { now = now.add(before).half(); }
+                        *multiplier = now.lanes();
+                    }
+                }
+                block.rims[side as usize] = Some(rim);
+            }
+        })
+    }
+
     /// The first half of a sweep. It leaves each inner edge with its message to its second pixel.
     pub fn pass_forward(&mut self) {
         let (units, mut held) = (self.units, [Vec::new(), Vec::new()]);

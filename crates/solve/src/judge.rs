@@ -16,7 +16,7 @@ pub(crate) const LAG: Round = 16;
 /// A job has stalled after this many rounds without progress: time for a directive to arrive and to work.
 const PATIENCE: Round = LAG + 24;
 
-/// Within the tolerance, doubt has this long to fall by a fifth, and half as long again as the job has taken so far.
+/// Within the tolerance, doubt has this long to fall by a quarter, and a quarter of the rounds so far besides.
 const DOUBT_PATIENCE: Round = 12;
 
 /// After this many rounds without progress, tiles that sleep within the tolerance are asked for more.
@@ -88,7 +88,7 @@ pub(crate) struct Memo {
     /// The highest lower bound, in the model's units, and the last round that had it.
     bound: i128,
     pub(crate) bound_round: Round,
-    /// The gap and the doubt when they last fell by 1% and by 20%, and the last round in which one did.
+    /// The gap and the doubt when they last fell by 1% and by 25%, and the last round in which one did.
     marks: [Option<i128>; 2],
     progress_round: Round,
     pixel_sweeps: u64,
@@ -118,7 +118,7 @@ impl Judge {
         assert!(excess >= 0, "a bound is below a score");
         let is_within = self.gap(&memo, &memo.best).is_some_and(|gap| gap <= self.config.tolerance);
 
-        let figures = [(if is_within { 0 } else { excess }, 99), (tally.doubt, 80)];
+        let figures = [(if is_within { 0 } else { excess }, 99), (tally.doubt, 75)];
         for (mark, (now, percent)) in memo.marks.iter_mut().zip(figures) {
             if now > 0 && mark.is_none_or(|mark| 100 * now <= percent * mark) {
                 (*mark, memo.progress_round) = (Some(now), round);
@@ -131,7 +131,7 @@ impl Judge {
         }
         let is_sure = excess == 0 || is_idle || memo.best.doubt == 0;
         let is_last = round >= self.config.max_rounds;
-        let patience = if is_within { DOUBT_PATIENCE + memo.progress_round / 2 } else { PATIENCE };
+        let patience = if is_within { DOUBT_PATIENCE + memo.progress_round / 4 } else { PATIENCE };
         let status = match (is_within, waited >= self.config.patience.unwrap_or(patience)) {
             (true, has_stalled) if is_sure || has_stalled || is_last => Some("converged"),
             (false, true) => Some("stalled"),

@@ -56,3 +56,6 @@ pub(crate) fn knob(name: &'static str, default: f64) -> f64 {
     });
     KNOBS.iter().find(|(k, _)| k == name).map_or(default, |(_, v)| *v)
 }
+
+#[cfg(test)]
+mod tests;

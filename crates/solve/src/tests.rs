@@ -1,0 +1,182 @@
+//! What cannot be seen from outside, where reports show only the best bound so far.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use seamline_model::{DenseGrid, Grid, Isa, Label, Program, Record, Round, Shape, Side, Step, TileId, Turn};
+
+use crate::judge::Tally;
+use crate::offers::{Detail, EXACT_BITS, Offers};
+use crate::seam::{Border, Seam};
+use crate::sheet::{Loader, Prior, Split};
+use crate::simd::{LANES, Word};
+use crate::units::{Units, fits_narrow};
+use crate::{LabelConfig, Labeling, codec};
+
+/// Potts or any table; scores that are blank, tied, noisy or at the limits; strengths from none to the contract's most.
+fn grids(side_max: u64) -> impl Strategy<Value = DenseGrid> {
+    let labels = prop_oneof![3 => 2..8usize, 2 => 15..70usize, 1 => Just(256)];
+    let scales = (prop::sample::select(vec![0, 2, 100, 70_000]), prop::sample::select(vec![2u32, 60, 1 << 20]));
+    let parts = (1..=side_max, 1..=side_max, labels, scales, prop::sample::select(vec![0u32, 0, 3, 16]));
+    parts.prop_perturb(|(height, width, labels, (spread, charge_max), penalty_max), mut rng| {
+        let mut score = || rng.random_range(-spread..=spread).clamp(i16::MIN.into(), i16::MAX.into()) as i16;
+        let mut scores: Vec<i16> = (0..(height * width) as usize * labels).map(|_| score()).collect();
+        // A label that leads in most of each row lets blocks lump the others.
+        let lead = [0, 30, 3000][rng.random_range(0..3)];
+        for (pixel, scores) in scores.chunks_exact_mut(labels).enumerate() {
+            let leader = if rng.random_ratio(1, 20) { rng.random_range(0..labels) } else { pixel / 200 % labels };
+            scores[leader] = scores[leader].saturating_add(lead);
+        }
+        let mut draw = |count: u64, max: u32| (0..count).map(|_| rng.random_range(0..=max)).collect::<Vec<u32>>();
+        let strength_max = charge_max.div_ceil(penalty_max.max(1)).min(65_535);
+        let (right, down) = (draw(height * (width - 1), strength_max), draw((height - 1) * width, strength_max));
+        let penalty = (penalty_max > 0).then(|| draw((labels * labels) as u64, penalty_max));
+        DenseGrid { shape: Shape { height, width, labels }, scores, right, down, penalty }
+    })
+}
+
+/// Each step is the split of the blank blocks, a bit for each block that is awake, and one for each that is widened.
+fn check_sweeps<W: Word>(grid: &DenseGrid, steps: &[(usize, u16, u16)]) -> Result<(), TestCaseError> {
+    let (units, rect) = (Units::<W>::new(grid, Isa::best()), grid.shape.rect());
+    let nothing = [const { None }; 4];
+    let mut loader = Loader::new(grid, &units, rect, &nothing);
+    let (mut sheet, _) = loader.load(Prior::default())?;
+    let mut labels: Vec<Label> = vec![0; rect.area()];
+    sheet.sweep(Split::Even);
+    sheet.round(&mut labels);
+    for &(split, awake, widened) in steps {
+        let before = sheet.bound();
+        for index in 0..sheet.blocks.len() {
+            sheet.blocks[index].is_awake = awake >> index & 1 == 1;
+            if (awake & widened) >> index & 1 == 1 && !sheet.blocks[index].palette.is_whole() {
+                loader.widen(&mut sheet, index, &labels)?;
+            }
+        }
+        sheet.sweep([Split::Even, Split::Across, Split::Down][split]);
+        prop_assert!(sheet.bound() >= before, "the bound fell from {before} to {}", sheet.bound());
+    }
+    Ok(())
+}
+
+/// One cut edge, with any two offers. The pixels' gains and the edge's new term must add up to its old term or more.
+fn check_handshake<W: Word>(grid: &DenseGrid, words: &[u32], first_takes: bool) -> Result<(), TestCaseError> {
+    let (units, labels) = (Units::<W>::new(grid, Isa::best()), grid.shape.labels);
+    let strength = units.strength(grid.strength_max());
+    let cap = units.penalty.cap(strength);
+    let offers = [0, 1].map(|end| {
+        let mut offer = vec![[cap; LANES]; units.vectors()];
+        let words = words[end * labels..][..labels].iter().map(|word| W::of(word % (cap.get() + 1)));
+        offer.as_flattened_mut().iter_mut().zip(words).for_each(|(lane, word)| *lane = word);
+        offer
+    });
+    let borders = offers.each_ref().map(|offer| {
+        let (strengths, detail) = (vec![strength.get()], Detail { listed_max: labels - 1, bits: EXACT_BITS });
+        let offers = Offers::new(&units, offer, &strengths, detail);
+        Border { strengths, offers, labels: vec![0], watched: vec![false], ..Border::default() }.encode()
+    });
+    let seams = [
+        Seam::new(&units, Side::Right, &borders[0], &borders[1]),
+        Seam::new(&units, Side::Left, &borders[1], &borders[0]),
+    ];
+    let multipliers = [seams[0].handshake(first_takes, 2).multipliers, seams[1].handshake(!first_takes, 2).multipliers];
+
+    let [a, b, m, n] = [&offers[0], &offers[1], &multipliers[0], &multipliers[1]].map(|lanes| lanes.as_flattened());
+    let least = |term: &dyn Fn(usize, usize) -> i64| {
+        let charge = |x, y| units.penalty.charge(strength, x as Label, y as Label);
+        (0..labels).flat_map(|x| (0..labels).map(move |y| charge(x, y) + term(x, y))).min().expect("two labels")
+    };
+    let gain = |offer: &[W], multiplier: &[W]| (0..labels).map(|x| offer[x].wide() + multiplier[x].wide()).min();
+    let before = least(&|x, y| a[x].wide() + b[y].wide());
+    let after = least(&|x, y| -m[x].wide() - n[y].wide()) + [gain(a, m), gain(b, n)].iter().flatten().sum::<i64>();
+    prop_assert_eq!(seams[0].sums().bound, before);
+    prop_assert!(after >= before, "the bound fell from {before} to {after}");
+    Ok(())
+}
+
+/// What went into a tile's round, and what came of it.
+struct Trace {
+    inbox: Vec<Bytes>,
+    had_state: bool,
+    step: Option<Step>,
+}
+
+/// The first rounds of a job, from round 0, with no directive: each tile's trace, and the bound of that very round.
+fn trace(job: &Labeling, rounds: Round) -> Vec<(Vec<Trace>, i128)> {
+    let tiles = || (0..job.tiles()).map(TileId);
+    let mut last =
+        vec![(Step { record: Record::default(), state: Bytes::new() }, Vec::new(), Bytes::new()); tiles().len()];
+    let mut run = |round| {
+        let advance = |(tile, (Step { record, state }, inbox, tally)): (TileId, &(Step, Vec<Bytes>, Bytes))| {
+            let step =
+                job.advance(Turn { tile, round, directive: &[], record, state, inbox, tally }).expect("a valid model");
+            Trace { inbox: inbox.clone(), had_state: !state.is_empty(), step }
+        };
+        let traces: Vec<Trace> = tiles().zip(&last).map(advance).collect();
+        for (last, step) in last.iter_mut().zip(&traces).filter_map(|(last, trace)| Some((last, trace.step.clone()?))) {
+            last.0 = step;
+        }
+        for tile in tiles() {
+            let border_from = |other: TileId| {
+                let place = job.neighbours(other).iter().position(|&back| back == tile).expect("neighbours are mutual");
+                last[other.0 as usize].0.record.borders[place].clone()
+            };
+            let inbox: Vec<Bytes> = job.neighbours(tile).into_iter().map(border_from).collect();
+            let own = &mut last[tile.0 as usize];
+            (own.2, own.1) = (job.tally(tile, &own.0.record, &inbox), inbox);
+        }
+        (traces, last.iter().map(|(_, _, tally)| codec::decode::<Tally>(tally).bound).sum())
+    };
+    (0..=rounds).map(&mut run).collect()
+}
+
+fn jobs() -> impl Strategy<Value = (DenseGrid, LabelConfig)> {
+    let config = (prop_oneof![Just(1), 2..8u64, 17..36u64], prop_oneof![Just(0.0), Just(0.01)]);
+    config.prop_flat_map(|(tile, tolerance)| {
+        (grids((4 * tile).min(40)), Just(LabelConfig { tile, tolerance, ..Default::default() }))
+    })
+}
+
+proptest! {
+    #[test]
+    fn no_sweep_lowers_the_bound(grid in grids(50), steps in vec((0..3usize, any::<u16>(), any::<u16>()), 8)) {
+        if fits_narrow(&grid) { check_sweeps::<u16>(&grid, &steps)? } else { check_sweeps::<u32>(&grid, &steps)? }
+    }
+
+    #[test]
+    fn no_handshake_lowers_the_bound(grid in grids(3), words in vec(any::<u32>(), 512), first_takes: bool) {
+        if fits_narrow(&grid) {
+            check_handshake::<u16>(&grid, &words, first_takes)?;
+        } else {
+            check_handshake::<u32>(&grid, &words, first_takes)?;
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases / 4))]
+
+    #[test]
+    fn no_round_from_kept_state_lowers_the_bound((grid, config) in jobs()) {
+        let rounds = trace(&Labeling::new(Arc::new(grid), config)?, 10);
+        for ((_, before), (traces, after)) in rounds[1..].iter().zip(&rounds[2..]) {
+            let is_from_state = traces.iter().all(|trace| trace.had_state || trace.step.is_none());
+            prop_assert!(after >= before || !is_from_state, "the bound fell from {before} to {after}");
+        }
+    }
+
+    #[test]
+    fn a_job_keeps_to_its_needs_and_a_tile_sleeps_until_its_inbox_changes((grid, config) in jobs()) {
+        let job = Labeling::new(Arc::new(grid), config)?;
+        let (needs, rounds) = (job.needs(), trace(&job, 10));
+        for Step { record, state } in rounds.iter().flat_map(|(traces, _)| traces).flat_map(|trace| &trace.step) {
+            prop_assert!(state.len() as u64 <= needs.state_bytes);
+            prop_assert!(record.borders.iter().map(|border| border.len() as u64).sum::<u64>() <= needs.border_bytes);
+            prop_assert!((record.note.len() + record.output.len()) as u64 <= needs.output_bytes);
+        }
+        for (before, now) in rounds.iter().zip(&rounds[1..]).flat_map(|(before, now)| before.0.iter().zip(&now.0)) {
+            prop_assert!(before.step.is_some() || before.inbox != now.inbox || now.step.is_none());
+        }
+    }
+}

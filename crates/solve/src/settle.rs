@@ -62,7 +62,7 @@ pub(crate) fn settle<W: Word>(
     let (pixels, blocks) = (sheet.rect.area(), sheet.blocks.len());
     let budget = if labels.is_none() { FIRST_BUDGET } else { BUDGET } * pixels as u64;
     let carries = orders.unrest > 0 && !blanks.is_empty();
-    let mut splits = blank_splits(sheet.rect, orders.round);
+    let mut count = 0;
     let (mut labels, mut slack) = (labels.unwrap_or_default(), Slack::new(blocks));
     let (mut pixel_sweeps, mut cuts_paid) = (0, false);
     let target = |slack: &Slack| share(OWN_PART * orders.tolerance, slack.energy());
@@ -77,8 +77,19 @@ pub(crate) fn settle<W: Word>(
             let halvings = (slack.total() / target(&slack).max(1)).checked_ilog2().unwrap_or(0);
             sweeps = sweeps.max((2 * halvings).min(SWEEPS_MAX) as usize);
         }
-        for split in splits.by_ref().take(sweeps) {
-            sheet.sweep(split);
+        for i in 0..sweeps {
+            use crate::knob;
+            let (rect, per_pass) = (sheet.rect, knob("PP", 0.) as u64);
+            let (mut pure, mostly) = (knob("PURE", 2.) as u64, knob("MOSTLY", 0.) as u64);
+            if i + 1 == sweeps && look == 1 && knob("LAST", -1.) >= 0. { pure = knob("LAST", 0.) as u64 }
+            if knob("OFF", 0.) > 0. && orders.round / knob("OFF", 0.) as u32 % 2 == 1 { pure = 0 }
+            sheet.sweep_with(if i + 1 == sweeps && !(carries && look == 0) { 0 } else { knob("REFL", 0.) as u32 }, |way| {
+                let key = [rect.top, rect.left, orders.round.into(), count, per_pass * way].map(u64::to_le_bytes);
+                let hash = XxHash3_64::oneshot(key.as_flattened());
+                let (kind, axis) = (hash % 8, (hash >> 8) as usize % 2);
+                if axis_of(orders.round) < 2 { [Split::Across, Split::Down][axis_of(orders.round)] } else if kind < pure { [Split::Across, Split::Down][axis] } else if kind < pure + mostly { [Split::MostlyAcross, Split::MostlyDown][axis] } else { Split::Even }
+            });
+            count += 1;
         }
         let awake = sheet.blocks.iter().filter(|block| block.is_awake).map(|block| block.height * block.width);
         pixel_sweeps += (sweeps * awake.sum::<usize>()) as u64;
@@ -104,7 +115,7 @@ pub(crate) fn settle<W: Word>(
         if pixel_sweeps >= budget || look + 1 == SWEEPS.len() {
             // Two rounds running, since a tile may rest in one.
             let is_due = matches!(orders.round % ROUNDS_BETWEEN_CUTS, 4 | 5);
-            if slack.total() > orders.cut_above || is_due || sheet.awake().len() <= blocks / 8 {
+            if crate::knob("CUT", 1.) > 0. && (slack.total() > orders.cut_above || is_due || sheet.awake().len() <= blocks / 8) {
                 let before = slack.total();
                 sheet.expand(&mut labels, &proposal);
                 sheet.measure(&labels, &mut slack);
@@ -160,3 +171,4 @@ fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64, 
 pub(crate) fn share(fraction: f64, energy: i64) -> i64 {
     (fraction * energy.max(0) as f64) as i64
 }
+pub fn axis_of(round: Round) -> usize { let n = crate::knob("AX", 0.) as u32; if n == 0 || round < 8 { 2 } else { (round / crate::knob("AP", 2.) as u32 % n) as usize } }

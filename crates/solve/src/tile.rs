@@ -118,7 +118,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let rect = self.tiling.rect(turn.tile);
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
         for (side, seam) in self.seams(turn.tile, turn.record, turn.inbox) {
-            beyond[side as usize] = Some(seam.handshake(self.is_taker(turn), turn.round));
+            beyond[side as usize] = Some(seam.handshake(self.is_taker(turn) && match crate::settle::axis_of(turn.round) { 0 => side.is_upright(), 1 => !side.is_upright(), _ => true }, turn.round));
         }
         let labels = decode_labels(&turn.record.output, rect);
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
@@ -157,6 +157,7 @@ impl<W: Word> Solver for TileSolver<W> {
             digest: digest(rect, &solved.labels),
         };
         let state = if is_hard { sheet.keep(&solved.slack, self.kept_bytes_max(rect.area())) } else { Vec::new() };
+        if crate::knob("LOG", 0.) > 0. { eprintln!("r{} t{:?} state {} of {} zstd {} borders {} slack {} blank {} sweeps {} lanes {}", turn.round, self.tiling.position(turn.tile), state.len() / rect.area(), self.kept_bytes_max(1), codec::compress(&state).len() / rect.area(), length(&borders), solved.slack.total() >> self.units.shift, sheet.blocks.iter().filter(|b| b.is_blank).count(), solved.pixel_sweeps / rect.area() as u64, sheet.blocks.iter().map(|b| b.vectors()).sum::<usize>()); }
         let record = Record { borders, note: codec::encode(&note), output: codec::compress(&solved.labels) };
         Ok(Some(Step { record, state: state.into_boxed_slice().into() }))
     }
@@ -243,7 +244,7 @@ impl<W: Word> TileSolver<W> {
     }
 
     fn kept_bytes_max(&self, pixels: usize) -> usize {
-        (KEPT_BYTES / self.tiling.shape().pixels()).max(KEPT_BYTES_MIN) as usize * pixels
+        ((KEPT_BYTES * crate::knob("KEEP", 1.) as u64) / self.tiling.shape().pixels()).max(KEPT_BYTES_MIN) as usize * pixels
     }
 
     /// For each edge, before compression's own overhead.

@@ -59,6 +59,7 @@ pub(crate) struct Block<W> {
     pub bound: i64,
     pub is_blank: bool,
     pub is_awake: bool,
+    pub reflects: bool,
     /// How the next pass shares out each belief.
     pub split: Split,
 }

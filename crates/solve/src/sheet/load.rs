@@ -155,7 +155,7 @@ impl<'a, W: Word> Loader<'a, W> {
             rims: Default::default(),
             bound: 0,
             is_blank,
-            is_awake: true,
+            is_awake: true, reflects: false,
             split: Split::Even,
         };
         for side in Side::ALL.into_iter().filter(|&side| self.is_outer(place, side)) {

@@ -27,6 +27,8 @@ pub(crate) enum Split {
     Even,
     Across,
     Down,
+    MostlyAcross,
+    MostlyDown,
 }
 
 impl Split {
@@ -170,6 +172,8 @@ fn offer<S: Simd, W: Word>(
         let share = match split.given(caps) {
             Split::Even => belief.half(),
             Split::Across => belief,
+            Split::MostlyAcross => belief.sub(belief.half().half()),
+            Split::MostlyDown => belief.half().half(),
             Split::Down => splat(W::ZERO),
         };
         let to_across = share.add(splat(caps[0]).sub(from_across));
@@ -207,6 +211,8 @@ fn pass_plain<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way
                 let across = match split {
                     Split::Even => b / 2,
                     Split::Across => b,
+                    Split::MostlyAcross => b - b / 4,
+                    Split::MostlyDown => b / 4,
                     Split::Down => 0,
                 };
                 if side.is_upright() { across } else { b - across }

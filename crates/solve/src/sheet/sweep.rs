@@ -22,6 +22,16 @@ impl<W: Word> Sheet<'_, W> {
         self.pass_backward();
     }
 
+    pub fn sweep_with(&mut self, reflect: u32, mut split: impl FnMut(u64) -> Split) {
+        let s = split(0);
+        self.blocks.iter_mut().for_each(|block| block.reflects = reflect == 2 || reflect == 1 && block.is_blank);
+        self.blocks.iter_mut().filter(|block| block.is_blank).for_each(|block| block.split = s);
+        self.pass_forward();
+        let s = split(1);
+        self.blocks.iter_mut().filter(|block| block.is_blank).for_each(|block| block.split = s);
+        self.pass_backward();
+    }
+
     /// The first half of a sweep. It leaves each inner edge with its message to its second pixel.
     pub fn pass_forward(&mut self) {
         let (units, mut held) = (self.units, [Vec::new(), Vec::new()]);
@@ -118,7 +128,7 @@ impl<W: Word> Block<W> {
     #[inline(always)]
     fn offer_to_seam<S: Simd>(&mut self, side: Side, penalty: &Penalty<W>) -> i64 {
         let Some(mut rim) = self.rims[side as usize].take() else { return 0 };
-        let (n, mut caps) = (self.vectors(), 0);
+        let (n, mut caps, reflects) = (self.vectors(), 0, self.reflects);
         for (i, (offer, multiplier)) in rim.offers.chunks_exact_mut(n).zip(rim.multipliers.chunks_exact(n)).enumerate()
         {
             let pixel = self.pixel_along(side, i);
@@ -126,7 +136,7 @@ impl<W: Word> Block<W> {
             let (load, all) = (W::In::<S>::load, W::In::<S>::splat(cap));
             for ((offer, multiplier), message) in offer.iter_mut().zip(multiplier).zip(self.message_mut(pixel, side)) {
                 let (brought, before) = (load(message), all.sub(load(multiplier)));
-                let left = if side.is_first() { brought.add(before).half() } else { brought };
+                let left = if side.is_first() && reflects { before } else if side.is_first() { brought.add(before).half() } else { brought };
                 (*offer, *message) = (left.lanes(), all.sub(left).lanes());
             }
             caps += cap.wide();

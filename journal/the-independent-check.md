@@ -39,6 +39,20 @@ One runs `seamline label --upload` and deletes its files; one joins streams midw
 No wrong bit, rollback or lost job was seen. With three of five machines down, the first client was told after 3.7 s.
 A power cut of all machines cost 7 to 10 s without a new round, and some partitions 15 s.
 
+### Again, after the last fixes
+
+On 2fe1aa8, with new seeds. `test_history.py` passed on two cores. The run with larger models was not repeated.
+
+| Machines | Faults | Count | Jobs | Requests | Breaches |
+|---|---|---|---|---|---|
+| 5 separate | Power cuts, with no recomputation allowed | 8 | 197 | 4,351 | 0 |
+| 5 separate | Partitions, freezes of 3.7 to 12 s, clocks, loss | 15 | 493 | 11,498 | 0 |
+| 5 separate | Slow and full disks, too few machines (told after 1.0 s), a machine destroyed | 5 | 270 | 10,672 | 0, but **finding 4** |
+| 5 local | `soak.py crashes` | 42 | 739 | 14,144 | 0 |
+| 7 local | `soak.py cuts` | 48 | 281 | 12,599 | 0 |
+| 7 local | `soak.py seats` | 11 | 664 | 17,466 | 0 |
+| | | **129** | **2,644** | **70,730** | |
+
 ## Can the checker fail?
 
 - `test_history.py` forges its record in 19 ways, and each must be caught by the promise that it breaks.
@@ -57,6 +71,12 @@ A power cut of all machines cost 7 to 10 s without a new round, and some partiti
    in the hands of the store's author, who traced it to a thawed leader that refused without asking the store, and fixed it.
 3. **Open**: asked about the first, the protocol's author confirmed that a link which stays dead between two workers is
    not handled. The job says `running` until it heals.
+4. **Open: a new store that cannot be founded costs 30 s more.** With every disk full, all three members of etcd exited,
+   and the founding of a new store failed too. The shortage came next, and the store was founded only 31 s after the
+   machines were back: 110 s without a round, of which 57 were the faults themselves. Jobs said `paused`, with "too few
+   machines are up" although all five were, and nothing was lost. I first took it for a deadlock that only the next fault
+   had broken. Full disks alone did not bring it back in six local tries. Full disks with the seats frozen did, twice:
+   the cluster recovered by itself, 30 s after the failed founding and 22 s after the disks were free.
 
 ## Fault tests that their authors changed
 

@@ -6,6 +6,7 @@
 
 mod dense;
 mod grid;
+mod image;
 mod isa;
 mod lockstep;
 mod program;
@@ -13,6 +14,7 @@ mod tiling;
 
 pub use dense::DenseGrid;
 pub use grid::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, Shape};
+pub use image::{Image, Pixels, Scene, UNLABELED};
 pub use isa::{Isa, Level};
 pub use lockstep::Lockstep;
 pub use program::{Needs, Program, Record, Round, Step, TileId, Turn, Verdict};

@@ -1,0 +1,46 @@
+//! Rasters of features, and scenes: such a raster with what people drew on it.
+//!
+//! Like a [`Grid`](crate::Grid), neither is ever held whole.
+
+use crate::{InputError, Label, Rect};
+
+/// The annotation of a pixel that nobody labeled.
+pub const UNLABELED: Label = 255;
+
+/// The pixels of one rectangle of an [`Image`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Pixels {
+    /// `[height][width][bands]`. Finite wherever the pixel is valid, and anything elsewhere.
+    pub values: Vec<f32>,
+    /// `[height][width]`: false where some band has no data.
+    pub valid: Vec<bool>,
+}
+
+impl Pixels {
+    /// Gives each array the length that `rect` needs. What they hold is unspecified: the reader overwrites all of it.
+    pub fn resize(&mut self, rect: Rect, bands: usize) {
+        self.values.resize(rect.area() * bands, 0.0);
+        self.valid.resize(rect.area(), true);
+    }
+}
+
+/// Some numbers for each pixel, in any units: image bands, an embedding, a network's logits.
+pub trait Image: Send + Sync {
+    /// What the user calls this image, for messages.
+    fn name(&self) -> &str;
+
+    /// The rectangle of all its pixels, from row 0 and column 0. It is not empty.
+    fn extent(&self) -> Rect;
+
+    /// How many numbers a pixel has, at least 1.
+    fn bands(&self) -> usize;
+
+    /// Fills `pixels` with those of `rect`, which lies inside the image.
+    fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError>;
+}
+
+/// An image with annotations, to learn from or to be scored against.
+pub trait Scene: Image {
+    /// Fills `labels`, `[height][width]`, with the class of each pixel of `rect`, or [`UNLABELED`].
+    fn annotations(&self, rect: Rect, labels: &mut [Label]) -> Result<(), InputError>;
+}

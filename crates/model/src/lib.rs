@@ -4,6 +4,8 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+pub mod graph;
+
 mod dense;
 mod grid;
 mod image;

@@ -1,0 +1,63 @@
+//! The region graph: variables with any number of labels, and regions over any number of variables.
+//!
+//! ```text
+//! score(x) = sum over variables v of scores[v, x_v]  +  sum over regions r of table_r(x_r)
+//! ```
+//!
+//! is to be maximised. Scores are whole multiples of 2^-`fraction_bits`, rounded **up** from what the user gave, so a
+//! bound on this model is a bound on the user's. A graph is never held whole: it is read a [`Piece`] at a time.
+
+mod memory;
+mod output;
+mod piece;
+mod table;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use memory::MemoryGraph;
+pub use output::{decode_labels, decode_marginals, encode_labels, encode_marginals};
+pub use piece::{Extent, Features, Piece, Region, UNLABELED, Variable};
+pub use table::{FORBIDDEN, SCORE_MAX, Score, Table};
+
+use crate::{InputError, TileId};
+
+/// What every machine knows of a graph without reading any of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// The number of variables, at least 1.
+    pub variables: u64,
+    /// The most labels that a variable has.
+    pub labels_max: u32,
+    /// The number of tiles. Each owns at least one variable.
+    pub tiles: u32,
+    /// A [`Score`] counts units of 2^-this. 0 for a model of integers, whose reports are exact integers.
+    pub fraction_bits: u32,
+    /// The features of each variable, for learning.
+    pub variable_features: u32,
+    /// The features of each region, for learning.
+    pub region_features: u32,
+    /// No piece exceeds any of these figures.
+    pub largest: Extent,
+}
+
+/// A region graph, cut into tiles, that can be read or made a tile at a time.
+pub trait Graph: Send + Sync {
+    /// What the user calls this model, for messages.
+    fn name(&self) -> &str;
+
+    /// Its size.
+    fn header(&self) -> &Header;
+
+    /// The other tiles that have a variable in a region with one of this tile's, in rising order. Reads nothing.
+    fn neighbours(&self, tile: TileId) -> Vec<TileId>;
+
+    /// The part of the graph that touches a tile.
+    fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError>;
+
+    /// The variables that a tile owns, in the order of its output.
+    fn variables(&self, tile: TileId) -> Result<Vec<Variable>, InputError> {
+        Ok(self.read(tile)?.own_variables().to_vec())
+    }
+}

@@ -42,19 +42,21 @@ impl<'a> Lockstep<'a> {
         let tiles = || (0..program.tiles()).map(|tile| (tile as usize, TileId(tile)));
         let directive = round.checked_sub(program.lag()).map_or(&[][..], |r| &self.verdicts[r as usize].directive);
 
-        let mut records = self.records.clone();
+        let (mut records, mut sums) = (self.records.clone(), Bytes::new());
         for (i, tile) in tiles() {
             let inbox = if round == 0 { Vec::new() } else { self.inbox(tile) };
             let (record, state, tally) = (&self.records[i], &self.states[i], &self.tallies[i]);
             if let Some(step) = program.advance(Turn { tile, round, directive, record, state, inbox: &inbox, tally })? {
                 (records[i], self.states[i]) = (step.record, step.state);
+                sums = if step.sums.is_empty() { sums } else { program.merge(&sums, &step.sums) };
             }
         }
         self.records = records;
 
         self.tallies = tiles().map(|(i, tile)| program.tally(tile, &self.records[i], &self.inbox(tile))).collect();
-        let sum = self.tallies.iter().fold(Bytes::new(), |sum, tally| program.merge(&sum, tally));
-        let verdict = program.judge(round, self.verdicts.last().map_or(&[], |last| &last.memo), &sum);
+        let tallies = self.tallies.iter().fold(Bytes::new(), |sum, tally| program.merge(&sum, tally));
+        let total = program.merge(&tallies, &sums);
+        let verdict = program.judge(round, self.verdicts.last().map_or(&[], |last| &last.memo), &total);
         if verdict.best_round == round {
             self.best = self.records.iter().map(|record| record.output.clone()).collect();
         }

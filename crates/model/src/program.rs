@@ -4,7 +4,8 @@
 //!
 //! 1. Every tile [advances](Program::advance), from its own and its neighbours' records as of round `r - 1`.
 //! 2. Every tile is [tallied](Program::tally), from its own and its neighbours' records as of round `r`.
-//! 3. The tallies are [merged](Program::merge) in any order, and the sum is [judged](Program::judge).
+//! 3. The tallies, and the [sums](Step::sums) of the tiles that were awake, are [merged](Program::merge) in any order,
+//!    and the total is [judged](Program::judge).
 //!
 //! A tile that sleeps through a round leaves no record, so its record "as of" a round is the last that it left. Round
 //! 0 has no records before it and is not reported. [`Lockstep`](crate::Lockstep) is this page as code.
@@ -52,18 +53,21 @@ pub struct Turn<'a> {
 }
 
 /// The result of a round in which the tile was awake.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     /// What must be saved.
     pub record: Record,
     /// What the tile keeps for its next round: often nothing, at times large. Replay can rebuild it.
     pub state: Bytes,
+    /// What the tile adds to this round's total alone, such as a gradient: often nothing. Unlike a tally it may be
+    /// large, since it is never saved, and is merged with those of the tiles nearby before it is sent.
+    pub sums: Bytes,
 }
 
 /// What follows from a round's merged tally.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
-    /// What the judge remembers for the next round. Small.
+    /// What the judge remembers for the next round.
     pub memo: Bytes,
     /// What every tile is told in round `round + lag`.
     pub directive: Bytes,
@@ -86,8 +90,18 @@ pub struct Needs {
     pub border_bytes: u64,
     /// The most bytes in the note and the output of one record.
     pub output_bytes: u64,
+    /// The most bytes in any tiles' [sums](Step::sums) once merged. With 0, no step may have any.
+    pub sums_bytes: u64,
+    /// The most bytes in a verdict's memo and directive together, or 0 for a few hundred. Every node is sent both in
+    /// every round. At most [`Needs::VERDICT_BYTES_MAX`].
+    pub verdict_bytes: u64,
     /// A guess at one core's time for one tile over a whole ordinary job. It is only ever shown to people.
     pub tile_micros: u64,
+}
+
+impl Needs {
+    /// A verdict is one value in the cluster's store.
+    pub const VERDICT_BYTES_MAX: u64 = 960 << 10;
 }
 
 /// A tiled computation. No clock, arrival order, thread count or instruction set may reach what these return.
@@ -113,9 +127,9 @@ pub trait Program: Send + Sync {
     /// while record and inbox stay the same.
     fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes;
 
-    /// Adds two tallies. Associative and commutative, with the empty string as zero.
+    /// Adds two tallies, sums or totals of both. Associative and commutative, with the empty string as zero.
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes;
 
-    /// Judges a round from the sum of all its tallies and the memo of the round before, which is empty for round 0.
+    /// Judges a round from the total of its tallies and sums, and the memo of the round before, which is empty for round 0.
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict;
 }

@@ -127,6 +127,7 @@ impl Program for Toy {
             border_bytes: seams_max * self.border_bytes,
             output_bytes: 8 + self.output_bytes,
             tile_micros: 1_000,
+            ..Needs::default()
         })
     }
 
@@ -145,7 +146,7 @@ impl Program for Toy {
         let borders = (0..self.neighbours[turn.tile.0 as usize].len()).map(&mut border).collect();
         let record = Record { borders, note: noise(&mut dice, 8, 8), output: noise(&mut dice, 8, self.output_bytes) };
         let state = if dice.percent(self.state_percent) { noise(&mut dice, 0, self.state_bytes) } else { Bytes::new() };
-        Ok(Some(Step { record, state }))
+        Ok(Some(Step { record, state, sums: Bytes::new() }))
     }
 
     fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {

@@ -83,11 +83,11 @@ impl Cone<'_> {
     }
 
     fn replay(&mut self, certificate: &mut Certificate) -> Result<(), InputError> {
-        let nothing = Step { record: Record::default(), state: Bytes::new() };
+        let nothing = Step::default();
         for round in 0..=self.last_rounds.values().copied().max().unwrap_or(0) {
             let mut steps = Vec::new();
             for (&tile, _) in self.last_rounds.iter().filter(|&(_, &last)| last >= round) {
-                let Step { record, state } = self.steps.get(&tile).unwrap_or(&nothing);
+                let Step { record, state, .. } = self.steps.get(&tile).unwrap_or(&nothing);
                 let inbox = &if round == 0 { Vec::new() } else { self.inbox(tile) };
                 let tally = &if round == 0 { Bytes::new() } else { self.labeling.tally(tile, record, inbox) };
                 let turn = Turn { tile, round, directive: &[], record, state, inbox, tally };

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use seamline_model::{
-    DenseGrid, Grid, InputError, Isa, Label, Program, Record, Round, Shape, Side, Step, TileId, Turn,
-};
+use seamline_model::{DenseGrid, Grid, InputError, Isa, Label, Program, Round, Shape, Side, Step, TileId, Turn};
 
 use crate::blanks::Blanks;
 use crate::judge::Tally;
@@ -108,10 +106,9 @@ struct Trace {
 /// The first rounds of a job, from round 0, with no directive: each tile's trace, and the bound of that very round.
 fn trace(job: &Labeling, rounds: Round) -> Vec<(Vec<Trace>, i128)> {
     let tiles = || (0..job.tiles()).map(TileId);
-    let mut last =
-        vec![(Step { record: Record::default(), state: Bytes::new() }, Vec::new(), Bytes::new()); tiles().len()];
+    let mut last = vec![(Step::default(), Vec::new(), Bytes::new()); tiles().len()];
     let mut run = |round| {
-        let advance = |(tile, (Step { record, state }, inbox, tally)): (TileId, &(Step, Vec<Bytes>, Bytes))| {
+        let advance = |(tile, (Step { record, state, .. }, inbox, tally)): (TileId, &(Step, Vec<Bytes>, Bytes))| {
             let step =
                 job.advance(Turn { tile, round, directive: &[], record, state, inbox, tally }).expect("a valid model");
             Trace { inbox: inbox.clone(), had_state: !state.is_empty(), step }
@@ -173,7 +170,7 @@ proptest! {
     fn a_job_keeps_to_its_needs_and_a_tile_sleeps_until_its_inbox_changes((grid, config) in jobs()) {
         let job = Labeling::new(Arc::new(grid), config)?;
         let (needs, rounds) = (job.needs(), trace(&job, 10));
-        for Step { record, state } in rounds.iter().flat_map(|(traces, _)| traces).flat_map(|trace| &trace.step) {
+        for Step { record, state, .. } in rounds.iter().flat_map(|(traces, _)| traces).flat_map(|trace| &trace.step) {
             prop_assert!(state.len() as u64 <= needs.state_bytes);
             prop_assert!(record.borders.iter().map(|border| border.len() as u64).sum::<u64>() <= needs.border_bytes);
             prop_assert!((record.note.len() + record.output.len()) as u64 <= needs.output_bytes);

@@ -104,6 +104,7 @@ impl<W: Word> Solver for TileSolver<W> {
             border_bytes: (4 * codec::compressed_max(borders.div_ceil(4))) as u64,
             output_bytes: output::bytes_max(pixels) as u64 + 128,
             tile_micros: (pixels * if self.units.penalty.is_potts() { 1 } else { 8 }).div_ceil(2) as u64,
+            ..Needs::default()
         }
     }
 
@@ -161,7 +162,7 @@ impl<W: Word> Solver for TileSolver<W> {
             Vec::new()
         };
         let record = output::record(turn.round, borders, codec::encode(&note), &solved.labels);
-        Ok(Some(Step { record, state: state.into_boxed_slice().into() }))
+        Ok(Some(Step { record, state: state.into_boxed_slice().into(), ..Step::default() }))
     }
 
     fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Tally {
@@ -247,7 +248,7 @@ impl<W: Word> TileSolver<W> {
             });
         }
         let note = codec::encode(&Note { border_bytes: length(&borders), ..Note::default() });
-        Ok(Step { record: Record { borders, note, output: Bytes::new() }, state: Bytes::new() })
+        Ok(Step { record: Record { borders, note, output: Bytes::new() }, ..Step::default() })
     }
 
     fn borders(

@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use seamline_model::InputError;
 
+use crate::access;
+
 /// A file, or anything else of fixed size that many threads can read at once.
 pub trait Blob: Send + Sync {
     /// What to call it in messages.
@@ -60,6 +62,7 @@ impl Files for Directory {
     fn open(&self, name: &str) -> Result<Option<Arc<dyn Blob>>, InputError> {
         let path = self.0.join(name);
         let name = path.display().to_string();
+        let path = access::to_read(path).map_err(|error| unreadable(&name, &error))?;
         // Look before opening: to open a named pipe would wait for ever.
         match path.metadata() {
             Ok(found) if found.is_file() => {}
@@ -67,7 +70,7 @@ impl Files for Directory {
             Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => return Ok(None),
             Err(error) => return Err(unreadable(&name, &error)),
         }
-        let file = File::open(&path).map_err(|error| unreadable(&name, &error))?;
+        let file = access::open(&path).map_err(|error| unreadable(&name, &error))?;
         let opened = file.metadata().map_err(|error| unreadable(&name, &error))?;
         cache::forbid_readahead(&file);
         Ok(Some(Arc::new(OpenFile { name, file, opened, is_cold: false.into() })))

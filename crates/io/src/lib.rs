@@ -3,6 +3,7 @@
 //! A [`Model`] is a small description that is made once, checks its input, and can be sent to other machines. Each of
 //! them opens it as a [`Grid`] and reads only the rectangles that it needs.
 
+pub mod access;
 mod blob;
 mod folder;
 mod model;

@@ -1,12 +1,11 @@
 //! What a MODEL argument means.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use seamline_model::{Grid, InputError, Shape};
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Files, Folder, Mosaic};
+use crate::{Directory, Files, Folder, Mosaic, access};
 
 /// All that a machine needs in order to open a model, in a few hundred bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +24,8 @@ impl Model {
         }
         let fix = "give a folder with scores.npy, right.npy and down.npy, or mosaic:HxW,seed=S";
         let invalid = |why: &dyn std::fmt::Display| InputError::Invalid(format!("{model}: {why}; {fix}"));
-        let path = Path::new(model).canonicalize().map_err(|error| invalid(&error))?;
+        let path = access::to_read(model).map_err(|error| InputError::Unreadable(format!("{model}: {error}")))?;
+        let path = path.canonicalize().map_err(|error| invalid(&error))?;
         if !path.is_dir() {
             return Err(invalid(&"this is a file, not a model folder"));
         }

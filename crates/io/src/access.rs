@@ -1,0 +1,239 @@
+//! Where a job may read and write. Every path and URL that a job names, or that a file of a job names, passes here.
+//!
+//! A node acts for many users with its own rights, so it [confines](confine) its whole process to the roots that the
+//! operator allowed. A process that acts for the one who started it never does, and then nothing here refuses anything.
+//!
+//! A refusal is [`ErrorKind::PermissionDenied`], and is the same whether or not the thing exists.
+
+use std::fmt;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::path::{Component, Path, PathBuf};
+use std::str::FromStr;
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+static FENCE: OnceLock<Fence> = OnceLock::new();
+
+/// A folder or a URL, with all that lies under it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Root {
+    /// An absolute path.
+    Folder(PathBuf),
+    /// Such as `https://host` or `s3://bucket/prefix`.
+    Url(Url),
+}
+
+/// What jobs are allowed.
+#[derive(Clone, Debug, Default)]
+pub struct Fence {
+    /// Where they may read.
+    pub read: Vec<Root>,
+    /// Where they may write, and read too.
+    pub write: Vec<Root>,
+    /// The node's own files, which no root opens.
+    pub private: Vec<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Use {
+    Read,
+    Write,
+}
+
+/// Confines this process for good. Only the first call counts.
+pub fn confine(fence: Fence) {
+    FENCE.get_or_init(|| fence);
+}
+
+/// Opens a file for reading.
+pub fn open(path: impl AsRef<Path>) -> io::Result<File> {
+    FENCE.get().map_or_else(|| File::open(&path), |fence| fence.open(path.as_ref()))
+}
+
+/// The path by which to list a folder, or to look at a file that may not exist. To read one, use [`open`].
+pub fn to_read(path: impl AsRef<Path>) -> io::Result<PathBuf> {
+    FENCE.get().map_or_else(|| Ok(path.as_ref().into()), |fence| fence.path(path.as_ref(), Use::Read))
+}
+
+/// The path by which to make or replace a file or a folder.
+pub fn to_write(path: impl AsRef<Path>) -> io::Result<PathBuf> {
+    FENCE.get().map_or_else(|| Ok(path.as_ref().into()), |fence| fence.path(path.as_ref(), Use::Write))
+}
+
+/// Whether a URL may be read. A redirect is a new URL.
+pub fn url_to_read(url: &str) -> io::Result<()> {
+    FENCE.get().map_or(Ok(()), |fence| fence.url(url, Use::Read))
+}
+
+/// Whether a URL may be written.
+pub fn url_to_write(url: &str) -> io::Result<()> {
+    FENCE.get().map_or(Ok(()), |fence| fence.url(url, Use::Write))
+}
+
+impl Fence {
+    fn roots(&self, wanted: Use) -> impl Iterator<Item = &Root> {
+        self.write.iter().chain(self.read.iter().filter(move |_| wanted == Use::Read))
+    }
+
+    fn open(&self, path: &Path) -> io::Result<File> {
+        use rustix::fs::{Mode, OFlags};
+        // A named pipe would make a blocking `open` wait for ever. To plain files the flag means nothing.
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
+        let file = File::from(rustix::fs::open(self.path(path, Use::Read)?, flags, Mode::empty())?);
+        // A link may have been swapped in since the check, so the kernel is asked what it really opened.
+        #[cfg(target_os = "linux")]
+        {
+            use std::os::fd::AsRawFd;
+            self.admit(&std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?, Use::Read)?;
+        }
+        Ok(file)
+    }
+
+    fn path(&self, path: &Path, wanted: Use) -> io::Result<PathBuf> {
+        let real = resolve(path).ok_or_else(|| refusal(wanted))?;
+        self.admit(&real, wanted).map(|()| real)
+    }
+
+    /// Roots are resolved each time, since a share may be mounted after the node has started.
+    fn admit(&self, real: &Path, wanted: Use) -> io::Result<()> {
+        let is_under =
+            |root: &Root| matches!(root, Root::Folder(it) if resolve(it).is_some_and(|it| real.starts_with(it)));
+        // To replace a folder is to remove all that is in it.
+        let touches = |own: PathBuf| real.starts_with(&own) || (wanted == Use::Write && own.starts_with(real));
+        let is_private = self.private.iter().filter_map(|own| resolve(own)).any(touches);
+        (self.roots(wanted).any(is_under) && !is_private).then_some(()).ok_or_else(|| refusal(wanted))
+    }
+
+    fn url(&self, text: &str, wanted: Use) -> io::Result<()> {
+        // Parsing takes out `..`, but a server might find more of them behind escapes.
+        let is_plain = |url: &Url| {
+            let path = url.path().to_ascii_lowercase();
+            !["%2f", "%5c", "%25", "\\", "..;"].iter().any(|trick| path.contains(trick))
+        };
+        let url = Url::parse(text).ok().filter(is_plain).ok_or_else(|| refusal(wanted))?;
+        let site =
+            |url: &Url| (url.scheme().to_owned(), url.host_str().map(str::to_owned), url.port_or_known_default());
+        let path = |url: &Url| Path::new("/").join(url.path());
+        let is_under =
+            |root: &Root| matches!(root, Root::Url(it) if site(it) == site(&url) && path(&url).starts_with(path(it)));
+        self.roots(wanted).any(is_under).then_some(()).ok_or_else(|| refusal(wanted))
+    }
+}
+
+/// A path without links or `..`, of which the last parts need not exist. A link that leads nowhere has none.
+fn resolve(path: &Path) -> Option<PathBuf> {
+    let path = std::path::absolute(path).ok()?;
+    let existing = path.ancestors().find(|part| part.symlink_metadata().is_ok())?;
+    let mut real = existing.canonicalize().ok()?;
+    for part in path.strip_prefix(existing).ok()?.components() {
+        let Component::Normal(name) = part else { return None };
+        real.push(name);
+    }
+    Some(real)
+}
+
+fn refusal(wanted: Use) -> io::Error {
+    let verb = if wanted == Use::Read { "read" } else { "write" };
+    io::Error::new(
+        ErrorKind::PermissionDenied,
+        format!("the operator has not allowed jobs to {verb} there (--allow-{verb})"),
+    )
+}
+
+impl FromStr for Root {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Root, String> {
+        if !text.contains("://") {
+            return std::path::absolute(text).map(Root::Folder).map_err(|why| why.to_string());
+        }
+        let is_bare = |url: &Url| url.has_host() && !url.authority().contains('@') && url.query().is_none();
+        let url = Url::parse(text).ok().filter(is_bare);
+        url.map(Root::Url).ok_or_else(|| "write a folder, https://HOST[/PATH] or s3://BUCKET[/PREFIX]".into())
+    }
+}
+
+impl fmt::Display for Root {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Root::Folder(path) => path.display().fmt(out),
+            Root::Url(url) => url.fmt(out),
+        }
+    }
+}
+
+impl TryFrom<String> for Root {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Root, String> {
+        text.parse()
+    }
+}
+
+impl From<Root> for String {
+    fn from(root: Root) -> String {
+        root.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn no_path_leads_out_of_a_root() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |name: &str| top.path().join(name);
+        for folder in ["in/node", "inside", "out"] {
+            fs::create_dir_all(at(folder)).unwrap();
+            fs::write(at(folder).join("file"), "").unwrap();
+        }
+        for (link, target) in
+            [("in/away", "inside"), ("in/across", "out"), ("out/loose", "inside/new"), ("alias", "in")]
+        {
+            symlink(at(target), at(link)).unwrap();
+        }
+        let (read, write) = (vec![Root::Folder(at("alias"))], vec![Root::Folder(at("out"))]);
+        let fence = Fence { read, write, private: vec![at("in/node"), at("out/deep/keys")] };
+        for allowed in ["out/file", "in/across/file", "alias/across/../out/file"] {
+            fence.open(&at(allowed)).unwrap();
+        }
+        assert_eq!(fence.open(&at("in/absent")).unwrap_err().kind(), ErrorKind::NotFound);
+        for name in ["inside/file", "inside/absent", "in/away/file", "in/../inside/file", "in/node/file", "out/loose"] {
+            assert_eq!(fence.open(&at(name)).unwrap_err().kind(), ErrorKind::PermissionDenied, "{name}");
+        }
+        fence.path(&at("in/across/new/deeper"), Use::Write).unwrap();
+        for name in ["in/new", "out/loose", "out/new/../../inside/new", "out/deep", "out/deep/keys/new"] {
+            assert!(fence.path(&at(name), Use::Write).is_err(), "{name}");
+        }
+    }
+
+    #[test]
+    fn no_url_leads_out_of_a_root() {
+        let roots = |texts: &[&str]| texts.iter().map(|text| text.parse().unwrap()).collect();
+        let fence = Fence {
+            read: roots(&["https://maps.example/open", "s3://in"]),
+            write: roots(&["s3://out/a/"]),
+            private: vec![],
+        };
+        for url in ["https://MAPS.example:443/open/a.tif?x=1", "s3://in/a.tif", "s3://out/a/b.tif"] {
+            fence.url(url, Use::Read).unwrap();
+        }
+        let paths = ["opener/a", "open/../a", "open/%2e%2e/a", "open/..%2Fa", "open/%252e%252e/a", "open/..;/a"];
+        let others =
+            ["http://maps.example/open/a", "https://maps.example:8/open/a", "https://maps.example@evil/open/a"];
+        let buckets = ["s3://inner/a", "s3://out/ab", "s3://out/a/../b", "file:///in"];
+        let paths = paths.map(|path| format!("https://maps.example/{path}"));
+        for url in paths.iter().map(String::as_str).chain(others).chain(buckets) {
+            assert!(fence.url(url, Use::Read).is_err(), "{url}");
+        }
+        assert!(fence.url("s3://out/a/b.tif", Use::Write).is_ok() && fence.url("s3://in/a.tif", Use::Write).is_err());
+    }
+}

@@ -56,7 +56,9 @@ impl<'a> Lockstep<'a> {
         self.tallies = tiles().map(|(i, tile)| program.tally(tile, &self.records[i], &self.inbox(tile))).collect();
         let tallies = self.tallies.iter().fold(Bytes::new(), |sum, tally| program.merge(&sum, tally));
         let total = program.merge(&tallies, &sums);
-        let verdict = program.judge(round, self.verdicts.last().map_or(&[], |last| &last.memo), &total);
+        let recalled = &self.verdicts[program.needs().memos(round).start as usize..];
+        let memos: Vec<u8> = recalled.iter().flat_map(|verdict| &verdict.memo).copied().collect();
+        let verdict = program.judge(round, &memos, &total);
         if verdict.best_round == round {
             self.best = self.records.iter().map(|record| record.output.clone()).collect();
         }

@@ -10,6 +10,8 @@
 //! A tile that sleeps through a round leaves no record, so its record "as of" a round is the last that it left. Round
 //! 0 has no records before it and is not reported. [`Lockstep`](crate::Lockstep) is this page as code.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +97,8 @@ pub struct Needs {
     /// The most bytes in a verdict's memo and directive together, or 0 for a few hundred. Every node is sent both in
     /// every round. At most [`Needs::VERDICT_BYTES_MAX`].
     pub verdict_bytes: u64,
+    /// How many memos the judge is given besides the last. A long history then costs each round only its own part.
+    pub older_memos: Round,
     /// A guess at one core's time for one tile over a whole ordinary job. It is only ever shown to people.
     pub tile_micros: u64,
 }
@@ -102,6 +106,11 @@ pub struct Needs {
 impl Needs {
     /// A verdict is one value in the cluster's store.
     pub const VERDICT_BYTES_MAX: u64 = 960 << 10;
+
+    /// The rounds whose memos the judge of a round is given.
+    pub fn memos(&self, round: Round) -> Range<Round> {
+        round.saturating_sub(self.older_memos).saturating_sub(1)..round
+    }
 }
 
 /// A tiled computation. No clock, arrival order, thread count or instruction set may reach what these return.
@@ -130,6 +139,7 @@ pub trait Program: Send + Sync {
     /// Adds two tallies, sums or totals of both. Associative and commutative, with the empty string as zero.
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes;
 
-    /// Judges a round from the total of its tallies and sums, and the memo of the round before, which is empty for round 0.
+    /// Judges a round from the total of its tallies and sums, and from the memo of the round before, which is empty for
+    /// round 0. Any [older memos](Needs::older_memos) that exist come before it, oldest first, all joined end to end.
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict;
 }

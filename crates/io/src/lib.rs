@@ -10,6 +10,7 @@ mod model;
 mod mosaic;
 mod npy;
 mod output;
+mod scenes;
 mod size;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub use folder::{Fingerprint, Folder};
 pub use model::Model;
 pub use mosaic::Mosaic;
 pub use output::{CertificateFile, Finished, LabelFile, OutputError, export};
+pub use scenes::{ImageFolder, Parcels, SceneSet};
 pub use size::Size;
 
 /// Describes and opens a model in one step.

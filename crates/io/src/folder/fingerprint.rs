@@ -3,11 +3,13 @@
 //! Size and modification time catch every ordinary rewrite. A digest of a few pages catches the other mistake: another
 //! file under the same name, on a machine that has its own copy.
 
+use std::sync::Arc;
+
 use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
-use crate::Blob;
 use crate::blob::changed;
+use crate::{Blob, Files};
 
 const SAMPLES: u64 = 16;
 const SAMPLE_BYTES: u64 = 4096;
@@ -26,7 +28,7 @@ pub struct Fingerprint {
 }
 
 impl Fingerprint {
-    pub(super) fn take(name: &str, blob: &dyn Blob) -> Result<Fingerprint, InputError> {
+    pub(crate) fn take(name: &str, blob: &dyn Blob) -> Result<Fingerprint, InputError> {
         let mut hasher = blake3::Hasher::new();
         let mut page = vec![0; SAMPLE_BYTES.min(blob.size()) as usize];
         let last = u128::from(blob.size() - page.len() as u64);
@@ -37,6 +39,16 @@ impl Fingerprint {
         let mut sample = [0; 16];
         hasher.finalize_xof().fill(&mut sample);
         Ok(Fingerprint { name: name.to_owned(), size: blob.size(), modified: blob.modified(), sample })
+    }
+
+    /// Opens the file again, from the `files` of the folder at `path`.
+    pub(crate) fn reopen(&self, path: &str, files: &dyn Files) -> Result<Arc<dyn Blob>, InputError> {
+        let blob = files.open(&self.name)?.ok_or_else(|| {
+            let fix = "every machine must see the model at this path, or else it must be uploaded";
+            InputError::Unreadable(format!("{path}/{} is not there; {fix}", self.name))
+        })?;
+        self.check(&*blob)?;
+        Ok(blob)
     }
 
     pub(super) fn check(&self, blob: &dyn Blob) -> Result<(), InputError> {

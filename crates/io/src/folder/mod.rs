@@ -47,13 +47,7 @@ impl Folder {
     /// Opens the model from `files`, which must still be those that were described.
     pub fn open(&self, files: &dyn Files) -> Result<Arc<dyn Grid>, InputError> {
         let arrays = Arrays::open(&self.path, |name| {
-            let Some(fingerprint) = self.files.iter().find(|file| file.name == name) else { return Ok(None) };
-            let blob = files.open(name)?.ok_or_else(|| {
-                let fix = "every machine must see the model at this path, or else it must be uploaded";
-                InputError::Unreadable(format!("{}/{name} is not there; {fix}", self.path))
-            })?;
-            fingerprint.check(&*blob)?;
-            Ok(Some(blob))
+            self.files.iter().find(|file| file.name == name).map(|file| file.reopen(&self.path, files)).transpose()
         })?;
         Ok(Arc::new(FolderGrid::new(self, arrays)?))
     }

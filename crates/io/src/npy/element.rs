@@ -71,6 +71,14 @@ impl Element {
         with_type!(self, extent(bytes))
     }
 
+    /// Gives each value as the nearest `f32`.
+    pub fn to_floats(self, bytes: &[u8], into: &mut [f32]) {
+        fn to_floats<T: Number>(bytes: &[u8], into: &mut [f32]) {
+            into.iter_mut().zip(values::<T>(bytes)).for_each(|(into, value)| *into = value.to_f64() as f32);
+        }
+        with_type!(self, to_floats(bytes, into))
+    }
+
     /// Multiplies values by 2^`bits` and rounds them. What does not fit becomes the least or the greatest `i32`.
     pub fn quantise(self, bytes: &[u8], bits: u32, into: &mut [i32]) {
         fn quantise<T: Number>(bytes: &[u8], bits: u32, into: &mut [i32]) {

@@ -91,6 +91,17 @@ impl Array {
         Ok(())
     }
 
+    /// Fills `into` with the values of `rect`, row by row, each as the nearest `f32`.
+    pub fn read_floats(&self, rect: Rect, into: &mut [f32]) -> Result<(), InputError> {
+        if self.element() == Element::F32 {
+            return self.read_bytes(rect, bytemuck::cast_slice_mut(into));
+        }
+        let mut bytes = vec![0; into.len() * self.element().size()];
+        self.read_bytes(rect, &mut bytes)?;
+        self.element().to_floats(&bytes, into);
+        Ok(())
+    }
+
     /// Fills `into` with the values of `rect` as they are, row by row and in this machine's byte order.
     pub fn read_bytes(&self, rect: Rect, into: &mut [u8]) -> Result<(), InputError> {
         let (rows, columns, size) = (self.shape()[0], self.shape()[1], self.element().size());

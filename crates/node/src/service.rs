@@ -137,5 +137,14 @@ fn submission(request: JobRequest, driver: &Driver) -> Result<Submission, Error>
         Source::Uploaded(upload) => upload.blobs()?,
     };
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
-    Ok(Submission { key: request.key, title, spec: spec.encode(), outline, blobs, shards, window })
+    Ok(Submission {
+        key: request.key,
+        claim: Default::default(),
+        title,
+        spec: spec.encode(),
+        outline,
+        blobs,
+        shards,
+        window,
+    })
 }

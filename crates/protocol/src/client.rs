@@ -8,7 +8,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, Needs, Program, Round, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::Profile;
+use crate::{Claim, Profile};
 
 /// A job's name: 16 hexadecimal digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -88,6 +88,8 @@ impl Outline {
 pub struct Submission {
     /// Chosen by the client, at random. Submissions with the same key are one job.
     pub key: String,
+    /// Whose it is.
+    pub claim: Claim,
     /// What lists of jobs show.
     pub title: String,
     /// What any driver needs to make the same program. With the blobs' names, at most [`Submission::BYTES_MAX`].
@@ -206,6 +208,8 @@ impl JobState {
 pub struct JobStatus {
     /// The job.
     pub job: JobId,
+    /// Whose it is.
+    pub claim: Claim,
     /// Its title.
     pub title: String,
     /// Its state.

@@ -221,6 +221,7 @@ impl Ledger {
         let ending = self.ending(&Version { rounds, ..*shown }).filter(|_| rounds == shown.rounds);
         Some(JobStatus {
             job: self.job,
+            claim: header.submission.claim.clone(),
             title: header.submission.title.clone(),
             progress: if ending.is_some() { 0.0 } else { progress },
             state: ending.unwrap_or(state),

@@ -165,6 +165,7 @@ impl Job {
         let blobs: Vec<Bytes> = (0..dice.one_of(&[0, 0, 1, 3])).map(|_| noise(dice, 8, 3_000)).collect();
         let submission = Submission {
             key: format!("{salt:x}"),
+            claim: Default::default(),
             title: title.into(),
             spec: format!("job {number}").into(),
             outline,

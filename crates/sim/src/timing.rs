@@ -185,6 +185,7 @@ impl Trial {
         let mut cluster = Cluster::new(dice.fork(), if self.story { Detail::Story } else { Detail::Silent });
         let submission = Submission {
             key: self.seed.to_string(),
+            claim: Default::default(),
             title: "trial".into(),
             spec: "trial".into(),
             outline: Outline::of(&*source.program),

@@ -15,8 +15,9 @@ MAY_USE = {
     "solve": {"model"},
     "protocol": {"model"},
     "io": {"model"},
-    "node": {"model", "solve", "protocol", "io"},
-    "cli": {"model", "solve", "protocol", "io", "node"},
+    "job": {"model", "solve", "io"},
+    "node": {"model", "solve", "protocol", "io", "job"},
+    "cli": {"model", "solve", "protocol", "io", "job", "node"},
     "sim": {"model", "solve", "protocol", "io"},
 }
 

@@ -1,12 +1,11 @@
 //! Where models come from and where results go: folders of `.npy` files, the built-in mosaic, labels and pictures.
 //!
-//! A [`Model`] is a small description that is made once, checks its input, and can be sent to other machines. Each of
+//! A [`Folder`] or a [`Mosaic`] is a small description that is made once, checks its input, and can be sent to other machines. Each of
 //! them opens it as a [`Grid`] and reads only the rectangles that it needs.
 
 pub mod access;
 mod blob;
 mod folder;
-mod model;
 mod mosaic;
 mod npy;
 mod output;
@@ -19,20 +18,23 @@ use seamline_model::{Grid, InputError, Isa};
 
 pub use blob::{Blob, Directory, Files};
 pub use folder::{Fingerprint, Folder};
-pub use model::Model;
 pub use mosaic::Mosaic;
 pub use output::{CertificateFile, Finished, LabelFile, OutputError, export};
 pub use scenes::{ImageFolder, Parcels, SceneSet};
 pub use size::Size;
 
-/// Describes and opens a model in one step.
+/// Describes and opens a folder or a mosaic in one step.
 ///
 /// ```
 /// let grid = seamline_io::open("mosaic:200000x200000,seed=7").unwrap();
 /// assert_eq!(grid.shape().pixels(), 40_000_000_000);
 /// ```
 pub fn open(model: &str) -> Result<Arc<dyn Grid>, InputError> {
-    Model::describe(model)?.open()
+    if model.starts_with("mosaic:") {
+        return model.parse::<Mosaic>()?.open();
+    }
+    let folder = Folder::find(model)?;
+    folder.open(&Directory::new(&folder.path))
 }
 
 /// The instruction set that the variable `SEAMLINE_ISA` names, or else the fastest that this processor has.

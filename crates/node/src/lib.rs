@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `driver`, `pool`, `disk` | The loop around the state machine, and the threads and files that do what it asks |
 //! | `node`, `net`, [`etcd`] | What a node of a cluster has besides: its peers and its store |
-//! | `spec`, `program`, `upload` | From a job's description to its program, on any node |
+//! | `programs` | From a job's spec to its program, on any node |
 //! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
 //! | `client` | The other end, which outlasts any node; or a driver of its own, to run a job alone |
 
@@ -21,14 +21,11 @@ mod machine;
 mod net;
 mod node;
 mod pool;
-mod program;
+mod programs;
 mod service;
-mod spec;
 mod tiles;
-mod upload;
 
-pub use client::{Alone, Client};
+pub use client::{Alone, Client, Order};
 pub use config::{ClusterFile, Member, NodeConfig};
 pub use machine::{default_memory_bytes, default_threads};
 pub use node::Node;
-pub use upload::Upload;

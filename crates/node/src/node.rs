@@ -14,7 +14,7 @@ use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig};
 use crate::net::{self, Links, Traffic};
 use crate::service::Service;
-use crate::{NodeConfig, http, machine, spec};
+use crate::{NodeConfig, http, machine, programs};
 
 /// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
 const OWN_MEMORY_BYTES: u64 = 32 << 20;
@@ -45,7 +45,7 @@ impl Node {
         let traffic = Arc::new(Traffic::default());
         let links = Links::new(&config.cluster, traffic.clone());
         let surroundings = Cluster { links: links.clone(), store: store.clone(), runtime: Handle::current() };
-        let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings, spec::open)
+        let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings, programs::open)
             .map_err(|error| format!("cannot start a thread: {error}"))?;
 
         let inbound = driver.clone();

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{Stream, stream};
+use seamline_job::Spec;
 use seamline_model::{Round, TileId};
 use seamline_protocol::{BlobId, JobId, Outline, Reply, Request, Roster, Submission};
 use serde_json::Value;
@@ -11,7 +12,6 @@ use tokio::sync::Semaphore;
 
 use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position};
 use crate::driver::Driver;
-use crate::spec::{Source, Spec};
 
 const KEY_BYTES_MAX: usize = 256;
 
@@ -103,8 +103,8 @@ impl Service {
         Ok(BestView {
             round: best.round,
             report,
-            tiling: spec.tiling(),
-            config: spec.config,
+            model: spec.source.about(),
+            task: spec.task,
             status: best.status.into(),
         })
     }
@@ -129,13 +129,9 @@ impl Service {
 }
 
 fn submission(request: JobRequest, driver: &Driver) -> Result<Submission, Error> {
-    let spec = Spec::new(request.model, request.config)?;
-    let grid = spec.grid(driver)?;
-    let (title, outline) = (grid.name().to_owned(), Outline::of(&*spec.program(grid)?));
-    let blobs = match &spec.source {
-        Source::Shared(_) => Vec::new(),
-        Source::Uploaded(upload) => upload.blobs()?,
-    };
+    let spec = request.spec()?;
+    let (title, outline) = (spec.source.about().name, Outline::of(&*spec.program(Arc::new(driver.clone()))?));
+    let blobs = spec.source.blobs().into_iter().map(str::parse).collect::<Result<_, _>>().map_err(Error::Invalid)?;
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
     Ok(Submission {
         key: request.key,

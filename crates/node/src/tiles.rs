@@ -1,45 +1,41 @@
-//! A labeling on its way to a client: tile by tile, in the solver's own compact form, and never held whole.
+//! A result on its way to a client: tile by tile, in the solver's own compact form, and never held whole.
 
 use bytes::{Buf, BufMut, Bytes};
 use futures_util::{StreamExt, stream};
-use seamline_model::{Label, Rect, TileId, Tiling};
+use seamline_model::TileId;
 
 use crate::api::Error;
 use crate::service::TILES_PER_REQUEST_MAX;
 
-/// The pixels in one request. Even labels that do not compress at all then take only so many bytes.
-const BATCH_PIXELS: usize = 4 << 20;
+/// The most bytes that one request should bring, unless a single tile has more.
+const BATCH_BYTES: usize = 4 << 20;
 
 const BATCHES_IN_FLIGHT: usize = 3;
 
-/// Gives `sink` the labels of every tile that meets `window`, row by row. `outputs` gets those of a batch of tiles.
+/// Gives `sink` the output of each tile in turn. `outputs` gets those of a batch, each of about `output_bytes` at most.
 /// The inner error is the sink's.
 pub(crate) async fn read<Outputs, E>(
-    tiling: Tiling,
-    window: Rect,
+    tiles: &[TileId],
+    output_bytes: usize,
     outputs: impl Fn(Vec<TileId>) -> Outputs,
-    mut sink: impl FnMut(Rect, &[Label]) -> Result<(), E>,
+    mut sink: impl FnMut(TileId, &[u8]) -> Result<(), E>,
 ) -> Result<Result<(), E>, Error>
 where
     Outputs: Future<Output = Result<Vec<Bytes>, Error>>,
 {
-    let batch = (BATCH_PIXELS / tiling.rect(TileId(0)).area()).clamp(1, TILES_PER_REQUEST_MAX);
-    let batches = stream::iter(tiling.covering(window)).chunks(batch).map(|tiles| {
+    let batch = (BATCH_BYTES / output_bytes.max(1)).clamp(1, TILES_PER_REQUEST_MAX);
+    let batches = stream::iter(tiles.iter().copied()).chunks(batch).map(|tiles| {
         let outputs = outputs(tiles.clone());
         async { (tiles, outputs.await) }
     });
     let mut batches = std::pin::pin!(batches.buffered(BATCHES_IN_FLIGHT));
     while let Some((tiles, outputs)) = batches.next().await {
-        let mut outputs = outputs?.into_iter();
-        for tile in tiles {
-            let rect = tiling.rect(tile);
-            let labels = outputs.next().and_then(|output| seamline_solve::decode_labels(&output, rect));
-            let garbled = || {
-                Error::Unavailable(format!("the labels of tile {} make no sense; is the cluster this version?", tile.0))
-            };
-            if let Err(error) = sink(rect, &labels.ok_or_else(garbled)?) {
-                return Ok(Err(error));
-            }
+        let outputs = outputs?;
+        if outputs.len() != tiles.len() {
+            return Err(Error::Unavailable("a node left out some tiles; is the cluster this version?".into()));
+        }
+        if let Err(error) = tiles.into_iter().zip(outputs).try_for_each(|(tile, output)| sink(tile, &output)) {
+            return Ok(Err(error));
         }
     }
     Ok(Ok(()))

@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 
 use seamline_io::CertificateFile;
+use seamline_job::{Goal, Reading, Settings, Task};
 use seamline_model::{Program, Shape};
 use seamline_node::Client;
 use seamline_node::api::JobId;
 use seamline_solve::{Audit, AuditError, Certificate, Labeling, audit};
 use serde_json::json;
 
-use super::describe;
+use super::{describe, open_grid};
 use crate::failure::Failure;
 use crate::terminal;
 
@@ -37,6 +38,9 @@ pub struct Arguments {
     /// Print one JSON object, with the sums in the certificate's units
     #[arg(long)]
     json: bool,
+
+    #[command(flatten, next_help_heading = "How the job read its model")]
+    reading: Reading,
 }
 
 fn pixel(text: &str) -> Result<(u64, u64), &'static str> {
@@ -48,15 +52,19 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let Arguments { job, at: (row, column), output, .. } = arguments;
     let client = Client::connect(&arguments.cluster)?;
     let best = client.best(job)?;
-    let (tiling, name) = (best.tiling, arguments.model.unwrap_or(best.status.model));
-    let (model, shape @ Shape { height, width, .. }) = (describe(&name)?, tiling.shape());
-    if model.shape() != shape {
+    let (Task::LabelGrid(config), Some(shape @ Shape { height, width, .. })) = (&best.task, best.model.shape()) else {
+        return Err(Failure::BadInput(format!("job {job} does not label a grid, so it has no tile to audit")));
+    };
+    let name = arguments.model.unwrap_or(best.status.model);
+    let model = describe(&name, &arguments.reading, Goal::Label, &Settings::new())?;
+    if model.about().shape() != Some(shape) {
         return Err(Failure::BadInput(format!("{name} has another shape than job {job}; give its own --model")));
     }
     if row >= height || column >= width {
         return Err(Failure::BadInput(format!("{row},{column} does not lie inside the {height}x{width} grid")));
     }
-    let labeling = Labeling::new(model.open()?, best.config)?.with_isa(seamline_io::chosen_isa()?);
+    let labeling = Labeling::new(open_grid(&model, "audit")?, *config)?.with_isa(seamline_io::chosen_isa()?);
+    let tiling = labeling.tiling();
     let tile = tiling.at(row / tiling.edge(), column / tiling.edge());
     let tiles = [vec![tile], labeling.neighbours(tile)].concat();
     let saved: Vec<_> = tiles.iter().copied().zip(client.outputs(job, best.round, tiles.clone())?).collect();
@@ -67,7 +75,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         AuditError::Differs(_) => Failure::Failed(format!("{why}; is {name} the job's model, and this its version?")),
     })?;
     let Certificate { shift, right, down, window, .. } = certificate;
-    let shift = shift + model.fraction_bits().unwrap_or(0);
+    let shift = shift + model.about().fraction_bits.unwrap_or(0);
     let file =
         CertificateFile::create(&output, Shape { height: window.height as u64, width: window.width as u64, ..shape })?;
     file.finish(shift, &right, &down)?.publish()?;

@@ -5,8 +5,9 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use indicatif::HumanDuration;
+use seamline_job::{Goal, Reading, Settings};
 
-use super::{describe, threads_or_all};
+use super::{describe, open_grid, threads_or_all};
 use crate::failure::Failure;
 use crate::terminal;
 
@@ -22,11 +23,14 @@ pub struct Arguments {
     /// Threads to use [default: all cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
+
+    #[command(flatten, next_help_heading = "How to read the model")]
+    reading: Reading,
 }
 
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
-    let model = describe(&arguments.model)?;
-    let (grid, folder) = (model.open()?, &arguments.output);
+    let model = describe(&arguments.model, &arguments.reading, Goal::Label, &Settings::new())?;
+    let (grid, folder) = (open_grid(&model, "export")?, &arguments.output);
     let existed = folder.exists();
     fs::create_dir_all(folder).map_err(|error| {
         Failure::BadInput(format!("{} cannot be made: {error}; name a folder that you may write to", folder.display()))
@@ -43,7 +47,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         let _ = fs::remove_dir(folder);
     }
     written?;
-    match model.fraction_bits() {
+    match model.about().fraction_bits {
         None => terminal::print(format_args!("wrote {}", folder.display())),
         Some(bits) => terminal::print(format_args!("wrote {}, in units of 1/{}", folder.display(), 1u64 << bits)),
     }

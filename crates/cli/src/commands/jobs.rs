@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use seamline_io::LabelFile;
+use seamline_job::Destination;
 use seamline_node::Client;
 use seamline_node::api::{BestView, Error, JobId, JobView, Window};
 use serde_json::json;
@@ -25,11 +25,11 @@ pub enum Command {
         #[arg(long, value_name = "ROUND", default_value_t = 1)]
         from: u32,
     },
-    /// Write the best labeling that a job has saved so far
+    /// Write the best answer that a job has saved so far
     Fetch {
         #[command(flatten)]
         job: Job,
-        /// Where the labels go: .npy for the array, .png for a picture
+        /// Where it goes. The ending picks the format, as for the job itself
         #[arg(short, long, value_name = "OUT")]
         output: PathBuf,
         /// Only these pixels
@@ -107,41 +107,13 @@ impl Job {
 
     fn fetch(&self, output: PathBuf, window: Option<Window>) -> Result<(), Failure> {
         let (client, mut reporter) = (self.on.connect()?, Reporter::new(self.on.json));
-        loop {
-            let best = client.best(self.job)?;
-            let shape = best.tiling.shape();
-            let window = window.unwrap_or(Window(shape.rect())).within(shape)?;
-            let mut file = LabelFile::create(&output, window)?;
-            if copy_labels(&client, self.job, &best, Window(window), &mut file, &mut reporter)? {
-                file.finish()?.publish()?;
-                reporter.event(&best.report)?;
-                return reporter.remark(format_args!(
-                    "wrote {}, from {}",
-                    output.display(),
-                    listing::of_round(&best.report)
-                ));
-            }
-        }
-    }
-}
-
-/// Fills a file with a window of a saved labeling. Gives `false` if a better round replaced that one meanwhile.
-pub fn copy_labels(
-    client: &Client,
-    job: JobId,
-    best: &BestView,
-    Window(window): Window,
-    file: &mut LabelFile,
-    reporter: &mut Reporter,
-) -> Result<bool, Failure> {
-    let mut pixels = 0;
-    let copied = client.read_labels(job, best, window, |tile, labels| {
-        pixels += tile.intersection(window).map_or(0, |part| part.area());
-        reporter.step("writing", pixels as f32 / window.area() as f32);
-        file.write(tile, labels)
-    });
-    match copied {
-        Err(Error::Superseded(_)) => Ok(false),
-        copied => Ok(copied?.map(|()| true)?),
+        let claim = |best: &BestView| {
+            let window = window.map(|window| window.within(&best.model)).transpose()?;
+            Ok::<_, Failure>(Destination { path: output.clone(), window }.claim(&best.task, &best.model)?)
+        };
+        let (best, sink) = client.read(self.job, claim, |done| reporter.step("writing", done))?;
+        let written = sink.publish(&best.report)?;
+        reporter.event(&best.report)?;
+        reporter.remark(format_args!("{written}, from {}", listing::of_round(&best.report)))
     }
 }

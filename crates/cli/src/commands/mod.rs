@@ -4,20 +4,26 @@ mod audit;
 mod cluster;
 mod export;
 mod jobs;
-mod label;
 mod node;
+mod run;
 
 use std::num::NonZero;
 
 use clap::Subcommand;
-use seamline_io::Model;
+use seamline_job::{Goal, Model, Reading, Settings};
+use seamline_model::Grid;
+use std::sync::Arc;
 
 use crate::failure::Failure;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Find the best labeling of a grid, and prove how good it is
-    Label(label::Arguments),
+    /// Find the best labeling of a model, and prove how good it is
+    Label(run::Arguments<run::settings::Label>),
+    /// Find each variable's probabilities, and a bound on log Z
+    Marginals(run::Arguments<run::settings::Marginals>),
+    /// Learn a model's weights from annotated scenes
+    Learn(run::Arguments<run::settings::Learn>),
     /// Start, inspect and stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -34,7 +40,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<(), Failure> {
         match self {
-            Command::Label(arguments) => label::run(arguments),
+            Command::Label(arguments) => run::run(Goal::Label, arguments),
+            Command::Marginals(arguments) => run::run(Goal::Marginals, arguments),
+            Command::Learn(arguments) => run::run(Goal::Learn, arguments),
             Command::Cluster(command) => cluster::run(command),
             Command::Node(arguments) => node::run(arguments),
             Command::Jobs(command) => command.run(),
@@ -45,8 +53,14 @@ impl Command {
 }
 
 /// Checks a MODEL argument. Before a job begins, a file that cannot be read is bad input too.
-fn describe(model: &str) -> Result<Model, Failure> {
-    Model::describe(model).map_err(|error| Failure::BadInput(error.to_string()))
+fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, Failure> {
+    Model::describe(model, reading, goal, settings).map_err(|error| Failure::BadInput(error.to_string()))
+}
+
+/// Opens a model for what only grids can do.
+fn open_grid(model: &Model, purpose: &str) -> Result<Arc<dyn Grid>, Failure> {
+    let no_grid = || Failure::BadInput(format!("{purpose} is for grids, and {} is not one", model.about().name));
+    model.open()?.grid().cloned().ok_or_else(no_grid)
 }
 
 /// The value of `--threads`, which by default is all the cores that this process may use.

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use fastrand::Rng;
-use seamline_io::{Directory, Model};
+use seamline_io::{Directory, Folder};
 use seamline_model::{InputError, Patch, Shape};
 use tempfile::TempDir;
 
@@ -33,8 +33,8 @@ fn folder(seed: u64) -> TempDir {
     folder
 }
 
-fn describe(folder: &TempDir) -> Model {
-    Model::describe(folder.path().to_str().unwrap()).unwrap()
+fn describe(folder: &TempDir) -> Folder {
+    Folder::find(folder.path().to_str().unwrap()).unwrap()
 }
 
 /// One byte, between the pages that a fingerprint samples.
@@ -67,7 +67,7 @@ fn assert_names<T>(result: Result<T, InputError>, name: &str) {
 fn a_change_to_an_open_file_fails_the_next_read() {
     for (name, change) in NAMES.into_iter().flat_map(|name| [poke, truncate, replace, poke_unseen].map(|f| (name, f))) {
         let folder = folder(1);
-        let grid = describe(&folder).open().unwrap();
+        let grid = describe(&folder).open(&Directory::new(folder.path())).unwrap();
         patch(&*grid, grid.shape().rect());
         change(&folder.path().join(name));
         assert_names(grid.read(grid.shape().rect(), &mut Patch::default()), name);
@@ -80,17 +80,17 @@ fn a_change_since_the_description_fails_the_opening() {
         let folder = folder(1);
         let model = describe(&folder);
         change(&folder.path().join(name));
-        assert_names(model.open(), name);
+        assert_names(model.open(&Directory::new(&model.path)), name);
     }
 }
 
 #[test]
 fn a_description_travels_and_opens_a_true_copy_but_no_other() {
     let sent = serde_json::to_string(&describe(&folder(1))).unwrap();
-    let model: Model = serde_json::from_str(&sent).unwrap();
-    assert!(matches!(model.open(), Err(InputError::Unreadable(_))), "the original is gone");
-    assert!(model.open_from(&Directory::new(folder(1).path())).is_ok());
-    assert_names(model.open_from(&Directory::new(folder(2).path())), "scores.npy");
+    let model: Folder = serde_json::from_str(&sent).unwrap();
+    assert!(matches!(model.open(&Directory::new(&model.path)), Err(InputError::Unreadable(_))), "the original is gone");
+    assert!(model.open(&Directory::new(folder(1).path())).is_ok());
+    assert_names(model.open(&Directory::new(folder(2).path())), "scores.npy");
 }
 
 #[test]
@@ -100,5 +100,5 @@ fn a_table_that_appears_later_is_no_part_of_the_model() {
     fs::remove_file(&table).unwrap();
     let model = describe(&folder);
     fs::write(table, npy("<i2", false, &[40, 40], &[3; 1600])).unwrap();
-    assert_eq!(model.open().unwrap().penalty(), None);
+    assert_eq!(model.open(&Directory::new(&model.path)).unwrap().penalty(), None);
 }

@@ -1,7 +1,7 @@
 //! Whatever NumPy would call the same array is the same model. Refusals are tested from outside, in `tests/`.
 
 use fastrand::Rng;
-use seamline_io::Model;
+use seamline_io::{Directory, Folder};
 use seamline_model::{Grid, Patch, Shape};
 
 use crate::support::{files_of, folder_of, npy, open, patch, random_model, random_rect};
@@ -48,9 +48,9 @@ fn fractions_are_rounded_once_at_a_stated_scale() {
         ("right.npy", npy("<f8", false, &[1, 1], &[1.5])),
         ("down.npy", npy::<i32>("<i2", false, &[0, 2], &[])),
     ]);
-    let model = Model::describe(folder.path().to_str().unwrap()).unwrap();
-    assert_eq!(model.fraction_bits(), Some(8));
-    let grid = model.open().unwrap();
+    let model = Folder::find(folder.path().to_str().unwrap()).unwrap();
+    assert_eq!(model.fraction_bits, Some(8));
+    let grid = model.open(&Directory::new(&model.path)).unwrap();
     let all = patch(&*grid, grid.shape().rect());
     assert_eq!((all.scores, all.across), (vec![-1869, 0, 640, 2816], vec![0, 384, 0]));
     assert_eq!(grid.strength_max(), 384);

@@ -3,15 +3,13 @@
 use std::num::NonZero;
 use std::str::FromStr;
 
-use seamline_io::Model;
-use seamline_model::{Rect, Round, Shape, Tiling};
+use seamline_job::{About, Goal, Model, Reading, Settings, Source, Spec, Task, Upload};
+use seamline_model::{InputError, Rect, Round};
 use seamline_protocol::{Estimate, JobState, JobStatus};
-use seamline_solve::LabelConfig;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::Error;
-use crate::upload::Upload;
 
 /// A job to run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,11 +17,17 @@ use crate::upload::Upload;
 pub struct JobRequest {
     /// Requests with the same key are one job, so a request is safe to repeat.
     pub key: String,
-    /// The model to label.
+    /// What is wanted of the model.
+    #[serde(default)]
+    pub goal: Goal,
+    /// The model.
     pub model: Input,
+    /// How to read it, if it is only named.
+    #[serde(default)]
+    pub reading: Reading,
     /// With the model, all that decides the answer.
     #[serde(default)]
-    pub config: LabelConfig,
+    pub config: Settings,
     /// How many shards carry the tiles.
     pub shards: Option<NonZero<u32>>,
     /// How many rounds beyond the last saved one a shard may run. 1 is a barrier.
@@ -32,9 +36,21 @@ pub struct JobRequest {
 
 impl JobRequest {
     /// A request with a new key.
-    pub fn new(model: Input, config: LabelConfig) -> JobRequest {
+    pub fn new(goal: Goal, model: Input, config: Settings) -> JobRequest {
         let key = format!("{:016x}{:016x}", crate::machine::random(), crate::machine::random());
-        JobRequest { key, model, config, shards: None, rounds_ahead: None }
+        JobRequest { key, goal, model, reading: Reading::default(), config, shards: None, rounds_ahead: None }
+    }
+
+    /// Pins the input as it is now. That may take a pass over its files.
+    pub(crate) fn spec(&self) -> Result<Spec, InputError> {
+        let source = match self.model.clone() {
+            Input::Named(name) => {
+                Source::Shared(Model::describe(&name, &self.reading, self.goal, &self.config)?.into())
+            }
+            Input::Described(model) => Source::Shared(model),
+            Input::Uploaded(upload) => Source::Uploaded(upload),
+        };
+        Spec::new(source, self.goal, &self.config)
     }
 }
 
@@ -45,9 +61,9 @@ pub enum Input {
     /// As on the command line. The node that takes the request checks it and pins it.
     Named(String),
     /// Checked and pinned by the client.
-    Described(Model),
+    Described(Box<Model>),
     /// Kept by the cluster.
-    Uploaded(Upload),
+    Uploaded(Box<Upload>),
 }
 
 /// Where a job stands.
@@ -159,17 +175,17 @@ impl EstimateView {
     }
 }
 
-/// The best labeling that a job has saved so far.
+/// The best answer that a job has saved so far.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BestView {
     /// The round that it belongs to.
     pub round: Round,
     /// That round's event.
     pub report: Value,
-    /// The grid's size and its tiles.
-    pub tiling: Tiling,
+    /// What is known of the model.
+    pub model: About,
     /// With the model, all that decided it.
-    pub config: LabelConfig,
+    pub task: Task,
     /// The job.
     pub status: JobView,
 }
@@ -185,8 +201,10 @@ pub struct BestView {
 pub struct Window(pub Rect);
 
 impl Window {
-    /// The window's pixels, if they all lie in a grid of this shape.
-    pub fn within(self, shape: Shape) -> Result<Rect, Error> {
+    /// The window's pixels, if they all lie in this model.
+    pub fn within(self, model: &About) -> Result<Rect, Error> {
+        let no_grid = || Error::Invalid(format!("{} is not a grid, so it has no windows", model.name));
+        let shape = model.shape().ok_or_else(no_grid)?;
         let Window(Rect { top, left, height, width }) = self;
         let fits = |start: u64, length: usize, end: u64| start < end && length as u64 <= end - start;
         if fits(top, height, shape.height) && fits(left, width, shape.width) {

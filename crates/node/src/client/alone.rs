@@ -11,7 +11,7 @@ use seamline_protocol::{Address, Config, Lane, MemoryStore, Mode, Profile, Store
 use crate::api::{Error, JobRequest};
 use crate::disk::Disk;
 use crate::driver::{Driver, Surroundings};
-use crate::{machine, spec};
+use crate::{machine, programs};
 
 /// What the process needs besides its job: code, stacks, and the labels on their way to a file.
 const OWN_MEMORY_BYTES: u64 = 16 << 20;
@@ -60,14 +60,14 @@ impl Alone {
         if self.memory_bytes.is_none() {
             config.resident_bytes = RESIDENT_BYTES_PER_THREAD * u64::from(config.profile.threads);
         }
-        Driver::start(config, disk, MemoryStore::default(), spec::open)
+        Driver::start(config, disk, MemoryStore::default(), programs::open)
             .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))
     }
 
     /// Gives the request the key under which the state folder knows it. A folder serves one job only.
     pub(super) fn claim(&self, request: &mut JobRequest) -> Result<(), Error> {
         let Some(folder) = &self.state else { return Ok(()) };
-        let job = serde_json::to_vec_pretty(&(&request.model, &request.config)).expect("a request is JSON");
+        let job = serde_json::to_vec_pretty(&request.spec()?).expect("a spec is JSON");
         request.key = blake3::hash(&job).to_string();
         let path = folder.join("job.json");
         match fs::read(&path) {

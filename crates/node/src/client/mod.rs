@@ -3,15 +3,17 @@
 mod alone;
 mod follow;
 mod nodes;
+mod order;
 mod remote;
 
 use std::slice;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::TryStreamExt;
 use reqwest::Method;
-use seamline_model::{Grid, Label, Rect, Round, TileId};
+use seamline_io::OutputError;
+use seamline_job::Sink;
+use seamline_model::{Round, TileId};
 use serde_json::Value;
 use tokio::runtime::{Builder, Runtime};
 
@@ -19,11 +21,9 @@ use crate::api::{BestView, Error, EstimateView, JobId, JobRequest, JobView, Narr
 use crate::driver::Driver;
 use crate::service::Service;
 use crate::tiles;
-use crate::upload::Upload;
 pub use alone::Alone;
+pub use order::Order;
 use remote::Remote;
-
-const UPLOADS_IN_FLIGHT: usize = 4;
 
 /// A way to run jobs. On a cluster every call goes on through the death or freezing of any node.
 pub struct Client {
@@ -90,32 +90,11 @@ impl Client {
     }
 
     /// Gives [`Error::Unreadable`] if some node cannot read a job's model, which must then be uploaded.
-    pub fn check_readable(&self, request: &JobRequest) -> Result<(), Error> {
+    fn check_readable(&self, request: &JobRequest) -> Result<(), Error> {
         match &self.place {
             Place::Alone(..) => Ok(()),
             Place::Cluster(remote) => self.runtime.block_on(remote.check_everywhere(request)),
         }
-    }
-
-    /// Carries out a [plan](Upload::plan). `progress` is told which part of the model is safe, from 0 to 1.
-    pub fn upload(&self, grid: &Arc<dyn Grid>, plan: &mut Upload, mut progress: impl FnMut(f32)) -> Result<(), Error> {
-        let blocks = plan.blocks().filter(|blocks| blocks.shape() == grid.shape()).expect("the plan is this grid's");
-        let puts = stream::iter(0..blocks.tiles()).map(async |block| {
-            let (grid, block) = (grid.clone(), blocks.rect(TileId(block)));
-            let content = tokio::task::spawn_blocking(move || Upload::encode(&*grid, block))
-                .await
-                .expect("reading does not panic")?;
-            match &self.place {
-                Place::Alone(_, service, _) => service.put_blob(content).await.map(|blob| blob.to_string()),
-                Place::Cluster(remote) => remote.put_blob(content).await,
-            }
-        });
-        let blobs = puts.buffered(UPLOADS_IN_FLIGHT).enumerate().map(|(place, blob)| {
-            progress((place + 1) as f32 / blocks.tiles() as f32);
-            blob
-        });
-        plan.blobs = self.runtime.block_on(blobs.try_collect())?;
-        Ok(())
     }
 
     /// Every job that is remembered, oldest first.
@@ -181,7 +160,7 @@ impl Client {
         Ok(Narrator::ending(&last).expect("a stream goes on to the job's last event")?)
     }
 
-    /// The best labeling that a job has saved so far. It is kept while it is being [read](Client::read_labels).
+    /// The best answer that a job has saved so far. It is kept while it is being [read](Client::read).
     pub fn best(&self, job: JobId) -> Result<BestView, Error> {
         match &self.place {
             Place::Alone(_, service, _) => self.runtime.block_on(service.best(job)),
@@ -191,17 +170,28 @@ impl Client {
         }
     }
 
-    /// Gives `sink` each tile that meets `window`, row by row. After [`Error::Superseded`], start again from
-    /// [`Client::best`]. The inner error is the sink's.
-    pub fn read_labels<E>(
+    /// Writes the best answer that a job has saved, and tells `progress` which part is done. `claim` is asked for a
+    /// sink, and for another if a better round replaces the one being read. The sink is returned full, to be published.
+    pub fn read<E: From<Error> + From<OutputError>>(
         &self,
         job: JobId,
-        best: &BestView,
-        window: Rect,
-        sink: impl FnMut(Rect, &[Label]) -> Result<(), E>,
-    ) -> Result<Result<(), E>, Error> {
-        let outputs = |wanted| self.place.outputs(job, best.round, wanted);
-        self.runtime.block_on(tiles::read(best.tiling, window, outputs, sink))
+        mut claim: impl FnMut(&BestView) -> Result<Box<dyn Sink>, E>,
+        mut progress: impl FnMut(f32),
+    ) -> Result<(BestView, Box<dyn Sink>), E> {
+        loop {
+            let best = self.best(job)?;
+            let mut sink = claim(&best)?;
+            let (wanted, mut done) = (sink.tiles(), 0);
+            let outputs = |wanted| self.place.outputs(job, best.round, wanted);
+            match self.runtime.block_on(tiles::read(&wanted, sink.output_bytes(), outputs, |tile, output| {
+                done += 1;
+                progress(done as f32 / wanted.len() as f32);
+                sink.write(tile, output)
+            })) {
+                Err(Error::Superseded(_)) => {}
+                written => return Ok(written?.map(|()| (best, sink))?),
+            }
+        }
     }
 
     /// Some tiles' outputs as of a job's [best](Client::best) round, as they were saved.
@@ -211,6 +201,13 @@ impl Client {
 }
 
 impl Place {
+    async fn put_blob(&self, content: Bytes) -> Result<String, Error> {
+        match self {
+            Place::Alone(_, service, _) => service.put_blob(content).await.map(|blob| blob.to_string()),
+            Place::Cluster(remote) => remote.put_blob(content).await,
+        }
+    }
+
     async fn outputs(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
         match self {
             Place::Alone(_, service, _) => service.outputs(job, round, tiles).await,

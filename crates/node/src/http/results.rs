@@ -3,7 +3,8 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
-use seamline_model::{Round, TileId};
+use seamline_job::Task;
+use seamline_model::{Round, TileId, Tiling};
 use serde::Deserialize;
 
 use super::Hosted;
@@ -41,8 +42,11 @@ pub(super) async fn labels(
 ) -> Result<Response, Error> {
     let window = wanted.window.as_deref().map(str::parse).transpose()?;
     let best = host.service.best(job).await?;
-    let shape = best.tiling.shape();
-    let window = window.unwrap_or(Window(shape.rect())).within(shape)?;
+    let (Task::LabelGrid(config), Some(shape)) = (&best.task, best.model.shape()) else {
+        return Err(Error::Invalid(format!("job {job} does not label a grid; use seamline fetch")));
+    };
+    let tiling = Tiling::new(shape, config.tile).expect("an admitted job has tiles");
+    let window = window.unwrap_or(Window(shape.rect())).within(&best.model)?;
     if window.area() > WINDOW_PIXELS_MAX {
         return Err(Error::Invalid(format!(
             "ask for a window of at most {WINDOW_PIXELS_MAX} pixels, or use seamline fetch"
@@ -50,7 +54,11 @@ pub(super) async fn labels(
     }
     let mut labels = vec![0; window.area()];
     let outputs = |wanted| host.service.outputs(job, best.round, wanted);
-    tiles::read(best.tiling, window, outputs, |tile, from| {
+    let wanted: Vec<_> = tiling.covering(window).collect();
+    tiles::read(&wanted, tiling.rect(TileId(0)).area(), outputs, |tile, output| {
+        let tile = tiling.rect(tile);
+        let from =
+            seamline_solve::decode_labels(output, tile).ok_or(Error::Unavailable("labels are garbled".into()))?;
         let both = tile.intersection(window).expect("the tile meets the window");
         for y in both.top..both.bottom() {
             let start =

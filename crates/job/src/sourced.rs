@@ -4,8 +4,8 @@ use bytes::Bytes;
 use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
 use serde_json::Value;
 
-pub(crate) struct Sourced<P> {
-    pub program: P,
+pub(crate) struct Sourced {
+    pub program: Box<dyn Program>,
     /// `Some(k)` if the model has fractions, and the solver sees it multiplied by 2^k. Reports go back into the user's
     /// units before they are saved, so that no client needs to know.
     pub fraction_bits: Option<u32>,
@@ -13,7 +13,7 @@ pub(crate) struct Sourced<P> {
     pub reading_bytes: u64,
 }
 
-impl<P> Sourced<P> {
+impl Sourced {
     fn restore(&self, report: String) -> String {
         let Some(bits) = self.fraction_bits else { return report };
         let mut event: Value = serde_json::from_str(&report).expect("the judge writes JSON");
@@ -28,7 +28,7 @@ impl<P> Sourced<P> {
     }
 }
 
-impl<P: Program> Program for Sourced<P> {
+impl Program for Sourced {
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
         let verdict = self.program.judge(round, memo, tally);
         let restore = |report| self.restore(report);

@@ -1,32 +1,40 @@
-//! `seamline label`: checks all that can be checked, runs the job, and only then touches the outputs.
+//! `label`, `marginals` and `learn`: checks all that can be checked, runs the job, and only then touches the outputs.
 
-mod outputs;
-mod request;
+mod certificate;
+pub mod settings;
 
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use seamline_io::Size;
-use seamline_node::api::{JobId, Window};
-use seamline_node::{Alone, Client};
-use seamline_solve::{LabelConfig, Labeling};
+use seamline_job::{Destination, Goal, Model, Reading, Sink, Task};
+use seamline_node::api::{BestView, Input, JobId, JobRequest};
+use seamline_node::{Alone, Client, Order};
+use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::jobs::copy_labels;
 use super::{describe, threads_or_all};
 use crate::failure::Failure;
 use crate::report::{Reporter, listing};
 use crate::terminal;
-use outputs::Outputs;
-use request::Request;
+use certificate::Certificate;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct Arguments<Answer: clap::Args> {
+    #[command(flatten)]
+    job: Job,
+
+    #[command(flatten, next_help_heading = "What decides the answer")]
+    answer: Answer,
+}
+
+#[derive(clap::Args)]
+struct Job {
     /// A folder with scores.npy, right.npy, down.npy and perhaps penalty.npy; or mosaic:HxW,seed=S[,noise=N]
     model: String,
 
-    /// Where the labels go: .npy for the array, .png for a picture
+    /// Where the result goes. The ending picks the format: .npy for an array, .png for a picture
     #[arg(short, long, value_name = "OUT", required_unless_present_any = ["detach", "dry_run"])]
     output: Option<PathBuf>,
 
@@ -42,39 +50,14 @@ pub struct Arguments {
     #[arg(long)]
     dry_run: bool,
 
-    #[command(flatten, next_help_heading = "What decides the answer")]
-    answer: Answer,
+    #[command(flatten, next_help_heading = "How to read the model")]
+    reading: Reading,
 
-    #[command(flatten, next_help_heading = "What changes no bit of it")]
+    #[command(flatten, next_help_heading = "What changes no bit of the answer")]
     resources: Resources,
 
     #[command(flatten, next_help_heading = "On a cluster, which changes no bit either")]
     on: OnCluster,
-}
-
-#[derive(clap::Args)]
-struct Answer {
-    /// The gap to prove
-    #[arg(long, value_name = "T", default_value_t = LabelConfig::default().tolerance, value_parser = tolerance)]
-    tolerance: f64,
-
-    /// Stop after this many rounds at the latest
-    #[arg(long, value_name = "N", default_value_t = LabelConfig::default().max_rounds)]
-    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
-    max_rounds: u32,
-
-    /// Give up after this many rounds in which the gap has hardly closed [default: a few dozen]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    patience: Option<u32>,
-
-    /// The height and width of a tile. One larger than the model gives the unsplit solver
-    #[arg(long, value_name = "PIXELS", default_value_t = LabelConfig::default().tile)]
-    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
-    tile: u64,
-
-    /// Leave the tiles unconnected, to show what the seams are worth
-    #[arg(long, hide = true)]
-    no_multipliers: bool,
 }
 
 #[derive(clap::Args)]
@@ -110,7 +93,7 @@ struct OnCluster {
     #[arg(long, value_name = "DIR_OR_URL")]
     cluster: Option<String>,
 
-    /// Leave once the job is safely submitted. `seamline watch` follows it, and `seamline fetch` writes its labels
+    /// Leave once the job is safely submitted. `seamline watch` follows it, and `seamline fetch` writes its result
     #[arg(long, requires = "cluster", conflicts_with = "certificate")]
     detach: bool,
 
@@ -123,56 +106,48 @@ struct OnCluster {
     key: Option<String>,
 }
 
-fn tolerance(text: &str) -> Result<f64, &'static str> {
-    text.parse().ok().filter(|gap| (0.0..f64::INFINITY).contains(gap)).ok_or("give a number from 0 up, such as 0.001")
-}
-
-impl Answer {
-    #[allow(clippy::needless_update, reason = "the solver may have settings that the command line does not offer")]
-    fn config(&self) -> LabelConfig {
-        let Answer { tolerance, max_rounds, patience, tile, no_multipliers } = *self;
-        LabelConfig { tolerance, max_rounds, patience, tile, multipliers: !no_multipliers, ..LabelConfig::default() }
-    }
-}
-
 impl Resources {
     fn memory(&self) -> Size {
         self.memory.unwrap_or_else(|| Size(seamline_node::default_memory_bytes()))
     }
 }
 
-pub fn run(arguments: Arguments) -> Result<(), Failure> {
-    let start = Instant::now();
-    let model = describe(&arguments.model)?;
-    let labeling = Labeling::new(model.open()?, arguments.answer.config())?.with_isa(seamline_io::chosen_isa()?);
+pub fn run<Answer: clap::Args + Serialize>(goal: Goal, arguments: Arguments<Answer>) -> Result<(), Failure> {
+    let (start, settings, arguments) = (Instant::now(), settings::given(&arguments.answer), arguments.job);
+    let model = describe(&arguments.model, &arguments.reading, goal, &settings)?;
+    let task = Task::checked(goal, &settings, &model)?;
     let output = arguments.output.as_ref().filter(|_| !arguments.on.detach && !arguments.dry_run);
-    let outputs = match output.map(|output| Outputs::claim(output, &arguments, &model, &labeling)).transpose() {
+    let outputs = match output.map(|output| claim(output, &arguments, &model, &task)).transpose() {
         Err(Failure::BadInput(why)) => return Err(Failure::BadInput(why)),
         outputs => outputs,
     };
 
     let (client, mut reporter) = start_client(&arguments)?;
-    let request = Request::new(&client, &arguments, &model)?;
+    let mut request = JobRequest::new(goal, Input::Described(model.clone().into()), settings);
+    request.key = arguments.on.key.clone().unwrap_or(request.key);
+    (request.shards, request.rounds_ahead) = (arguments.resources.shards, arguments.resources.rounds_ahead);
+    let order = client.order(request, &model, arguments.on.upload)?;
+    order.unreadable.iter().for_each(|why| terminal::note(format_args!("the model has to be uploaded: {why}")));
     if arguments.dry_run {
-        return dry_run(&request, arguments.json);
+        return dry_run(&order, arguments.json);
     }
     // A refusal names all that falls short: for the job, and for its output.
-    let room = if outputs.is_err() { request.check_room() } else { Ok(()) };
+    let room = if outputs.is_err() { order.check_room().map_err(Failure::from) } else { Ok(()) };
     let ((), outputs) = Failure::both(room, outputs)?;
-    let job = request.submit(&mut reporter)?;
+    let job = order.submit(|done| reporter.step("uploading", done))?;
     if arguments.on.cluster.is_some() {
         reporter.event(&json!({"event": "submitted", "job": job.to_string()}))?;
     }
-    let Some(mut outputs) = outputs else { return reporter.remark(job) };
+    let Some((sink, certificate)) = outputs else { return reporter.remark(job) };
 
     let mut done = follow(&client, job, &mut reporter)?;
-    let (best, whole) = (client.best(job)?, Window(model.shape().rect()));
-    if !copy_labels(&client, job, &best, whole, &mut outputs.labels, &mut reporter)? {
-        return Err(Failure::Failed(format!("the result of job {job} was removed while it was being fetched")));
-    }
+    let removed = || Failure::Failed(format!("the result of job {job} was removed while it was being fetched"));
+    let mut claimed = Some(sink);
+    let only_sink = |_: &BestView| claimed.take().ok_or_else(removed);
+    let (_, sink) = client.read(job, only_sink, |done| reporter.step("writing", done))?;
     // Frees the job's memory for the certificate.
     drop(client);
-    let written = outputs.publish(&labeling, &done, &mut reporter)?;
+    let written = publish(sink, certificate, &done, &mut reporter)?;
     if arguments.on.cluster.is_none() {
         done["stats"]["seconds"] = start.elapsed().as_secs_f64().into();
     }
@@ -180,7 +155,34 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     reporter.remark(written)
 }
 
-fn start_client(arguments: &Arguments) -> Result<(Client, Reporter), Failure> {
+type Outputs = (Box<dyn Sink>, Option<Certificate>);
+
+fn claim(output: &Path, arguments: &Job, model: &Model, task: &Task) -> Result<Outputs, Failure> {
+    let target = output.canonicalize().ok();
+    if target.is_some() && model.files().iter().any(|input| input.canonicalize().ok() == target) {
+        return Err(Failure::BadInput(format!("{} is part of the model; name another output", output.display())));
+    }
+    let sink = Destination { path: output.into(), window: None }.claim(task, &model.about());
+    let certify = |path: &PathBuf| Certificate::claim(path, model, task, arguments.resources.memory());
+    Failure::both(sink.map_err(Failure::from), arguments.certificate.as_ref().map(certify).transpose())
+}
+
+/// Puts the files in place, and returns a line that says so.
+fn publish(
+    sink: Box<dyn Sink>,
+    certificate: Option<Certificate>,
+    done: &Value,
+    reporter: &mut Reporter,
+) -> Result<String, Failure> {
+    let Some(certificate) = certificate else { return Ok(sink.publish(done)?) };
+    reporter.step("certifying", 0.0);
+    let (path, proof) = (certificate.path.clone(), certificate.finish(done)?);
+    let written = sink.publish(done)?;
+    proof.publish()?;
+    Ok(format!("{written} and {}", path.display()))
+}
+
+fn start_client(arguments: &Job) -> Result<(Client, Reporter), Failure> {
     let (resources, reporter) = (&arguments.resources, Reporter::new(arguments.json));
     let Some(cluster) = &arguments.on.cluster else {
         crate::allocator::keep_within(resources.memory().0);
@@ -197,8 +199,8 @@ fn start_client(arguments: &Arguments) -> Result<(Client, Reporter), Failure> {
     Ok((if arguments.dry_run { client } else { client.patient() }, reporter.with_progress_events()))
 }
 
-fn dry_run(request: &Request, json: bool) -> Result<(), Failure> {
-    let estimate = request.estimate()?;
+fn dry_run(order: &Order, json: bool) -> Result<(), Failure> {
+    let estimate = order.estimate()?;
     terminal::print(if json { json!(estimate).to_string() } else { listing::of_estimate(&estimate) })?;
     estimate.refusal.map_or(Ok(()), |why| Err(Failure::Refused(why)))
 }

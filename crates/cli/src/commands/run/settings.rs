@@ -1,0 +1,77 @@
+//! The flags that decide a job's answer. Each is a setting of the same name, and its default is the task's own.
+
+use seamline_job::Settings;
+use serde::Serialize;
+use serde_json::Value;
+
+/// What every job takes.
+#[derive(clap::Args, Serialize)]
+struct Common {
+    /// Stop after this many rounds at the latest
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    max_rounds: Option<u32>,
+
+    /// A tile's height and width in pixels, or its variables. One larger than the model gives the unsplit solver
+    #[arg(long, value_name = "SIZE", value_parser = clap::value_parser!(u64).range(1..))]
+    tile: Option<u64>,
+}
+
+#[derive(clap::Args, Serialize)]
+pub struct Label {
+    /// The gap to prove [default: 0.001]
+    #[arg(long, value_name = "T", value_parser = tolerance)]
+    tolerance: Option<f64>,
+
+    /// Give up after this many rounds in which the gap has hardly closed [default: a few dozen]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    patience: Option<u32>,
+
+    /// Leave the tiles unconnected, to show what the seams are worth
+    #[arg(long = "no-multipliers", hide = true, num_args = 0, default_missing_value = "false")]
+    multipliers: Option<bool>,
+
+    #[command(flatten)]
+    #[serde(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args, Serialize)]
+pub struct Marginals {
+    /// The marginals are those of exp(score / T), in the model's own units [default: 1]
+    #[arg(long, value_name = "T")]
+    temperature: Option<f64>,
+
+    /// How far neighbouring beliefs may disagree at the end
+    #[arg(long, value_name = "T", value_parser = tolerance)]
+    tolerance: Option<f64>,
+
+    #[command(flatten)]
+    #[serde(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args, Serialize)]
+pub struct Learn {
+    /// The number of classes. Annotations run from 0 to L - 1, and 255 means unlabeled
+    #[arg(long, value_name = "L")]
+    labels: usize,
+
+    /// How small the gradient and the beliefs' disagreement must be at the end
+    #[arg(long, value_name = "T", value_parser = tolerance)]
+    tolerance: Option<f64>,
+
+    #[command(flatten)]
+    #[serde(flatten)]
+    common: Common,
+}
+
+/// The flags that were given.
+pub fn given(flags: &impl Serialize) -> Settings {
+    let Ok(Value::Object(mut settings)) = serde_json::to_value(flags) else { unreachable!("flags are named") };
+    settings.retain(|_, value| !value.is_null());
+    settings
+}
+
+fn tolerance(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|gap| (0.0..f64::INFINITY).contains(gap)).ok_or("give a number from 0 up, such as 0.001")
+}

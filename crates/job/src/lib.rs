@@ -1,0 +1,30 @@
+//! A job is a model and a task. This crate is the one place that knows every kind of each, so that the runtime, the
+//! program and Python know none.
+//!
+//! ```text
+//! MODEL + Reading --describe--> Model --open--> Opened --+
+//!                                 | or an Upload of it    +--> Program --> tiles' outputs --> Sink --> OUT
+//! Goal + settings --------------> Task ------------------+
+//! ```
+//!
+//! | Module | Purpose |
+//! |---|---|
+//! | `model` | What a MODEL argument means, and what is known of it without opening it |
+//! | `task` | What is to be done with it, and the program that does that |
+//! | `spec` | Both together, as every node gets them |
+//! | `upload` | A model in pieces, for nodes that cannot read its files |
+//! | `sourced` | Reports in the user's own units |
+//! | `output` | From the tiles' outputs to a file |
+
+mod model;
+mod output;
+mod sourced;
+mod spec;
+mod task;
+mod upload;
+
+pub use model::{About, Form, Model, Opened, Reading};
+pub use output::{Destination, Sink};
+pub use spec::{Source, Spec};
+pub use task::{Goal, Settings, Task};
+pub use upload::{BLOB_BYTES_MAX, Blobs, Upload};

@@ -1,0 +1,77 @@
+//! A job's spec: all that any node needs in order to make the same program. The protocol carries it unread.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_model::{InputError, Program};
+use serde::{Deserialize, Serialize};
+
+use crate::sourced::Sourced;
+use crate::{About, Blobs, Goal, Model, Opened, Settings, Task, Upload};
+
+/// A model and a task.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Spec {
+    /// Where the model is.
+    pub source: Source,
+    /// What is to be done with it.
+    pub task: Task,
+}
+
+/// Where a job's model is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    /// A formula, or files that every node can read.
+    Shared(Box<Model>),
+    /// Kept by the cluster.
+    Uploaded(Box<Upload>),
+}
+
+impl Source {
+    /// What is known of the model.
+    pub fn about(&self) -> About {
+        match self {
+            Source::Shared(model) => model.about(),
+            Source::Uploaded(upload) => upload.about().clone(),
+        }
+    }
+
+    /// The names of the blobs that the cluster must keep for it.
+    pub fn blobs(&self) -> Vec<&str> {
+        match self {
+            Source::Shared(_) => Vec::new(),
+            Source::Uploaded(upload) => upload.blobs().collect(),
+        }
+    }
+}
+
+impl Spec {
+    /// Completes the settings with their defaults.
+    pub fn new(source: Source, goal: Goal, settings: &Settings) -> Result<Spec, InputError> {
+        Ok(Spec { task: Task::new(goal, settings, &source.about())?, source })
+    }
+
+    /// The same spec always gives the same bytes.
+    pub fn encode(&self) -> Bytes {
+        serde_json::to_vec(self).expect("a spec is JSON").into()
+    }
+
+    /// Reads what [`Spec::encode`] wrote.
+    pub fn decode(spec: &[u8]) -> Result<Spec, InputError> {
+        serde_json::from_slice(spec).map_err(|error| {
+            InputError::Unreadable(format!("a job's spec makes no sense here ({error}); run one version on all nodes"))
+        })
+    }
+
+    /// Opens the model, from `blobs` if it was uploaded, and makes the program.
+    pub fn program(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
+        let (opened, reading_bytes): (Opened, u64) = match &self.source {
+            Source::Shared(model) => (model.open()?, 0),
+            Source::Uploaded(upload) => upload.open(blobs)?,
+        };
+        let about = self.source.about();
+        let program = self.task.program(opened, &about)?;
+        Ok(Arc::new(Sourced { program, fraction_bits: about.fraction_bits, reading_bytes }))
+    }
+}

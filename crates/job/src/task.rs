@@ -1,0 +1,89 @@
+//! What is to be done with a model, and the program that does it.
+
+use std::fmt;
+
+use seamline_model::{InputError, Program};
+use seamline_solve::{LabelConfig, Labeling};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{About, Form, Model, Opened};
+
+/// What a user wants of a model.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Goal {
+    /// Its best labeling, with a proof.
+    #[default]
+    Label,
+    /// Each variable's beliefs, with a bound on log Z.
+    Marginals,
+    /// Weights that explain its annotations.
+    Learn,
+}
+
+/// The settings that a user chose, by name. Which there are, and their defaults, depend on the goal and the model.
+pub type Settings = serde_json::Map<String, serde_json::Value>;
+
+/// A goal for one form of model, with every setting. With the model, it is all that decides the answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Task {
+    /// Label a grid.
+    LabelGrid(LabelConfig),
+}
+
+impl Task {
+    /// Completes the settings with their defaults.
+    pub fn new(goal: Goal, settings: &Settings, model: &About) -> Result<Task, InputError> {
+        match (goal, &model.form) {
+            (Goal::Label, Form::Grid(_)) => complete(settings, "label a grid").map(Task::LabelGrid),
+            _ => Err(InputError::Invalid(format!("{} is not a model that `{goal}` takes", model.name))),
+        }
+    }
+
+    /// The same, and finds what else is wrong with the job before it is sent anywhere.
+    pub fn checked(goal: Goal, settings: &Settings, model: &Model) -> Result<Task, InputError> {
+        let about = model.about();
+        let task = Task::new(goal, settings, &about)?;
+        task.program(model.open()?, &about)?;
+        Ok(task)
+    }
+
+    /// Its goal.
+    pub fn goal(&self) -> Goal {
+        match self {
+            Task::LabelGrid(_) => Goal::Label,
+        }
+    }
+
+    /// The size of a tile: pixels along an edge, or variables.
+    pub fn tile(&self) -> u64 {
+        match self {
+            Task::LabelGrid(config) => config.tile,
+        }
+    }
+
+    /// Checks the settings against the model, and reads next to none of it.
+    pub(crate) fn program(&self, model: Opened, _about: &About) -> Result<Box<dyn Program>, InputError> {
+        let isa = seamline_io::chosen_isa()?;
+        Ok(match (self, model) {
+            (Task::LabelGrid(config), Opened::Grid(grid)) => Box::new(Labeling::new(grid, *config)?.with_isa(isa)),
+        })
+    }
+}
+
+fn complete<Config: DeserializeOwned>(settings: &Settings, purpose: &str) -> Result<Config, InputError> {
+    serde_json::from_value(settings.clone().into())
+        .map_err(|error| InputError::Invalid(format!("these settings will not do to {purpose}: {error}")))
+}
+
+impl fmt::Display for Goal {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(match self {
+            Goal::Label => "label",
+            Goal::Marginals => "marginals",
+            Goal::Learn => "learn",
+        })
+    }
+}

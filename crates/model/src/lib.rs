@@ -11,6 +11,7 @@ mod grid;
 mod image;
 mod isa;
 mod lockstep;
+pub mod math;
 mod program;
 mod tiling;
 

@@ -1,7 +1,6 @@
 //! The ways in which a command can end badly, each with its exit code.
 
 use std::fmt;
-use std::process::ExitCode;
 
 use seamline_io::OutputError;
 use seamline_model::InputError;
@@ -20,7 +19,7 @@ pub enum Failure {
 
 impl Failure {
     /// Joins two checks. Bad input comes before a refusal, and a refusal names all that falls short.
-    pub fn both<A, B>(first: Result<A, Failure>, second: Result<B, Failure>) -> Result<(A, B), Failure> {
+    pub(crate) fn both<A, B>(first: Result<A, Failure>, second: Result<B, Failure>) -> Result<(A, B), Failure> {
         match (first, second) {
             (Ok(first), Ok(second)) => Ok((first, second)),
             (Err(Failure::Refused(one)), Err(Failure::Refused(other))) => {
@@ -30,12 +29,13 @@ impl Failure {
         }
     }
 
-    pub fn exit_code(&self) -> ExitCode {
-        ExitCode::from(match self {
+    /// As CONTRACT.md gives it.
+    pub fn exit_code(&self) -> u8 {
+        match self {
             Failure::Failed(_) => 1,
             Failure::BadInput(_) => 2,
             Failure::Refused(_) => 3,
-        })
+        }
     }
 }
 

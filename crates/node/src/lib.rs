@@ -25,7 +25,7 @@ mod programs;
 mod service;
 mod tiles;
 
-pub use client::{Alone, Client, Order};
+pub use client::{Alone, Client, Interrupt, Order};
 pub use config::{ClusterFile, Member, NodeConfig};
 pub use machine::{default_memory_bytes, default_threads};
 pub use node::Node;

@@ -77,7 +77,7 @@ impl Command {
 
 impl Cluster {
     fn connect(&self) -> Result<Client, Error> {
-        Client::connect(&self.cluster)
+        Client::connect(&self.cluster).map(super::heeding)
     }
 
     fn list(&self) -> Result<(), Failure> {

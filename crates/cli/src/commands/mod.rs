@@ -12,6 +12,7 @@ use std::num::NonZero;
 use clap::Subcommand;
 use seamline_job::{Goal, Model, Reading, Settings};
 use seamline_model::Grid;
+use seamline_node::Client;
 use std::sync::Arc;
 
 use crate::failure::Failure;
@@ -61,6 +62,11 @@ fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> 
 fn open_grid(model: &Model, purpose: &str) -> Result<Arc<dyn Grid>, Failure> {
     let no_grid = || Failure::BadInput(format!("{purpose} is for grids, and {} is not one", model.about().name));
     model.open()?.grid().cloned().ok_or_else(no_grid)
+}
+
+/// Lets the command's host, if it has one, interrupt a client.
+fn heeding(client: Client) -> Client {
+    client.heeding(crate::terminal::host().map(|host| host.interrupt).unwrap_or_default())
 }
 
 /// The value of `--threads`, which by default is all the cores that this process may use.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 
 use crate::failure::Failure;
-use crate::terminal;
+use crate::terminal::{self, Line};
 use progress::Progress;
 
 const PROGRESS_EVENT_PERIOD: Duration = Duration::from_millis(900);
@@ -34,7 +34,9 @@ impl Reporter {
 
     /// Tells how much of a long step, such as `writing`, is done, from 0 to 1. Cheap enough to call for every tile.
     pub fn step(&mut self, name: &str, done: f32) {
-        self.progress.show(name, done);
+        if !terminal::tell_host(|| Line::Step(name.to_owned(), done)) {
+            self.progress.show(name, done);
+        }
     }
 
     /// Takes the next event, a JSON object. Give `done` only once the output is in place.

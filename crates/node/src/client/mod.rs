@@ -2,6 +2,7 @@
 
 mod alone;
 mod follow;
+mod interrupt;
 mod nodes;
 mod order;
 mod remote;
@@ -22,6 +23,7 @@ use crate::driver::Driver;
 use crate::service::Service;
 use crate::tiles;
 pub use alone::Alone;
+pub use interrupt::Interrupt;
 pub use order::Order;
 use remote::Remote;
 
@@ -29,6 +31,7 @@ use remote::Remote;
 pub struct Client {
     runtime: Runtime,
     place: Place,
+    interrupt: Interrupt,
 }
 
 enum Place {
@@ -51,7 +54,16 @@ impl Client {
 
     fn new(runtime: &mut Builder, place: Place) -> Result<Client, Error> {
         let runtime = runtime.build().map_err(|error| Error::Unavailable(format!("cannot start: {error}")))?;
-        Ok(Client { runtime, place })
+        Ok(Client { runtime, place, interrupt: Interrupt::default() })
+    }
+
+    /// Lets another thread end any call.
+    pub fn heeding(self, interrupt: Interrupt) -> Client {
+        Client { interrupt, ..self }
+    }
+
+    fn wait<T, E: From<Error>>(&self, work: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+        self.runtime.block_on(self.interrupt.unless_raised(work))
     }
 
     /// Makes every call wait for as long as it takes, once the cluster has been reached at all.
@@ -68,12 +80,12 @@ impl Client {
             Place::Alone(settings, service, _) => {
                 let mut request = request.clone();
                 settings.claim(&mut request)?;
-                self.runtime.block_on(service.submit(request)).map_err(|error| match error {
+                self.wait(service.submit(request)).map_err(|error| match error {
                     Error::Refused(refusal) => Error::Refused(settings.advise(refusal)),
                     error => error,
                 })
             }
-            Place::Cluster(remote) => self.runtime.block_on(remote.post("jobs", request)),
+            Place::Cluster(remote) => self.wait(remote.post("jobs", request)),
         }?;
         status.job.parse().map_err(Error::Invalid)
     }
@@ -82,10 +94,10 @@ impl Client {
     pub fn estimate(&self, request: &JobRequest) -> Result<EstimateView, Error> {
         match &self.place {
             Place::Alone(settings, service, _) => {
-                let estimate = self.runtime.block_on(service.estimate(request.clone()))?;
+                let estimate = self.wait(service.estimate(request.clone()))?;
                 Ok(EstimateView { refusal: estimate.refusal.map(|refusal| settings.advise(refusal)), ..estimate })
             }
-            Place::Cluster(remote) => self.runtime.block_on(remote.post("estimate", request)),
+            Place::Cluster(remote) => self.wait(remote.post("estimate", request)),
         }
     }
 
@@ -93,41 +105,39 @@ impl Client {
     fn check_readable(&self, request: &JobRequest) -> Result<(), Error> {
         match &self.place {
             Place::Alone(..) => Ok(()),
-            Place::Cluster(remote) => self.runtime.block_on(remote.check_everywhere(request)),
+            Place::Cluster(remote) => self.wait(remote.check_everywhere(request)),
         }
     }
 
     /// Every job that is remembered, oldest first.
     pub fn jobs(&self) -> Result<Vec<JobView>, Error> {
         match &self.place {
-            Place::Alone(_, service, _) => self.runtime.block_on(service.jobs()),
-            Place::Cluster(remote) => self.runtime.block_on(remote.read("jobs", Vec::as_slice)),
+            Place::Alone(_, service, _) => self.wait(service.jobs()),
+            Place::Cluster(remote) => self.wait(remote.read("jobs", Vec::as_slice)),
         }
     }
 
     /// Where a job stands.
     pub fn status(&self, job: JobId) -> Result<JobView, Error> {
         match &self.place {
-            Place::Alone(_, service, _) => self.runtime.block_on(service.status(job)),
-            Place::Cluster(remote) => self.runtime.block_on(remote.read(&format!("jobs/{job}"), slice::from_ref)),
+            Place::Alone(_, service, _) => self.wait(service.status(job)),
+            Place::Cluster(remote) => self.wait(remote.read(&format!("jobs/{job}"), slice::from_ref)),
         }
     }
 
     /// Stops a job, unless it has ended. Its saved rounds can still be fetched.
     pub fn cancel(&self, job: JobId) -> Result<JobView, Error> {
         match &self.place {
-            Place::Alone(_, service, _) => self.runtime.block_on(service.cancel(job)),
-            Place::Cluster(remote) => self.runtime.block_on(remote.call(Method::POST, &format!("jobs/{job}/cancel"))),
+            Place::Alone(_, service, _) => self.wait(service.cancel(job)),
+            Place::Cluster(remote) => self.wait(remote.call(Method::POST, &format!("jobs/{job}/cancel"))),
         }
     }
 
     /// Removes a job that has ended, with its results and its input.
     pub fn forget(&self, job: JobId) -> Result<(), Error> {
         match &self.place {
-            Place::Alone(_, service, _) => self.runtime.block_on(service.forget(job)),
-            Place::Cluster(remote) => {
-                self.runtime.block_on(remote.call::<Value>(Method::DELETE, &format!("jobs/{job}"))).map(drop)
-            }
+            Place::Alone(_, service, _) => self.wait(service.forget(job)),
+            Place::Cluster(remote) => self.wait(remote.call::<Value>(Method::DELETE, &format!("jobs/{job}"))).map(drop),
         }
     }
 
@@ -141,8 +151,8 @@ impl Client {
     ) -> Result<(), E> {
         let position = Position { from, ..Position::default() };
         let last = match &self.place {
-            Place::Cluster(remote) => self.runtime.block_on(follow::follow(remote, job, position, sink))?,
-            Place::Alone(_, service, _) => self.runtime.block_on(async {
+            Place::Cluster(remote) => self.wait(follow::follow(remote, job, position, sink))?,
+            Place::Alone(_, service, _) => self.wait(async {
                 let (mut batches, mut last) = (std::pin::pin!(service.events(job, position)), Value::Null);
                 while let Some(events) = batches.try_next().await? {
                     for event in events {
@@ -163,10 +173,10 @@ impl Client {
     /// The best answer that a job has saved so far. It is kept while it is being [read](Client::read).
     pub fn best(&self, job: JobId) -> Result<BestView, Error> {
         match &self.place {
-            Place::Alone(_, service, _) => self.runtime.block_on(service.best(job)),
-            Place::Cluster(remote) => self
-                .runtime
-                .block_on(remote.read(&format!("jobs/{job}/best"), |best: &BestView| slice::from_ref(&best.status))),
+            Place::Alone(_, service, _) => self.wait(service.best(job)),
+            Place::Cluster(remote) => {
+                self.wait(remote.read(&format!("jobs/{job}/best"), |best: &BestView| slice::from_ref(&best.status)))
+            }
         }
     }
 
@@ -183,7 +193,7 @@ impl Client {
             let mut sink = claim(&best)?;
             let (wanted, mut done) = (sink.tiles(), 0);
             let outputs = |wanted| self.place.outputs(job, best.round, wanted);
-            match self.runtime.block_on(tiles::read(&wanted, sink.output_bytes(), outputs, |tile, output| {
+            match self.wait(tiles::read(&wanted, sink.output_bytes(), outputs, |tile, output| {
                 done += 1;
                 progress(done as f32 / wanted.len() as f32);
                 sink.write(tile, output)
@@ -196,7 +206,7 @@ impl Client {
 
     /// Some tiles' outputs as of a job's [best](Client::best) round, as they were saved.
     pub fn outputs(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
-        self.runtime.block_on(self.place.outputs(job, round, tiles))
+        self.wait(self.place.outputs(job, round, tiles))
     }
 }
 

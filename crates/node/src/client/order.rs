@@ -77,7 +77,7 @@ impl Order<'_> {
             self.check_room()?;
         }
         if let (Some(model), Input::Uploaded(plan)) = (self.unsent, &mut self.request.model) {
-            plan.place(self.client.runtime.block_on(self.client.upload(model, (**plan).clone(), progress))?);
+            plan.place(self.client.wait(self.client.upload(model, (**plan).clone(), progress))?);
         }
         self.client.submit(&self.request)
     }

@@ -12,7 +12,6 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use seamline_node::etcd::SEEDS_MAX;
 use seamline_node::{ClusterFile, Member};
@@ -118,7 +117,7 @@ impl Folder {
     /// Starts a node of which no process is left.
     pub fn spawn(&self, node: &Member) -> Result<(), Failure> {
         let spawn = || -> io::Result<()> {
-            let mut command = Command::new(std::env::current_exe()?);
+            let mut command = crate::relaunch()?;
             command.current_dir(&self.path).arg("node").arg("--data").arg(self.data(node));
             command.args(["--listen", &node.address, "--name", &node.name, "--machine", &node.name]);
             command.args(["--cluster-id", &self.plan.cluster.id]).args(self.plan.settings.as_arguments());

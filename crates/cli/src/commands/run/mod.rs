@@ -14,7 +14,7 @@ use seamline_node::{Alone, Client, Order};
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::{describe, threads_or_all};
+use super::{describe, heeding, threads_or_all};
 use crate::failure::Failure;
 use crate::report::{Reporter, listing};
 use crate::terminal;
@@ -185,7 +185,10 @@ fn publish(
 fn start_client(arguments: &Job) -> Result<(Client, Reporter), Failure> {
     let (resources, reporter) = (&arguments.resources, Reporter::new(arguments.json));
     let Some(cluster) = &arguments.on.cluster else {
-        crate::allocator::keep_within(resources.memory().0);
+        // A host's memory is its own affair.
+        if terminal::host().is_none() {
+            crate::allocator::keep_within(resources.memory().0);
+        }
         let state = resources.state.clone().filter(|_| !arguments.dry_run);
         let alone = Alone {
             threads: threads_or_all(resources.threads),
@@ -193,9 +196,9 @@ fn start_client(arguments: &Job) -> Result<(Client, Reporter), Failure> {
             disk_bytes: resources.disk.map(|size| size.0),
             state,
         };
-        return Ok((Client::alone(alone)?, reporter));
+        return Ok((heeding(Client::alone(alone)?), reporter));
     };
-    let client = Client::connect(cluster)?;
+    let client = heeding(Client::connect(cluster)?);
     Ok((if arguments.dry_run { client } else { client.patient() }, reporter.with_progress_events()))
 }
 

@@ -52,6 +52,7 @@ impl From<InputError> for Failure {
     fn from(error: InputError) -> Failure {
         match error {
             InputError::Invalid(why) => Failure::BadInput(why),
+            InputError::TooLarge(why) => Failure::Refused(why),
             InputError::Changed(why) | InputError::Unreadable(why) => Failure::Failed(why),
         }
     }

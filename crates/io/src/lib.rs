@@ -6,6 +6,7 @@
 pub mod access;
 mod blob;
 mod folder;
+pub mod graph;
 mod mosaic;
 mod npy;
 mod output;
@@ -19,7 +20,7 @@ use seamline_model::{Grid, InputError, Isa};
 pub use blob::{Blob, Directory, Files};
 pub use folder::{Fingerprint, Folder};
 pub use mosaic::Mosaic;
-pub use output::{CertificateFile, Finished, LabelFile, OutputError, export};
+pub use output::{CertificateFile, Finished, GraphFile, LabelFile, OutputError, export};
 pub use scenes::{ImageFolder, Parcels, SceneSet};
 pub use size::Size;
 

@@ -123,6 +123,9 @@ pub enum InputError {
     /// This machine could not read it. Another might, or this one later.
     #[error("{0}")]
     Unreadable(String),
+    /// It has to be held whole, and there is too little memory for that.
+    #[error("{0}")]
+    TooLarge(String),
 }
 
 /// A grid model that can be read, or made, a rectangle at a time.

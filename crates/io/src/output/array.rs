@@ -16,6 +16,18 @@ impl Value for u8 {
     const KIND: char = 'u';
 }
 
+impl Value for u16 {
+    const KIND: char = 'u';
+}
+
+impl Value for u32 {
+    const KIND: char = 'u';
+}
+
+impl Value for f32 {
+    const KIND: char = 'f';
+}
+
 impl Value for i16 {
     const KIND: char = 'i';
 }

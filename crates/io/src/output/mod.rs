@@ -3,12 +3,14 @@
 mod array;
 mod certificate;
 mod export;
+mod graph;
 mod labels;
 mod picture;
 mod staged;
 
 pub use certificate::CertificateFile;
 pub use export::export;
+pub use graph::GraphFile;
 pub use labels::LabelFile;
 pub use staged::Finished;
 

@@ -8,3 +8,4 @@ mod fuzz;
 mod outputs;
 mod reference;
 mod support;
+mod uai;

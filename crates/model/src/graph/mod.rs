@@ -50,7 +50,7 @@ pub trait Graph: Send + Sync {
     /// Its size.
     fn header(&self) -> &Header;
 
-    /// The other tiles that have a variable in a region with one of this tile's, in rising order. Reads nothing.
+    /// The tiles of the tile's ghosts and perhaps a few more, in rising order. The relation is mutual. Reads nothing.
     fn neighbours(&self, tile: TileId) -> Vec<TileId>;
 
     /// The part of the graph that touches a tile.

@@ -67,6 +67,7 @@ impl From<InputError> for Error {
     fn from(error: InputError) -> Error {
         match error {
             InputError::Invalid(why) => Error::Invalid(why),
+            InputError::TooLarge(why) => Error::Refused(why),
             InputError::Changed(why) | InputError::Unreadable(why) => Error::Unreadable(why),
         }
     }

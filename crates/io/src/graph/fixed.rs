@@ -1,0 +1,75 @@
+//! From floats to fixed point, always upwards.
+//!
+//! Each entry rises by less than one unit, so a bound on the fixed-point model is a bound on the submitted one, and a
+//! labeling's score is too high by less than one unit for each factor. The unit is 2^-32 unless the entries are large.
+
+use seamline_model::graph::{FORBIDDEN, SCORE_MAX, Score};
+
+/// The solver needs some bits below the unit, so a model that leaves fewer is refused: its scores exceed 2^32.
+const FRACTION_BITS: std::ops::RangeInclusive<u32> = 12..=32;
+
+/// The finest scale at which `magnitude` stays within [`SCORE_MAX`], or `None` if it exceeds 2^32.
+pub fn fraction_bits(magnitude: f64) -> Option<u32> {
+    FRACTION_BITS.rev().find(|&bits| magnitude * (1u64 << bits) as f64 <= SCORE_MAX as f64)
+}
+
+/// The least multiple of 2^-`bits` that is not below `score`. Minus infinity forbids.
+pub fn round_up(score: f64, bits: u32) -> Score {
+    if score == f64::NEG_INFINITY { FORBIDDEN } else { (score * (1u64 << bits) as f64).ceil() as Score }
+}
+
+/// The greatest absolute value among the finite `scores`.
+pub fn magnitude(scores: &[f64]) -> f64 {
+    scores.iter().filter(|score| score.is_finite()).fold(0.0, |most, score| score.abs().max(most))
+}
+
+/// The natural logarithm of a potential that is written in decimal, or up to 2^-48 of itself and of 1 more.
+///
+/// It is exact for 0 and 1. A potential that no `f64` can hold, such as `1e-400`, is neither forbidden nor infinite.
+pub fn log_of(text: &str) -> Result<f64, &'static str> {
+    let parse = |text: &str| text.parse::<f64>().map_err(|_| "is not a number");
+    let value = parse(text)?;
+    if value.is_nan() {
+        return Err("is NaN");
+    }
+    let (digits, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    if value.is_sign_negative() && parse(digits)? != 0.0 {
+        return Err("is negative");
+    }
+    let terms = if value.is_normal() {
+        [libm::log(value), 0.0]
+    } else if digits.bytes().all(|byte| b"+-.0".contains(&byte)) {
+        return Ok(f64::NEG_INFINITY);
+    } else if parse(digits)?.is_normal() && parse(exponent)?.abs() <= 1e6 {
+        [libm::log(parse(digits)?), parse(exponent)? * std::f64::consts::LN_10]
+    } else {
+        return Err(if value.is_infinite() { "is infinite" } else { "is too small to be told from 0" });
+    };
+    let slack = if value == 1.0 { 0.0 } else { (1.0 + terms[0].abs() + terms[1].abs()) * 4.0 * f64::EPSILON };
+    Ok(terms[0] + terms[1] + slack)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn logs_are_never_too_low() {
+        assert_eq!(log_of("1.000"), Ok(0.0));
+        assert_eq!(log_of("-0.0e7"), Ok(f64::NEG_INFINITY));
+        for (text, exact) in [("2", 2f64.ln()), ("1e-400", -400.0 * 10f64.ln()), ("3E+999", 3f64.ln() + 999.0 * 10f64.ln())] {
+            let log = log_of(text).unwrap();
+            assert!(log > exact && log - exact < 1e-11, "{text} gives {log}");
+        }
+        for bad in ["-1", "-1e-400", "nan", "inf", "-inf", "0x10", "1e", "", "1e99999999"] {
+            assert!(log_of(bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn the_scale_follows_the_magnitude() {
+        assert_eq!([0.0, 4096.0, 4097.0, 4e9].map(fraction_bits), [32, 32, 31, 12].map(Some));
+        assert_eq!(fraction_bits(5e9), None);
+        assert_eq!([-1.3, 1.3, f64::NEG_INFINITY].map(|score| round_up(score, 1)), [-2, 3, FORBIDDEN]);
+    }
+}

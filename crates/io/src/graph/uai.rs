@@ -1,0 +1,220 @@
+//! The text format of the UAI inference competitions.
+//!
+//! ```text
+//! MARKOV or BAYES
+//! the number of variables, then each one's number of labels
+//! the number of factors, then each one's arity and variables
+//! for each factor its number of entries, then its potentials, last variable fastest
+//! ```
+//!
+//! A Bayesian network's conditional tables are factors like any other. Scores are the potentials' natural logs.
+
+use std::collections::HashMap;
+use std::io::Read;
+use std::path::Path;
+
+use seamline_model::InputError;
+use seamline_model::graph::{FORBIDDEN, Piece, Region, Score, Variable};
+
+use super::tokens::Tokens;
+use super::{Budget, Whole, fixed};
+use crate::access;
+
+/// A file's content, with logs for potentials.
+struct Network {
+    sizes: Vec<u32>,
+    scopes: Vec<Vec<u32>>,
+    tables: Vec<Vec<f64>>,
+}
+
+/// Reads a model and its evidence. It is refused if it would take more than `memory_bytes`.
+pub fn read_uai(model: &Path, evidence: Option<&Path>, memory_bytes: u64) -> Result<Whole, InputError> {
+    let (name, mut budget) = (model.display().to_string(), Budget::new(memory_bytes));
+    let text = read_text(model, &mut budget)?;
+    let network = Network::parse(&mut Tokens::new(&name, &text), &mut budget)?;
+    let mut observed = vec![None; network.sizes.len()];
+    if let Some(path) = evidence {
+        let (name, text) = (path.display().to_string(), read_text(path, &mut budget)?);
+        observe(&mut Tokens::new(&name, &text), &network.sizes, &mut observed)?;
+    }
+    let fraction_bits = fixed::fraction_bits(network.magnitude()).ok_or_else(|| {
+        InputError::Invalid(format!("{name}: the logs of one variable's factors add up to more than 2^32; scale them"))
+    })?;
+    Ok(Whole { name, graph: network.into_graph(&observed, fraction_bits), fraction_bits })
+}
+
+fn read_text(path: &Path, budget: &mut Budget) -> Result<Vec<u8>, InputError> {
+    let name = path.display();
+    let invalid = |error| InputError::Invalid(format!("{name} cannot be read: {error}; check the path"));
+    // Look before opening: to open a named pipe would wait for ever.
+    let found = access::to_read(path).and_then(|path| path.metadata()).map_err(invalid)?;
+    if !found.is_file() {
+        return Err(InputError::Invalid(format!("{name} is not a plain file; give a file in the UAI format")));
+    }
+    budget.take(found.len().div_ceil(Budget::COPIES as u64), 1, || format!("the text of {name}"))?;
+    let mut text = Vec::new();
+    access::open(path).and_then(|mut file| file.read_to_end(&mut text)).map_err(invalid)?;
+    Ok(text)
+}
+
+impl Network {
+    fn parse(tokens: &mut Tokens, budget: &mut Budget) -> Result<Network, InputError> {
+        let kind = tokens.word("the word MARKOV or BAYES")?;
+        if !["MARKOV", "BAYES"].iter().any(|known| kind.eq_ignore_ascii_case(known)) {
+            return Err(tokens.invalid(format_args!("a UAI model begins with MARKOV or BAYES, not {}", tokens.shown())));
+        }
+        let variables = tokens.number("the number of variables")?;
+        if !(1..=i32::MAX as u64).contains(&variables) {
+            return Err(tokens.invalid(format_args!("the number of variables is {variables}; it must be 1 to 2^31")));
+        }
+        let sizes = (0..variables).map(|variable| size(tokens, variable, budget)).collect::<Result<Vec<_>, _>>()?;
+        let factors = tokens.number("the number of factors")?;
+        let scopes = (0..factors).map(|factor| scope(tokens, factor, &sizes, budget)).collect::<Result<Vec<_>, _>>()?;
+        let table = |(factor, scope): (u64, &Vec<u32>)| table(tokens, factor, entries(scope, &sizes));
+        let tables = (0..).zip(&scopes).map(table).collect::<Result<_, _>>()?;
+        if tokens.next().is_some() {
+            let (word, fix) = (tokens.shown(), "a count above is too small, or the file has too many entries");
+            return Err(tokens.invalid(format_args!("{word} follows the last of the {factors} tables; {fix}")));
+        }
+        Ok(Network { sizes, scopes, tables })
+    }
+
+    /// No entry will be further from 0, once the factors over one variable or none have been merged.
+    fn magnitude(&self) -> f64 {
+        let mut magnitudes = vec![0.0; self.sizes.len()];
+        for (scope, table) in self.scopes.iter().zip(&self.tables) {
+            match scope[..] {
+                [] => magnitudes[0] += fixed::magnitude(table),
+                [variable] => magnitudes[variable as usize] += fixed::magnitude(table),
+                _ => magnitudes.push(fixed::magnitude(table)),
+            }
+        }
+        // Each term of a sum is rounded up on its own.
+        fixed::magnitude(&magnitudes) * 1.001
+    }
+
+    fn into_graph(self, observed: &[Option<u32>], bits: u32) -> Piece {
+        let mut graph = Piece::default();
+        let mut singles: Vec<Vec<Score>> = self.sizes.iter().map(|&size| vec![0; size as usize]).collect();
+        let (mut ceiling, mut shared) = (0, HashMap::new());
+        for (scope, logs) in self.scopes.iter().zip(self.tables) {
+            let entries: Vec<Score> = logs.into_iter().map(|log| fixed::round_up(log, bits)).collect();
+            ceiling += entries.iter().filter(|&&entry| entry != FORBIDDEN).max().map_or(0, |&top| i128::from(top));
+            if scope.len() > 1 {
+                let digest = blake3::hash(bytemuck::cast_slice(&entries));
+                let table = *shared.entry(digest).or_insert_with(|| graph.add_table(entries));
+                graph.add_region(scope, table);
+                continue;
+            }
+            // A constant joins every label of the first variable.
+            let scores = &mut singles[scope.first().map_or(0, |&variable| variable as usize)];
+            for (score, &entry) in scores.iter_mut().zip(entries.iter().cycle()) {
+                *score = if entry.min(*score) == FORBIDDEN { FORBIDDEN } else { *score + entry };
+            }
+        }
+        for (mut scores, observed) in singles.into_iter().zip(observed) {
+            let is_excluded = |label: u32| observed.is_some_and(|observed| observed != label);
+            (0..).zip(&mut scores).filter(|(label, _)| is_excluded(*label)).for_each(|(_, score)| *score = FORBIDDEN);
+            graph.add_variable(&scores);
+        }
+        Piece { ceiling, ..graph }
+    }
+}
+
+fn size(tokens: &mut Tokens, variable: u64, budget: &mut Budget) -> Result<u32, InputError> {
+    let size = tokens.number(format_args!("the label count of variable {variable}"))?;
+    let what = || format!("{}: variable {variable} with its {size} labels", tokens.place());
+    budget.take(size.saturating_add(size_of::<Variable>() as u64), size_of::<Score>(), what)?;
+    let allowed = u32::try_from(size).ok().filter(|&size| size > 0);
+    allowed.ok_or_else(|| tokens.invalid(format_args!("variable {variable} has {size} labels; it needs 1 to 2^32")))
+}
+
+fn scope(tokens: &mut Tokens, factor: u64, sizes: &[u32], budget: &mut Budget) -> Result<Vec<u32>, InputError> {
+    let (arity, variables) = (tokens.number(format_args!("the arity of factor {factor}"))?, sizes.len() as u64);
+    if arity > variables {
+        return Err(
+            tokens.invalid(format_args!("factor {factor} has {arity} variables, but the model has {variables}"))
+        );
+    }
+    let mut scope = Vec::new();
+    for i in 0..arity {
+        let variable = tokens.number(format_args!("variable {} of the {arity} of factor {factor}", i + 1))?;
+        if variable >= variables {
+            let last = variables - 1;
+            return Err(tokens.invalid(format_args!("factor {factor} names variable {variable}; they are 0 to {last}")));
+        }
+        scope.push(variable as u32);
+    }
+    let mut sorted = scope.clone();
+    sorted.sort_unstable();
+    if let Some(pair) = sorted.windows(2).find(|pair| pair[0] == pair[1]) {
+        let (variable, fix) = (pair[0], "name each variable once");
+        return Err(
+            tokens.invalid(format_args!("variable {variable} is repeated in the scope of factor {factor}; {fix}"))
+        );
+    }
+    let entries = entries(&scope, sizes);
+    let what = || {
+        let entries = if entries == u64::MAX { "more than 2^64".to_owned() } else { entries.to_string() };
+        format!("{}: the table of factor {factor}, with {entries} entries,", tokens.place())
+    };
+    budget.take(entries.saturating_add(arity + size_of::<Region>() as u64 / 4), size_of::<Score>(), what)?;
+    Ok(scope)
+}
+
+fn entries(scope: &[u32], sizes: &[u32]) -> u64 {
+    scope.iter().fold(1, |entries, &variable| entries.saturating_mul(sizes[variable as usize].into()))
+}
+
+fn table(tokens: &mut Tokens, factor: u64, entries: u64) -> Result<Vec<f64>, InputError> {
+    let claimed = tokens.number(format_args!("the entry count of factor {factor}"))?;
+    if claimed != entries {
+        let fix = "correct the count, the scope, or the length of the table before";
+        return Err(
+            tokens.invalid(format_args!("factor {factor} has {claimed} entries; its scope needs {entries}; {fix}"))
+        );
+    }
+    let mut logs = Vec::with_capacity(entries.min(tokens.room()) as usize);
+    for entry in 0..entries {
+        let log = fixed::log_of(tokens.word(format_args!("entry {entry} of the {entries} of factor {factor}"))?);
+        logs.push(log.map_err(|why| {
+            let (word, fix) = (tokens.shown(), "potentials are finite and at least 0, and are not logs");
+            tokens.invalid(format_args!("entry {entry} of factor {factor}, {word}, {why}; {fix}"))
+        })?);
+    }
+    Ok(logs)
+}
+
+/// Reads evidence: a count and so many pairs of a variable and its label. Up to 2012 the number of samples came first,
+/// which makes the number of words even. An empty file observes nothing.
+fn observe(tokens: &mut Tokens, sizes: &[u32], observed: &mut [Option<u32>]) -> Result<(), InputError> {
+    let words = tokens.clone().count() as u64;
+    if words == 0 {
+        return Ok(());
+    }
+    let mut pairs = tokens.number("the number of observed variables")?;
+    let has_samples = words.is_multiple_of(2) && pairs == 1;
+    if has_samples {
+        pairs = tokens.number("the number of observed variables")?;
+    }
+    let left = words - 1 - u64::from(has_samples);
+    if pairs.checked_mul(2) != Some(left) {
+        let fix = "write one sample: a count, then a variable and its label for each";
+        return Err(tokens.invalid(format_args!("{pairs} variables are observed, but {left} numbers follow; {fix}")));
+    }
+    for _ in 0..pairs {
+        let (variable, last) = (tokens.number("an observed variable")?, sizes.len() - 1);
+        let &size = sizes.get(variable as usize).ok_or_else(|| {
+            tokens.invalid(format_args!("variable {variable} is observed, but the model has only 0 to {last}"))
+        })?;
+        let label = tokens.number(format_args!("the label of variable {variable}"))?;
+        if label >= size.into() {
+            let last = size - 1;
+            return Err(tokens.invalid(format_args!("variable {variable} has labels 0 to {last}, and not {label}")));
+        }
+        if let Some(other) = observed[variable as usize].replace(label as u32).filter(|&other| other != label as u32) {
+            return Err(tokens.invalid(format_args!("variable {variable} is observed as {other} and as {label}")));
+        }
+    }
+    Ok(())
+}

@@ -57,7 +57,9 @@ mod tests {
     fn logs_are_never_too_low() {
         assert_eq!(log_of("1.000"), Ok(0.0));
         assert_eq!(log_of("-0.0e7"), Ok(f64::NEG_INFINITY));
-        for (text, exact) in [("2", 2f64.ln()), ("1e-400", -400.0 * 10f64.ln()), ("3E+999", 3f64.ln() + 999.0 * 10f64.ln())] {
+        for (text, exact) in
+            [("2", 2f64.ln()), ("1e-400", -400.0 * 10f64.ln()), ("3E+999", 3f64.ln() + 999.0 * 10f64.ln())]
+        {
             let log = log_of(text).unwrap();
             assert!(log > exact && log - exact < 1e-11, "{text} gives {log}");
         }

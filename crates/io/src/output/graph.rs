@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
-use seamline_model::graph::{Header, Variable, decode_labels, decode_marginals};
+use seamline_model::graph::{Header, Output};
 
 use super::array::{ArrayFile, Value};
 use super::staged::Staged;
@@ -12,71 +12,46 @@ use super::{Finished, OutputError};
 /// The competition's formats list the variables in order, so they are held until the end: at most this many numbers.
 const TEXT_NUMBERS_MAX: u64 = 1 << 28;
 
-/// Takes the outputs of a graph's tiles, in any order.
-pub struct GraphFile {
-    header: Header,
-    written: u64,
-    format: Format,
+/// Takes the labels of a graph's tiles, in any order.
+pub struct GraphLabelFile {
+    missing: u64,
+    format: LabelFormat,
 }
 
-enum Format {
+enum LabelFormat {
     Bytes(ArrayFile<u8>),
     Shorts(ArrayFile<u16>),
     Words(ArrayFile<u32>),
-    Marginals(ArrayFile<f32>),
-    Map { file: Staged, title: &'static str, labels: Vec<u32> },
-    Mar { file: Staged, marginals: Vec<Vec<f32>> },
+    Text { file: Staged, title: String, labels: Vec<u32> },
 }
 
-impl GraphFile {
-    /// Claims `path` for a labeling: `.npy` of `[variables]`, or `.MAP` or `.MPE` as in the UAI competitions.
-    pub fn labels(path: &Path, header: &Header) -> Result<GraphFile, OutputError> {
-        let (count, shape) = (header.variables, [header.variables]);
-        let text = |title| Ok(Format::Map { file: text(path, count, 4)?, title, labels: vec![0; count as usize] });
-        let format = match (ending(path).as_str(), header.label_bytes()) {
-            ("npy", 1) => Format::Bytes(ArrayFile::create(path, &shape)?),
-            ("npy", 2) => Format::Shorts(ArrayFile::create(path, &shape)?),
-            ("npy", _) => Format::Words(ArrayFile::create(path, &shape)?),
-            ("map", _) => text("MAP")?,
-            ("mpe", _) => text("MPE")?,
+impl GraphLabelFile {
+    /// Claims `path`: `.npy` for `[variables]` of the narrowest type, or `.MAP` or `.MPE` as in the UAI competitions.
+    pub fn create(path: &Path, header: &Header) -> Result<GraphLabelFile, OutputError> {
+        let (count, title) = (header.variables, ending(path));
+        let format = match (title.as_str(), header.labels_max) {
+            ("NPY", ..=0x100) => LabelFormat::Bytes(ArrayFile::create(path, &[count])?),
+            ("NPY", ..=0x1_0000) => LabelFormat::Shorts(ArrayFile::create(path, &[count])?),
+            ("NPY", _) => LabelFormat::Words(ArrayFile::create(path, &[count])?),
+            ("MAP" | "MPE", _) => {
+                LabelFormat::Text { file: text(path, count, 4)?, title, labels: vec![0; count as usize] }
+            }
             _ => return Err(unknown(path, "labels", ".MAP or .MPE")),
         };
-        Ok(GraphFile { header: header.clone(), written: 0, format })
+        Ok(GraphLabelFile { missing: count, format })
     }
 
-    /// Claims `path` for marginals: `.npy` of `[variables, most labels]`, padded with 0, or `.MAR`.
-    pub fn marginals(path: &Path, header: &Header) -> Result<GraphFile, OutputError> {
-        let shape = [header.variables, header.labels_max.into()];
-        let format = match ending(path).as_str() {
-            "npy" => Format::Marginals(ArrayFile::create(path, &shape)?),
-            "mar" => {
-                let file = text(path, shape[0].saturating_mul(shape[1]), 12)?;
-                Format::Mar { file, marginals: vec![Vec::new(); shape[0] as usize] }
-            }
-            _ => return Err(unknown(path, "marginals", ".MAR")),
-        };
-        Ok(GraphFile { header: header.clone(), written: 0, format })
-    }
-
-    /// Takes one tile's output, with the [variables](seamline_model::graph::Graph::variables) that it is about.
-    pub fn write(&mut self, variables: &[Variable], output: &[u8]) -> Result<(), OutputError> {
-        self.written += variables.len() as u64;
-        let chosen = || decode_labels(&self.header, output).into_iter();
+    /// Takes one tile's labels.
+    pub fn write(&mut self, Output { variables, values }: &Output<u32>) -> Result<(), OutputError> {
+        self.missing -= variables.len() as u64;
         match &mut self.format {
-            Format::Bytes(file) => write_rows(file, variables, 1, output),
-            Format::Shorts(file) => write_rows(file, variables, 1, &chosen().map(|l| l as u16).collect::<Vec<_>>()),
-            Format::Words(file) => write_rows(file, variables, 1, &chosen().collect::<Vec<_>>()),
-            Format::Marginals(file) => {
-                let width = self.header.labels_max as usize;
-                let padded = |row: Vec<f32>| row.into_iter().chain(std::iter::repeat(0.0)).take(width);
-                write_rows(file, variables, width, &rows(variables, output).flat_map(padded).collect::<Vec<_>>())
+            LabelFormat::Bytes(file) => write_rows(file, variables, values.iter().map(|&label| label as u8).collect()),
+            LabelFormat::Shorts(file) => {
+                write_rows(file, variables, values.iter().map(|&label| label as u16).collect())
             }
-            Format::Map { labels, .. } => {
-                variables.iter().zip(chosen()).for_each(|(variable, label)| labels[variable.number as usize] = label);
-                Ok(())
-            }
-            Format::Mar { marginals, .. } => {
-                variables.iter().zip(rows(variables, output)).for_each(|(v, row)| marginals[v.number as usize] = row);
+            LabelFormat::Words(file) => write_rows(file, variables, values.clone()),
+            LabelFormat::Text { labels, .. } => {
+                variables.iter().zip(values).for_each(|(&(number, _), &label)| labels[number as usize] = label);
                 Ok(())
             }
         }
@@ -84,14 +59,63 @@ impl GraphFile {
 
     /// Completes the file, once every tile has been written exactly once.
     pub fn finish(self) -> Result<Finished, OutputError> {
-        assert_eq!(self.written, self.header.variables, "a partial answer must never be published");
+        assert_eq!(self.missing, 0, "a partial labeling must never be published");
         match self.format {
-            Format::Bytes(file) => file.finish(),
-            Format::Shorts(file) => file.finish(),
-            Format::Words(file) => file.finish(),
-            Format::Marginals(file) => file.finish(),
-            Format::Map { file, title, labels } => print(file, title, &labels, |out, label| write!(out, " {label}")),
-            Format::Mar { file, marginals } => print(file, "MAR", &marginals, |out, row| {
+            LabelFormat::Bytes(file) => file.finish(),
+            LabelFormat::Shorts(file) => file.finish(),
+            LabelFormat::Words(file) => file.finish(),
+            LabelFormat::Text { file, title, labels } => print(file, &title, &labels, |out, l| write!(out, " {l}")),
+        }
+    }
+}
+
+/// Takes the marginals of a graph's tiles, in any order.
+pub struct GraphMarginalFile {
+    missing: u64,
+    format: MarginalFormat,
+}
+
+enum MarginalFormat {
+    Array { file: ArrayFile<f32>, width: usize },
+    Text { file: Staged, rows: Vec<Vec<f32>> },
+}
+
+impl GraphMarginalFile {
+    /// Claims `path`: `.npy` for `[variables, most labels]` padded with 0, or `.MAR` as in the UAI competitions.
+    pub fn create(path: &Path, header: &Header) -> Result<GraphMarginalFile, OutputError> {
+        let (count, width) = (header.variables, u64::from(header.labels_max));
+        let format = match ending(path).as_str() {
+            "NPY" => MarginalFormat::Array { file: ArrayFile::create(path, &[count, width])?, width: width as usize },
+            "MAR" => {
+                let file = text(path, count.saturating_mul(width), 12)?;
+                MarginalFormat::Text { file, rows: vec![Vec::new(); count as usize] }
+            }
+            _ => return Err(unknown(path, "marginals", ".MAR")),
+        };
+        Ok(GraphMarginalFile { missing: count, format })
+    }
+
+    /// Takes one tile's marginals.
+    pub fn write(&mut self, output: &Output<f32>) -> Result<(), OutputError> {
+        self.missing -= output.variables.len() as u64;
+        match &mut self.format {
+            MarginalFormat::Array { file, width } => {
+                let padded = output.rows().flat_map(|(_, row)| row.iter().chain(std::iter::repeat(&0.0)).take(*width));
+                write_rows(file, &output.variables, padded.copied().collect())
+            }
+            MarginalFormat::Text { rows, .. } => {
+                output.rows().for_each(|(number, row)| rows[number as usize] = row.to_vec());
+                Ok(())
+            }
+        }
+    }
+
+    /// Completes the file, once every tile has been written exactly once.
+    pub fn finish(self) -> Result<Finished, OutputError> {
+        assert_eq!(self.missing, 0, "partial marginals must never be published");
+        match self.format {
+            MarginalFormat::Array { file, .. } => file.finish(),
+            MarginalFormat::Text { file, rows } => print(file, "MAR", &rows, |out, row| {
                 write!(out, " {}", row.len())?;
                 row.iter().try_for_each(|probability| write!(out, " {probability:?}"))
             }),
@@ -100,7 +124,7 @@ impl GraphFile {
 }
 
 fn ending(path: &Path) -> String {
-    path.extension().unwrap_or_default().to_string_lossy().to_ascii_lowercase()
+    path.extension().unwrap_or_default().to_string_lossy().to_ascii_uppercase()
 }
 
 fn unknown(path: &Path, what: &str, text_endings: &str) -> OutputError {
@@ -116,22 +140,11 @@ fn text(path: &Path, numbers: u64, bytes_each: u64) -> Result<Staged, OutputErro
     Staged::create(path, numbers * bytes_each)
 }
 
-/// Each variable's marginal.
-fn rows<'a>(variables: &'a [Variable], output: &[u8]) -> impl Iterator<Item = Vec<f32>> + 'a {
-    let mut probabilities = decode_marginals(output).into_iter();
-    variables.iter().map(move |variable| probabilities.by_ref().take(variable.labels as usize).collect())
-}
-
-/// Writes `width` values for each variable, with one write for each run of consecutive numbers.
-fn write_rows<T: Value>(
-    file: &ArrayFile<T>,
-    variables: &[Variable],
-    width: usize,
-    mut values: &[T],
-) -> Result<(), OutputError> {
-    assert_eq!(values.len(), variables.len() * width, "a row for each variable");
-    variables.chunk_by(|a, b| a.number + 1 == b.number).try_for_each(|run| {
-        file.write_at(run[0].number * width as u64, values.split_off(..run.len() * width).unwrap_or_default())
+/// Writes a row of values for each variable, with one write for each run of consecutive numbers.
+fn write_rows<T: Value>(file: &ArrayFile<T>, variables: &[(u64, u32)], values: Vec<T>) -> Result<(), OutputError> {
+    let (width, mut rest) = (values.len() / variables.len().max(1), &values[..]);
+    variables.chunk_by(|a, b| a.0 + 1 == b.0).try_for_each(|run| {
+        file.write_at(run[0].0 * width as u64, rest.split_off(..run.len() * width).unwrap_or_default())
     })
 }
 

@@ -10,7 +10,7 @@ mod staged;
 
 pub use certificate::CertificateFile;
 pub use export::export;
-pub use graph::GraphFile;
+pub use graph::{GraphLabelFile, GraphMarginalFile};
 pub use labels::LabelFile;
 pub use staged::Finished;
 

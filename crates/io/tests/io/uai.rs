@@ -3,10 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use proptest::prelude::*;
-use seamline_io::GraphFile;
 use seamline_io::graph::{Whole, read_uai};
-use seamline_model::graph::{FORBIDDEN, Graph, Piece, SCORE_MAX, Table, encode_labels, encode_marginals};
-use seamline_model::{InputError, TileId};
+use seamline_io::{GraphLabelFile, GraphMarginalFile};
+use seamline_model::InputError;
+use seamline_model::graph::{
+    FORBIDDEN, Graph, Piece, SCORE_MAX, Table, decode_labels, decode_marginals, encode_labels, encode_marginals,
+};
 
 const MEMORY: u64 = 64 << 20;
 const MODEL: &str = "MARKOV\n3\n2 3 2\n5\n1 0\n2 1 0\n3 0 1 2\n0\n1 0\n\n2 0.5 2\n6 1 2 3 0 5 6\n\
@@ -170,28 +172,30 @@ fn tiles_have_a_small_cut_and_are_the_same_everywhere() {
 fn answers_are_written_in_the_order_of_the_variables() {
     let graph = read(MODEL, None).unwrap().cut(2);
     let (folder, header) = (tempfile::tempdir().unwrap(), graph.header());
-    let written = |name: &str, is_labeling: bool| {
-        let path = folder.path().join(name);
-        let mut file =
-            if is_labeling { GraphFile::labels(&path, header) } else { GraphFile::marginals(&path, header) }?;
-        for tile in (0..header.tiles).rev() {
-            let variables = graph.variables(TileId(tile)).unwrap();
-            let numbers = || variables.iter().map(|variable| variable.number as usize);
-            let marginals = [&[0.25, 0.75][..], &[0.5, 0.5, 1e-30], &[0.0, 1.0]];
-            let output = match is_labeling {
-                true => encode_labels(header, &numbers().map(|v| [1, 2, 0][v]).collect::<Vec<_>>()),
-                false => encode_marginals(&numbers().flat_map(|v| marginals[v]).copied().collect::<Vec<_>>()),
-            };
-            file.write(&variables, &output)?;
+    let numbers = |piece: &Piece| piece.own_variables().iter().map(|v| v.number as usize).collect::<Vec<_>>();
+    let labels = |name: &str| {
+        let mut file = GraphLabelFile::create(&folder.path().join(name), header)?;
+        for piece in graph.pieces().iter().rev() {
+            let labels: Vec<u32> = numbers(piece).into_iter().map(|v| [1, 2, 0][v]).collect();
+            file.write(&decode_labels(header, &encode_labels(piece, &labels)).unwrap())?;
         }
-        file.finish()?.publish().map(|()| std::fs::read(path).unwrap())
+        file.finish()?.publish().map(|()| std::fs::read(folder.path().join(name)).unwrap())
     };
-    assert_eq!(written("a.uai.MAP", true).unwrap(), b"MAP\n3 1 2 0\n");
-    assert_eq!(written("a.MAR", false).unwrap(), b"MAR\n3 2 0.25 0.75 3 0.5 0.5 1e-30 2 0.0 1.0\n");
-    assert!(written("a.npy", true).unwrap().ends_with(&[b'\n', 1, 2, 0]));
-    let padded = encode_marginals(&[0.25, 0.75, 0.0, 0.5, 0.5, 1e-30, 0.0, 1.0, 0.0]);
-    assert!(written("a.npy", false).unwrap().ends_with(&padded));
-    assert!(written("a.MAR", true).is_err() && written("a.MAP", false).is_err());
+    let marginals = |name: &str| {
+        let mut file = GraphMarginalFile::create(&folder.path().join(name), header)?;
+        let rows = [&[0.25, 0.75][..], &[0.5, 0.5, 1e-30], &[0.0, 1.0]];
+        for piece in graph.pieces().iter().rev() {
+            let values: Vec<f32> = numbers(piece).into_iter().flat_map(|v| rows[v]).copied().collect();
+            file.write(&decode_marginals(header, &encode_marginals(piece, &values)).unwrap())?;
+        }
+        file.finish()?.publish().map(|()| std::fs::read(folder.path().join(name)).unwrap())
+    };
+    assert_eq!(labels("a.uai.MAP").unwrap(), b"MAP\n3 1 2 0\n");
+    assert_eq!(marginals("a.MAR").unwrap(), b"MAR\n3 2 0.25 0.75 3 0.5 0.5 1e-30 2 0.0 1.0\n");
+    assert!(labels("a.npy").unwrap().ends_with(&[b'\n', 1, 2, 0]));
+    let padded = [0.25f32, 0.75, 0.0, 0.5, 0.5, 1e-30, 0.0, 1.0, 0.0].map(f32::to_ne_bytes);
+    assert!(marginals("a.npy").unwrap().ends_with(padded.as_flattened()));
+    assert!(labels("a.MAR").is_err() && marginals("a.MAP").is_err());
 }
 
 #[test]

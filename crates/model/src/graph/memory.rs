@@ -38,6 +38,7 @@ impl MemoryGraph {
             labels_max: whole.variables.iter().map(|variable| variable.labels).max().unwrap_or(1),
             tiles: pieces.len() as u32,
             fraction_bits,
+            has_counts: whole.has_counts(),
             variable_features: width(&whole.features.variables, whole.own) as u32,
             region_features: width(&whole.features.regions, whole.regions.len()) as u32,
             largest: pieces.iter().map(Piece::extent).fold(Extent::default(), Extent::max),
@@ -59,10 +60,13 @@ impl MemoryGraph {
     /// The label of each variable, from every tile's output of a labeling.
     pub fn labels(&self, outputs: &[Bytes]) -> Vec<u32> {
         let mut labels = vec![0; self.header.variables as usize];
-        for (piece, output) in self.pieces.iter().zip(outputs) {
-            for (variable, label) in piece.own_variables().iter().zip(decode_labels(&self.header, output)) {
-                labels[variable.number as usize] = label;
-            }
+        for output in outputs {
+            let output = decode_labels(&self.header, output).expect("the outputs are this graph's");
+            output
+                .variables
+                .iter()
+                .zip(output.values)
+                .for_each(|(&(number, _), label)| labels[number as usize] = label);
         }
         labels
     }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use memory::MemoryGraph;
-pub use output::{decode_labels, decode_marginals, encode_labels, encode_marginals};
+pub use output::{OUTPUT_BYTES_PER_VARIABLE, Output, decode_labels, decode_marginals, encode_labels, encode_marginals};
 pub use piece::{Extent, Features, Piece, Region, UNLABELED, Variable};
 pub use table::{FORBIDDEN, SCORE_MAX, Score, Table};
 
@@ -33,7 +33,10 @@ pub struct Header {
     /// The number of tiles. Each owns at least one variable.
     pub tiles: u32,
     /// A [`Score`] counts units of 2^-this. 0 for a model of integers, whose reports are exact integers.
+    /// Below 12, no score is further from 0 than 2^32.
     pub fraction_bits: u32,
+    /// Whether any variable or region has a counting number.
+    pub has_counts: bool,
     /// The features of each variable, for learning.
     pub variable_features: u32,
     /// The features of each region, for learning.
@@ -55,9 +58,4 @@ pub trait Graph: Send + Sync {
 
     /// The part of the graph that touches a tile.
     fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError>;
-
-    /// The variables that a tile owns, in the order of its output.
-    fn variables(&self, tile: TileId) -> Result<Vec<Variable>, InputError> {
-        Ok(self.read(tile)?.own_variables().to_vec())
-    }
 }

@@ -17,7 +17,7 @@ pub struct Variable {
     pub labels: u32,
     /// The tile that owns it.
     pub tile: TileId,
-    /// The counting number of its entropy, if the user gave one.
+    /// The counting number of its entropy, at least 0, if the user gave one.
     pub count: Option<f32>,
 }
 
@@ -33,7 +33,7 @@ pub struct Region {
     /// Regions over a proper part of its scope that it must agree with, as places in [`Piece::regions`]. It must agree
     /// with its single variables in any case.
     pub children: Vec<u32>,
-    /// The counting number of its entropy, if the user gave one.
+    /// The counting number of its entropy, at least 0, if the user gave one.
     pub count: Option<f32>,
     /// The one tile that accounts for it: that of one of its variables, and not a hub's if there is a choice.
     pub owner: TileId,
@@ -90,6 +90,8 @@ pub struct Extent {
     pub cut_links: u64,
     /// As `link_labels`, for the regions that have a ghost.
     pub cut_link_labels: u64,
+    /// For each dense region that has a ghost, its entries divided by the fewest labels of any of its variables.
+    pub cut_rows: u64,
     /// The entries of the dense tables, a shared one counted once.
     pub entries: u64,
     /// The entries of the largest dense table.
@@ -108,6 +110,7 @@ impl Extent {
             link_labels: self.link_labels.max(other.link_labels),
             cut_links: self.cut_links.max(other.cut_links),
             cut_link_labels: self.cut_link_labels.max(other.cut_link_labels),
+            cut_rows: self.cut_rows.max(other.cut_rows),
             entries: self.entries.max(other.entries),
             table_max: self.table_max.max(other.table_max),
         }
@@ -170,6 +173,11 @@ impl Piece {
         region.scope.iter().any(|&variable| variable as usize >= self.own)
     }
 
+    /// Whether any variable or region has a counting number.
+    pub fn has_counts(&self) -> bool {
+        self.variables.iter().any(|v| v.count.is_some()) || self.regions.iter().any(|region| region.count.is_some())
+    }
+
     /// A table's largest entry.
     pub fn top(&self, table: Table) -> Score {
         if let Table::Dense(table) = table { top(&self.tables[table as usize]) } else { 0 }
@@ -217,6 +225,10 @@ impl Piece {
             if self.is_cut(region) {
                 extent.cut_links += links;
                 extent.cut_link_labels += labels;
+                if let Table::Dense(table) = region.table {
+                    let fewest = self.sizes(region).min().unwrap_or(1);
+                    extent.cut_rows += self.tables[table as usize].len() as u64 / u64::from(fewest);
+                }
             }
         }
         extent

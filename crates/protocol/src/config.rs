@@ -58,8 +58,10 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// How many shards a job gets for each thread of the cluster, unless its submission says otherwise.
     pub shards_per_thread: u32,
-    /// The most rounds for which tiles' states go unsaved, and so about the longest replay.
+    /// How many rounds pass between two savings of a shard's states, and so about the longest replay.
     pub replay_rounds: u32,
+    /// Tiles are only lent if a second of work on them takes no more bytes than this to send.
+    pub loan_bytes_per_second: u64,
     /// The size at which a log file is closed and the next begun.
     pub segment_bytes: u64,
     /// How many ended jobs are remembered, with their results. Beyond that the oldest is forgotten.
@@ -80,6 +82,7 @@ impl Config {
             failure_timeout: Duration::from_secs(4),
             shards_per_thread: 32,
             replay_rounds: 32,
+            loan_bytes_per_second: 50 << 20,
             segment_bytes: 8 << 20,
             ended_jobs_kept: 1000,
             resident_bytes: u64::MAX,

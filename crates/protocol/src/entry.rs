@@ -87,8 +87,6 @@ pub struct Body {
     pub written: Vec<Written>,
     /// The borders from other shards that changed.
     pub heard: Vec<Border>,
-    /// The round's directive, if a replay would need it.
-    pub directive: Bytes,
     /// In a snapshot, the states that have changed since the last one and are not empty.
     pub states: Vec<(TileId, Bytes)>,
     /// In a folded entry, the best round as of it, and that round's outputs where `written` has others.
@@ -172,7 +170,6 @@ pub fn fold(log: &[Sealed], best: Round, kind: Kind) -> Option<Sealed> {
     let body = Body {
         written: written.into_values().collect(),
         heard: heard.into_values().collect(),
-        directive: Bytes::new(),
         states: states.into_iter().collect(),
         best: (best, best_outputs.into_iter().collect()),
     };

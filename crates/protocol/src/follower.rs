@@ -12,17 +12,16 @@ use seamline_model::Round;
 use crate::context::Context;
 use crate::election::Seat;
 use crate::holder::Holder;
-use crate::ledger::Version;
+use crate::ledger::{Delta, Version};
 use crate::message::{Join, Message, News, Report};
 use crate::plan::ShardId;
-use crate::view::{Change, View};
+use crate::view::{Change, Standing, View};
 use crate::world::World;
 use crate::{Address, JobId};
 
 /// The least time between two reports of a node, or two broadcasts of the leader, for each node in the cluster. It
 /// holds the leader to 5,000 reports a second, and costs a small cluster nothing.
 const GAP_PER_NODE: Duration = Duration::from_micros(200);
-const OFFER_PARTS_MAX: usize = 1024;
 
 pub fn gap(cx: &Context, nodes: usize) -> Duration {
     (GAP_PER_NODE * nodes.saturating_sub(1) as u32).min(cx.config.heartbeat / 2)
@@ -79,8 +78,12 @@ impl Follower {
         (self.session, self.last_sent, self.is_current) = (None, None, false);
     }
 
+    pub fn has_ticket(&self, ticket: u64) -> bool {
+        self.session.as_ref().is_some_and(|session| session.ticket == ticket)
+    }
+
     pub fn expired(&mut self, ticket: u64) {
-        if self.session.as_ref().is_some_and(|session| session.ticket == ticket) {
+        if self.has_ticket(ticket) {
             self.end_session();
         }
     }
@@ -135,7 +138,7 @@ impl Follower {
         for (job, version) in session.lacking.drain(..) {
             report.offers.extend(world.ledger(job).map(|ledger| ledger.since(&version.unwrap_or_default())));
         }
-        report.offers.iter_mut().for_each(|offer| offer.parts.truncate(OFFER_PARTS_MAX));
+        report.offers.iter_mut().for_each(|offer| _ = offer.truncate(Delta::BYTES));
         cx.send(leader, Message::Report(Box::new(report)));
     }
 
@@ -189,10 +192,12 @@ fn touches(view: &View, change: &Change) -> Vec<JobId> {
         Change::Standing(new) => {
             let old = view.jobs.get(&new.run.job).map(|view| &view.standing);
             let same = old.is_some_and(|old| {
-                (old.run, old.frontier, old.foldable, old.retired) == (new.run, new.frontier, new.foldable, new.retired)
+                let gist = |of: &Standing| (of.run, of.frontier, of.foldable, of.sheddable, of.retired);
+                gist(old) == gist(new)
             });
             if same { Vec::new() } else { vec![new.run.job] }
         }
         Change::Slots { job, .. } | Change::Remove(job) => vec![*job],
+        Change::Directive { .. } => Vec::new(),
     }
 }

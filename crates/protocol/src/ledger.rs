@@ -3,13 +3,18 @@
 //! A ledger only grows, and since rounds are deterministic two copies never disagree about one. So copies merge, and
 //! the same [`Part`]s serve as the store's values, as news, and as each node's own record, from which a lost store is
 //! filled again.
+//!
+//! There is one exception. Where verdicts are large, old rounds *shed* their memos and directives, each copy in its
+//! own time. A run that needs them after all is [judged again](crate::leader).
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use seamline_model::{InputError, Round, Verdict};
 use serde::{Deserialize, Serialize};
 
+use crate::codec::encoded_len;
 use crate::plan::{Plan, RunId};
 use crate::{JobId, JobState, JobStatus, Recomputed, Submission};
 
@@ -23,10 +28,19 @@ pub struct Header {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SavedRound {
     pub verdict: Verdict,
+    /// The verdict has lost its memo and its directive.
+    pub is_shed: bool,
     /// The sum of the shards' digests.
     pub digest: u64,
     pub elapsed: Duration,
     pub wire_bytes: u64,
+}
+
+impl SavedRound {
+    pub fn shed(&self) -> Arc<SavedRound> {
+        let verdict = Verdict { memo: Bytes::new(), directive: Bytes::new(), ..self.verdict.clone() };
+        Arc::new(SavedRound { verdict, is_shed: true, ..*self })
+    }
 }
 
 /// What can happen to a job besides rounds. Each field only ever rises.
@@ -69,7 +83,8 @@ pub enum Part {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PartName {
     Header,
-    Round(Round),
+    /// And whether it is shed.
+    Round(Round, bool),
     Fate([u32; 6]),
 }
 
@@ -77,7 +92,7 @@ impl Part {
     pub fn name(&self) -> PartName {
         match self {
             Part::Header(_) => PartName::Header,
-            Part::Round(round, _) => PartName::Round(*round),
+            Part::Round(round, saved) => PartName::Round(*round, saved.is_shed),
             Part::Fate(fate) => PartName::Fate(fate.version()),
         }
     }
@@ -89,6 +104,18 @@ pub struct Delta {
     pub job: JobId,
     pub nonce: u32,
     pub parts: Vec<Part>,
+}
+
+impl Delta {
+    /// No message takes a further part once it has this many bytes of them.
+    pub const BYTES: usize = 256 << 10;
+
+    /// Drops the parts that begin beyond so many bytes, and gives the length of the others.
+    pub fn truncate(&mut self, most: usize) -> usize {
+        let mut bytes = 0;
+        self.parts.retain(|part| (bytes < most).then(|| bytes += encoded_len(part)).is_some());
+        bytes
+    }
 }
 
 /// How much of a ledger there is.
@@ -177,6 +204,13 @@ impl Ledger {
         Delta { job: self.job, nonce: self.nonce, parts: header.into_iter().chain(rounds).chain(fate).collect() }
     }
 
+    /// The parts that shed the rounds before `end`, where that is still to be done.
+    pub fn shedding(&self, end: Round) -> Delta {
+        let whole = (0..end).zip(&self.rounds).filter(|(_, saved)| !saved.is_shed);
+        let parts = whole.map(|(round, saved)| Part::Round(round, saved.shed())).collect();
+        Delta { job: self.job, nonce: self.nonce, parts }
+    }
+
     /// Takes what follows on from what it has. A rival submission's header replaces everything.
     pub fn apply(&mut self, delta: &Delta) {
         let forgets = delta.parts.iter().any(|part| matches!(part, Part::Fate(fate) if fate.forgotten));
@@ -191,6 +225,9 @@ impl Ledger {
                 Part::Header(header) => self.header = Some(header.clone()),
                 Part::Round(round, saved) if *round == self.len() && self.header.is_some() => {
                     self.rounds.push(saved.clone());
+                }
+                Part::Round(round, saved) if *round < self.len() && saved.is_shed => {
+                    self.rounds[*round as usize] = saved.clone();
                 }
                 Part::Round(..) => {}
                 Part::Fate(fate) => self.fate.merge(fate),

@@ -25,6 +25,8 @@ pub enum Message {
     Expired(u64),
     Report(Box<Report>),
     News(Box<News>),
+    /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
+    Parcel(u64, Delta),
     /// A client's request that only the leader can answer, and a number for it.
     Ask(u64, Box<Request>),
     Answer(u64, Box<Reply>),
@@ -40,6 +42,9 @@ pub enum Message {
     WantOutputs(OutputsRequest),
     /// The request's number and shard, and the outputs in the order asked.
     Outputs(u64, Shard, Result<Vec<Bytes>, Absent>),
+
+    Sums(Sums),
+    WantSums(SumsRequest),
 
     WantLoan(RunId),
     /// `None` if the lender has nothing left to lend.
@@ -99,6 +104,26 @@ pub struct OutputsRequest {
     pub of: ShardId,
     pub round: Round,
     pub tiles: Vec<TileId>,
+}
+
+/// The merged sums of some shards in a round, from their runner to the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sums {
+    pub run: RunId,
+    pub round: Round,
+    /// In order.
+    pub shards: Vec<Shard>,
+    /// The sum of the digests in their marks.
+    pub digest: u64,
+    pub total: Bytes,
+}
+
+/// Asks for the total of just these shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SumsRequest {
+    pub run: RunId,
+    pub round: Round,
+    pub shards: Vec<Shard>,
 }
 
 /// What a node does for a shard.
@@ -230,6 +255,8 @@ pub struct ViewNews {
 pub enum Subject {
     Report,
     News,
+    Parcel(JobId),
+    Sums(RunId, Round, Option<Shard>),
     Request(u64, Shard),
     Reply(u64, Shard),
     Borders(SeamRound),
@@ -253,6 +280,8 @@ impl Message {
         match self {
             Message::Report(_) => Subject::Report,
             Message::News(_) => Subject::News,
+            Message::Parcel(_, delta) => Subject::Parcel(delta.job),
+            Message::Sums(sums) => Subject::Sums(sums.run, sums.round, sums.shards.first().copied()),
             Message::Ask(id, _) => Subject::Request(*id, 0),
             Message::Answer(id, _) => Subject::Reply(*id, 0),
             Message::WantOutputs(request) => Subject::Request(request.id, request.of.shard),
@@ -277,6 +306,8 @@ impl Message {
             Message::Entry(of, _) => *of,
             Message::WantLog(request) | Message::Log(LogAnswer { request, .. }) => request.of,
             Message::Loan(Some(Loan { of, .. })) | Message::Repayment(Repayment { of, .. }) => *of,
+            Message::Sums(Sums { run, .. }) | Message::WantSums(SumsRequest { run, .. }) => return Some(run.job),
+            Message::Parcel(_, delta) => return Some(delta.job),
             _ => return None,
         };
         Some(of.run.job)

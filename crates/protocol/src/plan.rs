@@ -38,7 +38,7 @@ const SHARDS_MAX: u64 = 1 << 20;
 /// What is kept in memory of a tile that is spilled, and of a shard, beside borders.
 const TILE_OVERHEAD_BYTES: u64 = 256;
 const SHARD_OVERHEAD_BYTES: u64 = 4096;
-/// Shards take turns to save their states, so that only one in so many does in any round.
+/// Shards take turns to save their states. Even when all logs are long, only one in so many does in a round.
 pub const STAGGER: u32 = 4;
 
 /// What is fixed about a job when it is submitted.
@@ -100,6 +100,28 @@ impl Plan {
         (((u64::from(tile.0) + 1) * u64::from(self.shards) - 1) / u64::from(self.outline.tiles)) as Shard
     }
 
+    pub fn has_sums(&self) -> bool {
+        self.outline.needs.sums_bytes > 0
+    }
+
+    /// Whether verdicts are so large that ledgers shed those which are no longer needed.
+    pub fn sheds(&self) -> bool {
+        self.has_sums() || self.outline.needs.verdict_bytes > 0
+    }
+
+    /// For how many rounds a memo or a directive may be needed: by the judge, or by the longest replay.
+    pub fn verdicts_kept(&self) -> Round {
+        let replayed = self.replay_rounds.saturating_add(self.replay_rounds / 4).saturating_add(self.outline.lag);
+        replayed.max(self.outline.needs.older_memos).saturating_add(1)
+    }
+
+    /// The memory, and the disk, that large verdicts take on every node. The leader's totals take no more.
+    pub fn ledger_bytes(&self) -> u64 {
+        let needs = self.outline.needs;
+        let verdicts = needs.verdict_bytes.saturating_mul(u64::from(self.verdicts_kept()) + u64::from(self.window));
+        verdicts.saturating_add(needs.sums_bytes.saturating_mul(self.window.into()))
+    }
+
     fn tiles_max(&self) -> u64 {
         u64::from(self.outline.tiles.div_ceil(self.shards))
     }
@@ -113,7 +135,7 @@ impl Plan {
     }
 
     fn tile_bytes(&self) -> u64 {
-        self.record_bytes() + self.outline.needs.state_bytes
+        self.record_bytes() + self.outline.needs.state_bytes + self.outline.needs.sums_bytes
     }
 
     /// The borders that one shard tells others in a round. A compact area of n tiles has about 2 / sqrt(n) of its
@@ -129,11 +151,12 @@ impl Plan {
     }
 
     /// Memory that a shard holds for as long as a node runs it. Its records and states are not in this, since they
-    /// can be spilled. The frontier round's borders are, and with peers its entry, which is kept until it is saved.
+    /// can be spilled. The frontier round's borders and sums are, and with peers its entry, until the round is saved.
     pub fn shard_memory(&self) -> u64 {
         let unsaved = self.record_bytes() + self.logged_state_bytes() / u64::from(STAGGER);
         let tile = TILE_OVERHEAD_BYTES + if self.alone { 0 } else { unsaved };
-        tile.saturating_mul(self.tiles_max()).saturating_add(SHARD_OVERHEAD_BYTES + 2 * self.seam_bytes())
+        let shard = SHARD_OVERHEAD_BYTES + self.outline.needs.sums_bytes;
+        tile.saturating_mul(self.tiles_max()).saturating_add(shard).saturating_add(self.seam_bytes().saturating_mul(2))
     }
 
     /// Memory for each task that runs: the program's workspace, and the shard that it works on.
@@ -141,9 +164,10 @@ impl Plan {
         self.outline.needs.workspace_bytes.saturating_add(self.tile_bytes().saturating_mul(self.tiles_max()))
     }
 
-    /// Memory that a node needs once, to write, fold and send whole shards.
+    /// Memory that a node needs once, to write, fold and send whole shards, and for the ledger.
     pub fn node_memory(&self) -> u64 {
-        (self.record_bytes() + self.logged_state_bytes()).saturating_mul(2 * self.tiles_max())
+        let shards = (self.record_bytes() + self.logged_state_bytes()).saturating_mul(2 * self.tiles_max());
+        shards.saturating_add(self.ledger_bytes())
     }
 
     /// How many shards fit in some memory, beside what a node needs to run any.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,8 @@ pub struct Standing {
     pub shown: Version,
     /// Logs may be folded up to the rounds before this one.
     pub foldable: Round,
+    /// Ledgers may shed the memos and directives of the rounds before this one.
+    pub sheddable: Round,
     /// The job ended a while ago, and only its results need be kept.
     pub retired: bool,
     /// The thousandths of the frontier round that are done.
@@ -66,6 +69,8 @@ pub struct JobView {
     pub standing: Standing,
     /// By shard; none until the job starts.
     pub slots: Vec<Slot>,
+    /// In a rewound run, the directives of some rounds that the ledger has shed.
+    pub directives: BTreeMap<Round, Bytes>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,6 +83,13 @@ pub enum Change {
         first: Shard,
         count: u32,
         slot: Slot,
+    },
+    /// The directive of a round that was judged again. Those before `first` are no longer needed.
+    Directive {
+        run: RunId,
+        round: Round,
+        directive: Bytes,
+        first: Round,
     },
     Remove(JobId),
 }
@@ -96,14 +108,25 @@ impl View {
                 None => self.members.push(member.clone()),
             },
             Change::Standing(standing) => match self.jobs.get_mut(&standing.run.job) {
-                Some(job) if job.standing.run == standing.run => job.standing.clone_from(standing),
-                _ => drop(self.jobs.insert(standing.run.job, JobView { standing: standing.clone(), slots: vec![] })),
+                Some(job) if job.standing.run == standing.run => {
+                    job.standing.clone_from(standing);
+                    job.directives.retain(|_, _| !standing.verified);
+                }
+                _ => {
+                    let job = JobView { standing: standing.clone(), slots: Vec::new(), directives: BTreeMap::new() };
+                    self.jobs.insert(standing.run.job, job);
+                }
             },
             Change::Slots { job, first, count, slot } => {
                 let end = *first as usize + *count as usize;
                 let Some(job) = self.jobs.get_mut(job).filter(|_| end <= 1 << 20) else { return };
                 job.slots.resize(job.slots.len().max(end), Slot::default());
                 job.slots[*first as usize..end].fill(slot.clone());
+            }
+            Change::Directive { run, round, directive, first } => {
+                let Some(job) = self.jobs.get_mut(&run.job).filter(|job| job.standing.run == *run) else { return };
+                job.directives = job.directives.split_off(first);
+                job.directives.insert(*round, directive.clone());
             }
             Change::Remove(job) => drop(self.jobs.remove(job)),
         }
@@ -116,6 +139,8 @@ impl View {
         for (&job, view) in &self.jobs {
             changes.push(Change::Standing(view.standing.clone()));
             changes.extend(slot_changes(job, &[], &view.slots));
+            let (run, directives) = (view.standing.run, view.directives.clone().into_iter());
+            changes.extend(directives.map(|(round, directive)| Change::Directive { run, round, directive, first: 0 }));
         }
         changes
     }

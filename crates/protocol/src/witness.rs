@@ -3,6 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use seamline_model::Round;
+
 use crate::JobId;
 use crate::codec::{decode, encode};
 use crate::ledger::{Delta, Ledger, Part, PartName, Version};
@@ -58,6 +60,27 @@ impl Witness {
         self.save(storage, job);
     }
 
+    /// Sheds the rounds before `end`. On disk, each stays whole until its shed form is [durable](Witness::durable).
+    pub fn shed(&mut self, storage: &mut Storage, job: JobId, end: Round) {
+        let Some(ledger) = self.ledgers.get_mut(&job) else { return };
+        let delta = ledger.shedding(end);
+        ledger.apply(&delta);
+        for part in delta.parts {
+            storage.put(Key::Ledger { job, nonce: ledger.nonce, part: part.name() }, encode(&part));
+        }
+    }
+
+    /// A part has been written, or found. A round that is there in both forms needs only the smaller.
+    pub fn durable(storage: &mut Storage, key: Key) {
+        if let Key::Ledger { job, nonce, part: PartName::Round(round, _) } = key {
+            let [whole, shed] =
+                [false, true].map(|is_shed| Key::Ledger { job, nonce, part: PartName::Round(round, is_shed) });
+            if storage.is_durable(&shed) {
+                storage.remove(&whole);
+            }
+        }
+    }
+
     pub fn lost(&mut self, job: JobId) {
         self.durable.remove(&job);
         self.unsaved.insert(job);
@@ -78,7 +101,7 @@ impl Witness {
             match part.name() {
                 _ if !unbroken => {}
                 PartName::Header => durable.header = true,
-                PartName::Round(round) => durable.rounds = round + 1,
+                PartName::Round(round, _) => durable.rounds = round + 1,
                 PartName::Fate(fate) => durable.fate = fate,
             }
         }

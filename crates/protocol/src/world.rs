@@ -1,5 +1,6 @@
 //! What a node believes about the cluster and its jobs.
 
+use bytes::Bytes;
 use seamline_model::Round;
 
 use crate::JobId;
@@ -23,6 +24,13 @@ impl World {
 
     pub fn plan(&self, job: JobId) -> Option<&Plan> {
         Some(&self.ledger(job)?.header.as_ref()?.plan)
+    }
+
+    /// What the tiles are told in a round, if this node knows.
+    pub fn directive(&self, run: RunId, round: Round) -> Option<Bytes> {
+        let Some(source) = round.checked_sub(self.plan(run.job)?.outline.lag) else { return Some(Bytes::new()) };
+        let saved = self.ledger(run.job)?.rounds.get(source as usize).filter(|saved| !saved.is_shed);
+        saved.map(|saved| &saved.verdict.directive).or_else(|| self.view.run(run)?.directives.get(&source)).cloned()
     }
 
     /// The first round that an ended job does not have.

@@ -58,7 +58,17 @@ impl Client {
         let mut wild = || dice.one_of(&[0, 1, 2, 1_000, u32::MAX - 1, u32::MAX]);
         let [workspace_bytes, state_bytes, border_bytes, output_bytes, tile_micros] =
             [(); 5].map(|()| u64::from(wild()) << (wild() % 33));
-        let needs = Needs { workspace_bytes, state_bytes, border_bytes, output_bytes, tile_micros, ..Needs::default() };
+        let (sums_bytes, verdict_bytes, older_memos) = (tile_micros, tile_micros >> 20, tile_micros as Round);
+        let needs = Needs {
+            workspace_bytes,
+            state_bytes,
+            border_bytes,
+            output_bytes,
+            sums_bytes,
+            verdict_bytes,
+            older_memos,
+            tile_micros,
+        };
         let (outline, shards, window) = (Outline { tiles: wild(), lag: wild(), needs }, Some(wild()), Some(wild()));
         let requests = [
             Request::DryRun(Submission { outline, shards, window, ..job.submission.clone() }),

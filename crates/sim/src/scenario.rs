@@ -25,6 +25,10 @@ pub const HOSTS_MAX: usize = 12;
 /// A node with no more memory than this is cramped: its jobs are heavy, and may have to wait or be refused.
 const CRAMPED_BYTES: u64 = 8 << 20;
 
+/// Seeds from this one on have jobs of the later kinds: learning, marginals and region graphs. The earlier seeds keep
+/// the meaning that they have always had.
+pub const LATER_SEEDS: u64 = 1_000_000_000;
+
 /// One run.
 pub struct Scenario {
     /// The settings that all nodes share.
@@ -75,8 +79,8 @@ pub struct Job {
 }
 
 impl Scenario {
-    /// Draws a scenario.
-    pub fn draw(dice: &mut Dice) -> Scenario {
+    /// Draws the scenario of a seed.
+    pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
         let mode = match dice.below(20) {
             0 => Mode::Scratch,
             1 => Mode::Alone,
@@ -101,7 +105,8 @@ impl Scenario {
         };
         let hosts = if let Mode::Cluster { replicas } = mode { replicas as usize + dice.below(5) } else { 1 };
         let storm = dice.scale(4 * SECOND..=120 * SECOND);
-        let jobs = (0..dice.one_of(&[1, 1, 1, 2, 3])).map(|number| Job::draw(dice, number, &config, hosts, storm));
+        let jobs =
+            (0..dice.one_of(&[1, 1, 1, 2, 3])).map(|number| Job::draw(seed, dice, number, &config, hosts, storm));
         let jobs = jobs.collect();
         let share = dice.one_of(&[15, 30, 60]);
         // A cramped cluster that shrinks for good may rightly pause for good.
@@ -143,13 +148,21 @@ impl fmt::Display for Scenario {
     }
 }
 
+fn labeling(dice: &mut Dice, heavy: bool) -> (&'static str, Arc<dyn Program>) {
+    match !heavy && dice.percent(15) {
+        true => ("labeling", Arc::new(grids::draw(dice))),
+        false => ("toy", Arc::new(Toy::draw(dice, heavy))),
+    }
+}
+
+fn later_kind(dice: &mut Dice, heavy: bool) -> (&'static str, Arc<dyn Program>) {
+    ("learning toy", Arc::new(Toy::draw_learning(dice, heavy)))
+}
+
 impl Job {
-    fn draw(dice: &mut Dice, number: usize, config: &Config, hosts: usize, storm: Micros) -> Job {
+    fn draw(seed: u64, dice: &mut Dice, number: usize, config: &Config, hosts: usize, storm: Micros) -> Job {
         let heavy = config.profile.memory <= CRAMPED_BYTES;
-        let (title, program): (_, Arc<dyn Program>) = match !heavy && dice.percent(15) {
-            true => ("labeling", Arc::new(grids::draw(dice))),
-            false => ("toy", Arc::new(Toy::draw(dice, heavy))),
-        };
+        let (title, program) = if seed < LATER_SEEDS { labeling(dice, heavy) } else { later_kind(dice, heavy) };
         let (truth, mut outline) = (Truth::of(&*program), Outline::of(&*program));
         let too_large = dice.percent(4);
         if too_large {

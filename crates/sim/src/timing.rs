@@ -6,7 +6,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use seamline_model::{Lockstep, Program, Round, TileId};
+use seamline_model::{Lockstep, Needs, Program, Round, Shape, TileId, Tiling};
 use seamline_protocol::{
     Config, Cursor, JobId, JobState, Mode, Outline, Profile, Refusal, Reply, Request, Submission, Update,
 };
@@ -24,6 +24,18 @@ use crate::toy::Toy;
 /// What a real node offers jobs of a machine with 4 GiB of memory and 8 GiB of disk, rounded down.
 const MEMORY: u64 = (28 << 30) / 10;
 const DISK: u64 = (69 << 30) / 10;
+
+/// What learning 10,000 weights of 180 classes needs, with tiles of 64 x 64 pixels.
+const LEARNING: Needs = Needs {
+    workspace_bytes: 16 << 20,
+    state_bytes: 64 * 64 * 720,
+    border_bytes: 4 * 64 * 60,
+    output_bytes: 40_000,
+    sums_bytes: 80_000,
+    verdict_bytes: 120_000,
+    older_memos: 10,
+    tile_micros: 0,
+};
 
 /// The job is submitted this long after the nodes start.
 const WARM_UP: Micros = 20 * SECOND;
@@ -49,6 +61,9 @@ pub struct Trial {
     /// How many rounds a shard may run beyond the last saved one; 1 is a barrier.
     #[arg(long)]
     pub window: Option<Round>,
+    /// Learns, with this lag: twelve scenes of that side in tiles of 64, with dense states, gradients and weights.
+    #[arg(long, requires = "rounds")]
+    pub learning: Option<Round>,
     /// Makes the machines differ up to twofold, and a twentieth of the model five times dearer.
     #[arg(long)]
     pub uneven: bool,
@@ -58,7 +73,7 @@ pub struct Trial {
     /// Makes one machine ten times slower.
     #[arg(long)]
     pub straggler: bool,
-    /// Freezes each machine for 2 s, about once in 100 s.
+    /// Freezes each machine for 2 s, about once in 100 s; in learning, once in 200 rounds.
     #[arg(long)]
     pub freezes: bool,
     /// Kills this many machines for 10 s during the job, the leader first, and the last for good.
@@ -155,13 +170,25 @@ impl Trial {
         self.begin(self.source()).next_reply()
     }
 
+    fn between_freezes(&self) -> Micros {
+        let round = 12 * self.side.div_ceil(64).pow(2) * self.tile_micros / self.nodes as u64;
+        if self.learning.is_some() { 200 * round } else { 100 * SECOND }
+    }
+
     /// A stand-in with the tiles and the needs of the real solver on the mosaic.
     fn source(&self) -> Arc<Source> {
         let mosaic = seamline_io::open(&format!("mosaic:{0}x{0},seed=1", self.side));
         let real = mosaic.and_then(|grid| Labeling::new(grid, LabelConfig::default())).expect("the side is sensible");
         let (bedtime, last_round) = self.rounds.map_or((2, 3), |rounds| (Round::MAX, rounds));
-        let (tiling, toy) = (real.tiling(), Toy::standing_in(real.tiling(), real.needs(), bedtime, last_round));
-        let program = if self.hard { toy.with_states() } else { toy };
+        let scenes = Tiling::new(Shape { height: 3 * self.side, width: 4 * self.side, labels: 180 }, 64)
+            .expect("the side is sensible");
+        let (tiling, needs) = if self.learning.is_some() { (scenes, LEARNING) } else { (real.tiling(), real.needs()) };
+        let toy = Toy::standing_in(tiling, needs, bedtime, last_round);
+        let program = match self.learning {
+            Some(lag) => toy.with_weights(lag),
+            None if self.hard => toy.with_states(),
+            None => toy,
+        };
         let Trial { tile_micros, uneven, hard, seed, .. } = *self;
         let cost = move |tile: TileId, round: Round| {
             let (row, column) = tiling.position(tile);
@@ -216,7 +243,12 @@ impl Trial {
         };
         let hardware =
             Hardware { slowness_percent, task: 200, sync: 5 * MILLI, disk_bytes_per_second: 100 << 20, overhead: 30 };
-        Host::new(Config::new(profile, Mode::Cluster { replicas: 3 }, 0), hardware)
+        let mut config = Config::new(profile, Mode::Cluster { replicas: 3 }, 0);
+        if self.learning.is_some() {
+            // The toy's states stand for some that are far too large to lend.
+            config.loan_bytes_per_second = 0;
+        }
+        Host::new(config, hardware)
     }
 }
 
@@ -277,7 +309,7 @@ impl Course<'_> {
             }
             Alarm::Freeze => {
                 cluster.freeze(self.dice.below(nodes), 2 * SECOND);
-                cluster.alarm(self.dice.among(0..=200 * SECOND / nodes as u64), Alarm::Freeze);
+                cluster.alarm(self.dice.among(0..=2 * self.trial.between_freezes() / nodes as u64), Alarm::Freeze);
             }
             Alarm::Kill(number) => {
                 let leader = (number == 0).then(|| cluster.hosts.iter().position(Host::leads)).flatten();

@@ -3,7 +3,8 @@
 //! Every byte that a tile puts out is a hash of all that went in, and every verdict a hash of all tallies so far. So one
 //! stale border, lost state, wrong directive or tally counted twice changes every report from then on. Within that, it
 //! takes each liberty that [`Program`] allows: tiles sleep and wake, borders stay the same or are empty, state comes
-//! and goes, directives change late, and the best round is seldom the last.
+//! and goes, directives change late, and the best round is seldom the last. Some jobs have the shape of learning, with
+//! large sums and verdicts, and some that of a region graph, with hubs.
 
 use bytes::Bytes;
 use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Tiling, Turn, Verdict};
@@ -31,6 +32,11 @@ pub struct Toy {
     state_percent: u64,
     border_bytes: u64,
     output_bytes: u64,
+    /// The most words in a step's sums.
+    sums_words: u64,
+    /// The bytes that make each memo and each directive large.
+    ballast_bytes: u64,
+    older_memos: Round,
     /// What it claims to need, if more than it does.
     claims: Option<Needs>,
 }
@@ -38,6 +44,7 @@ pub struct Toy {
 /// What the judge remembers.
 #[derive(Default, Serialize, Deserialize)]
 struct Memo {
+    ballast: Bytes,
     history: u64,
     directive: u64,
     best_score: u64,
@@ -75,8 +82,38 @@ impl Toy {
             state_bytes: dice.one_of(if heavy { &[50_000, 300_000] } else { &[0, 16, 2_000] }),
             border_bytes: dice.one_of(if heavy { &[100, 5_000] } else { &[16, 100] }),
             output_bytes: dice.one_of(if heavy { &[200, 20_000] } else { &[16, 200] }),
+            sums_words: 0,
+            ballast_bytes: 0,
+            older_memos: 0,
             claims: None,
         }
+    }
+
+    /// A job in the shape of learning: a short lag, a new directive in every round, dense states, and sums and verdicts
+    /// that outweigh the records. A third are on a graph with hubs.
+    pub fn draw_learning(dice: &mut Dice, heavy: bool) -> Toy {
+        let toy = Toy::draw(dice, heavy);
+        let (tiles, has_hubs) = (dice.scale(10..=if heavy { 24 } else { 300 }) as usize, dice.percent(33));
+        let is_large = has_hubs && tiles > 40;
+        Toy {
+            neighbours: if has_hubs { hubs(dice, tiles) } else { toy.neighbours.clone() },
+            lag: dice.one_of(&[1, 2, 3, 4]),
+            last_round: dice.scale(3..=if heavy || is_large { 15 } else { 70 }) as Round,
+            sleep_percent: dice.one_of(&[0, 0, 0, 50]),
+            new_directive_percent: dice.one_of(&[50, 100, 100]),
+            state_percent: dice.one_of(&[70, 100, 100]),
+            sums_words: dice.one_of(if is_large { &[0, 20, 20, 200] } else { &[0, 20, 2_000, 2_000] }),
+            ballast_bytes: dice.one_of(if heavy || is_large { &[1, 1, 2_000] } else { &[1, 2_000, 20_000] }),
+            older_memos: dice.one_of(&[0, 0, 3, 12]),
+            ..toy
+        }
+    }
+
+    /// The same, with verdicts as large as it claims, and sums a hundredth the size.
+    pub fn with_weights(self, lag: Round) -> Toy {
+        let Needs { sums_bytes, verdict_bytes, older_memos, .. } = self.needs();
+        let (sums_words, ballast_bytes) = (sums_bytes / 800, verdict_bytes / 2);
+        Toy { lag, new_directive_percent: 100, sums_words, ballast_bytes, older_memos, ..self.with_states() }
     }
 
     /// A job with the tiles and the claims of a real one, and records a hundredth the size. All tiles work until
@@ -96,6 +133,9 @@ impl Toy {
             state_bytes: 0,
             border_bytes: 50,
             output_bytes: 80,
+            sums_words: 0,
+            ballast_bytes: 0,
+            older_memos: 0,
             claims: Some(claims),
         }
     }
@@ -126,8 +166,10 @@ impl Program for Toy {
             state_bytes: self.state_bytes,
             border_bytes: seams_max * self.border_bytes,
             output_bytes: 8 + self.output_bytes,
+            sums_bytes: 8 * self.sums_words,
+            verdict_bytes: if self.ballast_bytes > 0 { 2 * self.ballast_bytes + 64 } else { 0 },
+            older_memos: self.older_memos,
             tile_micros: 1_000,
-            ..Needs::default()
         })
     }
 
@@ -146,7 +188,9 @@ impl Program for Toy {
         let borders = (0..self.neighbours[turn.tile.0 as usize].len()).map(&mut border).collect();
         let record = Record { borders, note: noise(&mut dice, 8, 8), output: noise(&mut dice, 8, self.output_bytes) };
         let state = if dice.percent(self.state_percent) { noise(&mut dice, 0, self.state_bytes) } else { Bytes::new() };
-        Ok(Some(Step { record, state, sums: Bytes::new() }))
+        let sums_bytes = if dice.percent(10) { 0 } else { 8 * self.sums_words };
+        let sums = noise(&mut dice, sums_bytes, sums_bytes);
+        Ok(Some(Step { record, state, sums }))
     }
 
     fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
@@ -154,15 +198,23 @@ impl Program for Toy {
     }
 
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        if left.is_empty() && right.is_empty() {
-            return Bytes::new();
+        let (long, short) = if left.len() < right.len() { (right, left) } else { (left, right) };
+        let mut total = long.to_vec();
+        for (total, term) in total.as_chunks_mut::<8>().0.iter_mut().zip(short.as_chunks::<8>().0) {
+            *total = u64::from_le_bytes(*total).wrapping_add(u64::from_le_bytes(*term)).to_le_bytes();
         }
-        Bytes::copy_from_slice(&word(left).wrapping_add(word(right)).to_le_bytes())
+        total.into()
     }
 
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        let mut memo: Memo = postcard::from_bytes(memo).unwrap_or_default();
-        memo.history = absorb(memo.history ^ u64::from(round), [tally]);
+    fn judge(&self, round: Round, memos: &[u8], tally: &[u8]) -> Verdict {
+        let (mut rest, mut memo, mut recalled) = (memos, Memo::default(), 0);
+        while let Ok((next, more)) = postcard::take_from_bytes::<Memo>(rest) {
+            recalled = absorb(recalled ^ memo.history, [&next.ballast[..]]) * u64::from(self.ballast_bytes > 0);
+            (memo, rest) = (next, more);
+        }
+        memo.history = absorb(memo.history ^ recalled ^ u64::from(round), [tally]);
+        let ballast = |seed: u64| noise(&mut Dice::new(seed), self.ballast_bytes, self.ballast_bytes);
+        memo.ballast = ballast(memo.history);
         let (score, bound) =
             (memo.history % SCORE_LIMIT, SCORE_LIMIT + u64::from(self.last_round.saturating_sub(round)));
         if round == 1 || (round > 1 && score > memo.best_score) {
@@ -179,12 +231,28 @@ impl Program for Toy {
         });
         Verdict {
             memo: postcard::to_stdvec(&memo).expect("plain integers").into(),
-            directive: Bytes::copy_from_slice(&memo.directive.to_le_bytes()),
+            directive: [&memo.directive.to_le_bytes()[..], &ballast(memo.directive)].concat().into(),
             report: (round > 0).then(|| report.to_string()),
             best_round: memo.best_round,
             ending: (round >= self.last_round).then(|| ending.to_string()),
         }
     }
+}
+
+/// An irregular graph: each tile has a few random neighbours, and a hub or two have most tiles.
+fn hubs(dice: &mut Dice, tiles: usize) -> Vec<Vec<TileId>> {
+    let hubs: Vec<usize> = (0..dice.among(1..=2)).map(|_| dice.below(tiles)).collect();
+    let mut neighbours = vec![Vec::new(); tiles];
+    for a in 0..tiles {
+        let others: Vec<usize> = (0..dice.among(0..=2)).map(|_| dice.below(tiles)).collect();
+        for b in others.into_iter().chain(hubs.iter().copied().filter(|_| dice.percent(90))) {
+            if a != b && !neighbours[a].contains(&TileId(b as u32)) {
+                neighbours[a].push(TileId(b as u32));
+                neighbours[b].push(TileId(a as u32));
+            }
+        }
+    }
+    neighbours
 }
 
 fn fingerprint(hash: u64, tile: TileId, record: &Record, inbox: &[Bytes]) -> u64 {

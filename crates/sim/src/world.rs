@@ -78,7 +78,7 @@ impl World {
     /// The world of a seed, with its nodes started and the storm about to begin.
     pub fn new(seed: u64, detail: Detail, tamper: Option<Tamper>) -> World {
         let mut dice = Dice::new(seed);
-        let scenario = Scenario::draw(&mut dice);
+        let scenario = Scenario::draw(seed, &mut dice);
         let mut cluster = Cluster::new(dice.fork(), detail);
         cluster.tamper = tamper;
         cluster.tell(format_args!("seed {seed}: {scenario}"));

@@ -10,6 +10,7 @@ const SHORT_ROUNDS: Trial = Trial {
     rounds: Some(60),
     tile_micros: 40_000,
     window: None,
+    learning: None,
     uneven: false,
     hard: false,
     straggler: false,

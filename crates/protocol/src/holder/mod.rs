@@ -176,7 +176,11 @@ impl Holder {
     }
 
     pub fn report(&self, world: &World, of: ShardId) -> CopyReport {
-        let saved = world.ledger(of.run.job).map_or(0, |ledger| ledger.len());
+        let saved = match world.ledger(of.run.job) {
+            // Its rounds may have to be judged again.
+            Some(ledger) if ledger.is_rewound() => world.view.run(of.run).map_or(0, |view| view.standing.frontier),
+            ledger => ledger.map_or(0, |ledger| ledger.len()),
+        };
         self.copies.get(&of).unwrap_or(&Copy::default()).report(of, saved)
     }
 

@@ -5,14 +5,15 @@
 //! 3. It is *shown* to clients, once most nodes have it on disk too, so that not even the store's loss takes it back.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_model::{InputError, Program, Round};
+use bytes::Bytes;
+use seamline_model::{InputError, Round};
 
 use super::copies::Copies;
+use super::sums::Totals;
 use crate::context::Context;
-use crate::ledger::{Ledger, SavedRound, Version};
+use crate::ledger::{Delta, Ledger, Version};
 use crate::plan::{Plan, RunId, Shard};
 use crate::view::{Slot, Standing};
 use crate::{JobId, JobState, Recomputed};
@@ -30,6 +31,9 @@ pub struct Job {
     pub verified: bool,
     /// The shards before this one were ready for the next step when last looked at.
     cursor: Shard,
+    pub totals: Totals,
+    /// In a rewound run, the memos of the last rounds that were judged again.
+    pub memos: BTreeMap<Round, Bytes>,
     /// Shards whose logs have been made again since the copies were last verified.
     pub remade: BTreeSet<Shard>,
     /// How far the lost shards had come in all, and since when.
@@ -57,6 +61,8 @@ impl Job {
             frontier: 0,
             verified: false,
             cursor: 0,
+            totals: Totals::default(),
+            memos: BTreeMap::new(),
             remade: BTreeSet::new(),
             stuck: None,
             pins: BTreeMap::new(),
@@ -79,7 +85,7 @@ impl Job {
         self.unshown.push_back(ledger.version());
         if ledger.run() != run {
             (self.frontier, self.verified, self.stuck, self.retired) = (0, false, None, false);
-            self.remade.clear();
+            (self.remade, self.totals, self.memos) = Default::default();
         }
         if !ledger.is_rewound() && self.frontier != ledger.len() {
             (self.frontier, self.progress) = (ledger.len(), 0);
@@ -135,38 +141,18 @@ impl Job {
         self.unsettled |= slots.iter().any(|slot| slot.lost);
     }
 
-    fn is_durable(&mut self, quorum: usize, copies: &Copies, slots: &[Slot], round: Round, with_marks: bool) -> bool {
+    pub fn is_durable(
+        &mut self,
+        quorum: usize,
+        copies: &Copies,
+        slots: &[Slot],
+        round: Round,
+        with_marks: bool,
+    ) -> bool {
         self.all(slots.len() as Shard, |shard| {
             let held = copies.of(shard).iter().filter(|copy| slots[shard as usize].holders.contains(&copy.place));
             held.filter(|copy| if with_marks { copy.vouches_for(round) } else { copy.next > round }).count() >= quorum
         })
-    }
-
-    /// Moves the frontier of a rewound run through the rounds that are saved already.
-    pub fn catch_up(&mut self, cx: &Context, copies: &Copies, slots: &[Slot]) {
-        while self.frontier < self.committed.len()
-            && self.is_durable(cx.config.quorum(), copies, slots, self.frontier, false)
-        {
-            (self.frontier, self.progress) = (self.frontier + 1, 0);
-        }
-    }
-
-    /// Judges every round that has become durable.
-    pub fn judge(&mut self, cx: &mut Context, program: &dyn Program, copies: &mut Copies, slots: &[Slot]) {
-        let Some(header) = self.draft.header.clone() else { return };
-        while !self.draft.has_ended() && self.is_durable(cx.config.quorum(), copies, slots, self.draft.len(), true) {
-            let round = self.draft.len();
-            let (digest, balance) = copies.digest(round);
-            if balance != 0 {
-                return self.diverged(cx, round);
-            }
-            let last = self.draft.rounds.last();
-            let verdict =
-                program.judge(round, last.map_or(&[], |last| &last.verdict.memo), &copies.tally(program, round));
-            let elapsed = cx.wall.saturating_sub(header.submitted);
-            let wire_bytes = last.map_or(0, |last| last.wire_bytes) + std::mem::take(&mut self.wire_bytes);
-            self.draft.rounds.push(Arc::new(SavedRound { verdict, digest, elapsed, wire_bytes }));
-        }
     }
 
     /// The rounds before this one may be folded: they are shown, and no fetch needs an older best.
@@ -174,6 +160,29 @@ impl Job {
         let shown = self.shown.rounds.min(self.frontier);
         let best = self.committed.best_at(shown.saturating_sub(1));
         self.pins.keys().filter(|&&pin| Some(pin) != best).map(|pin| pin.saturating_add(1)).fold(shown, Round::min)
+    }
+
+    /// The rounds before this one may be shed. What follows them is shown, so it outlasts the store.
+    fn sheddable(&self) -> Round {
+        match self.plan().filter(|plan| plan.sheds() && !self.committed.is_rewound()) {
+            Some(_) if self.retired => self.shown.rounds,
+            Some(plan) => self.shown.rounds.saturating_sub(plan.verdicts_kept()),
+            None => 0,
+        }
+    }
+
+    /// Whether there are rounds to be shed, and no new round's transaction for that to ride on.
+    pub fn has_to_shed(&self) -> bool {
+        self.retired && !self.committed.shedding(self.sheddable()).parts.is_empty()
+    }
+
+    /// What the store need no longer keep, and what it lacks of the draft.
+    pub fn uncommitted(&self) -> Delta {
+        let mut delta = self.draft.since(&self.committed.version());
+        if self.draft.header.is_some() && self.draft.nonce == self.committed.nonce {
+            delta.parts.splice(..0, self.committed.shedding(self.sheddable()).parts);
+        }
+        delta
     }
 
     pub fn standing(&self) -> Standing {
@@ -184,6 +193,7 @@ impl Job {
             verified: self.verified,
             shown: self.shown,
             foldable: self.foldable(),
+            sheddable: self.sheddable(),
             retired: self.retired,
             progress: self.progress,
         }

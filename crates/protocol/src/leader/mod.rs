@@ -1,6 +1,6 @@
 //! The leader: it hears every node, judges and commits rounds, places shards and answers clients.
 //!
-//! It sees no model data, only a mark for each shard that changed in a round. All that it knows it can learn again from
+//! It sees no model data, only a mark for each shard that changed in a round, and any sums by node. All that it knows it can learn again from
 //! the store and from the nodes' first reports, and it decides nothing until it has both.
 
 mod admission;
@@ -8,12 +8,14 @@ mod balance;
 mod commit;
 mod copies;
 mod job;
+mod judging;
 mod peers;
 mod placement;
 mod pool;
 mod requests;
 mod review;
 mod sessions;
+mod sums;
 mod takeover;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,7 +31,7 @@ use requests::Waiter;
 use crate::context::Context;
 use crate::election::Seat;
 use crate::follower::gap;
-use crate::ledger::Delta;
+use crate::ledger::{Delta, Part};
 use crate::message::Message;
 use crate::plan::RunId;
 use crate::programs::Programs;
@@ -141,6 +143,8 @@ impl Leader {
         let before = (job.committed.version(), job.committed.run());
         job.committed.apply(delta);
         job.note_commit(before);
+        let shed = delta.parts.iter().filter(|part| matches!(part, Part::Round(_, saved) if saved.is_shed));
+        job.draft.apply(&Delta { parts: shed.cloned().collect(), ..*delta });
         if job.committed.has_ended() {
             self.jobs.values_mut().for_each(|job| job.unsettled |= job.state != JobState::Running);
         }
@@ -155,18 +159,15 @@ impl Leader {
     fn advance(&mut self, cx: &mut Context, programs: &mut Programs, id: JobId) {
         let Some(job) = self.jobs.get_mut(&id) else { return };
         let (run, was) = (job.committed.run(), job.draft.version());
-        let slots = self.board.view.run(run).map_or(&[][..], |view| &view.slots);
-
-        if let Some(header) = job.draft.header.clone().filter(|_| job.draft.run() == run && !slots.is_empty()) {
+        let has_started = self.board.view.run(run).is_some_and(|view| !view.slots.is_empty());
+        if let Some(header) = job.draft.header.clone().filter(|_| job.draft.run() == run && has_started) {
+            let judges = job.state == JobState::Running && (!job.draft.has_ended() || job.draft.is_rewound());
+            let program = judges.then(|| programs.get(cx, id, &header)).flatten();
             let copies = self.copies.entry(run).or_default();
-            job.catch_up(cx, copies, slots);
-            job.verify(cx, copies, slots);
-            if !job.draft.has_ended()
-                && job.state == JobState::Running
-                && let Some(program) = programs.get(cx, id, &header)
-                && job.verified
-            {
-                job.judge(cx, &*program, copies, slots);
+            job.catch_up(cx, program.as_deref(), copies, &mut self.board);
+            job.verify(cx, copies, &self.board.view.jobs[&id].slots);
+            if let Some(program) = program.filter(|_| job.verified) {
+                job.judge(cx, &*program, copies, &self.board.view);
             }
         }
         self.drafted.extend((job.draft.version() != was).then_some(id));
@@ -237,8 +238,8 @@ impl Leader {
     }
 
     fn commit(&mut self, cx: &mut Context) {
-        self.drafted
-            .retain(|id| self.jobs.get(id).is_some_and(|job| !job.committed.version().covers(&job.draft.version())));
+        let is_behind = |job: &Job| !job.committed.version().covers(&job.draft.version()) || job.has_to_shed();
+        self.drafted.retain(|id| self.jobs.get(id).is_some_and(is_behind));
         let beat_is_due = !cx.config.is_alone() && cx.since(self.committer.began) >= 2 * cx.config.heartbeat;
         if self.committer.is_idle() && (beat_is_due || !self.drafted.is_empty() || self.awaits_beat()) {
             let (nodes, view) = (self.peers.up.len(), &self.board.view);
@@ -252,7 +253,7 @@ impl Leader {
                     nodes * 2 <= view.members.len() || self.peers.machines(view, |_| true) < cx.config.replicas();
             }
             let jobs = self.drafted.iter().map(|id| &self.jobs[id]);
-            self.committer.commit(cx, jobs.map(|job| job.draft.since(&job.committed.version())));
+            self.committer.commit(cx, jobs.map(Job::uncommitted));
         }
     }
 

@@ -7,15 +7,17 @@ use seamline_model::InputError;
 
 use super::balance::Needy;
 use super::job::Job;
-use crate::ledger::Version;
-use crate::message::{Appetite, LedgerReport, Load, News, ViewNews};
+use crate::context::Context;
+use crate::ledger::{Delta, Version};
+use crate::message::{Appetite, LedgerReport, Load, Message, News, ViewNews};
 use crate::plan::{RunId, ShardId};
 use crate::view::{Change, Place, View};
 use crate::{Address, JobId};
 
 /// A node that is further behind gets the whole view.
 const CHANGES_KEPT: usize = 1 << 14;
-const NEWS_PARTS_MAX: usize = 2048;
+/// The bytes of ledgers that may come with the news. Whatever is larger goes in a parcel.
+const NEWS_BYTES_MAX: usize = 32 << 10;
 
 /// The view, and its latest changes.
 pub struct Board {
@@ -66,6 +68,8 @@ pub struct Peer {
     pub ledgers: BTreeMap<JobId, LedgerReport>,
     /// The jobs whose ledgers may differ from ours.
     pub unequal: BTreeSet<JobId>,
+    /// What it knew of a ledger when it was last sent a parcel of it, and when that was.
+    pub parcels: BTreeMap<JobId, (Version, Duration)>,
     pub loads: BTreeMap<RunId, Load>,
     /// The version that last changed its shards. Loads from before it are out of date.
     pub reassigned: u64,
@@ -98,11 +102,20 @@ impl Peer {
         ours.filter(|&(id, ours)| self.known(id).adds_to(&ours.unwrap_or_default())).collect()
     }
 
-    pub fn news(&mut self, jobs: &BTreeMap<JobId, Job>, board: Option<&Board>, needy: &Needy) -> News {
+    /// Sends it all that it has not reported knowing.
+    pub fn send_news(
+        &mut self,
+        cx: &mut Context,
+        to: &Address,
+        jobs: &BTreeMap<JobId, Job>,
+        board: Option<&Board>,
+        needy: &Needy,
+    ) {
         let lender = needy.lender_for(self);
         self.has_lender = lender.is_some();
         let lacking = self.lacking(jobs);
-        let (mut ledgers, mut room) = (Vec::new(), NEWS_PARTS_MAX);
+        self.parcels.retain(|_, (_, sent)| cx.since(*sent) < 2 * cx.config.heartbeat);
+        let (mut ledgers, mut room) = (Vec::new(), NEWS_BYTES_MAX);
         for id in std::mem::take(&mut self.unequal) {
             let known = self.known(id);
             let ours = jobs.get(&id).map(|job| &job.committed).filter(|ours| !known.covers(&ours.version()));
@@ -110,23 +123,20 @@ impl Peer {
             if is_ahead || ours.is_some() {
                 self.unequal.insert(id);
             }
-            if let Some(ours) = ours.filter(|_| room > 0 && !is_ahead) {
-                let mut delta = ours.since(&known);
-                delta.parts.truncate(room);
-                room -= delta.parts.len();
+            let is_on_its_way = self.parcels.get(&id).is_some_and(|(then, _)| *then == known);
+            let Some(ours) = ours.filter(|_| !is_ahead && !is_on_its_way) else { continue };
+            let mut delta = ours.since(&known);
+            if let Some(left) = room.checked_sub(delta.truncate(Delta::BYTES)) {
                 ledgers.push(delta);
+                room = left;
+            } else {
+                self.parcels.insert(id, (known, cx.now));
+                cx.send(to, Message::Parcel(self.ticket, delta));
             }
         }
-        let view = board.and_then(|board| board.since(self.view));
-        News {
-            ticket: self.ticket,
-            report: self.report,
-            ledgers,
-            lacking,
-            view,
-            lender,
-            discard: std::mem::take(&mut self.discard),
-        }
+        let (view, discard) = (board.and_then(|board| board.since(self.view)), std::mem::take(&mut self.discard));
+        let news = News { ticket: self.ticket, report: self.report, ledgers, lacking, view, lender, discard };
+        cx.send(to, Message::News(Box::new(news)));
     }
 }
 

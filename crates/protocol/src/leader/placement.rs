@@ -162,7 +162,7 @@ fn mark_lost(
     let patience = cx.config.failure_timeout * if most_are_up { 3 } else { 15 };
     let is_folded = |shard: Shard| copies.of(shard).iter().any(|copy| copy.folded > 0);
     if cx.since(since.max(last_turnover)) > patience
-        && shards.into_iter().any(is_folded)
+        && (shards.into_iter().any(is_folded) || job.plan().is_some_and(|plan| plan.sheds()))
         && job.draft.run() == job.committed.run()
     {
         cx.log(format!("job {id}: the neighbours' logs are folded; rewinding to round 0"));

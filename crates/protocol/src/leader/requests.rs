@@ -6,6 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use seamline_model::Needs;
+
 use super::Leader;
 use super::admission::{estimate, shortage, sum};
 use super::job::Job;
@@ -108,12 +110,17 @@ impl Leader {
         if encoded_len(submission) > Submission::BYTES_MAX {
             return Err(Refusal::Invalid(format!("a submission may have at most {} bytes", Submission::BYTES_MAX)));
         }
+        if needs.verdict_bytes > Needs::VERDICT_BYTES_MAX {
+            let (needed, most) = (needs.verdict_bytes, Needs::VERDICT_BYTES_MAX);
+            return Err(Refusal::TooLarge(shortage("room in the store for each round's weights", needed, most)));
+        }
         // While too few are up to run anything, a job is measured against the cluster that may come back.
         let mut nodes = self.profiles();
         if self.peers.machines(&self.board.view, |_| true) < cx.config.replicas() {
             nodes = self.board.view.members.iter().map(|member| &member.profile).collect();
         }
-        let tile = sum([needs.workspace_bytes, needs.state_bytes, needs.border_bytes, needs.output_bytes].into_iter());
+        let Needs { workspace_bytes, state_bytes, border_bytes, output_bytes, sums_bytes, .. } = needs;
+        let tile = sum([workspace_bytes, state_bytes, border_bytes, output_bytes, sums_bytes].into_iter());
         if tile > TILE_BYTES_MAX {
             let most = nodes.iter().map(|node| job_memory(node.memory)).max().unwrap_or(0);
             return Err(Refusal::TooLarge(shortage("memory for one tile", tile, most)));

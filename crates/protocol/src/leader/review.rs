@@ -33,6 +33,7 @@ impl Leader {
             job.progress = job.progress.max((done * 1000 / u64::from(plan.outline.tiles)).min(1000) as u16);
             job.last_active = cx.now;
         }
+        self.reported.extend(job.totals.due.is_some_and(|due| due <= cx.now && !job.retired).then_some(id));
         if thorough {
             job.pins.retain(|_, renewed| cx.now < *renewed + 15 * timeout);
             job.unsettled |= job.stirred || job.stuck.is_some() || job.state != JobState::Running;
@@ -41,6 +42,7 @@ impl Leader {
                     |shard: Shard| self.copies.get(&run).map_or(0, |copies| copies.reach(shard)) >= job.frontier;
                 job.retired = job.committed.fate.failure.is_some()
                     || (!job.committed.is_rewound() && job.stuck.is_none() && (0..plan.shards).all(reaches));
+                self.drafted.extend(job.has_to_shed().then_some(id));
             }
         }
         self.publish(id);

@@ -190,8 +190,8 @@ impl Leader {
         let board = (self.phase == Phase::Leading).then_some(&self.board);
         while let Some(place) = self.unanswered.pop_first() {
             if let Some(peer) = self.peers.up.get_mut(&place) {
-                let news = Box::new(peer.news(&self.jobs, board, &self.needy));
-                cx.send(&self.board.view.members[place as usize].profile.address, Message::News(news));
+                let address = &self.board.view.members[place as usize].profile.address;
+                peer.send_news(cx, address, &self.jobs, board, &self.needy);
             }
         }
     }

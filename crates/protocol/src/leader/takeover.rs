@@ -111,6 +111,12 @@ impl Leader {
                 None => self.post(Change::Remove(id)),
             }
         }
+        for (&id, job) in &mut self.jobs {
+            // The memos of the rounds that were judged again have gone with the last leader.
+            let starts_over = job.draft.is_rewound() && job.plan().is_some_and(|plan| plan.sheds());
+            job.draft.fate.rewinds += u32::from(starts_over);
+            self.drafted.extend((starts_over || job.has_to_shed()).then_some(id));
+        }
         self.reported.extend(self.jobs.keys());
         self.has_news = true;
     }

@@ -169,6 +169,9 @@ impl Node {
         if !self.storage.is_congested(&self.cx) {
             self.worker.schedule(&mut self.cx, &self.world, &mut self.programs);
         }
+        if let Some(leader) = self.follower.leader() {
+            self.worker.offer_sums(&mut self.cx, &self.world, &mut self.programs, leader);
+        }
         self.cx.is_busy = self.worker.is_busy();
         if self.report_due().is_some_and(|due| due <= self.cx.now) {
             self.report();

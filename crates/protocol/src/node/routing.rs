@@ -9,24 +9,31 @@ use crate::leader::Leader;
 use crate::message::{LogRequest, Message, News, Role};
 use crate::storage::{Event, Key, PROBE_FILE};
 use crate::view::Change;
+use crate::witness::Witness;
 use crate::worker::SPILL_PREFIX;
-use crate::{Address, BlobId, DiskOp, DiskReply, Refusal, Request, StoreReply};
+use crate::{Address, BlobId, DiskOp, DiskReply, JobId, Refusal, Request, StoreReply};
 
 const REQUESTS_MAX: usize = 4096;
 
 impl Node {
     pub(super) fn receive(&mut self, from: Address, message: Message) {
-        let Node { cx, world, storage, worker, holder, leader, .. } = self;
+        let Node { cx, world, storage, worker, holder, leader, programs, .. } = self;
         match (message, leader) {
             _ if !self.started => {}
             (Message::Hello, _) => self.election.look(cx, true),
             (Message::Join(join), Some(leader)) => leader.join(cx, from, join),
             (Message::Report(report), Some(leader)) => leader.report(cx, from, *report),
             (Message::Ask(id, request), Some(leader)) => leader.ask(cx, from, id, *request),
-            (Message::Join(_) | Message::Report(_) | Message::Ask(..), None) => {}
+            (Message::Sums(sums), Some(leader)) => leader.sums(cx, programs, sums),
+            (Message::Join(_) | Message::Report(_) | Message::Ask(..) | Message::Sums(_), None) => {}
             (Message::Welcome(join, ticket), _) => self.follower.welcome(cx, world, holder, join, ticket),
             (Message::Expired(ticket), _) => self.follower.expired(ticket),
             (Message::News(news), _) => self.take_news(&news),
+            (Message::Parcel(ticket, delta), _) if self.follower.has_ticket(ticket) => {
+                world.witness.apply(storage, &delta);
+                self.reconcile(delta.job);
+            }
+            (Message::Parcel(..), _) => {}
             (Message::Answer(id, reply), _) => self.front.answered(cx, id, *reply),
 
             (Message::Borders(seam, borders), _) => worker.hear(seam, borders),
@@ -45,6 +52,7 @@ impl Node {
             (Message::WantOutputs(request), _) => holder.want_outputs(cx, world, storage, from, request),
             (Message::Outputs(id, shard, outputs), _) => self.fetcher.take(cx, id, shard, outputs),
 
+            (Message::WantSums(request), _) => worker.want_sums(cx, world, programs, &from, request),
             (Message::WantLoan(run), _) => worker.lend(cx, world, &from, run),
             (Message::Loan(loan), _) => worker.borrow(cx, from, loan),
             (Message::Repayment(paid), _) => worker.repay(cx, world, paid),
@@ -82,10 +90,16 @@ impl Node {
         for &of in news.discard.iter().filter(|&&of| world.view.slot(of).is_some_and(|slot| !world.is_holder(slot))) {
             holder.discard(storage, of);
         }
-        for job in touched {
-            holder.reconcile(cx, world, storage, job);
-            worker.reconcile(cx, world, job);
-        }
+        touched.into_iter().for_each(|job| self.reconcile(job));
+    }
+
+    /// Follows a change in a job's ledger, standing or slots.
+    fn reconcile(&mut self, job: JobId) {
+        let Node { cx, world, storage, worker, holder, .. } = self;
+        let view = world.ledger(job).and_then(|ledger| world.view.run(ledger.run()));
+        world.witness.shed(storage, job, view.map_or(0, |view| view.standing.sheddable));
+        holder.reconcile(cx, world, storage, job);
+        worker.reconcile(cx, world, job);
     }
 
     pub(super) fn request(&mut self, client: u64, request: Request) {
@@ -122,6 +136,9 @@ impl Node {
         let Node { cx, world, storage, holder, .. } = self;
         let mut ledgers = BTreeSet::new();
         while let Some(event) = storage.events.pop_front() {
+            if let Event::Durable(key, _) = event {
+                Witness::durable(storage, key);
+            }
             match event {
                 Event::Durable(Key::Entry { of, .. }, value) => holder.durable(storage, of, value),
                 Event::Durable(Key::Ledger { job, nonce, .. }, value) if !self.started => {

@@ -8,6 +8,7 @@ mod runner;
 mod schedule;
 mod seams;
 mod shard;
+mod sums;
 mod task;
 
 use std::collections::BTreeMap;
@@ -180,7 +181,7 @@ impl Worker {
 
     pub fn loads(&self, cx: &Context, world: &World) -> Vec<(RunId, Load)> {
         let threads = self.budget(cx).lanes as u32;
-        let load = |run: &Run| Some((run.id, run.load(world.view.run(run.id)?.standing.frontier, threads)));
+        let load = |run: &Run| Some((run.id, run.load(cx, world.view.run(run.id)?.standing.frontier, threads)));
         self.runs.values().filter_map(load).collect()
     }
 }

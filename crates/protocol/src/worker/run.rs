@@ -60,6 +60,8 @@ pub struct Run {
     pub resident: BTreeSet<(Round, Shard)>,
     pub cargo_bytes: u64,
     pub kept_bytes: u64,
+    /// The sums of the rounds before this one have been sent to the leader.
+    pub offered: Round,
     /// The thread time that it has had, for sharing the node between jobs.
     pub served: Duration,
     /// For round 0, round 1 and all later ones, which differ too much to share a guess.
@@ -69,7 +71,7 @@ pub struct Run {
 impl Run {
     pub fn new(id: RunId, header: Arc<Header>, served: Duration) -> Run {
         let (runners, wishes, rounds, resident, speeds) = Default::default();
-        Run { id, header, runners, wishes, rounds, resident, cargo_bytes: 0, kept_bytes: 0, served, speeds }
+        Run { id, header, runners, wishes, rounds, resident, cargo_bytes: 0, kept_bytes: 0, offered: 0, served, speeds }
     }
 
     pub fn shards(&self) -> Vec<Shard> {
@@ -153,18 +155,21 @@ impl Run {
         self.wishes.iter().take_while(|wish| wish.0 <= frontier).any(|wish| wish.1 != Wish::Seal)
     }
 
-    pub fn load(&self, frontier: Round, threads: u32) -> Load {
+    pub fn load(&self, cx: &Context, frontier: Round, threads: u32) -> Load {
         let paces: Vec<Duration> = self.runners.values().filter_map(|(runner, _)| runner.pace()).collect();
         let usual_pace = paces.iter().sum::<Duration>() / paces.len().max(1) as u32;
         let busy = self.speed(frontier).filter(|speed| speed.awake >= 1.0);
         let tile_time = busy.map(|speed| Duration::from_secs_f64(speed.seconds / speed.awake) / threads);
         let mut load = Load { frontier, tile_time, ..Load::default() };
-        for (&shard, (runner, _)) in &self.runners {
+        for (&shard, (runner, account)) in &self.runners {
             let (left, all) = runner.tiles_left(frontier);
             load.tiles_done += all - left;
             let can_lend = matches!(runner.wish(), Some(Wish::Begin | Wish::Continue)) && runner.next == frontier;
-            load.backlog +=
-                self.ask_time(frontier) * if can_lend && runner.cargo.is_here() { left } else { 0 } / threads;
+            // Dense states take longer to send there and back than to advance.
+            let bytes_max = (self.ask_time(frontier) * all).as_secs_f64() * cx.config.loan_bytes_per_second as f64;
+            if can_lend && runner.cargo.is_here() && account.cargo_bytes as f64 <= bytes_max {
+                load.backlog += self.ask_time(frontier) * left / threads;
+            }
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;
             load.spare.extend(runner.pace().map(|pace| Spare { shard, pace: pace / threads, replay: runner.replay }));
             load.is_settling |= runner.pace().is_none();

@@ -74,6 +74,8 @@ pub struct Runner {
     pub seams: Seams,
     /// Entries that holders may still need from us.
     kept: BTreeMap<Round, Sealed>,
+    /// The digest and the sums of each round that is sealed and not saved.
+    pub sums: BTreeMap<Round, (u64, Bytes)>,
     /// The time spent on this round and the two before.
     spent: [Duration; 3],
     /// The time spent since the last snapshot.
@@ -98,6 +100,7 @@ impl Runner {
             awake: Vec::new(),
             seams: Seams::default(),
             kept: BTreeMap::new(),
+            sums: BTreeMap::new(),
             spent: Default::default(),
             replay: Duration::ZERO,
         };
@@ -111,6 +114,12 @@ impl Runner {
 
     fn is_lost(&self, world: &World) -> bool {
         world.view.slot(self.id).is_some_and(|slot| slot.lost)
+    }
+
+    /// The first round that is to be run rather than loaded. A log has neither sums nor directives.
+    fn horizon(&self, world: &World) -> Round {
+        let directed = world.ledger(self.id.run.job).map_or(0, |ledger| ledger.len().saturating_add(self.plan.window));
+        self.frontier(world).max(if self.plan.sheds() { 0 } else { directed })
     }
 
     /// Asks for more of the log, until it reaches the last saved round or it is known that no copy does.
@@ -129,12 +138,12 @@ impl Runner {
     }
 
     pub fn take_log(&mut self, cx: &mut Context, world: &World, holder: Address, answer: LogAnswer) {
-        let LogAnswer { request, entries, more } = answer;
+        let (LogAnswer { request, entries, more }, horizon) = (answer, self.horizon(world));
         let Stage::Loading(retry, exhausted) = &mut self.stage else { return };
         if request.from != self.next {
             return;
         }
-        for entry in entries {
+        for entry in entries.into_iter().filter(|entry| entry.head.round < horizon || entry.head.kind.is_folded()) {
             if entry::follows(&entry.head, self.next) {
                 if entry.head.kind.is_folded() {
                     self.kept.clear();
@@ -143,6 +152,7 @@ impl Runner {
                 self.kept.insert(entry.head.round, entry);
             }
         }
+        let more = more && self.next < horizon;
         if more {
             retry.hurry();
         } else if exhausted.insert(holder) {
@@ -175,8 +185,9 @@ impl Runner {
         if self.layout.is_none() {
             return self.load(cx, world, false);
         }
+        let frontier = self.frontier(world);
+        self.sums = self.sums.split_off(&frontier);
         if !self.is_lost(world) {
-            let frontier = self.frontier(world);
             self.seams.forget_before(frontier);
             self.kept = self.kept.split_off(&frontier);
         }
@@ -195,7 +206,8 @@ impl Runner {
             Stage::Listening => self.seams.ask(cx, world, self.id, self.next, false),
             _ => {}
         }
-        let overtaken = self.layout.is_some() && self.next < self.frontier(world) && !self.is_lost(world);
+        let is_loaded = self.layout.is_some() || self.wish() == Some(Wish::Restore);
+        let overtaken = is_loaded && self.next < self.frontier(world) && !self.is_lost(world);
         !overtaken || cx.since(self.born) < cx.config.heartbeat
     }
 
@@ -210,7 +222,9 @@ impl Runner {
     }
 
     pub fn kept_bytes(&self) -> u64 {
-        self.kept.values().map(|entry| entry.bytes.len() as u64).sum::<u64>() + self.seams.bytes
+        let sums = self.sums.values().map(|(_, sums)| sums);
+        self.kept.values().map(|entry| &entry.bytes).chain(sums).map(Bytes::len).sum::<usize>() as u64
+            + self.seams.bytes
     }
 
     /// How many tiles have yet to be asked in a round, and how many are asked in all.
@@ -248,30 +262,37 @@ impl Runner {
             return false;
         }
         let happened = self.happened();
-        let entry = shard::seal(program, &layout, &mut [], &mut self.books, happened);
-        self.sealed(cx, world, entry);
+        let sealed = shard::seal(program, &layout, &mut [], &mut self.books, happened);
+        self.sealed(cx, world, sealed);
         true
     }
 
     fn happened(&mut self) -> Happened {
         let (awake, heard) = (std::mem::take(&mut self.awake), self.seams.take(self.next));
-        Happened { round: self.next, directive: self.directive.clone(), awake, heard }
+        Happened { round: self.next, awake, heard }
     }
 
     /// The work for its wish. Advancing takes a `share`th of the tiles still to be asked, within the `limits`.
-    pub fn work(&mut self, cx: &mut Context, share: usize, limits: TaskLimits) -> Work {
+    pub fn work(&mut self, cx: &mut Context, world: &World, share: usize, limits: TaskLimits) -> Option<Work> {
+        let Some(layout) = self.layout.clone() else { return self.restore(cx, world) };
         self.tasks += 1;
         self.cargo.discard_file(cx);
-        let Some(layout) = self.layout.clone() else {
-            let (log, stale) = (self.kept.values().cloned().collect(), cx.has_bug(Bug::StaleMultiplier));
-            return Work::Restore { plan: self.plan, shard: self.id.shard, log, stale };
-        };
         if let Some(loan) = self.lend(cx, share, limits.asked, None) {
-            return Work::Advance { first: self.plan.tiles(self.id.shard).start, loan, awake_max: limits.awake };
+            return Some(Work::Advance { first: self.plan.tiles(self.id.shard).start, loan, awake_max: limits.awake });
         }
         self.stage = Stage::Sealing;
         let (tiles, books) = (std::mem::take(&mut self.cargo.tiles), std::mem::take(&mut self.books));
-        Work::Seal { layout, tiles, books, happened: self.happened() }
+        Some(Work::Seal { layout, tiles, books, happened: self.happened() })
+    }
+
+    /// A restore has to wait until the node has the directives of the rounds that it will replay.
+    fn restore(&mut self, cx: &Context, world: &World) -> Option<Work> {
+        let replayed = self.kept.iter().rev().take_while(|(_, entry)| entry.head.kind == entry::Kind::Plain);
+        let directives = replayed.map(|(&round, _)| Some((round, world.directive(self.id.run, round)?)));
+        let directives = directives.collect::<Option<_>>()?;
+        let (log, stale) = (self.kept.values().cloned().collect(), cx.has_bug(Bug::StaleMultiplier));
+        self.tasks += 1;
+        Some(Work::Restore { plan: self.plan, shard: self.id.shard, log, directives, stale })
     }
 
     /// Copies of some tiles that are still to be asked: for a task here, or for a helper until they are `due`.
@@ -340,10 +361,10 @@ impl Runner {
                 let each = took / paid.steps.len().max(1) as u32;
                 self.repay(cx, world, paid, each);
             }
-            Outcome::Sealed(tiles, books, entry) => {
+            Outcome::Sealed(tiles, books, sealed) => {
                 (self.cargo.tiles, self.books) = (tiles, books);
                 self.spent[0] += took;
-                self.sealed(cx, world, entry);
+                self.sealed(cx, world, sealed);
             }
         }
     }
@@ -363,11 +384,13 @@ impl Runner {
         }
     }
 
-    fn sealed(&mut self, cx: &mut Context, world: &World, entry: Sealed) {
+    fn sealed(&mut self, cx: &mut Context, world: &World, (entry, sums): (Sealed, Bytes)) {
         for holder in world.view.holders(self.id, cx.address()) {
             cx.send(holder, Message::Entry(self.id, entry.clone()));
         }
-
+        if self.plan.has_sums() && self.next >= self.frontier(world) {
+            self.sums.insert(self.next, (entry.head.mark.digest, sums));
+        }
         self.replay = if entry.head.kind == entry::Kind::Plain { self.replay + self.spent[0] } else { Duration::ZERO };
         self.spent = [Duration::ZERO, self.spent[0].max(Duration::from_nanos(1)), self.spent[1]];
         // A node that is alone hands the entry to itself, which cannot fail short of the disk's failing.

@@ -94,7 +94,7 @@ impl Worker {
         // Threads share a shard only when there are too few shards of this round to go round.
         let rivals = run.wishes.iter().take(budget.lanes).take_while(|wish| wish.0 == round).count();
         let (share, limits) = ((budget.lanes - self.tasks.len()).div_ceil(rivals.max(1)), run.limits(round));
-        let (work, life) = run.with(shard, |runner| (runner.work(cx, share, limits), runner.life))?;
+        let (work, life) = run.with(shard, |runner| Some((runner.work(cx, world, share, limits)?, runner.life)))??;
         self.start(cx, Out { of, owner: Owner::Runner(life), started: cx.now }, program, work);
         Some(())
     }
@@ -140,16 +140,12 @@ impl Worker {
 
 /// The directive for a round, if the round may begin.
 pub(super) fn directive_if_due(world: &World, run: &Run, round: Round, memory_is_short: bool) -> Option<Bytes> {
-    let (plan, ledger) = (&run.header.plan, world.ledger(run.id.job)?);
-    let frontier = world.view.run(run.id)?.standing.frontier;
+    let (plan, frontier) = (&run.header.plan, world.view.run(run.id)?.standing.frontier);
     // Alone, once every shard has done the frontier round its verdict is a moment away, and may end the job.
     let verdict_is_near = plan.alone && run.rounds.first().is_some_and(|&(oldest, _)| oldest > frontier);
     let window = if memory_is_short || verdict_is_near { 1 } else { plan.window };
     if round >= frontier.saturating_add(window) || world.end(run.id.job).is_some_and(|end| round >= end) {
         return None;
     }
-    match round.checked_sub(plan.outline.lag) {
-        Some(source) => Some(ledger.rounds.get(source as usize)?.verdict.directive.clone()),
-        None => Some(Bytes::new()),
-    }
+    world.directive(run.id, round)
 }

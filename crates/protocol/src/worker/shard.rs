@@ -3,7 +3,7 @@
 //! All of it is pure, and runs in tasks. It is [`Lockstep`](seamline_model::Lockstep) for a range of tiles, except
 //! that a tile is only asked, or tallied, when something that it reads has changed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn};
@@ -29,6 +29,8 @@ pub struct Tile {
     state: Bytes,
     inbox: Vec<Bytes>,
     tally: Bytes,
+    /// Those of the round under way, until it is sealed.
+    sums: Bytes,
     /// The borders that changed when the tile was last awake.
     changed: Vec<u32>,
 }
@@ -109,7 +111,7 @@ impl Layout {
 impl Tile {
     pub fn bytes(&self) -> u64 {
         let borders = self.record.borders.iter().chain(&self.inbox).map(|border| border.len() + size_of::<Bytes>());
-        let rest = [&self.record.note, &self.record.output, &self.state, &self.tally].map(Bytes::len);
+        let rest = [&self.record.note, &self.record.output, &self.state, &self.tally, &self.sums].map(Bytes::len);
         (borders.chain(rest).sum::<usize>() + size_of::<Tile>()) as u64
     }
 
@@ -135,7 +137,7 @@ impl Tile {
 
     pub fn take(&mut self, step: Step) {
         self.replace(step.record);
-        self.state = step.state;
+        (self.state, self.sums) = (step.state, step.sums);
     }
 
     fn replace(&mut self, record: Record) {
@@ -153,8 +155,10 @@ impl Books {
     /// Whether an entry is to carry the states. A log that has them all anyway gets a snapshot for nothing.
     fn is_snapshot(&self, layout: &Layout, round: Round) -> bool {
         let plan = &layout.plan;
-        let overdue = self.plain.0 + 1 >= plan.replay_rounds || self.plain.1 >= plan.log_bytes();
-        self.unsaved.is_empty() || (overdue && (round % STAGGER == layout.shard % STAGGER))
+        let has_turn = |period: Round| round % period.max(1) == layout.shard % period.max(1);
+        // Most jobs are over in a few rounds, and should not pay for any.
+        let is_old = self.plain.0 + 1 >= plan.replay_rounds / 4 && has_turn(plan.replay_rounds);
+        self.unsaved.is_empty() || is_old || (self.plain.1 >= plan.log_bytes() && has_turn(STAGGER))
     }
 
     /// Whether a round in which nothing was written or heard still needs the tiles.
@@ -185,30 +189,30 @@ impl Books {
 #[derive(Default)]
 pub struct Happened {
     pub round: Round,
-    pub directive: Bytes,
     /// In order.
     pub awake: Vec<Index>,
     pub heard: Vec<Border>,
 }
 
-/// Ends a round: delivers its borders, tallies the tiles that they reach, and makes the entry. If nothing happened
-/// and no states are to be saved, `tiles` is not touched.
+/// Ends a round: delivers its borders, tallies the tiles that they reach, and gives the entry and the sums. If
+/// nothing happened and no states are to be saved, `tiles` is not touched.
 pub fn seal(
     program: &dyn Program,
     layout: &Layout,
     tiles: &mut [Tile],
     books: &mut Books,
     happened: Happened,
-) -> Sealed {
-    let Happened { round, directive, awake, heard } = happened;
+) -> (Sealed, Bytes) {
+    let Happened { round, awake, heard } = happened;
     let mut stirred = layout.deliver(tiles, &awake, &heard);
     stirred.extend(&awake);
     for &index in &stirred {
         tiles[index as usize].retally(program, layout.id(index));
     }
     let written: Vec<Written> = awake.iter().map(|&index| layout.told(index, &tiles[index as usize])).collect();
-    let directive = if written.iter().any(|step| step.has_state) { directive } else { Bytes::new() };
-    let mut body = Body { written, heard, directive, ..Body::default() };
+    let sums = awake.iter().map(|&index| std::mem::take(&mut tiles[index as usize].sums));
+    let sums = sums.filter(|sums| !sums.is_empty()).reduce(|total, sums| program.merge(&total, &sums));
+    let mut body = Body { written, heard, ..Body::default() };
 
     let mut mark = books.mark.clone();
     mark.digest = chain_digest(mark.digest, round, &body);
@@ -227,7 +231,7 @@ pub fn seal(
     let entry = Sealed::new(Head { round, kind, parent: books.mark.digest, mark }, &body);
     books.note_entry(&entry);
     books.restless = stirred.into_iter().collect();
-    entry
+    (entry, sums.unwrap_or_default())
 }
 
 pub struct Restored {
@@ -239,7 +243,13 @@ pub struct Restored {
 
 /// A shard as it was after the last entry of an unbroken log. Only the steps that lead to a state which the log does
 /// not have are run again, and each must give the record that was logged.
-pub fn restore(program: &dyn Program, layout: &Layout, log: &[Sealed], stale: bool) -> Result<Restored, InputError> {
+pub fn restore(
+    program: &dyn Program,
+    layout: &Layout,
+    log: &[Sealed],
+    directives: &BTreeMap<Round, Bytes>,
+    stale: bool,
+) -> Result<Restored, InputError> {
     let unreadable = || InputError::Unreadable(format!("the log of shard {} cannot restore it", layout.shard));
     // Results end a log and hold no records, so there is nothing to restore, and nothing left to run.
     let log = if log.iter().any(|entry| entry.head.kind == Kind::Results) { &[] } else { log };
@@ -275,7 +285,7 @@ pub fn restore(program: &dyn Program, layout: &Layout, log: &[Sealed], stale: bo
             } else if entry.head.kind.is_folded() {
                 return Err(unreadable());
             } else {
-                replay(program, tile, &step, round, &body.directive)?;
+                replay(program, tile, &step, round, directives.get(&round).ok_or_else(unreadable)?)?;
             }
         }
         for (tile, state) in body.states {
@@ -301,7 +311,7 @@ fn replay(
         tile.retally(program, step.tile);
     }
     if let Some(again) = tile.step(program, step.tile, round, directive)?.filter(|again| again.record == step.record) {
-        tile.take(again);
+        tile.take(Step { sums: Bytes::new(), ..again });
         return Ok(());
     }
     let tile = step.tile.0;

@@ -1,8 +1,10 @@
 //! Computing that is handed to the driver's threads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use seamline_model::{InputError, Program, TileId};
+use bytes::Bytes;
+use seamline_model::{InputError, Program, Round, TileId};
 
 use super::helper::{Loan, Repayment};
 use super::shard::{self, Books, Happened, Index, Layout, Restored, Tile};
@@ -27,6 +29,8 @@ pub(super) enum Work {
         plan: Plan,
         shard: Shard,
         log: Vec<Sealed>,
+        /// For the rounds since the last snapshot.
+        directives: BTreeMap<Round, Bytes>,
         stale: bool,
     },
     /// Asks tiles in turn, until `awake_max` of them have been awake. That keeps tasks short whoever sleeps, so that
@@ -48,7 +52,8 @@ pub(super) enum Outcome {
     Restored(Arc<Layout>, Restored),
     /// What the tiles that were asked gave, and the others.
     Advanced(Repayment, Vec<Index>),
-    Sealed(Vec<Tile>, Books, Sealed),
+    /// With the entry, the round's sums.
+    Sealed(Vec<Tile>, Books, (Sealed, Bytes)),
 }
 
 impl Task {
@@ -69,9 +74,9 @@ impl Task {
 impl Work {
     fn run(self, program: &dyn Program) -> Result<Outcome, InputError> {
         match self {
-            Work::Restore { plan, shard, log, stale } => {
+            Work::Restore { plan, shard, log, directives, stale } => {
                 let layout = Arc::new(Layout::new(program, plan, shard));
-                let restored = shard::restore(program, &layout, &log, stale)?;
+                let restored = shard::restore(program, &layout, &log, &directives, stale)?;
                 Ok(Outcome::Restored(layout, restored))
             }
             Work::Advance { first, loan: Loan { of, round, directive, tiles }, mut awake_max } => {
@@ -86,8 +91,8 @@ impl Work {
                 Ok(Outcome::Advanced(Repayment { of, round, steps }, rest.map(|(index, _)| index).collect()))
             }
             Work::Seal { layout, mut tiles, mut books, happened } => {
-                let entry = shard::seal(program, &layout, &mut tiles, &mut books, happened);
-                Ok(Outcome::Sealed(tiles, books, entry))
+                let sealed = shard::seal(program, &layout, &mut tiles, &mut books, happened);
+                Ok(Outcome::Sealed(tiles, books, sealed))
             }
         }
     }

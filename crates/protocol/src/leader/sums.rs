@@ -1,0 +1,78 @@
+//! Adding up the totals that nodes send, so that each shard counts exactly once however often it has moved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::{Program, Round};
+
+use super::Leader;
+use crate::context::Context;
+use crate::message::{Message, Sums, SumsRequest};
+use crate::plan::{RunId, Shard};
+use crate::programs::Programs;
+use crate::view::View;
+
+/// The sums of some shards in one round.
+#[derive(Default)]
+pub struct Total {
+    shards: BTreeSet<Shard>,
+    /// The sum of those shards' digests, which ties it to the records that were saved.
+    pub digest: u64,
+    pub bytes: Bytes,
+}
+
+#[derive(Default)]
+pub struct Totals {
+    rounds: BTreeMap<Round, Total>,
+    /// When to ask for what is missing, while a round waits for nothing else.
+    pub due: Option<Duration>,
+}
+
+impl Totals {
+    /// A total cannot be taken apart, so one that has a shard which is counted already is of no use.
+    fn add(&mut self, program: &dyn Program, sums: Sums) {
+        let total = self.rounds.entry(sums.round).or_default();
+        if sums.shards.iter().all(|shard| !total.shards.contains(shard)) {
+            total.shards.extend(sums.shards);
+            total.digest = total.digest.wrapping_add(sums.digest);
+            total.bytes = program.merge(&total.bytes, &sums.total);
+        }
+    }
+
+    /// The total of a round that is durable, once it is complete. Until then runners are asked for the rest.
+    pub fn take(&mut self, cx: &mut Context, view: &View, run: RunId, round: Round, shards: Shard) -> Option<Total> {
+        self.rounds = self.rounds.split_off(&round);
+        let total = self.rounds.entry(round).or_default();
+        if total.shards.len() == shards as usize {
+            self.due = None;
+            return self.rounds.remove(&round);
+        }
+        if cx.now >= *self.due.get_or_insert(cx.now + cx.config.heartbeat / 5) {
+            self.due = Some(cx.now + cx.config.heartbeat);
+            let mut missing: BTreeMap<_, Vec<Shard>> = BTreeMap::new();
+            for shard in (0..shards).filter(|shard| !total.shards.contains(shard)) {
+                let runner = view.runner(run.shard(shard)).map(|runner| &runner.profile.address);
+                runner.inspect(|&runner| missing.entry(runner).or_default().push(shard));
+            }
+            for (runner, shards) in missing {
+                cx.send(runner, Message::WantSums(SumsRequest { run, round, shards }));
+            }
+        }
+        None
+    }
+}
+
+impl Leader {
+    pub fn sums(&mut self, cx: &mut Context, programs: &mut Programs, sums: Sums) {
+        let id = sums.run.job;
+        let Some(job) = self.jobs.get_mut(&id).filter(|job| job.committed.run() == sums.run) else { return };
+        let Some(header) = job.committed.header.as_ref().filter(|header| header.plan.has_sums()) else { return };
+        let is_due = sums.round.checked_sub(job.frontier).is_some_and(|ahead| ahead < header.plan.window);
+        let is_sound = sums.shards.is_sorted_by(|a, b| a < b) && sums.shards.last() < Some(&header.plan.shards);
+        if let Some(program) = programs.get(cx, id, header).filter(|_| is_due && is_sound) {
+            job.totals.add(&*program, sums);
+            self.reported.insert(id);
+        }
+    }
+}

@@ -4,7 +4,9 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+pub mod codec;
 pub mod graph;
+pub mod report;
 
 mod dense;
 mod grid;

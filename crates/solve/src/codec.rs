@@ -3,23 +3,13 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+pub(crate) use seamline_model::codec::{decode, encode};
 use zstd::bulk::{Compressor, Decompressor};
 
 thread_local! {
     // Making a context asks the processor for its features, which costs a virtual machine more than a border does.
     static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(1).expect("level 1 exists").into();
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
-
-pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("plain data encodes").into_boxed_slice().into()
-}
-
-/// The empty string is the default value.
-pub(crate) fn decode<T: DeserializeOwned + Default>(bytes: &[u8]) -> T {
-    if bytes.is_empty() { T::default() } else { postcard::from_bytes(bytes).expect("a record of this version") }
 }
 
 pub(crate) fn compress(bytes: &[u8]) -> Bytes {

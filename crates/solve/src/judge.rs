@@ -4,6 +4,7 @@
 //! where the global figure could hide a wrong area: in and around blanks, and in tiles that are far worse than the
 //! tolerance. Where the relaxation is loose neither need ever close, so the job also ends once they stop closing.
 
+use seamline_model::report::{self, Digest, Status};
 use seamline_model::{Round, TileId, Tiling, Verdict};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -43,8 +44,7 @@ pub(crate) struct Tally {
     /// Sums over all rounds so far.
     pub border_bytes: u64,
     pub pixel_sweeps: u64,
-    /// The sum of the tiles' hashes of their labels, which no order of addition changes.
-    pub digest: [u128; 2],
+    pub digest: Digest,
 }
 
 /// A tile's part of the gap and of the bound, with half of each of its seams.
@@ -74,7 +74,7 @@ impl Tally {
             worst: if rank(self.worst) < rank(other.worst) { other.worst } else { self.worst },
             border_bytes: self.border_bytes + other.border_bytes,
             pixel_sweeps: self.pixel_sweeps + other.pixel_sweeps,
-            digest: [0, 1].map(|i| self.digest[i].wrapping_add(other.digest[i])),
+            digest: self.digest.merge(other.digest),
         }
     }
 }
@@ -157,11 +157,8 @@ impl Judge {
             (false, true) if excess > memo.bound => WRONG_BLANK_PATIENCE,
             _ => PATIENCE,
         };
-        let status = match (is_within, waited >= self.config.patience.unwrap_or(patience)) {
-            (true, has_stalled) if is_sure || has_stalled || is_last => Some("converged"),
-            (false, true) => Some("stalled"),
-            _ => is_last.then_some("round_limit"),
-        };
+        let has_stalled = waited >= self.config.patience.unwrap_or(patience);
+        let status = Status::of(is_within && (is_sure || has_stalled || is_last), has_stalled, is_last);
 
         let ending = status.map(|status| {
             let mut done = self.event(json!({"event": "done", "status": status}), round, &memo, &memo.best);
@@ -186,8 +183,7 @@ impl Judge {
 
     /// `(bound - score) / (ceiling - bound)` for a labeling against the best bound.
     fn gap(&self, memo: &Memo, labeling: &Tally) -> Option<f64> {
-        let excess = (labeling.energy >> self.shift) - memo.bound;
-        if excess == 0 { Some(0.0) } else { (memo.bound > 0).then(|| excess as f64 / memo.bound as f64) }
+        report::gap((labeling.energy >> self.shift) - memo.bound, memo.bound)
     }
 
     fn event(&self, mut event: Value, round: Round, memo: &Memo, labeling: &Tally) -> Value {
@@ -198,7 +194,7 @@ impl Judge {
         event["score"] = json!((labeling.ceiling - (labeling.energy >> self.shift)) as i64);
         event["gap"] = json!(self.gap(memo, labeling));
         event["worst_tile"] = json!({"top": rect.top, "left": rect.left, "gap": worst_gap});
-        event["digest"] = json!(format!("{:032x}{:032x}", labeling.digest[0], labeling.digest[1]));
+        event["digest"] = json!(labeling.digest.to_string());
         event
     }
 }

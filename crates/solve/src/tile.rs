@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use seamline_model::report::Digest;
 use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Side, Step, TileId, Tiling, Turn};
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +68,7 @@ struct Note {
     blank_allowance: i64,
     border_bytes: u64,
     pixel_sweeps: u64,
-    digest: [u128; 2],
+    digest: Digest,
 }
 
 pub(crate) struct TileSolver<W> {
@@ -154,7 +155,7 @@ impl<W: Word> Solver for TileSolver<W> {
             blank_allowance: blanks.allowance(&solved.slack, orders.tolerance),
             border_bytes: before.border_bytes + length(&borders),
             pixel_sweeps: before.pixel_sweeps + solved.pixel_sweeps,
-            digest: digest(rect, &solved.labels),
+            digest: Digest::of(&codec::encode(&rect), &solved.labels),
         };
         let state = if is_hard {
             sheet.keep(&blanks.watched, &solved.slack, self.kept_bytes_max(rect.area()))
@@ -297,10 +298,4 @@ impl<W: Word> TileSolver<W> {
 
 fn length(borders: &[Bytes]) -> u64 {
     borders.iter().map(|border| border.len() as u64).sum()
-}
-
-fn digest(rect: Rect, labels: &[Label]) -> [u128; 2] {
-    let hash = blake3::Hasher::new().update(&codec::encode(&rect)).update(labels).finalize();
-    let (halves, _) = hash.as_bytes().as_chunks();
-    [halves[0], halves[1]].map(u128::from_le_bytes)
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times one job on a cluster that is already running, as its client sees it.
 
-    cluster_job.py http://alpha:7400,http://beta:7400 mosaic:200000x200000,seed=7 [options of `seamline label`]
+    SEAMLINE_TOKEN_FILE=FILE cluster_job.py https://alpha:7400,https://beta:7400 mosaic:200000x200000,seed=7 [options of `seamline label`]
 
 The clock runs from before the submission until the job is done and a window of its result has been fetched. It prints
 one line of JSON. Faults are the caller's business; `freezer.py` makes freezes. Needs only Python and the program.

@@ -48,7 +48,7 @@ class Relayed(rig.Cluster):
         seeds = ",".join(f"{self.outer}:{port}" for port in list(ports.values())[:3])
         for (name, port), machine in zip(ports.items(), machines):
             options = dict(data=self.disk(name), listen=f"{self.inner}:{port}", advertise=self.outer, join=seeds, name=name)
-            options |= dict(machine=machine, threads=1, memory="1GiB")
+            options |= dict(machine=machine, threads=1, memory="1GiB", credentials=self.credentials) | {"allow-read": "/"}
             command = [jobs.binary(), "node", *(f"--{key}={value}" for key, value in options.items())]
             with open(self.folder / "logs" / f"{name}.log", "a") as log:
                 self.children.append(subprocess.Popen(command, stderr=log, start_new_session=True))
@@ -63,6 +63,7 @@ class Relayed(rig.Cluster):
         """Writes what clients and `cluster status` read."""
         for name in ("logs", "pids"):
             (self.folder / name).mkdir(parents=True)
+        rig.succeed("credentials", self.credentials)
         nodes = [{"name": name, "address": f"{self.inner}:{port}"} for name, port in ports.items()]
         plan = {"id": "seamline", "nodes": nodes, "settings": {"etcd": []}, "next_address": "127.0.0.1:1", "next_number": 0}
         (self.folder / "cluster.json").write_text(json.dumps(plan))

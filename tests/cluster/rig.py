@@ -3,6 +3,7 @@
 Nothing here measures speed. Tests wait for what they need to see, and the one time limit only catches a hang.
 """
 import contextlib
+import http.client
 import json
 import os
 import shutil
@@ -70,10 +71,36 @@ class Cluster:
         self.folder, self.pids, self.clients = folder, {}, []
         self.last_fault = None
 
-    def up(self, *options):
-        succeed("cluster", "up", self.folder, *options)
+    def up(self, *options, roots=("/",)):
+        """Jobs may read anywhere unless told otherwise, so that a model is uploaded only when a test asks for it."""
+        succeed("cluster", "up", self.folder, *options, *(f"--allow-read={root}" for root in roots))
         self.nodes()
         return self
+
+    @property
+    def credentials(self):
+        return self.folder / "credentials"
+
+    def token(self):
+        return (self.credentials / "operator.token").read_text().strip()
+
+    def identity(self):
+        """The authority's certificate, and a node's own with its key."""
+        return self.credentials / "ca.pem", next(self.folder.glob("n*/etcd/member.pem"))
+
+    def addresses(self):
+        return [node["address"] for node in json.loads((self.folder / "cluster.json").read_text())["nodes"]]
+
+    def call(self, address, method, path, body=None, headers=None):
+        """The response to a request, by default the operator's, with its body.
+
+        A node may answer and hang up before a body that is too long has all been sent."""
+        headers = {"Authorization": f"Bearer {self.token()}"} if headers is None else headers
+        with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+            with contextlib.suppress(ConnectionError):
+                connection.request(method, "/v1/" + path, body if body is None or isinstance(body, bytes) else json.dumps(body), headers)
+            response = connection.getresponse()
+            return response, response.read()
 
     def down(self):
         succeed("cluster", "down", self.folder)
@@ -151,8 +178,9 @@ class Cluster:
 
     def ask(self, *arguments, at=None):
         """The JSON lines of a command about jobs, which is sent to any node, or first to the one named."""
-        where = f"http://{self.nodes()[at]['address']}" if at else self.folder
-        return jobs.events_of(succeed(*arguments, "--cluster", where, "--json"))
+        where = f"https://{self.nodes()[at]['address']}" if at else self.folder
+        login = ("--token-file", self.credentials / "operator.token") if at else ()
+        return jobs.events_of(succeed(*arguments, "--cluster", where, *login, "--json"))
 
     def status(self, job, at=None):
         return self.ask("status", job, at=at)[0]

@@ -91,7 +91,7 @@ FAULTS = {
 
 def soak(cluster, record, faults, seconds, seed):
     nodes, draw = [node["address"] for node in cluster.nodes().values()], random.Random(seed)
-    recorder, saboteur = Recorder(record, nodes, jobs.binary(), seed, side=64).start(), Saboteur(cluster, draw)
+    recorder, saboteur = Recorder(record, nodes, cluster.credentials, jobs.binary(), seed, side=64).start(), Saboteur(cluster, draw)
     try:
         while recorder.wire.now() < seconds:
             wanted, limit = recorder.finished + 2, recorder.wire.now() + 60

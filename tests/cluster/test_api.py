@@ -1,6 +1,5 @@
 """The HTTP API as docs/http-api.md gives it, and nonsense on both of a node's protocols while a job runs."""
 import contextlib
-import http.client
 import json
 import random
 import socket
@@ -14,30 +13,17 @@ import jobs
 REQUEST = {"key": "nonsense", "model": "mosaic:64x64"}
 
 
-def addresses(cluster):
-    return [node["address"] for node in json.loads((cluster.folder / "cluster.json").read_text())["nodes"]]
-
-
-def call(address, method, path, body=None):
-    """The response, with its body. A node may answer and hang up before a body that is too long has all been sent."""
-    with contextlib.closing(http.client.HTTPConnection(address)) as connection:
-        with contextlib.suppress(ConnectionError):
-            connection.request(method, "/v1/" + path, body if body is None or isinstance(body, bytes) else json.dumps(body))
-        response = connection.getresponse()
-        return response, response.read()
-
-
 def test_a_job_with_nothing_but_http(calm):
-    first, second, third = addresses(calm)[:3]
+    first, second, third = calm.addresses()[:3]
     request = {"key": "by hand", "model": "mosaic:100x150,seed=2", "config": {"tile": 32, "tolerance": 0, "max_rounds": 4}}
-    [job] = {json.loads(call(node, "POST", "jobs", request)[1])["job"] for node in (first, second)}
-    events = jobs.events_of(call(second, "GET", f"jobs/{job}/events")[1].decode())
-    response, labels = call(third, "GET", f"jobs/{job}/labels")
+    [job] = {json.loads(calm.call(node, "POST", "jobs", request)[1])["job"] for node in (first, second)}
+    events = jobs.events_of(calm.call(second, "GET", f"jobs/{job}/events")[1].decode())
+    response, labels = calm.call(third, "GET", f"jobs/{job}/labels")
     assert response.headers["seamline-shape"] == "100x150"
     found = jobs.Job(events, np.frombuffer(labels, np.uint8).reshape(100, 150))
     assert found.answer == jobs.label(request["model"], "--tile", 32, "--tolerance", 0, "--max-rounds", 4).answer
-    assert call(first, "GET", f"jobs/{job}/labels?window=30,31,5x40")[1] == found.labels[30:35, 31:71].tobytes()
-    assert jobs.events_of(call(third, "GET", f"jobs/{job}/events?from=3")[1].decode()) == found.rounds[2:] + [found.done]
+    assert calm.call(first, "GET", f"jobs/{job}/labels?window=30,31,5x40")[1] == found.labels[30:35, 31:71].tobytes()
+    assert jobs.events_of(calm.call(third, "GET", f"jobs/{job}/events?from=3")[1].decode()) == found.rounds[2:] + [found.done]
 
 
 def bad_requests(job):
@@ -63,29 +49,34 @@ def bad_requests(job):
     yield "PUT", "jobs", REQUEST, 405
 
 
-def send_bad_packets(address, cluster, draw):
+def peer_channel(address, authority, own=None):
+    options = [("grpc.enable_http_proxy", 0), ("grpc.ssl_target_name_override", "node.seamline")]
+    return grpc.secure_channel(address, grpc.ssl_channel_credentials(authority.read_bytes(), *[own and own.read_bytes()] * 2), options)
+
+
+def send_bad_packets(address, cluster, identity, draw):
     frame = lambda packet: b"\x0a" + bytes([len(packet)]) + packet
     ours = (("seamline-cluster", cluster), ("seamline-lane", "control"))
     cases = [(ours, frame(draw.randbytes(length)), "INVALID_ARGUMENT") for length in range(0, 128, 7)]
     cases += [(ours, bytes(2 << 20), "OUT_OF_RANGE"), (ours, b"\xff" * 20, "INTERNAL"), (ours[:1], frame(b""), "INVALID_ARGUMENT")]
     cases += [((("seamline-cluster", "another"), ours[1]), frame(b""), "PERMISSION_DENIED")]
-    with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+    with peer_channel(address, *identity) as channel:
         for metadata, message, code in cases:
             with pytest.raises(grpc.RpcError) as error:
                 channel.stream_unary("/seamline.v1.Peer/Deliver")(iter([message]), metadata=metadata)
             assert error.value.code().name == code, error.value
 
 
-def send_noise(address, draw):
+def send_noise(address, token, draw):
     """Returns connections that are left open, in the middle of a request."""
     host, port = address.split(":")
-    starts = (b"", b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", b"GET /v1/node HTTP/1.1\r\nX: ")
+    starts = (b"", b"\x16\x03\x01", b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", b"GET /v1/node HTTP/1.1\r\nX: ")
     for start in starts:
         with socket.create_connection((host, port)) as connection, contextlib.suppress(ConnectionError):
             connection.sendall(start + draw.randbytes(1 << 20))
     stalled = [socket.create_connection((host, port)) for _ in range(40)]
     for connection in stalled:
-        connection.sendall(b"POST /v1/blobs HTTP/1.1\r\nHost: x\r\nContent-Length: 8000000\r\n\r\nabc")
+        connection.sendall(f"POST /v1/blobs HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\nContent-Length: 8000000\r\n\r\nabc".encode())
     return stalled
 
 
@@ -94,13 +85,13 @@ def test_nonsense_gets_an_error_and_harms_no_job(calm, endless):
     client.advance()
     pids, cluster = {node["pid"] for node in calm.nodes().values()}, json.loads((calm.folder / "cluster.json").read_text())["id"]
     with contextlib.ExitStack() as stalled:
-        for address in addresses(calm):
+        for address in calm.addresses():
             for method, path, body, status in bad_requests(client.id()):
-                response, text = call(address, method, path, body)
+                response, text = calm.call(address, method, path, body)
                 assert response.status == status and json.loads(text)["message"], (method, path, str(body)[:200], text)
-            send_bad_packets(address, cluster, draw)
-        for address in addresses(calm):
-            for connection in send_noise(address, draw):
+            send_bad_packets(address, cluster, calm.identity(), draw)
+        for address in calm.addresses():
+            for connection in send_noise(address, calm.token(), draw):
                 stalled.enter_context(connection)
         client.advance(2)
         assert calm.ask("cancel", client.id())[0]["state"] == "cancelled"

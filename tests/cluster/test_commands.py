@@ -91,12 +91,13 @@ def test_a_dry_run_starts_nothing(calm):
 
 def test_a_url_does_as_well_as_a_folder(calm, expected):
     address = json.loads((calm.folder / "cluster.json").read_text())["nodes"][-1]["address"]
-    assert jobs.label(MOSAIC, *CONFIG, "--cluster", f"http://{address}").answer == expected.answer
+    assert jobs.label(MOSAIC, *CONFIG, "--cluster", f"https://{address}", env={"SEAMLINE_TOKEN": calm.token()}).answer == expected.answer
 
 
 def test_a_folder_of_another_cluster_reaches_no_node(calm, tmp_path):
     plan = json.loads((calm.folder / "cluster.json").read_text())
     (tmp_path / "cluster.json").write_text(json.dumps(plan | {"id": "another"}))
+    shutil.copytree(calm.credentials, tmp_path / "credentials")
     process = jobs.run("jobs", "--cluster", tmp_path)
     assert process.returncode == 1 and "no node" in process.stderr
     assert jobs.run("jobs", "--cluster", tmp_path / "nothing").returncode == 2

@@ -44,7 +44,7 @@ def do_harm(cluster, go_on, spare):
 def test_the_record_keeps_every_promise_and_no_forgery_of_it_does(up, tmp_path):
     cluster, reference = up(4), Reference(jobs.binary())
     nodes = [node["address"] for node in cluster.nodes().values()]
-    recorder = Recorder(tmp_path / "record", nodes, jobs.binary(), random.randrange(10**9), side=40, owners=3, works=3).start()
+    recorder = Recorder(tmp_path / "record", nodes, cluster.credentials, jobs.binary(), random.randrange(10**9), side=40, owners=3, works=3).start()
 
     def go_on():
         wanted = recorder.finished + 3

@@ -76,7 +76,7 @@ def test_start_leaves_a_running_node_alone_and_a_disk_has_one_node(up):
     before = dict(cluster.pids)
     cluster.start("n1")
     assert cluster.pids == before
-    second = jobs.run("node", "--data", cluster.disk("n1"), "--listen", f"{network.loopback_address()}:9000")
+    second = jobs.run("node", "--data", cluster.disk("n1"), "--listen", f"{network.loopback_address()}:9000", "--credentials", cluster.credentials)
     assert second.returncode == 1 and str(cluster.disk("n1")) in second.stderr
     assert cluster.follow(*SMALL).job().answer == jobs.label(*SMALL).answer
 
@@ -90,6 +90,7 @@ def test_start_leaves_a_running_node_alone_and_a_disk_has_one_node(up):
         (("cluster", "up", "DIR", "--nodes", 2, "--replicas", 3), "3 replicas need 3 nodes"),
         (("cluster", "up", "DIR", "--etcd-program", "no-such-etcd"), "etcd-server"),
         (("node", "--data", "DIR", "--join", "a b"), "no address"),
+        (("node", "--data", "DIR"), "seamline credentials"),
         (("node", "--data", "DIR", "--join", "a", "--etcd", "b:2379"), "--etcd"),
     ],
 )

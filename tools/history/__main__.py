@@ -1,6 +1,6 @@
 """Records clients of a running cluster while you break it, and then checks the record.
 
-    python3 tools/history record RECORD --nodes alpha:7400,beta:7400,gamma:7400 --seconds 300 --program seamline
+    python3 tools/history record RECORD --nodes alpha:7400,beta:7400,gamma:7400 --credentials FOLDER --seconds 300 --program seamline
     python3 tools/history check RECORD --program seamline
 
 Give `record` every node of a cluster that has no other jobs, from a machine that no fault touches, and undo the faults
@@ -24,7 +24,7 @@ from history.work import Reference
 
 
 def record(options):
-    recorder = Recorder(options.record, options.nodes.split(","), options.program, options.seed, options.side, options.owners)
+    recorder = Recorder(options.record, options.nodes.split(","), options.credentials, options.program, options.seed, options.side, options.owners)
     recorder.start()
     time.sleep(options.seconds)
     recorder.finish(options.patience)
@@ -70,6 +70,7 @@ for command, run in ((recording, record), (checking, check)):
     command.add_argument("record", type=Path)
     command.add_argument("--program", required=True, help="the seamline program")
 recording.add_argument("--nodes", required=True, help="HOST:PORT of every node, with commas")
+recording.add_argument("--credentials", required=True, help="the cluster's folder of that name, for ca.pem and operator.token")
 recording.add_argument("--seconds", type=float, required=True)
 recording.add_argument("--seed", type=int, default=random.randrange(10**9))
 recording.add_argument("--side", type=int, default=192, help="the largest model's, in pixels")

@@ -21,8 +21,8 @@ TOO_LARGE = "mosaic:9000000x9000000,seed=1"
 class Recorder:
     """Runs clients from `start` until `finish`, which must come after the last fault has been undone."""
 
-    def __init__(self, path, nodes, program, seed, side=192, owners=4, pace=0.1, works=6):
-        self.wire, self.nodes, self.program, self.pace = Wire(path), nodes, str(program), pace
+    def __init__(self, path, nodes, credentials, program, seed, side=192, owners=4, pace=0.1, works=6):
+        self.wire, self.nodes, self.program, self.pace = Wire(path, credentials), nodes, str(program), pace
         self.draw = random.Random(seed)
         self.mosaics, self.folders = catalogue(seed, side, "mosaic", works), catalogue(seed, side, "folder", (works + 1) // 2)
         self.jobs, self.forgotten, self.finished = {}, set(), 0
@@ -162,8 +162,9 @@ class Recorder:
 
     def label(self, work, key, model, output):
         """Returns the job, or None if the command gave up before it had one."""
-        urls = ",".join(f"http://{node}" for node in self.draw.sample(self.nodes, len(self.nodes)))
+        urls = ",".join(f"https://{node}" for node in self.draw.sample(self.nodes, len(self.nodes)))
         words = [self.program, "label", model, *work.options(), "--upload", "--key", key, "--cluster", urls, "--json", "-o", output]
+        words += ["--token-file", self.wire.token_file]
         began, job, stream = self.wire.now(), None, next(self.wire.streams)
         with tempfile.TemporaryFile("w+") as errors, subprocess.Popen(words, stdout=subprocess.PIPE, stderr=errors) as child:
             self.children.add(child)

@@ -7,8 +7,10 @@ import contextlib
 import http.client
 import itertools
 import json
+import ssl
 import threading
 import time
+from pathlib import Path
 
 from .work import fingerprint
 
@@ -17,7 +19,9 @@ BROKEN_OFF = (OSError, http.client.HTTPException)
 
 
 class Wire:
-    def __init__(self, path):
+    def __init__(self, path, credentials):
+        self.token_file, self.tls = Path(credentials, "operator.token"), ssl.create_default_context(cafile=Path(credentials, "ca.pem"))
+        self.tls.check_hostname, self.headers = False, {"Authorization": f"Bearer {self.token_file.read_text().strip()}"}
         self.file, self.lock = open(path, "w"), threading.Lock()
         self.origin, self.streams = time.monotonic(), itertools.count()
 
@@ -34,7 +38,7 @@ class Wire:
     def call(self, op, node, method, path, body=None, **fields):
         began = self.now()
         try:
-            with request(node, method, path, body) as response:
+            with self.request(node, method, path, body) as response:
                 outcome = {"status": response.status, "reply": reply_of(response)}
         except BROKEN_OFF as error:
             outcome = {"status": None, "reply": repr(error)}
@@ -45,7 +49,7 @@ class Wire:
         began, about = self.now(), {"node": node, "job": job, "stream": next(self.streams)}
         query = f"from={first}&paused={json.dumps(paused)}&recomputed={recomputed}"
         try:
-            with request(node, "GET", f"jobs/{job}/events?{query}") as response:
+            with self.request(node, "GET", f"jobs/{job}/events?{query}") as response:
                 reply = None if response.status == 200 else reply_of(response)
                 self.write("watch", began, **about, first=first, paused=paused, status=response.status, reply=reply)
                 while reply is None and (line := response.readline()).endswith(b"\n"):
@@ -53,12 +57,11 @@ class Wire:
         except BROKEN_OFF as error:
             self.write("broken", began, **about, reply=repr(error))
 
-
-@contextlib.contextmanager
-def request(node, method, path, body=None):
-    with contextlib.closing(http.client.HTTPConnection(node, timeout=SILENCE_SECONDS)) as connection:
-        connection.request(method, f"/v1/{path}", None if body is None else json.dumps(body))
-        yield connection.getresponse()
+    @contextlib.contextmanager
+    def request(self, node, method, path, body=None):
+        with contextlib.closing(http.client.HTTPSConnection(node, timeout=SILENCE_SECONDS, context=self.tls)) as connection:
+            connection.request(method, f"/v1/{path}", None if body is None else json.dumps(body), self.headers)
+            yield connection.getresponse()
 
 
 def reply_of(response):

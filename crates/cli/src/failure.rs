@@ -62,7 +62,7 @@ impl From<api::Error> for Failure {
     fn from(error: api::Error) -> Failure {
         use api::Error::*;
         match error {
-            Invalid(why) | NotFound(why) => Failure::BadInput(why),
+            Invalid(why) | NotFound(why) | Unauthorized(why) | Forbidden(why) => Failure::BadInput(why),
             Refused(why) => Failure::Refused(why),
             Unreadable(why) | NothingSaved(why) | Superseded(why) | Unavailable(why) | Stopped(why) => {
                 Failure::Failed(why)

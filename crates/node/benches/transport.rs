@@ -1,4 +1,4 @@
-//! What gRPC costs beside plain TCP, and how long a heartbeat takes beside bulk data and beside the solver.
+//! What gRPC over TLS costs beside plain TCP, and how long a heartbeat takes beside bulk data and beside the solver.
 //!
 //! Both ends share one thread, so a time is the sum of their CPU times. For a slow link on one core:
 //!
@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use seamline_node::trust;
 use seamline_protocol::{Address, Lane};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -34,8 +35,9 @@ async fn pair() -> (Arc<net::Links>, Address, UnboundedReceiver<Bytes>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, (deliver, arrivals)) = (listener.local_addr().unwrap().to_string().into(), unbounded_channel());
     let routes = net::routes("bench", move |packet, _| deliver.send(packet).map_err(|error| error.to_string()));
-    tokio::spawn(net::serve(listener, routes, Arc::default()));
-    (net::Links::new("bench", Arc::default()), address, arrivals)
+    let identity = trust::Credentials::generate().identity(&[]).unwrap();
+    tokio::spawn(net::serve(listener, identity.server, routes, Arc::default()));
+    (net::Links::new("bench", identity.client, Arc::default()), address, arrivals)
 }
 
 /// Microseconds a packet, one at a time, so that no two share a system call.

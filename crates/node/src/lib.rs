@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `driver`, `pool`, `disk` | The loop around the state machine, and the threads and files that do what it asks |
 //! | `node`, `net`, [`etcd`] | What a node of a cluster has besides: its peers and its store |
+//! | [`trust`] | Who is a node and who is a user |
 //! | `programs` | From a job's spec to its program, on any node |
 //! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
 //! | `client` | The other end, which outlasts any node; or a driver of its own, to run a job alone |
@@ -24,6 +25,7 @@ mod pool;
 mod programs;
 mod service;
 mod tiles;
+pub mod trust;
 
 pub use client::{Alone, Client, Interrupt, Order};
 pub use config::{ClusterFile, Member, NodeConfig};

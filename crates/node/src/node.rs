@@ -7,13 +7,14 @@ use bytes::Bytes;
 use seamline_protocol::{Address, Config, Lane, Mode, Profile, Roster, StoreOp, StoreReply};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
-use tokio::task::JoinHandle;
+use tokio::task::JoinSet;
 
 use crate::disk::Disk;
 use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig};
 use crate::net::{self, Links, Traffic};
 use crate::service::Service;
+use crate::trust::{Credentials, Registry};
 use crate::{NodeConfig, http, machine, programs};
 
 /// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
@@ -29,31 +30,38 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
 pub struct Node {
     driver: Driver,
     store: Arc<Etcd>,
-    server: JoinHandle<()>,
+    _tasks: JoinSet<()>,
 }
 
 impl Node {
     /// Starts a node on the current runtime, for which one thread is enough.
-    pub async fn start(config: NodeConfig, etcd: EtcdConfig) -> Result<Node, String> {
+    pub async fn start(config: NodeConfig, etcd: EtcdConfig, credentials: Credentials) -> Result<Node, String> {
         machine::allow_many_files();
         let unusable = |error| format!("{} cannot hold a node's data: {error}", config.data.display());
         let disk = Disk::durable(&config.data).map_err(unusable)?;
         let disk_bytes = config.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(unusable)?;
         let listener = listen(&config).map_err(|error| format!("cannot listen on {}: {error}", config.listen))?;
-        let store = Arc::new(Etcd::start(&config, etcd).map_err(unusable)?);
+        let host = config.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
+        let identity = credentials.identity(&[host, &config.listen.ip().to_string()])?;
+        let store = Arc::new(Etcd::start(&config, etcd, &identity).map_err(unusable)?);
+        let http = identity.http().pool_max_idle_per_host(0).build().map_err(|error| error.to_string())?;
+        let registry = Registry::new(credentials, store.clone(), http, config.data.clone());
 
         let traffic = Arc::new(Traffic::default());
-        let links = Links::new(&config.cluster, traffic.clone());
+        let links = Links::new(&config.cluster, identity.client, traffic.clone());
         let surroundings = Cluster { links: links.clone(), store: store.clone(), runtime: Handle::current() };
         let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings, programs::open)
             .map_err(|error| format!("cannot start a thread: {error}"))?;
 
         let inbound = driver.clone();
         let peers = net::routes(&config.cluster, move |packet, backlog| inbound.deliver(packet, backlog));
-        let clients =
-            http::routes(http::Host { service: Service::new(driver.clone()), config, traffic: traffic.clone(), links });
-        let server = tokio::spawn(net::serve(listener, clients.merge(peers).merge(store.routes()), traffic));
-        Ok(Node { driver, store, server })
+        let peers = net::for_peers(peers.merge(store.routes()).merge(registry.clone().routes()));
+        let mut tasks = JoinSet::new();
+        tasks.spawn(registry.clone().tend(driver.clone()));
+        let service = Service::new(driver.clone());
+        let host = http::Host { service, config, traffic: traffic.clone(), links, store: store.clone(), registry };
+        tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
+        Ok(Node { driver, store, _tasks: tasks })
     }
 
     /// Hands over all that this node does for the cluster. When this returns, to stop it costs nothing.
@@ -70,7 +78,6 @@ impl Node {
 
 impl Drop for Node {
     fn drop(&mut self) {
-        self.server.abort();
         self.driver.stop();
     }
 }

@@ -6,12 +6,13 @@ use bytes::Bytes;
 use futures_util::{Stream, stream};
 use seamline_job::Spec;
 use seamline_model::{Round, TileId};
-use seamline_protocol::{BlobId, JobId, Outline, Reply, Request, Roster, Submission};
+use seamline_protocol::{BlobId, Claim, JobId, Outline, Reply, Request, Roster, Submission};
 use serde_json::Value;
 use tokio::sync::Semaphore;
 
 use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position};
 use crate::driver::Driver;
+use crate::trust::{Role, User};
 
 const KEY_BYTES_MAX: usize = 256;
 
@@ -35,12 +36,19 @@ macro_rules! ask {
 #[derive(Clone)]
 pub(crate) struct Service {
     driver: Driver,
+    user: User,
     preparing: Arc<Semaphore>,
 }
 
 impl Service {
+    /// One that acts for nobody yet.
     pub fn new(driver: Driver) -> Service {
-        Service { driver, preparing: Arc::new(Semaphore::new(PREPARING_MAX)) }
+        let user = User { name: String::new(), role: Role::Viewer, ..User::first_operator() };
+        Service { driver, user, preparing: Arc::new(Semaphore::new(PREPARING_MAX)) }
+    }
+
+    pub fn acting_for(&self, user: User) -> Service {
+        Service { user, ..self.clone() }
     }
 
     pub async fn roster(&self) -> Roster {
@@ -62,10 +70,11 @@ impl Service {
         if !(1..=KEY_BYTES_MAX).contains(&request.key.len()) {
             return Err(Error::Invalid(format!("a job's key must have 1 to {KEY_BYTES_MAX} bytes")));
         }
+        let claim = self.user.claim(request.priority)?;
         let (driver, turn) = (self.driver.clone(), self.preparing.clone().acquire_owned().await);
         let prepared = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            submission(request, &driver)
+            submission(request, claim, &driver)
         })
         .await;
         prepared.unwrap_or_else(|_| Err(Error::Invalid("the job's description makes no sense".into())))
@@ -80,11 +89,24 @@ impl Service {
     }
 
     pub async fn cancel(&self, job: JobId) -> Result<JobView, Error> {
+        self.check_owner(job).await?;
         ask!(self, Request::Cancel(job), Reply::Status(status) => status.into())
     }
 
     pub async fn forget(&self, job: JobId) -> Result<(), Error> {
+        self.check_owner(job).await?;
         ask!(self, Request::Forget(job), Reply::Forgotten => ())
+    }
+
+    /// A job's name follows from its user's, so the answer cannot go out of date.
+    async fn check_owner(&self, job: JobId) -> Result<(), Error> {
+        if self.user.role == Role::Operator {
+            return Ok(());
+        }
+        match self.status(job).await?.user {
+            owner if owner == self.user.name => Ok(()),
+            owner => Err(Error::Forbidden(format!("job {job} belongs to {owner}; ask them, or an operator"))),
+        }
     }
 
     /// A job's events in batches, at least one a second, up to its last event or the first error.
@@ -128,19 +150,12 @@ impl Service {
     }
 }
 
-fn submission(request: JobRequest, driver: &Driver) -> Result<Submission, Error> {
+fn submission(request: JobRequest, claim: Claim, driver: &Driver) -> Result<Submission, Error> {
     let spec = request.spec()?;
     let (title, outline) = (spec.source.about().name, Outline::of(&*spec.program(Arc::new(driver.clone()))?));
     let blobs = spec.source.blobs().into_iter().map(str::parse).collect::<Result<_, _>>().map_err(Error::Invalid)?;
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
-    Ok(Submission {
-        key: request.key,
-        claim: Default::default(),
-        title,
-        spec: spec.encode(),
-        outline,
-        blobs,
-        shards,
-        window,
-    })
+    // Hashed, so that nobody can work out a key of their own that would name another user's job.
+    let key = blake3::hash(format!("{}/{}", claim.user, request.key).as_bytes()).to_string();
+    Ok(Submission { key, claim, title, spec: spec.encode(), outline, blobs, shards, window })
 }

@@ -107,6 +107,7 @@ pub struct Timing {
     pub store_bytes: u64,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a handful exist at a time")]
 enum Alarm {
     Submit,
     Ask(Request),

@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use seamline_io::CertificateFile;
 use seamline_job::{Goal, Reading, Settings, Task};
 use seamline_model::{Program, Shape};
-use seamline_node::Client;
 use seamline_node::api::JobId;
 use seamline_solve::{Audit, AuditError, Certificate, Labeling, audit};
 use serde_json::json;
 
+use super::users::Login;
 use super::{describe, open_grid};
 use crate::failure::Failure;
 use crate::terminal;
@@ -19,9 +19,12 @@ pub struct Arguments {
     /// The job, as `label` and `jobs` name it
     job: JobId,
 
-    /// The folder of `seamline cluster up`, or http://HOST:PORT of any node
+    /// The folder of `seamline cluster up`, or https://HOST:PORT of any node
     #[arg(long, value_name = "DIR_OR_URL")]
     cluster: String,
+
+    #[command(flatten)]
+    login: Login,
 
     /// Any pixel of the tile
     #[arg(long, value_name = "ROW,COLUMN", value_parser = pixel)]
@@ -50,7 +53,7 @@ fn pixel(text: &str) -> Result<(u64, u64), &'static str> {
 
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let Arguments { job, at: (row, column), output, .. } = arguments;
-    let client = Client::connect(&arguments.cluster)?;
+    let client = arguments.login.connect(&arguments.cluster)?;
     let best = client.best(job)?;
     let (Task::LabelGrid(config), Some(shape @ Shape { height, width, .. })) = (&best.task, best.model.shape()) else {
         return Err(Failure::BadInput(format!("job {job} does not label a grid, so it has no tile to audit")));

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use seamline_job::Destination;
 use seamline_node::Client;
-use seamline_node::api::{BestView, Error, JobId, JobView, Window};
+use seamline_node::api::{BestView, JobId, JobView, Window};
 use serde_json::json;
 
+use super::users::Login;
 use crate::failure::Failure;
 use crate::report::{Reporter, listing};
 use crate::terminal;
@@ -44,13 +45,16 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Cluster {
-    /// The folder of `seamline cluster up`, or http://HOST:PORT of any node (or of several, with commas)
+    /// The folder of `seamline cluster up`, or https://HOST:PORT of any node (or of several, with commas)
     #[arg(long, value_name = "DIR_OR_URL")]
     cluster: String,
 
+    #[command(flatten)]
+    login: Login,
+
     /// Print one JSON object a line
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 #[derive(clap::Args)]
@@ -76,8 +80,8 @@ impl Command {
 }
 
 impl Cluster {
-    fn connect(&self) -> Result<Client, Error> {
-        Client::connect(&self.cluster).map(super::heeding)
+    pub fn connect(&self) -> Result<Client, Failure> {
+        self.login.connect(&self.cluster)
     }
 
     fn list(&self) -> Result<(), Failure> {

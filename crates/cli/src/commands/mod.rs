@@ -6,6 +6,7 @@ mod export;
 mod jobs;
 mod node;
 mod run;
+mod users;
 
 use std::num::NonZero;
 
@@ -30,6 +31,11 @@ pub enum Command {
     Cluster(cluster::Command),
     /// Run one node of a cluster
     Node(node::Arguments),
+    /// Make the credentials of a cluster whose nodes you start yourself, unless FOLDER has some already
+    Credentials { folder: std::path::PathBuf },
+    /// Add, list and revoke a cluster's users
+    #[command(subcommand)]
+    User(users::Command),
     #[command(flatten)]
     Jobs(jobs::Command),
     /// Replay one tile of a job, and write multipliers that prove its part of the bound to tools/audit.py
@@ -46,6 +52,8 @@ impl Command {
             Command::Learn(arguments) => run::run(Goal::Learn, arguments),
             Command::Cluster(command) => cluster::run(command),
             Command::Node(arguments) => node::run(arguments),
+            Command::Credentials { folder } => users::make_credentials(&folder),
+            Command::User(command) => users::run(command),
             Command::Jobs(command) => command.run(),
             Command::Audit(arguments) => audit::run(arguments),
             Command::Export(arguments) => export::run(arguments),

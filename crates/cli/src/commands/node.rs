@@ -6,7 +6,9 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use seamline_io::Size;
+use seamline_io::access::{self, Fence, Root};
 use seamline_node::etcd::{EtcdConfig, SEEDS_MAX, find_program};
+use seamline_node::trust::{Credentials, foreign_config};
 use seamline_node::{Node, NodeConfig};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
@@ -18,6 +20,10 @@ pub struct Arguments {
     /// The folder for all that this node keeps
     #[arg(long, value_name = "FOLDER")]
     data: PathBuf,
+
+    /// The folder of `seamline credentials`, or its cluster.key; the same on every node. Required
+    #[arg(long, value_name = "PATH", env = "SEAMLINE_CREDENTIALS")]
+    credentials: Option<PathBuf>,
 
     /// Where to listen for peers and clients. etcd takes the next two ports
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
@@ -43,6 +49,10 @@ pub struct Arguments {
     #[arg(long, value_name = "ID", default_value = "seamline", value_parser = plain_word)]
     cluster_id: String,
 
+    /// Keep jobs out of this folder, though it lie under an allowed root. They never get at --data or --credentials
+    #[arg(long = "deny", value_name = "FOLDER")]
+    private: Vec<PathBuf>,
+
     #[command(flatten)]
     settings: Settings,
 }
@@ -66,9 +76,31 @@ pub struct Settings {
     #[arg(long, value_name = "N")]
     pub replicas: Option<NonZero<u32>>,
 
+    /// Let jobs read under this folder or URL. What they may not read, their client uploads [default: nowhere]
+    #[arg(long, value_name = "ROOT")]
+    #[serde(default)]
+    pub allow_read: Vec<Root>,
+
+    /// Let jobs write, and read, under this folder or URL [default: nowhere]
+    #[arg(long, value_name = "ROOT")]
+    #[serde(default)]
+    pub allow_write: Vec<Root>,
+
     /// Use your own etcd, at these client URLs, and start none
     #[arg(long, value_name = "URL,...", value_delimiter = ',', value_parser = etcd_url)]
     pub etcd: Vec<String>,
+
+    /// The certificate of the authority that vouches for your own etcd, if its URLs are https
+    #[arg(long, value_name = "FILE", value_parser = absolute)]
+    pub etcd_ca: Option<PathBuf>,
+
+    /// A certificate to show your own etcd
+    #[arg(long, value_name = "FILE", value_parser = absolute, requires = "etcd_key")]
+    pub etcd_cert: Option<PathBuf>,
+
+    /// That certificate's key
+    #[arg(long, value_name = "FILE", value_parser = absolute, requires = "etcd_cert")]
+    pub etcd_key: Option<PathBuf>,
 
     /// The etcd program to start, 3.4.22 or later [default: etcd on PATH]
     #[arg(long, value_name = "FILE", env = "SEAMLINE_ETCD_PROGRAM")]
@@ -78,12 +110,20 @@ pub struct Settings {
 impl Settings {
     /// These settings, with `other`'s where none was given.
     pub fn or(self, other: Settings) -> Settings {
+        fn either<T>(own: Vec<T>, other: Vec<T>) -> Vec<T> {
+            if own.is_empty() { other } else { own }
+        }
         Settings {
             threads: self.threads.or(other.threads),
             memory: self.memory.or(other.memory),
             disk: self.disk.or(other.disk),
             replicas: self.replicas.or(other.replicas),
-            etcd: if self.etcd.is_empty() { other.etcd } else { self.etcd },
+            allow_read: either(self.allow_read, other.allow_read),
+            allow_write: either(self.allow_write, other.allow_write),
+            etcd: either(self.etcd, other.etcd),
+            etcd_ca: self.etcd_ca.or(other.etcd_ca),
+            etcd_cert: self.etcd_cert.or(other.etcd_cert),
+            etcd_key: self.etcd_key.or(other.etcd_key),
             etcd_program: self.etcd_program.or(other.etcd_program),
         }
     }
@@ -97,8 +137,26 @@ impl Settings {
             self.replicas.map(|replicas| format!("--replicas={replicas}")),
         ];
         let texts = numbers.into_iter().flatten().chain(self.etcd.iter().map(|url| format!("--etcd={url}")));
-        let program = self.etcd_program.iter().flat_map(|path| ["--etcd-program".into(), path.into()]);
-        texts.map(OsString::from).chain(program).collect()
+        let texts = texts.chain(self.allow_read.iter().map(|root| format!("--allow-read={root}")));
+        let texts = texts.chain(self.allow_write.iter().map(|root| format!("--allow-write={root}")));
+        let files = [
+            ("program", &self.etcd_program),
+            ("ca", &self.etcd_ca),
+            ("cert", &self.etcd_cert),
+            ("key", &self.etcd_key),
+        ];
+        let files =
+            files.into_iter().filter_map(|(name, path)| Some([format!("--etcd-{name}").into(), path.clone()?.into()]));
+        texts.map(OsString::from).chain(files.flatten()).collect()
+    }
+
+    fn their_etcd(&self) -> Result<EtcdConfig, Failure> {
+        if self.etcd_ca.is_none() && self.etcd.iter().any(|url| url.starts_with("https")) {
+            return Err(Failure::BadInput("an https URL in --etcd needs --etcd-ca".into()));
+        }
+        let own = self.etcd_cert.as_deref().zip(self.etcd_key.as_deref());
+        let tls = foreign_config(self.etcd_ca.as_deref(), own).map_err(Failure::BadInput)?;
+        Ok(EtcdConfig::Theirs { urls: self.etcd.clone(), tls: tls.into() })
     }
 
     pub fn find_etcd(&self) -> Result<PathBuf, Failure> {
@@ -120,6 +178,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         .init();
     let node = node_config(&arguments)?;
     let etcd = etcd_config(&arguments, &node)?;
+    let credentials = confine(&arguments)?;
     crate::allocator::keep_within(node.memory_bytes);
     let failed = |why: std::io::Error| Failure::Failed(format!("the node cannot start: {why}"));
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -130,7 +189,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         let mut terminated = signal(SignalKind::terminate()).map_err(failed)?;
         let mut interrupted = signal(SignalKind::interrupt()).map_err(failed)?;
         tracing::info!("starting as {} on {}, at {}", node.name, node.machine, node.address);
-        let node = Node::start(node, etcd).await.map_err(Failure::Failed)?;
+        let node = Node::start(node, etcd, credentials).await.map_err(Failure::Failed)?;
         let leave = async {
             asked_to_leave.recv().await;
             tracing::info!("leaving");
@@ -143,6 +202,22 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         }
         Ok(())
     })
+}
+
+/// Reads the credentials, and keeps jobs from them and from all else that was not allowed.
+fn confine(arguments: &Arguments) -> Result<Credentials, Failure> {
+    let fix =
+        "a node needs --credentials; make them once with `seamline credentials FOLDER`, and give every node a copy";
+    let (path, settings) = (arguments.credentials.clone().ok_or(Failure::BadInput(fix.into()))?, &arguments.settings);
+    let credentials = Credentials::read(&path).map_err(Failure::BadInput)?;
+    let private =
+        [path, arguments.data.clone()].into_iter().chain(settings.etcd_key.clone()).chain(arguments.private.clone());
+    access::confine(Fence {
+        read: settings.allow_read.clone(),
+        write: settings.allow_write.clone(),
+        private: private.collect(),
+    });
+    Ok(credentials)
 }
 
 fn node_config(arguments: &Arguments) -> Result<NodeConfig, Failure> {
@@ -170,7 +245,7 @@ fn node_config(arguments: &Arguments) -> Result<NodeConfig, Failure> {
 fn etcd_config(arguments: &Arguments, node: &NodeConfig) -> Result<EtcdConfig, Failure> {
     let Arguments { settings, join, .. } = arguments;
     if !settings.etcd.is_empty() {
-        return Ok(EtcdConfig::Theirs(settings.etcd.clone()));
+        return settings.their_etcd();
     }
     let mut seeds: Vec<String> = Vec::new();
     for seed in if join.is_empty() { std::slice::from_ref(&node.address) } else { join } {
@@ -197,8 +272,13 @@ fn with_port(address: &str, port: u16) -> Result<String, Failure> {
 
 fn etcd_url(text: &str) -> Result<String, &'static str> {
     let url = if text.contains("://") { text.into() } else { format!("http://{text}") };
-    let is_usable = reqwest::Url::parse(&url).is_ok_and(|url| url.scheme() == "http");
-    is_usable.then_some(url).ok_or("write http://HOST:PORT; TLS is not supported yet")
+    let is_usable = reqwest::Url::parse(&url)
+        .is_ok_and(|url| ["http", "https"].contains(&url.scheme()) && !url.authority().contains('@'));
+    is_usable.then_some(url).ok_or("write https://HOST:PORT or http://HOST:PORT")
+}
+
+fn absolute(text: &str) -> std::io::Result<PathBuf> {
+    std::path::absolute(text)
 }
 
 fn plain_word(text: &str) -> Result<String, &'static str> {

@@ -11,15 +11,16 @@ use super::summary::{number, percent};
 
 /// A table, with the reason for each job that waits or has failed.
 pub fn of_jobs(jobs: &[JobView]) -> String {
-    let row = |[job, state, round, gap, time, model]: [&str; 6]| {
-        format!("{job:<16}  {state:<11}  {round:>5}  {gap:>9}  {time:>9}  {model}")
+    let row = |[job, user, state, round, gap, time, model]: [&str; 7]| {
+        format!("{job:<16}  {user:<10}  {state:<11}  {round:>5}  {gap:>9}  {time:>9}  {model}")
     };
-    let mut lines = vec![row(["JOB", "STATE", "ROUND", "GAP", "TIME", "MODEL"])];
+    let mut lines = vec![row(["JOB", "USER", "STATE", "ROUND", "GAP", "TIME", "MODEL"])];
     for job in jobs {
         let gap =
             latest(job).filter(|event| event["gap"].is_number()).map_or("-".into(), |event| percent(&event["gap"]));
         lines.push(row([
             &job.job,
+            &job.user,
             state(job),
             &job.saved_round.to_string(),
             &gap,
@@ -35,6 +36,7 @@ pub fn of_job(job: &JobView) -> String {
     let mut lines = vec![format!("job {}: {}", job.job, state(job))];
     let mut add = |name: &str, value: &str| lines.push(format!("  {name:<7} {value}"));
     job.reason.iter().for_each(|reason| add("reason", reason));
+    add("user", &format!("{}, at {} priority", job.user, job.priority));
     add("model", &format!("{}, as {} tiles in {} shards", job.model, HumanCount(job.tiles.into()), job.shards));
     add(
         "saved",

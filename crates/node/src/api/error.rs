@@ -11,6 +11,12 @@ pub enum Error {
     /// The request or its input is wrong, and would be wrong anywhere.
     #[error("{0}")]
     Invalid(String),
+    /// The request has no token, or one that is not good.
+    #[error("{0}")]
+    Unauthorized(String),
+    /// The user may not do that.
+    #[error("{0}")]
+    Forbidden(String),
     /// The node cannot read the input, or sees another under its name.
     #[error("{0}")]
     Unreadable(String),
@@ -39,6 +45,8 @@ impl Error {
     pub fn status(&self) -> u16 {
         match self {
             Error::Invalid(_) => 400,
+            Error::Unauthorized(_) => 401,
+            Error::Forbidden(_) => 403,
             Error::NotFound(_) => 404,
             Error::NothingSaved(_) | Error::Stopped(_) => 409,
             Error::Superseded(_) => 410,

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use seamline_job::{About, Goal, Model, Reading, Settings, Source, Spec, Task, Upload};
 use seamline_model::{InputError, Rect, Round};
-use seamline_protocol::{Estimate, JobState, JobStatus};
+use seamline_protocol::{Estimate, JobState, JobStatus, Priority};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -15,7 +15,7 @@ use super::Error;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct JobRequest {
-    /// Requests with the same key are one job, so a request is safe to repeat.
+    /// One user's requests with the same key are one job, so a request is safe to repeat.
     pub key: String,
     /// What is wanted of the model.
     #[serde(default)]
@@ -32,13 +32,24 @@ pub struct JobRequest {
     pub shards: Option<NonZero<u32>>,
     /// How many rounds beyond the last saved one a shard may run. 1 is a barrier.
     pub rounds_ahead: Option<NonZero<Round>>,
+    /// How much it counts when there is not enough for all, if not as much as its user's jobs usually do.
+    pub priority: Option<Priority>,
 }
 
 impl JobRequest {
     /// A request with a new key.
     pub fn new(goal: Goal, model: Input, config: Settings) -> JobRequest {
         let key = format!("{:016x}{:016x}", crate::machine::random(), crate::machine::random());
-        JobRequest { key, goal, model, reading: Reading::default(), config, shards: None, rounds_ahead: None }
+        JobRequest {
+            key,
+            goal,
+            model,
+            reading: Reading::default(),
+            config,
+            shards: None,
+            rounds_ahead: None,
+            priority: None,
+        }
     }
 
     /// Pins the input as it is now. That may take a pass over its files.
@@ -89,6 +100,10 @@ pub enum State {
 pub struct JobView {
     /// Its name.
     pub job: String,
+    /// Who submitted it.
+    pub user: String,
+    /// Its priority.
+    pub priority: Priority,
     /// Its model's name.
     pub model: String,
     /// Its state.
@@ -127,6 +142,8 @@ impl From<JobStatus> for JobView {
         };
         JobView {
             job: status.job.to_string(),
+            user: status.claim.user.clone(),
+            priority: status.claim.priority,
             state,
             reason,
             saved_round: status.saved_round,

@@ -4,9 +4,11 @@ mod error;
 mod events;
 mod jobs;
 mod nodes;
+mod users;
 
 pub use error::Error;
 pub(crate) use events::{Narrator, Position};
 pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, State, Window};
 pub use nodes::{MemberView, NodeView};
-pub use seamline_protocol::JobId;
+pub use seamline_protocol::{JobId, Priority};
+pub use users::UserRequest;

@@ -6,6 +6,7 @@ mod interrupt;
 mod nodes;
 mod order;
 mod remote;
+mod users;
 
 use std::slice;
 
@@ -22,6 +23,7 @@ use crate::api::{BestView, Error, EstimateView, JobId, JobRequest, JobView, Narr
 use crate::driver::Driver;
 use crate::service::Service;
 use crate::tiles;
+use crate::trust::{Token, User};
 pub use alone::Alone;
 pub use interrupt::Interrupt;
 pub use order::Order;
@@ -43,13 +45,18 @@ impl Client {
     /// Runs jobs in this process, with no sockets and no other software.
     pub fn alone(settings: Alone) -> Result<Client, Error> {
         let driver = settings.start()?;
-        Client::new(&mut Builder::new_current_thread(), Place::Alone(settings, Service::new(driver.clone()), driver))
+        Client::new(
+            &mut Builder::new_current_thread(),
+            Place::Alone(settings, Service::new(driver.clone()).acting_for(User::first_operator()), driver),
+        )
     }
 
     /// Runs jobs on the cluster with this folder, or with nodes at these URLs, separated by commas. A call fails if
     /// the cluster cannot serve it for a minute, except that [`Client::follow`] waits for as long as it takes.
-    pub fn connect(cluster: &str) -> Result<Client, Error> {
-        Client::new(Builder::new_current_thread().enable_all(), Place::Cluster(Remote::new(cluster)?))
+    ///
+    /// Without a token it takes the one in the environment, or else the operator's in the folder.
+    pub fn connect(cluster: &str, token: Option<Token>) -> Result<Client, Error> {
+        Client::new(Builder::new_current_thread().enable_all(), Place::Cluster(Remote::new(cluster, token)?))
     }
 
     fn new(runtime: &mut Builder, place: Place) -> Result<Client, Error> {

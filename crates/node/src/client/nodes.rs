@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::api::{Error, MemberView, NodeView};
 use crate::net::CLUSTER_HEADER;
+use crate::trust::{Credentials, Token};
 use crate::{ClusterFile, machine};
 
 /// How long a node has to say that it is alive.
@@ -51,21 +52,23 @@ struct Known {
     current: Option<String>,
     /// When it last heard which nodes there are.
     learned: Option<Instant>,
+    /// A node's refusal of the token, which no other node would take back.
+    refusal: Option<Error>,
 }
 
 impl Nodes {
     /// From a cluster's folder, or from the URLs of some of its nodes with commas between them.
-    pub fn new(cluster: &str) -> Result<Nodes, Error> {
+    pub fn new(cluster: &str, token: Option<Token>) -> Result<Nodes, Error> {
         let mut known = if cluster.contains("://") { from_urls(cluster) } else { from_folder(Path::new(cluster)) }?;
         // Clients spread themselves over the nodes.
         known.addresses.rotate_left(machine::random() as usize % known.addresses.len());
-        let http =
-            reqwest::Client::builder().no_proxy().build().map_err(|error| Error::Unavailable(error.to_string()))?;
+        let token = token.map_or_else(|| find_token(cluster), Ok).map_err(Error::Invalid)?;
+        let http = token.http().build().map_err(|error| Error::Unavailable(error.to_string()))?;
         Ok(Nodes { name: cluster.to_owned(), http, known: Mutex::new(known) })
     }
 
     pub fn request(&self, node: &str, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("http://{node}/v1/{path}"));
+        let request = self.http.request(method, format!("https://{node}/v1/{path}"));
         match &self.known.lock().unwrap().cluster {
             Some(cluster) => request.header(CLUSTER_HEADER, cluster),
             None => request,
@@ -73,22 +76,22 @@ impl Nodes {
     }
 
     /// The node to ask, or `None` if none answers.
-    pub async fn choose(&self) -> Option<String> {
+    pub async fn choose(&self) -> Result<Option<String>, Error> {
         if let Some(node) = self.known.lock().unwrap().current.clone() {
-            return Some(node);
+            return Ok(Some(node));
         }
         let Some((node, view)) = self.search(0).await else {
             if let Ok(listed) = from_folder(Path::new(&self.name)) {
                 self.add(listed.addresses);
             }
-            return None;
+            return self.known.lock().unwrap().refusal.clone().map_or(Ok(None), Err);
         };
         {
             let mut known = self.known.lock().unwrap();
             (known.cluster, known.current) = (Some(view.cluster), Some(node.clone()));
         }
         self.keep_up(&node).await;
-        Some(node)
+        Ok(Some(node))
     }
 
     /// Learns of new nodes now and then. A long job may outlive all those that its client began with.
@@ -157,7 +160,11 @@ impl Nodes {
     }
 
     async fn ping(&self, node: &str) -> Option<NodeView> {
-        timeout(PING_TIMEOUT, json(self.request(node, Method::GET, "node"))).await.ok()?.ok()
+        let answer = timeout(PING_TIMEOUT, json(self.request(node, Method::GET, "node"))).await.ok()?;
+        if let Err(refusal @ Error::Unauthorized(_)) = &answer {
+            self.known.lock().unwrap().refusal = Some(refusal.clone());
+        }
+        answer.ok()
     }
 
     /// The first node whose leader hears more than `heard` nodes, or else the first to answer at all.
@@ -186,11 +193,29 @@ fn nodes_heard(view: &NodeView) -> usize {
     if view.has_leader { view.nodes_up.max(1) } else { 0 }
 }
 
+/// The environment's token, or that of the cluster's folder if the environment's is for another cluster.
+fn find_token(cluster: &str) -> Result<Token, String> {
+    let own = Token::from_environment()?;
+    let file = Path::new(cluster).join(Credentials::FOLDER).join(Credentials::TOKEN_FILE);
+    match (own, Token::read(&file)) {
+        (Some(own), Ok(operators)) if !own.has_cluster_of(&operators) => Ok(operators),
+        (Some(token), _) | (None, Ok(token)) => Ok(token),
+        (None, Err(why)) => {
+            let why = if cluster.contains("://") { format!("{cluster} needs a token") } else { why };
+            Err(format!(
+                "{why}; set {}, or give --token-file. The operator makes one with `seamline user add`",
+                Token::VARIABLE
+            ))
+        }
+    }
+}
+
+/// Whichever scheme a URL has, the client speaks TLS.
 fn from_urls(urls: &str) -> Result<Known, Error> {
     let address = |text: &str| {
-        let url = reqwest::Url::parse(text).ok().filter(|url| url.scheme() == "http");
+        let url = reqwest::Url::parse(text).ok().filter(|url| ["http", "https"].contains(&url.scheme()));
         let address = url.and_then(|url| Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?)));
-        address.ok_or_else(|| Error::Invalid(format!("{text} is not a node's URL; write it as http://HOST:PORT")))
+        address.ok_or_else(|| Error::Invalid(format!("{text} is not a node's URL; write it as https://HOST:PORT")))
     };
     Ok(Known { addresses: urls.split(',').map(address).collect::<Result<_, _>>()?, ..Known::default() })
 }
@@ -199,7 +224,7 @@ fn from_folder(folder: &Path) -> Result<Known, Error> {
     let path = folder.join(ClusterFile::NAME);
     let invalid = |why: &dyn std::fmt::Display| {
         Error::Invalid(format!(
-            "{}: {why}; give the folder of `seamline cluster up`, or http://HOST:PORT",
+            "{}: {why}; give the folder of `seamline cluster up`, or https://HOST:PORT",
             path.display()
         ))
     };

@@ -8,6 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
 use seamline_model::{Round, TileId};
 use seamline_protocol::BlobId;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
@@ -15,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::nodes::{Nodes, broken, json, send};
 use crate::api::{Error, JobId, JobRequest, JobView};
 use crate::tiles;
+use crate::trust::Token;
 
 /// The wait before a request is repeated. It doubles from the first of these to the second.
 pub(super) const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(500)];
@@ -43,16 +45,19 @@ pub(super) struct Remote {
 }
 
 impl Remote {
-    pub fn new(cluster: &str) -> Result<Remote, Error> {
-        Ok(Remote { nodes: Nodes::new(cluster)?, is_patient: false, has_reached: false.into() })
+    pub fn new(cluster: &str, token: Option<Token>) -> Result<Remote, Error> {
+        Ok(Remote { nodes: Nodes::new(cluster, token)?, is_patient: false, has_reached: false.into() })
     }
 
     /// A node to ask, if one answers. It is an error if none ever has, though the client has tried since `start`.
     pub async fn node(&self, start: Instant) -> Result<Option<String>, Error> {
-        let node = self.nodes.choose().await;
+        let node = self.nodes.choose().await?;
         self.has_reached.set(self.has_reached.get() || node.is_some());
         if !self.has_reached.get() && start.elapsed() > UNREACHED_MAX {
-            return Err(Error::Unavailable(format!("no node of {} answers; is the cluster up?", self.nodes.name)));
+            return Err(Error::Unavailable(format!(
+                "no node of {} answers; is the cluster up, and is the token from this one?",
+                self.nodes.name
+            )));
         }
         Ok(node)
     }
@@ -80,7 +85,7 @@ impl Remote {
         self.persist(async |node| json(self.nodes.request(node, method.clone(), path)).await).await
     }
 
-    pub async fn post<T: DeserializeOwned>(&self, path: &str, request: &JobRequest) -> Result<T, Error> {
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, request: &impl Serialize) -> Result<T, Error> {
         self.persist(async |node| json(self.nodes.request(node, Method::POST, path).json(request)).await).await
     }
 
@@ -124,6 +129,10 @@ impl Remote {
 
     /// Asks every node that is up to open a job's model. The error is that of the first which cannot.
     pub async fn check_everywhere(&self, request: &JobRequest) -> Result<(), Error> {
+        // One answer is waited for, so that a path which the operator has not allowed is found out on a slow day too.
+        if let Err(unreadable @ Error::Unreadable(_)) = self.post::<Value>("check", request).await {
+            return Err(unreadable);
+        }
         let members = self.persist(async |node| self.nodes.members(node).await).await?;
         let checks = stream::iter(members.into_iter().filter(|member| member.up)).map(async |member| {
             let check = json::<Value>(self.nodes.request(&member.address, Method::POST, "check").json(request));

@@ -35,7 +35,7 @@ impl Host {
 
     fn url(&self, offset: u32) -> String {
         let (name, port) = self.address.rsplit_once(':').unwrap_or((&self.address, ""));
-        format!("http://{name}:{}", port.parse::<u16>().map_or(0, u32::from) + offset)
+        format!("https://{name}:{}", port.parse::<u16>().map_or(0, u32::from) + offset)
     }
 }
 
@@ -138,6 +138,9 @@ mod tests {
     #[test]
     fn etcd_takes_the_next_two_ports() {
         let host = Host::unmet("[::1]:7400");
-        assert_eq!((host.client_url().as_str(), host.peer_url().as_str()), ("http://[::1]:7401", "http://[::1]:7402"));
+        assert_eq!(
+            (host.client_url().as_str(), host.peer_url().as_str()),
+            ("https://[::1]:7401", "https://[::1]:7402")
+        );
     }
 }

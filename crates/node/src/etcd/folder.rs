@@ -1,10 +1,11 @@
-//! The store's part of a node's disk: the charter, the data of at most one member, and that member's log.
+//! The store's part of a node's disk: the charter, the data of at most one member, and that member's log and keys.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use super::charter::{Charter, Ticket};
+use crate::trust::{Identity, write_privately};
 
 /// `DATA/etcd`.
 #[derive(Clone, Debug)]
@@ -39,6 +40,18 @@ impl Folder {
     /// Where the member that took its seat with this ticket keeps its data.
     pub fn member_data(&self, ticket: Ticket) -> PathBuf {
         self.0.join(format!("seat-{:016x}", ticket.0))
+    }
+
+    /// The file of the member's key and certificate, and that of the authority's.
+    pub fn identity(&self) -> [PathBuf; 2] {
+        ["member.pem", "ca.pem"].map(|name| self.0.join(name))
+    }
+
+    /// Writes those two.
+    pub fn save_identity(&self, identity: &Identity) -> io::Result<()> {
+        let [own, authority] = self.identity();
+        write_privately(&own, &identity.own_pem)?;
+        write_privately(&authority, &identity.authority_pem)
     }
 
     /// Where the member's own messages go.

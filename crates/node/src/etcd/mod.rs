@@ -39,9 +39,10 @@ use self::steward::Steward;
 pub use self::steward::StoreReport;
 use self::supervisor::Supervisor;
 use crate::NodeConfig;
+use crate::trust::Identity;
 
 /// Where a node's agreement comes from.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub enum EtcdConfig {
     /// Members that the nodes run.
     Ours {
@@ -50,8 +51,13 @@ pub enum EtcdConfig {
         /// The etcd program. A node without it never takes a seat.
         program: Option<PathBuf>,
     },
-    /// The client URLs of an etcd that somebody else looks after.
-    Theirs(Vec<String>),
+    /// An etcd that somebody else looks after.
+    Theirs {
+        /// Its client URLs.
+        urls: Vec<String>,
+        /// For those that are `https`.
+        tls: Arc<rustls::ClientConfig>,
+    },
 }
 
 /// The cluster's store, as one node uses it. Dropping it kills the node's member.
@@ -70,18 +76,23 @@ enum Members {
 
 impl Etcd {
     /// Starts looking for the store. The caller holds the lock on the node's disk, and must serve [`Etcd::routes`].
-    pub fn start(node: &NodeConfig, config: EtcdConfig) -> io::Result<Etcd> {
-        let http = reqwest::Client::builder().no_proxy().pool_idle_timeout(Duration::from_secs(10));
-        let http = http.build().map_err(io::Error::other)?;
+    pub fn start(node: &NodeConfig, config: EtcdConfig, identity: &Identity) -> io::Result<Etcd> {
+        let http = match &config {
+            EtcdConfig::Ours { .. } => identity.http(),
+            EtcdConfig::Theirs { tls, .. } => {
+                reqwest::Client::builder().no_proxy().tls_backend_preconfigured((**tls).clone())
+            }
+        };
+        let http = http.pool_idle_timeout(Duration::from_secs(10)).build().map_err(io::Error::other)?;
         let client = Client::new(http.clone(), format!("seamline/{}/", node.cluster), steward::random() as u16);
         let mut tasks = JoinSet::new();
         let members = match config {
-            EtcdConfig::Theirs(urls) => Members::Theirs(urls),
+            EtcdConfig::Theirs { urls, .. } => Members::Theirs(urls),
             EtcdConfig::Ours { seeds, program } => {
                 let steward = Arc::new(Steward::new(node, seeds, program.is_some(), http)?);
                 tasks.spawn(steward.clone().greet());
                 if let Some(program) = program {
-                    tasks.spawn(Supervisor::new(steward.clone(), program).run());
+                    tasks.spawn(Supervisor::new(steward.clone(), program, identity.clone()).run());
                 }
                 Members::Ours(steward)
             }
@@ -89,11 +100,19 @@ impl Etcd {
         Ok(Etcd { client, members, _tasks: tasks })
     }
 
-    /// The routes through which nodes talk about the store, all under `/v1/store`.
+    /// The routes through which nodes talk about the store. Nobody else may reach them.
     pub fn routes(&self) -> axum::Router {
         match &self.members {
             Members::Ours(steward) => steward.clone().routes(),
             Members::Theirs(_) => axum::Router::new(),
+        }
+    }
+
+    /// What this node knows of the store, if the cluster runs its own.
+    pub fn report(&self) -> Option<StoreReport> {
+        match &self.members {
+            Members::Ours(steward) => Some(steward.report()),
+            Members::Theirs(_) => None,
         }
     }
 

@@ -26,6 +26,10 @@ const TUNING: &[&str] = &[
     "--snapshot-count=10000",
     "--max-snapshots=2",
     "--max-wals=2",
+    // Both ports serve only those with a certificate of the cluster's, from whichever of a machine's addresses.
+    "--client-cert-auth",
+    "--peer-client-cert-auth",
+    "--experimental-peer-skip-client-san-verification",
     "--logger=zap",
     "--log-level=warn",
 ];
@@ -46,7 +50,10 @@ pub fn spawn(program: &Path, folder: &Folder, listen: SocketAddr, charter: &Char
     let is_founding = charter.version == 0 && folder.seat().is_none();
     let listening = Host::unmet(&listen.to_string());
     let log = File::create(folder.member_log()).map_or_else(|_| Stdio::null(), Stdio::from);
-    let mut command = Command::new(program);
+    let (mut command, [own, authority]) = (Command::new(program), folder.identity());
+    for (option, file) in [("cert-file", &own), ("key-file", &own), ("trusted-ca-file", &authority)] {
+        command.arg(format!("--{option}")).arg(file).arg(format!("--peer-{option}")).arg(file);
+    }
     command
         .args(TUNING)
         .args(["--name", &name(seat)])

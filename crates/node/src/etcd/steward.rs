@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
-use axum::routing::{get, post};
+use axum::routing::post;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -179,7 +179,7 @@ impl Steward {
         let greeting = self.view().greeting(asked);
         // One who is not answering gets longer, so that a slow network is not taken for a broken one for ever.
         let limit = if self.view().heard(&address).is_some() { GREET_LIMIT } else { 2 * GREET_LIMIT };
-        let request = self.http.post(format!("http://{address}/v1/store/greet/{}", self.cluster)).timeout(limit);
+        let request = self.http.post(format!("https://{address}/v1/store/greet/{}", self.cluster)).timeout(limit);
         match async { request.json(&greeting).send().await?.error_for_status()?.json::<Answer>().await }.await {
             Ok(answer) => {
                 self.learn(answer.greeting.charter.as_ref()).await;
@@ -191,10 +191,17 @@ impl Steward {
         address
     }
 
+    /// What the node knows.
+    pub fn report(&self) -> StoreReport {
+        let trouble = self.leased().err();
+        let Greeting { standing, charter, .. } = self.view().greeting(Instant::now());
+        StoreReport { charter, standing, trouble }
+    }
+
     /// The routes that the node must serve.
     pub fn routes(self: Arc<Self>) -> Router {
         let greet = post(answer).layer(DefaultBodyLimit::max(GREETING_BYTES_MAX));
-        Router::new().route("/v1/store", get(report)).route("/v1/store/greet/{cluster}", greet).with_state(self)
+        Router::new().route("/v1/store/greet/{cluster}", greet).with_state(self)
     }
 }
 
@@ -215,10 +222,4 @@ async fn answer(
         Json(steward.view().answer(&greeting, Instant::now()))
     });
     answered.await.map_err(|_| (StatusCode::SERVICE_UNAVAILABLE, "this node is stopping"))
-}
-
-async fn report(State(steward): State<Arc<Steward>>) -> Json<StoreReport> {
-    let trouble = steward.leased().err();
-    let Greeting { standing, charter, .. } = steward.view().greeting(Instant::now());
-    Json(StoreReport { charter, standing, trouble })
 }

@@ -13,6 +13,7 @@ use super::charter::Ticket;
 use super::duty::{Duty, duty};
 use super::steward::{Steward, random};
 use super::{keeper, process};
+use crate::trust::Identity;
 
 /// After its member has failed, a node offers no other for so long. The seat may then go to a healthier machine.
 const REST: Duration = Duration::from_secs(3);
@@ -28,14 +29,15 @@ struct Running {
 pub struct Supervisor {
     steward: Arc<Steward>,
     program: PathBuf,
+    identity: Identity,
     running: Option<Running>,
     on_disk: Option<Ticket>,
 }
 
 impl Supervisor {
     /// One that runs etcd from `program`.
-    pub fn new(steward: Arc<Steward>, program: PathBuf) -> Supervisor {
-        Supervisor { on_disk: steward.folder.seat(), steward, program, running: None }
+    pub fn new(steward: Arc<Steward>, program: PathBuf, identity: Identity) -> Supervisor {
+        Supervisor { on_disk: steward.folder.seat(), steward, program, identity, running: None }
     }
 
     /// Supervises for ever.
@@ -89,6 +91,7 @@ impl Supervisor {
         let greeting = steward.view().greeting(Instant::now());
         let charter = greeting.charter.expect("a duty to start comes from a charter");
         let seat = charter.seat_of(&greeting.standing.host.address).expect("a duty to start comes from a seat");
+        steward.folder.save_identity(&self.identity)?;
         let child = process::spawn(&self.program, &steward.folder, steward.listen, &charter, seat)?;
         let mut keeper = JoinSet::new();
         keeper.spawn(keeper::keep(steward.clone(), charter.generation));

@@ -1,4 +1,4 @@
-//! What every client's request passes on its way in, and every error on its way out. This is where tokens belong.
+//! What every client's request passes on its way in, and every error on its way out.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use seamline_protocol::BlobId;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use super::{Host, caller};
 use crate::api::Error;
 use crate::net::CLUSTER_HEADER;
 
@@ -27,20 +28,27 @@ const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 const STALL_MAX: Duration = Duration::from_secs(10);
 
 pub(super) struct Gate {
-    cluster: String,
+    host: Arc<Host>,
     held: Semaphore,
 }
 
 impl Gate {
-    pub fn new(cluster: &str) -> Gate {
-        Gate { cluster: cluster.to_owned(), held: Semaphore::new(HELD_BYTES_MAX) }
+    pub fn new(host: Arc<Host>) -> Gate {
+        Gate { host, held: Semaphore::new(HELD_BYTES_MAX) }
     }
 }
 
 pub(super) async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Response {
-    if request.headers().get(CLUSTER_HEADER).is_some_and(|cluster| *cluster != gate.cluster) {
+    if request.headers().get(CLUSTER_HEADER).is_some_and(|cluster| *cluster != gate.host.config.cluster) {
         return Error::Unavailable("this node belongs to another cluster".into()).into_response();
     }
+    // Before anything is held, so that a stranger cannot use up the room.
+    let (mut head, body) = request.into_parts();
+    match caller::identify(&gate.host, &head).await {
+        Ok(caller) => head.extensions.insert(caller),
+        Err(error) => return error.into_response(),
+    };
+    let request = Request::from_parts(head, body);
     let body_bytes = request.body().size_hint().upper().unwrap_or(u64::MAX).min(BlobId::BYTES_MAX as u64) as usize;
     // Bodies may not use up the last of it, or uploads would keep a client from learning that the node is alive.
     let has_room = body_bytes == 0 || gate.held.available_permits() >= body_bytes + HELD_BYTES_MAX / 8;
@@ -72,6 +80,7 @@ async fn as_json(response: Response) -> Response {
 
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
-        (StatusCode::from_u16(self.status()).expect("the status is valid"), Json(self)).into_response()
+        let challenge = matches!(self, Error::Unauthorized(_)).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (StatusCode::from_u16(self.status()).expect("the status is valid"), challenge, Json(self)).into_response()
     }
 }

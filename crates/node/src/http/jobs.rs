@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::Hosted;
+use super::caller::Acting;
 use crate::api::{Error, EstimateView, JobId, JobRequest, JobView, Position};
 
 /// A stream begins after so long even if the leader has not said where the job stands. It may have a pause to tell of.
@@ -50,25 +51,28 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
 }
 
 pub(super) async fn submit(
-    State(host): Hosted,
+    Acting(service): Acting,
     JsonBody(request): JsonBody<JobRequest>,
 ) -> Result<Json<JobView>, Error> {
-    host.service.submit(request).await.map(Json)
+    service.submit(request).await.map(Json)
 }
 
 pub(super) async fn estimate(
-    State(host): Hosted,
+    Acting(service): Acting,
     JsonBody(request): JsonBody<JobRequest>,
 ) -> Result<Json<EstimateView>, Error> {
-    host.service.estimate(request).await.map(Json)
+    service.estimate(request).await.map(Json)
 }
 
-pub(super) async fn check(State(host): Hosted, JsonBody(request): JsonBody<JobRequest>) -> Result<Json<Value>, Error> {
-    host.service.prepare(request).await.map(|_| Json(json!({})))
+pub(super) async fn check(
+    Acting(service): Acting,
+    JsonBody(request): JsonBody<JobRequest>,
+) -> Result<Json<Value>, Error> {
+    service.prepare(request).await.map(|_| Json(json!({})))
 }
 
-pub(super) async fn put_blob(State(host): Hosted, content: Bytes) -> Result<Json<String>, Error> {
-    host.service.put_blob(content).await.map(|blob| Json(blob.to_string()))
+pub(super) async fn put_blob(Acting(service): Acting, content: Bytes) -> Result<Json<String>, Error> {
+    service.put_blob(content).await.map(|blob| Json(blob.to_string()))
 }
 
 pub(super) async fn list(State(host): Hosted) -> Result<Json<Vec<JobView>>, Error> {
@@ -79,12 +83,12 @@ pub(super) async fn status(State(host): Hosted, Job(job): Job) -> Result<Json<Jo
     host.service.status(job).await.map(Json)
 }
 
-pub(super) async fn cancel(State(host): Hosted, Job(job): Job) -> Result<Json<JobView>, Error> {
-    host.service.cancel(job).await.map(Json)
+pub(super) async fn cancel(Acting(service): Acting, Job(job): Job) -> Result<Json<JobView>, Error> {
+    service.cancel(job).await.map(Json)
 }
 
-pub(super) async fn forget(State(host): Hosted, Job(job): Job) -> Result<Json<Value>, Error> {
-    host.service.forget(job).await.map(|()| Json(json!({})))
+pub(super) async fn forget(Acting(service): Acting, Job(job): Job) -> Result<Json<Value>, Error> {
+    service.forget(job).await.map(|()| Json(json!({})))
 }
 
 /// An error before the first event has its own status. A later one only ends the stream, and the reader resumes it.

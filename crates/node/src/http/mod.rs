@@ -1,21 +1,25 @@
 //! The HTTP and JSON API that every node serves. `docs/http-api.md` describes it for users.
 
+mod caller;
 mod gate;
 mod jobs;
 mod results;
+mod users;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::extract::{DefaultBodyLimit, State};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use axum::{Json, Router, middleware};
 use seamline_protocol::{BlobId, Submission};
 
 use crate::NodeConfig;
 use crate::api::{Error, MemberView, NodeView};
+use crate::etcd::{Etcd, StoreReport};
 use crate::net::{Links, Traffic};
 use crate::service::Service;
+use crate::trust::Registry;
 
 /// The node that serves.
 pub(crate) struct Host {
@@ -23,15 +27,22 @@ pub(crate) struct Host {
     pub service: Service,
     pub traffic: Arc<Traffic>,
     pub links: Arc<Links>,
+    pub store: Arc<Etcd>,
+    pub registry: Arc<Registry>,
 }
 
 type Hosted = State<Arc<Host>>;
 
 pub(crate) fn routes(host: Host) -> Router {
-    let gate = Arc::new(gate::Gate::new(&host.config.cluster));
+    let host = Arc::new(host);
+    let gate = Arc::new(gate::Gate::new(host.clone()));
     Router::new()
         .route("/v1/node", get(node))
         .route("/v1/nodes", get(nodes))
+        .route("/v1/store", get(store))
+        .route("/v1/session", get(caller::me).post(caller::log_in).delete(caller::log_out))
+        .route("/v1/users", get(users::list).post(users::add))
+        .route("/v1/users/{name}", delete(users::revoke))
         .route("/v1/blobs", post(jobs::put_blob).layer(DefaultBodyLimit::max(BlobId::BYTES_MAX)))
         .route("/v1/check", post(jobs::check))
         .route("/v1/estimate", post(jobs::estimate))
@@ -45,7 +56,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .fallback(async || Error::NotFound("there is no such path; the API is under /v1".into()))
         .layer(DefaultBodyLimit::max(Submission::BYTES_MAX))
         .layer(middleware::from_fn_with_state(gate, gate::pass))
-        .with_state(Arc::new(host))
+        .with_state(host)
 }
 
 async fn node(State(host): Hosted) -> Json<NodeView> {
@@ -64,6 +75,10 @@ async fn node(State(host): Hosted) -> Json<NodeView> {
         queued_bytes: host.links.queued_bytes() as u64,
         dropped_packets: host.traffic.dropped_packets.load(Relaxed),
     })
+}
+
+async fn store(State(host): Hosted) -> Result<Json<StoreReport>, Error> {
+    host.store.report().map(Json).ok_or_else(|| Error::NotFound("this cluster uses an etcd that is not its own".into()))
 }
 
 async fn nodes(State(host): Hosted) -> Json<Vec<MemberView>> {

@@ -1,4 +1,4 @@
-//! Packets between nodes, over gRPC. There is one call:
+//! Packets between nodes, over gRPC and mutual TLS. There is one call:
 //!
 //! ```text
 //! service Peer { rpc Deliver(stream Frame) returns (google.protobuf.Empty); }
@@ -18,7 +18,7 @@ use seamline_protocol::Lane;
 
 pub(crate) use inbound::routes;
 pub(crate) use outbound::Links;
-pub(crate) use socket::{Traffic, serve};
+pub(crate) use socket::{Channel, Traffic, for_peers, serve};
 
 /// The header in which a peer or a client names the cluster that it means.
 pub(crate) const CLUSTER_HEADER: &str = "seamline-cluster";

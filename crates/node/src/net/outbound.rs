@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
+use hyper_util::rt::TokioIo;
+use rustls::ClientConfig;
 use seamline_protocol::{Address, Lane};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -46,6 +48,7 @@ const IDLE_MAX: Duration = Duration::from_secs(20);
 /// A node's ways to its peers.
 pub(crate) struct Links {
     cluster: String,
+    tls: Arc<ClientConfig>,
     traffic: Arc<Traffic>,
     runtime: Handle,
     open: Mutex<HashMap<(Address, Lane), Arc<Link>>>,
@@ -67,9 +70,9 @@ struct Queue {
 
 impl Links {
     /// Must be called on the runtime that is to do the sending.
-    pub fn new(cluster: &str, traffic: Arc<Traffic>) -> Arc<Links> {
+    pub fn new(cluster: &str, tls: Arc<ClientConfig>, traffic: Arc<Traffic>) -> Arc<Links> {
         let (cluster, runtime) = (cluster.to_owned(), Handle::current());
-        Arc::new(Links { cluster, traffic, runtime, open: Mutex::default(), lane_bytes: Default::default() })
+        Arc::new(Links { cluster, tls, traffic, runtime, open: Mutex::default(), lane_bytes: Default::default() })
     }
 
     /// Queues a packet, or drops it if there is no room. Never waits, and may be called from any thread.
@@ -117,11 +120,12 @@ impl Links {
     }
 
     async fn deliver(self: &Arc<Self>, link: &Arc<Link>) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
-        let (address, traffic) = (link.address.clone(), self.traffic.clone());
+        let (address, links) = (link.address.clone(), self.clone());
         let connector = tower::service_fn(move |_| {
-            let (address, traffic) = (address.clone(), traffic.clone());
-            async move { timeout(CONNECT_TIMEOUT, Socket::connect(&address, traffic)).await? }
+            let (address, tls, traffic) = (address.clone(), links.tls.clone(), links.traffic.clone());
+            async move { timeout(CONNECT_TIMEOUT, Socket::connect(&address, tls, traffic)).await?.map(TokioIo::new) }
         });
+        // To gRPC the connection is plain: TLS lies beneath, in the socket.
         let endpoint = Endpoint::from_shared(format!("http://{}", link.address))?
             .buffer_size(1)
             .http2_keep_alive_interval(PING_EVERY)

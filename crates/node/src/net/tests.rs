@@ -1,7 +1,7 @@
 //! The transport over real sockets.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +12,11 @@ use tonic::Code;
 use tonic::transport::Endpoint;
 
 use super::outbound::LINK_BYTES_MAX;
+use super::socket::Socket;
 use super::*;
+use crate::trust::{Credentials, Identity};
+
+static OURS: LazyLock<Identity> = LazyLock::new(|| Credentials::generate().identity(&[]).unwrap());
 
 struct Peer {
     address: Address,
@@ -29,7 +33,11 @@ impl Peer {
             Some(255) => Err("nonsense".to_owned()),
             _ => deliver.send((packet, backlog)).map_err(|error| error.to_string()),
         });
-        Peer { address, arrivals, server: tokio::spawn(serve(listener, routes, Arc::default())) }
+        Peer {
+            address,
+            arrivals,
+            server: tokio::spawn(serve(listener, OURS.server.clone(), for_peers(routes), Arc::default())),
+        }
     }
 
     async fn next(&mut self) -> Bytes {
@@ -48,7 +56,12 @@ impl Peer {
 
     /// The answer to a stream of these frames.
     async fn answer(&self, cluster: &str, frames: Vec<Frame>) -> Code {
-        let channel = Endpoint::from_shared(format!("http://{}", self.address)).unwrap().connect().await.unwrap();
+        let connector = tower::service_fn(async |to: tonic::transport::Uri| {
+            let socket = Socket::connect(to.authority().unwrap().as_str(), OURS.client.clone(), Arc::default()).await;
+            socket.map(hyper_util::rt::TokioIo::new)
+        });
+        let endpoint = Endpoint::from_shared(format!("http://{}", self.address)).unwrap();
+        let channel = endpoint.connect_with_connector(connector).await.unwrap();
         let mut request = tonic::Request::new(futures_util::stream::iter(frames));
         request.metadata_mut().insert(CLUSTER_HEADER, cluster.parse().unwrap());
         request.metadata_mut().insert(LANE_HEADER, "bulk".parse().unwrap());
@@ -66,7 +79,7 @@ fn copy(packet: &[u8]) -> Bytes {
 #[tokio::test]
 async fn packets_of_any_size_arrive_whole_and_are_counted() {
     let (mut peer, traffic) = (Peer::start("127.0.0.1:0").await, Arc::new(Traffic::default()));
-    let links = Links::new("ours", traffic.clone());
+    let links = Links::new("ours", OURS.client.clone(), traffic.clone());
     let sizes = [0, 1, 70_000, Packet::BYTES_MAX];
     for size in sizes {
         let packet: Vec<u8> = (0..size).map(|i| (i % 251) as u8).collect();
@@ -80,7 +93,7 @@ async fn packets_of_any_size_arrive_whole_and_are_counted() {
 #[tokio::test]
 async fn control_passes_while_bulk_is_stuck_and_the_queue_stays_bounded() {
     let (mut peer, traffic) = (Peer::start("127.0.0.1:0").await, Arc::new(Traffic::default()));
-    let links = Links::new("ours", traffic.clone());
+    let links = Links::new("ours", OURS.client.clone(), traffic.clone());
     for i in 0..200 {
         links.send(peer.address.clone(), Lane::Bulk, copy(&vec![i; 1 << 19]));
         tokio::time::sleep(Duration::from_millis(1)).await;
@@ -98,7 +111,7 @@ async fn control_passes_while_bulk_is_stuck_and_the_queue_stays_bounded() {
 
 #[tokio::test]
 async fn a_peer_that_comes_back_is_reached_again() {
-    let (mut peer, links) = (Peer::start("127.0.0.1:0").await, Links::new("ours", Arc::default()));
+    let (mut peer, links) = (Peer::start("127.0.0.1:0").await, Links::new("ours", OURS.client.clone(), Arc::default()));
     links.send(peer.address.clone(), Lane::Control, copy(b"before"));
     assert_eq!(peer.next().await, b"before"[..]);
     peer.server.abort();
@@ -110,10 +123,12 @@ async fn a_peer_that_comes_back_is_reached_again() {
 /// As when the peer froze and then lost its power: its kernel took our bytes, so TCP sees nothing wrong.
 #[tokio::test]
 async fn a_connection_that_nobody_reads_is_given_up() {
-    let (listener, links) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Links::new("ours", Arc::default()));
+    let (listener, links) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), Links::new("ours", OURS.client.clone(), Arc::default()));
     let address = listener.local_addr().unwrap().to_string();
     links.send(address.as_str().into(), Lane::Control, copy(b"lost"));
-    let _unread = listener.accept().await.unwrap();
+    let acceptor = tokio_rustls::TlsAcceptor::from(OURS.server.clone());
+    let _unread = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
     drop(listener);
     Peer::start(&address).await.is_reached_by(&links).await;
 }
@@ -127,5 +142,22 @@ async fn a_bad_stream_gets_an_error_and_delivers_nothing() {
     assert_eq!(peer.answer("ours", frames(&vec![0; Packet::BYTES_MAX + 100])).await, Code::OutOfRange);
     assert_eq!(peer.answer("ours", frames(b"good")).await, Code::Ok);
     assert_eq!(peer.next().await, b"good"[..]);
+    assert!(peer.arrivals.is_empty());
+}
+
+#[tokio::test]
+async fn a_node_of_another_cluster_is_no_peer_in_either_direction() {
+    let (peer, theirs) = (Peer::start("127.0.0.1:0").await, Credentials::generate().identity(&[]).unwrap());
+    assert!(Socket::connect(&peer.address, theirs.client.clone(), Arc::default()).await.is_err());
+
+    // It trusts us, and shows its own certificate.
+    let mut gullible = rustls::ClientConfig::clone(&OURS.client);
+    gullible.client_auth_cert_resolver = theirs.client.client_auth_cert_resolver.clone();
+    let traffic = Arc::new(Traffic::default());
+    let links = Links::new("ours", gullible.into(), traffic.clone());
+    while traffic.dropped_packets.load(Relaxed) == 0 && peer.arrivals.is_empty() {
+        links.send(peer.address.clone(), Lane::Control, copy(b"forged"));
+        tokio::task::yield_now().await;
+    }
     assert!(peer.arrivals.is_empty());
 }

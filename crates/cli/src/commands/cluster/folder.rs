@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.json     its id, its nodes and their settings
+//! credentials/     its key, and the operator's token
 //! NAME/            a node's whole disk
 //! logs/NAME.log    its messages
 //! pids/NAME        the process group that it was last started in
@@ -14,6 +15,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
 use seamline_node::etcd::SEEDS_MAX;
+use seamline_node::trust::{Credentials, Token};
 use seamline_node::{ClusterFile, Member};
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +102,14 @@ impl Folder {
         Ok(node)
     }
 
+    pub fn credentials(&self) -> PathBuf {
+        self.path.join(Credentials::FOLDER)
+    }
+
+    pub fn token(&self) -> Result<Token, Failure> {
+        Token::read(&self.credentials().join(Credentials::TOKEN_FILE)).map_err(Failure::BadInput)
+    }
+
     pub fn data(&self, node: &Member) -> PathBuf {
         self.path.join(&node.name)
     }
@@ -120,6 +130,9 @@ impl Folder {
             let mut command = crate::relaunch()?;
             command.current_dir(&self.path).arg("node").arg("--data").arg(self.data(node));
             command.args(["--listen", &node.address, "--name", &node.name, "--machine", &node.name]);
+            command.arg("--credentials").arg(self.credentials()).env_remove(Token::VARIABLE);
+            // The other nodes' disks are no more a job's business than this one's.
+            command.arg("--deny").arg(&self.path);
             command.args(["--cluster-id", &self.plan.cluster.id]).args(self.plan.settings.as_arguments());
             if self.plan.settings.etcd.is_empty() {
                 command.args(self.nodes().iter().take(SEEDS_MAX).map(|seed| format!("--join={}", seed.address)));

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use clap::Subcommand;
 use seamline_io::Size;
+use seamline_node::trust::Credentials;
 use seamline_node::{ClusterFile, Member};
 
 use self::folder::Folder;
@@ -108,6 +109,7 @@ fn plan(dir: &Path, nodes: Option<usize>, settings: Settings) -> Result<Folder, 
     }
     folder.plan.settings = Settings { etcd_program, ..settings };
     (before..nodes).try_for_each(|_| folder.add_node().map(drop))?;
+    Credentials::create(&folder.credentials()).map_err(|why| folder::unusable(dir, why))?;
     folder.save().map(|()| folder)
 }
 
@@ -121,7 +123,7 @@ fn equal_shares(nodes: usize) -> Settings {
 }
 
 fn status(folder: &Folder, json: bool) -> Result<(), Failure> {
-    let nodes = Surveyor::new()?.survey(folder, folder.nodes());
+    let nodes = Surveyor::new(folder)?.survey(folder, folder.nodes());
     if json {
         return print(serde_json::json!({"id": folder.plan.cluster.id, "nodes": nodes}));
     }
@@ -161,7 +163,8 @@ fn leave(dir: &Path, name: &str) -> Result<(), Failure> {
     let node = folder.node(name)?;
     // The store, too, can move only among three machines.
     let needed = folder.plan.settings.replicas.map_or(0, |replicas| replicas.get() as usize).max(3);
-    let others = Surveyor::new()?.survey(&folder, folder.nodes()).iter().filter(|it| it.up && it.name != name).count();
+    let others =
+        Surveyor::new(&folder)?.survey(&folder, folder.nodes()).iter().filter(|it| it.up && it.name != name).count();
     if others < needed {
         let why = format!("{name} cannot leave while only {others} other nodes are up, of the {needed} needed");
         return Err(Failure::Failed(format!("{why}; add one first with `seamline cluster add {}`", dir.display())));
@@ -193,7 +196,7 @@ fn is_running(folder: &Folder, node: &Member) -> bool {
 
 /// Waits until these nodes lack nothing.
 fn wait(folder: &Folder, nodes: &[Member], lack: impl Fn(&[Status]) -> Option<String>) -> Result<(), Failure> {
-    let (surveyor, start) = (Surveyor::new()?, Instant::now());
+    let (surveyor, start) = (Surveyor::new(folder)?, Instant::now());
     while let Some(lack) = lack(&surveyor.survey(folder, nodes)) {
         if let Some(node) = nodes.iter().find(|node| !is_running(folder, node)) {
             let log = std::fs::read_to_string(folder.log(node)).unwrap_or_default();

@@ -48,10 +48,10 @@ pub struct Surveyor {
 }
 
 impl Surveyor {
-    pub fn new() -> Result<Surveyor, Failure> {
+    pub fn new(folder: &Folder) -> Result<Surveyor, Failure> {
         let failed = |why: &dyn std::error::Error| Failure::Failed(format!("the nodes cannot be asked: {why}"));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(|why| failed(&why))?;
-        let http = reqwest::Client::builder().no_proxy().timeout(ANSWER_LIMIT).pool_max_idle_per_host(0).build();
+        let http = folder.token()?.http().timeout(ANSWER_LIMIT).pool_max_idle_per_host(0).build();
         Ok(Surveyor { runtime, http: http.map_err(|why| failed(&why))? })
     }
 
@@ -89,7 +89,7 @@ impl Surveyor {
     }
 
     async fn get<T: DeserializeOwned>(&self, node: &Member, what: &str) -> Option<T> {
-        self.http.get(format!("http://{}/v1/{what}", node.address)).send().await.ok()?.json().await.ok()
+        self.http.get(format!("https://{}/v1/{what}", node.address)).send().await.ok()?.json().await.ok()
     }
 }
 

@@ -9,11 +9,12 @@ use std::time::Instant;
 
 use seamline_io::Size;
 use seamline_job::{Destination, Goal, Model, Reading, Sink, Task};
-use seamline_node::api::{BestView, Input, JobId, JobRequest};
+use seamline_node::api::{BestView, Input, JobId, JobRequest, Priority};
 use seamline_node::{Alone, Client, Order};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::users::Login;
 use super::{describe, heeding, threads_or_all};
 use crate::failure::Failure;
 use crate::report::{Reporter, listing};
@@ -89,9 +90,16 @@ struct Resources {
 
 #[derive(clap::Args)]
 struct OnCluster {
-    /// The folder of `seamline cluster up`, or http://HOST:PORT of any node. Its nodes have their own threads and memory
+    /// The folder of `seamline cluster up`, or https://HOST:PORT of any node. Its nodes have their own threads and memory
     #[arg(long, value_name = "DIR_OR_URL")]
     cluster: Option<String>,
+
+    #[command(flatten)]
+    login: Login,
+
+    /// How much the job counts when there is not enough for all: low, normal or high [default: yours]
+    #[arg(long, requires = "cluster")]
+    priority: Option<Priority>,
 
     /// Leave once the job is safely submitted. `seamline watch` follows it, and `seamline fetch` writes its result
     #[arg(long, requires = "cluster", conflicts_with = "certificate")]
@@ -101,7 +109,7 @@ struct OnCluster {
     #[arg(long, requires = "cluster")]
     upload: bool,
 
-    /// Commands with the same key are one job, so that a script can safely be run again [default: a new one]
+    /// Your commands with the same key are one job, so that a script can safely be run again [default: a new one]
     #[arg(long, requires = "cluster")]
     key: Option<String>,
 }
@@ -126,6 +134,7 @@ pub fn run<Answer: clap::Args + Serialize>(goal: Goal, arguments: Arguments<Answ
     let mut request = JobRequest::new(goal, Input::Described(model.clone().into()), settings);
     request.key = arguments.on.key.clone().unwrap_or(request.key);
     (request.shards, request.rounds_ahead) = (arguments.resources.shards, arguments.resources.rounds_ahead);
+    request.priority = arguments.on.priority;
     let order = client.order(request, &model, arguments.on.upload)?;
     order.unreadable.iter().for_each(|why| terminal::note(format_args!("the model has to be uploaded: {why}")));
     if arguments.dry_run {
@@ -198,7 +207,7 @@ fn start_client(arguments: &Job) -> Result<(Client, Reporter), Failure> {
         };
         return Ok((heeding(Client::alone(alone)?), reporter));
     };
-    let client = heeding(Client::connect(cluster)?);
+    let client = arguments.on.login.connect(cluster)?;
     Ok((if arguments.dry_run { client } else { client.patient() }, reporter.with_progress_events()))
 }
 

@@ -198,7 +198,7 @@ fn a_member_that_returns_to_a_quorum_rejoins_as_a_learner_whatever_its_disk() {
         let mut deeds = world.run(10);
         deeds.retain(|deed| !deed.contains("record"));
         let rejoining = [
-            "0: remove the member at http://n1:3",
+            "0: remove the member at https://n1:3",
             "0: add a learner on b",
             "1: take a seat",
             "0: promote the learner on b",

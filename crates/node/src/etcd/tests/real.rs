@@ -9,9 +9,10 @@ use bytes::Bytes;
 use seamline_protocol::{MemoryStore, StoreOp, StoreReply};
 use tokio::runtime::Runtime;
 
-use crate::NodeConfig;
 use crate::etcd::steward::random;
 use crate::etcd::{Charter, Etcd, EtcdConfig, Members, find_program};
+use crate::trust::Credentials;
+use crate::{NodeConfig, net};
 
 /// Only catches a hang.
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -21,14 +22,19 @@ struct Cluster {
     nodes: Vec<Option<(Etcd, Runtime)>>,
     folder: tempfile::TempDir,
     ip: Ipv4Addr,
+    credentials: Credentials,
 }
 
 impl Cluster {
     fn new(size: usize) -> Cluster {
         let [a, b, c, ..] = random().to_le_bytes();
         let ip = Ipv4Addr::new(127, a | 1, b, c % 250 + 1);
-        let mut cluster =
-            Cluster { nodes: (0..size).map(|_| None).collect(), folder: tempfile::tempdir().unwrap(), ip };
+        let mut cluster = Cluster {
+            nodes: (0..size).map(|_| None).collect(),
+            folder: tempfile::tempdir().unwrap(),
+            ip,
+            credentials: Credentials::generate(),
+        };
         (0..size).for_each(|i| cluster.start(i));
         cluster.settle();
         cluster
@@ -55,10 +61,11 @@ impl Cluster {
         let program = find_program(Path::new("etcd")).expect("these tests need etcd on PATH: Debian's etcd-server");
         let config =
             EtcdConfig::Ours { seeds: (0..3).map(|i| address(i).to_string()).collect(), program: Some(program) };
+        let identity = self.credentials.identity(&[&self.ip.to_string()]).unwrap();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let etcd = runtime.block_on(async { Etcd::start(&node, config) }).unwrap();
+        let etcd = runtime.block_on(async { Etcd::start(&node, config, &identity) }).unwrap();
         let listener = runtime.block_on(tokio::net::TcpListener::bind(node.listen)).unwrap();
-        runtime.spawn(axum::serve(listener, etcd.routes()).into_future());
+        runtime.spawn(net::serve(listener, identity.server, etcd.routes(), Default::default()));
         self.nodes[i] = Some((etcd, runtime));
     }
 

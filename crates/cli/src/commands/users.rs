@@ -1,0 +1,74 @@
+//! `seamline credentials` and `seamline user`: who may use a cluster.
+
+use std::path::{Path, PathBuf};
+
+use seamline_node::Client;
+use seamline_node::api::Priority;
+use seamline_node::trust::{Credentials, Role, Token};
+
+use crate::failure::Failure;
+use crate::terminal::{note, print};
+
+/// How every command that talks to a cluster is told who is asking.
+#[derive(clap::Args)]
+pub struct Login {
+    /// A file with your token [default: the token in SEAMLINE_TOKEN, or the operator's in the cluster's folder]
+    // No flag takes the token itself, since anybody can read a command line.
+    #[arg(long, value_name = "FILE", env = "SEAMLINE_TOKEN_FILE")]
+    token_file: Option<PathBuf>,
+}
+
+impl Login {
+    pub fn connect(&self, cluster: &str) -> Result<Client, Failure> {
+        let token = self.token_file.as_deref().map(Token::read).transpose().map_err(Failure::BadInput)?;
+        Ok(super::heeding(Client::connect(cluster, token)?))
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add a user, and print the token. It is not stored, and cannot be shown again
+    Add {
+        name: String,
+        /// A viewer only looks; a user runs jobs; an operator may also stop anybody's, and manage users
+        #[arg(long, default_value_t)]
+        role: Role,
+        /// That of the user's jobs, and the most that they may ask for: low, normal or high
+        #[arg(long, default_value_t)]
+        priority: Priority,
+        #[command(flatten)]
+        on: super::jobs::Cluster,
+    },
+    /// List the users
+    List(super::jobs::Cluster),
+    /// Take back a user's token. The user's jobs go on, and `add` gives the same name a new token
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        on: super::jobs::Cluster,
+    },
+}
+
+pub fn run(command: Command) -> Result<(), Failure> {
+    match command {
+        Command::Add { name, role, priority, on } => {
+            let token = on.connect()?.add_user(&name, role, priority)?.reveal();
+            print(if on.json { serde_json::json!({"name": name, "token": token}).to_string() } else { token })
+        }
+        Command::Revoke { name, on } => Ok(on.connect()?.revoke_user(&name)?),
+        Command::List(on) => on.connect()?.users()?.iter().try_for_each(|user| {
+            let state = if user.revoked { "revoked".into() } else { format!("{} priority", user.priority) };
+            let line = format!("{:<20} {:<9} {state}", user.name, user.role);
+            print(if on.json { serde_json::json!(user).to_string() } else { line })
+        }),
+    }
+}
+
+pub fn make_credentials(folder: &Path) -> Result<(), Failure> {
+    let name = folder.display();
+    Credentials::create(folder)
+        .map_err(|why| Failure::BadInput(format!("{name} cannot hold credentials: {why}; name a new folder")))?;
+    let token = folder.join(Credentials::TOKEN_FILE);
+    note(format!("Give every node `--credentials {name}`, and your own commands `--token-file {}`.", token.display()));
+    Ok(())
+}

@@ -1,0 +1,22 @@
+//! Users, as an operator asks for them.
+
+use seamline_protocol::Priority;
+use serde::{Deserialize, Serialize};
+
+use crate::trust::Role;
+
+/// A user to add.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UserRequest {
+    /// Requests with the same key and name give one token, so a request is safe to repeat.
+    pub key: String,
+    /// What to call the user.
+    pub name: String,
+    /// What the user may do.
+    #[serde(default)]
+    pub role: Role,
+    /// That of the user's jobs.
+    #[serde(default)]
+    pub priority: Priority,
+}

@@ -1,0 +1,39 @@
+//! What an operator does about users.
+
+use reqwest::Method;
+use seamline_protocol::Priority;
+use serde_json::Value;
+
+use super::remote::Remote;
+use super::{Client, Place};
+use crate::api::{Error, UserRequest};
+use crate::machine::random;
+use crate::trust::{Role, Token, User};
+
+impl Client {
+    /// Adds a user, whose token is not to be had again.
+    pub fn add_user(&self, name: &str, role: Role, priority: Priority) -> Result<Token, Error> {
+        let request =
+            UserRequest { key: format!("{:016x}{:016x}", random(), random()), name: name.into(), role, priority };
+        let reply: Value = self.runtime.block_on(self.cluster()?.post("users", &request))?;
+        reply["token"].as_str().unwrap_or_default().parse().map_err(Error::Unavailable)
+    }
+
+    /// All users there have been, by name.
+    pub fn users(&self) -> Result<Vec<User>, Error> {
+        self.runtime.block_on(self.cluster()?.call(Method::GET, "users"))
+    }
+
+    /// Takes back a user's token. The user's jobs go on.
+    pub fn revoke_user(&self, name: &str) -> Result<(), Error> {
+        let escaped: String = name.bytes().map(|byte| format!("%{byte:02x}")).collect();
+        self.runtime.block_on(self.cluster()?.call::<Value>(Method::DELETE, &format!("users/{escaped}"))).map(drop)
+    }
+
+    fn cluster(&self) -> Result<&Remote, Error> {
+        match &self.place {
+            Place::Cluster(remote) => Ok(remote),
+            Place::Alone(..) => Err(Error::Invalid("only a cluster has users".into())),
+        }
+    }
+}

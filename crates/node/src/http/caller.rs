@@ -1,0 +1,110 @@
+//! Who is asking, and whether they may.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Extension, FromRequestParts, State};
+use axum::http::{HeaderMap, header, request::Parts};
+use axum::response::IntoResponse;
+use serde_json::json;
+
+use super::{Host, Hosted};
+use crate::api::Error;
+use crate::net::Channel;
+use crate::service::Service;
+use crate::trust::{Role, TokenHash, User};
+
+const SESSION_TIME: Duration = Duration::from_secs(24 * 3600);
+
+/// The gate puts one into every request that it lets through.
+#[derive(Clone)]
+pub(super) struct Caller {
+    pub user: User,
+    /// `None` for a browser's session.
+    token: Option<TokenHash>,
+}
+
+/// Finds the user of a request's token, or else of its session.
+pub(super) async fn identify(host: &Host, request: &Parts) -> Result<Caller, Error> {
+    let (registry, unknown) = (&host.registry, |why: &str| Error::Unauthorized(why.into()));
+    if request.extensions.get::<Channel>().is_none_or(|channel| *channel == Channel::Exposed) {
+        return Err(Error::Forbidden("plain HTTP is served only on loopback; use https://".into()));
+    }
+    if let Some(value) = request.headers.get(header::AUTHORIZATION) {
+        let bearer =
+            value.to_str().ok().and_then(|it| it.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
+        let hash = bearer.and_then(|(_, token)| registry.check_token(token));
+        let hash = hash.ok_or_else(|| unknown("that is not a token of this cluster; ask its operator for one"))?;
+        return Ok(Caller { user: registry.user(&hash).await?, token: Some(hash) });
+    }
+    let hash = cookies(&request.headers, &cookie_name(host)).find_map(|session| registry.check_session(session));
+    let hash = hash.ok_or_else(|| unknown("send the header `Authorization: Bearer TOKEN`, or log in"))?;
+    // A browser sends its cookies on any page's behalf, and to any port of the host. So they may only look.
+    Ok(Caller { user: User { role: Role::Viewer, ..registry.user(&hash).await? }, token: None })
+}
+
+fn cookies<'a>(headers: &'a HeaderMap, name: &str) -> impl Iterator<Item = &'a str> {
+    let all = headers.get_all(header::COOKIE).iter().filter_map(|line| line.to_str().ok()).flat_map(|it| it.split(';'));
+    all.filter_map(move |cookie| cookie.trim().strip_prefix(name)?.strip_prefix('='))
+}
+
+fn cookie_name(host: &Host) -> String {
+    format!("seamline-{}", host.config.cluster)
+}
+
+pub(super) async fn me(Extension(caller): Extension<Caller>) -> Json<User> {
+    Json(caller.user)
+}
+
+/// Gives a browser a session for its token, which the page then need not keep.
+pub(super) async fn log_in(
+    State(host): Hosted,
+    Extension(caller): Extension<Caller>,
+    Extension(channel): Extension<Channel>,
+) -> Result<impl IntoResponse, Error> {
+    let hash = caller.token.ok_or_else(|| Error::Unauthorized("to log in takes a token".into()))?;
+    let session = host.registry.open_session(&hash, SESSION_TIME);
+    Ok((set_cookie(&host, channel, &session, SESSION_TIME), Json(caller.user)))
+}
+
+pub(super) async fn log_out(State(host): Hosted, Extension(channel): Extension<Channel>) -> impl IntoResponse {
+    (set_cookie(&host, channel, "", Duration::ZERO), Json(json!({})))
+}
+
+fn set_cookie(host: &Host, channel: Channel, value: &str, age: Duration) -> [(header::HeaderName, String); 1] {
+    let (name, age, secure) =
+        (cookie_name(host), age.as_secs(), if channel == Channel::Loopback { "" } else { "; Secure" });
+    [(header::SET_COOKIE, format!("{name}={value}; Path=/; Max-Age={age}; HttpOnly; SameSite=Strict{secure}"))]
+}
+
+/// The service, acting for a caller who may run jobs. Every handler that changes a job or opens a model takes one.
+pub(super) struct Acting(pub Service);
+
+/// A caller who is an operator.
+pub(super) struct Operator(pub User);
+
+impl FromRequestParts<Arc<Host>> for Acting {
+    type Rejection = Error;
+
+    async fn from_request_parts(request: &mut Parts, host: &Arc<Host>) -> Result<Acting, Error> {
+        at_least(Role::User, request).map(|user| Acting(host.service.acting_for(user)))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Operator {
+    type Rejection = Error;
+
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Operator, Error> {
+        at_least(Role::Operator, request).map(Operator)
+    }
+}
+
+fn at_least(role: Role, request: &Parts) -> Result<User, Error> {
+    let Caller { user, token } = request.extensions.get().expect("the gate has named the caller");
+    match token {
+        _ if user.role >= role => Ok(user.clone()),
+        Some(_) => Err(Error::Forbidden(format!("that takes the role {role}, and {} is a {}", user.name, user.role))),
+        None => Err(Error::Forbidden("a session may only look; send the token itself".into())),
+    }
+}

@@ -1,0 +1,23 @@
+//! Who is a node, who is a user, and how each proves it. `docs/security.md` describes it for operators.
+//!
+//! A cluster has one secret, the key of its own certificate authority. Whoever holds it is a node.
+//!
+//! | Module | Purpose |
+//! |---|---|
+//! | `credentials` | That secret's files, and all that is made from it: certificates, tokens and seals |
+//! | `tls` | Both ends of a connection |
+//! | `token` | What a user holds: it names the cluster, and proves the user |
+//! | `users`, `registry` | The table of users, and how every node comes to have it |
+
+mod credentials;
+mod registry;
+mod tls;
+mod token;
+mod users;
+
+pub use credentials::Credentials;
+pub(crate) use credentials::write_privately;
+pub(crate) use registry::{Registry, TokenHash};
+pub use tls::{Identity, foreign_config};
+pub use token::Token;
+pub use users::{Role, User};

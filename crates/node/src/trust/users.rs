@@ -1,0 +1,128 @@
+//! The table of users. A row is only ever added or revoked, so any two copies merge, in any order.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use seamline_protocol::{Claim, Priority};
+use serde::{Deserialize, Serialize};
+
+use super::registry::TokenHash;
+use crate::api::Error;
+
+const NAME_BYTES_MAX: usize = 64;
+
+/// The table is one value in the store, which must stay well under a megabyte.
+const ROWS_MAX: usize = 3000;
+
+/// What a user may do. Each role includes those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// See all jobs, results and nodes.
+    Viewer,
+    /// Submit jobs, and cancel and forget one's own.
+    #[default]
+    User,
+    /// Cancel and forget any job, ask for any priority, and add and revoke users.
+    Operator,
+}
+
+/// Somebody who was given a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct User {
+    /// Jobs belong to a name, and so outlast a change of token.
+    pub name: String,
+    /// What the user may do.
+    #[serde(default)]
+    pub role: Role,
+    /// That of the user's jobs, which may ask for less.
+    #[serde(default)]
+    pub priority: Priority,
+    /// Whether the token has been taken back.
+    #[serde(default)]
+    pub revoked: bool,
+}
+
+impl User {
+    /// The user whose token comes with the credentials, and who runs a process alone.
+    pub(crate) fn first_operator() -> User {
+        User { name: "operator".into(), role: Role::Operator, priority: Priority::Normal, revoked: false }
+    }
+
+    /// The claim of a job of this user's that asks for some priority.
+    pub(crate) fn claim(&self, asked: Option<Priority>) -> Result<Claim, Error> {
+        let (name, own, priority) = (&self.name, self.priority, asked.unwrap_or(self.priority));
+        if priority > own && self.role != Role::Operator {
+            return Err(Error::Forbidden(format!(
+                "{name} may ask for {own} priority at most; an operator can give more"
+            )));
+        }
+        Ok(Claim { user: name.clone(), priority })
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Table(pub BTreeMap<TokenHash, User>);
+
+impl Table {
+    pub fn merge(&mut self, other: &Table) {
+        for (hash, user) in &other.0 {
+            self.0.entry(hash.clone()).or_insert_with(|| user.clone()).revoked |= user.revoked;
+        }
+    }
+
+    pub fn add(&mut self, hash: &TokenHash, user: &User) -> Result<(), Error> {
+        let name = &user.name;
+        let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
+        if !is_plain || !(1..=NAME_BYTES_MAX).contains(&name.len()) {
+            return Err(Error::Invalid(format!("a name has 1 to {NAME_BYTES_MAX} letters, digits, and - _ . @")));
+        }
+        if self.0.get(hash) == Some(user) {
+            return Ok(());
+        }
+        if self.0.contains_key(hash) {
+            return Err(Error::Invalid(format!("that key has been used for {name} before; choose another")));
+        }
+        if *name == User::first_operator().name || self.0.values().any(|it| it.name == *name && !it.revoked) {
+            return Err(Error::Invalid(format!("{name} has a token already; revoke it first, or choose another name")));
+        }
+        if self.0.len() >= ROWS_MAX {
+            return Err(Error::Invalid(format!("{ROWS_MAX} tokens have been given out; make new credentials")));
+        }
+        self.0.insert(hash.clone(), user.clone());
+        Ok(())
+    }
+
+    pub fn revoke(&mut self, name: &str) -> Result<(), Error> {
+        if name == User::first_operator().name {
+            return Err(Error::Invalid(format!("the token of {name} ends only with the cluster's credentials")));
+        }
+        let revoked = self.0.values_mut().filter(|user| user.name == name).map(|user| user.revoked = true).count();
+        (revoked > 0).then_some(()).ok_or_else(|| Error::NotFound("there is no user of that name".into()))
+    }
+
+    /// Each name once, with its token that is in force if it has one.
+    pub fn list(&self) -> Vec<User> {
+        let mut users: Vec<User> = self.0.values().cloned().chain([User::first_operator()]).collect();
+        users.sort_by(|a, b| (&a.name, a.revoked).cmp(&(&b.name, b.revoked)));
+        users.dedup_by(|a, b| a.name == b.name);
+        users
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.pad(["viewer", "user", "operator"][*self as usize])
+    }
+}
+
+impl FromStr for Role {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Role, &'static str> {
+        let all = [Role::Viewer, Role::User, Role::Operator];
+        all.into_iter().find(|role| role.to_string() == text).ok_or("write viewer, user or operator")
+    }
+}

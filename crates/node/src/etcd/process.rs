@@ -31,7 +31,8 @@ const TUNING: &[&str] = &[
     "--peer-client-cert-auth",
     "--experimental-peer-skip-client-san-verification",
     "--logger=zap",
-    "--log-level=warn",
+    // With client certificates etcd 3.4 warns of every call to its gateway, which would fill the disk.
+    "--log-level=error",
 ];
 
 /// Where a program is: `name` itself if it has a folder, or else its place on `PATH`.

@@ -12,6 +12,7 @@ use std::path::{Component, Path, PathBuf};
 use std::str::FromStr;
 use std::sync::OnceLock;
 
+use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -74,6 +75,14 @@ pub fn url_to_write(url: &str) -> io::Result<()> {
     FENCE.get().map_or(Ok(()), |fence| fence.url(url, Use::Write))
 }
 
+/// What the failure to find a job's input means. A refusal is this machine's own, so the client may upload the input.
+pub fn or_refusal(name: &str, error: io::Error, otherwise: impl FnOnce(io::Error) -> InputError) -> InputError {
+    match error.kind() {
+        ErrorKind::PermissionDenied => InputError::Unreadable(format!("{name}: {error}")),
+        _ => otherwise(error),
+    }
+}
+
 impl Fence {
     fn roots(&self, wanted: Use) -> impl Iterator<Item = &Root> {
         self.write.iter().chain(self.read.iter().filter(move |_| wanted == Use::Read))
@@ -94,6 +103,9 @@ impl Fence {
     }
 
     fn path(&self, path: &Path, wanted: Use) -> io::Result<PathBuf> {
+        if path.as_os_str().is_empty() || path.as_os_str().as_encoded_bytes().contains(&0) {
+            return Err(ErrorKind::InvalidFilename.into());
+        }
         let real = resolve(path).ok_or_else(|| refusal(wanted))?;
         self.admit(&real, wanted).map(|()| real)
     }

@@ -37,7 +37,7 @@ impl Folder {
     pub fn find(model: &str) -> Result<Folder, InputError> {
         let fix = "give a folder with scores.npy, right.npy and down.npy, or mosaic:HxW,seed=S";
         let invalid = |why: &dyn std::fmt::Display| InputError::Invalid(format!("{model}: {why}; {fix}"));
-        let path = access::to_read(model).map_err(|error| InputError::Unreadable(format!("{model}: {error}")))?;
+        let path = access::to_read(model).map_err(|error| access::or_refusal(model, error, |why| invalid(&why)))?;
         let path = path.canonicalize().map_err(|error| invalid(&error))?;
         if !path.is_dir() {
             return Err(invalid(&"this is a file, not a model folder"));

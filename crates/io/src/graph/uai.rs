@@ -47,7 +47,8 @@ fn read_text(path: &Path, budget: &mut Budget) -> Result<Vec<u8>, InputError> {
     let name = path.display();
     let invalid = |error| InputError::Invalid(format!("{name} cannot be read: {error}; check the path"));
     // Look before opening: to open a named pipe would wait for ever.
-    let found = access::to_read(path).and_then(|path| path.metadata()).map_err(invalid)?;
+    let found = access::to_read(path).and_then(|path| path.metadata());
+    let found = found.map_err(|error| access::or_refusal(&path.to_string_lossy(), error, invalid))?;
     if !found.is_file() {
         return Err(InputError::Invalid(format!("{name} is not a plain file; give a file in the UAI format")));
     }

@@ -130,8 +130,9 @@ impl Remote {
     /// Asks every node that is up to open a job's model. The error is that of the first which cannot.
     pub async fn check_everywhere(&self, request: &JobRequest) -> Result<(), Error> {
         // One answer is waited for, so that a path which the operator has not allowed is found out on a slow day too.
-        if let Err(unreadable @ Error::Unreadable(_)) = self.post::<Value>("check", request).await {
-            return Err(unreadable);
+        // The client has opened the model itself, so what is invalid there is not what it sees here.
+        if let Err(Error::Unreadable(why) | Error::Invalid(why)) = self.post::<Value>("check", request).await {
+            return Err(Error::Unreadable(why));
         }
         let members = self.persist(async |node| self.nodes.members(node).await).await?;
         let checks = stream::iter(members.into_iter().filter(|member| member.up)).map(async |member| {

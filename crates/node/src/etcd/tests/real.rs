@@ -251,7 +251,7 @@ fn history_is_compacted() {
     let cluster = Cluster::new(3);
     cluster.write(0, "key");
     let url = format!("{}/v3/kv/range", cluster.settle().seats[0].host.client_url());
-    let request = reqwest::Client::builder().no_proxy().build().unwrap().post(url);
+    let request = cluster.credentials.identity(&[]).unwrap().http().build().unwrap().post(url);
     let request = request.json(&serde_json::json!({"key": "AA==", "revision": "1"}));
     let read_the_past = || async { request.try_clone()?.send().await.ok()?.text().await.ok() };
     let runtime = &cluster.nodes[0].as_ref().unwrap().1;

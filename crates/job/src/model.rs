@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use seamline_io::graph::{GraphSource, Options};
 use seamline_io::{Directory, Folder, Mosaic};
+use seamline_model::graph::{Graph, Header};
 use seamline_model::{Grid, InputError, Shape};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +14,16 @@ use crate::{Goal, Settings};
 /// How a MODEL argument is to be read. These are flags of the program, keys in a request and keywords in Python.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
-pub struct Reading {}
+pub struct Reading {
+    /// Observed labels of a UAI model, in the competitions' format
+    #[arg(long, value_name = "FILE")]
+    pub evidence: Option<PathBuf>,
+
+    /// The most memory for a model that has to be read whole. It is the reader's to say, and decides no answer.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub memory_bytes: Option<u64>,
+}
 
 /// All that a machine needs in order to open a model. It is small, and pins the files as they were.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +32,8 @@ pub enum Model {
     Mosaic(Mosaic),
     /// A folder of `.npy` files.
     Folder(Folder),
+    /// A region graph: a UAI file, a folder of chunks or the built-in map of parcels.
+    Graph(Box<GraphSource>),
 }
 
 /// A model that can be read, a piece at a time.
@@ -28,6 +41,8 @@ pub enum Model {
 pub enum Opened {
     /// A pairwise grid.
     Grid(Arc<dyn Grid>),
+    /// A region graph.
+    Graph(Arc<dyn Graph>),
 }
 
 /// What is known of a model without opening it: enough to write a result when the input is long gone.
@@ -47,11 +62,28 @@ pub struct About {
 pub enum Form {
     /// A pairwise grid.
     Grid(Shape),
+    /// A region graph, with its tiles.
+    Graph(Header),
+}
+
+impl Reading {
+    /// A graph's tiles are settled when it is read, so `tile` is of use here and not to the task.
+    fn for_graph(&self, goal: Goal, settings: &Settings) -> Options<'_> {
+        Options {
+            evidence: self.evidence.as_deref(),
+            tile: settings.get("tile").and_then(|tile| tile.as_u64()),
+            memory_bytes: self.memory_bytes,
+            needs_features: goal == Goal::Learn,
+        }
+    }
 }
 
 impl Model {
     /// Checks the model that a user named for a job. That may take a pass over its files, so do it once.
-    pub fn describe(model: &str, _reading: &Reading, _goal: Goal, _settings: &Settings) -> Result<Model, InputError> {
+    pub fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
+        if GraphSource::is_named(model) || reading.evidence.is_some() {
+            return Ok(Model::Graph(GraphSource::describe(model, reading.for_graph(goal, settings))?.into()));
+        }
         if model.starts_with("mosaic:") {
             return model.parse().map(Model::Mosaic);
         }
@@ -64,6 +96,9 @@ impl Model {
         match self {
             Model::Mosaic(mosaic) => grid(mosaic.to_string(), mosaic.shape(), None),
             Model::Folder(folder) => grid(folder.path.clone(), folder.shape, folder.fraction_bits),
+            Model::Graph(graph) => {
+                About { name: graph.name.clone(), form: Form::Graph(graph.header.clone()), fraction_bits: None }
+            }
         }
     }
 
@@ -72,7 +107,13 @@ impl Model {
         match self {
             Model::Mosaic(_) => Vec::new(),
             Model::Folder(folder) => folder.files.iter().map(|file| Path::new(&folder.path).join(&file.name)).collect(),
+            Model::Graph(graph) => graph.files(),
         }
+    }
+
+    /// Whether to open it is to hold all of it, so that nodes should get it in pieces even if they can read its files.
+    pub fn is_held(&self) -> bool {
+        matches!(self, Model::Graph(graph) if graph.is_held())
     }
 
     /// Opens the model where it was described. Its files must be as they were then.
@@ -80,6 +121,7 @@ impl Model {
         match self {
             Model::Mosaic(mosaic) => mosaic.open().map(Opened::Grid),
             Model::Folder(folder) => folder.open(&Directory::new(&folder.path)).map(Opened::Grid),
+            Model::Graph(graph) => graph.open().map(Opened::Graph),
         }
     }
 }
@@ -87,17 +129,18 @@ impl Model {
 impl Opened {
     /// The grid, for what only grids can do.
     pub fn grid(&self) -> Option<&Arc<dyn Grid>> {
-        match self {
-            Opened::Grid(grid) => Some(grid),
-        }
+        if let Opened::Grid(grid) = self { Some(grid) } else { None }
+    }
+
+    /// The region graph, for what only they can do.
+    pub fn graph(&self) -> Option<&Arc<dyn Graph>> {
+        if let Opened::Graph(graph) = self { Some(graph) } else { None }
     }
 }
 
 impl About {
     /// The size of the grid, if the model is one.
     pub fn shape(&self) -> Option<Shape> {
-        match self.form {
-            Form::Grid(shape) => Some(shape),
-        }
+        if let Form::Grid(shape) = self.form { Some(shape) } else { None }
     }
 }

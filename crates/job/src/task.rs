@@ -65,10 +65,11 @@ impl Task {
     }
 
     /// Checks the settings against the model, and reads next to none of it.
-    pub(crate) fn program(&self, model: Opened, _about: &About) -> Result<Box<dyn Program>, InputError> {
+    pub(crate) fn program(&self, model: Opened, about: &About) -> Result<Box<dyn Program>, InputError> {
         let isa = seamline_io::chosen_isa()?;
         Ok(match (self, model) {
             (Task::LabelGrid(config), Opened::Grid(grid)) => Box::new(Labeling::new(grid, *config)?.with_isa(isa)),
+            _ => return Err(InputError::Invalid(format!("{} is not a model that this task takes", about.name))),
         })
     }
 }

@@ -1,4 +1,4 @@
-//! `seamline export`: real files from the mosaic, or the form that is fastest to read from any other folder.
+//! `seamline export`: real files from a built-in model, or the form that is fastest to read from any other.
 
 use std::fs;
 use std::num::NonZero;
@@ -13,12 +13,16 @@ use crate::terminal;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A model folder, or mosaic:HxW,seed=S[,noise=N][,top=Y][,left=X]
+    /// A model folder, or mosaic:HxW,seed=S[,noise=N][,top=Y][,left=X]; or a region graph, which is written in chunks
     model: String,
 
     /// The folder to write, which holds no model yet
     #[arg(short, long, value_name = "FOLDER")]
     output: PathBuf,
+
+    /// The most variables in a chunk of a region graph
+    #[arg(long, value_name = "SIZE", value_parser = clap::value_parser!(u64).range(1..))]
+    tile: Option<u64>,
 
     /// Threads to use [default: all cores]
     #[arg(long, value_name = "N")]
@@ -29,19 +33,26 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
-    let model = describe(&arguments.model, &arguments.reading, Goal::Label, &Settings::new())?;
-    let (grid, folder) = (open_grid(&model, "export")?, &arguments.output);
+    let settings = Settings::from_iter(arguments.tile.map(|tile| ("tile".into(), tile.into())));
+    let model = describe(&arguments.model, &arguments.reading, Goal::Label, &settings)?;
+    let (opened, folder) = (model.open()?, &arguments.output);
     let existed = folder.exists();
     fs::create_dir_all(folder).map_err(|error| {
         Failure::BadInput(format!("{} cannot be made: {error}; name a folder that you may write to", folder.display()))
     })?;
 
-    let bar = terminal::progress_bar(grid.shape().pixels()).with_prefix("writing");
+    let pixels = opened.grid().map_or(0, |grid| grid.shape().pixels());
+    let bar =
+        terminal::progress_bar(opened.graph().map_or(pixels, |graph| graph.header().variables)).with_prefix("writing");
     let progress = |pixels| {
         bar.inc(pixels);
         bar.set_message(format!("about {} left", HumanDuration(bar.eta())));
     };
-    let written = seamline_io::export::<Failure>(&*grid, folder, threads_or_all(arguments.threads), &progress);
+    let written = match opened.graph() {
+        Some(graph) => seamline_io::graph::export(&**graph, folder, &progress),
+        None => open_grid(&model, "export")
+            .and_then(|grid| seamline_io::export(&*grid, folder, threads_or_all(arguments.threads), &progress)),
+    };
     drop(bar);
     if written.is_err() && !existed {
         let _ = fs::remove_dir(folder);

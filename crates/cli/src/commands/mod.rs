@@ -12,7 +12,7 @@ use std::num::NonZero;
 
 use clap::Subcommand;
 use seamline_job::{Goal, Model, Reading, Settings};
-use seamline_model::Grid;
+use seamline_model::{Grid, InputError};
 use seamline_node::Client;
 use std::sync::Arc;
 
@@ -63,7 +63,10 @@ impl Command {
 
 /// Checks a MODEL argument. Before a job begins, a file that cannot be read is bad input too.
 fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, Failure> {
-    Model::describe(model, reading, goal, settings).map_err(|error| Failure::BadInput(error.to_string()))
+    Model::describe(model, reading, goal, settings).map_err(|error| match error {
+        InputError::TooLarge(why) => Failure::Refused(why),
+        error => Failure::BadInput(error.to_string()),
+    })
 }
 
 /// Opens a model for what only grids can do.

@@ -1,13 +1,22 @@
-//! Where region graphs come from: UAI files, and the partitioner that cuts them into tiles.
+//! Where region graphs come from: UAI files, folders of chunks and the built-in map of parcels.
+//!
+//! A [`GraphSource`] is made once, checks its input and settles the tiles. Each machine opens it and reads only the
+//! pieces that it needs.
 
+mod chunks;
 mod fixed;
+mod parcels;
 mod partition;
+mod source;
 mod tokens;
 mod uai;
 
 use seamline_model::InputError;
 use seamline_model::graph::{MemoryGraph, Piece};
 
+pub use chunks::export;
+pub use parcels::ParcelMap;
+pub use source::{GraphSource, Options, TILE};
 pub use uai::read_uai;
 
 use crate::Size;
@@ -32,6 +41,7 @@ impl Whole {
 }
 
 /// The memory that is left for a graph that is read whole. It is asked before each allocation that the input sizes.
+#[derive(Clone)]
 struct Budget {
     available: u64,
     needed: u128,

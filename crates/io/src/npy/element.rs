@@ -79,6 +79,14 @@ impl Element {
         with_type!(self, to_floats(bytes, into))
     }
 
+    /// Converts values, given in this machine's byte order.
+    pub fn to_doubles(self, bytes: &[u8]) -> Vec<f64> {
+        fn to_doubles<T: Number>(bytes: &[u8]) -> Vec<f64> {
+            values::<T>(bytes).map(T::to_f64).collect()
+        }
+        with_type!(self, to_doubles(bytes))
+    }
+
     /// Multiplies values by 2^`bits` and rounds them. What does not fit becomes the least or the greatest `i32`.
     pub fn quantise(self, bytes: &[u8], bits: u32, into: &mut [i32]) {
         fn quantise<T: Number>(bytes: &[u8], bits: u32, into: &mut [i32]) {

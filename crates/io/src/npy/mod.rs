@@ -125,6 +125,28 @@ impl Array {
         Ok(())
     }
 
+    /// The values under some first indices of an array of any rank, in C order. In Fortran order it reads them all.
+    pub fn read_doubles(&self, rows: &[usize]) -> Result<Vec<f64>, InputError> {
+        let read = |start: usize, count: usize| {
+            let mut bytes = vec![0; count * self.element().size()];
+            self.blob.read_at(self.header.data_offset + (start * self.element().size()) as u64, &mut bytes)?;
+            self.make_native(&mut bytes);
+            Ok(self.element().to_doubles(&bytes))
+        };
+        let [count, inner @ ..] = self.shape() else { return read(0, 1) };
+        let (count, width) = (*count as usize, inner.iter().product::<u64>() as usize);
+        if !self.header.fortran {
+            let runs = rows.chunk_by(|row, next| row + 1 == *next).map(|run| read(run[0] * width, run.len() * width));
+            return Ok(runs.collect::<Result<Vec<_>, InputError>>()?.concat());
+        }
+        let (all, mut steps, mut stride) = (read(0, count * width)?, vec![0], count);
+        for &length in inner {
+            steps = steps.into_iter().flat_map(|step| (0..length as usize).map(move |i| step + i * stride)).collect();
+            stride *= length as usize;
+        }
+        Ok(rows.iter().flat_map(|row| steps.iter().map(move |step| row + step)).map(|at| all[at]).collect())
+    }
+
     /// Says that `rect` will be read soon. In Fortran order its runs are too many and too short for that to pay.
     pub fn expect(&self, rect: Rect) {
         if !self.header.fortran {

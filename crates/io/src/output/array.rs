@@ -28,6 +28,14 @@ impl Value for f32 {
     const KIND: char = 'f';
 }
 
+impl Value for f64 {
+    const KIND: char = 'f';
+}
+
+impl Value for i64 {
+    const KIND: char = 'i';
+}
+
 impl Value for i16 {
     const KIND: char = 'i';
 }

@@ -13,6 +13,7 @@ pub use export::export;
 pub use graph::{GraphLabelFile, GraphMarginalFile};
 pub use labels::LabelFile;
 pub use staged::Finished;
+pub(crate) use {array::Value, array::header as npy_header, staged::Staged};
 
 use crate::Size;
 

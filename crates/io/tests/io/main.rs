@@ -5,6 +5,7 @@ mod changes;
 mod cold_cache;
 mod folders;
 mod fuzz;
+mod graphs;
 mod outputs;
 mod reference;
 mod support;

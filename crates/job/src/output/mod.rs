@@ -39,6 +39,7 @@ impl Destination {
     pub fn claim(&self, task: &Task, model: &About) -> Result<Box<dyn Sink>, OutputError> {
         match (task, &model.form) {
             (Task::LabelGrid(config), &Form::Grid(shape)) => labels::claim(self, shape, config.tile),
+            _ => Err(OutputError::Unusable(format!("{} is not a model that this task takes", model.name))),
         }
     }
 

@@ -4,6 +4,7 @@
 //! apart in a file, so a tile would touch a hundred parts of it; it touches only its own pieces. And any format that
 //! the client can read can be uploaded. A piece is kept as one of the protocol's replicated blobs, or as several.
 
+mod graph;
 mod grid;
 mod shelf;
 
@@ -14,6 +15,7 @@ use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
 use crate::{About, Form, Opened, Task};
+use graph::GraphCut;
 use grid::GridCut;
 use shelf::Shelf;
 
@@ -46,6 +48,7 @@ pub struct Upload {
 #[serde(rename_all = "snake_case")]
 enum Cut {
     Grid(GridCut),
+    Graph(GraphCut),
 }
 
 impl Upload {
@@ -53,6 +56,7 @@ impl Upload {
     pub fn plan(model: &Opened, about: About, task: &Task) -> Option<Upload> {
         let (cut, pieces) = match model {
             Opened::Grid(grid) => GridCut::plan(&**grid, task.tile()).map(|(cut, pieces)| (Cut::Grid(cut), pieces))?,
+            Opened::Graph(graph) => GraphCut::plan(&**graph).map(|(cut, pieces)| (Cut::Graph(cut), pieces))?,
         };
         Some(Upload { about, cut, pieces: vec![vec!["0".repeat(64)]; pieces as usize] })
     }
@@ -71,6 +75,8 @@ impl Upload {
     pub fn encode(&self, model: &Opened, piece: u32) -> Result<Vec<Bytes>, InputError> {
         let content = Bytes::from(match (&self.cut, model) {
             (Cut::Grid(cut), Opened::Grid(grid)) => cut.encode(&**grid, piece)?,
+            (Cut::Graph(cut), Opened::Graph(graph)) => cut.encode(&**graph, piece)?,
+            _ => unreachable!("the plan is this model's"),
         });
         Ok(content.chunks(BLOB_BYTES_MAX).map(|blob| content.slice_ref(blob)).collect())
     }
@@ -89,6 +95,8 @@ impl Upload {
         let shelf = Shelf::new(self.about.name.clone(), self.pieces.clone(), blobs);
         let (opened, piece_bytes) = match (&self.cut, &self.about.form) {
             (Cut::Grid(cut), &Form::Grid(shape)) => cut.open(shape, shelf)?,
+            (Cut::Graph(cut), Form::Graph(header)) => cut.open(header, shelf)?,
+            _ => return Err(shelf.invalid("its pieces are those of another kind of model")),
         };
         Ok((opened, shelf::CACHED_PER_READER as u64 * piece_bytes))
     }

@@ -16,13 +16,37 @@ pub(super) struct Shelf {
     pub name: String,
     pieces: Vec<Vec<String>>,
     blobs: Arc<dyn Blobs>,
-    /// The pieces read last, oldest first.
-    cache: Mutex<VecDeque<(u32, Bytes)>>,
+    cache: Cache<Bytes>,
+}
+
+/// The pieces read last, oldest first, as bytes or decoded.
+pub(super) struct Cache<T> {
+    room: usize,
+    entries: Mutex<VecDeque<(u32, T)>>,
+}
+
+impl<T: Clone> Cache<T> {
+    fn new(blobs: &dyn Blobs) -> Cache<T> {
+        Cache { room: blobs.readers() * CACHED_PER_READER, entries: Mutex::default() }
+    }
+
+    pub fn get(&self, piece: u32, read: impl FnOnce() -> Result<T, InputError>) -> Result<T, InputError> {
+        if let Some((_, content)) = self.entries.lock().unwrap().iter().find(|(cached, _)| *cached == piece) {
+            return Ok(content.clone());
+        }
+        let content = read()?;
+        let mut entries = self.entries.lock().unwrap();
+        if entries.len() >= self.room {
+            entries.pop_front();
+        }
+        entries.push_back((piece, content.clone()));
+        Ok(content)
+    }
 }
 
 impl Shelf {
     pub fn new(name: String, pieces: Vec<Vec<String>>, blobs: Arc<dyn Blobs>) -> Shelf {
-        Shelf { name, pieces, blobs, cache: Mutex::default() }
+        Shelf { name, pieces, cache: Cache::new(&*blobs), blobs }
     }
 
     pub fn pieces(&self) -> usize {
@@ -30,21 +54,21 @@ impl Shelf {
     }
 
     pub fn piece(&self, piece: u32) -> Result<Bytes, InputError> {
-        if let Some((_, content)) = self.cache.lock().unwrap().iter().find(|(cached, _)| *cached == piece) {
-            return Ok(content.clone());
-        }
+        self.cache.get(piece, || self.fetch(piece))
+    }
+
+    /// A cache of the usual size, for a reader that keeps what it has [fetched](Self::fetch) in another form.
+    pub fn cache<T: Clone>(&self) -> Cache<T> {
+        Cache::new(&*self.blobs)
+    }
+
+    pub fn fetch(&self, piece: u32) -> Result<Bytes, InputError> {
         let blobs: Result<Vec<_>, _> = self.pieces[piece as usize].iter().map(|blob| self.blobs.get(blob)).collect();
         let unreadable = |why| InputError::Unreadable(format!("{}, as uploaded, cannot be read: {why}", self.name));
-        let content = match &blobs.map_err(unreadable)?[..] {
+        Ok(match &blobs.map_err(unreadable)?[..] {
             [only] => only.clone(),
             several => several.concat().into(),
-        };
-        let mut cache = self.cache.lock().unwrap();
-        if cache.len() >= self.blobs.readers() * CACHED_PER_READER {
-            cache.pop_front();
-        }
-        cache.push_back((piece, content.clone()));
-        Ok(content)
+        })
     }
 
     pub fn invalid(&self, why: &str) -> InputError {

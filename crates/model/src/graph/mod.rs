@@ -7,9 +7,11 @@
 //! is to be maximised. Scores are whole multiples of 2^-`fraction_bits`, rounded **up** from what the user gave, so a
 //! bound on this model is a bound on the user's. A graph is never held whole: it is read a [`Piece`] at a time.
 
+mod check;
 mod memory;
 mod output;
 mod piece;
+mod seams;
 mod table;
 
 use std::sync::Arc;
@@ -19,7 +21,8 @@ use serde::{Deserialize, Serialize};
 pub use memory::MemoryGraph;
 pub use output::{OUTPUT_BYTES_PER_VARIABLE, Output, decode_labels, decode_marginals, encode_labels, encode_marginals};
 pub use piece::{Extent, Features, Piece, Region, UNLABELED, Variable};
-pub use table::{FORBIDDEN, SCORE_MAX, Score, Table};
+pub use seams::Seams;
+pub use table::{FORBIDDEN, SCORE_MAX, Score, Table, top};
 
 use crate::{InputError, TileId};
 

@@ -118,9 +118,10 @@ impl Extent {
 
     /// The memory that such a piece holds, without features.
     pub fn bytes(self) -> u64 {
-        let variables = (self.own + self.ghosts) * size_of::<Variable>() as u64;
-        let regions = self.regions * (size_of::<Region>() as u64 + 32) + self.links * 4;
-        variables + regions + (self.labels + self.entries) * size_of::<Score>() as u64
+        let (variable, region, score) = (size_of::<Variable>(), size_of::<Region>() + 32, size_of::<Score>());
+        let counts = [self.own, self.ghosts, self.regions, self.links, self.labels, self.entries];
+        let parts = counts.into_iter().zip([variable, variable, region, size_of::<u32>(), score, score]);
+        parts.fold(0, |sum, (count, bytes)| count.saturating_mul(bytes as u64).saturating_add(sum))
     }
 }
 

@@ -51,6 +51,6 @@ impl Table {
 }
 
 /// The largest of `entries`, or 0 if all are forbidden: what a factor adds to the ceiling.
-pub(super) fn top(entries: &[Score]) -> Score {
+pub fn top(entries: &[Score]) -> Score {
     entries.iter().copied().filter(|&entry| entry != FORBIDDEN).max().unwrap_or(0)
 }

@@ -23,7 +23,7 @@ pub struct Order<'a> {
 impl Client {
     /// Finds out whether a request's model has to be uploaded, unless `upload` says so, and sends nothing yet.
     pub fn order(&self, mut request: JobRequest, model: &Model, upload: bool) -> Result<Order<'_>, Error> {
-        let has_files = !model.files().is_empty();
+        let (has_files, upload) = (!model.files().is_empty(), upload || model.is_held());
         let unreadable = match (has_files && !upload).then(|| self.check_readable(&request)) {
             Some(Err(Error::Unreadable(why))) => Some(why),
             checked => checked.transpose().map(|_| None)?,

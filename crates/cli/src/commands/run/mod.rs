@@ -122,7 +122,8 @@ impl Resources {
 
 pub fn run<Answer: clap::Args + Serialize>(goal: Goal, arguments: Arguments<Answer>) -> Result<(), Failure> {
     let (start, settings, arguments) = (Instant::now(), settings::given(&arguments.answer), arguments.job);
-    let model = describe(&arguments.model, &arguments.reading, goal, &settings)?;
+    let reading = Reading { memory_bytes: Some(arguments.resources.memory().0), ..arguments.reading.clone() };
+    let model = describe(&arguments.model, &reading, goal, &settings)?;
     let task = Task::checked(goal, &settings, &model)?;
     let output = arguments.output.as_ref().filter(|_| !arguments.on.detach && !arguments.dry_run);
     let outputs = match output.map(|output| claim(output, &arguments, &model, &task)).transpose() {

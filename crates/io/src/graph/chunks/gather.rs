@@ -1,0 +1,264 @@
+//! From chunks to a piece. A tile reads all of its own chunk; of a neighbour's, the lists of variables and scopes, and
+//! then only the rows that concern it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_model::graph::{Header, Piece, Region, Score, Table, UNLABELED, Variable, top};
+use seamline_model::{InputError, TileId};
+
+use super::chunk::{Chunk, Group, Tables, unpadded};
+use super::column::{Column, read_optional};
+use crate::graph::fixed::round_up;
+
+/// The regions of one group, and which of them the piece has.
+struct Candidates<'a> {
+    chunk: &'a Chunk,
+    group: &'a Group,
+    scopes: Vec<Vec<u32>>,
+    /// The chosen rows, each with the sorted scopes of its children.
+    chosen: BTreeMap<usize, Vec<Vec<u32>>>,
+}
+
+/// A piece in the making.
+struct Gathering<'a> {
+    header: &'a Header,
+    piece: Piece,
+    /// The numbers of the piece's own variables, and of its ghosts.
+    numbers: [Vec<u32>; 2],
+    /// Whether the piece owns every chunk.
+    is_whole: bool,
+}
+
+/// The piece of `tile`, given its chunk among those of its neighbours; or, without a tile, all the chunks as one.
+pub fn gather(chunks: &[Chunk], tile: Option<TileId>, header: &Header) -> Result<Piece, InputError> {
+    let is_own = |chunk: &&Chunk| tile.is_none_or(|tile| tile.0 == chunk.index);
+    let own = sorted(chunks.iter().filter(is_own).flat_map(|chunk| chunk.numbers.iter().copied()));
+    let candidates = choose(chunks, &own)?;
+    let mentioned = candidates.iter().flat_map(|it| it.chosen.keys().flat_map(|&row| it.scopes[row].iter().copied()));
+    let ghosts = sorted(mentioned.filter(|number| own.binary_search(number).is_err()));
+
+    let piece = Piece { tile: tile.unwrap_or_default(), own: own.len(), ..Piece::default() };
+    let mut gathering = Gathering { header, piece, numbers: [own, ghosts], is_whole: tile.is_none() };
+    gathering.add_variables(chunks)?;
+    gathering.add_scores(chunks.iter().filter(is_own))?;
+    candidates.iter().try_for_each(|group| gathering.add_regions(group))?;
+    gathering.link_children(&candidates)?;
+    Ok(gathering.piece)
+}
+
+fn sorted(numbers: impl Iterator<Item = u32>) -> Vec<u32> {
+    let mut numbers: Vec<u32> = numbers.collect();
+    numbers.sort_unstable();
+    numbers.dedup();
+    numbers
+}
+
+/// Chooses the regions that hold one of `own`, and then their descendants, a generation at a time.
+fn choose<'a>(chunks: &'a [Chunk], own: &[u32]) -> Result<Vec<Candidates<'a>>, InputError> {
+    let groups = chunks.iter().flat_map(|chunk| chunk.groups.iter().map(move |group| (chunk, group)));
+    let open = |(chunk, group): (_, &'a Group)| {
+        Ok(Candidates { chunk, group, scopes: group.read_scopes()?, chosen: BTreeMap::new() })
+    };
+    let mut all: Vec<Candidates> = groups.map(open).collect::<Result<_, InputError>>()?;
+    let mut children = choose_where(&mut all, |scope| scope.iter().any(|number| own.binary_search(number).is_ok()))?;
+    while !children.is_empty() {
+        children = choose_where(&mut all, |scope| children.contains(&sorted(scope.iter().copied())))?;
+    }
+    Ok(all)
+}
+
+/// Chooses more regions, and gives the scopes of their children.
+fn choose_where(all: &mut [Candidates], is_wanted: impl Fn(&[u32]) -> bool) -> Result<BTreeSet<Vec<u32>>, InputError> {
+    let mut next = BTreeSet::new();
+    for Candidates { group, scopes, chosen, .. } in all {
+        let rows: Vec<usize> =
+            (0..scopes.len()).filter(|row| is_wanted(&scopes[*row]) && !chosen.contains_key(row)).collect();
+        let Some(column) = &group.children else {
+            chosen.extend(rows.into_iter().map(|row| (row, Vec::new())));
+            continue;
+        };
+        for (row, values) in rows.iter().zip(column.read(&rows)?.chunks_exact(column.width())) {
+            let scopes =
+                values.chunks_exact(column.array.shape()[2] as usize).map(|it| sorted(unpadded(it).into_iter()));
+            let scopes: BTreeSet<Vec<u32>> = scopes.filter(|scope| scope.len() > 1).collect();
+            next.extend(scopes.iter().cloned());
+            chosen.insert(*row, scopes.into_iter().collect());
+        }
+    }
+    Ok(next)
+}
+
+fn count_of(counts: &Option<Vec<f64>>, at: usize) -> Option<f32> {
+    counts.as_ref().map(|counts| counts[at] as f32).filter(|count| !count.is_nan())
+}
+
+/// Some rows of features, each of `width`. Those that a file lacks are 0.
+fn features(column: &Option<Column>, rows: &[usize], width: u32) -> Result<Vec<f32>, InputError> {
+    match column {
+        None => Ok(vec![0.0; rows.len() * width as usize]),
+        Some(column) if column.width() == width as usize => {
+            Ok(column.read(rows)?.iter().map(|&it| it as f32).collect())
+        }
+        Some(column) => {
+            Err(column.array.invalid(format_args!("has {} columns, and others have {width}", column.width())))
+        }
+    }
+}
+
+impl Gathering<'_> {
+    fn place(&self, number: u32) -> Option<usize> {
+        let [own, ghosts] = &self.numbers;
+        own.binary_search(&number).ok().or_else(|| Some(own.len() + ghosts.binary_search(&number).ok()?))
+    }
+
+    fn tile_of(&self, chunk: &Chunk) -> TileId {
+        TileId(if self.is_whole { 0 } else { chunk.index })
+    }
+
+    fn add_variables(&mut self, chunks: &[Chunk]) -> Result<(), InputError> {
+        let count = self.numbers.iter().map(Vec::len).sum();
+        let mut variables = vec![Variable { number: 0, labels: 0, tile: TileId(0), count: None }; count];
+        let mut annotations = vec![UNLABELED; count];
+        for chunk in chunks {
+            let found = chunk.numbers.iter().enumerate().filter_map(|(row, &number)| Some((row, self.place(number)?)));
+            let (rows, places): (Vec<usize>, Vec<usize>) = found.unzip();
+            let (sizes, counts) = (chunk.sizes(&rows)?, read_optional(&chunk.counts, &rows)?);
+            for (at, (&row, &place)) in rows.iter().zip(&places).enumerate() {
+                let (number, tile) = (chunk.numbers[row].into(), self.tile_of(chunk));
+                variables[place] = Variable { number, labels: sizes[at], tile, count: count_of(&counts, at) };
+            }
+            let Some(column) = &chunk.annotations else { continue };
+            for (at, label) in column.read(&rows)?.into_iter().enumerate().filter(|&(_, label)| label >= 0.0) {
+                match label as u32 {
+                    label if label < sizes[at] => annotations[places[at]] = label,
+                    255 => {}
+                    _ => return Err(column.invalid(rows[at], format_args!("is {label}; give a label, or -1 for none"))),
+                }
+            }
+        }
+        (self.piece.variables, self.piece.features.annotations) = (variables, annotations);
+        Ok(())
+    }
+
+    fn add_scores<'a>(&mut self, chunks: impl Iterator<Item = &'a Chunk>) -> Result<(), InputError> {
+        let mut starts = vec![0];
+        self.piece.own_variables().iter().for_each(|it| starts.push(starts[starts.len() - 1] + it.labels as usize));
+        let width = self.header.variable_features as usize;
+        self.piece.scores = vec![0; starts[self.piece.own]];
+        self.piece.features.variables = vec![0.0; self.piece.own * width];
+        for chunk in chunks {
+            let rows: Vec<usize> = (0..chunk.numbers.len()).collect();
+            let scores = read_optional(&chunk.scores, &rows)?.unwrap_or_default();
+            let (features, room) = (features(&chunk.features, &rows, width as u32)?, scores.len() / rows.len());
+            for (row, &number) in chunk.numbers.iter().enumerate() {
+                let place = self.place(number).expect("it is an own variable");
+                let into = self.piece.scores[starts[place]..starts[place + 1]].iter_mut();
+                into.zip(&scores[row * room..])
+                    .for_each(|(into, &score)| *into = round_up(score, self.header.fraction_bits));
+                self.piece.features.variables[place * width..][..width]
+                    .copy_from_slice(&features[row * width..][..width]);
+            }
+        }
+        self.piece.ceiling = self.piece.own_scores().map(|scores| i128::from(top(scores))).sum();
+        Ok(())
+    }
+
+    fn add_regions(&mut self, Candidates { chunk, group, scopes, chosen }: &Candidates) -> Result<(), InputError> {
+        let rows: Vec<usize> = chosen.keys().copied().collect();
+        let local = |&number: &u32| self.place(number).expect("each was listed") as u32;
+        let scopes: Vec<Vec<u32>> = rows.iter().map(|&row| scopes[row].iter().map(local).collect()).collect();
+        // Scores are rounded up, so costs are rounded down.
+        let bits = self.header.fraction_bits;
+        let costs =
+            |column: &Column| Ok::<_, InputError>(column.read(&rows)?.into_iter().map(move |it| -round_up(-it, bits)));
+        let tables: Vec<(Table, Score)> = match &group.tables {
+            Tables::Potts { cost } => costs(cost)?.map(|cost| (Table::Potts { cost }, 0)).collect(),
+            Tables::Robust { cost, cap } => {
+                costs(cost)?.zip(costs(cap)?).map(|(cost, cap)| (Table::Robust { cost, cap }, 0)).collect()
+            }
+            Tables::Dense { tables, index } => self.add_tables(tables, index, &rows, &scopes)?,
+        };
+        let (counts, owner) = (read_optional(&group.counts, &rows)?, self.tile_of(chunk));
+        for (at, (scope, (table, top))) in scopes.into_iter().zip(tables).enumerate() {
+            let number = u64::from(chunk.index) << 32 | (group.first + rows[at]) as u64;
+            self.piece.regions.push(Region {
+                number,
+                scope,
+                table,
+                children: Vec::new(),
+                count: count_of(&counts, at),
+                owner,
+            });
+            self.piece.ceiling += if owner == self.piece.tile { top.into() } else { 0 };
+        }
+        self.piece.features.regions.extend(features(&group.features, &rows, self.header.region_features)?);
+        Ok(())
+    }
+
+    /// Each region's dense table and its largest entry. Regions share one if they have the same label counts too.
+    fn add_tables(
+        &mut self,
+        tables: &Column,
+        index: &Option<Column>,
+        rows: &[usize],
+        scopes: &[Vec<u32>],
+    ) -> Result<Vec<(Table, Score)>, InputError> {
+        let (index, room) = (read_optional(index, rows)?, &tables.array.shape()[1..]);
+        let (mut made, mut chosen) = (BTreeMap::new(), Vec::new());
+        let which = |at: usize| index.as_ref().map_or(rows[at] % tables.len(), |index| index[at] as usize);
+        let wanted = sorted((0..rows.len()).map(|at| which(at) as u32));
+        if let Some(&last) = wanted.last().filter(|&&last| last as usize >= tables.len()) {
+            return Err(tables.invalid(last as usize, "is named by a region, but is not there"));
+        }
+        let values = tables.read(&wanted.iter().map(|&table| table as usize).collect::<Vec<_>>())?;
+        for (at, scope) in scopes.iter().enumerate() {
+            let sizes: Vec<u64> = scope.iter().map(|&it| self.piece.variables[it as usize].labels.into()).collect();
+            if sizes.len() != room.len() || sizes.iter().zip(room).any(|(size, room)| size > room) {
+                let why = format_args!("has shape {room:?}, but region {} has label counts {sizes:?}", rows[at]);
+                return Err(tables.invalid(which(at), why));
+            }
+            let table = made.entry((which(at), sizes)).or_insert_with_key(|(which, sizes)| {
+                let values = &values[wanted.partition_point(|&it| (it as usize) < *which) * tables.width()..];
+                let entries: Vec<Score> =
+                    corner(sizes, room).map(|at| round_up(values[at], self.header.fraction_bits)).collect();
+                let top = top(&entries);
+                (self.piece.add_table(entries), top)
+            });
+            chosen.push(*table);
+        }
+        Ok(chosen)
+    }
+
+    /// A child is the first region over the variables that its parent lists.
+    fn link_children(&mut self, candidates: &[Candidates]) -> Result<(), InputError> {
+        if candidates.iter().all(|it| it.group.children.is_none()) {
+            return Ok(());
+        }
+        let chosen =
+            || candidates.iter().flat_map(|it| it.chosen.iter().map(move |(&row, children)| (it, row, children)));
+        let mut places = BTreeMap::new();
+        for (place, (group, row, _)) in (0..).zip(chosen()) {
+            places.entry(sorted(group.scopes[row].iter().copied())).or_insert(place);
+        }
+        for (region, (Candidates { group, scopes, .. }, row, children)) in self.piece.regions.iter_mut().zip(chosen()) {
+            for child in children {
+                let is_part =
+                    child.len() < scopes[row].len() && child.iter().all(|number| scopes[row].contains(number));
+                region.children.push(*places.get(child).filter(|_| is_part).ok_or_else(|| {
+                    let why =
+                        format_args!("lists {child:?}; a child is a region over a proper part of its parent's scope");
+                    group.children.as_ref().expect("it has children").invalid(row, why)
+                })?);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The places of the entries of a table of `sizes`, which lies in the first corner of one of `room`.
+fn corner(sizes: &[u64], room: &[u64]) -> impl Iterator<Item = usize> {
+    let widen = |places: Vec<u64>, (&size, &room): (&u64, &u64)| -> Vec<u64> {
+        places.into_iter().flat_map(|place| place * room..place * room + size).collect()
+    };
+    sizes.iter().zip(room).fold(vec![0], widen).into_iter().map(|place| place as usize)
+}

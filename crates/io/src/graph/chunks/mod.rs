@@ -1,0 +1,156 @@
+//! Graphs in chunks: a folder with `graph.json` and `chunk-0.npz`, `chunk-1.npz`, ... See docs/graph-format.md.
+//!
+//! The checks that need all chunks run once, in [`Chunks::describe`]. After that a tile opens only its own chunk and
+//! its neighbours'.
+
+mod chunk;
+mod column;
+mod gather;
+mod npz;
+mod survey;
+mod write;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use seamline_model::graph::{Graph, Header, Piece, Seams};
+use seamline_model::{InputError, TileId};
+use serde::{Deserialize, Serialize};
+
+use super::{Budget, Whole};
+use crate::{Blob, Directory, Files, Fingerprint};
+use chunk::Chunk;
+pub use write::export;
+
+/// The file that makes a folder a graph.
+pub const MANIFEST: &str = "graph.json";
+const VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    version: u32,
+    chunks: u32,
+}
+
+/// A folder of chunks that has been checked. Each chunk is a tile.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Chunks {
+    path: String,
+    header: Header,
+    seams: Seams,
+    /// A digest of each chunk's fingerprint, short enough that tens of thousands fit in a submission.
+    stamps: Vec<u32>,
+}
+
+fn file_name(chunk: u32) -> String {
+    format!("chunk-{chunk}.npz")
+}
+
+/// The files of the graph in `folder`.
+pub fn files(folder: &Path, chunks: u32) -> impl Iterator<Item = PathBuf> {
+    (0..chunks).map(file_name).chain([MANIFEST.to_owned()]).map(move |name| folder.join(name))
+}
+
+fn open_file(path: &str, name: &str) -> Result<Arc<dyn Blob>, InputError> {
+    let missing = || InputError::Unreadable(format!("{path}/{name} is not there; {MANIFEST} says that it is"));
+    Directory::new(path).open(name)?.ok_or_else(missing)
+}
+
+fn stamp(file: &dyn Blob) -> Result<u32, InputError> {
+    let fingerprint = serde_json::to_vec(&Fingerprint::take("", file)?).expect("a fingerprint is JSON");
+    Ok(u32::from_le_bytes(*blake3::hash(&fingerprint).as_bytes().first_chunk().expect("a hash is longer")))
+}
+
+/// The number of chunks in the folder at `path`.
+pub fn count(path: &str) -> Result<u32, InputError> {
+    let file = open_file(path, MANIFEST)?;
+    let mut text = vec![0; file.size().min(1 << 20) as usize];
+    file.read_at(0, &mut text)?;
+    let fix = format!(r#"write {{"version": {VERSION}, "chunks": N}} with N at least 1"#);
+    match serde_json::from_slice(&text) {
+        Ok(Manifest { version: VERSION, chunks: chunks @ 1.. }) => Ok(chunks),
+        Ok(_) => Err(InputError::Invalid(format!("{} is of another version, or has no chunks; {fix}", file.name()))),
+        Err(error) => Err(InputError::Invalid(format!("{}: {error}; {fix}", file.name()))),
+    }
+}
+
+/// Reads all the chunks as one graph. It is refused if it would take more than `memory_bytes`.
+pub fn read_whole(path: &str, memory_bytes: u64) -> Result<Whole, InputError> {
+    let mut graph = Chunks::survey(path, memory_bytes, true)?;
+    graph.header.tiles = 1;
+    let chunks = (0..graph.stamps.len() as u32).map(|index| graph.open_chunk(index)).collect::<Result<Vec<_>, _>>()?;
+    let whole = gather::gather(&chunks, None, &graph.header);
+    chunks.iter().try_for_each(|chunk| chunk.file.check_unchanged())?;
+    Ok(Whole { name: graph.path, graph: whole?, fraction_bits: graph.header.fraction_bits })
+}
+
+impl Chunks {
+    /// Checks everything, with one chunk and its neighbours in memory at a time.
+    pub fn describe(path: &str, memory_bytes: u64) -> Result<Chunks, InputError> {
+        let mut graph = Chunks::survey(path, memory_bytes, false)?;
+        for tile in (0..graph.header.tiles).map(TileId) {
+            graph.header.largest = graph.header.largest.max(graph.gather(tile)?.extent());
+        }
+        Ok(graph)
+    }
+
+    fn survey(path: &str, memory_bytes: u64, is_whole: bool) -> Result<Chunks, InputError> {
+        let stamps = (0..count(path)?).map(|index| stamp(&*open_file(path, &file_name(index))?));
+        let stamps: Vec<u32> = stamps.collect::<Result<_, _>>()?;
+        let mut graph = Chunks { path: path.to_owned(), header: Header::default(), seams: Seams::default(), stamps };
+        let (chunks, open) = (graph.stamps.len() as u32, |index| graph.open_chunk(index));
+        (graph.header, graph.seams) = survey::survey(chunks, open, &mut Budget::new(memory_bytes), is_whole)?;
+        Ok(graph)
+    }
+
+    /// Makes sure that this description is whole, and that this machine sees the same files.
+    pub(super) fn open(&self) -> Result<Arc<dyn Graph>, InputError> {
+        let tiles = self.header.tiles;
+        if tiles == 0 || self.seams.tiles() != tiles || self.stamps.len() != tiles as usize {
+            return Err(InputError::Invalid(format!("the description of {} is damaged; submit it again", self.path)));
+        }
+        self.open_chunk(tiles - 1)?;
+        Ok(Arc::new(self.clone()))
+    }
+
+    fn open_chunk(&self, index: u32) -> Result<Chunk, InputError> {
+        let file = open_file(&self.path, &file_name(index))?;
+        if stamp(&*file)? != self.stamps[index as usize] {
+            let fix = "start a new job; if this is a copy, make it with its times (cp -p, rsync -a)";
+            return Err(InputError::Changed(format!("{} has changed since the job began; {fix}", file.name())));
+        }
+        Chunk::open(index, file)
+    }
+
+    fn gather(&self, tile: TileId) -> Result<Piece, InputError> {
+        let mut near = [self.seams.of(tile), &[tile]].concat();
+        near.sort_unstable();
+        let chunks = near.iter().map(|near| self.open_chunk(near.0)).collect::<Result<Vec<_>, _>>()?;
+        let piece = gather::gather(&chunks, Some(tile), &self.header);
+        chunks.iter().try_for_each(|chunk| chunk.file.check_unchanged())?;
+        piece
+    }
+}
+
+impl Graph for Chunks {
+    fn name(&self) -> &str {
+        &self.path
+    }
+
+    fn header(&self) -> &Header {
+        &self.header
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.seams.of(tile).to_vec()
+    }
+
+    /// The description came from a client, and only a sample of each file is pinned, so the piece is checked again.
+    fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError> {
+        let piece = self.gather(tile)?;
+        piece.check(&self.header, tile, self.seams.of(tile)).map_err(|why| {
+            InputError::Changed(format!("{} is not as it was when the job began: {why}; start a new job", self.path))
+        })?;
+        Ok(Arc::new(piece))
+    }
+}

@@ -1,0 +1,162 @@
+//! What a MODEL argument means, if it is a region graph.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use seamline_model::InputError;
+use seamline_model::graph::{Graph, Header, MemoryGraph};
+use serde::{Deserialize, Serialize};
+
+use super::chunks::{self, Chunks, MANIFEST};
+use super::{ParcelMap, read_uai};
+use crate::access;
+
+/// The variables of a tile, unless the user says otherwise.
+pub const TILE: u64 = 8192;
+
+/// How a graph is to be read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options<'a> {
+    /// A file of evidence, for a UAI model.
+    pub evidence: Option<&'a Path>,
+    /// The most variables in a tile.
+    pub tile: Option<u64>,
+    /// The most memory for a graph that is read whole; by default, three quarters of this machine's.
+    pub memory_bytes: Option<u64>,
+    /// Whether the job is to use features. It turns them on for `regions:`.
+    pub needs_features: bool,
+}
+
+/// All that a machine needs in order to open a graph, cut into tiles.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GraphSource {
+    /// What the user calls it.
+    pub name: String,
+    /// Its size.
+    pub header: Header,
+    origin: Origin,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Origin {
+    Parcels { map: ParcelMap, tile: u64 },
+    Chunks(Chunks),
+    Held(Held),
+}
+
+/// A graph that is read whole and then cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Held {
+    path: String,
+    evidence: Option<PathBuf>,
+    tile: u64,
+    /// Covers every piece, so a machine that reads and cuts the graph again is sure to have the same tiles.
+    digest: String,
+    /// In the process that described it, the graph itself.
+    #[serde(skip)]
+    graph: Option<Arc<MemoryGraph>>,
+}
+
+impl PartialEq for Held {
+    fn eq(&self, other: &Held) -> bool {
+        self.digest == other.digest
+    }
+}
+
+fn is_uai(path: &str) -> bool {
+    Path::new(path).extension().is_some_and(|ending| ending.eq_ignore_ascii_case("uai"))
+}
+
+fn most_of_memory() -> u64 {
+    let system = rustix::system::sysinfo();
+    system.totalram * u64::from(system.mem_unit) / 4 * 3
+}
+
+impl GraphSource {
+    /// Whether `model` names a region graph.
+    pub fn is_named(model: &str) -> bool {
+        let has_manifest = || access::to_read(Path::new(model).join(MANIFEST)).is_ok_and(|path| path.exists());
+        model.starts_with("regions:") || is_uai(model) || has_manifest()
+    }
+
+    /// Checks a graph and settles its tiles. A folder's chunks are its tiles, unless it has only one or `tile` is given.
+    pub fn describe(model: &str, options: Options) -> Result<GraphSource, InputError> {
+        if options.evidence.is_some() && !is_uai(model) {
+            return Err(InputError::Invalid(format!("--evidence is for UAI models, and {model} is not one")));
+        }
+        let (tile, memory_bytes) = (options.tile.unwrap_or(TILE), options.memory_bytes.unwrap_or_else(most_of_memory));
+        let origin = if model.starts_with("regions:") {
+            let map: ParcelMap = model.parse()?;
+            Origin::Parcels { map: ParcelMap { features: map.features || options.needs_features, ..map }, tile }
+        } else {
+            let path = absolute(Path::new(model))?.to_string_lossy().into_owned();
+            if is_uai(&path) || options.tile.is_some() || chunks::count(&path)? == 1 {
+                Origin::Held(Held::read(path, options.evidence.map(absolute).transpose()?, tile, memory_bytes)?)
+            } else {
+                Origin::Chunks(Chunks::describe(&path, memory_bytes)?)
+            }
+        };
+        let graph = origin.open()?;
+        Ok(GraphSource { name: graph.name().to_owned(), header: graph.header().clone(), origin })
+    }
+
+    /// Whether to open it is to hold all of it. Such a graph is better sent to a cluster in pieces.
+    pub fn is_held(&self) -> bool {
+        matches!(self.origin, Origin::Held(_))
+    }
+
+    /// The files that it consists of.
+    pub fn files(&self) -> Vec<PathBuf> {
+        match &self.origin {
+            Origin::Parcels { .. } => Vec::new(),
+            Origin::Held(held) if is_uai(&held.path) => {
+                [PathBuf::from(&held.path)].into_iter().chain(held.evidence.clone()).collect()
+            }
+            _ => chunks::files(Path::new(&self.name), chunks::count(&self.name).unwrap_or(0)).collect(),
+        }
+    }
+
+    /// Opens the graph where it was described. Its files must be as they were then.
+    pub fn open(&self) -> Result<Arc<dyn Graph>, InputError> {
+        self.origin.open()
+    }
+}
+
+/// Links are left as they are, since the name's ending tells the format.
+fn absolute(path: &Path) -> Result<PathBuf, InputError> {
+    std::path::absolute(path).map_err(|error| InputError::Invalid(format!("{}: {error}", path.display())))
+}
+
+impl Origin {
+    fn open(&self) -> Result<Arc<dyn Graph>, InputError> {
+        match self {
+            Origin::Parcels { map, tile } => Ok(Arc::new(map.open(*tile)?)),
+            Origin::Chunks(chunks) => chunks.open(),
+            Origin::Held(held) => Ok(held.open()?),
+        }
+    }
+}
+
+impl Held {
+    fn read(path: String, evidence: Option<PathBuf>, tile: u64, memory_bytes: u64) -> Result<Held, InputError> {
+        let whole = match is_uai(&path) {
+            true => read_uai(Path::new(&path), evidence.as_deref(), memory_bytes)?,
+            false => chunks::read_whole(&path, memory_bytes)?,
+        };
+        let (graph, mut hasher) = (whole.cut(tile), blake3::Hasher::new());
+        for piece in graph.pieces() {
+            hasher.update(&postcard::to_stdvec(&**piece).expect("a piece can be encoded"));
+        }
+        Ok(Held { path, evidence, tile, digest: hasher.finalize().to_string(), graph: Some(Arc::new(graph)) })
+    }
+
+    fn open(&self) -> Result<Arc<MemoryGraph>, InputError> {
+        if let Some(graph) = &self.graph {
+            return Ok(graph.clone());
+        }
+        // It was read once, so what stops it now is this machine's trouble.
+        let again = Held::read(self.path.clone(), self.evidence.clone(), self.tile, most_of_memory());
+        let again = again.map_err(|error| InputError::Unreadable(error.to_string()))?;
+        again.graph.filter(|_| again.digest == self.digest).ok_or_else(|| crate::blob::changed(&self.path))
+    }
+}

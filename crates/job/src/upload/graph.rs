@@ -1,0 +1,134 @@
+//! An uploaded region graph: the pieces of its tiles, in bundles.
+
+use std::sync::Arc;
+
+use seamline_model::graph::{Graph, Header, Piece, Seams};
+use seamline_model::{InputError, TileId};
+use serde::{Deserialize, Serialize};
+
+use super::shelf::Cache;
+use super::{PIECES_MAX, Shelf};
+use crate::Opened;
+
+/// Small tiles are bundled up to about this much memory, since each blob costs a sync on three machines.
+const BUNDLE_BYTES: u64 = 4 << 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct GraphCut {
+    seams: Seams,
+    /// The tiles in a bundle.
+    bundle: u32,
+}
+
+fn piece_bytes(header: &Header) -> u64 {
+    let largest = header.largest;
+    let variables = largest.own.saturating_mul(u64::from(header.variable_features) + 1).saturating_add(largest.ghosts);
+    let features = variables.saturating_add(largest.regions.saturating_mul(header.region_features.into()));
+    largest.bytes().saturating_add(features.saturating_mul(4)).max(1)
+}
+
+impl GraphCut {
+    /// The cut and its number of bundles, if the description will fit in a submission.
+    pub fn plan(graph: &dyn Graph) -> Option<(GraphCut, u32)> {
+        let (tiles, piece_bytes) = (graph.header().tiles, piece_bytes(graph.header()));
+        let pairs = (0..tiles).flat_map(|tile| graph.neighbours(TileId(tile)).into_iter().map(move |it| (tile, it.0)));
+        let bundle = ((BUNDLE_BYTES / piece_bytes) as u32).clamp(tiles.div_ceil(PIECES_MAX / 2), tiles);
+        let cut = GraphCut { seams: Seams::new(tiles, pairs), bundle };
+        let is_short = serde_json::to_vec(&cut).is_ok_and(|text| text.len() <= 512 << 10);
+        is_short.then_some((cut, tiles.div_ceil(bundle)))
+    }
+
+    pub fn encode(&self, graph: &dyn Graph, bundle: u32) -> Result<Vec<u8>, InputError> {
+        let pieces = self.tiles(bundle).map(|tile| graph.read(tile)).collect::<Result<Vec<_>, _>>()?;
+        let pieces: Vec<&Piece> = pieces.iter().map(Arc::as_ref).collect();
+        Ok(postcard::to_stdvec(&pieces).expect("a piece can be encoded"))
+    }
+
+    /// The graph, and the memory of its largest bundle.
+    pub fn open(&self, header: &Header, shelf: Shelf) -> Result<(Opened, u64), InputError> {
+        let is_sound = self.seams.tiles() == header.tiles
+            && (1..=header.tiles).contains(&self.bundle)
+            && header.tiles.div_ceil(self.bundle) as usize == shelf.pieces();
+        let bytes = piece_bytes(header).saturating_mul(self.bundle.into());
+        if !is_sound || header.fraction_bits > 32 || bytes > 1 << 48 {
+            return Err(shelf.invalid("its description breaks the limits of a model"));
+        }
+        let graph = UploadedGraph { cut: self.clone(), header: header.clone(), bundles: shelf.cache(), shelf };
+        Ok((Opened::Graph(Arc::new(graph)), bytes))
+    }
+
+    fn tiles(&self, bundle: u32) -> impl ExactSizeIterator<Item = TileId> {
+        (bundle * self.bundle..self.seams.tiles()).take(self.bundle as usize).map(TileId)
+    }
+}
+
+struct UploadedGraph {
+    cut: GraphCut,
+    header: Header,
+    shelf: Shelf,
+    bundles: Cache<Arc<[Arc<Piece>]>>,
+}
+
+impl UploadedGraph {
+    fn decode(&self, bundle: u32) -> Result<Arc<[Arc<Piece>]>, InputError> {
+        let pieces = postcard::from_bytes::<Vec<Piece>>(&self.shelf.fetch(bundle)?).ok();
+        let pieces = pieces.filter(|pieces| pieces.len() == self.cut.tiles(bundle).len());
+        let pieces = pieces.ok_or_else(|| self.shelf.invalid("a bundle does not hold its tiles"))?;
+        for (piece, tile) in pieces.iter().zip(self.cut.tiles(bundle)) {
+            piece.check(&self.header, tile, self.cut.seams.of(tile)).map_err(|why| self.shelf.invalid(why))?;
+        }
+        Ok(pieces.into_iter().map(Arc::new).collect())
+    }
+}
+
+impl Graph for UploadedGraph {
+    fn name(&self) -> &str {
+        &self.shelf.name
+    }
+
+    fn header(&self) -> &Header {
+        &self.header
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.cut.seams.of(tile).to_vec()
+    }
+
+    fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError> {
+        let (bundle, place) = (tile.0 / self.cut.bundle, tile.0 % self.cut.bundle);
+        Ok(self.bundles.get(bundle, || self.decode(bundle))?[place as usize].clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Upload, tests::upload};
+    use super::*;
+    use crate::{About, Form, Goal};
+
+    #[test]
+    #[ignore = "no task takes a graph yet"]
+    fn each_piece_arrives_as_it_was_and_a_header_that_lies_is_bad_input() {
+        let (original, good, blobs) = upload("regions:3000,seed=3", Goal::Label);
+        let (original, copy) = (original.graph().unwrap(), good.open(blobs.clone()).unwrap().0);
+        assert!(good.pieces() > 1);
+        for tile in (0..original.header().tiles).map(TileId) {
+            assert_eq!(copy.graph().unwrap().neighbours(tile), original.neighbours(tile));
+            assert!(copy.graph().unwrap().read(tile) == original.read(tile));
+        }
+        let lies: [fn(&mut Header); 5] = [
+            |header| header.tiles += 1,
+            |header| header.variables = 7,
+            |header| header.labels_max = 2,
+            |header| header.largest.links = 1,
+            |header| header.largest.labels = u64::MAX,
+        ];
+        for lie in lies {
+            let mut header = original.header().clone();
+            lie(&mut header);
+            let upload = Upload { about: About { form: Form::Graph(header), ..good.about.clone() }, ..good.clone() };
+            let read = upload.open(blobs.clone()).and_then(|(copy, _)| copy.graph().unwrap().read(TileId(0)));
+            assert!(matches!(read, Err(InputError::Invalid(_))));
+        }
+    }
+}

@@ -20,7 +20,10 @@ use seamline_model::{Grid, InputError, Isa};
 pub use blob::{Blob, Directory, Files};
 pub use folder::{Fingerprint, Folder};
 pub use mosaic::Mosaic;
-pub use output::{CertificateFile, Finished, GraphLabelFile, GraphMarginalFile, LabelFile, OutputError, export};
+pub use npy::Element;
+pub use output::{
+    CertificateFile, Finished, GraphLabelFile, GraphMarginalFile, LabelFile, OutputError, Staged, colour, export,
+};
 pub use scenes::{ImageFolder, Parcels, SceneSet};
 pub use size::Size;
 

@@ -46,6 +46,30 @@ impl Isa {
         Isa::available().pop().expect("portable code runs anywhere")
     }
 
+    /// Runs `work`, compiled for these instructions if it and all that it calls are `#[inline(always)]`.
+    #[inline(always)]
+    pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
+        #[cfg(target_arch = "x86_64")]
+        {
+            #[target_feature(enable = "avx2")]
+            fn avx2<T>(work: impl FnOnce() -> T) -> T {
+                work()
+            }
+            #[target_feature(enable = "avx512f,avx512bw,avx512vl")]
+            fn avx512<T>(work: impl FnOnce() -> T) -> T {
+                work()
+            }
+            match self.0 {
+                // SAFETY: an `Isa` is made only of a level that this processor has.
+                Level::Avx2 => return unsafe { avx2(work) },
+                // SAFETY: as above.
+                Level::Avx512 => return unsafe { avx512(work) },
+                Level::Plain | Level::Portable => {}
+            }
+        }
+        work()
+    }
+
     /// Which one this is.
     pub fn level(self) -> Level {
         self.0

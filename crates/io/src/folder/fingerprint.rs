@@ -28,7 +28,8 @@ pub struct Fingerprint {
 }
 
 impl Fingerprint {
-    pub(crate) fn take(name: &str, blob: &dyn Blob) -> Result<Fingerprint, InputError> {
+    /// That of a file as it is now.
+    pub fn take(name: &str, blob: &dyn Blob) -> Result<Fingerprint, InputError> {
         let mut hasher = blake3::Hasher::new();
         let mut page = vec![0; SAMPLE_BYTES.min(blob.size()) as usize];
         let last = u128::from(blob.size() - page.len() as u64);

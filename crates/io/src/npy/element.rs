@@ -6,7 +6,9 @@ use bytemuck::{Pod, pod_read_unaligned};
 use half::f16;
 use npyz::{TypeChar, TypeStr};
 
+/// A kind of number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
 pub enum Element {
     I8,
     I16,
@@ -41,7 +43,7 @@ macro_rules! with_type {
 }
 
 impl Element {
-    pub fn of(kind: &TypeStr) -> Option<Element> {
+    pub(crate) fn of(kind: &TypeStr) -> Option<Element> {
         Some(match (kind.type_char(), kind.size_field()) {
             (TypeChar::Int, 1) => Element::I8,
             (TypeChar::Int, 2) => Element::I16,
@@ -58,13 +60,42 @@ impl Element {
         })
     }
 
+    /// The one that NumPy calls `uint8`, `float32` and so on.
+    pub fn named(name: &str) -> Option<Element> {
+        let (kind, bits) = name.split_at(name.find(|it: char| it.is_ascii_digit())?);
+        let (_, letter) = [("int", 'i'), ("uint", 'u'), ("float", 'f')].into_iter().find(|known| known.0 == kind)?;
+        let bits = bits.parse::<u32>().ok().filter(|bits| bits % 8 == 0)?;
+        Element::of(&format!("<{letter}{}", bits / 8).parse().ok()?)
+    }
+
+    /// Whether it can hold fractions.
+    pub fn is_float(self) -> bool {
+        matches!(self, Element::F16 | Element::F32 | Element::F64)
+    }
+
+    /// The first of some values, given in this machine's byte order.
+    pub fn value_of(self, bytes: &[u8]) -> f64 {
+        fn first<T: Number>(bytes: &[u8]) -> f64 {
+            values::<T>(bytes).next().map_or(f64::NAN, T::to_f64)
+        }
+        with_type!(self, first(bytes))
+    }
+
+    /// The nearest value of this kind, in this machine's byte order.
+    pub fn bytes_of(self, value: f64) -> Vec<u8> {
+        fn bytes<T: Number>(value: f64) -> Vec<u8> {
+            bytemuck::bytes_of(&T::from_f64(value)).into()
+        }
+        with_type!(self, bytes(value))
+    }
+
     /// The bytes of one value.
     pub fn size(self) -> usize {
         with_type!(self, size_of())
     }
 
     /// The extent of some values, given in this machine's byte order.
-    pub fn extent(self, bytes: &[u8]) -> Extent {
+    pub(crate) fn extent(self, bytes: &[u8]) -> Extent {
         fn extent<T: Number>(bytes: &[u8]) -> Extent {
             T::extent(values(bytes))
         }
@@ -138,6 +169,7 @@ fn values<T: Pod>(bytes: &[u8]) -> impl Iterator<Item = T> {
 }
 
 trait Number: Pod {
+    fn from_f64(value: f64) -> Self;
     fn to_f64(self) -> f64;
     fn nearest(self) -> i32;
     /// The extent of at least one value.
@@ -147,6 +179,10 @@ trait Number: Pod {
 macro_rules! integers {
     ($($integer:ty),*) => {$(
         impl Number for $integer {
+            fn from_f64(value: f64) -> Self {
+                value as Self
+            }
+
             fn to_f64(self) -> f64 {
                 self as f64
             }
@@ -165,8 +201,12 @@ macro_rules! integers {
 integers!(i8, i16, i32, i64, u8, u16, u32, u64);
 
 macro_rules! floats {
-    ($($float:ty),*) => {$(
+    ($($float:ty: $from_f64:expr),*) => {$(
         impl Number for $float {
+            fn from_f64(value: f64) -> Self {
+                $from_f64(value)
+            }
+
             fn to_f64(self) -> f64 {
                 self.into()
             }
@@ -183,7 +223,7 @@ macro_rules! floats {
         }
     )*};
 }
-floats!(f16, f32, f64);
+floats!(f16: f16::from_f64, f32: |value| value as f32, f64: f64::from);
 
 /// Rounds to the nearest integer, ties to even, below 2^51. Unlike `round_ties_even` it is no call on plain x86-64.
 fn round(value: f64) -> f64 {

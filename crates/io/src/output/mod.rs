@@ -8,12 +8,13 @@ mod labels;
 mod picture;
 mod staged;
 
+pub(crate) use array::{Value, header as npy_header};
 pub use certificate::CertificateFile;
 pub use export::export;
 pub use graph::{GraphLabelFile, GraphMarginalFile};
 pub use labels::LabelFile;
-pub use staged::Finished;
-pub(crate) use {array::Value, array::header as npy_header, staged::Staged};
+pub use picture::colour;
+pub use staged::{Finished, Staged};
 
 use crate::Size;
 

@@ -57,7 +57,7 @@ impl Picture {
 }
 
 /// Hue, lightness and saturation each advance by an irrational step, so that labels with close numbers look far apart.
-fn colour(label: Label) -> [u8; 3] {
+pub fn colour(label: Label) -> [u8; 3] {
     let draw = |step: f32| (0.55 + f32::from(label) * step).fract();
     let (hue, lightness, saturation) = (draw(0.618_034), 0.32 + 0.44 * draw(0.754_878), 0.35 + 0.4 * draw(0.569_84));
     let reach = saturation * lightness.min(1.0 - lightness);

@@ -17,6 +17,7 @@ use crate::Size;
 /// What `File::create` asks for. The user's umask takes from it.
 const MODE: u32 = 0o666;
 
+/// A file that is being written.
 pub struct Staged {
     file: File,
     path: PathBuf,
@@ -46,6 +47,7 @@ impl Staged {
         writes(&self.file).map_err(|cause| OutputError::Failed { path: self.path.display().to_string(), cause })
     }
 
+    /// Makes what was written durable.
     pub fn finish(self) -> Result<Finished, OutputError> {
         self.write(File::sync_all)?;
         Ok(Finished(self))

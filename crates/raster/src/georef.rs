@@ -1,0 +1,180 @@
+//! Where on Earth a raster lies. It is carried from input to output and compared, never computed with.
+//!
+//! GeoTIFF gives a CRS as keys, VRT and Zarr as text. Without a database of projections the two meet only at an EPSG
+//! code, so both forms are kept as they were found.
+
+use serde::{Deserialize, Serialize};
+
+use crate::tags::KEY_TEXT;
+
+const MODEL_TYPE: u16 = 1024;
+const RASTER_TYPE: u16 = 1025;
+const GEOGRAPHIC_CRS: u16 = 2048;
+const PROJECTED_CRS: u16 = 3072;
+const PROJECTED_CITATION: u16 = 3073;
+const USER_DEFINED: u16 = 32767;
+const PROJECTED: u16 = 1;
+const GEOGRAPHIC: u16 = 2;
+const PIXEL_IS_AREA: u16 = 1;
+const PIXEL_IS_POINT: u16 = 2;
+
+/// Two grids are the same if their corners are no further apart than this many pixels.
+const PIXELS_APART_MAX: f64 = 0.01;
+
+/// A raster's transform and CRS. Either may be missing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Georef {
+    /// In GDAL's order: the corner of the pixel in `column` and `row` is at `x = t[0] + column t[1] + row t[2]` and
+    /// `y = t[3] + column t[4] + row t[5]`.
+    pub transform: Option<[f64; 6]>,
+    /// The CRS as WKT, or as `EPSG:n`.
+    pub crs: Option<String>,
+    /// The CRS as a GeoTIFF gave it.
+    pub keys: Option<GeoKeys>,
+}
+
+/// The three tags in which a GeoTIFF gives its CRS.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GeoKeys {
+    /// A header and then each key, in fours: its name, the tag that holds its value or 0, a count, and the value.
+    pub(crate) directory: Vec<u16>,
+    pub(crate) doubles: Vec<f64>,
+    pub(crate) text: String,
+}
+
+impl GeoKeys {
+    fn entries(&self) -> impl Iterator<Item = &[u16; 4]> {
+        self.directory.as_chunks().0.iter().skip(1)
+    }
+
+    fn value(&self, key: u16) -> Option<u16> {
+        self.entries().find(|entry| entry[..2] == [key, 0]).map(|entry| entry[3])
+    }
+
+    fn epsg(&self) -> Option<u16> {
+        let is_geographic = self.value(MODEL_TYPE) == Some(GEOGRAPHIC);
+        self.value(if is_geographic { GEOGRAPHIC_CRS } else { PROJECTED_CRS })
+            .filter(|code| (1..USER_DEFINED).contains(code))
+    }
+
+    fn name_a_crs(&self) -> bool {
+        self.entries().any(|entry| entry[0] != RASTER_TYPE)
+    }
+
+    /// All but the citations, which tools word as they like.
+    fn numbers(&self) -> (Vec<&[u16; 4]>, &[f64]) {
+        (self.entries().filter(|entry| entry[1] != KEY_TEXT).collect(), &self.doubles)
+    }
+}
+
+impl Georef {
+    /// From a GeoTIFF, whose transform may be that of the pixels' centres.
+    pub(crate) fn of_geotiff(mut transform: Option<[f64; 6]>, mut keys: GeoKeys) -> Georef {
+        let mut entries = keys.directory.as_chunks_mut::<4>().0.iter_mut().skip(1);
+        if let Some(entry) = entries.find(|entry| **entry == [RASTER_TYPE, 0, 1, PIXEL_IS_POINT]) {
+            entry[3] = PIXEL_IS_AREA;
+            transform = transform.map(|transform| shifted(transform, -0.5, -0.5));
+        }
+        let is_sound = keys.name_a_crs() && keys.doubles.iter().all(|value| value.is_finite());
+        Georef { transform, crs: None, keys: is_sound.then_some(keys) }.finite()
+    }
+
+    /// Without a transform that JSON could not carry.
+    pub(crate) fn finite(self) -> Georef {
+        Georef { transform: self.transform.filter(|it| it.iter().all(|value| value.is_finite())), ..self }
+    }
+
+    /// That of the window which begins at this pixel.
+    pub fn window(&self, top: u64, left: u64) -> Georef {
+        Georef { transform: self.transform.map(|it| shifted(it, top as f64, left as f64)), ..self.clone() }
+    }
+
+    pub(crate) fn epsg(&self) -> Option<u16> {
+        match &self.crs {
+            Some(text) => epsg_of(text),
+            None => self.keys.as_ref()?.epsg(),
+        }
+    }
+
+    /// The CRS for a format that wants text. `None` also for keys that have no EPSG code.
+    pub(crate) fn to_text(&self) -> Option<String> {
+        self.crs.clone().or_else(|| self.epsg().map(|code| format!("EPSG:{code}")))
+    }
+
+    pub(crate) fn to_keys(&self) -> Option<GeoKeys> {
+        let Some(crs) = self.crs.as_ref().filter(|_| self.keys.is_none()) else { return self.keys.clone() };
+        let keys = |model: u16, key: [u16; 4], text| {
+            let directory = [[1, 1, 0, 3], [MODEL_TYPE, 0, 1, model], [RASTER_TYPE, 0, 1, PIXEL_IS_AREA], key].concat();
+            GeoKeys { directory, doubles: Vec::new(), text }
+        };
+        let is_geographic =
+            |code| if crs.contains('[') { crs.starts_with("GEO") } else { (4000..5000).contains(&code) };
+        Some(match self.epsg() {
+            Some(code) if is_geographic(code) => keys(GEOGRAPHIC, [GEOGRAPHIC_CRS, 0, 1, code], String::new()),
+            Some(code) => keys(PROJECTED, [PROJECTED_CRS, 0, 1, code], String::new()),
+            // The form in which GDAL itself stores what the keys cannot say.
+            None => {
+                let text = format!("ESRI PE String = {crs}|");
+                keys(USER_DEFINED, [PROJECTED_CITATION, KEY_TEXT, text.len().try_into().ok()?, 0], text)
+            }
+        })
+    }
+
+    /// Says how the CRSs differ, if both are known and they do.
+    pub(crate) fn crs_differs(&self, other: &Georef) -> Option<String> {
+        let differs = match (self.epsg(), other.epsg(), self.keys.as_ref().zip(other.keys.as_ref())) {
+            (Some(ours), Some(theirs), _) => ours != theirs,
+            (_, _, Some((ours, theirs))) => ours.numbers() != theirs.numbers(),
+            (None, None, None) => {
+                self.crs.as_ref().zip(other.crs.as_ref()).is_some_and(|(ours, theirs)| ours != theirs)
+            }
+            _ => [self, other].iter().all(|it| it.crs.is_some() || it.keys.is_some()),
+        };
+        let name = |it: &Georef| it.epsg().map_or("one without an EPSG code".into(), |code| format!("EPSG:{code}"));
+        differs.then(|| format!("its CRS is {}, against {}", name(other), name(self)))
+    }
+
+    /// Says how `other` puts a raster of this size elsewhere, if it does. What either leaves unsaid does not count.
+    pub fn differs(&self, other: &Georef, height: u64, width: u64) -> Option<String> {
+        self.crs_differs(other).or_else(|| {
+            let (ours, theirs) = self.transform.zip(other.transform)?;
+            let pixel = ours[1].hypot(ours[4]).min(ours[2].hypot(ours[5]));
+            let is_apart = |(row, column): (u64, u64)| {
+                let [a, b] = [ours, theirs].map(|it| shifted(it, row as f64, column as f64));
+                (a[0] - b[0]).hypot(a[3] - b[3]) > PIXELS_APART_MAX * pixel
+            };
+            let corners = [(0, 0), (0, width), (height, 0), (height, width)];
+            corners.into_iter().any(is_apart).then(|| format!("its transform is {theirs:?}, against {ours:?}"))
+        })
+    }
+}
+
+fn shifted(t: [f64; 6], row: f64, column: f64) -> [f64; 6] {
+    [t[0] + column * t[1] + row * t[2], t[1], t[2], t[3] + column * t[4] + row * t[5], t[4], t[5]]
+}
+
+/// The code of the whole CRS, which WKT gives last, and not that of its datum or its unit.
+fn epsg_of(crs: &str) -> Option<u16> {
+    let crs: String = crs.split_whitespace().collect();
+    let code = match crs.strip_suffix("]]") {
+        Some(wkt) if !wkt.starts_with("COMP") => wkt.rsplit_once("[\"EPSG\",")?.1.trim_matches('"'),
+        _ => crs.strip_prefix("EPSG:").or(crs.strip_prefix("epsg:"))?,
+    };
+    code.parse().ok().filter(|code| (1..USER_DEFINED).contains(code))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_code_of_the_whole_crs_counts() {
+        assert_eq!(
+            epsg_of(r#"PROJCS["a",UNIT["m",1,AUTHORITY["EPSG","9001"]],AUTHORITY["EPSG","32633"]]"#),
+            Some(32633)
+        );
+        assert_eq!(epsg_of(r#"GEOGCRS["a", ID["EPSG", 4326]]"#), Some(4326));
+        assert_eq!(epsg_of(r#"PROJCS["a",UNIT["m",1,AUTHORITY["EPSG","9001"]]]"#), None);
+        assert_eq!(epsg_of(r#"PROJCS["a",UNIT["m",1,AUTHORITY["EPSG","9001"]],AXIS["x",EAST]]"#), None);
+    }
+}

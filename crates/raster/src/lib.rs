@@ -1,0 +1,90 @@
+//! Maps in and out: GeoTIFF, VRT mosaics and Zarr, at a path, `https://` or `s3://`, a window at a time.
+//!
+//! ```text
+//! name --describe--> Raster --open--> Image --Scored--> Grid          tiles --> Canvas --> piece --+
+//!                                                                                  Output::publish <--+
+//! ```
+//!
+//! | Module | Purpose |
+//! |---|---|
+//! | `place` | Paths and URLs: the only module that opens anything |
+//! | `read` | Each format as an [`Image`](seamline_model::Image), and the scratch space for decoded blocks |
+//! | `model` | A network's scores, a guide, pins and pixels without data, as a [`Grid`](seamline_model::Grid) |
+//! | `write` | Results as a COG, as COG pieces under a VRT, or as Zarr |
+//! | `georef`, `legend`, `nodata` | What is carried from the one end to the other |
+
+mod georef;
+mod legend;
+mod model;
+mod nodata;
+mod place;
+mod read;
+mod rects;
+mod tags;
+mod write;
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use serde::{Deserialize, Serialize};
+
+pub use georef::{GeoKeys, Georef};
+pub use legend::Legend;
+pub use model::{Holes, Pins, ScoreKind, Scored, with_holes};
+pub use nodata::Nodata;
+pub use read::{Header, Raster};
+pub use write::{Canvas, Content, NO_CLASS, Output, Product, Provenance};
+
+/// The kinds of raster file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Format {
+    /// GeoTIFF. Ours are cloud-optimised.
+    Tiff,
+    /// A mosaic of GeoTIFFs.
+    Vrt,
+    /// A Zarr store, or an array in one.
+    Zarr,
+}
+
+impl Format {
+    /// What the ending of a path or a URL says.
+    ///
+    /// ```
+    /// # use seamline_raster::Format;
+    /// assert_eq!(Format::of("s3://maps/2027.zarr/logits"), Some(Format::Zarr));
+    /// assert_eq!(Format::of("labels.npy"), None);
+    /// ```
+    pub fn of(name: &str) -> Option<Format> {
+        let name = name.trim_end_matches('/').to_ascii_lowercase();
+        match name.rsplit('/').next()?.rsplit_once('.').map(|(_, ending)| ending) {
+            Some("tif" | "tiff") => Some(Format::Tiff),
+            Some("vrt") => Some(Format::Vrt),
+            Some("zarr") => Some(Format::Zarr),
+            None if name.contains(".zarr/") => Some(Format::Zarr),
+            _ => None,
+        }
+    }
+}
+
+/// Whether a name is meant as a raster's, rather than a folder's or a formula's.
+pub fn is_raster(name: &str) -> bool {
+    Format::of(name).is_some() || name.contains("://")
+}
+
+/// Does some work for each item, on several threads, and stops soon after the first failure.
+fn side_by_side<T: Sync, R: Send, E: Send>(
+    items: &[T],
+    threads: usize,
+    work: impl Fn(&T) -> Result<R, E> + Sync,
+) -> Result<Vec<R>, E> {
+    let next = AtomicUsize::new(0);
+    let take = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&i| i < items.len());
+    let stop = |_: &E| next.store(items.len(), Ordering::Relaxed);
+    let share = || std::iter::from_fn(take).map(|i| (i, work(&items[i]).inspect_err(stop))).collect::<Vec<_>>();
+    let mut results: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..threads.min(items.len())).map(|_| scope.spawn(share)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("the work does not panic")).collect()
+    });
+    results.sort_by_key(|&(i, _)| i);
+    results.into_iter().map(|(_, result)| result).collect()
+}

@@ -1,0 +1,74 @@
+//! Smoothing that gives way at an image's edges.
+//!
+//! With `d` the distance between the values of two neighbours, and `m` the mean of `d^2` over the image, their likeness
+//! is `1 / (1 + d^2 / 4m)^2`: 1 for equal pixels, 0.64 for an ordinary pair, 0.02 across an edge five times as sharp.
+//! This is GrabCut's contrast term with a longer tail, and like it, it does not depend on the image's units.
+
+use seamline_model::{Image, InputError, Patch, Pixels, Rect};
+use serde::{Deserialize, Serialize};
+
+use super::fill_edges;
+use crate::{Raster, rects, side_by_side};
+
+/// The mean is taken over so many windows along each side, each so many pixels wide. A small image is covered whole.
+const WINDOWS_ALONG: usize = 8;
+const WINDOW: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Guide {
+    pub raster: Raster,
+    /// `1 / 4m`.
+    sharpness: f64,
+}
+
+impl Guide {
+    pub fn describe(name: &str, scores: &Raster) -> Result<Guide, InputError> {
+        let raster = Raster::describe(name)?;
+        scores.check_same_grid(&raster)?;
+        let (image, extent) = (raster.open()?, raster.header.extent());
+        let [height, width] = [extent.height, extent.width].map(|side| side.div_ceil(WINDOWS_ALONG).max(WINDOW));
+        let middle = |cell: Rect| {
+            let (height, width) = (cell.height.min(WINDOW), cell.width.min(WINDOW));
+            let (top, left) =
+                (cell.top + (cell.height - height) as u64 / 2, cell.left + (cell.width - width) as u64 / 2);
+            Rect { top, left, height, width }
+        };
+        let windows: Vec<_> = rects::parts(extent, height, width).map(middle).collect();
+        let sums = side_by_side(&windows, 4, |&window| {
+            let mut pixels = Pixels::default();
+            image.read(window, &mut pixels)?;
+            let across = (1..window.area()).filter(|i| i % window.width != 0).map(|i| (i - 1, i));
+            let pairs = across.chain((window.width..window.area()).map(|i| (i - window.width, i)));
+            let squares = pairs.filter_map(|(first, second)| squared_distance(&pixels, image.bands(), first, second));
+            Ok::<_, InputError>(squares.fold((0.0, 0.0), |(sum, count), square| (sum + square, count + 1.0)))
+        })?;
+        let (sum, count) = sums.iter().fold((0.0, 0.0), |all, it| (all.0 + it.0, all.1 + it.1));
+        // Where the sample is flat, any difference is an edge.
+        Ok(Guide { raster, sharpness: if sum > 0.0 { count / (4.0 * sum) } else { f64::MAX }.min(f32::MAX.into()) })
+    }
+
+    /// Where the guide has no data, it shows no edge.
+    pub fn fill_edges(
+        &self,
+        image: &dyn Image,
+        strength: u32,
+        rect: Rect,
+        patch: &mut Patch,
+    ) -> Result<(), InputError> {
+        let (rim, bands, mut pixels) = (rects::with_rim(rect, image.extent()), image.bands(), Pixels::default());
+        image.read(rim, &mut pixels)?;
+        fill_edges(rect, rim, patch, |_, first, second| {
+            let unlikeness =
+                1.0 + squared_distance(&pixels, bands, first, second).unwrap_or(0.0) * self.sharpness.abs();
+            (f64::from(strength) / (unlikeness * unlikeness) + 0.5) as u32
+        });
+        Ok(())
+    }
+}
+
+#[inline(always)]
+fn squared_distance(pixels: &Pixels, bands: usize, first: usize, second: usize) -> Option<f64> {
+    let pixel = |i: usize| pixels.values[i * bands..][..bands].iter().map(|&value| f64::from(value));
+    let square = |(a, b): (f64, f64)| (a - b) * (a - b);
+    (pixels.valid[first] && pixels.valid[second]).then(|| pixel(first).zip(pixel(second)).map(square).sum())
+}

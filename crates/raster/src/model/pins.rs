@@ -1,0 +1,55 @@
+//! Pixels whose class is given. They keep their edges, so they pull their neighbours along.
+
+use std::sync::Arc;
+
+use seamline_model::{Grid, InputError, Patch, Pixels, Rect, UNLABELED};
+use serde::{Deserialize, Serialize};
+
+use super::quantise::{FLOOR, above_floor};
+use super::{Amended, holes};
+use crate::{Header, Raster};
+
+/// A raster of one band: a class for each pinned pixel, and 255, a negative number or no data for the others.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pins(pub Raster);
+
+impl Pins {
+    /// Checks the raster `name` against the model, which has this name and lies on this grid.
+    pub fn describe(name: &str, model: &str, grid: &Header) -> Result<Pins, InputError> {
+        let raster = Raster::describe(name)?;
+        grid.check_same_grid(model, &raster.header, name).map(|()| Pins(raster))
+    }
+
+    /// The grid in which a pinned pixel's other classes are ruled out. A hole stays a hole.
+    pub fn hold(&self, grid: Arc<dyn Grid>, has_holes: bool) -> Result<Arc<dyn Grid>, InputError> {
+        let (image, labels) = (self.0.open()?, grid.shape().labels);
+        let invalid = |why: &str| Err(InputError::Invalid(format!("{} {why}", image.name())));
+        if image.bands() != 1 || image.extent() != grid.shape().rect() {
+            return invalid("does not fit the model; give one band of classes, with 255 where a pixel is free");
+        }
+        let penalty_max = grid.penalty().and_then(|table| table.iter().copied().max()).unwrap_or(1);
+        let Ok(least) = i16::try_from(above_floor(grid.strength_max() * penalty_max)) else {
+            return invalid("cannot hold pixels against edges as strong as this model's; scale the model down");
+        };
+        let amend = move |rect: Rect, patch: &mut Patch| {
+            let mut pins = Pixels::default();
+            image.read(rect, &mut pins)?;
+            for (i, (scores, &pin)) in patch.scores.chunks_exact_mut(labels).zip(&pins.values).enumerate() {
+                if !pins.valid[i] || pin < 0.0 || pin == f32::from(UNLABELED) || (has_holes && holes::is_hole(scores)) {
+                    continue;
+                }
+                let Some(&own) = scores.get(pin as usize).filter(|_| pin.fract() == 0.0) else {
+                    let (name, y, x) =
+                        (image.name(), rect.top as usize + i / rect.width, rect.left as usize + i % rect.width);
+                    return Err(InputError::Invalid(format!(
+                        "{name} holds {pin} at row {y}, column {x}; give a class below {labels}, or 255 for a free pixel"
+                    )));
+                };
+                scores.fill(FLOOR);
+                scores[pin as usize] = own.max(least);
+            }
+            Ok(())
+        };
+        Ok(Arc::new(Amended { grid, amend }))
+    }
+}

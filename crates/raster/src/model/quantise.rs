@@ -1,0 +1,137 @@
+//! Floats to 16-bit scores, by one rule that looks at nothing but the pixel itself.
+//!
+//! The scale is fixed beforehand, since to survey a huge raster would take as long as to label it. A pixel that does
+//! not fit is moved as a whole until its best class does, and what still lies below the range is raised to its floor.
+//! That changes a labeling's score by a constant at most, and no choice: a class at the floor is out of reach.
+
+use seamline_model::Isa;
+use seamline_model::math::ln_f32;
+
+use super::ScoreKind;
+
+/// The score of what is ruled out. The one below it marks a hole.
+pub(super) const FLOOR: i16 = i16::MIN + 1;
+
+/// A sum of floats may overshoot 1 by this much.
+const PROBABILITY_MAX: f32 = 1.001;
+
+/// In an integer type, 0 stands for anything up to a half.
+const WHOLE_ZERO: f32 = 0.25;
+
+pub(super) struct Quantiser {
+    pub kind: ScoreKind,
+    pub is_whole: bool,
+    pub has_holes: bool,
+    /// In a nat.
+    pub steps: f32,
+    pub edge_cost_max: u32,
+    pub isa: Isa,
+}
+
+/// The least score that four neighbours cannot outweigh against the floor, even in marginals.
+pub(super) fn above_floor(edge_cost_max: u32) -> i32 {
+    const MARGIN: i32 = 8192;
+    i32::from(FLOOR) + 4 * edge_cost_max as i32 + MARGIN
+}
+
+impl Quantiser {
+    /// Fills the scores of some pixels, or says which pixel holds what value that is no probability.
+    pub fn row(&self, values: &[f32], valid: &[bool], scores: &mut [i16]) -> Result<(), (usize, f32)> {
+        let labels = values.len() / valid.len();
+        if !self.isa.run(
+            #[inline(always)]
+            || self.try_all(values, scores),
+        ) {
+            let pixels = values.chunks_exact(labels).zip(scores.chunks_exact_mut(labels)).enumerate();
+            for (x, (values, scores)) in pixels.filter(|&(x, _)| valid[x]) {
+                if let Some(&wrong) = values.iter().find(|&&value| !self.allows(value)) {
+                    return Err((x, wrong));
+                }
+                self.fit(values, scores);
+            }
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn allows(&self, value: f32) -> bool {
+        self.kind == ScoreKind::Logits || (value >= 0.0) & (self.is_whole | (value <= PROBABILITY_MAX))
+    }
+
+    #[inline(always)]
+    fn log(&self, probability: f32) -> f32 {
+        ln_f32(if self.is_whole & (probability == 0.0) { WHOLE_ZERO } else { probability }) * self.steps
+    }
+
+    #[inline(always)]
+    fn floor(&self) -> f32 {
+        if self.has_holes { FLOOR } else { i16::MIN }.into()
+    }
+
+    /// The fast way. It says whether every value fits; the scores of those that do are right either way.
+    #[inline(always)]
+    fn try_all(&self, values: &[f32], scores: &mut [i16]) -> bool {
+        let (floor, mut fits) = (self.floor(), true);
+        let mut store = |score: &mut i16, steps: f32| {
+            fits &= (steps >= floor) & (steps <= i16::MAX.into());
+            *score = round(steps);
+        };
+        let pairs = scores.iter_mut().zip(values);
+        match self.kind {
+            ScoreKind::Logits => pairs.for_each(|(score, &value)| store(score, value * self.steps)),
+            ScoreKind::Probabilities => pairs
+                .for_each(|(score, &value)| store(score, if self.allows(value) { self.log(value) } else { f32::NAN })),
+        }
+        fits
+    }
+
+    /// The rule, for one pixel.
+    fn fit(&self, values: &[f32], scores: &mut [i16]) {
+        let steps = |&value: &f32| match self.kind {
+            ScoreKind::Logits => f64::from(value) * f64::from(self.steps),
+            ScoreKind::Probabilities => self.log(value).into(),
+        };
+        let (least, best) =
+            values.iter().map(steps).fold((f64::MAX, f64::MIN), |(least, best), it| (least.min(it), best.max(it)));
+        let (floor, ceiling) = (f64::from(self.floor()), f64::from(i16::MAX));
+        let moved = if least < floor { best.max(above_floor(self.edge_cost_max).into()) } else { best }.min(ceiling);
+        for (score, steps) in scores.iter_mut().zip(values.iter().map(steps)) {
+            *score = round(if moved == best { steps } else { steps - best + moved }.max(floor) as f32);
+        }
+    }
+}
+
+/// To the nearest integer, ties to even, for what fits. Unlike a cast, a loop over it is vectorised.
+#[inline(always)]
+fn round(value: f32) -> i16 {
+    const NO_ROOM_FOR_FRACTIONS: f32 = (3 << 22) as f32;
+    (value + NO_ROOM_FOR_FRACTIONS).to_bits() as i16
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn scores(kind: ScoreKind, values: &[f32]) -> Result<Vec<i16>, (usize, f32)> {
+        let quantiser =
+            Quantiser { kind, is_whole: false, has_holes: true, steps: 256.0, edge_cost_max: 512, isa: Isa::best() };
+        let mut scores = vec![0; values.len()];
+        quantiser.row(values, &vec![true; values.len() / 2], &mut scores).map(|()| scores)
+    }
+
+    #[test]
+    fn a_pixel_that_does_not_fit_keeps_its_differences_and_leaves_the_others_alone() {
+        let fitting = [1.5, -0.001, -127.9, -127.0];
+        let all = scores(ScoreKind::Logits, &[&fitting[..], &[1000.0, 999.0, -500.0, -501.0, 2.0, f32::MIN]].concat())
+            .unwrap();
+        assert_eq!(all[..4], scores(ScoreKind::Logits, &fitting).unwrap());
+        assert_eq!(all, [384, 0, -32742, -32512, 32767, 32511, -22527, -22783, 512, FLOOR]);
+    }
+
+    #[test]
+    fn only_probabilities_pass_for_probabilities() {
+        assert_eq!(scores(ScoreKind::Probabilities, &[1.0, 0.5]), Ok(vec![0, -177]));
+        assert_eq!(scores(ScoreKind::Probabilities, &[1.0, 0.0, 0.5, -0.1]), Err((1, -0.1)));
+        assert_eq!(scores(ScoreKind::Probabilities, &[2.5, 0.0]), Err((0, 2.5)));
+    }
+}

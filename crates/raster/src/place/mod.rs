@@ -1,0 +1,215 @@
+//! A path or a URL. Every byte that this crate reads or writes passes here, and so through [`seamline_io::access`].
+
+mod object;
+mod remote;
+mod store;
+
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use seamline_io::{Directory, Files, access};
+use seamline_model::InputError;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use object::{Object, ReadAt, Stamp};
+use remote::Remote;
+
+/// Nanoseconds since 1970, by the clock of whoever keeps the file.
+pub(crate) type Moment = i64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Place {
+    /// Absolute.
+    Path(PathBuf),
+    /// Without a password, a query or a last slash.
+    Url(String),
+}
+
+impl Place {
+    /// Takes GDAL's spellings of URLs too, since VRTs are full of them.
+    pub fn parse(name: &str) -> Result<Place, String> {
+        let name = match name.strip_prefix("/vsis3/") {
+            Some(rest) => format!("s3://{rest}"),
+            None => name.strip_prefix("/vsicurl/").unwrap_or(name).to_owned(),
+        };
+        let Some((scheme, rest)) = name.split_once("://") else {
+            return std::path::absolute(&name)
+                .map(|path| Place::Path(path.components().collect()))
+                .map_err(|why| format!("{name}: {why}"));
+        };
+        // A job's description is shown to other users, so the URL must not be repeated even here.
+        if rest.contains('?') || rest.split('/').next().is_some_and(|host| host.contains('@')) {
+            let fix = "use s3://, with the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or download the file";
+            return Err(format!("a URL with a password or a query would show its secret to other users; {fix}"));
+        }
+        match scheme {
+            "s3" | "https" | "http" => Ok(Place::Url(name.trim_end_matches('/').to_owned())),
+            _ => Err(format!("{name}: {scheme}:// is not known; give a path, https:// or s3://")),
+        }
+    }
+
+    /// What lies at a relative path from this folder.
+    pub fn join(&self, relative: &str) -> Place {
+        match self {
+            Place::Path(path) => Place::Path(path.join(relative)),
+            Place::Url(_) => relative.split('/').fold(self.clone(), |place, part| match part {
+                "" | "." => place,
+                ".." => place.parent(),
+                _ => Place::Url(format!("{place}/{part}")),
+            }),
+        }
+    }
+
+    pub fn parent(&self) -> Place {
+        match self {
+            Place::Path(path) => Place::Path(path.parent().unwrap_or(path).into()),
+            Place::Url(url) => {
+                Place::Url(url.rsplit_once('/').map(|(up, _)| up).filter(|up| up.contains("://")).unwrap_or(url).into())
+            }
+        }
+    }
+
+    pub fn file_name(&self) -> String {
+        self.to_string().rsplit('/').next().unwrap_or_default().to_owned()
+    }
+
+    /// The neighbour whose name is this one's with more at the end.
+    pub fn with_suffix(&self, suffix: &str) -> Place {
+        self.parent().join(&(self.file_name() + suffix))
+    }
+
+    pub fn invalid(&self, why: impl fmt::Display) -> InputError {
+        InputError::Invalid(format!("{self}: {why}"))
+    }
+
+    pub fn unreadable(&self, why: impl fmt::Display) -> InputError {
+        InputError::Unreadable(format!("{self} cannot be read: {why}"))
+    }
+
+    pub fn changed(&self) -> InputError {
+        InputError::Changed(format!(
+            "{self} has changed since the job began; start a new job, and leave its input alone"
+        ))
+    }
+
+    /// Opens the file for reads of parts of it, or gives `None` if there is none.
+    pub fn open(&self) -> Result<Option<Object>, InputError> {
+        match self {
+            Place::Path(path) => {
+                let blob = Directory::new(path.parent().unwrap_or(path)).open(&self.file_name())?;
+                Ok(blob.map(|blob| Object::local(self.clone(), blob)))
+            }
+            Place::Url(url) => Object::remote(self.clone(), url).map_err(|why| self.unreadable(why)),
+        }
+    }
+
+    /// The whole file and when it was written, in one request.
+    pub fn get(&self) -> Result<Option<(Bytes, Moment)>, InputError> {
+        match self {
+            Place::Path(_) => self.open()?.map(|file| Ok((file.read(0..file.size())?, file.modified()))).transpose(),
+            Place::Url(url) => Remote::to_read(url).and_then(|remote| remote.get()).map_err(|why| self.unreadable(why)),
+        }
+    }
+
+    /// The names of the folders in this one. A web server does not tell.
+    pub fn folders(&self) -> io::Result<Vec<String>> {
+        match self {
+            Place::Path(path) => {
+                let entries = fs::read_dir(access::to_read(path)?)?.collect::<io::Result<Vec<_>>>()?;
+                let folders = entries.iter().filter(|entry| entry.path().is_dir());
+                Ok(folders.filter_map(|entry| entry.file_name().into_string().ok()).collect())
+            }
+            Place::Url(url) => Remote::to_read(url)?.folders(),
+        }
+    }
+
+    /// When the last of all the files under this folder was written, if that can be known.
+    pub fn newest(&self) -> io::Result<Option<Moment>> {
+        fn walk(folder: &Path) -> io::Result<Option<Moment>> {
+            fs::read_dir(folder)?.try_fold(None, |newest, entry| {
+                let (entry, moment) = (entry?, |file: fs::Metadata| moment(file.mtime(), file.mtime_nsec()));
+                let path = entry.path();
+                Ok(newest.max(if entry.file_type()?.is_dir() {
+                    walk(&path)?
+                } else {
+                    path.metadata().ok().map(moment)
+                }))
+            })
+        }
+        match self {
+            Place::Path(path) => walk(&access::to_read(path)?),
+            Place::Url(url) => Remote::to_read(url)?.newest(),
+        }
+    }
+
+    /// Makes or replaces the file, whole and durably, with what `content` holds. Folders are made as needed.
+    pub fn put(&self, content: &mut dyn io::Read) -> io::Result<()> {
+        match self {
+            Place::Path(path) => {
+                let path = access::to_write(path)?;
+                fs::create_dir_all(path.parent().unwrap_or(&path))?;
+                let file = seamline_io::Staged::create(&path, 0).map_err(io::Error::other)?;
+                let written = file.write(|mut file: &File| io::copy(content, &mut file));
+                written.and_then(|_| file.finish()?.publish()).map_err(io::Error::other)
+            }
+            Place::Url(url) => Remote::to_write(url)?.put(content),
+        }
+    }
+
+    /// Removes the file, if there is one.
+    pub fn remove(&self) -> io::Result<()> {
+        match self {
+            Place::Path(path) => absent_is_fine(fs::remove_file(access::to_write(path)?)),
+            Place::Url(url) => absent_is_fine(Remote::to_write(url)?.remove()),
+        }
+    }
+
+    /// Removes the folder, if there is one, with all that is in it.
+    pub fn remove_all(&self) -> io::Result<()> {
+        match self {
+            Place::Path(path) => absent_is_fine(fs::remove_dir_all(access::to_write(path)?)),
+            Place::Url(url) => Remote::to_write(url)?.remove_all(),
+        }
+    }
+}
+
+fn absent_is_fine(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn moment(seconds: i64, nanoseconds: i64) -> Moment {
+    seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds)
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Place::Path(path) => path.display().fmt(out),
+            Place::Url(url) => url.fmt(out),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relative_path_never_leaves_its_host() {
+        let folder = Place::parse("/vsis3/maps/a/b/").unwrap();
+        assert_eq!(folder.join("./../c/d.tif").to_string(), "s3://maps/a/c/d.tif");
+        assert_eq!(folder.join("../../../../other/d.tif").to_string(), "s3://maps/other/d.tif");
+    }
+
+    #[test]
+    fn a_secret_in_a_url_is_refused_and_not_repeated() {
+        for url in ["https://me:hush@maps.example/a.tif", "https://maps.example/a.tif?Signature=hush"] {
+            assert!(!Place::parse(url).unwrap_err().contains("hush"));
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! An open file, near or far. Every read makes sure that it is still the file that was opened.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::ObjectMeta;
+use seamline_io::{Blob, Fingerprint};
+use seamline_model::InputError;
+use serde::{Deserialize, Serialize};
+
+use super::remote::{Remote, modified};
+use super::{Moment, Place, moment};
+
+/// So much of a far file is fetched when it is opened: all the headers of most COGs.
+const HEAD_BYTES: u64 = 64 << 10;
+
+/// Fills a buffer from some position.
+pub(crate) type ReadAt<'a> = &'a dyn Fn(u64, &mut [u8]) -> Result<(), InputError>;
+
+/// Recognises a version of a file. It is short, since a mosaic has one for each of thousands of files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp(u64);
+
+impl Stamp {
+    pub fn of(marks: &impl Serialize) -> Stamp {
+        let hash = blake3::hash(&serde_json::to_vec(marks).expect("marks are JSON"));
+        // 48 bits survive any reader of JSON.
+        Stamp(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")) >> 16)
+    }
+
+    fn of_remote(meta: &ObjectMeta) -> Stamp {
+        Stamp::of(&(meta.size, &meta.e_tag, meta.e_tag.is_none().then(|| modified(meta))))
+    }
+}
+
+pub(crate) struct Object {
+    pub place: Place,
+    body: Body,
+}
+
+enum Body {
+    Local(Arc<dyn Blob>),
+    Remote {
+        remote: Remote,
+        meta: ObjectMeta,
+        head: Bytes,
+    },
+    /// From a server that gives a file only whole.
+    Downloaded {
+        copy: File,
+        meta: ObjectMeta,
+    },
+}
+
+impl Object {
+    pub(super) fn local(place: Place, blob: Arc<dyn Blob>) -> Object {
+        Object { place, body: Body::Local(blob) }
+    }
+
+    pub(super) fn remote(place: Place, url: &str) -> io::Result<Option<Object>> {
+        let remote = Remote::to_read(url)?;
+        let body = match remote.get_ranges(std::iter::once(0..HEAD_BYTES).collect()) {
+            Ok(mut parts) => {
+                let (head, meta) = parts.remove(0);
+                Body::Remote { remote, meta, head }
+            }
+            Err(error) if error.kind() == ErrorKind::Unsupported => {
+                let (copy, meta) = remote.download()?;
+                Body::Downloaded { copy, meta }
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        Ok(Some(Object { place, body }))
+    }
+
+    pub fn size(&self) -> u64 {
+        match &self.body {
+            Body::Local(blob) => blob.size(),
+            Body::Remote { meta, .. } | Body::Downloaded { meta, .. } => meta.size,
+        }
+    }
+
+    pub fn modified(&self) -> Moment {
+        match &self.body {
+            Body::Local(blob) => blob.modified().map_or(0, |(seconds, nanoseconds)| moment(seconds, nanoseconds)),
+            Body::Remote { meta, .. } | Body::Downloaded { meta, .. } => modified(meta),
+        }
+    }
+
+    pub fn stamp(&self) -> Result<Stamp, InputError> {
+        match &self.body {
+            Body::Local(blob) => Ok(Stamp::of(&Fingerprint::take("", &**blob)?)),
+            Body::Remote { meta, .. } | Body::Downloaded { meta, .. } => Ok(Stamp::of_remote(meta)),
+        }
+    }
+
+    /// The file, if it is on this machine, where small reads are cheap.
+    pub fn near(&self) -> Option<&Arc<dyn Blob>> {
+        if let Body::Local(blob) = &self.body { Some(blob) } else { None }
+    }
+
+    pub fn read(&self, range: Range<u64>) -> Result<Bytes, InputError> {
+        Ok(self.read_all(&[range])?.remove(0))
+    }
+
+    /// Reads several ranges, with few requests, side by side.
+    pub fn read_all(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, InputError> {
+        if ranges.iter().any(|range| range.start > range.end || range.end > self.size()) {
+            return Err(self.place.invalid("it points beyond its own end; it was cut short, so copy it again"));
+        }
+        let each = |read_at: ReadAt| {
+            let read = |range: &Range<u64>| {
+                let mut bytes = vec![0; (range.end - range.start) as usize];
+                read_at(range.start, &mut bytes).map(|()| bytes.into())
+            };
+            ranges.iter().map(read).collect::<Result<Vec<Bytes>, _>>()
+        };
+        match &self.body {
+            Body::Local(blob) => {
+                let parts = each(&|offset, into| blob.read_at(offset, into))?;
+                blob.check_unchanged().map(|()| parts)
+            }
+            Body::Downloaded { copy, .. } => {
+                each(&|offset, into| copy.read_exact_at(into, offset).map_err(|why| self.place.unreadable(why)))
+            }
+            Body::Remote { remote, meta, head } => {
+                let spans = spans(ranges.iter().filter(|range| range.end > head.len() as u64 && !range.is_empty()));
+                let parts = remote.get_ranges(spans.clone()).map_err(|why| match why.kind() {
+                    ErrorKind::NotFound => self.place.changed(),
+                    _ => self.place.unreadable(why),
+                })?;
+                let is_same = |((bytes, now), span): (&(Bytes, ObjectMeta), &Range<u64>)| {
+                    Stamp::of_remote(now) == Stamp::of_remote(meta) && bytes.len() as u64 == span.end - span.start
+                };
+                if !parts.iter().zip(&spans).all(is_same) {
+                    return Err(self.place.changed());
+                }
+                let cut = |range: &Range<u64>| match spans.partition_point(|span| span.end < range.end) {
+                    _ if range.is_empty() => Bytes::new(),
+                    _ if range.end <= head.len() as u64 => head.slice(range.start as usize..range.end as usize),
+                    i => {
+                        parts[i].0.slice((range.start - spans[i].start) as usize..(range.end - spans[i].start) as usize)
+                    }
+                };
+                Ok(ranges.iter().map(cut).collect())
+            }
+        }
+    }
+}
+
+/// Joins ranges that lie so close that the bytes between them cost less than another request.
+fn spans<'a>(ranges: impl Iterator<Item = &'a Range<u64>>) -> Vec<Range<u64>> {
+    const GAP_MAX: u64 = 32 << 10;
+    let mut spans: Vec<_> = ranges.cloned().collect();
+    spans.sort_by_key(|span| span.start);
+    spans.dedup_by(|next, span| {
+        let is_close = next.start <= span.end + GAP_MAX;
+        if is_close {
+            span.end = span.end.max(next.end);
+        }
+        is_close
+    });
+    spans
+}

@@ -1,0 +1,185 @@
+//! Requests to a store, as plain blocking calls. `object_store` signs them, and retries them on time-outs and throttling.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::ops::Range;
+use std::sync::{Arc, LazyLock, mpsc};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path as Key;
+use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt};
+use seamline_io::access;
+use tokio::runtime::{Builder, Runtime};
+
+use super::store::{Use, connect};
+use super::{Moment, moment};
+
+/// The requests that one call has under way at a time.
+const REQUESTS_MAX: usize = 8;
+
+/// The first parts of an upload. S3 takes 10,000 parts, so later ones are larger.
+const PART_BYTES: u64 = 8 << 20;
+
+/// A file or a folder in a store, which this process is allowed to use.
+#[derive(Clone)]
+pub(super) struct Remote {
+    store: Arc<dyn ObjectStore>,
+    key: Key,
+    can_list: bool,
+}
+
+impl Remote {
+    pub fn to_read(url: &str) -> io::Result<Remote> {
+        access::url_to_read(url).and_then(|()| Remote::new(url, Use::Read))
+    }
+
+    pub fn to_write(url: &str) -> io::Result<Remote> {
+        access::url_to_write(url).and_then(|()| Remote::new(url, Use::Write))
+    }
+
+    fn new(url: &str, wanted: Use) -> io::Result<Remote> {
+        if let Some(rest) = url.strip_prefix("s3://") {
+            let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
+            // The name becomes part of another URL, which must be the one that was allowed.
+            if bucket.is_empty() || !bucket.bytes().all(|c| c.is_ascii_alphanumeric() || b"-._".contains(&c)) {
+                return Err(io::Error::other("that is not the name of a bucket"));
+            }
+            let key = Key::parse(key).map_err(io::Error::other)?;
+            return Ok(Remote { store: connect(&format!("s3://{bucket}"), wanted)?, key, can_list: true });
+        }
+        let url = url::Url::parse(url).map_err(io::Error::other)?;
+        let key = Key::from_url_path(url.path()).map_err(io::Error::other)?;
+        Ok(Remote { store: connect(&url.origin().ascii_serialization(), wanted)?, key, can_list: false })
+    }
+
+    /// Runs requests on threads of their own, so that the caller may be any thread, even one of another runtime.
+    fn run<T: Send + 'static, F>(&self, requests: impl FnOnce(Remote) -> F) -> io::Result<T>
+    where
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+            Builder::new_multi_thread()
+                .worker_threads(2)
+                .thread_name("store")
+                .enable_all()
+                .build()
+                .expect("two threads")
+        });
+        let ((sender, receiver), requests) = (mpsc::channel(), requests(self.clone()));
+        RUNTIME.spawn(async move { sender.send(requests.await).is_ok() });
+        receiver.recv().map_err(|_| io::Error::other("the store's answer made no sense"))?.map_err(explain)
+    }
+
+    pub fn get(&self) -> io::Result<Option<(Bytes, Moment)>> {
+        let found = self.run(|it| async move {
+            let answer = it.store.get(&it.key).await?;
+            let modified = modified(&answer.meta);
+            Ok((answer.bytes().await?, modified))
+        });
+        found.map(Some).or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(None) } else { Err(error) })
+    }
+
+    /// Each range, and the version of the file that it came from.
+    pub fn get_ranges(&self, ranges: Vec<Range<u64>>) -> io::Result<Vec<(Bytes, ObjectMeta)>> {
+        let get = |it: Remote, range: Range<u64>| async move {
+            let answer = it.store.get_opts(&it.key, GetOptions::new().with_range(Some(range))).await?;
+            let meta = answer.meta.clone();
+            Ok((answer.bytes().await?, meta))
+        };
+        self.run(|it| {
+            stream::iter(ranges).map(move |range| get(it.clone(), range)).buffered(REQUESTS_MAX).try_collect()
+        })
+    }
+
+    pub fn download(&self) -> io::Result<(File, ObjectMeta)> {
+        let mut copy = tempfile::tempfile()?;
+        self.run(|it| async move {
+            let answer = it.store.get(&it.key).await?;
+            let (meta, mut parts) = (answer.meta.clone(), answer.into_stream());
+            while let Some(part) = parts.try_next().await? {
+                if let Err(error) = copy.write_all(&part) {
+                    return Ok(Err(error));
+                }
+            }
+            Ok(Ok((copy, meta)))
+        })?
+    }
+
+    pub fn folders(&self) -> io::Result<Vec<String>> {
+        if !self.can_list {
+            return Ok(Vec::new());
+        }
+        let listing = self.run(|it| async move { it.store.list_with_delimiter(Some(&it.key)).await })?;
+        Ok(listing.common_prefixes.iter().filter_map(|key| key.filename().map(str::to_owned)).collect())
+    }
+
+    pub fn newest(&self) -> io::Result<Option<Moment>> {
+        if !self.can_list {
+            return Ok(None);
+        }
+        let later = |newest: Option<Moment>, file| async move { Ok(newest.max(Some(modified(&file)))) };
+        self.run(|it| it.store.list(Some(&it.key)).try_fold(None, later))
+    }
+
+    /// The object appears only when all of it is there.
+    pub fn put(&self, content: &mut dyn Read) -> io::Result<()> {
+        let mut next = |parts: u64| {
+            let mut part = Vec::new();
+            (&mut *content).take(PART_BYTES << (parts / 1000)).read_to_end(&mut part).map(|_| part)
+        };
+        let first = next(0)?;
+        if (first.len() as u64) < PART_BYTES {
+            return self.run(|it| async move { it.store.put(&it.key, first.into()).await.map(drop) });
+        }
+        let mut upload = self.run(|it| async move { it.store.put_multipart(&it.key).await })?;
+        let parts = std::iter::once(Ok(first)).chain((1..).map(next));
+        let mut parts = parts.take_while(|part| !part.as_ref().is_ok_and(Vec::is_empty));
+        let sent = parts.try_for_each(|part| {
+            let request = upload.put_part(part?.into());
+            self.run(|_| request)
+        });
+        match sent {
+            Ok(()) => self.run(|_| async move { upload.complete().await.map(drop) }),
+            Err(error) => {
+                let _ = self.run(|_| async move { upload.abort().await });
+                Err(error)
+            }
+        }
+    }
+
+    pub fn remove(&self) -> io::Result<()> {
+        self.run(|it| async move { it.store.delete(&it.key).await })
+    }
+
+    pub fn remove_all(&self) -> io::Result<()> {
+        self.run(|it| {
+            let keys = it.store.list(Some(&it.key)).map_ok(|file| file.location).boxed();
+            it.store.delete_stream(keys).try_for_each(|_| async { Ok(()) })
+        })
+    }
+}
+
+pub(super) fn modified(meta: &ObjectMeta) -> Moment {
+    moment(meta.last_modified.timestamp(), meta.last_modified.timestamp_subsec_nanos().into())
+}
+
+/// A store's complaint may quote the key's name, the session's token and the signature, so only its code is kept.
+fn explain(error: object_store::Error) -> io::Error {
+    use object_store::Error::*;
+    let mut text = error.to_string();
+    if let Some(body) = text.find('<') {
+        let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map_or("", |(code, _)| code);
+        text = format!("{}{code}", &text[..body]);
+    } else if let Some(cause) = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source()).last() {
+        text = if text.contains(&cause.to_string()) { text } else { format!("{text}: {cause}") };
+    }
+    match error {
+        NotFound { .. } => io::Error::new(ErrorKind::NotFound, text),
+        NotSupported { .. } => io::Error::new(ErrorKind::Unsupported, text),
+        PermissionDenied { .. } | Unauthenticated { .. } => {
+            io::Error::other(text + "; check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and what they allow")
+        }
+        _ => io::Error::other(text),
+    }
+}

@@ -1,0 +1,96 @@
+//! Clients for S3 and for web servers, set up from the environment of this process and from nothing else.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, LazyLock, Mutex};
+use std::time::Duration;
+
+use object_store::aws::AmazonS3Builder;
+use object_store::client::{HttpClient, HttpConnector};
+use object_store::http::HttpBuilder;
+use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
+use reqwest::redirect::Policy;
+use seamline_io::access;
+
+/// A store that says nothing for this long is asked again, unless `SEAMLINE_STORE_TIMEOUT` gives other seconds.
+const SILENCE_SECONDS: f64 = 10.0;
+const REDIRECTS_MAX: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Use {
+    Read,
+    Write,
+}
+
+/// The client for `s3://BUCKET` or `https://HOST`. It is kept, and with it its connections.
+pub(super) fn connect(site: &str, wanted: Use) -> io::Result<Arc<dyn ObjectStore>> {
+    type Stores = HashMap<(String, Use), Arc<dyn ObjectStore>>;
+    static STORES: LazyLock<Mutex<Stores>> = LazyLock::new(Mutex::default);
+    let (mut stores, key) = (STORES.lock().unwrap(), (site.to_owned(), wanted));
+    if let Some(store) = stores.get(&key) {
+        return Ok(store.clone());
+    }
+    let connector = Connector(client(wanted)?);
+    let store: Arc<dyn ObjectStore> = match site.strip_prefix("s3://") {
+        Some(bucket) => Arc::new(s3(bucket).with_retry(retries()).with_http_connector(connector).build()?),
+        None => {
+            Arc::new(HttpBuilder::new().with_url(site).with_retry(retries()).with_http_connector(connector).build()?)
+        }
+    };
+    Ok(stores.entry(key).or_insert(store).clone())
+}
+
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+/// Takes the variables of AWS's own tools, and the three that GDAL adds.
+fn s3(bucket: &str) -> AmazonS3Builder {
+    let is_on = |name| variable(name).map(|value| ["yes", "true", "on", "1"].contains(&&*value.to_ascii_lowercase()));
+    let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
+    if let Some(host) = variable("AWS_S3_ENDPOINT") {
+        let scheme = if is_on("AWS_HTTPS") == Some(false) { "http" } else { "https" };
+        builder = builder.with_endpoint(if host.contains("://") { host } else { format!("{scheme}://{host}") });
+    }
+    if is_on("AWS_NO_SIGN_REQUEST") == Some(true) { builder.with_skip_signature(true) } else { builder }
+}
+
+/// A request that is refused at once is given up after about half a minute, and one that hangs after three minutes.
+fn retries() -> RetryConfig {
+    let (init_backoff, max_backoff) = (Duration::from_millis(50), Duration::from_secs(3));
+    let backoff = BackoffConfig { init_backoff, max_backoff, base: 3.0 };
+    RetryConfig { backoff, max_retries: 20, retry_timeout: Duration::from_secs(180) }
+}
+
+fn client(wanted: Use) -> io::Result<reqwest::Client> {
+    // It fails only if the provider is there already.
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but the other provider is a large C build")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let chosen = variable("SEAMLINE_STORE_TIMEOUT").and_then(|seconds| seconds.parse().ok());
+    let seconds = chosen.filter(|seconds| (0.001..1e6).contains(seconds)).unwrap_or(SILENCE_SECONDS);
+    // The wait for an answer includes the time to send the request.
+    let silence = Duration::from_secs_f64(seconds) * if wanted == Use::Write { 3 } else { 1 };
+    let bundle = variable("AWS_CA_BUNDLE").map(std::fs::read).transpose()?.unwrap_or_default();
+    let roots = reqwest::Certificate::from_pem_bundle(&bundle).map_err(io::Error::other)?;
+    let builder = || {
+        let redirects = Policy::custom(move |hop| match access::url_to_read(hop.url().as_str()) {
+            Ok(()) if wanted == Use::Read && hop.previous().len() <= REDIRECTS_MAX => hop.follow(),
+            Ok(()) => hop.stop(),
+            Err(refusal) => hop.error(refusal),
+        });
+        reqwest::Client::builder().redirect(redirects).connect_timeout(silence).read_timeout(silence).http1_only()
+    };
+    // A machine without certificates of its own can still reach a store that needs none.
+    let client = builder().tls_certs_merge(roots.clone()).build();
+    client.or_else(|_| builder().tls_certs_only(roots).build()).map_err(io::Error::other)
+}
+
+/// `object_store`'s own client would follow a redirect anywhere.
+#[derive(Debug)]
+struct Connector(reqwest::Client);
+
+impl HttpConnector for Connector {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.0.clone()))
+    }
+}

@@ -1,0 +1,101 @@
+//! Reads any rectangle of a raster that is stored in blocks.
+
+use seamline_io::{Blob, Element};
+use seamline_model::{InputError, Pixels, Rect};
+
+use super::scratch::Corner;
+use super::{Values, guarded};
+use crate::place::{Place, ReadAt};
+use crate::{Nodata, rects};
+
+/// A block must be decoded whole, so one that is larger than this is refused.
+const BLOCK_BYTES_MAX: u64 = 2 << 30;
+
+/// How a raster is cut.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Layout {
+    pub extent: Rect,
+    pub bands: usize,
+    pub element: Element,
+    /// The height and width of a block.
+    pub block: (usize, usize),
+}
+
+/// What a format must be able to do.
+pub(super) trait Decoder: Send + Sync {
+    /// The values of the block whose pixels are `rect`: `[height][width][bands]`, in this machine's byte order.
+    fn decode(&self, rect: Rect) -> Result<Vec<u8>, InputError>;
+
+    /// If the values lie so in a file on this machine, that file, and the offset of each pixel's.
+    fn in_place(&self) -> Option<(&dyn Blob, &dyn Offsets)> {
+        None
+    }
+}
+
+pub(super) trait Offsets {
+    fn offset(&self, y: u64, x: u64) -> u64;
+}
+
+pub(super) struct Blocks<D> {
+    pub place: Place,
+    pub layout: Layout,
+    pub nodata: Nodata,
+    pub corner: Corner,
+    pub decoder: D,
+}
+
+impl Layout {
+    pub fn pixel_bytes(self) -> usize {
+        self.bands * self.element.size()
+    }
+
+    /// The bytes of a decoded block, if it is of a size that can be read.
+    pub fn block_bytes(self, place: &Place) -> Result<u64, InputError> {
+        let (height, width) = self.block;
+        let bytes = (height as u64).saturating_mul(width as u64).saturating_mul(self.pixel_bytes() as u64);
+        let fix = "write it with smaller tiles or chunks, such as 256 x 256";
+        let refusal = || place.invalid(format!("it is stored in blocks of {height} x {width} pixels; {fix}"));
+        Some(bytes).filter(|bytes| (1..=BLOCK_BYTES_MAX).contains(bytes)).ok_or_else(refusal)
+    }
+}
+
+impl<D: Decoder> Blocks<D> {
+    /// Fills `values` with those of `rect`.
+    pub fn read_values(&self, rect: Rect, values: &mut [f32]) -> Result<(), InputError> {
+        let Layout { extent, bands, element, block: (height, width) } = self.layout;
+        let (pixel_bytes, mut buffer) = (self.layout.pixel_bytes(), Vec::new());
+        for block in rects::cells(rect, height, width) {
+            let number = block.top / height as u64 * extent.width.div_ceil(width) as u64 + block.left / width as u64;
+            let block = block.intersection(extent).expect("the rectangle lies inside the raster");
+            let part = block.intersection(rect).expect("the block touches the rectangle");
+            let mut read_rows = |read_row: ReadAt| {
+                (part.top..part.bottom()).try_for_each(|y| {
+                    let row = &mut values[rects::index(rect, y, part.left) * bands..][..part.width * bands];
+                    if element == Element::F32 {
+                        return read_row(y, bytemuck::cast_slice_mut(row));
+                    }
+                    buffer.resize(part.width * pixel_bytes, 0);
+                    read_row(y, &mut buffer).map(|()| element.to_floats(&buffer, row))
+                })
+            };
+            if let Some((file, offsets)) = self.decoder.in_place() {
+                read_rows(&|y, into| file.read_at(offsets.offset(y, part.left), into))?;
+            } else {
+                let kept = self.corner.block(number, || guarded(&self.place, || self.decoder.decode(block)))?;
+                read_rows(&|y, into| kept.read_at((rects::index(block, y, part.left) * pixel_bytes) as u64, into))?;
+            }
+        }
+        // After the reads and not before: a write during them shows too.
+        self.decoder.in_place().map_or(Ok(()), |(file, _)| file.check_unchanged())
+    }
+}
+
+impl<D: Decoder> Values for Blocks<D> {
+    fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+        pixels.resize(rect, self.layout.bands);
+        pixels.valid.fill(true);
+        self.read_values(rect, &mut pixels.values)?;
+        self.nodata.mark(pixels, self.layout.bands);
+        Ok(())
+    }
+}

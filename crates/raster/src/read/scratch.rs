@@ -1,0 +1,149 @@
+//! Decoded blocks, kept in nameless temporary files.
+//!
+//! The solver reads a tile in many small patches, in every round, and a file's blocks are seldom its tiles: a strip may
+//! be 40 tiles wide, and a COG's block may take 180 MiB. So a block is fetched and decoded once, and from then on read
+//! like a `.npy` file. The system keeps as much of it in memory as there is room for, and takes that back when it must.
+//!
+//! There is one scratch space to a process, for as long as any raster is open. It is a queue of segments: blocks are
+//! appended to the newest, and the oldest is dropped when the space is full. Nothing here can change what is read.
+
+use std::collections::{HashMap, VecDeque};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+
+use seamline_io::Size;
+use seamline_model::InputError;
+
+/// The most that is kept unless `SEAMLINE_SCRATCH` gives a size, and then no more than a quarter of what is free.
+const BYTES_MAX: u64 = 16 << 30;
+const SEGMENTS: u64 = 16;
+
+/// An opened raster, a file or a mask of it, and a block of that.
+type Key = (u64, u64, u64);
+type Slot = Arc<OnceLock<Result<Kept, InputError>>>;
+
+/// One file's part of the scratch space.
+#[derive(Clone)]
+pub(super) struct Corner {
+    scratch: Arc<Mutex<Scratch>>,
+    raster: u64,
+    part: u64,
+}
+
+/// A block, which stays readable while this is held.
+#[derive(Clone)]
+pub(super) struct Kept {
+    file: Arc<File>,
+    offset: u64,
+}
+
+struct Scratch {
+    bytes_max: u64,
+    slots: HashMap<Key, Slot>,
+    segments: VecDeque<Segment>,
+}
+
+struct Segment {
+    file: Arc<File>,
+    bytes: u64,
+    keys: Vec<Key>,
+}
+
+impl Corner {
+    pub fn new() -> Corner {
+        static SHARED: Mutex<Weak<Mutex<Scratch>>> = Mutex::new(Weak::new());
+        static RASTERS: AtomicU64 = AtomicU64::new(0);
+        let mut shared = SHARED.lock().unwrap();
+        let scratch = shared.upgrade().unwrap_or_else(|| Arc::new(Mutex::new(Scratch::new())));
+        *shared = Arc::downgrade(&scratch);
+        Corner { scratch, raster: RASTERS.fetch_add(1, Ordering::Relaxed), part: 0 }
+    }
+
+    /// The corner of one file of a mosaic.
+    pub fn file(&self, index: usize) -> Corner {
+        Corner { part: 2 * index as u64, ..self.clone() }
+    }
+
+    /// The corner of this file's mask.
+    pub fn mask(&self) -> Corner {
+        Corner { part: self.part + 1, ..self.clone() }
+    }
+
+    /// Finds a block, or decodes it. Other threads that want it meanwhile wait, rather than do the same work.
+    pub fn block(&self, block: u64, decode: impl FnOnce() -> Result<Vec<u8>, InputError>) -> Result<Kept, InputError> {
+        let key = (self.raster, self.part, block);
+        let slot = self.scratch.lock().unwrap().slots.entry(key).or_default().clone();
+        let kept = slot.get_or_init(|| {
+            let bytes = decode()?;
+            let kept = self.scratch.lock().unwrap().reserve(key, bytes.len() as u64).map_err(no_room)?;
+            kept.file.write_all_at(&bytes, kept.offset).map_err(no_room)?;
+            Ok(kept)
+        });
+        kept.clone().inspect_err(|_| drop(self.scratch.lock().unwrap().slots.remove(&key)))
+    }
+}
+
+impl Kept {
+    pub fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), InputError> {
+        self.file.read_exact_at(into, self.offset + offset).map_err(no_room)
+    }
+}
+
+impl Scratch {
+    fn new() -> Scratch {
+        let chosen = std::env::var("SEAMLINE_SCRATCH").ok().and_then(|size| size.parse::<Size>().ok());
+        let free =
+            rustix::fs::statvfs(std::env::temp_dir()).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        let bytes_max = chosen.map_or(BYTES_MAX.min(free / 4), |size| size.0);
+        Scratch { bytes_max, slots: HashMap::new(), segments: VecDeque::new() }
+    }
+
+    fn reserve(&mut self, key: Key, bytes: u64) -> io::Result<Kept> {
+        let mut total = bytes + self.segments.iter().map(|segment| segment.bytes).sum::<u64>();
+        while total > self.bytes_max
+            && let Some(oldest) = self.segments.pop_front()
+        {
+            total -= oldest.bytes;
+            oldest.keys.iter().for_each(|key| drop(self.slots.remove(key)));
+        }
+        if self.segments.back().is_none_or(|newest| newest.bytes >= self.bytes_max / SEGMENTS) {
+            self.segments.push_back(Segment { file: tempfile::tempfile()?.into(), bytes: 0, keys: Vec::new() });
+        }
+        let newest = self.segments.back_mut().expect("there is one now");
+        newest.keys.push(key);
+        newest.bytes += bytes;
+        Ok(Kept { file: newest.file.clone(), offset: newest.bytes - bytes })
+    }
+}
+
+fn no_room(error: io::Error) -> InputError {
+    let fix = "set TMPDIR to a folder with room, or SEAMLINE_SCRATCH to a smaller size";
+    InputError::Unreadable(format!(
+        "decoded blocks cannot be kept in {}: {error}; {fix}",
+        std::env::temp_dir().display()
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_is_decoded_again_only_when_it_has_been_pushed_out() {
+        let scratch = Arc::new(Mutex::new(Scratch { bytes_max: 3200, ..Scratch::new() }));
+        let (corner, mut decoded) = (Corner { scratch, raster: 0, part: 0 }, Vec::new());
+        let first = corner.block(0, || Ok(vec![0; 100])).unwrap();
+        for block in (1..40).chain([39, 10, 1]) {
+            let kept = corner.block(block, || Ok(vec![block as u8; 100]).inspect(|_| decoded.push(block))).unwrap();
+            let mut byte = [0];
+            kept.read_at(99, &mut byte).unwrap();
+            assert_eq!(byte, [block as u8]);
+            assert!(corner.scratch.lock().unwrap().slots.len() <= 32);
+        }
+        assert_eq!(decoded, (1..40).chain([1]).collect::<Vec<_>>());
+        first.read_at(0, &mut [0; 100]).unwrap();
+    }
+}

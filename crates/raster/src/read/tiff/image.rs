@@ -1,0 +1,208 @@
+//! One image of a TIFF file, a block at a time. A block is a tile or a few strips, with all their bands.
+//!
+//! The library can read any window, but one request at a time and with several copies. So for the lossless compressions
+//! we fetch a block's chunks together, and call its decompressors ourselves. JPEG, WebP, LERC and packed bits go its way.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_io::{Blob, Element};
+use seamline_model::{InputError, Rect};
+use tiff_core::{Compression, PhotometricInterpretation, RasterLayout};
+use tiff_reader::{ByteOrder, TiffFile, filters};
+
+use super::explain;
+use crate::place::Object;
+use crate::read::blocks::{Decoder, Layout, Offsets};
+use crate::rects::interleave;
+
+/// Strips are taken together until they make about this much.
+const STRIPS_BYTES: usize = 1 << 20;
+
+pub(super) struct TiffImage {
+    pub layout: Layout,
+    pub reading_bytes: u64,
+    object: Arc<Object>,
+    file: Arc<TiffFile>,
+    index: usize,
+    stored: RasterLayout,
+    compression: Compression,
+    /// The height and width of a tile or a strip.
+    chunk: (usize, usize),
+    /// 1 if a chunk holds all bands, or else their number.
+    planes: usize,
+    /// Where each chunk is in the file, plane by plane and row by row. Empty for one that a sparse file leaves out.
+    chunks: Vec<Range<u64>>,
+    /// One value of such a chunk.
+    blank: Vec<u8>,
+    is_in_place: bool,
+}
+
+impl TiffImage {
+    pub fn new(object: &Arc<Object>, file: &Arc<TiffFile>, index: usize) -> Result<TiffImage, InputError> {
+        let (place, ifd) = (&object.place, &file.ifds()[index]);
+        let invalid = |why: String| place.invalid(why + "; convert it with gdal_translate -of COG -co COMPRESS=ZSTD");
+        let stored = ifd.raster_layout().map_err(|error| explain(place, error))?;
+        let element = element(stored).ok_or_else(|| invalid("its values are neither integers nor floats".into()))?;
+        let compression = Compression::from_code(ifd.compression())
+            .ok_or_else(|| invalid(format!("its compression, number {}, is not known", ifd.compression())))?;
+        let (chunk, starts, sizes) = match ifd.tile_height().zip(ifd.tile_width()) {
+            Some(tile) => (tile, ifd.tile_offsets(), ifd.tile_byte_counts()),
+            None => {
+                ((ifd.rows_per_strip().min(ifd.height()), ifd.width()), ifd.strip_offsets(), ifd.strip_byte_counts())
+            }
+        };
+        let (chunk, bands) = ((chunk.0 as usize, chunk.1 as usize), stored.samples_per_pixel);
+        let extent = Rect { top: 0, left: 0, height: stored.height, width: stored.width };
+        let mut layout = Layout { extent, bands, element, block: chunk };
+        let chunk_bytes = layout.block_bytes(place)? as usize;
+        if !ifd.is_tiled() {
+            layout.block.0 *= (STRIPS_BYTES / chunk_bytes).max(1);
+        }
+
+        let planes = if stored.planar_configuration == 1 { 1 } else { bands };
+        let range = |(start, size): (u64, u64)| if start == 0 { 0..0 } else { start..start.saturating_add(size) };
+        let chunks: Vec<_> = starts.unwrap_or_default().into_iter().zip(sizes.unwrap_or_default()).map(range).collect();
+        let in_plane = extent.height.div_ceil(chunk.0) * extent.width.div_ceil(chunk.1);
+        if in_plane.checked_mul(planes) != Some(chunks.len()) || chunks.iter().any(|chunk| chunk.end > object.size()) {
+            return Err(place.invalid("some of its tiles or strips are missing; it was cut short, so copy it again"));
+        }
+        let mut image = TiffImage {
+            layout,
+            reading_bytes: 0,
+            object: object.clone(),
+            file: file.clone(),
+            index,
+            stored,
+            compression,
+            chunk,
+            planes,
+            chunks,
+            blank: element.bytes_of(super::tags::nodata(ifd).unwrap_or(0.0)),
+            is_in_place: false,
+        };
+        image.is_in_place = compression == Compression::None && object.near().is_some() && image.lies_as_it_is_read();
+        if !image.is_in_place {
+            image.reading_bytes = image.layout.block_bytes(place)? * if image.is_plain() { 2 } else { 5 };
+        }
+        Ok(image)
+    }
+
+    fn is_plain(&self) -> bool {
+        use Compression::*;
+        matches!(self.compression, None | Deflate | DeflateOld | Lzw | PackBits | Zstd)
+            && !self.stored.is_bit_packed()
+            && usize::from(self.stored.bits_per_sample) == 8 * self.layout.element.size()
+            && self.file.ifds()[self.index].fill_order() == 1
+            && !self.is_luma_and_chroma()
+    }
+
+    fn is_luma_and_chroma(&self) -> bool {
+        self.file.ifds()[self.index].photometric_interpretation_enum() == Some(PhotometricInterpretation::YCbCr)
+    }
+
+    fn lies_as_it_is_read(&self) -> bool {
+        let is_native = (self.file.byte_order() == ByteOrder::LittleEndian) == cfg!(target_endian = "little");
+        let (row_bytes, across) = (self.chunk.1 * self.layout.pixel_bytes(), self.across());
+        let is_full = |(i, chunk): (usize, &Range<u64>)| {
+            let rows = self.chunk.0.min(self.stored.height - i / across * self.chunk.0);
+            chunk.end - chunk.start >= (rows * row_bytes) as u64
+        };
+        (self.planes, self.stored.predictor, is_native, self.is_plain()) == (1, 1, true, true)
+            && self.chunks.iter().enumerate().all(is_full)
+    }
+
+    fn across(&self) -> usize {
+        self.stored.width.div_ceil(self.chunk.1)
+    }
+
+    fn chunk_at(&self, plane: usize, y: u64, x: u64) -> Range<u64> {
+        let number = y as usize / self.chunk.0 * self.across() + x as usize / self.chunk.1;
+        self.chunks[plane * (self.chunks.len() / self.planes) + number].clone()
+    }
+
+    /// Appends the first `rows` rows of a chunk.
+    fn unpack(&self, packed: Bytes, rows: usize, values: &mut Vec<u8>) -> Result<(), InputError> {
+        let (place, samples) = (&self.object.place, self.layout.bands / self.planes);
+        let row_bytes = self.chunk.1 * samples * self.layout.element.size();
+        if packed.is_empty() {
+            values.extend(self.blank.iter().cycle().take(rows * row_bytes));
+            return Ok(());
+        }
+        let mut unpacked = match self.compression {
+            Compression::None => packed.into(),
+            // The library's own decoder for this one is several times slower.
+            Compression::Zstd => zstd::bulk::decompress(&packed, self.chunk.0 * row_bytes).unwrap_or_default(),
+            other => filters::decompress(other.to_code(), &{ packed }, 0, None, self.chunk.0 * row_bytes)
+                .map_err(|error| explain(place, error))?,
+        };
+        if unpacked.len() < rows * row_bytes {
+            return Err(place.invalid("a tile or a strip of it is damaged; write it again"));
+        }
+        unpacked.truncate(rows * row_bytes);
+        let (bits, order, predictor) = (self.stored.bits_per_sample, self.file.byte_order(), self.stored.predictor);
+        for row in unpacked.chunks_exact_mut(row_bytes) {
+            filters::fix_endianness_and_predict(row, bits, samples as u16, order, predictor)
+                .map_err(|error| explain(place, error))?;
+        }
+        if values.capacity() == 0 {
+            *values = unpacked
+        } else {
+            values.append(&mut unpacked)
+        }
+        Ok(())
+    }
+
+    fn decode_plain(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
+        let tops = (rect.top..rect.bottom()).step_by(self.chunk.0);
+        let chunks: Vec<_> = (0..self.planes).flat_map(|plane| tops.clone().map(move |y| (plane, y))).collect();
+        let ranges: Vec<_> = chunks.iter().map(|&(plane, y)| self.chunk_at(plane, y, rect.left)).collect();
+        let (bands, stride) = (self.layout.bands, self.chunk.1);
+        let mut values =
+            Vec::with_capacity(if chunks.len() > 1 { rect.height * stride * self.layout.pixel_bytes() } else { 0 });
+        for (packed, (_, y)) in self.object.read_all(&ranges)?.into_iter().zip(chunks) {
+            self.unpack(packed, self.chunk.0.min((rect.bottom() - y) as usize), &mut values)?;
+        }
+        let steps = match self.planes {
+            1 if stride == rect.width => return Ok(values),
+            1 => [stride * bands, bands, 1],
+            _ => [stride, 1, rect.height * stride],
+        };
+        Ok(interleave(&values, self.layout.element.size(), [rect.height, rect.width, bands], steps))
+    }
+
+    fn decode_by_library(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
+        let bytes = rect.area() * self.layout.pixel_bytes();
+        if self.chunk_at(0, rect.top, rect.left).is_empty() && rect.height <= self.chunk.0 && self.planes == 1 {
+            return Ok(self.blank.repeat(bytes / self.blank.len()));
+        }
+        let read =
+            if self.is_luma_and_chroma() { TiffFile::read_decoded_window_bytes } else { TiffFile::read_window_bytes };
+        let values = read(&self.file, self.index, rect.top as usize, rect.left as usize, rect.height, rect.width);
+        let values = values.map_err(|error| explain(&self.object.place, error))?;
+        Some(values).filter(|values| values.len() == bytes).ok_or_else(|| self.object.place.invalid("it is damaged"))
+    }
+}
+
+impl Decoder for TiffImage {
+    fn decode(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
+        if self.is_plain() { self.decode_plain(rect) } else { self.decode_by_library(rect) }
+    }
+
+    fn in_place(&self) -> Option<(&dyn Blob, &dyn Offsets)> {
+        self.object.near().filter(|_| self.is_in_place).map(|file| (&**file, self as &dyn Offsets))
+    }
+}
+
+impl Offsets for TiffImage {
+    fn offset(&self, y: u64, x: u64) -> u64 {
+        let pixel = y as usize % self.chunk.0 * self.chunk.1 + x as usize % self.chunk.1;
+        self.chunk_at(0, y, x).start + (pixel * self.layout.pixel_bytes()) as u64
+    }
+}
+
+fn element(stored: RasterLayout) -> Option<Element> {
+    let kind = ["uint", "int", "float"].get(usize::from(stored.sample_format).checked_sub(1)?)?;
+    Element::named(&format!("{kind}{}", 8 * stored.bytes_per_sample))
+}

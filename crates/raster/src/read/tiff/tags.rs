@@ -1,0 +1,59 @@
+//! The tags that GeoTIFF and GDAL add to TIFF.
+
+use tiff_reader::Ifd;
+
+use crate::georef::{GeoKeys, Georef};
+use crate::tags::*;
+
+pub(super) struct Bands {
+    pub names: Vec<String>,
+    pub scales: Vec<[f32; 2]>,
+}
+
+fn text(ifd: &Ifd, tag: u16) -> Option<&str> {
+    ifd.tag(tag)?.value.as_str().map(|text| text.trim_end_matches('\0'))
+}
+
+fn doubles(ifd: &Ifd, tag: u16) -> Vec<f64> {
+    ifd.tag(tag).and_then(|tag| tag.value.as_f64_vec()).unwrap_or_default()
+}
+
+pub(super) fn nodata(ifd: &Ifd) -> Option<f64> {
+    text(ifd, GDAL_NODATA)?.trim().parse().ok()
+}
+
+pub(super) fn georef(ifd: &Ifd) -> Georef {
+    let transform = match (&doubles(ifd, PIXEL_SCALE)[..], &doubles(ifd, TIE_POINT)[..], &doubles(ifd, MATRIX)[..]) {
+        (&[across, down, ..], &[column, row, _, x, y, ..], _) => {
+            Some([x - column * across, across, 0.0, y + row * down, 0.0, -down])
+        }
+        (_, _, &[a, b, _, x, d, e, _, y, ..]) => Some([x, a, b, y, d, e]),
+        _ => None,
+    };
+    let directory = ifd.tag(KEY_DIRECTORY).and_then(|tag| tag.value.as_u16_slice()).unwrap_or_default().to_vec();
+    let text = text(ifd, KEY_TEXT).unwrap_or_default().to_owned();
+    Georef::of_geotiff(transform, GeoKeys { directory, doubles: doubles(ifd, KEY_DOUBLES), text })
+}
+
+pub(super) fn bands(ifd: &Ifd, count: usize) -> Bands {
+    let mut bands = Bands { names: vec![String::new(); count], scales: vec![[1.0, 0.0]; count] };
+    let Some(Ok(metadata)) = text(ifd, GDAL_METADATA).map(roxmltree::Document::parse) else { return bands };
+    for item in metadata.root_element().children() {
+        let band = item.attribute("sample").and_then(|band| band.parse::<usize>().ok()).filter(|&band| band < count);
+        let value = item.text().unwrap_or_default().trim();
+        match band.zip(item.attribute("role")) {
+            Some((band, "description")) => bands.names[band] = unescape(value),
+            Some((band, "scale")) => bands.scales[band][0] = value.parse().unwrap_or(f32::NAN),
+            Some((band, "offset")) => bands.scales[band][1] = value.parse().unwrap_or(f32::NAN),
+            _ => {}
+        }
+    }
+    bands
+}
+
+/// GDAL escapes these values twice.
+fn unescape(text: &str) -> String {
+    let xml = format!("<a>{text}</a>");
+    let parsed = roxmltree::Document::parse(&xml).ok();
+    parsed.as_ref().and_then(|xml| xml.root_element().text()).unwrap_or(text).to_owned()
+}

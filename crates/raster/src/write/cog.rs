@@ -1,0 +1,149 @@
+//! A cloud-optimised GeoTIFF: all directories first, and then the blocks, from the smallest overview to the full image.
+//!
+//! `tiff-writer` encodes the header, the directories and the blocks. Its own writer would put the directories last.
+
+use std::fs::File;
+use std::io::{self, Cursor, Read, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use tiff_core::{ByteOrder, ColorMap, Compression, PhotometricInterpretation, Tag, TagValue};
+use tiff_writer::{ImageBuilder, encoder};
+
+use super::pyramid::{Pyramid, predictor};
+use super::{Content, Product, Provenance, xml};
+use crate::Georef;
+use crate::place::Place;
+use crate::tags::*;
+
+const ORDER: ByteOrder = ByteOrder::LittleEndian;
+
+/// By this GDAL knows a COG. Each block then has its size before it, and its last four bytes again after it.
+const LAYOUT: &str = "LAYOUT=IFDS_BEFORE_DATA\nBLOCK_ORDER=ROW_MAJOR\nBLOCK_LEADER=SIZE_AS_UINT4\n\
+                      BLOCK_TRAILER=LAST_4_BYTES_REPEATED\nKNOWN_INCOMPATIBLE_EDITION=NO\n ";
+
+/// With more bytes of blocks than this, 32-bit offsets might not reach.
+const CLASSIC_BYTES_MAX: u64 = 4_000_000_000;
+
+/// The bytes of a file.
+pub(super) struct Assembled {
+    next: Cursor<Vec<u8>>,
+    spool: File,
+    blocks: std::vec::IntoIter<Range<u64>>,
+}
+
+/// GDAL and QGIS look for the names of classes only in a file beside the TIFF. An old one would show the wrong names
+/// and statistics, so it goes.
+pub(super) fn publish(pyramid: Pyramid, provenance: &Provenance, place: &Place) -> io::Result<()> {
+    let (sidecar, categories) = (place.with_suffix(".aux.xml"), xml::categories(&pyramid.product));
+    place.put(&mut assemble(pyramid, provenance)?)?;
+    if categories.is_empty() {
+        let _ = sidecar.remove();
+        return Ok(());
+    }
+    sidecar.put(
+        &mut format!("<PAMDataset>\n<PAMRasterBand band=\"1\">\n{categories}</PAMRasterBand>\n</PAMDataset>\n")
+            .as_bytes(),
+    )
+}
+
+pub(super) fn assemble(pyramid: Pyramid, provenance: &Provenance) -> io::Result<Assembled> {
+    assert!(pyramid.levels.iter().all(|level| level.quilt.is_complete()), "a partial result must never be published");
+    // Offsets have a fixed size, so a first try tells where the blocks begin.
+    let head = head(&pyramid, provenance, 0).and_then(|draft| head(&pyramid, provenance, draft.len() as u64));
+    let blocks: Vec<_> = pyramid.levels.into_iter().rev().flat_map(|level| level.blocks).collect();
+    Ok(Assembled {
+        next: Cursor::new(head.map_err(io::Error::other)?),
+        spool: pyramid.spool,
+        blocks: blocks.into_iter(),
+    })
+}
+
+impl Read for Assembled {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.next.position() == self.next.get_ref().len() as u64
+            && let Some(block) = self.blocks.next()
+        {
+            let size = (block.end - block.start) as usize;
+            let mut bytes = vec![0; size + 8];
+            bytes[..4].copy_from_slice(&(size as u32).to_le_bytes());
+            self.spool.read_exact_at(&mut bytes[4..size + 4], block.start)?;
+            bytes.copy_within(size..size + 4, size + 4);
+            self.next = Cursor::new(bytes);
+        }
+        self.next.read(into)
+    }
+}
+
+/// All that comes before the blocks, if those begin at `start`.
+fn head(pyramid: &Pyramid, provenance: &Provenance, start: u64) -> tiff_writer::Result<Vec<u8>> {
+    let blocks: u64 = pyramid.levels.iter().map(|level| level.blocks.len() as u64).sum();
+    let is_big = pyramid.spooled + 16 * blocks > CLASSIC_BYTES_MAX;
+    let numbers = |all: Vec<u64>| {
+        if is_big { TagValue::Long8(all) } else { TagValue::Long(all.iter().map(|&it| it as u32).collect()) }
+    };
+    let mut head = Cursor::new(Vec::new());
+    encoder::write_header(&mut head, ORDER, is_big)?;
+    write!(head, "GDAL_STRUCTURAL_METADATA_SIZE={:06} bytes\n{LAYOUT}", LAYOUT.len())?;
+
+    let (mut end, mut link) = (start + pyramid.spooled + 8 * blocks, None);
+    for level in &pyramid.levels {
+        let sizes: Vec<_> = level.blocks.iter().map(|block| block.end - block.start).collect();
+        end -= sizes.iter().map(|size| size + 8).sum::<u64>();
+        let offsets =
+            sizes.iter().scan(end + 4, |next, size| Some(std::mem::replace(next, *next + size + 8))).collect();
+        let image = image(&pyramid.product, level.quilt.extent.height, level.quilt.extent.width);
+        let own = link
+            .is_none()
+            .then(|| georef_tags(&pyramid.product.georef, xml::tiff_metadata(&pyramid.product, provenance)));
+        let image = own.map_or(image.clone().overview(), |tags| tags.into_iter().fold(image, ImageBuilder::tag));
+        let (mut tags, (of_offsets, of_sizes)) = (image.checked_build_tags(is_big)?, image.offset_tag_codes());
+        for (code, all) in [(of_offsets, offsets), (of_sizes, sizes)] {
+            *tags.iter_mut().find(|tag| tag.code == code).expect("an image has blocks") = Tag::new(code, numbers(all));
+        }
+        head.set_position((head.get_ref().len() as u64).next_multiple_of(2));
+        let written = encoder::write_ifd(&mut head, ORDER, is_big, &tags, of_offsets, of_sizes, level.blocks.len())?;
+        match link.replace(written.next_ifd_pointer_offset) {
+            None => encoder::patch_first_ifd(&mut head, 0, ORDER, is_big, written.ifd_offset)?,
+            Some(link) => encoder::patch_next_ifd(&mut head, ORDER, is_big, link, written.ifd_offset)?,
+        }
+    }
+    Ok(head.into_inner())
+}
+
+/// What the full image and its overviews share.
+fn image(product: &Product, height: usize, width: usize) -> ImageBuilder {
+    let (content, side) = (product.content, product.content.block() as u32);
+    let image =
+        ImageBuilder::new(width as u32, height as u32).samples_per_pixel(content.bands() as u16).tiles(side, side);
+    let image = image.compression(Compression::Deflate).predictor(predictor(content));
+    let image = product
+        .nodata()
+        .into_iter()
+        .fold(image, |image, it| image.tag(Tag::new(GDAL_NODATA, TagValue::Ascii(it.into()))));
+    let Content::Labels(_) = content else { return image.sample_type::<f32>() };
+    let [red, green, blue] =
+        [0, 1, 2].map(|i| (0..=255).map(|class| 257 * u16::from(product.legend.colour(class)[i])).collect());
+    let colours = ColorMap::new(red, green, blue).expect("all three have 256 entries");
+    image.sample_type::<u8>().photometric(PhotometricInterpretation::Palette).color_map(colours)
+}
+
+fn georef_tags(georef: &Georef, metadata: String) -> Vec<Tag> {
+    let doubles = |tag, values: &[f64]| Tag::new(tag, TagValue::Double(values.into()));
+    let mut tags = match georef.transform {
+        Some([x, across, 0.0, y, 0.0, down]) if across > 0.0 && down < 0.0 => {
+            vec![doubles(PIXEL_SCALE, &[across, -down, 0.0]), doubles(TIE_POINT, &[0.0, 0.0, 0.0, x, y, 0.0])]
+        }
+        Some([x, a, b, y, d, e]) => {
+            vec![doubles(MATRIX, [[a, b, 0.0, x], [d, e, 0.0, y], [0.0; 4], [0.0, 0.0, 0.0, 1.0]].as_flattened())]
+        }
+        None => Vec::new(),
+    };
+    if let Some(keys) = georef.to_keys() {
+        tags.push(Tag::new(KEY_DIRECTORY, TagValue::Short(keys.directory)));
+        tags.extend((!keys.doubles.is_empty()).then(|| doubles(KEY_DOUBLES, &keys.doubles)));
+        tags.extend((!keys.text.is_empty()).then(|| Tag::new(KEY_TEXT, TagValue::Ascii(keys.text))));
+    }
+    tags.push(Tag::new(GDAL_METADATA, TagValue::Ascii(metadata)));
+    tags
+}

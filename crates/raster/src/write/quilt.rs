@@ -1,0 +1,50 @@
+//! Sews rectangles, which come in any order, into the square blocks of a file. Only unfinished blocks are held.
+
+use std::collections::HashMap;
+use std::io;
+
+use seamline_model::Rect;
+
+use super::Content;
+use crate::rects;
+
+pub(super) struct Quilt {
+    pub extent: Rect,
+    content: Content,
+    /// By first row and column: the values so far, and how many pixels are still to come.
+    unfinished: HashMap<(u64, u64), (Vec<u8>, usize)>,
+    pixels_to_come: usize,
+}
+
+impl Quilt {
+    pub fn new(extent: Rect, content: Content) -> Quilt {
+        Quilt { extent, content, unfinished: HashMap::new(), pixels_to_come: extent.area() }
+    }
+
+    /// Gives `take` each block that this completes. A block is square, and blank where it overhangs.
+    pub fn add(
+        &mut self,
+        rect: Rect,
+        values: &[u8],
+        mut take: impl FnMut(Rect, Vec<u8>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (side, shared) = (self.content.block(), |a: Rect, b| a.intersection(b).map_or(0, Rect::area));
+        self.pixels_to_come -= rect.area();
+        for block in rects::cells(rect, side, side) {
+            let key = (block.top, block.left);
+            let blank =
+                || (self.content.blank().repeat(block.area() * self.content.bands()), shared(block, self.extent));
+            let (mut held, missing) = self.unfinished.remove(&key).unwrap_or_else(blank);
+            rects::copy((values, rect), (&mut held, block), self.content.pixel_bytes());
+            match missing - shared(block, rect) {
+                0 => take(block, held)?,
+                missing => drop(self.unfinished.insert(key, (held, missing))),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.pixels_to_come == 0 && self.unfinished.is_empty()
+    }
+}

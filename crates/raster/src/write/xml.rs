@@ -1,0 +1,37 @@
+//! The bits of GDAL's XML that a COG and a VRT share.
+
+use super::{Content, Product, Provenance};
+
+pub(super) fn escape(text: &str) -> String {
+    let text = text.replace(|it: char| it.is_control() && !it.is_whitespace(), " ");
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;")
+}
+
+/// The metadata of a result: `SEAMLINE_GAP` and the like, and `CLASS_0`, `CLASS_1` and so on.
+pub(super) fn items(product: &Product, provenance: &Provenance) -> Vec<(String, String)> {
+    let text = |value: &serde_json::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    let made = provenance.iter().map(|(key, value)| (format!("SEAMLINE_{}", key.to_uppercase()), text(value)));
+    made.chain(product.legend.names().enumerate().map(|(class, name)| (format!("CLASS_{class}"), name.into())))
+        .collect()
+}
+
+/// The name of each band, if the bands are classes.
+pub(super) fn band_names(product: &Product) -> Vec<&str> {
+    if let Content::Marginals(_) = product.content { product.legend.names().collect() } else { Vec::new() }
+}
+
+/// In a TIFF, GDAL expects the values to be escaped twice.
+pub(super) fn tiff_metadata(product: &Product, provenance: &Provenance) -> String {
+    let item = |attributes: String, value: &str| format!("<Item {attributes}>{}</Item>\n", escape(&escape(value)));
+    let items = items(product, provenance).into_iter().map(|(key, value)| item(format!(r#"name="{key}""#), &value));
+    let name = |(band, name)| item(format!(r#"name="DESCRIPTION" sample="{band}" role="description""#), name);
+    let all: String = items.chain(band_names(product).into_iter().enumerate().map(name)).collect();
+    format!("<GDALMetadata>\n{all}</GDALMetadata>\n")
+}
+
+/// The names that QGIS shows in the legend of a band of labels, or nothing.
+pub(super) fn categories(product: &Product) -> String {
+    let names: String = product.legend.names().map(|name| format!("<Category>{}</Category>\n", escape(name))).collect();
+    let has_categories = matches!(product.content, Content::Labels(_)) && !names.is_empty();
+    if has_categories { format!("<CategoryNames>\n{names}</CategoryNames>\n") } else { String::new() }
+}

@@ -1,0 +1,304 @@
+//! One round of one tile, for whoever brings the scores: [`Marginals`](crate::Marginals), or a learner.
+
+use bytes::Bytes;
+use seamline_model::{Isa, Level, Needs, Side, math};
+
+use crate::domain::{Domain, Logs, Odds};
+use crate::edge::{KERNELS_MAX, Penalty};
+use crate::lanes::{LANES, Real};
+use crate::seam::{self, Seam};
+use crate::sheet::{BALANCE, PARTS, READ, SEND, STRIP, Sheet};
+use crate::target::{self, Target, apart};
+use crate::{border, state};
+
+/// The dearest edge, in nats, that the fast kernel has the range for.
+pub const FAST_NATS_MAX: f64 = 10.0;
+
+/// The tightest tolerance that the fast kernel has the precision for.
+const FAST_TOLERANCE_MIN: f64 = 1e-5;
+
+/// The most bytes that one end of a cut edge sends in a round, on average over its seam.
+const BORDER_BYTES: usize = 56;
+
+/// What all tiles of a job have in common, in all its rounds.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Settings {
+    /// Labels of each pixel.
+    pub labels: usize,
+    /// Probabilities are proportional to `exp(score / temperature)`.
+    pub temperature: f64,
+    /// No strength times a penalty is ever larger than this.
+    pub cost_max: f64,
+    /// How closely beliefs must be able to agree. It decides the precision of numbers, states and borders.
+    pub tolerance: f64,
+    /// The counting number of the edges within rows; those within columns have the rest of 1. It is 1/2 for a grid. A
+    /// single row takes 1, a single column 0, and either is then solved exactly.
+    pub row_share: f64,
+}
+
+/// A tile's edges in one round. Strengths and penalties are finite and at least 0.
+#[derive(Clone, Copy, Debug)]
+pub struct Tile<'a> {
+    /// Rows of pixels.
+    pub height: usize,
+    /// Columns of pixels.
+    pub width: usize,
+    /// Strengths, as in a [`Patch`](seamline_model::Patch): those of edges that leave the grid are 0.
+    pub across: &'a [f32],
+    /// As `across`.
+    pub along: &'a [f32],
+    /// The `[labels][labels]` table, or `None` for Potts.
+    pub penalty: Option<&'a [f32]>,
+    /// The pixels to leave out, the same in every round. Their edges must have strength 0. They add nothing to the
+    /// dual, their beliefs are 0, and the mean penalties of their edges mean nothing.
+    pub skip: Option<&'a [bool]>,
+}
+
+/// What a round starts from, and what it is to do.
+#[derive(Clone, Copy, Debug)]
+pub struct Visit<'a> {
+    /// That of the tile's last round; empty at first.
+    pub state: &'a [u8],
+    /// For each [`Side`] that has a neighbour, its border of the round before; empty at first.
+    pub inbox: [Option<&'a [u8]>; 4],
+    /// How many passes improve the multipliers. Two more, one before and one after, only send messages.
+    pub passes: u32,
+    /// Whether to find the mean penalties and the pairs.
+    pub statistics: bool,
+}
+
+/// What a round of a tile gives, besides beliefs.
+///
+/// Borders are changes, so each must be read once: a tile may sit out a round only if its inbox and its own last
+/// borders are all empty and its model is as it was. Its last outcome then stands.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Outcome {
+    /// For the tile's next round.
+    pub state: Bytes,
+    /// For each [`Side`]'s neighbour.
+    pub borders: [Bytes; 4],
+    /// The tile's part of the dual, in nats. With multipliers and published cavities fixed, its derivatives are
+    /// exactly the beliefs, minus the mean penalties, and minus the pairs, each over the temperature.
+    pub dual: f64,
+    /// What to add to `dual` so that the sum over all tiles is at least log Z: the seams' slack, and all rounding.
+    pub slack: f64,
+    /// The greatest difference between two beliefs in one label of one pixel: its row's, its column's, a seam's.
+    pub disagreement: f64,
+    /// The most nats by which what the tile had published is off.
+    pub staleness: f64,
+    /// Each edge's mean penalty: for Potts, the probability that its labels differ. A cut edge's is the sum of what its
+    /// two tiles give.
+    pub across: Vec<f32>,
+    /// As `across`.
+    pub along: Vec<f32>,
+    /// For a table, `[first][second]`: the sum over the edges of strength times the belief in that pair.
+    pub pairs: Vec<f64>,
+}
+
+/// Fills a row's scores, `[width][labels]`, which must be finite.
+pub type ReadRow<'a> = &'a mut dyn FnMut(usize, &mut [f32]);
+
+/// Takes a row's beliefs, `[width][labels]`. Rows come from the top down.
+pub type TakeRow<'a> = &'a mut dyn FnMut(usize, &[f32]);
+
+/// Runs the tiles of one job.
+#[derive(Clone, Debug)]
+pub struct Inference {
+    plan: Plan,
+    isa: Isa,
+}
+
+/// What follows from the settings.
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    pub settings: Settings,
+    /// For each axis: its chains' counting number, and the nats that a unit of strength costs in them.
+    pub shares: [f64; 2],
+    pub scales: [f64; 2],
+    pub is_plain: bool,
+    is_fast: bool,
+    is_chain: bool,
+    /// Whether states hold half floats.
+    pub is_halved: bool,
+    /// The nats from 1 down to the knee of the seams' levels.
+    pub knee_depth: f64,
+    /// The part of the way to its new level that a border goes, and the exponent of its finest step.
+    pub stride: f64,
+    pub finest: i32,
+}
+
+impl Plan {
+    /// The most bytes in a border. A chain's seam is one edge, and is sent in full so that the answer is exact.
+    pub fn border_bytes(&self, cut_edges: usize) -> usize {
+        let full = border::bytes_max(cut_edges * self.settings.labels.next_multiple_of(LANES));
+        if self.is_chain { full } else { full.min(cut_edges * BORDER_BYTES) }
+    }
+}
+
+impl Inference {
+    /// The instruction set changes no bit of any outcome.
+    pub fn new(settings: Settings, isa: Isa) -> Inference {
+        let Settings { labels, temperature, cost_max, tolerance, row_share } = settings;
+        let shares = [row_share, 1.0 - row_share];
+        let scales = shares.map(|share| if share > 0.0 { 1.0 / (share * temperature) } else { 0.0 });
+        let (reach, is_chain) = (cost_max * scales[0].max(scales[1]), shares.contains(&0.0));
+        let is_fast = row_share == 0.5 && cost_max <= FAST_NATS_MAX * temperature && tolerance >= FAST_TOLERANCE_MIN;
+        let half_precision = if is_fast { 1e-3 } else { 8.0 * reach * f64::from(f32::EPSILON) };
+        let plan = Plan {
+            settings,
+            shares,
+            scales,
+            is_plain: isa.level() == Level::Plain,
+            is_fast,
+            is_chain,
+            is_halved: tolerance >= half_precision && !is_chain,
+            knee_depth: reach.max(math::ln(labels as f64)),
+            stride: if is_chain { 1.0 } else { tune("STRIDE", 1.0) },
+            finest: border::exponent(if is_chain { 1e-9 } else { tolerance.max(1e-12) / 8.0 }),
+        };
+        Inference { plan, isa }
+    }
+
+    /// The most that a tile of this size needs, apart from its output and its caller's own memory.
+    pub fn needs(&self, height: usize, width: usize) -> Needs {
+        let (plan, labels, pixels) = (&self.plan, self.plan.settings.labels, height * width);
+        let float = if plan.is_fast { size_of::<f32>() } else { size_of::<f64>() };
+        let weights = labels.next_multiple_of(LANES) * float;
+        let chains = [height, width].map(|chains| chains * 2);
+        let seams = [0, 1].map(|axis| if plan.shares[axis] > 0.0 { chains[axis] } else { 0 });
+        let state = state::bytes_max(pixels, seams[0] + seams[1], labels, float, plan.is_halved);
+        let rows =
+            PARTS * pixels + 5 * (seams[0] + seams[1]) + height + (STRIP + 3) * width + (KERNELS_MAX + 7) * labels;
+        let edges = 2 * (pixels + height + width) * (3 * float + 4);
+        Needs {
+            workspace_bytes: (rows * weights + edges + state) as u64,
+            state_bytes: state as u64,
+            border_bytes: seams.iter().map(|&edges| 2 * plan.border_bytes(edges / 2) as u64).sum(),
+            ..Needs::default()
+        }
+    }
+
+    /// Runs a round of a tile.
+    pub fn run(&self, tile: Tile<'_>, visit: Visit<'_>, scores: ReadRow<'_>, beliefs: TakeRow<'_>) -> Outcome {
+        let call = Call { plan: &self.plan, tile, visit, scores, beliefs };
+        match self.isa.level() {
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx512 => call.on::<target::Avx512>(),
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 => call.on::<target::Avx2>(),
+            _ => call.on::<target::Portable>(),
+        }
+    }
+}
+
+#[allow(clippy::disallowed_methods)]
+pub(crate) fn tune(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}
+
+impl<'a> Tile<'a> {
+    pub(crate) fn strengths(&self) -> [&'a [f32]; 2] {
+        [self.across, self.along]
+    }
+
+    #[inline(always)]
+    pub(crate) fn skips(&self, pixel: usize) -> bool {
+        self.skip.is_some_and(|skip| skip[pixel])
+    }
+
+    /// The pixel at which a chain meets a side, and the place of its edge there among those of its axis.
+    pub(crate) fn cut_edge(&self, side: Side, chain: usize) -> (usize, usize) {
+        let (height, width) = (self.height, self.width);
+        match side {
+            Side::Left => (chain * width, chain * (width + 1)),
+            Side::Right => (chain * width + width - 1, chain * (width + 1) + width),
+            Side::Top => (chain, chain),
+            Side::Bottom => ((height - 1) * width + chain, height * width + chain),
+        }
+    }
+
+    /// The most nats that any pair of labels costs in any chain. No message has a weight further below 1.
+    fn reach(&self, plan: &Plan) -> f64 {
+        let largest = |values: &[f32]| f64::from(values.iter().fold(0.0, |largest, &value| value.greater(largest)));
+        let dearest = (largest(self.across) * plan.scales[0]).max(largest(self.along) * plan.scales[1]);
+        dearest * self.penalty.map_or(1.0, largest)
+    }
+}
+
+struct Call<'a> {
+    plan: &'a Plan,
+    tile: Tile<'a>,
+    visit: Visit<'a>,
+    scores: ReadRow<'a>,
+    beliefs: TakeRow<'a>,
+}
+
+impl Call<'_> {
+    fn on<T: Target>(self) -> Outcome {
+        if self.plan.is_fast { self.run::<Odds<T>>() } else { self.run::<Logs<T>>() }
+    }
+
+    fn run<D: Domain>(self) -> Outcome {
+        let Call { plan, tile, visit, scores, beliefs } = self;
+        let reach = tile.reach(plan);
+        assert!(!plan.is_fast || reach <= 2.02 * FAST_NATS_MAX, "an edge costs more than the settings allow");
+        // Its four edges cannot make up for a score further down than this.
+        let depth = 2.0 * reach + D::NEGLIGIBLE + math::ln(plan.settings.labels as f64);
+        let mut sheet = apart!(D::Target, Sheet::<D>::new(plan, tile, visit.statistics));
+        let mut seams = Side::ALL.map(|side| visit.inbox[side as usize].map(|_| Seam::new(&sheet, side)));
+        apart!(D::Target, sheet.load(depth, scores));
+        let reach_before = apart!(D::Target, state::restore(visit.state, &mut sheet, &mut seams));
+        for (seam, border) in seams.iter_mut().flatten().zip(visit.inbox.into_iter().flatten()) {
+            apart!(D::Target, seam.receive(&sheet, border));
+        }
+
+        for to_go in (0..visit.passes + 2).rev() {
+            let is_forward = to_go % 2 == 0;
+            let sides = if is_forward { [Side::Left, Side::Top] } else { [Side::Right, Side::Bottom] };
+            for side in sides {
+                match &seams[side as usize] {
+                    Some(seam) => seam.enter(&mut sheet),
+                    None => sheet.enter_evenly(seam::axis(side)),
+                }
+            }
+            match to_go {
+                0 => apart!(D::Target, sheet.pass::<READ>(true, beliefs)),
+                _ if to_go > visit.passes => apart!(D::Target, sheet.pass::<SEND>(is_forward, beliefs)),
+                _ => apart!(D::Target, sheet.pass::<BALANCE>(is_forward, beliefs)),
+            }
+            for side in sides {
+                seams[side.opposite() as usize].iter_mut().for_each(|seam| seam.leave(&sheet));
+            }
+        }
+
+        let mut outcome = Outcome::default();
+        for (seam, border) in seams.iter_mut().zip(&mut outcome.borders) {
+            let Some(seam) = seam else { continue };
+            let account = apart!(D::Target, seam.close(&mut sheet));
+            *border = account.border;
+            outcome.slack += account.slack;
+            outcome.staleness = outcome.staleness.max(account.staleness);
+        }
+        let kept_reach = if visit.passes == 0 { reach_before } else { reach as f32 };
+        outcome.state = apart!(D::Target, state::save(&mut sheet, &seams, kept_reach));
+        outcome.slack += rounding(&sheet, depth + 3.0 * reach.max(kept_reach.into()) + plan.knee_depth);
+        if let (Penalty::Table(table), true) = (&mut sheet.penalty, visit.statistics) {
+            outcome.pairs = table.settle_counts().to_vec();
+        }
+        [outcome.across, outcome.along] = std::mem::take(&mut sheet.reading.penalties);
+        Outcome { dual: sheet.reading.dual, disagreement: sheet.reading.disagreement.top().first().wide(), ..outcome }
+    }
+}
+
+/// The most by which rounding can have lowered a tile's bound, if its weights are within `range` nats of 1.
+///
+/// A chain's log Z moves by no more than the logarithm of any one weight does, so the errors of its steps at most add.
+fn rounding<D: Domain>(sheet: &Sheet<'_, D>, range: f64) -> f64 {
+    let (tile, labels) = (sheet.tile, sheet.plan.settings.labels);
+    let operations = 32 + sheet.vectors + if tile.penalty.is_some() { 3 * labels } else { 0 };
+    let pixels = (0..tile.height * tile.width).filter(|&pixel| !tile.skips(pixel)).count();
+    let cut_edges = (tile.height + tile.width).min(2 * pixels);
+    let additions = 4 * (tile.height + tile.width) + 8;
+    (pixels + 2 * cut_edges) as f64 * D::error(operations as f64, range)
+        + sheet.reading.magnitude * (additions as f64 * f64::EPSILON + math::ERROR)
+}

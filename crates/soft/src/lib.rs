@@ -1,0 +1,42 @@
+//! Inference at a temperature on grids: beliefs, and a bound on log Z that is true in every round.
+//!
+//! The grid is covered by its rows and its columns, with counting numbers `r` and `1 - r`. With `theta` for the scores
+//! over the temperature and any *multipliers* `delta`, one for each label of each pixel, Hölder's inequality gives
+//!
+//! ```text
+//! log Z  <=  r log Z_rows(theta + (1 - r) delta, edges / r)  +  (1 - r) log Z_columns(theta - r delta, edges / (1 - r))
+//! ```
+//!
+//! The right side is convex and smooth, and it is least where every pixel's row and column have the same belief. That
+//! is the tree-reweighted bound of Wainwright, Jaakkola and Willsky (2005). It does not depend on the tiles: chains run
+//! on through the seams. For a single row and `r = 1` it is log Z itself.
+//!
+//! | Module | What it holds |
+//! |---|---|
+//! | `marginals`, `judge`, `output` | The [`Marginals`] job: when tiles sleep, when it ends, what it gives |
+//! | `inference` | [`Inference`]: one round of one tile, from scores to beliefs, borders and its part of the bound |
+//! | `sheet`, `edge` | The passes over a tile's pixels, and the messages across one edge |
+//! | `seam`, `border` | What tiles publish and why the bound survives it; its bytes |
+//! | `state` | What a tile keeps |
+//! | `domain`, `lanes`, `target` | Weights as fast `f32` odds or as `f64` logarithms; vectors; instruction sets |
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod border;
+mod domain;
+mod edge;
+mod inference;
+mod judge;
+mod lanes;
+mod marginals;
+mod output;
+mod seam;
+mod sheet;
+mod state;
+mod target;
+#[cfg(test)]
+mod tests;
+
+pub use inference::{FAST_NATS_MAX, Inference, Outcome, ReadRow, Settings, TakeRow, Tile, Visit};
+pub use marginals::{Marginals, MarginalsConfig};
+pub use output::decode_beliefs;

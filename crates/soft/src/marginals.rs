@@ -1,0 +1,223 @@
+//! The marginals job as a [`Program`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_model::{
+    Grid, InputError, Isa, LABELS_MAX, Needs, Patch, Program, Record, Rect, Round, Shape, Step, TileId, Tiling, Turn,
+    Verdict,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::judge::{self, Judge, LAG, Tally};
+use crate::{Inference, Outcome, Settings, Tile, Visit, output};
+
+/// The passes that a tile makes between two looks at its neighbours.
+const PASSES: u32 = 6;
+
+/// Everything, besides the model, that decides a marginals job's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MarginalsConfig {
+    /// Probabilities are proportional to `exp(score / temperature)`.
+    pub temperature: f64,
+    /// The job may end when no two beliefs in one label of one pixel differ by more than this.
+    pub tolerance: f64,
+    /// The round after which it must.
+    pub max_rounds: u32,
+    /// The height and width of a tile, in pixels, if not what suits the number of labels.
+    pub tile: Option<u64>,
+    /// The counting number of the edges within rows, if not 1/2. Those within columns have the rest of 1.
+    pub row_share: Option<f64>,
+}
+
+impl Default for MarginalsConfig {
+    fn default() -> Self {
+        MarginalsConfig { temperature: 1.0, tolerance: 0.001, max_rounds: 1000, tile: None, row_share: None }
+    }
+}
+
+impl MarginalsConfig {
+    /// The height and width of a tile for this model. By default a tile has about a million scores at most.
+    pub fn tile_for(&self, shape: Shape) -> u64 {
+        self.tile.unwrap_or(match shape.labels {
+            _ if is_chain(shape) => 4096,
+            ..=8 => 256,
+            9..=48 => 128,
+            _ => 64,
+        })
+    }
+
+    fn check(&self) -> Result<(), String> {
+        let MarginalsConfig { temperature, tolerance, max_rounds, tile, row_share } = *self;
+        if !(1e-100..=1e100).contains(&temperature) {
+            return Err(format!("the temperature is {temperature:?}; give a number above 0, from 1e-100 to 1e100"));
+        }
+        if !(tolerance >= 0.0 && tolerance.is_finite()) {
+            return Err(format!("the tolerance is {tolerance}; give a number from 0 up, such as 0.001"));
+        }
+        if max_rounds == 0 || tile == Some(0) {
+            return Err("the round limit and the tile size must each be at least 1".into());
+        }
+        match row_share.filter(|share| !(0.01..=0.99).contains(share)) {
+            Some(share) => Err(format!("the rows' share is {share}; give a number from 0.01 to 0.99, such as 0.5")),
+            None => Ok(()),
+        }
+    }
+}
+
+fn is_chain(shape: Shape) -> bool {
+    shape.height == 1 || shape.width == 1
+}
+
+/// A grid and the config to find its marginals with.
+pub struct Marginals {
+    grid: Arc<dyn Grid>,
+    penalty: Option<Vec<f32>>,
+    inference: Inference,
+    judge: Judge,
+}
+
+impl Marginals {
+    /// Checks the config against the model, without reading any scores.
+    pub fn new(grid: Arc<dyn Grid>, config: MarginalsConfig, isa: Isa) -> Result<Marginals, InputError> {
+        let invalid = |why: String| Err(InputError::Invalid(why));
+        let (name, shape, tile) = (grid.name(), grid.shape(), config.tile_for(grid.shape()));
+        config.check().map_err(InputError::Invalid)?;
+        if !(2..=LABELS_MAX).contains(&shape.labels) {
+            return invalid(format!("{name} has {} labels; give it from 2 to {LABELS_MAX}", shape.labels));
+        }
+        let Some(tiling) = Tiling::new(shape, tile) else {
+            return invalid(format!("{name} has too many tiles of {tile} pixels to number; choose larger tiles"));
+        };
+        // Every product of a strength and a penalty is far below 2^24, and so exact in an `f32`.
+        let penalty = grid.penalty().map(|table| table.iter().map(|&penalty| penalty as f32).collect());
+        let penalty_max = grid.penalty().map_or(1, |table| table.iter().copied().max().unwrap_or(0));
+        let settings = Settings {
+            labels: shape.labels,
+            temperature: config.temperature,
+            cost_max: f64::from(grid.strength_max()) * f64::from(penalty_max),
+            tolerance: config.tolerance,
+            row_share: match (shape.height, shape.width) {
+                (1, _) => 1.0,
+                (_, 1) => 0.0,
+                _ => config.row_share.unwrap_or(0.5),
+            },
+        };
+        let judge = Judge { config, tiling, is_exact: is_chain(shape) };
+        Ok(Marginals { inference: Inference::new(settings, isa), grid, penalty, judge })
+    }
+
+    /// Its tiles.
+    pub fn tiling(&self) -> Tiling {
+        self.judge.tiling
+    }
+
+    /// All beliefs, `[height][width][labels]`, from every tile's output. For grids that fit in memory.
+    pub fn assemble(&self, outputs: &[Bytes]) -> Vec<f32> {
+        let shape = self.tiling().shape();
+        let mut all = vec![0.0; shape.pixels() as usize * shape.labels];
+        for (tile, output) in outputs.iter().enumerate() {
+            let rect = self.tiling().rect(TileId(tile as u32));
+            let beliefs = output::decode_beliefs(output, rect, shape.labels).expect("an output of this job");
+            for (y, row) in (rect.top..).zip(beliefs.chunks_exact(rect.width * shape.labels)) {
+                all[(y * shape.width + rect.left) as usize * shape.labels..][..row.len()].copy_from_slice(row);
+            }
+        }
+        all
+    }
+
+    /// Runs a tile, and gives its beliefs too if they are wanted.
+    fn infer(&self, rect: Rect, visit: Visit<'_>, is_wanted: bool) -> Result<(Outcome, Vec<f32>), InputError> {
+        let mut patch = Patch::default();
+        self.grid.read(rect, &mut patch)?;
+        let [across, along]: [Vec<f32>; 2] =
+            [&patch.across, &patch.along].map(|strengths| strengths.iter().map(|&strength| strength as f32).collect());
+        let (height, width, penalty) = (rect.height, rect.width, self.penalty.as_deref());
+        let tile = Tile { height, width, across: &across, along: &along, penalty, skip: None };
+        let mut beliefs = Vec::with_capacity(if is_wanted { patch.scores.len() } else { 0 });
+        let mut read = |y: usize, row: &mut [f32]| {
+            let scores = &patch.scores[y * row.len()..];
+            row.iter_mut().zip(scores).for_each(|(slot, &score)| *slot = score.into());
+        };
+        let mut take = |_, row: &[f32]| beliefs.extend_from_slice(if is_wanted { row } else { &[] });
+        Ok((self.inference.run(tile, visit, &mut read, &mut take), beliefs))
+    }
+
+    /// Whether another round would change next to nothing.
+    fn is_at_rest(&self, turn: &Turn<'_>, last: &Tally) -> bool {
+        let is_quiet = turn.inbox.iter().chain(&turn.record.borders).all(Bytes::is_empty);
+        // Before the first directive nothing could wake a tile for a last round.
+        turn.round > LAG && is_quiet && last.disagreement <= self.judge.config.tolerance / 2.0
+    }
+}
+
+impl Program for Marginals {
+    fn tiles(&self) -> u32 {
+        self.tiling().tiles()
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.tiling().neighbours(tile).map(|(_, other)| other).collect()
+    }
+
+    fn lag(&self) -> Round {
+        LAG
+    }
+
+    fn needs(&self) -> Needs {
+        let (rect, labels) = (self.tiling().rect(TileId(0)), self.tiling().shape().labels as u64);
+        let (needs, scores) = (self.inference.needs(rect.height, rect.width), rect.area() as u64 * labels);
+        let output = output::bytes_max(scores as usize) as u64;
+        // The patch and its strengths, the beliefs, and those on their way to the output.
+        let own = 2 * scores + 16 * (rect.area() + rect.height + rect.width) as u64 + 4 * scores + 2 * output;
+        Needs {
+            workspace_bytes: needs.workspace_bytes + own,
+            output_bytes: output + size_of::<Tally>() as u64 * 2,
+            tile_micros: scores / 2,
+            ..needs
+        }
+    }
+
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        let last: Tally = judge::decode(&turn.record.note);
+        let is_wanted = self.judge.wants_beliefs(turn.round, turn.directive);
+        if self.is_at_rest(&turn, &last) && !(is_wanted && turn.record.output.is_empty()) {
+            return Ok(None);
+        }
+        let (rect, mut inbox) = (self.tiling().rect(turn.tile), [None; 4]);
+        let sides = || self.tiling().neighbours(turn.tile).map(|(side, _)| side as usize);
+        for (place, side) in sides().enumerate() {
+            inbox[side] = Some(turn.inbox.get(place).map_or(&[][..], |border| border));
+        }
+        let passes = if self.judge.is_exact { 1 } else { crate::inference::tune("PASSES", PASSES.into()) as u32 };
+        let (outcome, beliefs) =
+            self.infer(rect, Visit { state: turn.state, inbox, passes, statistics: false }, is_wanted)?;
+
+        let borders: Vec<Bytes> = sides().map(|side| outcome.borders[side].clone()).collect();
+        let border_bytes = borders.iter().map(|border| border.len() as u64).sum::<u64>();
+        let (output, digest) = if is_wanted { output::encode(turn.tile, &beliefs) } else { Default::default() };
+        let note = judge::encode(&Tally {
+            bound: self.judge.units(outcome.dual, outcome.slack),
+            disagreement: outcome.disagreement,
+            is_sending: border_bytes > 0,
+            lacks_beliefs: !is_wanted,
+            border_bytes: last.border_bytes + border_bytes,
+            pixel_passes: last.pixel_passes + rect.area() as u64 * u64::from(passes + 2),
+            digest,
+        });
+        Ok(Some(Step { record: Record { borders, note, output }, state: outcome.state, ..Step::default() }))
+    }
+
+    fn tally(&self, _: TileId, record: &Record, _: &[Bytes]) -> Bytes {
+        record.note.clone()
+    }
+
+    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
+        judge::encode(&judge::decode::<Tally>(left).merge(judge::decode(right)))
+    }
+
+    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
+        self.judge.verdict(round, judge::decode(memo), judge::decode(tally))
+    }
+}

@@ -1,0 +1,166 @@
+//! One side of a tile: the cavities that it and its neighbour have *published* there, and what they do to the bound.
+//!
+//! A cavity `h` is published as the *levels* `ln(1 + h / knee)`. Far below the knee a label changes no message, and has
+//! level 0. Both tiles hold both sides' levels and change them only by [borders](crate::border), so in any round they
+//! agree on them exactly.
+//!
+//! A tile computes from its neighbours' published cavities, whatever those are. Say that a chain leaves it forward with
+//! the cavity `h`, while the neighbour has used `p` in its place. Then the true message is at most the one used times
+//! the greatest ratio `message(h) / message(p)`. The logarithms of these ratios, added to those of the scales along the
+//! way, therefore bound the chain's log Z, however coarse or stale `p` is.
+//!
+//! With the *mean* ratio under the cut edge's published belief in place of the greatest, the sum is a smooth function
+//! of the model, whose derivatives are the beliefs. That is the *dual*; the rest is the seam's *slack*.
+
+use bytes::Bytes;
+use seamline_model::Side;
+
+use crate::border;
+use crate::domain::{Domain, Weights, dot, normalise};
+use crate::lanes::{Lanes, Real, flat, flat_mut, for_vectors};
+use crate::sheet::Sheet;
+use crate::target::apart;
+
+pub(crate) struct Seam<D: Domain> {
+    side: Side,
+    /// The published levels, for each cut edge.
+    pub ours: Vec<Weights<D>>,
+    pub theirs: Vec<Weights<D>>,
+    /// The cavities that `theirs` stand for.
+    incoming: Vec<Weights<D>>,
+    /// The tile's cavities after its last pass towards this side.
+    outgoing: Vec<Weights<D>>,
+}
+
+/// What a tile has to say about a seam.
+#[derive(Default)]
+pub(crate) struct Account {
+    pub border: Bytes,
+    pub slack: f64,
+    /// The most by which a published level is off.
+    pub staleness: f64,
+}
+
+pub(crate) fn axis(side: Side) -> usize {
+    usize::from(!side.is_upright())
+}
+
+impl<D: Domain> Seam<D> {
+    /// A seam on which nothing has been published: all labels are alike.
+    pub fn new(sheet: &Sheet<'_, D>, side: Side) -> Self {
+        let zeros = vec![Lanes::all(0.0); sheet.cavities[axis(side)].len()];
+        Seam { side, ours: zeros.clone(), theirs: zeros.clone(), incoming: zeros.clone(), outgoing: zeros }
+    }
+
+    /// Takes the neighbour's border.
+    #[inline(always)]
+    pub fn receive(&mut self, sheet: &Sheet<'_, D>, border: &[u8]) {
+        border::apply(border, flat_mut(&mut self.theirs));
+        let chains = self.theirs.chunks_exact(sheet.vectors).zip(self.incoming.chunks_exact_mut(sheet.vectors));
+        for (levels, cavity) in chains {
+            expand::<D>(levels, &sheet.live, cavity);
+        }
+    }
+
+    /// Readies the sheet for a pass that starts from this side.
+    pub fn enter(&self, sheet: &mut Sheet<'_, D>) {
+        sheet.cavities[axis(self.side)].copy_from_slice(&self.incoming);
+    }
+
+    /// Notes what a pass has brought to this side.
+    pub fn leave(&mut self, sheet: &Sheet<'_, D>) {
+        self.outgoing.copy_from_slice(&sheet.cavities[axis(self.side)]);
+    }
+
+    /// Adds the cut edges to the sheet's reading, and publishes the tile's cavities.
+    #[inline(always)]
+    pub fn close(&mut self, sheet: &mut Sheet<'_, D>) -> Account {
+        let (vectors, plan, mut account) = (sheet.vectors, sheet.plan, Account::default());
+        let mut changes = vec![Lanes::all(0.0); self.ours.len()];
+        let (mut published, mut scratch) = (sheet.live.clone(), [sheet.live.clone(), sheet.live.clone()]);
+        let (knee, mut staleness) = (D::from_nats(Lanes::all(plan.knee_depth)), Lanes::all(0.0));
+        for chain in 0..self.ours.len() / vectors {
+            let (pixel, place) = sheet.tile.cut_edge(self.side, chain);
+            let range = chain * vectors..(chain + 1) * vectors;
+            let (levels, incoming) = (&self.ours[range.clone()], &self.incoming[range.clone()]);
+            let (outgoing, changes) = (&self.outgoing[range.clone()], &mut changes[range]);
+            if sheet.tile.skips(pixel) {
+                continue;
+            }
+            expand::<D>(levels, &sheet.live, &mut published);
+            let cut = Cut { side: self.side, place, outgoing, published: &published, incoming };
+            apart!(D::Target, cut.compare(sheet, &mut scratch[0]));
+            if self.side.is_first() {
+                account.slack += apart!(D::Target, cut.correct(sheet, &mut scratch));
+            }
+            for_vectors!(j in vectors => {
+                let level = D::nats(D::plus(Lanes::all(D::ONE), D::times(outgoing[j], knee)));
+                staleness = staleness.max(level.distance(levels[j]));
+                changes[j] = (level - levels[j]) * Lanes::all(plan.stride);
+            });
+        }
+        let budget = plan.border_bytes(self.ours.len() / vectors);
+        account.border = border::encode(flat(&changes), budget, plan.finest);
+        account.staleness = staleness.top().first().wide();
+        border::apply(&account.border, flat_mut(&mut self.ours));
+        account
+    }
+}
+
+/// The cavity that some levels stand for.
+#[inline(always)]
+fn expand<D: Domain>(levels: &[Weights<D>], live: &[Weights<D>], cavity: &mut [Weights<D>]) {
+    // So that levels of 0 all round are an even cavity.
+    let least = D::from_nats(Lanes::all(-1.5 * D::NEGLIGIBLE));
+    for_vectors!(j in cavity.len() => {
+        let is_out = levels[j].is_below(Real::of(1e-30));
+        cavity[j] = D::times(if is_out { least } else { D::less_one(levels[j]).max(least) }, live[j]);
+    });
+    normalise::<D>(cavity);
+}
+
+/// A cut edge and its three cavities: the tile's own, that which it had published, and the neighbour's.
+struct Cut<'a, D: Domain> {
+    side: Side,
+    place: usize,
+    outgoing: &'a [Weights<D>],
+    published: &'a [Weights<D>],
+    incoming: &'a [Weights<D>],
+}
+
+impl<D: Domain> Cut<'_, D> {
+    /// Notes how far the belief of the tile's pixel is from that which the published cavities give it.
+    #[inline(always)]
+    fn compare(&self, sheet: &mut Sheet<'_, D>, message: &mut [Weights<D>]) {
+        let edge = sheet.edges[axis(self.side)][self.place];
+        sheet.penalty.send(edge, !self.side.is_first(), self.incoming, message);
+        let totals = [dot::<D>(self.outgoing, message), dot::<D>(self.published, message)];
+        for_vectors!(j in message.len() => {
+            let own = D::odds(D::times(self.outgoing[j], D::over(message[j], totals[0])));
+            let published = D::odds(D::times(self.published[j], D::over(message[j], totals[1])));
+            sheet.reading.disagreement = sheet.reading.disagreement.max(own.distance(published));
+        });
+    }
+
+    /// At the edge's first end: adds the mean ratio to the dual and its derivatives, and gives the slack.
+    #[inline(always)]
+    fn correct(&self, sheet: &mut Sheet<'_, D>, [own, used]: &mut [Vec<Weights<D>>; 2]) -> f64 {
+        let (axis, place) = (axis(self.side), self.place);
+        let (edge, strength) = (sheet.edges[axis][place], sheet.tile.strengths()[axis][place]);
+        sheet.penalty.send(edge, true, self.outgoing, own);
+        sheet.penalty.send(edge, true, self.published, used);
+        let totals = [dot::<D>(own, self.incoming), dot::<D>(used, self.incoming)];
+        let mut greatest = Lanes::all(D::ZERO);
+        for_vectors!(j in own.len() => greatest = greatest.max(D::times(D::over(own[j], used[j]), sheet.live[j])));
+        let mean = D::wide_nats(totals[0].first()) - D::wide_nats(totals[1].first());
+
+        let (reading, share) = (&mut sheet.reading, sheet.plan.shares[axis]);
+        reading.dual += share * mean;
+        reading.magnitude += share * mean.abs();
+        if let Some(penalty) = reading.penalties[axis].get_mut(place) {
+            *penalty = sheet.penalty.expect(edge, [self.outgoing, self.incoming], totals[0], strength)
+                - sheet.penalty.expect(edge, [self.published, self.incoming], totals[1], -strength);
+        }
+        share * (D::wide_nats(greatest.top().first()) - mean).max(0.0)
+    }
+}

@@ -1,0 +1,259 @@
+//! One tile's pixels in memory, and the passes over them.
+//!
+//! A pass goes from one corner to the opposite one, and carries a cavity along every row and every column. At a pixel
+//! it sends each across the edge just passed, multiplies in the pixel's unary as that chain sees it, and scales the
+//! result to a sum of 1. It leaves the message in the pixel, where the next pass finds it as the one from ahead.
+//!
+//! A *balancing* pass first sets the pixel's multiplier so that its row and column have the same belief. Given the
+//! cavities at the tile's edge the messages from both sides are exact, so that minimises the dual over the multiplier.
+
+use crate::domain::{Domain, Weights, dot, normalise};
+use crate::edge::{Edge, Penalty, Table};
+use crate::inference::{Plan, ReadRow, TakeRow, Tile};
+use crate::lanes::{LANES, Lanes, Real, each, for_vectors};
+
+/// A pass takes so many rows at once, each a pixel behind the last, so that the processor has independent work.
+pub(crate) const STRIP: usize = 4;
+
+/// The most memory that a thread holds on to between tiles.
+const SPARE_BYTES_MAX: usize = 64 << 20;
+
+/// A pixel's rows of weights: its unary, its multiplier, and a message for each axis.
+pub(crate) const PARTS: usize = 4;
+
+/// What a pass does besides sending messages.
+pub(crate) type Mode = u8;
+pub(crate) const SEND: Mode = 0;
+pub(crate) const BALANCE: Mode = 1;
+pub(crate) const READ: Mode = 2;
+
+/// Axis 0 runs along the rows, and axis 1 along the columns.
+pub(crate) struct Sheet<'a, D: Domain> {
+    pub plan: &'a Plan,
+    pub tile: Tile<'a>,
+    /// The vectors in a row of weights.
+    pub vectors: usize,
+    /// Weights of 1 for the labels, and 0 for the lanes beyond them.
+    pub live: Vec<Weights<D>>,
+    pub penalty: Penalty<D>,
+    pub edges: [Vec<Edge<D::Float>>; 2],
+    /// A cavity for each chain: before a pass those that come in, and after it those that go out.
+    pub cavities: [Vec<Weights<D>>; 2],
+    pub reading: Reading<D>,
+    cells: Vec<Weights<D>>,
+    fresh: [Vec<Weights<D>>; 2],
+}
+
+/// What the last pass finds.
+pub(crate) struct Reading<D: Domain> {
+    /// The part of log Z so far, and the sum of the sizes of its terms.
+    pub dual: f64,
+    pub magnitude: f64,
+    pub disagreement: Weights<D>,
+    /// Each edge's mean penalty, or nothing if those are not wanted.
+    pub penalties: [Vec<f32>; 2],
+    /// For each pixel of a strip: its beliefs, and the sums by which its two cavities were scaled.
+    beliefs: Vec<Lanes<f32>>,
+    scales: [Vec<D::Float>; 2],
+}
+
+impl<D: Domain> Drop for Sheet<'_, D> {
+    fn drop(&mut self) {
+        if size_of_val(&self.cells[..]) <= SPARE_BYTES_MAX {
+            D::Float::spare().set(std::mem::take(&mut self.cells));
+        }
+    }
+}
+
+impl<'a, D: Domain> Sheet<'a, D> {
+    #[inline(always)]
+    pub fn new(plan: &'a Plan, tile: Tile<'a>, statistics: bool) -> Self {
+        let (labels, one) = (plan.settings.labels, Lanes::all(D::ONE));
+        let (vectors, strip) = (labels.div_ceil(LANES), STRIP.min(tile.height) * tile.width);
+        let live = |j| each!(i => Real::of(if j * LANES + i < labels { D::ONE } else { D::ZERO }));
+        let mut cells = D::Float::spare().take();
+        let needed = tile.height * tile.width * PARTS * vectors;
+        if cells.len() < needed {
+            drop(cells);
+            cells = vec![one; needed];
+        }
+        let reading = Reading {
+            dual: 0.0,
+            magnitude: 0.0,
+            disagreement: Lanes::all(0.0),
+            penalties: tile.strengths().map(|edges| vec![0.0; if statistics { edges.len() } else { 0 }]),
+            beliefs: vec![Lanes::all(0.0); strip * vectors],
+            scales: [0, 1].map(|_| vec![one.first(); strip]),
+        };
+        Sheet {
+            plan,
+            tile,
+            vectors,
+            live: (0..vectors).map(live).collect(),
+            penalty: tile.penalty.map_or(Penalty::Potts, |table| Penalty::Table(Box::new(Table::new(table, labels)))),
+            edges: [Edge::all::<D>(tile.across, plan.scales[0]), Edge::all::<D>(tile.along, plan.scales[1])],
+            cavities: [tile.height, tile.width].map(|chains| vec![one; chains * vectors]),
+            reading,
+            cells,
+            fresh: [0, 1].map(|_| vec![one; vectors]),
+        }
+    }
+
+    /// Reads the scores. Each pixel's greatest goes to the dual, and none stays more than `depth` nats below it.
+    #[inline(always)]
+    pub fn load(&mut self, depth: f64, read: ReadRow<'_>) {
+        let (labels, vectors, width) = (self.plan.settings.labels, self.vectors, self.tile.width);
+        let (coldness, floor) = (1.0 / self.plan.settings.temperature, Lanes::all(-depth));
+        let beyond: Lanes<f32> = each!(i => if (vectors - 1) * LANES + i < labels { f32::MAX } else { f32::MIN });
+        let mut row = vec![0.0; width * labels + LANES];
+        for y in 0..self.tile.height {
+            read(y, &mut row[..width * labels]);
+            let (mut tops, mut magnitude) = (0.0, 0.0);
+            for x in (0..width).filter(|x| !self.tile.skips(y * width + x)) {
+                let scores = row[x * labels..][..vectors * LANES].as_chunks::<LANES>().0;
+                let mut top = Lanes(scores[vectors - 1]).min(beyond);
+                for_vectors!(j in vectors - 1 => top = top.max(Lanes(scores[j])));
+                let top = top.top().first();
+                (tops, magnitude) = (tops + f64::from(top), magnitude + f64::from(top.abs()));
+                let unary = &mut self.cells[(y * width + x) * PARTS * vectors..][..vectors];
+                for_vectors!(j in vectors => {
+                    let below: Weights<D> = each!(i => D::Float::of_f32(scores[j][i]) - D::Float::of_f32(top));
+                    let nats = (below * Lanes::all(coldness)).max(floor).min(Lanes::all(0.0));
+                    unary[j] = D::times(D::from_nats(nats), self.live[j]);
+                });
+            }
+            self.reading.dual += tops * coldness;
+            self.reading.magnitude += magnitude * coldness;
+        }
+    }
+
+    /// The multipliers of each pixel that is not skipped.
+    #[inline(always)]
+    pub fn multipliers(&mut self) -> impl Iterator<Item = &mut [Weights<D>]> {
+        let (tile, vectors) = (self.tile, self.vectors);
+        let cells = self.cells.chunks_exact_mut(PARTS * vectors).take(tile.height * tile.width).enumerate();
+        cells.filter(move |&(pixel, _)| !tile.skips(pixel)).map(move |(_, cell)| &mut cell[vectors..2 * vectors])
+    }
+
+    /// Readies an axis for a pass from a side without a neighbour. The edges there cost nothing, so any cavity will do.
+    #[inline(always)]
+    pub fn enter_evenly(&mut self, axis: usize) {
+        let mut even = self.live.clone();
+        normalise::<D>(&mut even);
+        self.cavities[axis].chunks_exact_mut(self.vectors).for_each(|cavity| cavity.copy_from_slice(&even));
+    }
+
+    /// One pass. One that reads must go forward, and gives its rows of beliefs to `take`.
+    #[inline(always)]
+    pub fn pass<const MODE: Mode>(&mut self, is_forward: bool, take: TakeRow<'_>) {
+        let (height, width) = (self.tile.height, self.tile.width);
+        // The order of pixels changes no bit, except in the sums of a table's pairs.
+        let lag = if self.plan.is_plain || self.tile.penalty.is_some() { width } else { 1 };
+        for top in (0..height).step_by(STRIP) {
+            let rows = STRIP.min(height - top);
+            for step in 0..width + (rows - 1) * lag {
+                for row in 0..rows {
+                    let (y, x) = (top + row, step.wrapping_sub(row * lag));
+                    if x >= width {
+                        continue;
+                    }
+                    let (y, x) = if is_forward { (y, x) } else { (height - 1 - y, width - 1 - x) };
+                    // The same code twice: up to eight labels need no loops.
+                    match self.vectors {
+                        _ if self.tile.skips(y * width + x) => {}
+                        1 if size_of::<D::Float>() == 4 => self.visit::<MODE>(y, x, is_forward, 1),
+                        vectors => self.visit::<MODE>(y, x, is_forward, vectors),
+                    }
+                }
+            }
+            if MODE == READ {
+                self.hand_over(top, rows, take);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn visit<const MODE: Mode>(&mut self, y: usize, x: usize, is_forward: bool, vectors: usize) {
+        let (width, behind) = (self.tile.width, usize::from(!is_forward));
+        let (cell, share) = ((y * width + x) * PARTS * vectors, Real::of(self.plan.settings.row_share));
+        let (unary, rest) = self.cells[cell..][..PARTS * vectors].split_at_mut(vectors);
+        let (multiplier, rest) = rest.split_at_mut(vectors);
+        let (row_left, column_left) = rest.split_at_mut(vectors);
+        let ([rows, columns], [row_fresh, column_fresh]) = (&mut self.cavities, &mut self.fresh);
+        let cavities = [&mut rows[y * vectors..][..vectors], &mut columns[x * vectors..][..vectors]];
+        let (left, fresh) =
+            ([row_left, &mut column_left[..vectors]], [&mut row_fresh[..vectors], &mut column_fresh[..vectors]]);
+        let places = [y * (width + 1) + x + behind, (y + behind) * width + x];
+        let edges = [self.edges[0][places[0]], self.edges[1][places[1]]];
+
+        self.penalty.send(edges[0], is_forward, cavities[0], fresh[0]);
+        self.penalty.send(edges[1], is_forward, cavities[1], fresh[1]);
+        if MODE == READ {
+            // Now `left` is the pixel's cavity towards the edge just passed, and its product with `fresh` the belief.
+            for_vectors!(j in vectors => {
+                let [row, column] = D::split(unary[j], multiplier[j], share);
+                (left[0][j], left[1][j]) = (D::times(row, left[0][j]), D::times(column, left[1][j]));
+            });
+            let totals = [dot::<D>(left[0], fresh[0]), dot::<D>(left[1], fresh[1])];
+            if !self.reading.penalties[0].is_empty() {
+                for axis in 0..2 {
+                    let (ends, strength) =
+                        ([&*cavities[axis], &*left[axis]], self.tile.strengths()[axis][places[axis]]);
+                    self.reading.penalties[axis][places[axis]] =
+                        self.penalty.expect(edges[axis], ends, totals[axis], strength);
+                }
+            }
+            let scales = [D::over(Lanes::all(D::ONE), totals[0]), D::over(Lanes::all(D::ONE), totals[1])];
+            let (share, mut disagreement) = (Lanes::splat(share), self.reading.disagreement);
+            let beliefs = &mut self.reading.beliefs[(y % STRIP * width + x) * vectors..][..vectors];
+            for_vectors!(j in vectors => {
+                let row = D::odds(D::times(D::times(left[0][j], scales[0]), fresh[0][j]));
+                let column = D::odds(D::times(D::times(left[1][j], scales[1]), fresh[1][j]));
+                disagreement = disagreement.max(row.distance(column));
+                let belief = share * row + (Lanes::all(1.0) - share) * column;
+                beliefs[j] = each!(i => belief.0[i].narrow());
+            });
+            self.reading.disagreement = disagreement;
+        }
+        for_vectors!(j in vectors => {
+            if MODE == BALANCE {
+                multiplier[j] = D::balance(D::times(fresh[0][j], left[0][j]), D::times(fresh[1][j], left[1][j]));
+            }
+            let [row, column] = D::split(unary[j], multiplier[j], share);
+            (cavities[0][j], cavities[1][j]) = (D::times(row, fresh[0][j]), D::times(column, fresh[1][j]));
+            (left[0][j], left[1][j]) = (fresh[0][j], fresh[1][j]);
+        });
+        let scales = [normalise::<D>(cavities[0]), normalise::<D>(cavities[1])];
+        if MODE == READ {
+            self.reading.scales[0][y % STRIP * width + x] = scales[0].first();
+            self.reading.scales[1][y % STRIP * width + x] = scales[1].first();
+        }
+    }
+
+    /// Gives away the beliefs of a strip, and adds its scales to the dual.
+    #[inline(always)]
+    fn hand_over(&mut self, top: usize, rows: usize, take: TakeRow<'_>) {
+        let (labels, width, reading) = (self.plan.settings.labels, self.tile.width, &mut self.reading);
+        let (mut row, mut nats) = (vec![0.0; width * labels + LANES], vec![0.0; width]);
+        for (y, beliefs) in (top..top + rows).zip(reading.beliefs.chunks_exact_mut(width * self.vectors)) {
+            for (x, beliefs) in beliefs.chunks_exact_mut(self.vectors).enumerate() {
+                if self.tile.skips(y * width + x) {
+                    beliefs.fill(Lanes::all(0.0));
+                }
+                let place = row[x * labels..][..beliefs.len() * LANES].as_chunks_mut::<LANES>().0;
+                for_vectors!(j in beliefs.len() => place[j] = beliefs[j].0);
+            }
+            take(y, &row[..width * labels]);
+            for (scales, share) in reading.scales.iter_mut().zip(self.plan.shares) {
+                let scales = &mut scales[(y - top) * width..][..width];
+                nats.iter_mut().zip(&*scales).for_each(|(nats, &scale)| *nats = D::wide_nats(scale));
+                reading.dual += share * nats.iter().sum::<f64>();
+                reading.magnitude += share * nats.iter().map(|nats| nats.abs()).sum::<f64>();
+                scales.fill(Real::of(D::ONE));
+            }
+        }
+        if let Penalty::Table(table) = &mut self.penalty {
+            table.settle_counts();
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! Small random models against enumeration, and derivatives against differences.
+#![allow(clippy::disallowed_methods, reason = "the system's exp and ln are the yardstick")]
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use seamline_model::{DenseGrid, Isa, Lockstep, Program, Shape, TileId, Tiling, Turn};
+use serde_json::Value;
+
+use crate::{Inference, Marginals, MarginalsConfig, Outcome, Settings, Tile, Visit};
+
+fn grid(random: &mut Rng, [height, width, labels]: [usize; 3], score_max: i16, cost_max: u32) -> DenseGrid {
+    let penalty: Option<Vec<u32>> = random.bool().then(|| (0..labels * labels).map(|_| random.u32(0..=4)).collect());
+    let strength_max = cost_max / if penalty.is_some() { 4 } else { 1 };
+    let mut strengths = |count| (0..count).map(|_| random.u32(0..=strength_max)).collect();
+    let (right, down) = (strengths(height * (width - 1)), strengths((height - 1) * width));
+    let scores = (0..height * width * labels).map(|_| random.i16(-score_max - 1..=score_max)).collect();
+    DenseGrid { shape: Shape { height: height as u64, width: width as u64, labels }, scores, right, down, penalty }
+}
+
+/// log Z and the marginals.
+fn enumerate(grid: &DenseGrid, temperature: f64) -> (f64, Vec<f64>) {
+    let (pixels, labels) = (grid.shape.pixels() as u32, grid.shape.labels);
+    let labeling = |code: usize| (0..pixels).map(|p| (code / labels.pow(p) % labels) as u8).collect::<Vec<_>>();
+    let scores: Vec<i64> = (0..labels.pow(pixels)).map(|code| grid.score(&labeling(code))).collect();
+    let (top, mut sums) = (*scores.iter().max().unwrap(), vec![0.0; grid.scores.len()]);
+    for (code, score) in scores.iter().enumerate() {
+        let weight = ((score - top) as f64 / temperature).exp();
+        labeling(code).iter().enumerate().for_each(|(p, &label)| sums[p * labels + usize::from(label)] += weight);
+    }
+    let total: f64 = sums[..labels].iter().sum();
+    (top as f64 / temperature + total.ln(), sums.iter().map(|sum| sum / total).collect())
+}
+
+struct Answer {
+    /// Every round's own bound, which the reports hide behind the least so far.
+    bounds: Vec<f64>,
+    done: Value,
+    beliefs: Vec<f32>,
+}
+
+fn solve(grid: &DenseGrid, config: MarginalsConfig, isa: Isa) -> Answer {
+    let program = Marginals::new(Arc::new(grid.clone()), config, isa).unwrap();
+    let (mut job, mut bounds, needs) = (Lockstep::new(&program), Vec::new(), program.needs());
+    let ending = loop {
+        let ending = job.step().unwrap().ending.clone();
+        let tally = job.records().iter().fold(Bytes::new(), |sum, record| program.merge(&sum, &record.note));
+        let first = program.judge(0, &[], &tally).memo;
+        let report: Value = program.judge(1, &first, &tally).report.unwrap().parse().unwrap();
+        bounds.push(report["log_z_bound"].as_f64().unwrap());
+        for record in job.records() {
+            assert!(record.borders.iter().map(Bytes::len).sum::<usize>() as u64 <= needs.border_bytes);
+            assert!((record.note.len() + record.output.len()) as u64 <= needs.output_bytes);
+        }
+        if let Some(ending) = ending {
+            break ending;
+        }
+    };
+    Answer { bounds, done: ending.parse().unwrap(), beliefs: program.assemble(job.best_outputs()) }
+}
+
+fn config(temperature: f64, tile: u64) -> MarginalsConfig {
+    MarginalsConfig { temperature, tile: Some(tile), ..MarginalsConfig::default() }
+}
+
+fn distance(left: &[f32], right: impl IntoIterator<Item = f64>) -> f64 {
+    assert!(left.iter().all(|belief| (0.0..=1.0).contains(belief)));
+    left.iter().zip(right).map(|(&left, right)| (f64::from(left) - right).abs()).fold(0.0, f64::max)
+}
+
+/// The greatest score, the greatest cost and the temperature: from warm to the ends of what is allowed.
+const CLIMATES: [(i16, u32, f64); 8] = [
+    (100, 100, 50.0),
+    (100, 500, 50.0),
+    (20, 20, 1.0),
+    (1, 1 << 20, 1.0),
+    (i16::MAX, 1 << 20, 1.0),
+    (i16::MAX, 1 << 16, 3e4),
+    (100, 100, 1e-6),
+    (100, 100, 1e30),
+];
+
+#[test]
+fn chains_are_exact_however_they_are_cut() {
+    for seed in 0..160 {
+        let (random, (scores, costs, temperature)) = (&mut Rng::with_seed(seed), CLIMATES[seed as usize % 8]);
+        let (length, labels) = *random.choice(&[(1, 256), (3, 17), (4, 9), (7, 3), (12, 2)]).unwrap();
+        let shape = if random.bool() { [1, length, labels] } else { [length, 1, labels] };
+        let grid = grid(random, shape, scores, costs);
+        let (log_z, marginals) = enumerate(&grid, temperature);
+        let answer = solve(&grid, config(temperature, random.u64(1..=length as u64)), Isa::best());
+        assert_eq!(answer.done["status"], "converged", "seed {seed}");
+        assert!(distance(&answer.beliefs, marginals) < 1e-6, "seed {seed}");
+        assert!(answer.bounds.iter().all(|&bound| bound >= log_z), "seed {seed}");
+        let excess = answer.done["log_z_bound"].as_f64().unwrap() - log_z;
+        assert!(excess < 1e-4 + 1e-10 * log_z.abs(), "seed {seed}: {excess} over {log_z}");
+    }
+}
+
+#[test]
+fn no_round_of_a_grid_is_below_log_z() {
+    for seed in 0..160 {
+        let (random, (scores, costs, temperature)) = (&mut Rng::with_seed(seed), CLIMATES[seed as usize % 8]);
+        let shape = *random.choice(&[[2, 2, 11], [3, 3, 3], [2, 3, 5], [4, 3, 2], [2, 6, 2]]).unwrap();
+        let grid = grid(random, shape, scores, if seed % 5 == 0 { 0 } else { costs });
+        let row_share = random.choice([None, None, Some(0.2)]).unwrap();
+        let config = MarginalsConfig { max_rounds: 40, row_share, ..config(temperature, random.u64(1..=4)) };
+        let (log_z, answer) = (enumerate(&grid, temperature).0, solve(&grid, config, Isa::best()));
+        assert!(answer.bounds.iter().all(|&bound| bound >= log_z), "seed {seed}: {:?} for {log_z}", answer.bounds);
+        assert!(answer.beliefs.chunks(shape[2]).all(|pixel| (pixel.iter().sum::<f32>() - 1.0).abs() < 1e-5));
+    }
+}
+
+#[test]
+fn every_tiling_and_both_kinds_of_number_reach_the_same_beliefs() {
+    for seed in 0..12 {
+        let random = &mut Rng::with_seed(seed);
+        let grid = grid(random, [13, 11, [3, 8, 20][seed as usize % 3]], 100, 80);
+        let whole = solve(&grid, MarginalsConfig { tolerance: 1e-8, ..config(50.0, 99) }, Isa::best());
+        assert_eq!(whole.done["status"], "converged");
+        for (tile, tolerance) in [(99, 1e-3), (5, 1e-3), (4, 1e-5), (1, 1e-4), (6, 1e-7)] {
+            let split = solve(&grid, MarginalsConfig { tolerance, ..config(50.0, tile) }, Isa::best());
+            assert_eq!(split.done["status"], "converged", "seed {seed}, tile {tile}");
+            let distance = distance(&split.beliefs, whole.beliefs.iter().map(|&belief| belief.into()));
+            assert!(distance < 5.0 * tolerance, "seed {seed}, tile {tile}: {distance}");
+        }
+    }
+}
+
+#[test]
+fn every_instruction_set_gives_the_same_bits() {
+    for seed in 0..16 {
+        let (random, (scores, costs, temperature)) = (&mut Rng::with_seed(seed), CLIMATES[seed as usize % 8]);
+        let labels = *random.choice(&[2, 8, 21, 40]).unwrap();
+        let (grid, config) = (grid(random, [11, 14, labels], scores, costs), config(temperature, 9));
+        let answer = |isa| solve(&grid, MarginalsConfig { max_rounds: 5, ..config }, isa);
+        let answers: Vec<_> = Isa::available().into_iter().map(answer).map(|it| (it.bounds, it.done)).collect();
+        assert!(answers.iter().all(|answer| answer == &answers[0]), "seed {seed}");
+    }
+}
+
+#[test]
+fn any_round_limit_gives_beliefs_and_states_are_within_their_needs() {
+    let grid = grid(&mut Rng::with_seed(1), [12, 12, 10], 100, 100);
+    for (max_rounds, temperature) in (1..24).zip([1.0, 50.0, 1e4].into_iter().cycle()) {
+        let config = MarginalsConfig { max_rounds, tolerance: 1e-4, ..config(temperature, 4) };
+        assert!(solve(&grid, config, Isa::best()).done["round"].as_u64().unwrap() <= max_rounds.into());
+        let program = Marginals::new(Arc::new(grid.clone()), config, Isa::best()).unwrap();
+        let (tile, record) = (program.tiling().at(1, 1), &Default::default());
+        let turn = Turn { tile, round: 0, directive: &[], record, state: &[], inbox: &[], tally: &[] };
+        assert!(program.advance(turn).unwrap().unwrap().state.len() as u64 <= program.needs().state_bytes);
+    }
+}
+
+/// A model in floats, as a learner has it: scores, strengths across and along, and perhaps a table.
+type Parameters = [Vec<f32>; 4];
+
+const SIZE: usize = 6;
+
+/// Runs a round of every tile of a square grid. Gives their outcomes, and the derivatives of their dual.
+fn round(inference: &Inference, model: &Parameters, last: &[Outcome], passes: u32) -> (Vec<Outcome>, [Vec<f64>; 4]) {
+    let labels = model[0].len() / (SIZE * SIZE);
+    let tiling = Tiling::new(Shape { height: SIZE as u64, width: SIZE as u64, labels }, 2).unwrap();
+    let mut slopes = model.each_ref().map(|values| vec![0.0; values.len()]);
+    let run = |id: TileId| {
+        let (rect, mut inbox) = (tiling.rect(id), [None; 4]);
+        let (top, left) = (rect.top as usize, rect.left as usize);
+        for (side, other) in tiling.neighbours(id) {
+            inbox[side as usize] = Some(&last[other.0 as usize].borders[side.opposite() as usize][..]);
+        }
+        let across: Vec<_> = (0..6).map(|i| (top + i / 3) * (SIZE + 1) + left + i % 3).collect();
+        let along: Vec<_> = (0..6).map(|i| (top + i / 2) * SIZE + left + i % 2).collect();
+        let strengths =
+            [(1, &across), (2, &along)].map(|(part, at)| at.iter().map(|&i| model[part][i]).collect::<Vec<_>>());
+        let penalty = Some(&model[3][..]).filter(|table| !table.is_empty());
+        let tile = Tile { height: 2, width: 2, across: &strengths[0], along: &strengths[1], penalty, skip: None };
+        let row = |y| ((top + y) * SIZE + left) * labels..((top + y) * SIZE + left + 2) * labels;
+        let outcome = inference.run(
+            tile,
+            Visit { state: &last[id.0 as usize].state, inbox, passes, statistics: true },
+            &mut |y, scores| scores.copy_from_slice(&model[0][row(y)]),
+            &mut |y, beliefs| row(y).zip(beliefs).for_each(|(i, &belief)| slopes[0][i] = belief.into()),
+        );
+        across.iter().zip(&outcome.across).for_each(|(&i, &mean)| slopes[1][i] -= f64::from(mean));
+        along.iter().zip(&outcome.along).for_each(|(&i, &mean)| slopes[2][i] -= f64::from(mean));
+        slopes[3].iter_mut().zip(&outcome.pairs).for_each(|(slope, pair)| *slope -= pair);
+        outcome
+    };
+    ((0..tiling.tiles()).map(TileId).map(run).collect(), slopes)
+}
+
+#[test]
+fn derivatives_match_differences_while_beliefs_still_disagree() {
+    for (seed, tolerance, step, error) in (0..8).flat_map(|seed| [(seed, 1e-9, 1e-3, 2e-5), (seed, 1e-3, 2e-2, 2e-3)]) {
+        let (mut random, labels) = (Rng::with_seed(seed), [3, 10][seed as usize / 4]);
+        let inside = |part, i| match part {
+            1 => (1..SIZE).contains(&(i % (SIZE + 1))),
+            2 => (1..SIZE).contains(&(i / SIZE)),
+            _ => true,
+        };
+        let sizes = [SIZE * SIZE * labels, SIZE * (SIZE + 1), SIZE * (SIZE + 1), labels * labels * (seed as usize % 2)];
+        let model: Parameters = [0, 1, 2, 3].map(|part| {
+            (0..sizes[part]).map(|i| if inside(part, i) { 0.1 + 1.5 * random.f32() } else { 0.0 }).collect()
+        });
+        let settings = Settings { labels, temperature: 0.7, cost_max: 3.0, tolerance, row_share: 0.5 };
+        let inference = Inference::new(settings, Isa::best());
+        let (last, _) = round(&inference, &model, &vec![Outcome::default(); 9], 1);
+        let (frozen, slopes) = round(&inference, &model, &last, 0);
+        assert!(frozen.iter().any(|outcome| outcome.disagreement > 0.02));
+
+        for (part, i) in (0..4).flat_map(|part| (0..sizes[part].min(60)).map(move |i| (part, i))) {
+            let [(low, below), (high, above)] = [-step, step].map(|step| {
+                let mut moved = model.clone();
+                moved[part][i] += if inside(part, i) { step } else { 0.0 };
+                let dual: f64 = round(&inference, &moved, &last, 0).0.iter().map(|outcome| outcome.dual).sum();
+                (f64::from(moved[part][i]), dual)
+            });
+            let (difference, slope) = ((above - below) / (high - low), slopes[part][i] / settings.temperature);
+            let is_close = (difference - slope).abs() < error * (1.0 + slope.abs());
+            assert!(is_close || !inside(part, i), "seed {seed}, part {part}, entry {i}: {slope} for {difference}");
+        }
+    }
+}

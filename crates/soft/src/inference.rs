@@ -84,8 +84,8 @@ pub struct Outcome {
     pub slack: f64,
     /// The greatest difference between two beliefs in one label of one pixel: its row's, its column's, a seam's.
     pub disagreement: f64,
-    /// The most nats by which what the tile had published is off.
-    pub staleness: f64,
+    /// The total variation between such beliefs, summed over the tile's pixels and cut edges.
+    pub total_disagreement: f64,
     /// Each edge's mean penalty: for Potts, the probability that its labels differ. A cut edge's is the sum of what its
     /// two tiles give.
     pub across: Vec<f32>,
@@ -277,7 +277,6 @@ impl Call<'_> {
             let account = apart!(D::Target, seam.close(&mut sheet));
             *border = account.border;
             outcome.slack += account.slack;
-            outcome.staleness = outcome.staleness.max(account.staleness);
         }
         let kept_reach = if visit.passes == 0 { reach_before } else { reach as f32 };
         outcome.state = apart!(D::Target, state::save(&mut sheet, &seams, kept_reach));
@@ -285,6 +284,7 @@ impl Call<'_> {
         if let (Penalty::Table(table), true) = (&mut sheet.penalty, visit.statistics) {
             outcome.pairs = table.settle_counts().to_vec();
         }
+        outcome.total_disagreement = sheet.reading.differences.sum().first().wide() / 2.0;
         [outcome.across, outcome.along] = std::mem::take(&mut sheet.reading.penalties);
         Outcome { dual: sheet.reading.dual, disagreement: sheet.reading.disagreement.top().first().wide(), ..outcome }
     }

@@ -3,9 +3,9 @@
 //! Beliefs are as large as the model, so records carry them only when asked: once the beliefs agree, in the last round
 //! allowed, and at rare checkpoints for those who fetch a running job. A job ends only with a round that has them all.
 
-use bytes::Bytes;
+use seamline_model::codec::{decode, encode};
+use seamline_model::report::{Digest, Status};
 use seamline_model::{Round, Tiling, Verdict};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -33,8 +33,9 @@ pub(crate) struct Tally {
     /// Sums over all rounds so far.
     pub border_bytes: u64,
     pub pixel_passes: u64,
-    /// The sum of the tiles' hashes of their beliefs, which no order of addition changes.
-    pub digest: [u128; 2],
+    pub digest: Digest,
+    /// In one tile's tally, a hash of its part of the model, if that could change.
+    pub input: u64,
 }
 
 impl Tally {
@@ -46,7 +47,8 @@ impl Tally {
             lacks_beliefs: self.lacks_beliefs || other.lacks_beliefs,
             border_bytes: self.border_bytes + other.border_bytes,
             pixel_passes: self.pixel_passes + other.pixel_passes,
-            digest: [0, 1].map(|i| self.digest[i].wrapping_add(other.digest[i])),
+            digest: self.digest.merge(other.digest),
+            input: 0,
         }
     }
 }
@@ -94,11 +96,7 @@ impl Judge {
         }
         self.note_progress(round, &mut memo, &tally);
         let agrees = tally.disagreement <= self.config.tolerance && !(self.is_exact && tally.is_sending);
-        let status = match round - memo.progress_round >= PATIENCE {
-            _ if agrees => Some("converged"),
-            true => Some("stalled"),
-            false => (round >= self.config.max_rounds).then_some("round_limit"),
-        };
+        let status = Status::of(agrees, round - memo.progress_round >= PATIENCE, round >= self.config.max_rounds);
         let due = round.saturating_add(LAG);
         if (status.is_some() && memo.asked_round <= round)
             || due == self.config.max_rounds
@@ -148,17 +146,8 @@ impl Judge {
         event["log_z_bound"] = json!((memo.bound as f64 * self.unit()).next_up());
         event["disagreement"] = json!(tally.disagreement);
         if !tally.lacks_beliefs {
-            event["digest"] = json!(format!("{:032x}{:032x}", tally.digest[0], tally.digest[1]));
+            event["digest"] = json!(tally.digest.to_string());
         }
         event
     }
-}
-
-pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("plain data encodes").into_boxed_slice().into()
-}
-
-/// The empty string is the default value.
-pub(crate) fn decode<T: DeserializeOwned + Default>(bytes: &[u8]) -> T {
-    if bytes.is_empty() { T::default() } else { postcard::from_bytes(bytes).expect("a record of this version") }
 }

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use bytemuck::cast_slice;
 use bytes::Bytes;
 use seamline_model::{
     Grid, InputError, Isa, LABELS_MAX, Needs, Patch, Program, Record, Rect, Round, Shape, Step, TileId, Tiling, Turn,
-    Verdict,
+    Verdict, codec,
 };
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
-use crate::judge::{self, Judge, LAG, Tally};
+use crate::judge::{Judge, LAG, Tally};
 use crate::{Inference, Outcome, Settings, Tile, Visit, output};
 
 /// The passes that a tile makes between two looks at its neighbours.
@@ -127,10 +129,22 @@ impl Marginals {
         all
     }
 
-    /// Runs a tile, and gives its beliefs too if they are wanted.
-    fn infer(&self, rect: Rect, visit: Visit<'_>, is_wanted: bool) -> Result<(Outcome, Vec<f32>), InputError> {
+    /// Reads a tile's part of the model, and gives its hash, which must be that of the round before, if any.
+    fn read(&self, rect: Rect, before: Option<u64>) -> Result<(Patch, u64), InputError> {
         let mut patch = Patch::default();
         self.grid.read(rect, &mut patch)?;
+        let parts = [cast_slice(&patch.scores), cast_slice(&patch.across), cast_slice(&patch.along)];
+        let hash = if self.grid.can_change() { parts.into_iter().fold(0, XxHash3_64::oneshot_with_seed) } else { 0 };
+        if before.is_some_and(|before| before != hash) {
+            let (name, Rect { top, left, .. }) = (self.grid.name(), rect);
+            let why = format!("{name} changed under the job, near row {top}, column {left}; submit it again");
+            return Err(InputError::Changed(why));
+        }
+        Ok((patch, hash))
+    }
+
+    /// Runs a tile, and gives its beliefs too if they are wanted.
+    fn infer(&self, rect: Rect, patch: &Patch, visit: Visit<'_>, is_wanted: bool) -> (Outcome, Vec<f32>) {
         let [across, along]: [Vec<f32>; 2] =
             [&patch.across, &patch.along].map(|strengths| strengths.iter().map(|&strength| strength as f32).collect());
         let (height, width, penalty) = (rect.height, rect.width, self.penalty.as_deref());
@@ -141,7 +155,7 @@ impl Marginals {
             row.iter_mut().zip(scores).for_each(|(slot, &score)| *slot = score.into());
         };
         let mut take = |_, row: &[f32]| beliefs.extend_from_slice(if is_wanted { row } else { &[] });
-        Ok((self.inference.run(tile, visit, &mut read, &mut take), beliefs))
+        (self.inference.run(tile, visit, &mut read, &mut take), beliefs)
     }
 
     /// Whether another round would change next to nothing.
@@ -180,7 +194,7 @@ impl Program for Marginals {
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        let last: Tally = judge::decode(&turn.record.note);
+        let last: Tally = codec::decode(&turn.record.note);
         let is_wanted = self.judge.wants_beliefs(turn.round, turn.directive);
         if self.is_at_rest(&turn, &last) && !(is_wanted && turn.record.output.is_empty()) {
             return Ok(None);
@@ -191,13 +205,14 @@ impl Program for Marginals {
             inbox[side] = Some(turn.inbox.get(place).map_or(&[][..], |border| border));
         }
         let passes = if self.judge.is_exact { 1 } else { crate::inference::tune("PASSES", PASSES.into()) as u32 };
-        let (outcome, beliefs) =
-            self.infer(rect, Visit { state: turn.state, inbox, passes, statistics: false }, is_wanted)?;
+        let (patch, input) = self.read(rect, (turn.round > 0).then_some(last.input))?;
+        let visit = Visit { state: turn.state, inbox, passes, statistics: false };
+        let (outcome, beliefs) = self.infer(rect, &patch, visit, is_wanted);
 
         let borders: Vec<Bytes> = sides().map(|side| outcome.borders[side].clone()).collect();
         let border_bytes = borders.iter().map(|border| border.len() as u64).sum::<u64>();
         let (output, digest) = if is_wanted { output::encode(turn.tile, &beliefs) } else { Default::default() };
-        let note = judge::encode(&Tally {
+        let note = codec::encode(&Tally {
             bound: self.judge.units(outcome.dual, outcome.slack),
             disagreement: outcome.disagreement,
             is_sending: border_bytes > 0,
@@ -205,6 +220,7 @@ impl Program for Marginals {
             border_bytes: last.border_bytes + border_bytes,
             pixel_passes: last.pixel_passes + rect.area() as u64 * u64::from(passes + 2),
             digest,
+            input,
         });
         Ok(Some(Step { record: Record { borders, note, output }, state: outcome.state, ..Step::default() }))
     }
@@ -214,10 +230,10 @@ impl Program for Marginals {
     }
 
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        judge::encode(&judge::decode::<Tally>(left).merge(judge::decode(right)))
+        codec::encode(&codec::decode::<Tally>(left).merge(codec::decode(right)))
     }
 
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        self.judge.verdict(round, judge::decode(memo), judge::decode(tally))
+        self.judge.verdict(round, codec::decode(memo), codec::decode(tally))
     }
 }

@@ -1,6 +1,7 @@
 //! A tile's output: its beliefs as `f32`, compressed with the like bytes of all of them side by side.
 
 use bytes::Bytes;
+use seamline_model::report::Digest;
 use seamline_model::{Rect, TileId};
 
 const PLANES: usize = size_of::<f32>();
@@ -11,7 +12,7 @@ pub(crate) fn bytes_max(beliefs: usize) -> usize {
 }
 
 /// The output, and a hash of the beliefs and whose they are.
-pub(crate) fn encode(tile: TileId, beliefs: &[f32]) -> (Bytes, [u128; 2]) {
+pub(crate) fn encode(tile: TileId, beliefs: &[f32]) -> (Bytes, Digest) {
     let mut planes = vec![0; beliefs.len() * PLANES];
     for (place, plane) in planes.chunks_exact_mut(beliefs.len()).enumerate() {
         // Rounding can leave a certain label a hair above 1.
@@ -20,10 +21,8 @@ pub(crate) fn encode(tile: TileId, beliefs: &[f32]) -> (Bytes, [u128; 2]) {
             .zip(beliefs)
             .for_each(|(byte, belief)| *byte = (belief.min(1.0).to_bits() >> (8 * place)) as u8);
     }
-    let hash = blake3::Hasher::new().update(&tile.0.to_le_bytes()).update(&planes).finalize();
-    let halves = hash.as_bytes().as_chunks().0;
     let output = zstd::bulk::compress(&planes, 1).expect("compression in memory");
-    (output.into_boxed_slice().into(), [0, 1].map(|half| u128::from_le_bytes(halves[half])))
+    (output.into_boxed_slice().into(), Digest::of(&tile.0.to_le_bytes(), &planes))
 }
 
 /// A tile's beliefs, `[height][width][labels]`, from the output of its record. `None` if it is not such an output.

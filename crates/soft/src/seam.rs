@@ -37,8 +37,6 @@ pub(crate) struct Seam<D: Domain> {
 pub(crate) struct Account {
     pub border: Bytes,
     pub slack: f64,
-    /// The most by which a published level is off.
-    pub staleness: f64,
 }
 
 pub(crate) fn axis(side: Side) -> usize {
@@ -78,7 +76,7 @@ impl<D: Domain> Seam<D> {
         let (vectors, plan, mut account) = (sheet.vectors, sheet.plan, Account::default());
         let mut changes = vec![Lanes::all(0.0); self.ours.len()];
         let (mut published, mut scratch) = (sheet.live.clone(), [sheet.live.clone(), sheet.live.clone()]);
-        let (knee, mut staleness) = (D::from_nats(Lanes::all(plan.knee_depth)), Lanes::all(0.0));
+        let knee = D::from_nats(Lanes::all(plan.knee_depth));
         for chain in 0..self.ours.len() / vectors {
             let (pixel, place) = sheet.tile.cut_edge(self.side, chain);
             let range = chain * vectors..(chain + 1) * vectors;
@@ -95,13 +93,11 @@ impl<D: Domain> Seam<D> {
             }
             for_vectors!(j in vectors => {
                 let level = D::nats(D::plus(Lanes::all(D::ONE), D::times(outgoing[j], knee)));
-                staleness = staleness.max(level.distance(levels[j]));
                 changes[j] = (level - levels[j]) * Lanes::all(plan.stride);
             });
         }
         let budget = plan.border_bytes(self.ours.len() / vectors);
         account.border = border::encode(flat(&changes), budget, plan.finest);
-        account.staleness = staleness.top().first().wide();
         border::apply(&account.border, flat_mut(&mut self.ours));
         account
     }
@@ -139,6 +135,7 @@ impl<D: Domain> Cut<'_, D> {
             let own = D::odds(D::times(self.outgoing[j], D::over(message[j], totals[0])));
             let published = D::odds(D::times(self.published[j], D::over(message[j], totals[1])));
             sheet.reading.disagreement = sheet.reading.disagreement.max(own.distance(published));
+            sheet.reading.differences = sheet.reading.differences + own.distance(published);
         });
     }
 

@@ -49,7 +49,9 @@ pub(crate) struct Reading<D: Domain> {
     /// The part of log Z so far, and the sum of the sizes of its terms.
     pub dual: f64,
     pub magnitude: f64,
+    /// The greatest and the sum of the differences between two beliefs in one label.
     pub disagreement: Weights<D>,
+    pub differences: Weights<D>,
     /// Each edge's mean penalty, or nothing if those are not wanted.
     pub penalties: [Vec<f32>; 2],
     /// For each pixel of a strip: its beliefs, and the sums by which its two cavities were scaled.
@@ -81,6 +83,7 @@ impl<'a, D: Domain> Sheet<'a, D> {
             dual: 0.0,
             magnitude: 0.0,
             disagreement: Lanes::all(0.0),
+            differences: Lanes::all(0.0),
             penalties: tile.strengths().map(|edges| vec![0.0; if statistics { edges.len() } else { 0 }]),
             beliefs: vec![Lanes::all(0.0); strip * vectors],
             scales: [0, 1].map(|_| vec![one.first(); strip]),
@@ -204,16 +207,16 @@ impl<'a, D: Domain> Sheet<'a, D> {
                 }
             }
             let scales = [D::over(Lanes::all(D::ONE), totals[0]), D::over(Lanes::all(D::ONE), totals[1])];
-            let (share, mut disagreement) = (Lanes::splat(share), self.reading.disagreement);
+            let (share, mut disagreement, mut sum) = (Lanes::splat(share), self.reading.disagreement, Lanes::all(0.0));
             let beliefs = &mut self.reading.beliefs[(y % STRIP * width + x) * vectors..][..vectors];
             for_vectors!(j in vectors => {
                 let row = D::odds(D::times(D::times(left[0][j], scales[0]), fresh[0][j]));
                 let column = D::odds(D::times(D::times(left[1][j], scales[1]), fresh[1][j]));
-                disagreement = disagreement.max(row.distance(column));
+                (disagreement, sum) = (disagreement.max(row.distance(column)), sum + row.distance(column));
                 let belief = share * row + (Lanes::all(1.0) - share) * column;
                 beliefs[j] = each!(i => belief.0[i].narrow());
             });
-            self.reading.disagreement = disagreement;
+            (self.reading.disagreement, self.reading.differences) = (disagreement, self.reading.differences + sum);
         }
         for_vectors!(j in vectors => {
             if MODE == BALANCE {

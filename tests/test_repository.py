@@ -14,17 +14,18 @@ MAY_USE = {
     "model": set(),
     "solve": {"model"},
     "soft": {"model"},
+    "learn": {"model", "soft"},
     "protocol": {"model"},
     "io": {"model"},
     "raster": {"model", "io"},
-    "job": {"soft", "raster", "model", "solve", "io"},
+    "job": {"learn", "soft", "raster", "model", "solve", "io"},
     "node": {"model", "solve", "protocol", "io", "job"},
-    "cli": {"model", "solve", "protocol", "io", "job", "node"},
+    "cli": {"learn", "model", "solve", "protocol", "io", "job", "node"},
     "sim": {"model", "solve", "protocol", "io"},
 }
 
 # These know nothing of files, sockets, threads or time, and so take only libraries that do not either.
-PURE = ("model", "solve", "soft", "protocol")
+PURE = ("model", "solve", "soft", "learn", "protocol")
 PURE_LIBRARIES = set("blake3 bytemuck bytes crc32fast postcard serde serde_json thiserror twox-hash zstd".split())
 
 

@@ -10,19 +10,23 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `model` | What a MODEL argument means, and what is known of it without opening it |
+//! | `learned`, `packed` | Scenes to learn from, and images that weights score; many numbers in little JSON |
 //! | `task` | What is to be done with it, and the program that does that |
 //! | `spec` | Both together, as every node gets them |
 //! | `upload` | A model in pieces, for nodes that cannot read its files |
 //! | `sourced` | Reports in the user's own units |
 //! | `output` | From the tiles' outputs to a file |
 
+mod learned;
 mod model;
 mod output;
+mod packed;
 mod sourced;
 mod spec;
 mod task;
 mod upload;
 
+pub use learned::{ImageSource, Scenes, Survey, Weighted, read_weights};
 pub use model::{About, Form, Model, Opened, Reading};
 pub use output::{Destination, Sink};
 pub use spec::{Source, Spec};

@@ -6,15 +6,19 @@ use std::sync::Arc;
 use seamline_io::graph::{GraphSource, Options};
 use seamline_io::{Directory, Folder, Mosaic};
 use seamline_model::graph::{Graph, Header};
-use seamline_model::{Grid, InputError, Shape};
+use seamline_model::{Grid, InputError, Scene, Shape};
 use serde::{Deserialize, Serialize};
 
-use crate::{Goal, Settings};
+use crate::{Goal, Scenes, Settings, Survey, Weighted};
 
 /// How a MODEL argument is to be read. These are flags of the program, keys in a request and keywords in Python.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
 pub struct Reading {
+    /// Weights that `learn` wrote. MODEL then holds features for them to score; `learn` starts from them
+    #[arg(long, value_name = "W.json", alias = "warm-start")]
+    pub weights: Option<PathBuf>,
+
     /// Observed labels of a UAI model, in the competitions' format
     #[arg(long, value_name = "FILE")]
     pub evidence: Option<PathBuf>,
@@ -34,6 +38,10 @@ pub enum Model {
     Folder(Folder),
     /// A region graph: a UAI file, a folder of chunks or the built-in map of parcels.
     Graph(Box<GraphSource>),
+    /// An image of features, scored by weights.
+    Weighted(Weighted),
+    /// Annotated scenes.
+    Scenes(Scenes),
 }
 
 /// A model that can be read, a piece at a time.
@@ -43,6 +51,8 @@ pub enum Opened {
     Grid(Arc<dyn Grid>),
     /// A region graph.
     Graph(Arc<dyn Graph>),
+    /// Annotated scenes.
+    Scenes(Vec<Arc<dyn Scene>>),
 }
 
 /// What is known of a model without opening it: enough to write a result when the input is long gone.
@@ -64,6 +74,8 @@ pub enum Form {
     Grid(Shape),
     /// A region graph, with its tiles.
     Graph(Header),
+    /// Annotated scenes.
+    Scenes(Survey),
 }
 
 impl Reading {
@@ -84,6 +96,12 @@ impl Model {
         if GraphSource::is_named(model) || reading.evidence.is_some() {
             return Ok(Model::Graph(GraphSource::describe(model, reading.for_graph(goal, settings))?.into()));
         }
+        if goal == Goal::Learn {
+            return Scenes::describe(model, reading.weights.as_deref(), settings).map(Model::Scenes);
+        }
+        if let Some(weights) = &reading.weights {
+            return Weighted::describe(model, weights).map(Model::Weighted);
+        }
         if model.starts_with("mosaic:") {
             return model.parse().map(Model::Mosaic);
         }
@@ -99,6 +117,8 @@ impl Model {
             Model::Graph(graph) => {
                 About { name: graph.name.clone(), form: Form::Graph(graph.header.clone()), fraction_bits: None }
             }
+            Model::Weighted(weighted) => weighted.about(),
+            Model::Scenes(scenes) => scenes.about(),
         }
     }
 
@@ -108,6 +128,8 @@ impl Model {
             Model::Mosaic(_) => Vec::new(),
             Model::Folder(folder) => folder.files.iter().map(|file| Path::new(&folder.path).join(&file.name)).collect(),
             Model::Graph(graph) => graph.files(),
+            Model::Weighted(weighted) => weighted.files(),
+            Model::Scenes(scenes) => scenes.files(),
         }
     }
 
@@ -122,6 +144,16 @@ impl Model {
             Model::Mosaic(mosaic) => mosaic.open().map(Opened::Grid),
             Model::Folder(folder) => folder.open(&Directory::new(&folder.path)).map(Opened::Grid),
             Model::Graph(graph) => graph.open().map(Opened::Graph),
+            Model::Weighted(weighted) => weighted.open(),
+            Model::Scenes(scenes) => scenes.open(),
+        }
+    }
+
+    /// The memory that reading it takes on each thread.
+    pub(crate) fn reading_bytes(&self) -> u64 {
+        match self {
+            Model::Weighted(weighted) => weighted.reading_bytes(),
+            _ => 0,
         }
     }
 }
@@ -139,6 +171,11 @@ impl Opened {
 }
 
 impl About {
+    /// A model of whole numbers, of which nothing more is known.
+    pub(crate) fn new(name: String, form: Form) -> About {
+        About { name, form, fraction_bits: None }
+    }
+
     /// The size of the grid, if the model is one.
     pub fn shape(&self) -> Option<Shape> {
         if let Form::Grid(shape) = self.form { Some(shape) } else { None }

@@ -67,7 +67,7 @@ impl Spec {
     /// Opens the model, from `blobs` if it was uploaded, and makes the program.
     pub fn program(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
         let (opened, reading_bytes): (Opened, u64) = match &self.source {
-            Source::Shared(model) => (model.open()?, 0),
+            Source::Shared(model) => (model.open()?, model.reading_bytes()),
             Source::Uploaded(upload) => upload.open(blobs)?,
         };
         let about = self.source.about();

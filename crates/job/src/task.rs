@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use seamline_learn::LearnConfig;
 use seamline_model::{InputError, Program};
 use seamline_solve::{LabelConfig, Labeling};
 use serde::de::DeserializeOwned;
@@ -31,6 +32,8 @@ pub type Settings = serde_json::Map<String, serde_json::Value>;
 pub enum Task {
     /// Label a grid.
     LabelGrid(LabelConfig),
+    /// Learn from scenes.
+    LearnScenes(LearnConfig),
 }
 
 impl Task {
@@ -38,6 +41,7 @@ impl Task {
     pub fn new(goal: Goal, settings: &Settings, model: &About) -> Result<Task, InputError> {
         match (goal, &model.form) {
             (Goal::Label, Form::Grid(_)) => complete(settings, "label a grid").map(Task::LabelGrid),
+            (Goal::Learn, Form::Scenes(_)) => complete(settings, "learn from scenes").map(Task::LearnScenes),
             _ => Err(InputError::Invalid(format!("{} is not a model that `{goal}` takes", model.name))),
         }
     }
@@ -54,6 +58,7 @@ impl Task {
     pub fn goal(&self) -> Goal {
         match self {
             Task::LabelGrid(_) => Goal::Label,
+            Task::LearnScenes(_) => Goal::Learn,
         }
     }
 
@@ -61,6 +66,7 @@ impl Task {
     pub fn tile(&self) -> u64 {
         match self {
             Task::LabelGrid(config) => config.tile,
+            Task::LearnScenes(config) => config.tile(),
         }
     }
 
@@ -69,12 +75,15 @@ impl Task {
         let isa = seamline_io::chosen_isa()?;
         Ok(match (self, model) {
             (Task::LabelGrid(config), Opened::Grid(grid)) => Box::new(Labeling::new(grid, *config)?.with_isa(isa)),
+            (Task::LearnScenes(config), Opened::Scenes(scenes)) => {
+                Box::new(about.survey()?.learning(scenes, config, isa)?)
+            }
             _ => return Err(InputError::Invalid(format!("{} is not a model that this task takes", about.name))),
         })
     }
 }
 
-fn complete<Config: DeserializeOwned>(settings: &Settings, purpose: &str) -> Result<Config, InputError> {
+pub(crate) fn complete<Config: DeserializeOwned>(settings: &Settings, purpose: &str) -> Result<Config, InputError> {
     serde_json::from_value(settings.clone().into())
         .map_err(|error| InputError::Invalid(format!("these settings will not do to {purpose}: {error}")))
 }

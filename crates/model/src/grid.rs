@@ -69,6 +69,15 @@ impl Rect {
         self.height * self.width
     }
 
+    /// This rectangle with `margin` more pixels on every side, as far as they are `within` one that holds it.
+    pub fn grown(self, margin: u64, within: Rect) -> Rect {
+        let (top, left) =
+            (self.top.saturating_sub(margin).max(within.top), self.left.saturating_sub(margin).max(within.left));
+        let (bottom, right) =
+            ((self.bottom() + margin).min(within.bottom()), (self.right() + margin).min(within.right()));
+        Rect { top, left, height: (bottom - top) as usize, width: (right - left) as usize }
+    }
+
     /// The pixels in both rectangles, if there are any.
     ///
     /// ```

@@ -12,7 +12,7 @@ use seamline_model::{Image, InputError, Scene};
 use serde::{Deserialize, Serialize};
 
 use crate::npy::Array;
-use crate::{Directory, Files, Fingerprint};
+use crate::{Directory, Files, Fingerprint, access};
 use arrays::{Annotated, Features};
 pub use parcels::Parcels;
 
@@ -83,6 +83,14 @@ impl SceneSet {
         Ok(SceneSet::Folder { path, files })
     }
 
+    /// What the user calls them: a folder's full path, or a formula.
+    pub fn name(&self) -> String {
+        match self {
+            SceneSet::Parcels(parcels) => parcels.to_string(),
+            SceneSet::Folder { path, .. } => path.clone(),
+        }
+    }
+
     /// The files that the scenes consist of: none for a formula.
     pub fn files(&self) -> &[Fingerprint] {
         match self {
@@ -114,7 +122,7 @@ impl SceneSet {
 
 fn full_path(folder: &str, fix: &str) -> Result<String, InputError> {
     let invalid = |why: &dyn std::fmt::Display| InputError::Invalid(format!("{folder}: {why}; {fix}"));
-    let path = Path::new(folder).canonicalize().map_err(|error| invalid(&error))?;
+    let path = access::to_read(folder).and_then(|path| path.canonicalize()).map_err(|error| invalid(&error))?;
     if !path.is_dir() {
         return Err(invalid(&"this is a file, not a folder"));
     }

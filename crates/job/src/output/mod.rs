@@ -1,6 +1,7 @@
 //! From the tiles' outputs to a file. The task says what the outputs are, and OUT's ending picks the format.
 
 mod labels;
+mod weights;
 
 use std::path::PathBuf;
 
@@ -39,6 +40,7 @@ impl Destination {
     pub fn claim(&self, task: &Task, model: &About) -> Result<Box<dyn Sink>, OutputError> {
         match (task, &model.form) {
             (Task::LabelGrid(config), &Form::Grid(shape)) => labels::claim(self, shape, config.tile),
+            (Task::LearnScenes(config), Form::Scenes(survey)) => weights::claim(self, config, survey),
             _ => Err(OutputError::Unusable(format!("{} is not a model that this task takes", model.name))),
         }
     }

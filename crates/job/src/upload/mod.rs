@@ -6,6 +6,7 @@
 
 mod graph;
 mod grid;
+mod scenes;
 mod shelf;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::{About, Form, Opened, Task};
 use graph::GraphCut;
 use grid::GridCut;
+use scenes::ScenesCut;
 use shelf::Shelf;
 
 /// The most bytes in one blob.
@@ -49,6 +51,7 @@ pub struct Upload {
 enum Cut {
     Grid(GridCut),
     Graph(GraphCut),
+    Scenes(ScenesCut),
 }
 
 impl Upload {
@@ -57,6 +60,8 @@ impl Upload {
         let (cut, pieces) = match model {
             Opened::Grid(grid) => GridCut::plan(&**grid, task.tile()).map(|(cut, pieces)| (Cut::Grid(cut), pieces))?,
             Opened::Graph(graph) => GraphCut::plan(&**graph).map(|(cut, pieces)| (Cut::Graph(cut), pieces))?,
+            Opened::Scenes(scenes) => ScenesCut::plan(scenes, task.tile(), about.survey().ok()?.plan().margin())
+                .map(|(cut, pieces)| (Cut::Scenes(cut), pieces))?,
         };
         Some(Upload { about, cut, pieces: vec![vec!["0".repeat(64)]; pieces as usize] })
     }
@@ -75,6 +80,7 @@ impl Upload {
     pub fn encode(&self, model: &Opened, piece: u32) -> Result<Vec<Bytes>, InputError> {
         let content = Bytes::from(match (&self.cut, model) {
             (Cut::Grid(cut), Opened::Grid(grid)) => cut.encode(&**grid, piece)?,
+            (Cut::Scenes(cut), Opened::Scenes(scenes)) => cut.encode(scenes, piece)?,
             (Cut::Graph(cut), Opened::Graph(graph)) => cut.encode(&**graph, piece)?,
             _ => unreachable!("the plan is this model's"),
         });
@@ -95,6 +101,7 @@ impl Upload {
         let shelf = Shelf::new(self.about.name.clone(), self.pieces.clone(), blobs);
         let (opened, piece_bytes) = match (&self.cut, &self.about.form) {
             (Cut::Grid(cut), &Form::Grid(shape)) => cut.open(shape, shelf)?,
+            (Cut::Scenes(cut), Form::Scenes(_)) => cut.open(shelf)?,
             (Cut::Graph(cut), Form::Graph(header)) => cut.open(header, shelf)?,
             _ => return Err(shelf.invalid("its pieces are those of another kind of model")),
         };

@@ -2,6 +2,7 @@
 
 mod certificate;
 pub mod settings;
+mod validation;
 
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -20,6 +21,7 @@ use crate::failure::Failure;
 use crate::report::{Reporter, listing};
 use crate::terminal;
 use certificate::Certificate;
+use validation::Validation;
 
 #[derive(clap::Args)]
 pub struct Arguments<Answer: clap::Args> {
@@ -42,6 +44,10 @@ struct Job {
     /// Also write multipliers that prove the bound to tools/check.py. They must fit in memory
     #[arg(long, value_name = "CERT.npz")]
     certificate: Option<PathBuf>,
+
+    /// After `learn`, label these held-out scenes, and report accuracy and IoU by class
+    #[arg(long, value_name = "SCENES", conflicts_with = "detach")]
+    validate: Option<String>,
 
     /// Print one JSON event a line, and no summary
     #[arg(long)]
@@ -125,6 +131,7 @@ pub fn run<Answer: clap::Args + Serialize>(goal: Goal, arguments: Arguments<Answ
     let reading = Reading { memory_bytes: Some(arguments.resources.memory().0), ..arguments.reading.clone() };
     let model = describe(&arguments.model, &reading, goal, &settings)?;
     let task = Task::checked(goal, &settings, &model)?;
+    let validation = arguments.validate.as_ref().map(|scenes| Validation::check(scenes, &model.about())).transpose()?;
     let output = arguments.output.as_ref().filter(|_| !arguments.on.detach && !arguments.dry_run);
     let outputs = match output.map(|output| claim(output, &arguments, &model, &task)).transpose() {
         Err(Failure::BadInput(why)) => return Err(Failure::BadInput(why)),
@@ -155,9 +162,12 @@ pub fn run<Answer: clap::Args + Serialize>(goal: Goal, arguments: Arguments<Answ
     let mut claimed = Some(sink);
     let only_sink = |_: &BestView| claimed.take().ok_or_else(removed);
     let (_, sink) = client.read(job, only_sink, |done| reporter.step("writing", done))?;
-    // Frees the job's memory for the certificate.
-    drop(client);
+    // Unless validation needs the client, this frees the job's memory for the certificate.
+    let validation = validation.zip(output).zip(Some(client));
     let written = publish(sink, certificate, &done, &mut reporter)?;
+    if let Some(((validation, weights), client)) = validation {
+        done["validation"] = validation.run(weights, &client, &mut reporter)?;
+    }
     if arguments.on.cluster.is_none() {
         done["stats"]["seconds"] = start.elapsed().as_secs_f64().into();
     }

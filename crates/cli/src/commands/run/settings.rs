@@ -56,9 +56,37 @@ pub struct Learn {
     #[arg(long, value_name = "L")]
     labels: usize,
 
-    /// How small the gradient and the beliefs' disagreement must be at the end
+    /// How small the gradient and the beliefs' disagreement must be at the end [default: 0.01]
     #[arg(long, value_name = "T", value_parser = tolerance)]
     tolerance: Option<f64>,
+
+    /// Train for a margin of so many nats over every wrong class, and not for the likelihood
+    #[arg(long = "max-margin", value_name = "NATS", num_args = 0..=1, require_equals = true, default_missing_value = "4")]
+    margin: Option<f64>,
+
+    /// What a mistake on each class costs, compared with the others [default: all the same]
+    #[arg(long, value_name = "W0,W1,...", value_delimiter = ',')]
+    class_weights: Option<Vec<f64>>,
+
+    /// Also learn a penalty for each pair of neighbouring classes. An edge then takes L times as long
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    learn_penalty: Option<bool>,
+
+    /// Take local features over this many windows, of 3, 9, 27 and 81 pixels [default: by the bands and classes]
+    #[arg(long, value_name = "N")]
+    windows: Option<usize>,
+
+    /// Multiplies the pull of the weights towards 0 [default: 1]
+    #[arg(long, value_name = "C")]
+    regularisation: Option<f64>,
+
+    /// The rounds from a gradient to the weights that follow from it: the slack for a machine that pauses [default: 4]
+    #[arg(long, value_name = "ROUNDS")]
+    lag: Option<u32>,
+
+    /// Passes of inference in each round [default: 1]
+    #[arg(long, value_name = "N")]
+    sweeps: Option<u32>,
 
     #[command(flatten)]
     #[serde(flatten)]

@@ -1,0 +1,165 @@
+//! The two kinds of model that have to do with weights: scenes to learn them from, and an image that they score.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use seamline_io::{Directory, Fingerprint, ImageFolder, SceneSet};
+use seamline_learn::{LearnConfig, Learning, Plan, Weights};
+use seamline_model::{Image, InputError, Isa, Scene, Shape};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::packed::Packed;
+use crate::{About, Form, Opened, Settings};
+
+/// Annotated scenes that have been surveyed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scenes {
+    set: SceneSet,
+    survey: Survey,
+}
+
+/// What is known of some scenes without opening them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Survey {
+    plan: Packed<Plan>,
+    /// What the weights file says of its data.
+    pub(crate) record: Value,
+}
+
+/// An image, and the weights that score it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Weighted {
+    image: ImageSource,
+    name: String,
+    shape: Shape,
+    weights: Packed<Weights>,
+}
+
+/// Where an image of features is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ImageSource {
+    /// A folder with `features.npy`.
+    Folder(ImageFolder),
+    /// The scene of this number, without its annotations.
+    Scene(SceneSet, usize),
+}
+
+/// Reads a weights file.
+pub fn read_weights(path: &Path) -> Result<Weights, InputError> {
+    let text = seamline_io::access::open(path).and_then(std::io::read_to_string).map_err(|error| {
+        InputError::Unreadable(format!("{} cannot be read: {error}; give weights that `learn` wrote", path.display()))
+    })?;
+    Weights::from_json(&path.display().to_string(), text.as_bytes())
+}
+
+impl About {
+    /// What is known of the scenes, if the model is some.
+    pub fn survey(&self) -> Result<&Survey, InputError> {
+        match &self.form {
+            Form::Scenes(survey) => Ok(survey),
+            _ => Err(InputError::Invalid(format!("{} is not a set of scenes", self.name))),
+        }
+    }
+}
+
+impl Survey {
+    /// The features that will be learned from, and how much is annotated.
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    pub(crate) fn learning(
+        &self,
+        scenes: Vec<Arc<dyn Scene>>,
+        config: &LearnConfig,
+        isa: Isa,
+    ) -> Result<Learning, InputError> {
+        Learning::new(scenes, &self.plan, config, isa)
+    }
+}
+
+impl Scenes {
+    pub(crate) fn describe(scenes: &str, warm: Option<&Path>, settings: &Settings) -> Result<Scenes, InputError> {
+        let config: LearnConfig = crate::task::complete(settings, "learn from scenes")?;
+        let (weights, set) = (warm.map(read_weights).transpose()?, SceneSet::describe(scenes)?);
+        let opened = set.open()?;
+        let plan = Plan::survey(&opened, &config, weights.as_ref(), seamline_io::chosen_isa()?)?;
+        let scene = |(scene, annotated): (&Arc<dyn Scene>, &u64)| {
+            let (name, extent) = (scene.name().rsplit('/').next(), scene.extent());
+            json!({"name": name, "height": extent.height, "width": extent.width, "annotated": annotated})
+        };
+        let file = |file: &Fingerprint| {
+            let sample = format!("{:032x}", u128::from_be_bytes(file.sample));
+            json!({"name": file.name, "bytes": file.size, "sample_digest": sample})
+        };
+        let record = json!({
+            "source": set.name(),
+            "scenes": opened.iter().zip(&plan.scene_pixels).map(scene).collect::<Vec<_>>(),
+            "files": set.files().iter().map(file).collect::<Vec<_>>(),
+            "class_pixels": plan.class_pixels,
+            "warm_start": weights.as_ref().map(Weights::digest),
+        });
+        Ok(Scenes { set, survey: Survey { plan: plan.into(), record } })
+    }
+
+    pub(crate) fn about(&self) -> About {
+        About::new(self.set.name(), Form::Scenes(self.survey.clone()))
+    }
+
+    pub(crate) fn files(&self) -> Vec<PathBuf> {
+        paths(&self.set.name(), self.set.files())
+    }
+
+    pub(crate) fn open(&self) -> Result<Opened, InputError> {
+        self.set.open().map(Opened::Scenes)
+    }
+}
+
+impl Weighted {
+    /// Checks that the weights were learned for images like this one.
+    pub fn new(image: ImageSource, weights: Weights) -> Result<Weighted, InputError> {
+        let grid = weights.grid(image.open()?, seamline_io::chosen_isa()?)?;
+        Ok(Weighted { image, name: grid.name().to_owned(), shape: grid.shape(), weights: weights.into() })
+    }
+
+    pub(crate) fn describe(image: &str, weights: &Path) -> Result<Weighted, InputError> {
+        let weights = read_weights(weights)?;
+        Weighted::new(ImageSource::Folder(ImageFolder::describe(image)?), weights)
+    }
+
+    pub(crate) fn about(&self) -> About {
+        About { fraction_bits: Some(Weights::FRACTION_BITS), ..About::new(self.name.clone(), Form::Grid(self.shape)) }
+    }
+
+    pub(crate) fn files(&self) -> Vec<PathBuf> {
+        match &self.image {
+            ImageSource::Folder(folder) => paths(&folder.path, &folder.files),
+            ImageSource::Scene(set, _) => paths(&set.name(), set.files()),
+        }
+    }
+
+    pub(crate) fn reading_bytes(&self) -> u64 {
+        self.weights.reading_bytes()
+    }
+
+    pub(crate) fn open(&self) -> Result<Opened, InputError> {
+        self.weights.grid(self.image.open()?, seamline_io::chosen_isa()?).map(Opened::Grid)
+    }
+}
+
+impl ImageSource {
+    fn open(&self) -> Result<Arc<dyn Image>, InputError> {
+        match self {
+            ImageSource::Folder(folder) => folder.open(&Directory::new(&folder.path)),
+            ImageSource::Scene(set, index) => match set.open()?.get(*index) {
+                Some(scene) => Ok(scene.clone()),
+                None => Err(InputError::Invalid(format!("{} has no scene {index}", set.name()))),
+            },
+        }
+    }
+}
+
+fn paths(folder: &str, files: &[Fingerprint]) -> Vec<PathBuf> {
+    files.iter().map(|file| Path::new(folder).join(&file.name)).collect()
+}

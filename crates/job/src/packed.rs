@@ -1,0 +1,41 @@
+//! A spec is JSON, and must stay under a megabyte. Tens of thousands of weights fit only as bytes.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// A value that is cheap to clone, and is serialised as one string.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Packed<T>(Arc<T>);
+
+impl<T> From<T> for Packed<T> {
+    fn from(value: T) -> Packed<T> {
+        Packed(Arc::new(value))
+    }
+}
+
+impl<T> Deref for Packed<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<T: Serialize> Serialize for Packed<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let bytes = postcard::to_stdvec(&*self.0).map_err(serde::ser::Error::custom)?;
+        serializer.serialize_str(&BASE64_STANDARD.encode(bytes))
+    }
+}
+
+impl<'de, T: DeserializeOwned> Deserialize<'de> for Packed<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Packed<T>, D::Error> {
+        let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(D::Error::custom)?;
+        postcard::from_bytes::<T>(&bytes).map(Packed::from).map_err(D::Error::custom)
+    }
+}

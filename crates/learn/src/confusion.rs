@@ -1,0 +1,49 @@
+//! How well labels match annotations.
+
+use seamline_model::{Label, UNLABELED};
+use serde_json::{Value, json};
+
+/// Counts of annotated pixels, for each class: those annotated so, those labeled so, and those that are both.
+pub struct Confusion(Vec<[u64; 3]>);
+
+impl Confusion {
+    /// No pixels yet.
+    pub fn new(labels: usize) -> Confusion {
+        Confusion(vec![[0; 3]; labels])
+    }
+
+    /// Counts some pixels, but not those that are unlabeled. All other labels are classes.
+    pub fn add(&mut self, annotations: &[Label], labels: &[Label]) {
+        for (&annotation, &label) in annotations.iter().zip(labels).filter(|(annotation, _)| **annotation != UNLABELED)
+        {
+            self.0[usize::from(annotation)][0] += 1;
+            self.0[usize::from(label)][1] += 1;
+            self.0[usize::from(label)][2] += u64::from(label == annotation);
+        }
+    }
+
+    /// Accuracy and intersection over union, in all and by class. A class has no accuracy if it is never annotated, and
+    /// no IoU if it is never predicted either. The mean is over the classes that have one.
+    ///
+    /// ```
+    /// let mut confusion = seamline_learn::Confusion::new(3);
+    /// confusion.add(&[0, 0, 0, 1, 255], &[0, 0, 1, 1, 2]);
+    /// let report = confusion.report();
+    /// assert_eq!((report["accuracy"].as_f64(), report["class_iou"][1].as_f64()), (Some(0.75), Some(0.5)));
+    /// assert!(report["class_iou"][2].is_null());
+    /// ```
+    pub fn report(&self) -> Value {
+        let ratio = |part: u64, whole: u64| (whole > 0).then(|| part as f64 / whole as f64);
+        let total = |which: usize| self.0.iter().map(|counts| counts[which]).sum();
+        let overlaps: Vec<_> =
+            self.0.iter().map(|&[annotated, labeled, both]| ratio(both, annotated + labeled - both)).collect();
+        json!({
+            "pixels": total(0),
+            "accuracy": ratio(total(2), total(0)),
+            "mean_iou": overlaps.iter().flatten().sum::<f64>() / overlaps.iter().flatten().count() as f64,
+            "class_pixels": self.0.iter().map(|counts| counts[0]).collect::<Vec<_>>(),
+            "class_accuracy": self.0.iter().map(|&[annotated, _, both]| ratio(both, annotated)).collect::<Vec<_>>(),
+            "class_iou": overlaps,
+        })
+    }
+}

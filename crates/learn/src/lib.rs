@@ -1,0 +1,28 @@
+//! Learns a model's weights while its inference is still running.
+//!
+//! A round is a sweep in every tile, an exchange of borders, and a step in the weights. The messages are kept, and
+//! nothing ever waits for them to converge.
+//!
+//! | Module | What it holds |
+//! |---|---|
+//! | [`training`] | The judge of any learning job: exact sums, the step under a lag, the reports. It knows no grids |
+//! | `features` | From an image's bands to features and kinds of edge |
+//! | `weights`, `weighted` | [`Weights`] and their file; the grid that they make of an image |
+//! | `scenes` | [`Learning`] from annotated scenes, and the [`Plan`] that is made for it first |
+//! | `confusion` | Accuracy and IoU on held-out scenes |
+//! | `matrix` | Products and eigenvectors, with the same bits on every processor |
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod confusion;
+mod features;
+mod matrix;
+mod scenes;
+pub mod training;
+mod weighted;
+mod weights;
+
+pub use confusion::Confusion;
+pub use features::{Band, Recipe};
+pub use scenes::{LearnConfig, Learning, Plan};
+pub use weights::{Class, Weights};

@@ -1,0 +1,79 @@
+//! What a user may say about learning from scenes.
+
+use seamline_model::{InputError, LABELS_MAX};
+use serde::{Deserialize, Serialize};
+
+use crate::features::WINDOWS_MAX;
+use crate::training::Schedule;
+
+/// Everything, besides the scenes and a warm start, that decides the weights.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LearnConfig {
+    /// The number of classes.
+    pub labels: usize,
+    /// How small the gradient and the beliefs' disagreement must be for the job to end.
+    pub tolerance: f64,
+    /// The round after which it must.
+    pub max_rounds: u32,
+    /// The height and width of a tile, if not what suits the number of classes.
+    pub tile: Option<u64>,
+    /// The rounds from a gradient to the weights that follow from it.
+    pub lag: u32,
+    /// The passes over a tile's multipliers in each round.
+    pub sweeps: u32,
+    /// How many windows features are taken over, if not as many as suit the bands and the classes.
+    pub windows: Option<usize>,
+    /// Multiplies the pull of every class's weights towards 0.
+    pub regularisation: f64,
+    /// The nats by which the annotated class must beat each other one. 0 is the likelihood.
+    pub margin: f64,
+    /// What a mistake on each class costs, compared with the others. Empty means the same for all.
+    pub class_weights: Vec<f64>,
+    /// Whether to learn a penalty for each pair of classes.
+    pub learn_penalty: bool,
+}
+
+impl Default for LearnConfig {
+    fn default() -> LearnConfig {
+        LearnConfig {
+            labels: 0,
+            tolerance: 0.01,
+            max_rounds: 200,
+            tile: None,
+            lag: 4,
+            sweeps: 1,
+            windows: None,
+            regularisation: 1.0,
+            margin: 0.0,
+            class_weights: Vec::new(),
+            learn_penalty: false,
+        }
+    }
+}
+
+impl LearnConfig {
+    /// The height and width of a tile. Its messages then take a megabyte or two.
+    pub fn tile(&self) -> u64 {
+        self.tile.unwrap_or(if self.labels <= 32 { 128 } else { 64 })
+    }
+
+    /// Refuses what makes no sense.
+    pub(crate) fn check(&self) -> Result<Schedule, InputError> {
+        let (labels, weights) = (self.labels, &self.class_weights);
+        let rules = [
+            ((2..=LABELS_MAX).contains(&labels), format!("--labels is {labels}; give 2 to {LABELS_MAX} classes")),
+            (self.tile() > 0, "the tile size must be at least 1".into()),
+            ((1..=10_000).contains(&self.sweeps), "give 1 to 10000 sweeps".into()),
+            (self.windows <= Some(WINDOWS_MAX), format!("give 0 to {WINDOWS_MAX} windows")),
+            ((1e-6..=1e6).contains(&self.regularisation), "give a regularisation from 1e-6 to 1e6".into()),
+            ((0.0..=16.0).contains(&self.margin), "give a margin from 0 to 16 nats".into()),
+            ([0, labels].contains(&weights.len()), format!("give {labels} class weights, not {}", weights.len())),
+            (weights.iter().all(|weight| (1e-9..=1e9).contains(weight)), "give class weights above 0".into()),
+        ];
+        match rules.into_iter().find(|(holds, _)| !holds) {
+            Some((_, why)) => Err(InputError::Invalid(why)),
+            None => Schedule { tolerance: self.tolerance, max_rounds: self.max_rounds, lag: self.lag }.check(),
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Learning from annotated scenes, as a [`Program`]. Each scene is cut into tiles, exactly as for labeling.
+
+mod config;
+mod plan;
+mod sample;
+mod shape;
+mod tile;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_model::{
+    InputError, Isa, Needs, Program, Record, Round, Scene, Shape, Step, TileId, Tiling, Turn, Verdict, math,
+};
+use seamline_soft::{Inference, Settings};
+
+use crate::features::Recipe;
+use crate::training::{Sums, Trainer};
+use crate::weights::{EDGE_NATS_MAX, Layout};
+pub use config::LearnConfig;
+pub use plan::Plan;
+pub(crate) use sample::Sample;
+
+/// Scenes, and the config to learn from them with.
+pub struct Learning {
+    /// In the order of their tiles.
+    parts: Vec<Part>,
+    recipe: Recipe,
+    layout: Layout,
+    /// What is added to the score of every wrong label, by the right one.
+    margins: Vec<f32>,
+    sweeps: u32,
+    inference: Inference,
+    trainer: Trainer,
+    isa: Isa,
+}
+
+/// A scene with its tiles, which the job numbers from `first`.
+struct Part {
+    scene: Arc<dyn Scene>,
+    tiling: Tiling,
+    first: u32,
+}
+
+impl Learning {
+    /// Checks the config against the plan, which was made for these scenes, and reads none of them.
+    pub fn new(
+        scenes: Vec<Arc<dyn Scene>>,
+        plan: &Plan,
+        config: &LearnConfig,
+        isa: Isa,
+    ) -> Result<Learning, InputError> {
+        let schedule = config.check()?;
+        if !plan.fits(&scenes, config) {
+            return Err(InputError::Invalid("the scenes do not fit their description; submit them again".into()));
+        }
+        let (mut parts, mut tiles) = (Vec::new(), 0u32);
+        for scene in scenes {
+            let extent = scene.extent();
+            let shape = Shape { height: extent.height as u64, width: extent.width as u64, labels: config.labels };
+            let too_many =
+                || InputError::Invalid("the scenes have too many tiles to number; choose larger tiles".into());
+            let tiling = Tiling::new(shape, config.tile()).ok_or_else(too_many)?;
+            parts.push(Part { scene, tiling, first: tiles });
+            tiles = tiles.checked_add(tiling.tiles()).ok_or_else(too_many)?;
+        }
+
+        let (layout, lightest) = (plan.layout(config), config.class_weights.iter().copied().fold(f64::MAX, f64::min));
+        let weight = |label| config.class_weights.get(label).map_or(0.0, |weight| math::ln(weight / lightest));
+        let trainer = Trainer {
+            schedule,
+            unknowns: plan.unknowns(config),
+            metric: Box::new(plan.shape.clone()),
+            curvatures: layout.curvatures(),
+            examples: plan.examples(),
+            cut_edges: parts.iter().map(|part| part.tiling.cut_edges()).sum(),
+        };
+        let (labels, tolerance) = (config.labels, crate::training::knob("SOFT", config.tolerance / 10.0));
+        let settings = Settings { labels, temperature: 1.0, cost_max: EDGE_NATS_MAX.into(), tolerance, row_share: 0.5 };
+        Ok(Learning {
+            parts,
+            recipe: plan.recipe.clone(),
+            layout,
+            margins: (0..labels).map(|label| (config.margin + weight(label)) as f32).collect(),
+            sweeps: config.sweeps,
+            inference: Inference::new(settings, isa),
+            trainer,
+            isa,
+        })
+    }
+
+    /// The scene that a tile lies in, and its number there.
+    fn locate(&self, tile: TileId) -> (&Part, TileId) {
+        let part = &self.parts[self.parts.partition_point(|part| part.first <= tile.0) - 1];
+        (part, TileId(tile.0 - part.first))
+    }
+}
+
+impl Program for Learning {
+    fn tiles(&self) -> u32 {
+        self.parts.last().map_or(0, |last| last.first + last.tiling.tiles())
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        let (part, tile) = self.locate(tile);
+        part.tiling.neighbours(tile).map(|(_, other)| TileId(part.first + other.0)).collect()
+    }
+
+    fn lag(&self) -> Round {
+        self.trainer.schedule.lag
+    }
+
+    fn needs(&self) -> Needs {
+        let largest = || self.parts.iter().map(|part| part.tiling.rect(TileId(0)));
+        let height = largest().map(|rect| rect.height).max().unwrap_or(0);
+        let width = largest().map(|rect| rect.width).max().unwrap_or(0);
+        let inference = self.inference.needs(height, width);
+        let entries = (height * width * self.layout.labels.next_multiple_of(16)) as u64;
+        self.trainer.needs(Needs {
+            workspace_bytes: inference.workspace_bytes + self.recipe.bytes(height as u64, width as u64),
+            output_bytes: 1,
+            tile_micros: entries * (self.layout.features as u64 + 100) / 100,
+            ..inference
+        })
+    }
+
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        tile::advance(self, turn)
+    }
+
+    /// A tile's part of the loss is whole without its neighbours' records, so all of it is in its sums.
+    fn tally(&self, _: TileId, _: &Record, _: &[Bytes]) -> Bytes {
+        Bytes::new()
+    }
+
+    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
+        Sums::merge(left, right)
+    }
+
+    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
+        self.trainer.judge(round, memo, tally)
+    }
+}

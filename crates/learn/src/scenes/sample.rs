@@ -1,0 +1,117 @@
+//! One pass over the annotations, which checks and counts them and finds where they are.
+
+use std::sync::Arc;
+
+use seamline_model::{InputError, Label, Rect, Scene, UNLABELED};
+
+/// The height and width of a window.
+const EDGE: usize = 48;
+/// The most windows that are looked at.
+const WINDOWS_MAX: usize = 512;
+
+/// Windows spread evenly over the annotated parts of some scenes.
+pub struct Sample<'a> {
+    scenes: &'a [Arc<dyn Scene>],
+    windows: Vec<(usize, Rect, Vec<Label>)>,
+    /// The annotated pixels of each class, in all the scenes.
+    pub counts: Vec<u64>,
+    /// The annotated pixels of each scene.
+    pub annotated: Vec<u64>,
+}
+
+/// One window of a [`Sample`].
+pub struct Window<'a> {
+    pub scene: &'a dyn Scene,
+    pub rect: Rect,
+    pub labels: &'a [Label],
+    /// One annotated pixel in this many is wanted.
+    pub stride: usize,
+}
+
+impl Window<'_> {
+    /// The place and the class of each pixel that is wanted.
+    pub fn annotated(&self) -> impl Iterator<Item = (usize, usize)> {
+        let all = self.labels.iter().enumerate().filter(|(_, label)| **label != UNLABELED);
+        all.step_by(self.stride).map(|(at, &label)| (at, label.into()))
+    }
+}
+
+impl<'a> Sample<'a> {
+    /// Refuses scenes that do not go together, a class beyond `labels`, and a set with nothing annotated.
+    pub fn take(scenes: &'a [Arc<dyn Scene>], labels: usize) -> Result<Sample<'a>, InputError> {
+        let mut sample = Sample { scenes, windows: Vec::new(), counts: vec![0; labels], annotated: Vec::new() };
+        let mut places = Vec::new();
+        for (index, scene) in scenes.iter().enumerate() {
+            if scene.bands() != scenes[0].bands() {
+                let [(first, wanted), (name, found)] = [&scenes[0], scene].map(|scene| (scene.name(), scene.bands()));
+                let fix = "give every scene the same features";
+                return Err(InputError::Invalid(format!("{name} has {found} bands, but {first} has {wanted}; {fix}")));
+            }
+            let before: u64 = sample.counts.iter().sum();
+            places.extend(count(&**scene, &mut sample.counts)?.into_iter().map(|rect| (index, rect)));
+            sample.annotated.push(sample.counts.iter().sum::<u64>() - before);
+        }
+        let taken = places.len().min(WINDOWS_MAX);
+        for (index, rect) in (0..taken).map(|i| places[i * places.len() / taken]) {
+            let mut labels = vec![0; rect.area()];
+            scenes[index].annotations(rect, &mut labels)?;
+            let mut pixels = Default::default();
+            scenes[index].read(rect, &mut pixels)?;
+            labels.iter_mut().zip(pixels.valid).filter(|(_, valid)| !valid).for_each(|(label, _)| *label = UNLABELED);
+            sample.windows.push((index, rect, labels));
+        }
+        if sample.windows(usize::MAX).all(|window| window.annotated().next().is_none()) {
+            let fix = "mark some pixels that have data with their class, from 0";
+            return Err(InputError::Invalid(format!("nothing is annotated: every pixel is unlabeled (255); {fix}")));
+        }
+        Ok(sample)
+    }
+
+    pub fn bands(&self) -> usize {
+        self.scenes[0].bands()
+    }
+
+    /// The windows, which together want about this many pixels at most.
+    pub fn windows(&self, pixels: usize) -> impl Iterator<Item = Window<'_>> {
+        let all = self.windows.iter().flat_map(|(.., labels)| labels).filter(|&&label| label != UNLABELED).count();
+        // An odd stride does not fall into step with the rows.
+        let stride = all.div_ceil(pixels) | 1;
+        self.windows.iter().map(move |(index, rect, labels)| Window {
+            scene: &*self.scenes[*index],
+            rect: *rect,
+            labels,
+            stride,
+        })
+    }
+}
+
+/// Adds a scene's pixels to the counts of their classes, and gives the windows that have any.
+fn count(scene: &dyn Scene, counts: &mut [u64]) -> Result<Vec<Rect>, InputError> {
+    let (extent, mut places, mut labels) = (scene.extent(), Vec::new(), Vec::new());
+    for top in (0..extent.height).step_by(EDGE) {
+        let strip = Rect { top: top as u64, height: EDGE.min(extent.height - top), ..extent };
+        labels.resize(strip.area(), 0);
+        scene.annotations(strip, &mut labels)?;
+        let mut is_annotated = vec![false; extent.width.div_ceil(EDGE)];
+        for (y, row) in (top..).zip(labels.chunks_exact(extent.width)) {
+            for (x, &label) in row.iter().enumerate().filter(|(_, label)| **label != UNLABELED) {
+                let labels = counts.len();
+                *counts.get_mut(usize::from(label)).ok_or_else(|| out_of_range(scene, (y, x), label, labels))? += 1;
+                is_annotated[x / EDGE] = true;
+            }
+        }
+        let lefts = (0..extent.width).step_by(EDGE).filter(|left| is_annotated[left / EDGE]);
+        places.extend(lefts.map(|left| Rect { left: left as u64, width: EDGE.min(extent.width - left), ..strip }));
+    }
+    Ok(places)
+}
+
+/// The error for an annotation that is no class.
+pub fn out_of_range(scene: &dyn Scene, (y, x): (usize, usize), label: Label, labels: usize) -> InputError {
+    InputError::Invalid(format!(
+        "{} has the annotation {label} at [{y}, {x}], which is out of range for {labels} labels; \
+         annotations run from 0 to {}, and 255 means unlabeled",
+        scene.name(),
+        labels - 1
+    ))
+}

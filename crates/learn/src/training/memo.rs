@@ -1,0 +1,100 @@
+//! What the judge remembers of each round. All memos of a job have one length, so a window of them needs no index.
+
+use std::fmt;
+
+use bytes::Bytes;
+use seamline_model::Round;
+
+const HEAD_BYTES: usize = 7 * 8 + 16;
+
+/// The few numbers in a memo.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Head {
+    /// This round's objective.
+    pub objective: f64,
+    /// The part of a full step that may be taken.
+    pub trust: f64,
+    /// The round with the least objective so far, and what was reported of it.
+    pub best: Standing,
+    /// The bytes of all borders so far.
+    pub border_bytes: u64,
+}
+
+/// What is reported of a round.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Standing {
+    pub round: Round,
+    pub objective: f64,
+    pub gradient: f64,
+    pub disagreement: f64,
+    pub digest: Digest,
+}
+
+/// The name of some weights.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Digest([u8; 16]);
+
+impl Digest {
+    /// That of these, bit for bit.
+    pub fn of(weights: &[f32]) -> Digest {
+        Digest(*blake3::hash(&encode_weights(weights)).as_bytes().first_chunk().expect("a hash is longer"))
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+pub fn bytes(weights: usize) -> usize {
+    HEAD_BYTES + 8 * weights
+}
+
+/// A round's memo: its head, its gradient, and the weights that it sent out.
+pub fn encode(head: Head, gradient: &[f64], sent: &[u8]) -> Bytes {
+    let best = head.best;
+    let floats = [head.objective, head.trust, best.objective, best.gradient, best.disagreement].map(f64::to_bits);
+    let numbers = floats.into_iter().chain([best.round.into(), head.border_bytes]).flat_map(u64::to_le_bytes);
+    let gradient = gradient.iter().flat_map(|&entry| (entry as f32).to_le_bytes());
+    numbers.chain(best.digest.0).chain(gradient).chain(sent.iter().copied()).collect::<Vec<_>>().into()
+}
+
+pub fn encode_weights(weights: &[f32]) -> Bytes {
+    weights.iter().flat_map(|weight| weight.to_le_bytes()).collect::<Vec<_>>().into()
+}
+
+/// Reads the weights in a directive, or in the output that holds a job's result.
+pub fn decode_weights(bytes: &[u8]) -> Vec<f32> {
+    bytes.as_chunks().0.iter().map(|&weight| f32::from_le_bytes(weight)).collect()
+}
+
+/// The memos of the rounds just before one.
+pub struct Window<'a> {
+    pub memos: &'a [u8],
+    pub weights: usize,
+}
+
+impl Window<'_> {
+    /// The head of so many rounds ago, from 1.
+    pub fn head(&self, ago: Round) -> Option<Head> {
+        let (numbers, digest) = self.memo(ago)?[..HEAD_BYTES].split_last_chunk()?;
+        let number = |i: usize| u64::from_le_bytes(numbers.as_chunks().0[i]);
+        let [objective, trust, least, gradient, disagreement] = std::array::from_fn(|i| f64::from_bits(number(i)));
+        let best =
+            Standing { round: number(5) as Round, objective: least, gradient, disagreement, digest: Digest(*digest) };
+        Some(Head { objective, trust, best, border_bytes: number(6) })
+    }
+
+    pub fn gradient(&self, ago: Round) -> Option<Vec<f32>> {
+        Some(decode_weights(&self.memo(ago)?[HEAD_BYTES..][..4 * self.weights]))
+    }
+
+    pub fn sent(&self, ago: Round) -> Option<Vec<f32>> {
+        Some(decode_weights(&self.memo(ago)?[HEAD_BYTES + 4 * self.weights..]))
+    }
+
+    fn memo(&self, ago: Round) -> Option<&[u8]> {
+        self.memos.rchunks_exact(bytes(self.weights)).nth(ago as usize - 1)
+    }
+}

@@ -1,0 +1,168 @@
+//! What is learned, and the file that holds it.
+
+use std::ops::Range;
+
+use seamline_model::{InputError, LABELS_MAX};
+use serde::{Deserialize, Serialize};
+
+use crate::features::Recipe;
+use crate::matrix::padded;
+
+/// The most that an edge may cost, in nats. Neighbours that far apart differ once in millions of edges.
+pub const EDGE_NATS_MAX: f32 = 10.0;
+/// The greatest entry of a penalty table. Potts has 1.
+pub const PENALTY_MAX: f32 = 2.0;
+/// The bias of a class that was never annotated, and so is never predicted.
+pub const ABSENT: f32 = -1e6;
+
+const FORMAT: &str = "seamline weights 1";
+
+/// A model of any image with certain bands. All scores are in nats.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Weights {
+    /// How a pixel's features, and an edge's kind, follow from the bands.
+    pub recipe: Recipe,
+    /// One for each label.
+    pub classes: Vec<Class>,
+    /// An edge's strength, by the contrast between its pixels and then by that between its windows.
+    pub strengths: Vec<Vec<f32>>,
+    /// What the strength is multiplied by, for the first and the second pixel's labels. `None` is Potts.
+    pub penalty: Option<Vec<Vec<f32>>>,
+}
+
+/// A label's score at a pixel: the bias, plus each feature times its weight.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Class {
+    pub bias: f32,
+    pub weights: Vec<f32>,
+}
+
+/// Where each weight is in the one vector that training sees: each class's weights and then its bias, the strengths,
+/// and the penalties.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Layout {
+    pub labels: usize,
+    /// With the constant one.
+    pub features: usize,
+    pub kinds: usize,
+    pub has_penalty: bool,
+}
+
+impl Layout {
+    pub fn classes(self) -> Range<usize> {
+        0..self.labels * self.features
+    }
+
+    pub fn strengths(self) -> Range<usize> {
+        self.classes().end..self.classes().end + self.kinds
+    }
+
+    pub fn penalty(self) -> Range<usize> {
+        self.strengths().end..self.strengths().end + usize::from(self.has_penalty) * self.labels * self.labels
+    }
+
+    pub fn len(self) -> usize {
+        self.penalty().end
+    }
+
+    /// How many curvatures are summed: one for each class, and one for each weight of the edges.
+    pub fn curvatures(self) -> usize {
+        self.labels + self.len() - self.classes().end
+    }
+
+    /// The classes' part of a vector as `[feature][label]`, padded for multiplying.
+    pub fn matrix(self, vector: &[f32]) -> Vec<f32> {
+        let mut matrix = vec![0.0; self.features * padded(self.labels)];
+        for (label, class) in vector[self.classes()].chunks_exact(self.features).enumerate() {
+            class.iter().enumerate().for_each(|(f, &weight)| matrix[f * padded(self.labels) + label] = weight);
+        }
+        matrix
+    }
+}
+
+#[derive(Serialize)]
+struct File<'a, Provenance> {
+    format: &'a str,
+    labels: usize,
+    bands: usize,
+    made_from: Provenance,
+    features: Vec<String>,
+    #[serde(flatten)]
+    weights: &'a Weights,
+}
+
+impl Weights {
+    /// Reads a weights file, which is called `name` in messages.
+    pub fn from_json(name: &str, text: &[u8]) -> Result<Weights, InputError> {
+        let invalid = |why: &dyn std::fmt::Display| {
+            InputError::Invalid(format!("{name} does not hold weights: {why}; give a file that `seamline learn` wrote"))
+        };
+        let weights: Weights = serde_json::from_slice(text).map_err(|error| invalid(&error))?;
+        if weights.is_sound() { Ok(weights) } else { Err(invalid(&"its numbers do not fit each other")) }
+    }
+
+    /// The text of a weights file, with a record of what it was `made_from`.
+    pub fn to_json(&self, made_from: impl Serialize) -> String {
+        let (labels, bands, features) = (self.classes.len(), self.recipe.bands.len(), self.recipe.names());
+        let file = File { format: FORMAT, labels, bands, made_from, features, weights: self };
+        let mut text = String::new();
+        // Numbers in a list share a line, so that a table looks like one.
+        let mut was_number = false;
+        for line in serde_json::to_string_pretty(&file).expect("weights are JSON").lines() {
+            let is_number = line.trim_start().starts_with(|first: char| first == '-' || first.is_ascii_digit());
+            text += if is_number && was_number {
+                " "
+            } else if is_number || was_number {
+                ""
+            } else {
+                "\n"
+            };
+            text += if is_number || was_number { line.trim_start() } else { line };
+            was_number = is_number;
+        }
+        format!("{}\n", text.trim_start())
+    }
+
+    /// What the reports of the job that learned them call them.
+    pub fn digest(&self) -> String {
+        crate::training::Digest::of(&self.vector()).to_string()
+    }
+
+    /// Whether the parts fit each other, and every number is within its limits.
+    pub fn is_sound(&self) -> bool {
+        let labels = self.classes.len();
+        let is_table = |table: &Vec<Vec<f32>>, rows: usize, columns: usize, most: f32| {
+            let is_row = |row: &Vec<f32>| row.len() == columns && row.iter().all(|entry| (0.0..=most).contains(entry));
+            table.len() == rows && table.iter().all(is_row)
+        };
+        let (rows, columns) = (self.recipe.pixel_contrasts.len() + 1, self.recipe.window_contrasts.len() + 1);
+        self.recipe.is_sound()
+            && (2..=LABELS_MAX).contains(&labels)
+            && self.classes.iter().all(|class| class.weights.len() == self.recipe.features())
+            && self.vector().iter().all(|weight| weight.is_finite())
+            && is_table(&self.strengths, rows, columns, EDGE_NATS_MAX)
+            && self.penalty.iter().all(|penalty| is_table(penalty, labels, labels, PENALTY_MAX))
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        let (features, kinds) = (self.recipe.features() + 1, self.recipe.kinds());
+        Layout { labels: self.classes.len(), features, kinds, has_penalty: self.penalty.is_some() }
+    }
+
+    pub(crate) fn vector(&self) -> Vec<f32> {
+        let classes = self.classes.iter().flat_map(|class| class.weights.iter().chain([&class.bias]));
+        classes.chain(self.strengths.iter().chain(self.penalty.iter().flatten()).flatten()).copied().collect()
+    }
+
+    pub(crate) fn from_vector(recipe: Recipe, layout: Layout, vector: &[f32]) -> Weights {
+        let table = |part: Range<usize>, columns| vector[part].chunks_exact(columns).map(<[f32]>::to_vec).collect();
+        let class = |class: &[f32]| Class { bias: class[class.len() - 1], weights: class[..class.len() - 1].to_vec() };
+        Weights {
+            classes: vector[layout.classes()].chunks_exact(layout.features).map(class).collect(),
+            strengths: table(layout.strengths(), recipe.window_contrasts.len() + 1),
+            penalty: layout.has_penalty.then(|| table(layout.penalty(), layout.labels)),
+            recipe,
+        }
+    }
+}

@@ -22,7 +22,8 @@ pub use folder::{Fingerprint, Folder};
 pub use mosaic::Mosaic;
 pub use npy::Element;
 pub use output::{
-    CertificateFile, Finished, GraphLabelFile, GraphMarginalFile, LabelFile, OutputError, Staged, colour, export,
+    BeliefFile, CertificateFile, Finished, GraphLabelFile, GraphMarginalFile, LabelFile, OutputError, Staged, colour,
+    export,
 };
 pub use scenes::{ImageFolder, Parcels, SceneSet};
 pub use size::Size;

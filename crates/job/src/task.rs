@@ -4,6 +4,7 @@ use std::fmt;
 
 use seamline_learn::LearnConfig;
 use seamline_model::{InputError, Program};
+use seamline_soft::{Marginals, MarginalsConfig};
 use seamline_solve::{LabelConfig, Labeling};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ pub enum Task {
     LabelGrid(LabelConfig),
     /// Learn from scenes.
     LearnScenes(LearnConfig),
+    /// Find a grid's marginals.
+    GridMarginals(MarginalsConfig),
 }
 
 impl Task {
@@ -42,6 +45,8 @@ impl Task {
         match (goal, &model.form) {
             (Goal::Label, Form::Grid(_)) => complete(settings, "label a grid").map(Task::LabelGrid),
             (Goal::Learn, Form::Scenes(_)) => complete(settings, "learn from scenes").map(Task::LearnScenes),
+            (Goal::Marginals, &Form::Grid(shape)) => complete(settings, "find a grid's marginals")
+                .map(|config: MarginalsConfig| Task::GridMarginals(config.fitted(shape))),
             _ => Err(InputError::Invalid(format!("{} is not a model that `{goal}` takes", model.name))),
         }
     }
@@ -59,6 +64,7 @@ impl Task {
         match self {
             Task::LabelGrid(_) => Goal::Label,
             Task::LearnScenes(_) => Goal::Learn,
+            Task::GridMarginals(_) => Goal::Marginals,
         }
     }
 
@@ -67,6 +73,7 @@ impl Task {
         match self {
             Task::LabelGrid(config) => config.tile,
             Task::LearnScenes(config) => config.tile(),
+            Task::GridMarginals(config) => config.tile,
         }
     }
 
@@ -77,6 +84,9 @@ impl Task {
             (Task::LabelGrid(config), Opened::Grid(grid)) => Box::new(Labeling::new(grid, *config)?.with_isa(isa)),
             (Task::LearnScenes(config), Opened::Scenes(scenes)) => {
                 Box::new(about.survey()?.learning(scenes, config, isa)?)
+            }
+            (Task::GridMarginals(config), Opened::Grid(grid)) => {
+                Box::new(Marginals::new(grid, config.in_units(about.fraction_bits)?, isa)?)
             }
             _ => return Err(InputError::Invalid(format!("{} is not a model that this task takes", about.name))),
         })

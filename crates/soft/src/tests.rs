@@ -61,7 +61,7 @@ fn solve(grid: &DenseGrid, config: MarginalsConfig, isa: Isa) -> Answer {
 }
 
 fn config(temperature: f64, tile: u64) -> MarginalsConfig {
-    MarginalsConfig { temperature, tile: Some(tile), ..MarginalsConfig::default() }
+    MarginalsConfig { temperature, tile, ..MarginalsConfig::default() }
 }
 
 fn distance(left: &[f32], right: impl IntoIterator<Item = f64>) -> f64 {

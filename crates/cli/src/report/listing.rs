@@ -52,6 +52,9 @@ pub fn of_job(job: &JobView) -> String {
 }
 
 pub fn of_round(event: &Value) -> String {
+    if let (Some(bound), Some(disagreement)) = (event["log_z_bound"].as_f64(), event["disagreement"].as_f64()) {
+        return format!("round {}: log Z at most {bound:.3}, beliefs agree within {disagreement:.1e}", event["round"]);
+    }
     let (score, bound) = (number(&event["score"]), number(&event["bound"]));
     format!("round {}: score {score}, bound {bound}, gap {}", event["round"], percent(&event["gap"]))
 }

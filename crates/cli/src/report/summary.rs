@@ -5,15 +5,23 @@ use serde_json::Value;
 
 /// The summary of a job, from its `done` event. Only `converged` is a success.
 pub fn of_ending(done: &Value) -> String {
-    let (round, gap) = (&done["round"], percent(&done["gap"]));
+    let round = &done["round"];
+    let result = match done["disagreement"].as_f64() {
+        Some(disagreement) => format!("beliefs that agree within {disagreement:.1e}"),
+        None => format!("a proven gap of {}", percent(&done["gap"])),
+    };
     let mut lines = vec![match done["status"].as_str() {
-        Some("converged") => format!("converged in round {round}, with a proven gap of {gap}"),
-        Some("stalled") => format!("NOT CONVERGED: stalled in round {round}, with a proven gap of {gap}"),
-        _ => format!("NOT CONVERGED: stopped in round {round} by --max-rounds, with a proven gap of {gap}"),
+        Some("converged") => format!("converged in round {round}, with {result}"),
+        Some("stalled") => format!("NOT CONVERGED: stalled in round {round}, with {result}"),
+        _ => format!("NOT CONVERGED: stopped in round {round} by --max-rounds, with {result}"),
     }];
     let mut add = |name: &str, value: String| lines.push(format!("  {name:<11} {value}"));
-    add("score", number(&done["score"]));
-    add("bound", number(&done["bound"]) + ", which no labeling can exceed");
+    if let Some(bound) = done.get("log_z_bound") {
+        add("log Z", format!("at most {bound}"));
+    } else {
+        add("score", number(&done["score"]));
+        add("bound", number(&done["bound"]) + ", which no labeling can exceed");
+    }
     if let Some(tile) = done.get("worst_tile") {
         add("worst tile", format!("gap {}, at row {} and column {}", percent(&tile["gap"]), tile["top"], tile["left"]));
     }

@@ -1,6 +1,7 @@
 //! Results as files. Each is claimed before any work, written a piece at a time, and appears whole or not at all.
 
 mod array;
+mod beliefs;
 mod certificate;
 mod export;
 mod graph;
@@ -9,6 +10,7 @@ mod picture;
 mod staged;
 
 pub(crate) use array::{Value, header as npy_header};
+pub use beliefs::BeliefFile;
 pub use certificate::CertificateFile;
 pub use export::export;
 pub use graph::{GraphLabelFile, GraphMarginalFile};

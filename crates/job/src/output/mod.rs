@@ -1,5 +1,6 @@
 //! From the tiles' outputs to a file. The task says what the outputs are, and OUT's ending picks the format.
 
+mod beliefs;
 mod labels;
 mod weights;
 
@@ -41,6 +42,7 @@ impl Destination {
         match (task, &model.form) {
             (Task::LabelGrid(config), &Form::Grid(shape)) => labels::claim(self, shape, config.tile),
             (Task::LearnScenes(config), Form::Scenes(survey)) => weights::claim(self, config, survey),
+            (Task::GridMarginals(_), &Form::Grid(shape)) => beliefs::claim(self, shape, task.tile()),
             _ => Err(OutputError::Unusable(format!("{} is not a model that this task takes", model.name))),
         }
     }

@@ -38,12 +38,16 @@ pub struct Label {
 #[derive(clap::Args, Serialize)]
 pub struct Marginals {
     /// The marginals are those of exp(score / T), in the model's own units [default: 1]
-    #[arg(long, value_name = "T")]
+    #[arg(long, value_name = "T", value_parser = positive, allow_negative_numbers = true)]
     temperature: Option<f64>,
 
-    /// How far neighbouring beliefs may disagree at the end
+    /// How far two beliefs in one label of one variable may differ at the end [default: 0.001]
     #[arg(long, value_name = "T", value_parser = tolerance)]
     tolerance: Option<f64>,
+
+    /// The counting number of a grid's edges within rows; those within columns have the rest of 1 [default: 0.5]
+    #[arg(long, value_name = "R", value_parser = positive)]
+    row_share: Option<f64>,
 
     #[command(flatten)]
     #[serde(flatten)]
@@ -98,6 +102,10 @@ pub fn given(flags: &impl Serialize) -> Settings {
     let Ok(Value::Object(mut settings)) = serde_json::to_value(flags) else { unreachable!("flags are named") };
     settings.retain(|_, value| !value.is_null());
     settings
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|&number: &f64| number > 0.0 && number.is_finite()).ok_or("give a number above 0")
 }
 
 fn tolerance(text: &str) -> Result<f64, &'static str> {

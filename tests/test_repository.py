@@ -13,20 +13,21 @@ ROOT = Path(__file__).resolve().parent.parent
 MAY_USE = {
     "model": set(),
     "solve": {"model"},
+    "regions": {"model"},
     "soft": {"model"},
     "learn": {"model", "soft"},
     "protocol": {"model"},
     "io": {"model"},
     "raster": {"model", "io"},
-    "job": {"learn", "soft", "raster", "model", "solve", "io"},
+    "job": {"learn", "soft", "raster", "model", "regions", "solve", "io"},
     "node": {"model", "solve", "protocol", "io", "job"},
     "cli": {"learn", "model", "solve", "protocol", "io", "job", "node"},
     "sim": {"model", "solve", "protocol", "io"},
 }
 
 # These know nothing of files, sockets, threads or time, and so take only libraries that do not either.
-PURE = ("model", "solve", "soft", "learn", "protocol")
-PURE_LIBRARIES = set("blake3 bytemuck bytes crc32fast postcard serde serde_json thiserror twox-hash zstd".split())
+PURE = ("model", "regions", "solve", "soft", "learn", "protocol")
+PURE_LIBRARIES = set("blake3 bytemuck bytes crc32fast fastrand postcard serde serde_json thiserror twox-hash zstd".split())
 
 
 @pytest.fixture(scope="module")

@@ -1,0 +1,277 @@
+//! Adds up a round, reports it, sets the temperature, and decides whether the job ends.
+//!
+//! Message passing at temperature 0 is quick, but can come to rest above the optimum of the linear program. Above 0 the
+//! dual is smooth, and there is only one place to rest. So a job that stops closing its gap is warmed, cooled in steps
+//! as each smooth dual settles, and finished at 0. Whatever the temperature, the reported bound is the dual at 0.
+
+use seamline_model::graph::Score;
+use seamline_model::report::{self, Digest, Status};
+use seamline_model::{Round, TileId, Verdict, codec};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::LabelConfig;
+use crate::scores::is_forbidden;
+
+/// The rounds without progress after which a job is warmed, after which it has stalled, and after which it gives up
+/// looking for an allowed labeling.
+const COLD_PATIENCE: Round = 6;
+const PATIENCE: Round = 40;
+const SEARCH_PATIENCE: Round = 200;
+
+/// The rounds over which a smooth dual's fall is measured, and the most at one temperature.
+const WINDOW: Round = 4;
+const LEVEL_ROUNDS_MAX: Round = 100;
+/// A smooth dual has settled when it falls by less than this share of its height above the bound.
+const SETTLED: f64 = 0.002;
+/// Cooling ends when that height is this share of the gap, or is within the tolerance.
+const FINE: f64 = 0.001;
+
+/// After this many rounds without progress, tiles that sleep within the tolerance are asked for more.
+const ROUNDS_BEFORE_SQUEEZE: Round = 3;
+
+/// The sums of some tiles for one round.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Tally {
+    /// In the model's units. The score leaves out the forbidden entries, which are counted.
+    pub ceiling: i128,
+    pub score: i128,
+    pub violations: u64,
+    /// Whether it is proven that no labeling is allowed.
+    pub is_infeasible: bool,
+    /// In the solver's units: the dual at 0 and at the round's temperature.
+    pub bound: i128,
+    pub warm_dual: i128,
+    pub temperature: f64,
+    pub factors: u64,
+    pub cycles: u64,
+    pub links: u64,
+    pub cut_regions: u64,
+    /// The worst tile. In one tile's tally, that tile.
+    pub worst: TileGap,
+    /// Sums over all rounds so far.
+    pub border_bytes: u64,
+    pub variable_sweeps: u64,
+    pub digest: Digest,
+}
+
+/// A tile's part of the gap, with half of each of its links, and what its labeling loses against the ceiling.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct TileGap {
+    pub tile: TileId,
+    pub slack: f64,
+    pub energy: f64,
+}
+
+impl Tally {
+    /// Adds an entry of the labeling.
+    pub fn count(&mut self, entry: Score) {
+        if is_forbidden(entry) { self.violations += 1 } else { self.score += i128::from(entry) }
+    }
+
+    pub fn merge(self, other: Tally) -> Tally {
+        let rank = |worst: TileGap| (worst.slack / worst.energy.max(1.0), worst.tile, worst.slack, worst.energy.abs());
+        Tally {
+            ceiling: self.ceiling + other.ceiling,
+            score: self.score + other.score,
+            violations: self.violations + other.violations,
+            is_infeasible: self.is_infeasible || other.is_infeasible,
+            bound: self.bound + other.bound,
+            warm_dual: self.warm_dual + other.warm_dual,
+            temperature: self.temperature.max(other.temperature),
+            factors: self.factors + other.factors,
+            cycles: self.cycles + other.cycles,
+            links: self.links + other.links,
+            cut_regions: self.cut_regions + other.cut_regions,
+            worst: if rank(self.worst) < rank(other.worst) { other.worst } else { self.worst },
+            border_bytes: self.border_bytes + other.border_bytes,
+            variable_sweeps: self.variable_sweeps + other.variable_sweeps,
+            digest: self.digest.merge(other.digest),
+        }
+    }
+
+    fn allowed_score(&self) -> Option<i128> {
+        (self.violations == 0).then_some(self.score)
+    }
+}
+
+/// What the tiles are told.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Directive {
+    /// In the solver's units.
+    pub temperature: f64,
+    /// Whether to add frustrated cycles.
+    pub tightens: bool,
+    /// How often to halve the tolerance. Some tiles cannot reach it, and the others must make up for them.
+    pub squeeze: u8,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Memo {
+    /// The best allowed labeling's round and sums; round 0 if there is none yet.
+    best_round: Round,
+    best: Tally,
+    /// The least bound, in the solver's units, and the last round that had it.
+    bound: i128,
+    bound_round: Round,
+    /// The bound and the best score when the job last made progress, and that round.
+    mark: (i128, Option<i128>),
+    progress_round: Round,
+    directive: Directive,
+    was_warmed: bool,
+    /// The first round at this temperature, and the smooth dual and the cycles at the start of this window.
+    level_round: Round,
+    window: Option<(Round, i128, u64)>,
+}
+
+impl Memo {
+    fn score(&self) -> Option<i128> {
+        (self.best_round > 0).then_some(self.best.score)
+    }
+}
+
+pub(super) struct Judge {
+    pub config: LabelConfig,
+    pub fraction_bits: u32,
+    pub extra_bits: u32,
+    pub can_anneal: bool,
+    pub lag: Round,
+    pub variables: u64,
+}
+
+impl Judge {
+    pub fn verdict(&self, round: Round, mut memo: Memo, tally: Tally) -> Verdict {
+        if round == 0 {
+            return Verdict::default();
+        }
+        if round == 1 || tally.bound <= memo.bound {
+            (memo.bound, memo.bound_round) = (tally.bound, round);
+        }
+        if tally.allowed_score().is_some() && tally.allowed_score() >= memo.score() {
+            (memo.best, memo.best_round) = (tally, round);
+        }
+        assert!(
+            memo.score().is_none_or(|score| !tally.is_infeasible && score <= self.bound(&memo)),
+            "a bound is below a score"
+        );
+        self.note_progress(round, &mut memo, &tally);
+        self.steer(round, &mut memo, &tally);
+
+        let is_within = self.gap(&memo, &tally, memo.score()).is_some_and(|gap| gap <= self.config.tolerance);
+        let patience = self.config.patience.unwrap_or(if memo.best_round == 0 { SEARCH_PATIENCE } else { PATIENCE });
+        let is_settled = memo.was_warmed || !self.can_anneal;
+        let has_stalled = is_settled && memo.directive.temperature == 0.0 && round - memo.progress_round >= patience;
+        let status = Status::of(is_within, has_stalled || tally.is_infeasible, round >= self.config.max_rounds);
+        Verdict {
+            report: Some(self.event(json!({"event": "round"}), round, &memo, &tally).to_string()),
+            ending: status.map(|status| self.ending(status, round, &memo, &tally).to_string()),
+            directive: codec::encode(&memo.directive),
+            best_round: memo.best_round,
+            memo: codec::encode(&memo),
+        }
+    }
+
+    /// The optimum is a whole number of the model's units, so a bound on it may be rounded down.
+    fn bound(&self, memo: &Memo) -> i128 {
+        memo.bound >> self.extra_bits
+    }
+
+    fn gap(&self, memo: &Memo, tally: &Tally, score: Option<i128>) -> Option<f64> {
+        report::gap(self.bound(memo) - score?, tally.ceiling - self.bound(memo))
+    }
+
+    /// What is left to close, in the solver's units. Without a labeling, a guess.
+    fn excess(&self, memo: &Memo, tally: &Tally) -> i128 {
+        let guess =
+            (((tally.ceiling << self.extra_bits) - memo.bound) / 10).max(1 << (self.fraction_bits + self.extra_bits));
+        memo.score().map_or(guess, |score| memo.bound - (score << self.extra_bits))
+    }
+
+    /// Progress is the first allowed labeling, or a bound and a score that have closed some of the gap between them.
+    fn note_progress(&self, round: Round, memo: &mut Memo, tally: &Tally) {
+        let closed = match (memo.mark.1, memo.score()) {
+            (None, Some(_)) => i128::MAX,
+            (before, now) => memo.mark.0 - memo.bound + ((now.unwrap_or(0) - before.unwrap_or(0)) << self.extra_bits),
+        };
+        let share = if self.can_anneal && !memo.was_warmed { 10 } else { 50 };
+        if round == 1 || closed > self.excess(memo, tally) / share {
+            (memo.mark, memo.progress_round) = ((memo.bound, memo.score()), round);
+        }
+    }
+
+    fn steer(&self, round: Round, memo: &mut Memo, tally: &Tally) {
+        let waited = round - memo.progress_round;
+        if waited >= ROUNDS_BEFORE_SQUEEZE {
+            memo.directive.squeeze = (memo.directive.squeeze + 1).min(8);
+        }
+        let excess = self.excess(memo, tally) as f64;
+        if self.can_anneal && !memo.was_warmed && waited >= COLD_PATIENCE {
+            let temperature = (excess / (tally.factors as f64).max(1.0).sqrt()).max(1.0);
+            let depth = ((tally.ceiling << self.extra_bits) - memo.bound) as f64;
+            let temperature = temperature.min((depth + excess) / (tally.factors as f64).max(1.0));
+            memo.directive = Directive { temperature, tightens: self.config.tighten, ..memo.directive };
+            (memo.was_warmed, memo.level_round) = (true, round);
+        } else if memo.directive.temperature > 0.0 && tally.temperature == memo.directive.temperature {
+            self.cool(round, memo, tally, excess);
+        }
+    }
+
+    /// Lowers the temperature once the smooth dual falls by little against its height above the bound.
+    fn cool(&self, round: Round, memo: &mut Memo, tally: &Tally, excess: f64) {
+        let (since, dual, cycles) = *memo.window.get_or_insert((round, tally.warm_dual, tally.cycles));
+        if round < since + WINDOW {
+            return;
+        }
+        let (fall, height) = ((dual - tally.warm_dual) as f64, (tally.warm_dual - tally.bound) as f64);
+        memo.window = Some((round, tally.warm_dual, tally.cycles));
+        let has_settled = fall.abs() < SETTLED * height && cycles == tally.cycles;
+        if has_settled || round >= memo.level_round + LEVEL_ROUNDS_MAX {
+            let depth = ((tally.ceiling << self.extra_bits) - memo.bound) as f64;
+            let is_fine =
+                height < (self.config.tolerance.min(1e-3) * depth).max(FINE * excess) || tally.temperature < 16.0;
+            memo.directive.temperature = if is_fine { 0.0 } else { tally.temperature / 2.0 };
+            (memo.level_round, memo.window, memo.progress_round) = (round, None, round);
+        }
+    }
+
+    /// A number in the model's own units: an exact integer for a model of integers.
+    fn number(&self, units: i128) -> Value {
+        match self.fraction_bits {
+            0 => json!(units as i64),
+            bits => json!(units as f64 / (1u128 << bits) as f64),
+        }
+    }
+
+    fn event(&self, mut event: Value, round: Round, memo: &Memo, labeling: &Tally) -> Value {
+        let score = labeling.allowed_score();
+        event["round"] = json!(round);
+        event["bound"] = if labeling.is_infeasible { Value::Null } else { self.number(self.bound(memo)) };
+        event["score"] = score.map_or(Value::Null, |score| self.number(score));
+        event["gap"] = json!(self.gap(memo, labeling, score));
+        event["temperature"] = json!(labeling.temperature / (1u128 << (self.fraction_bits + self.extra_bits)) as f64);
+        event["digest"] = json!(labeling.digest.to_string());
+        event
+    }
+
+    fn ending(&self, status: Status, round: Round, memo: &Memo, tally: &Tally) -> Value {
+        let labeling = if memo.best_round == 0 { tally } else { &memo.best };
+        let mut done = self.event(json!({"event": "done", "status": status}), round, memo, labeling);
+        if tally.is_infeasible {
+            done["status"] = json!("infeasible");
+            done["reason"] = json!(crate::INFEASIBLE);
+        } else if memo.best_round == 0 {
+            done["status"] = json!("no_labeling");
+            done["reason"] = json!(format!("no allowed labeling was found in {round} rounds, though there may be one"));
+        }
+        done["best_round"] = json!(memo.best_round);
+        done["bound_round"] = json!(memo.bound_round);
+        done["stats"] = json!({
+            "cut_edges": tally.cut_regions,
+            "border_bytes": tally.border_bytes,
+            "links": tally.links,
+            "cycles": tally.cycles,
+            "sweeps": tally.variable_sweeps as f64 / self.variables as f64,
+        });
+        done
+    }
+}

@@ -1,0 +1,149 @@
+//! Which labels are in play.
+//!
+//! A variable with many labels and only Potts and robust regions starts with its few best labels, its neighbours' best,
+//! and those that its links speak for. The [rest](crate::lanes) is an optimist, so as long as it does not win, nothing
+//! has been lost. Where it wins, the palette grows.
+
+use seamline_model::graph::{FORBIDDEN, Score};
+
+use crate::frame::{Frame, Source};
+use crate::lanes::REST;
+use crate::net::Kernel;
+use crate::ragged::Ragged;
+use crate::seam::Seam;
+
+/// A node with no more labels than this has them all in play.
+const FEW_LABELS: u32 = 12;
+/// How many of its best labels a variable starts with, and how many of those it lends to its neighbours.
+const OWN: usize = 3;
+const LENT: usize = 1;
+
+pub(crate) struct Palettes {
+    is_pruned: Vec<bool>,
+}
+
+impl Palettes {
+    pub fn new(frame: &Frame<'_>) -> Palettes {
+        let net = &frame.net;
+        let is_dense =
+            |&port: &u32| matches!(net.factors[net.ports[port as usize].factor as usize].kernel, Kernel::Dense(_));
+        let is_pruned = |node: usize| {
+            let has_many = net.nodes[node].size > FEW_LABELS && node < frame.first_joint;
+            frame.is_idle(node) || (has_many && !net.ports_of[node].iter().any(is_dense))
+        };
+        Palettes { is_pruned: (0..net.nodes.len()).map(is_pruned).collect() }
+    }
+
+    /// The lanes with which a round begins. They include those that the net has.
+    pub fn opening(&self, frame: &Frame<'_>, seams: &[Seam<'_>]) -> Ragged<u32> {
+        let (mut wanted, mut lent) = (Vec::new(), Vec::new());
+        for (seam, links) in seams.iter().zip(&frame.links).filter(|(seam, _)| seam.is_open()) {
+            for (i, link) in links.iter().enumerate().filter(|(_, link)| self.is_pruned[link.node as usize]) {
+                for (lanes, values) in [seam.own.get(i), seam.other.get(i)] {
+                    let rest = if lanes.last() == Some(&REST) { values[lanes.len() - 1] } else { FORBIDDEN };
+                    let above = lanes.iter().zip(values).filter(|&(_, &value)| value > rest);
+                    wanted.extend(above.map(|(&label, _)| (link.node, label)));
+                }
+                let lanes = seam.other.get(i).0;
+                lent.extend(
+                    best(&seam.belief(i, lanes), LENT).into_iter().map(|lane| (link.node, lanes[lane as usize])),
+                );
+            }
+        }
+        let is_fresh = frame.net.messages.is_empty();
+        for (node, source) in (0..).zip(&frame.sources).filter(|_| is_fresh) {
+            if let Source::Variable(scores) = source {
+                let own = best(scores, OWN);
+                wanted.extend(own.iter().map(|&label| (node, label)));
+                lent.extend(own.iter().take(LENT).map(|&label| (node, label)));
+            }
+        }
+        for &(node, label) in lent.iter().filter(|&&(_, label)| label != REST) {
+            let is_seen = |other: usize| self.is_pruned[other];
+            wanted.extend(
+                neighbours(frame, node as usize)
+                    .filter(|&other| is_seen(other))
+                    .map(|other| (other as u32, label + shift(frame, other))),
+            );
+        }
+        self.lanes(frame, &wanted)
+    }
+
+    /// More lanes for the nodes whose rest is their favourite, if there are any.
+    pub fn grown(&self, frame: &Frame<'_>) -> Option<Ragged<u32>> {
+        let net = &frame.net;
+        let favourite = |node: usize| net.lanes[node][net.nodes[node].favourite as usize];
+        let (mut wanted, mut needy) = (Vec::new(), 0);
+        for node in (0..net.nodes.len()).filter(|&node| favourite(node) == REST && !frame.is_idle(node)) {
+            needy += 1;
+            let has_scores = if let Source::Variable(scores) = frame.sources[node] {
+                wanted.extend(best(scores, 2 * net.lanes[node].len()).into_iter().map(|label| (node as u32, label)));
+                true
+            } else {
+                false
+            };
+            for other in neighbours(frame, node) {
+                let labels = net.lanes[other].iter().filter(|&&label| !has_scores || label == favourite(other));
+                let labels =
+                    labels.filter(|&&label| label != REST).filter_map(|label| label.checked_sub(shift(frame, other)));
+                wanted.extend(labels.map(|label| (node as u32, label + shift(frame, node))));
+            }
+        }
+        (needy > 0).then(|| self.lanes(frame, &wanted)).filter(|lanes| *lanes != net.lanes)
+    }
+
+    /// The lanes that the net has, and those that are wanted.
+    fn lanes(&self, frame: &Frame<'_>, wanted: &[(u32, u32)]) -> Ragged<u32> {
+        let net = &frame.net;
+        let wanted = Ragged::grouped(net.nodes.len(), wanted.iter().copied());
+        let (mut lanes, mut labels) = (Ragged::default(), Vec::new());
+        for (i, node) in net.nodes.iter().enumerate() {
+            labels.clear();
+            if self.is_pruned[i] && !frame.is_idle(i) {
+                let had = if i < net.lanes.len() { &net.lanes[i] } else { &[][..] };
+                labels.extend(had.iter().chain(&wanted[i]).filter(|&&label| label < node.size));
+                labels.extend(0..shift(frame, i));
+                labels.sort_unstable();
+                labels.dedup();
+            }
+            if self.is_pruned[i] && 2 * labels.len() < node.size as usize {
+                lanes.push(labels.iter().copied().chain([REST]));
+            } else {
+                lanes.push(0..node.size);
+            }
+        }
+        lanes
+    }
+}
+
+/// A centre's labels are its members' plus one.
+fn shift(frame: &Frame<'_>, node: usize) -> u32 {
+    matches!(frame.sources[node], Source::Centre { .. }).into()
+}
+
+/// The nodes across a node's Potts tables and spokes.
+fn neighbours(frame: &Frame<'_>, node: usize) -> impl Iterator<Item = usize> {
+    let net = &frame.net;
+    let is_pair = |&port: &usize| !matches!(net.factors[net.ports[port].factor as usize].kernel, Kernel::Dense(_));
+    net.ports_of[node]
+        .iter()
+        .map(|&port| port as usize)
+        .filter(is_pair)
+        .map(|port| net.ports[net.opposite(port)].node as usize)
+}
+
+/// The places of the best scores, best first.
+pub(crate) fn best(scores: &[Score], count: usize) -> Vec<u32> {
+    let (mut best, mut bar): (Vec<u32>, _) =
+        (Vec::with_capacity(count + 1), if count == 0 { Score::MAX } else { Score::MIN });
+    for (place, &score) in (0..).zip(scores) {
+        if score > bar {
+            best.insert(best.partition_point(|&other| scores[other as usize] >= score), place);
+            if best.len() >= count {
+                best.truncate(count);
+                bar = scores[best[count - 1] as usize];
+            }
+        }
+    }
+    best
+}

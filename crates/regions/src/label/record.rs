@@ -1,0 +1,131 @@
+//! What a tile's round leaves behind, and the tally that follows from it and its neighbours' borders.
+
+use bytes::Bytes;
+use seamline_model::graph::{Piece, Region, Score, Table};
+use seamline_model::report::Digest;
+use seamline_model::{Record, TileId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::judge::{Tally, TileGap};
+use crate::frame::place;
+use crate::lanes::lane_of;
+use crate::projection::each_labeling;
+use crate::scores::is_forbidden;
+use crate::seam::Seam;
+use crate::search::entry;
+use crate::vectors::Vectors;
+
+/// One tile's side of a seam.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Border {
+    pub offers: Vectors,
+    /// For each link, the label of its node if that is at home here.
+    pub choices: Vec<Option<u32>>,
+    /// The labels of the variables that are ghosts on the other side, rising in number.
+    pub labels: Vec<u32>,
+    /// To the scout, a proposal for all the tile's variables. From it, advice for all the other tile's.
+    pub scouting: Vec<u32>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Note {
+    /// The tally, but for links and for regions with ghosts.
+    pub sums: Tally,
+    pub pending: Vec<Pending>,
+    pub rows: Vec<Vec<Score>>,
+}
+
+/// An owned region with ghosts, whose entry waits for their labels. A dense table is cut down to the own labels' row.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Pending {
+    table: Table,
+    own_labels: Vec<u32>,
+    /// For each ghost, its seam, its place among that seam's labels, and its label count.
+    ghosts: Vec<(u32, u32, u32)>,
+}
+
+impl Note {
+    /// Adds up what the tile owns, given the labels of its own variables.
+    pub fn new(piece: &Piece, neighbours: &[TileId], own_labels: &[u32], output: &[u8]) -> Note {
+        let sums = Tally {
+            ceiling: piece.ceiling,
+            digest: Digest::of(&piece.tile.0.to_le_bytes(), output),
+            ..Tally::default()
+        };
+        let mut note = Note { sums, ..Note::default() };
+        let mut labels = own_labels.to_vec();
+        labels.resize(piece.variables.len(), 0);
+        piece.own_scores().zip(own_labels).for_each(|(scores, &label)| note.sums.count(scores[label as usize]));
+
+        let mut counts = vec![0; neighbours.len()];
+        let address = |ghost: &seamline_model::graph::Variable| {
+            let seam = place(neighbours, ghost.tile);
+            counts[seam] += 1;
+            (seam as u32, counts[seam] - 1, ghost.labels)
+        };
+        let addresses: Vec<_> = piece.variables[piece.own..].iter().map(address).collect();
+        for region in piece.regions.iter().filter(|region| region.owner == piece.tile) {
+            if piece.is_cut(region) {
+                note.defer(piece, region, &addresses, &mut labels);
+            } else {
+                note.sums.count(entry(piece, region, &labels));
+            }
+        }
+        note
+    }
+
+    fn defer(&mut self, piece: &Piece, region: &Region, addresses: &[(u32, u32, u32)], labels: &mut [u32]) {
+        let (own, ghosts): (Vec<usize>, Vec<usize>) =
+            region.scope.iter().map(|&v| v as usize).partition(|&v| v < piece.own);
+        let mut pending = Pending {
+            table: region.table,
+            own_labels: own.iter().map(|&variable| labels[variable]).collect(),
+            ghosts: ghosts.iter().map(|&ghost| addresses[ghost - piece.own]).collect(),
+        };
+        if let Table::Dense(_) = region.table {
+            let (sizes, mut row): (Vec<u32>, _) = (pending.ghosts.iter().map(|ghost| ghost.2).collect(), Vec::new());
+            each_labeling(&sizes, |chosen| {
+                ghosts.iter().zip(chosen).for_each(|(&ghost, &label)| labels[ghost] = label);
+                row.push(entry(piece, region, labels));
+            });
+            (pending.table, pending.own_labels) = (Table::Dense(self.rows.len() as u32), Vec::new());
+            self.rows.push(row);
+        }
+        self.pending.push(pending);
+    }
+}
+
+pub(super) fn borders(bytes: &[Bytes]) -> Vec<Border> {
+    bytes.iter().map(|bytes| codec::decode(bytes)).collect()
+}
+
+pub(super) fn tally(tile: TileId, record: &Record, inbox: &[Bytes], extra_bits: u32) -> Tally {
+    let Note { sums: mut tally, pending, rows } = codec::decode(&record.note);
+    let (own, others) = (borders(&record.borders), borders(inbox));
+    for Pending { table, own_labels: mut labels, ghosts } in pending {
+        labels.extend(ghosts.iter().map(|&(seam, place, _)| others[seam as usize].labels[place as usize]));
+        tally.count(table.entry(&rows, ghosts.iter().map(|ghost| ghost.2), &labels));
+    }
+    let mut slack = tally.bound - (tally.score << extra_bits);
+    for (own, other) in own.iter().zip(&others) {
+        let seam = Seam { own: &own.offers, other: &other.offers };
+        for (link, (here, there)) in own.choices.iter().zip(&other.choices).enumerate() {
+            let label = here.or(*there).expect("a link has one end at home");
+            let offered = |offers: &Vectors| {
+                let (lanes, values) = offers.get(link);
+                i128::from(values[lane_of(lanes, label)])
+            };
+            let term = seam.term(link);
+            tally.is_infeasible |= is_forbidden(term);
+            tally.bound += if here.is_some() { term.into() } else { 0 };
+            slack += offered(seam.own) + (i128::from(term) - offered(seam.own) - offered(seam.other)) / 2;
+        }
+    }
+    let energy = (tally.ceiling - tally.score) << extra_bits;
+    tally.worst = TileGap {
+        tile,
+        slack: if tally.violations > 0 { f64::MAX } else { slack.max(0) as f64 },
+        energy: energy as f64,
+    };
+    tally
+}

@@ -1,0 +1,41 @@
+//! On a small graph, the first tile is also the *scout*.
+//!
+//! Tiles round their own beliefs, which settles a labeling wherever the relaxation has made up its mind. Ties, loose
+//! cycles and forbidden entries are another matter: no tile can mend what spans several. So the tiles propose their
+//! labels to the scout, which keeps the best labeling of the whole graph, mends and improves it, and advises each tile
+//! of its part. Only labels go to and fro, and the bound owes the scout nothing.
+
+use fastrand::Rng;
+use seamline_model::{Round, TileId};
+
+use crate::search::{Outcome, Search};
+use crate::whole::Whole;
+
+pub(super) const SCOUT: TileId = TileId(0);
+
+/// The table entries that a round may spend on large moves, and on finding any allowed labeling.
+const IMPROVING: u64 = 1 << 20;
+const FINDING: u64 = 1 << 24;
+
+/// The best labeling so far, given the one before, if any, and the proposals. `None` if none is allowed at all.
+pub(super) fn scout(whole: &Whole, round: Round, best: Vec<u32>, proposals: &[Vec<u32>]) -> Option<Vec<u32>> {
+    let (piece, mut rng) = (&whole.piece, Rng::with_seed(round.into()));
+    let mut proposed = vec![0; piece.own];
+    for (members, labels) in whole.members.iter().zip(proposals) {
+        members.iter().zip(labels).for_each(|(&variable, &label)| proposed[variable as usize] = label);
+    }
+    let mut search = Search::new(piece, proposed.clone());
+    search.climb(0..piece.own);
+    let has_allowed = !best.is_empty() && Search::new(piece, best.clone()).is_allowed();
+    let budget = if has_allowed { IMPROVING } else { FINDING };
+    if !search.is_allowed() && search.find_allowed(&mut rng, budget) == Outcome::Impossible {
+        return None;
+    }
+    search.improve(&proposed, &mut rng, IMPROVING / 2);
+    if !best.is_empty() {
+        let rival = std::mem::replace(&mut search.labels, best);
+        search.fuse(&rival);
+        search.improve(&rival, &mut rng, IMPROVING / 2);
+    }
+    Some(search.labels)
+}

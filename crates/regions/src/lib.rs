@@ -1,0 +1,68 @@
+//! Inference on a region graph by dual decomposition over fixed tiles.
+//!
+//! [`Labeling`] and [`Marginals`] are [`Program`](seamline_model::Program)s, and [`relax`] is the round of one tile that
+//! learning builds on. All three pass messages on the same net, at temperatures from 0 up.
+//!
+//! | Module | What it decides |
+//! |---|---|
+//! | `label` | Labeling: a tile's round, the labels in play, annealing, reports and endings |
+//! | `marginals` | Marginals: the entropy that bounds log Z, and a tile's round |
+//! | `relaxation` | Beliefs and the dual under given counting numbers |
+//! | `search` | From a rounded labeling to an allowed one, and on to a better one |
+//! | `seam`, `vectors` | What crosses a seam, and the multipliers that follow from it |
+//! | `frame`, `ties`, `cycles`, `whole` | Which nodes and factors a tile has |
+//! | `net` | Messages, passes and the dual |
+//! | `lanes`, `projection`, `scores` | The vectors and tables that those are made of |
+//!
+//! ```
+//! use std::sync::Arc;
+//! use seamline_model::Lockstep;
+//! use seamline_model::graph::{MemoryGraph, Piece, Table};
+//! use seamline_regions::{LabelConfig, Labeling};
+//!
+//! // The second variable prefers label 1, but by less than the edge would charge.
+//! let mut whole = Piece::default();
+//! let ends = [whole.add_variable(&[9, 0]), whole.add_variable(&[0, 2, 1])];
+//! whole.add_region(&ends, Table::Potts { cost: 4 });
+//! let graph = Arc::new(MemoryGraph::in_ranges(&whole, 0, 1));
+//! let labeling = Labeling::new(graph.clone(), LabelConfig::default())?;
+//! assert_eq!(graph.labels(Lockstep::run(&labeling)?.best_outputs()), [0, 0]);
+//! # Ok::<(), seamline_model::InputError>(())
+//! ```
+//!
+//! Nothing here knows of files, sockets, threads or time.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod cycles;
+mod frame;
+mod label;
+mod lanes;
+mod marginals;
+mod net;
+mod projection;
+mod ragged;
+mod relaxation;
+mod scores;
+mod seam;
+mod search;
+mod ties;
+mod vectors;
+mod whole;
+
+pub use label::{LabelConfig, Labeling};
+pub use marginals::{Marginals, MarginalsConfig};
+pub use relaxation::{RegionBelief, Relaxed, Visit, relax};
+pub use whole::is_small;
+
+/// The reason that goes with the status `infeasible`.
+const INFEASIBLE: &str = "no labeling is allowed: the forbidden entries and the evidence contradict each other";
+
+/// Checks the two settings that every job has.
+fn check_stopping(tolerance: f64, max_rounds: u32) -> Result<(), seamline_model::InputError> {
+    let invalid = |why: String| Err(seamline_model::InputError::Invalid(why));
+    if !(tolerance >= 0.0 && tolerance.is_finite()) {
+        return invalid(format!("the tolerance is {tolerance}; give a number from 0 up, such as 0.001"));
+    }
+    if max_rounds == 0 { invalid("the round limit must be at least 1".into()) } else { Ok(()) }
+}

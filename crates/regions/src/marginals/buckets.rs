@@ -1,0 +1,163 @@
+//! A tile's regions, gathered into *clusters* by mini-bucket elimination (Dechter and Rish; Liu and Ihler).
+//!
+//! Each region goes to the bucket of its earliest variable, and a bucket is packed into as few clusters as a limit on
+//! their entries allows. A cluster's other variables are its *head*, which goes on to a later bucket as a child region.
+
+use std::collections::BTreeMap;
+
+use seamline_model::graph::{Piece, Table};
+
+use crate::frame::{Frame, Source};
+use crate::net::Kernel;
+use crate::projection::{Projection, entries};
+use crate::ties::can_be_tied;
+
+#[derive(Default)]
+pub(super) struct Cluster {
+    /// Its variables, latest first. The last is the one that it eliminates.
+    scope: Vec<u32>,
+    /// Its regions, as places in the piece, and the earlier clusters whose heads it holds.
+    regions: Vec<usize>,
+    heads: Vec<usize>,
+    /// A structured region that is too large to write out shares its cluster with nothing.
+    is_closed: bool,
+}
+
+/// A tile's clusters in order of elimination, and its robust regions that are too large for any.
+pub(super) struct Buckets {
+    clusters: Vec<Cluster>,
+    stars: Vec<usize>,
+    /// The piece's variables, earliest first.
+    order: Vec<u32>,
+    /// The entries of all clusters, and how many more clusters there are than buckets.
+    pub entries: u64,
+    pub splits: u64,
+}
+
+/// A factor of the net, as a term `weight * entropy(variable | head)`.
+#[derive(Clone, Copy)]
+pub(super) struct Term {
+    pub variable: u32,
+    pub head_port: usize,
+}
+
+impl Buckets {
+    /// `turn` orders the piece's variables.
+    pub fn new(piece: &Piece, turn: impl Fn(u32) -> u64, limit: u64) -> Buckets {
+        let size = |scope: &[u32]| entries(scope.iter().map(|&variable| piece.variables[variable as usize].labels));
+        let sorted = |mut scope: Vec<u32>| {
+            scope.sort_unstable_by_key(|&variable| std::cmp::Reverse(turn(variable)));
+            scope.dedup();
+            scope
+        };
+        let (mut waiting, mut stars): (BTreeMap<u64, Vec<Cluster>>, _) = Default::default();
+        let wait = |waiting: &mut BTreeMap<u64, Vec<Cluster>>, item: Cluster| {
+            waiting.entry(turn(item.scope[item.scope.len() - 1])).or_default().push(item);
+        };
+        for (i, region) in piece.regions.iter().enumerate().filter(|(_, region)| region.owner == piece.tile) {
+            let is_closed = !can_be_tied(piece, region);
+            if is_closed && matches!(region.table, Table::Robust { .. }) {
+                Vec::push(&mut stars, i);
+            } else {
+                wait(
+                    &mut waiting,
+                    Cluster { scope: sorted(region.scope.clone()), regions: vec![i], heads: Vec::new(), is_closed },
+                );
+            }
+        }
+        let order = sorted((0..piece.variables.len() as u32).collect()).into_iter().rev().collect();
+        let mut buckets = Buckets { clusters: Vec::new(), stars, order, entries: 0, splits: 0 };
+        while let Some((_, mut items)) = waiting.pop_first() {
+            items.sort_by_key(|item| std::cmp::Reverse(size(&item.scope)));
+            let first = buckets.clusters.len();
+            for item in items {
+                let open = buckets.clusters[first..]
+                    .iter_mut()
+                    .take(32)
+                    .filter(|cluster| !cluster.is_closed && !item.is_closed);
+                let joined = open.map(|cluster| (sorted([&cluster.scope[..], &item.scope].concat()), cluster));
+                let fitting =
+                    joined.filter(|(scope, cluster)| size(scope) <= limit || scope.len() == cluster.scope.len());
+                match fitting.min_by_key(|(scope, cluster)| scope.len() - cluster.scope.len()) {
+                    Some((scope, cluster)) => {
+                        cluster.scope = scope;
+                        cluster.regions.extend(item.regions);
+                        cluster.heads.extend(item.heads);
+                    }
+                    None => buckets.clusters.push(item),
+                }
+            }
+            buckets.splits += (buckets.clusters.len() - first - 1) as u64;
+            for (i, cluster) in buckets.clusters.iter().enumerate().skip(first) {
+                buckets.entries += if cluster.is_closed { 0 } else { size(&cluster.scope) };
+                if cluster.scope.len() > 2 {
+                    let scope = cluster.scope[..cluster.scope.len() - 1].to_vec();
+                    wait(&mut waiting, Cluster { scope, heads: vec![i], ..Cluster::default() });
+                }
+            }
+        }
+        buckets
+    }
+
+    /// Adds a factor for each cluster and spoke. Gives their terms, and the nodes in order of elimination.
+    pub fn build(&self, frame: &mut Frame<'_>) -> (Vec<Term>, Vec<usize>) {
+        let (piece, mut terms, mut head_nodes) = (frame.piece, Vec::new(), Vec::new());
+        let mut before = vec![Vec::new(); piece.variables.len()];
+        for cluster in &self.clusters {
+            let (&variable, head) = cluster.scope.split_last().expect("a cluster has two variables or more");
+            let sizes: Vec<u32> =
+                cluster.scope.iter().map(|&variable| piece.variables[variable as usize].labels).collect();
+            terms.push(Term { variable, head_port: frame.net.ports.len() });
+            let head_size = entries(sizes[..head.len()].iter().copied()) as u32;
+            head_nodes.push(if let &[single] = head { single } else { frame.add_node(head_size, Source::Nothing) });
+            if let (&[region], []) = (&cluster.regions[..], &cluster.heads[..])
+                && let Table::Potts { cost } = piece.regions[region].table
+            {
+                frame.add_potts(&cluster.scope, cost);
+                continue;
+            }
+            let table = cluster.table(frame, &sizes);
+            frame.net.add_factor(Kernel::Dense(table), 1.0);
+            frame.net.add_dense_port(head_nodes[head_nodes.len() - 1], &sizes, &(0..head.len()).collect::<Vec<_>>());
+            frame.net.add_dense_port(variable, &sizes, &[head.len()]);
+            for &earlier in &cluster.heads {
+                let scope = &self.clusters[earlier].scope;
+                let place =
+                    |variable| cluster.scope.iter().position(|other| other == variable).expect("it holds this head");
+                frame.net.add_dense_port(
+                    head_nodes[earlier],
+                    &sizes,
+                    &scope[..scope.len() - 1].iter().map(place).collect::<Vec<_>>(),
+                );
+                before[variable as usize].push(head_nodes[earlier] as usize);
+            }
+        }
+        let mut order: Vec<usize> =
+            self.order.iter().flat_map(|&v| before[v as usize].iter().copied().chain([v as usize])).collect();
+        for region in self.stars.iter().map(|&region| &piece.regions[region]) {
+            let Table::Robust { cost, cap } = region.table else { unreachable!("only robust regions are stars") };
+            let first_port = frame.net.ports.len();
+            order.push(frame.add_star(region, cost, cap) as usize);
+            terms.extend(
+                region
+                    .scope
+                    .iter()
+                    .enumerate()
+                    .map(|(i, &variable)| Term { variable, head_port: first_port + 2 * i + 1 }),
+            );
+        }
+        (terms, order)
+    }
+}
+
+impl Cluster {
+    /// The sum of its regions' tables.
+    fn table(&self, frame: &mut Frame<'_>, sizes: &[u32]) -> u32 {
+        let mut sum = vec![0; entries(sizes.iter().copied()) as usize];
+        for region in self.regions.iter().map(|&region| &frame.piece.regions[region]) {
+            let table = frame.table(region);
+            Projection::between(&self.scope, sizes, &region.scope).spread(&frame.net.tables[table as usize], &mut sum);
+        }
+        frame.add_table(sum)
+    }
+}

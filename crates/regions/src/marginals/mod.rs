@@ -1,0 +1,300 @@
+//! Marginals, and a bound on log Z, as a [`Program`].
+//!
+//! Put the variables in any order. Conditioning on less never lowers an entropy, so for weights that add up to 1 over
+//! the clusters that eliminate each variable `v`,
+//!
+//! ```text
+//! entropy(x) = sum over v of entropy(v | all later ones) <= sum over clusters f of weight_f * entropy(v | head_f)
+//! ```
+//!
+//! With this in place of the entropy, the relaxation's dual bounds log Z, for any messages. It is exact when no bucket
+//! is split: on a tree in any tiles, and on a graph of one tile whose junction tree is small enough. With no room for
+//! clusters it is the tree-reweighted bound. A graph with counting numbers of its own gets [`relax`] instead.
+
+mod buckets;
+mod judge;
+mod order;
+mod tile;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_model::graph::{Graph, OUTPUT_BYTES_PER_VARIABLE, Piece, Table, encode_marginals};
+use seamline_model::report::Digest;
+use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict, codec};
+use serde::{Deserialize, Serialize};
+
+use self::buckets::Buckets;
+use self::judge::Tally;
+use crate::relaxation::{Visit, relax_finely};
+use crate::scores::{extra_bits, is_forbidden};
+use crate::ties::TABULATED_MAX;
+use crate::vectors::LANE_BYTES;
+use crate::whole::Whole;
+
+/// The most entries in all clusters together, if they give the exact answer in one sweep, and if they do not.
+const EXACT_ENTRIES_MAX: u64 = 1 << 22;
+const ENTRIES_MAX: u64 = 1 << 17;
+/// In the solver's units, a temperature is about 2^this if the scores leave room, and never above 2^48.
+const TEMPERATURE_BITS: u32 = 32;
+const TEMPERATURE_MAX: f64 = (1u64 << 48) as f64;
+
+/// Everything, besides the graph and its tiles, that decides the marginals.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MarginalsConfig {
+    /// The marginals are those of `exp(score / temperature)`, in the model's own units.
+    pub temperature: f64,
+    /// The most by which neighbouring beliefs may differ in any label when the job ends.
+    pub tolerance: f64,
+    /// The round after which it must.
+    pub max_rounds: u32,
+    /// The rounds without progress after which it has stalled, if not as many as the judge thinks right.
+    pub patience: Option<u32>,
+}
+
+impl Default for MarginalsConfig {
+    fn default() -> Self {
+        MarginalsConfig { temperature: 1.0, tolerance: 1e-4, max_rounds: 1000, patience: None }
+    }
+}
+
+/// The solver's units: the bits that it adds to the model's, and the temperature in them.
+#[derive(Clone, Copy)]
+struct Scale {
+    extra_bits: u32,
+    temperature: f64,
+}
+
+/// How buckets are made.
+#[derive(Default)]
+struct Packing {
+    /// Each variable's turn, if the graph is small. If not, a tile's inner variables go first, then all by number.
+    turns: Option<Vec<u32>>,
+    /// The most entries in a cluster.
+    limit: u64,
+    /// What that gives over all tiles: splits, entries, and the most entries in one tile.
+    outcome: Option<[u64; 3]>,
+}
+
+/// A region graph and the config for its marginals.
+pub struct Marginals {
+    graph: Arc<dyn Graph>,
+    config: MarginalsConfig,
+    scale: Scale,
+    packing: Packing,
+}
+
+impl Marginals {
+    /// Checks the config. A small graph is read here, and a large one not at all.
+    pub fn new(graph: Arc<dyn Graph>, config: MarginalsConfig) -> Result<Marginals, InputError> {
+        crate::check_stopping(config.tolerance, config.max_rounds)?;
+        let (header, whole) = (graph.header(), Whole::read(&*graph)?);
+        let (least, temperature) =
+            (extra_bits(header.fraction_bits), config.temperature * (1u128 << header.fraction_bits) as f64);
+        if !(temperature > 0.0 && temperature * f64::from(1 << least) <= TEMPERATURE_MAX) {
+            let most = config.temperature / temperature * TEMPERATURE_MAX / f64::from(1 << least);
+            let range = if temperature > 0.0 { format!("up to {most}") } else { "above 0".into() };
+            return Err(InputError::Invalid(format!(
+                "the temperature is {}; give a number {range}",
+                config.temperature
+            )));
+        }
+        let wanted = TEMPERATURE_BITS.saturating_sub((temperature as u64).max(1).ilog2());
+        let extra_bits = whole.as_ref().map_or(0, |whole| spare_bits(&whole.piece).min(wanted)).max(least);
+        let scale = Scale { extra_bits, temperature: temperature * (1u64 << extra_bits) as f64 };
+        let packing = match whole {
+            Some(whole) if !header.has_counts => Packing::best(&*graph, &whole.piece)?,
+            _ => Packing::default(),
+        };
+        Ok(Marginals { graph, config, scale, packing })
+    }
+
+    /// The same job as it would be run if the graph were not small. For tests of what large graphs go through.
+    pub fn without_overview(self) -> Marginals {
+        Marginals { packing: Packing::default(), ..self }
+    }
+
+    /// Whether one sweep gives the exact answer.
+    fn is_exact(&self) -> bool {
+        self.tiles() == 1 && self.packing.outcome.is_some_and(|[splits, ..]| splits == 0)
+    }
+
+    /// A round under the graph's own counting numbers.
+    fn relax(&self, turn: Turn<'_>, piece: &Piece, neighbours: &[TileId]) -> Step {
+        let (fraction_bits, temperature) = (self.graph.header().fraction_bits, self.config.temperature);
+        let Turn { state, inbox, .. } = turn;
+        let visit = Visit {
+            piece,
+            neighbours,
+            fraction_bits,
+            temperature,
+            sweeps: 4,
+            state,
+            borders: &turn.record.borders,
+            inbox,
+        };
+        let relaxed = relax_finely(visit, self.scale.extra_bits);
+        let sums = Tally {
+            dual: relaxed.dual.map_or(0, |dual| (dual / temperature * self.scale.temperature).ceil() as i128),
+            terms: piece.extent().link_labels + piece.regions.len() as u64 * piece.extent().table_max,
+            is_infeasible: relaxed.dual.is_none(),
+            disagreement: relaxed.disagreement.iter().fold(0.0, |most, &one| f64::from(one).max(most)),
+            links: neighbours.len() as u64,
+            ..Tally::default()
+        };
+        let record = Record {
+            borders: relaxed.borders,
+            note: codec::encode(&sums),
+            output: encode_marginals(piece, &relaxed.variables),
+        };
+        Step { record, state: relaxed.state, ..Step::default() }
+    }
+}
+
+/// The bits by which a graph's scores can be scaled up.
+fn spare_bits(piece: &Piece) -> u32 {
+    let costs = piece.regions.iter().flat_map(|region| match region.table {
+        Table::Dense(_) => [0; 2],
+        Table::Potts { cost } => [cost; 2],
+        Table::Robust { cost, cap } => [cost, cap],
+    });
+    let entries =
+        piece.scores.iter().chain(piece.tables.iter().flatten()).copied().filter(|&entry| !is_forbidden(entry));
+    let largest = entries.chain(costs).fold(1, |largest, entry| entry.abs().max(largest));
+    (seamline_model::graph::SCORE_MAX / largest).max(1).ilog2()
+}
+
+impl Packing {
+    /// The order and the limit with the fewest splits that are within the budget.
+    fn best(graph: &dyn Graph, whole: &Piece) -> Result<Packing, InputError> {
+        let pieces = (0..graph.header().tiles).map(|tile| graph.read(TileId(tile))).collect::<Result<Vec<_>, _>>()?;
+        let mut best = Packing::default();
+        for turns in [order::least_fill(whole), (0..whole.own as u32).collect()] {
+            for limit in [0].into_iter().chain((3..=EXACT_ENTRIES_MAX.ilog2()).map(|bits| 1 << bits)) {
+                let mut packing = Packing { turns: Some(turns.clone()), limit, outcome: None };
+                let tiles = pieces.iter().map(|piece| packing.buckets(piece));
+                let outcome =
+                    tiles.fold([0; 3], |[a, b, c], tile| [a + tile.splits, b + tile.entries, c.max(tile.entries)]);
+                let ([splits, entries, _], is_alone) = (outcome, pieces.len() == 1);
+                let fits =
+                    limit == 0 || entries <= if is_alone && splits == 0 { EXACT_ENTRIES_MAX } else { ENTRIES_MAX };
+                if fits && best.outcome.is_none_or(|best| outcome < best) {
+                    packing.outcome = Some(outcome);
+                    best = packing;
+                }
+                if splits == 0 || entries > if is_alone { EXACT_ENTRIES_MAX } else { ENTRIES_MAX } {
+                    break;
+                }
+            }
+        }
+        Ok(best)
+    }
+
+    fn buckets(&self, piece: &Piece) -> Buckets {
+        let mut is_shared = vec![false; piece.variables.len()];
+        let cut = piece.regions.iter().filter(|region| piece.is_cut(region));
+        cut.flat_map(|region| &region.scope).for_each(|&variable| is_shared[variable as usize] = true);
+        let turn = |variable: u32| {
+            let number = piece.variables[variable as usize].number;
+            self.turns
+                .as_ref()
+                .map_or(u64::from(is_shared[variable as usize]) << 63 | number, |turns| turns[number as usize].into())
+        };
+        Buckets::new(piece, turn, self.limit)
+    }
+}
+
+impl Program for Marginals {
+    fn tiles(&self) -> u32 {
+        self.graph.header().tiles
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.graph.neighbours(tile)
+    }
+
+    /// Nothing is ever directed, so this only limits how far tiles run ahead.
+    fn lag(&self) -> Round {
+        if self.tiles() == 1 { 1 } else { 8 }
+    }
+
+    fn needs(&self) -> Needs {
+        let (piece, labels) = (self.graph.header().largest, u64::from(self.graph.header().labels_max));
+        // Without a plan, each region may have a table of its own, and heads that add up to as much again.
+        let wide = (piece.links - 2 * piece.regions.min(piece.links / 2)).min(piece.regions);
+        let guess = 2 * (piece.regions * piece.table_max.max(labels.pow(2).min(TABULATED_MAX)) + wide * TABULATED_MAX);
+        let entries = self.packing.outcome.map_or(guess, |[.., most]| most);
+        let heads =
+            if self.packing.outcome.is_some() { entries } else { 2 * wide * piece.table_max.max(TABULATED_MAX) };
+        let lanes =
+            2 * piece.link_labels + piece.labels + (piece.links + piece.regions) * labels.min(wide * labels) + heads;
+        let state_bytes = if self.is_exact() { 0 } else { LANE_BYTES * lanes + 16 };
+        let border_bytes = 2 * LANE_BYTES * piece.cut_link_labels + 32 * piece.cut_links + 1024;
+        let output_bytes = OUTPUT_BYTES_PER_VARIABLE * piece.own + 4 * piece.labels + border_bytes;
+        Needs {
+            workspace_bytes: piece.bytes()
+                + 16 * (entries + piece.entries)
+                + 24 * lanes
+                + 400 * piece.links
+                + state_bytes
+                + 4 * output_bytes,
+            state_bytes,
+            border_bytes,
+            output_bytes,
+            tile_micros: (entries + lanes) * if self.is_exact() { 1 } else { 10 },
+            ..Needs::default()
+        }
+    }
+
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        if self.is_exact() && turn.round > 0 {
+            return Ok(None);
+        }
+        let (piece, neighbours) = (self.graph.read(turn.tile)?, self.neighbours(turn.tile));
+        let mut step = if self.graph.header().has_counts {
+            self.relax(turn, &piece, &neighbours)
+        } else {
+            let sweeps = if self.is_exact() {
+                1
+            } else if self.tiles() == 1 {
+                4
+            } else {
+                2
+            };
+            tile::Round::new(turn, &piece, &neighbours, &self.packing.buckets(&piece), self.scale)
+                .run(sweeps, !self.is_exact())
+        };
+        let (record, before) = (&mut step.record, codec::decode::<Tally>(turn.tally));
+        let facts = Tally {
+            cut_regions: piece
+                .regions
+                .iter()
+                .filter(|region| region.owner == piece.tile && piece.is_cut(region))
+                .count() as u64,
+            border_bytes: before.border_bytes + record.borders.iter().map(|border| border.len() as u64).sum::<u64>(),
+            digest: Digest::of(&turn.tile.0.to_le_bytes(), &record.output),
+            ..Tally::default()
+        };
+        record.note = codec::encode(&(facts, &record.note));
+        Ok(Some(step))
+    }
+
+    fn tally(&self, _: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        let (facts, note): (Tally, Bytes) = codec::decode(&record.note);
+        let sums = if self.graph.header().has_counts {
+            codec::decode(&note)
+        } else {
+            tile::tally(&note, &record.borders, inbox, self.scale)
+        };
+        codec::encode(&facts.merge(sums))
+    }
+
+    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
+        codec::encode(&codec::decode::<Tally>(left).merge(codec::decode(right)))
+    }
+
+    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
+        judge::verdict(self.config, self.scale, round, codec::decode(memo), codec::decode(tally))
+    }
+}

@@ -1,0 +1,223 @@
+//! A tile's round under the entropy of an elimination order, and the tally that follows from it.
+//!
+//! Across a seam goes what belief propagation would send: a copy tells its home what its factors believe of it, and the
+//! home tells the copy all that it believes besides. That alone would bound nothing before it has converged, so a copy
+//! also sends its residual, and the home's tally puts the variable's term together from whichever records meet.
+
+use bytes::Bytes;
+use seamline_model::graph::{FORBIDDEN, Piece, Score, encode_marginals};
+use seamline_model::{Record, Step, TileId, Turn, codec};
+use serde::{Deserialize, Serialize};
+
+use super::Scale;
+use super::buckets::{Buckets, Term};
+use super::judge::Tally;
+use crate::frame::{Frame, Link, Source};
+use crate::net::Scratch;
+use crate::relaxation::GRAIN;
+use crate::scores::{Heat, add, distance, is_forbidden, max};
+use crate::vectors::Vectors;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Border {
+    /// For each link: what this side believes besides what it was told; and the clusters that eliminate the variable,
+    /// in this tile if it has the copy, else in all tiles.
+    beliefs: Vectors,
+    clusters: Vec<u32>,
+    /// The residuals of the copies.
+    residuals: Vectors,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Note {
+    /// The tally, but for links.
+    sums: Tally,
+    /// The linked nodes: what each believes, its residual, and how many of this tile's clusters eliminate it.
+    beliefs: Vectors,
+    residuals: Vectors,
+    clusters: Vec<u32>,
+    /// For each link of each seam, its place among those, and whether it is at home here.
+    links: Vec<Vec<(u32, bool)>>,
+}
+
+/// One round of one tile.
+pub(super) struct Round<'a> {
+    frame: Frame<'a>,
+    terms: Vec<Term>,
+    order: Vec<usize>,
+    others: Vec<Border>,
+    scale: Scale,
+    /// For each node, the clusters that eliminate it: in this tile, and in all tiles as far as this one has heard.
+    clusters: Vec<[u32; 2]>,
+}
+
+impl<'a> Round<'a> {
+    pub fn new(turn: Turn<'_>, piece: &'a Piece, neighbours: &[TileId], buckets: &Buckets, scale: Scale) -> Round<'a> {
+        let mut frame = Frame::bare(piece, neighbours, scale.extra_bits);
+        let (terms, mut order) = buckets.build(&mut frame);
+        frame.net.connect();
+        order.retain(|&node| !frame.is_idle(node));
+        let others = turn.inbox.iter().map(|bytes| codec::decode(bytes)).collect();
+        let mut round = Round { clusters: vec![[0; 2]; frame.net.nodes.len()], frame, terms, order, others, scale };
+        round.weigh();
+
+        let Round { frame, others, .. } = &mut round;
+        let lanes = frame.all_lanes();
+        let mut scores = frame.scores(&lanes);
+        for (links, other) in frame.links.iter().zip(&*others) {
+            for (i, link) in links.iter().enumerate() {
+                accumulate(&mut scores[lanes.range(link.node as usize)], other.beliefs.get(i).1);
+            }
+        }
+        frame.net.lay(lanes, scores);
+        frame.net.resume(codec::decode(turn.state));
+        round
+    }
+
+    /// The clusters that eliminate a variable share a weight of 1. Until a copy has heard how many there are in all, its
+    /// own take more than their share, which only loosens the bound.
+    fn weigh(&mut self) {
+        self.terms
+            .iter()
+            .for_each(|term| self.clusters[term.variable as usize].iter_mut().for_each(|count| *count += 1));
+        for (links, other) in self.frame.links.iter().zip(&self.others) {
+            for (link, &heard) in links.iter().zip(&other.clusters) {
+                let [_, all] = &mut self.clusters[link.node as usize];
+                *all = if link.is_home { *all + heard } else { heard.max(*all) };
+            }
+        }
+        let (net, variables) = (&mut self.frame.net, self.frame.piece.variables.len());
+        for (factor, term) in net.factors.iter_mut().zip(&self.terms) {
+            factor.count = 1.0 / f64::from(self.clusters[term.variable as usize][1]);
+        }
+        for (i, node) in net.nodes.iter_mut().enumerate() {
+            let factors = net.ports_of[i].iter().map(|&port| &net.factors[net.ports[port as usize].factor as usize]);
+            let is_head = i >= variables && matches!(self.frame.sources[i], Source::Nothing);
+            // The first factor at a head is the cluster that it came from.
+            node.count = if is_head {
+                -factors.take(1).map(|f| f.count).sum::<f64>()
+            } else {
+                1.0 - factors.map(|f| f.count).sum::<f64>()
+            };
+        }
+    }
+
+    pub fn run(mut self, sweeps: u32, keeps_state: bool) -> Step {
+        let temperature = self.scale.temperature;
+        self.frame.net.sweep_warm(&self.order, sweeps, temperature, 1.0);
+        let (frame, net, heat) = (&self.frame, &self.frame.net, Heat::new(temperature));
+        let (mut note, mut probabilities) = (Note::default(), Vec::new());
+        let (mut residuals, mut beliefs) = (self.residuals(), vec![Vec::new(); frame.piece.variables.len()]);
+        for node in (0..beliefs.len()).filter(|&node| !frame.is_idle(node)) {
+            beliefs[node] = net.total_belief(node, temperature);
+            let belief: Vec<f64> = heat.distribution(&beliefs[node]).collect();
+            note.sums.disagreement = note.sums.disagreement.max(net.dispute(node, temperature, &belief));
+            probabilities
+                .extend(belief.iter().filter(|_| node < frame.piece.own).map(|&probability| probability as f32));
+        }
+
+        let mut places = vec![0; net.nodes.len()];
+        (note.beliefs, note.residuals) = (self.vectors(), self.vectors());
+        for &node in &self.order {
+            let (lanes, residual) = (&net.lanes[node], &mut residuals[net.lanes.range(node)]);
+            if net.nodes[node].links == 0 {
+                let is_root = self.clusters[node][1] == 0
+                    && (node < beliefs.len() || !matches!(frame.sources[node], Source::Nothing));
+                note.sums.count(if is_root { heat } else { Heat::COLD }.soft_max(residual));
+                continue;
+            }
+            note.sums.count(max(residual));
+            places[node] = note.clusters.len() as u32;
+            note.clusters.push(self.clusters[node][0]);
+            note.residuals.push(lanes, residual, usize::MAX);
+            note.beliefs.push(lanes, &mut beliefs[node].clone(), usize::MAX);
+        }
+        let place = |link: &Link| (places[link.node as usize], link.is_home);
+        note.links = frame.links.iter().map(|links| links.iter().map(place).collect()).collect();
+        let borders: Vec<Bytes> =
+            (0..frame.links.len()).map(|seam| codec::encode(&self.border(seam, &beliefs, &mut residuals))).collect();
+        note.sums.terms = (net.tables.iter().map(|table| table.len()).sum::<usize>()
+            + 2 * net.messages.len()
+            + net.scores.len()) as u64;
+        let record =
+            Record { borders, note: codec::encode(&note), output: encode_marginals(frame.piece, &probabilities) };
+        Step { record, state: if keeps_state { codec::encode(&net.messages) } else { Bytes::new() }, ..Step::default() }
+    }
+
+    fn vectors(&self) -> Vectors {
+        Vectors::new(GRAIN * self.scale.temperature)
+    }
+
+    /// The nodes' residuals, without what other tiles told them, once every factor has handed all it has to its head.
+    fn residuals(&self) -> Vec<Score> {
+        let (net, mut scratch, mut belief) = (&self.frame.net, Scratch::default(), Vec::new());
+        let mut residuals = self.frame.scores(&net.lanes);
+        for (factor, term) in net.factors.iter().zip(&self.terms) {
+            for port in factor.ports.clone() {
+                if port == term.head_port {
+                    net.belief(port, Heat::new(self.scale.temperature * factor.count), &mut scratch, &mut belief);
+                } else {
+                    belief.clear();
+                    belief.extend(
+                        net.message(port).iter().map(|&moved| if is_forbidden(moved) { FORBIDDEN } else { -moved }),
+                    );
+                }
+                accumulate(&mut residuals[net.lanes.range(net.ports[port].node as usize)], &belief);
+            }
+        }
+        residuals
+            .iter_mut()
+            .zip(&net.scores)
+            .filter(|(_, score)| is_forbidden(**score))
+            .for_each(|(left, _)| *left = FORBIDDEN);
+        residuals
+    }
+
+    fn border(&self, seam: usize, beliefs: &[Vec<Score>], residuals: &mut [Score]) -> Border {
+        let net = &self.frame.net;
+        let mut border = Border { beliefs: self.vectors(), clusters: Vec::new(), residuals: self.vectors() };
+        for (i, link) in self.frame.links[seam].iter().enumerate() {
+            let (node, mut belief) = (link.node as usize, beliefs[link.node as usize].clone());
+            if let Some(other) = self.others.get(seam) {
+                let told = belief.iter_mut().zip(other.beliefs.get(i).1);
+                told.filter(|(belief, _)| !is_forbidden(**belief)).for_each(|(belief, told)| *belief -= told);
+            }
+            border.beliefs.push(&net.lanes[node], &mut belief, usize::MAX);
+            border.clusters.push(self.clusters[node][usize::from(link.is_home)]);
+            if !link.is_home {
+                border.residuals.push(&net.lanes[node], &mut residuals[net.lanes.range(node)], usize::MAX);
+            }
+        }
+        border
+    }
+}
+
+fn accumulate(sums: &mut [Score], terms: &[Score]) {
+    for (sum, &term) in sums.iter_mut().zip(terms) {
+        *sum = if is_forbidden(term.min(*sum)) { FORBIDDEN } else { add(*sum, term) };
+    }
+}
+
+pub(super) fn tally(note: &[u8], borders: &[Bytes], inbox: &[Bytes], scale: Scale) -> Tally {
+    let Note { sums: mut tally, beliefs, residuals, mut clusters, links } = codec::decode(note);
+    let (heat, mut homes) = (Heat::new(scale.temperature), vec![None; clusters.len()]);
+    for ((own, other), links) in borders.iter().zip(inbox).zip(links) {
+        let ([own, other], mut copies): ([Border; 2], _) = ([codec::decode(own), codec::decode(other)], 0..);
+        for (i, (place, is_home)) in links.into_iter().map(|(place, is_home)| (place as usize, is_home)).enumerate() {
+            let mut next = own.beliefs.get(i).1.to_vec();
+            accumulate(&mut next, other.beliefs.get(i).1);
+            let now: Vec<f64> = heat.distribution(beliefs.get(place).1).collect();
+            tally.disagreement = tally.disagreement.max(distance(heat.distribution(&next), &now));
+            if is_home {
+                let residual = homes[place].get_or_insert_with(|| residuals.get(place).1.to_vec());
+                accumulate(residual, other.residuals.get(copies.next().expect("there is always another number")).1);
+                clusters[place] += other.clusters[i];
+                tally.links += 1;
+            }
+        }
+    }
+    for (residual, clusters) in homes.into_iter().zip(clusters) {
+        residual.inspect(|residual| tally.count(if clusters == 0 { heat } else { Heat::COLD }.soft_max(residual)));
+    }
+    tally
+}

@@ -1,0 +1,127 @@
+//! What a factor believes of one of its nodes: for each lane, the soft maximum of its table and its other messages.
+//!
+//! A dense table costs its entries. A Potts table with cost `w` costs its lanes: if `h` is the other node's message,
+//! `all` its soft maximum, and `same(b)` that over the lanes that agree with `b`, then with `q = exp(-w / t)`
+//!
+//! ```text
+//! belief(b) = soft_max(all - w, same(b) + t log(1 - q))
+//! ```
+
+use seamline_model::graph::{FORBIDDEN, Score};
+
+use super::{Factor, Kernel, Net};
+use crate::lanes::{REST, align};
+use crate::scores::{Heat, add, distance};
+
+/// Buffers that are reused from message to message.
+#[derive(Default)]
+pub(crate) struct Scratch {
+    table: Vec<Score>,
+    sums: Vec<f64>,
+    labels: Vec<u32>,
+}
+
+impl Net<'_> {
+    /// What a port's factor believes of its node, leaving out the port's own message.
+    pub fn belief(&self, port: usize, heat: Heat, scratch: &mut Scratch, out: &mut Vec<Score>) {
+        let factor = &self.factors[self.ports[port].factor as usize];
+        out.resize(self.span(port).len(), 0);
+        match factor.kernel {
+            Kernel::Dense(table) => {
+                self.fill(table, factor.ports.clone().filter(|&other| other != port), &mut scratch.table);
+                let projection = &self.projections[self.ports[port].projection as usize];
+                projection.gather(&scratch.table, heat, out, &mut scratch.sums);
+            }
+            Kernel::Potts(cost) | Kernel::Spoke(cost) => {
+                let differing = add(heat.soft_max(self.message(self.opposite(port))), -cost);
+                let discount = match 1.0 - heat.weight(cost) {
+                    _ if heat.is_cold() => 0,
+                    0.0 => FORBIDDEN,
+                    share => heat.score(share),
+                };
+                self.agreement(port, heat, scratch, out);
+                out.iter_mut().for_each(|same| *same = heat.join(differing, add(*same, discount)));
+            }
+        }
+    }
+
+    /// For each lane at a port of a Potts table or a spoke, the soft maximum of the other end's lanes that agree.
+    fn agreement(&self, port: usize, heat: Heat, scratch: &mut Scratch, out: &mut [Score]) {
+        let other = self.opposite(port);
+        let [from, to] = [other, port].map(|port| &self.lanes[self.ports[port].node as usize]);
+        let values = self.message(other);
+        if let Kernel::Potts(_) = self.factors[self.ports[port].factor as usize].kernel {
+            return align(from, values, to, heat, out);
+        }
+        let centre = if other > port { from } else { to };
+        scratch.labels.clear();
+        scratch.labels.extend(centre[1..].iter().map(|&label| if label == REST { REST } else { label - 1 }));
+        if other > port {
+            align(&scratch.labels, &values[1..], to, heat, out);
+            out.iter_mut().for_each(|same| *same = heat.join(*same, values[0]));
+        } else {
+            align(from, values, &scratch.labels, heat, &mut out[1..]);
+            out[0] = heat.soft_max(values);
+        }
+    }
+
+    /// A table plus the messages at some of its ports.
+    fn fill(&self, table: u32, ports: impl Iterator<Item = usize>, out: &mut Vec<Score>) {
+        out.clear();
+        out.extend_from_slice(&self.tables[table as usize]);
+        for port in ports {
+            self.projections[self.ports[port].projection as usize].spread(self.message(port), out);
+        }
+    }
+
+    /// The soft maximum of a factor's residual.
+    pub fn term(&self, factor: &Factor, heat: Heat, scratch: &mut Scratch) -> Score {
+        if let Kernel::Dense(table) = factor.kernel {
+            self.fill(table, factor.ports.clone(), &mut scratch.table);
+            return heat.soft_max(&scratch.table);
+        }
+        let mut belief = std::mem::take(&mut scratch.table);
+        self.belief(factor.ports.start, heat, scratch, &mut belief);
+        scratch.table = belief;
+        self.with_message(factor.ports.start, heat, &mut scratch.table)
+    }
+
+    fn with_message(&self, port: usize, heat: Heat, belief: &mut [Score]) -> Score {
+        belief.iter_mut().zip(self.message(port)).for_each(|(sum, &message)| *sum = add(*sum, message));
+        heat.soft_max(belief)
+    }
+
+    /// The probability of each lane of a node, by its residual.
+    pub fn node_probabilities(&self, node: usize, heat: Heat) -> Vec<f64> {
+        let mut residual = Vec::new();
+        self.residual(node, &mut residual);
+        heat.distribution(&residual).collect()
+    }
+
+    /// The most that a factor's belief in a lane of a node differs from these probabilities.
+    pub fn dispute(&self, node: usize, temperature: f64, probabilities: &[f64]) -> f64 {
+        let (mut scratch, mut belief) = (Scratch::default(), Vec::new());
+        let dispute = |&port: &u32| {
+            let heat = Heat::new(temperature * self.factors[self.ports[port as usize].factor as usize].count);
+            self.belief(port as usize, heat, &mut scratch, &mut belief);
+            belief.iter_mut().zip(self.message(port as usize)).for_each(|(sum, &message)| *sum = add(*sum, message));
+            distance(heat.distribution(&belief), probabilities)
+        };
+        self.ports_of[node].iter().map(dispute).fold(0.0, f64::max)
+    }
+
+    /// The probability of each entry of a dense factor.
+    pub fn entry_probabilities(&self, factor: &Factor, table: u32, heat: Heat) -> Vec<f64> {
+        let mut residual = Vec::new();
+        self.fill(table, factor.ports.clone(), &mut residual);
+        heat.distribution(&residual).collect()
+    }
+
+    /// The probability that the two ends of a Potts table or a spoke differ.
+    pub fn disagreement(&self, factor: &Factor, heat: Heat, scratch: &mut Scratch) -> f64 {
+        let port = factor.ports.start;
+        let mut same = vec![0; self.span(port).len()];
+        self.agreement(port, heat, scratch, &mut same);
+        1.0 - heat.weight((self.term(factor, heat, scratch) - self.with_message(port, heat, &mut same)).max(0))
+    }
+}

@@ -1,0 +1,135 @@
+//! Message passing. Both kinds of pass do the same at a node: *pull* all that some factors believe of it into its
+//! residual, and *push* shares of that back.
+//!
+//! If every port pulls and each factor gets the share `count / (sum of the counts at the node)`, the step minimises the
+//! dual over the node's messages (Hazan and Shashua's norm-product). At temperature 0 any shares do, and pushing only
+//! to the factors ahead carries evidence across a tile in one pass (Kolmogorov's TRW-S, and his SRMP).
+
+use seamline_model::graph::{FORBIDDEN, Score};
+
+use super::{Net, Scratch};
+use crate::scores::{Heat, is_forbidden, max};
+
+/// No message needs to be further from 0, and so no factor's sum overflows.
+pub(crate) const MESSAGE_MAX: Score = 1 << 48;
+
+#[derive(Default)]
+struct Buffers {
+    scratch: Scratch,
+    belief: Vec<Score>,
+    before: Vec<Score>,
+}
+
+impl Net<'_> {
+    /// Sweeps of TRW-S, each a pass forward and one back. The last pass keeps back a share for each link.
+    pub fn sweep_cold(&mut self, sweeps: u32) {
+        let (mut buffers, nodes) = (Buffers::default(), self.nodes.len());
+        for sweep in 1..=sweeps {
+            (0..nodes).for_each(|node| self.visit_cold(node, true, false, &mut buffers));
+            (0..nodes).rev().for_each(|node| self.visit_cold(node, false, sweep == sweeps, &mut buffers));
+        }
+    }
+
+    fn visit_cold(&mut self, node: usize, is_forward: bool, keeps: bool, buffers: &mut Buffers) {
+        // Whether a port's factor has a node behind this one, and whether it has one ahead.
+        let sides = |net: &Net<'_>, port: usize| {
+            let [first, last] = net.factors[net.ports[port].factor as usize].span.map(|end| end as usize != node);
+            if is_forward { (first, last) } else { (last, first) }
+        };
+        let (ports, mut ahead) = (self.ports_of.range(node), 0);
+        for at in ports.clone() {
+            let port = self.ports_of.items[at] as usize;
+            let (is_behind, is_ahead) = sides(self, port);
+            if is_behind {
+                self.pull(port, Heat::COLD, buffers);
+            }
+            ahead += usize::from(is_ahead);
+        }
+        self.believe(node, &mut buffers.belief);
+        let kept = if keeps { self.nodes[node].links as usize } else { 0 };
+        let share = 1.0 / (ahead + kept).max(ports.len() - ahead) as f64;
+        for at in ports {
+            let port = self.ports_of.items[at] as usize;
+            if sides(self, port).1 {
+                self.push(port, share, &buffers.belief);
+            }
+        }
+    }
+
+    /// Sweeps at a temperature above 0, with each step `stride` times as long as the exact one.
+    pub fn sweep_warm(&mut self, order: &[usize], sweeps: u32, temperature: f64, stride: f64) {
+        let mut buffers = Buffers::default();
+        for _ in 0..sweeps {
+            order
+                .iter()
+                .chain(order.iter().rev())
+                .for_each(|&node| self.visit_warm(node, temperature, stride, &mut buffers));
+        }
+    }
+
+    fn visit_warm(&mut self, node: usize, temperature: f64, stride: f64, buffers: &mut Buffers) {
+        let port_at = |net: &Net<'_>, at: usize| {
+            let port = net.ports_of.items[at] as usize;
+            (port, net.factors[net.ports[port].factor as usize].count)
+        };
+        let mut total = self.nodes[node].count;
+        buffers.before.clear();
+        for at in self.ports_of.range(node) {
+            let (port, count) = port_at(self, at);
+            buffers.before.extend_from_slice(self.message(port));
+            self.pull(port, Heat::new(temperature * count), buffers);
+            total += count;
+        }
+        self.believe(node, &mut buffers.belief);
+        for (at, before) in self.ports_of.range(node).zip(buffers.before.chunks(buffers.belief.len())) {
+            let (port, count) = port_at(self, at);
+            self.push(port, if total > 0.0 { count / total } else { 0.0 }, &buffers.belief);
+            if stride != 1.0 {
+                let span = self.span(port);
+                for (message, &before) in self.messages[span].iter_mut().zip(before).filter(|(m, _)| !is_forbidden(**m))
+                {
+                    *message = clamp(*message + ((stride - 1.0) * (*message - before) as f64) as Score);
+                }
+            }
+        }
+    }
+
+    /// Leaves a factor indifferent between the node's lanes.
+    fn pull(&mut self, port: usize, heat: Heat, buffers: &mut Buffers) {
+        self.belief(port, heat, &mut buffers.scratch, &mut buffers.belief);
+        let (top, span, lanes) =
+            (max(&buffers.belief), self.span(port), self.lanes.range(self.ports[port].node as usize));
+        for ((message, score), &belief) in
+            self.messages[span].iter_mut().zip(&mut self.scores[lanes]).zip(&buffers.belief)
+        {
+            if is_forbidden(belief.min(*score)) {
+                (*message, *score) = (FORBIDDEN, FORBIDDEN);
+            } else {
+                *message = clamp(top - belief);
+            }
+        }
+    }
+
+    /// A node's residual, with its best lane at 0.
+    fn believe(&mut self, node: usize, belief: &mut Vec<Score>) {
+        self.residual(node, belief);
+        let top = max(belief);
+        self.nodes[node].favourite = belief.iter().rposition(|&score| score == top).unwrap_or(0) as u32;
+        if !is_forbidden(top) {
+            belief.iter_mut().for_each(|score| *score -= top);
+        }
+    }
+
+    fn push(&mut self, port: usize, share: f64, belief: &[Score]) {
+        let span = self.span(port);
+        for (message, &belief) in self.messages[span].iter_mut().zip(belief) {
+            *message =
+                if is_forbidden(belief) { FORBIDDEN } else { clamp(*message + (share * belief as f64) as Score) };
+        }
+    }
+}
+
+#[inline]
+fn clamp(message: Score) -> Score {
+    message.clamp(-MESSAGE_MAX, MESSAGE_MAX)
+}

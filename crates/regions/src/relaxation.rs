@@ -1,0 +1,224 @@
+//! The convex relaxation at a temperature, with a counting number for each variable and region. The default is 1.
+//!
+//! ```text
+//! dual = max over agreeing beliefs b of  sum over regions r of  <b_r, table_r> + T * count_r * entropy(b_r)
+//! ```
+//!
+//! A node that several tiles share splits its counting number with its copies, so the problem is the same for any
+//! tiles. Every tile must run in every round: then both ends of a link use the same multiplier, and from round 1 on the
+//! tiles' duals add up to a bound on T log Z. Counts that do not cover a variable are topped up to 1.
+
+use bytes::Bytes;
+use seamline_model::graph::{Piece, Region, Score, Table};
+use seamline_model::{TileId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::frame::Frame;
+use crate::net::{Factor, Kernel, Scratch};
+use crate::projection::{each_labeling, entries};
+use crate::scores::{Heat, distance, extra_bits};
+use crate::seam::{Seam, Terms};
+use crate::ties::{self, Joint};
+use crate::vectors::Vectors;
+
+/// A count of 0 is taken as this: without any entropy, message passing need not reach the optimum.
+const COUNT_MIN: f64 = 0.01;
+/// A robust region with no more entries than this is written out, which makes its beliefs exact.
+pub(crate) const ROBUST_ENTRIES_MAX: u64 = 1 << 10;
+/// Offers are rounded to this share of the temperature.
+pub(crate) const GRAIN: f64 = 1.0 / (1u64 << 22) as f64;
+
+/// One round of one tile. Its scores may differ from the last round's, but not what they forbid.
+#[derive(Clone, Copy)]
+pub struct Visit<'a> {
+    /// The tile's part of the graph.
+    pub piece: &'a Piece,
+    /// The tile's neighbours, in rising order.
+    pub neighbours: &'a [TileId],
+    /// The scores count units of 2^-this.
+    pub fraction_bits: u32,
+    /// Above 0, in the model's own units.
+    pub temperature: f64,
+    /// Passes there and back. With 0 the tile's messages stay as they are.
+    pub sweeps: u32,
+    /// What the last round gave; empty in round 0.
+    pub state: &'a [u8],
+    /// The same.
+    pub borders: &'a [Bytes],
+    /// The neighbours' borders of the last round; none in round 0.
+    pub inbox: &'a [Bytes],
+}
+
+/// What a round gives. The beliefs are the derivatives of the dual by the scores, converged or not.
+#[derive(Clone, Debug)]
+pub struct Relaxed {
+    /// The messages, for the next round.
+    pub state: Bytes,
+    /// One for each neighbour.
+    pub borders: Vec<Bytes>,
+    /// The tile's part of the dual, in the model's own units. `None` if no labeling is allowed.
+    pub dual: Option<f64>,
+    /// The belief in each label of each own variable, end to end.
+    pub variables: Vec<f32>,
+    /// For each region that the tile owns, in their order.
+    pub regions: Vec<RegionBelief>,
+    /// For each own variable, the most that a region or a copy disputes its belief in any label.
+    pub disagreement: Vec<f32>,
+}
+
+/// What is believed of a region.
+#[derive(Clone, Debug, PartialEq)]
+pub enum RegionBelief {
+    /// The belief in each entry of a dense table.
+    Entries(Vec<f32>),
+    /// How often a Potts or robust region is expected to charge its cost, and its cap.
+    Charges {
+        /// For a Potts table, the belief that its labels differ.
+        cost: f64,
+        /// For a Potts table, 0.
+        cap: f64,
+    },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Border {
+    offers: Vectors,
+    /// The counting number of each copy on the other side.
+    counts: Vec<f64>,
+}
+
+/// Runs a round of a tile.
+pub fn relax(visit: Visit<'_>) -> Relaxed {
+    relax_finely(visit, extra_bits(visit.fraction_bits))
+}
+
+/// The same, with messages that have so many more bits than the scores.
+pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
+    let Visit { piece, neighbours, .. } = visit;
+    let decode = |borders: &[Bytes]| -> Vec<Border> {
+        (0..neighbours.len()).map(|i| borders.get(i).map(|bytes| codec::decode(bytes)).unwrap_or_default()).collect()
+    };
+    let (own, others) = (decode(visit.borders), decode(visit.inbox));
+    let seams: Vec<_> =
+        own.iter().zip(&others).map(|(own, other)| Seam { own: &own.offers, other: &other.offers }).collect();
+    let (mut frame, joints) = (Frame::bare(piece, neighbours, extra_bits), ties::children(piece));
+    let is_small = |region: &Region| {
+        matches!(region.table, Table::Robust { .. }) && entries(piece.sizes(region)) <= ROBUST_ENTRIES_MAX
+    };
+    let firsts = frame.add_regions(&joints, neighbours, is_small);
+    frame.net.connect();
+    let counts = share_counts(&mut frame, &firsts, &joints, &others);
+    frame.lay(frame.all_lanes(), &seams);
+    frame.net.resume(codec::decode(visit.state));
+
+    let unit = (1u128 << (visit.fraction_bits + frame.extra_bits)) as f64;
+    let temperature = visit.temperature * unit;
+    frame.net.sweep_warm(&frame.in_order(), visit.sweeps, temperature, 1.0);
+    let terms = Terms { grain: GRAIN * temperature, lanes_max: usize::MAX };
+    let offers = frame.offers(&seams, terms).0.into_iter().zip(counts);
+    let borders: Vec<Border> = offers.map(|(offers, counts)| Border { offers, counts }).collect();
+
+    let (mut variables, mut disagreement) = (Vec::new(), Vec::new());
+    for node in 0..piece.own {
+        let belief = frame.net.node_probabilities(node, Heat::new(temperature * frame.net.nodes[node].count));
+        disagreement.push(frame.net.dispute(node, temperature, &belief) as f32);
+        variables.extend(belief.iter().map(|&probability| probability as f32));
+    }
+    for ((seam, links), border) in seams.iter().zip(&frame.links).zip(&borders) {
+        for (i, link) in links.iter().enumerate().filter(|(_, link)| (link.node as usize) < piece.own) {
+            let node = link.node as usize;
+            let own = frame.net.node_probabilities(node, Heat::new(temperature * frame.net.nodes[node].count));
+            let (copy, heat) =
+                (seam.held_by_other(i, &frame.net.lanes[node]), Heat::new(temperature * border.counts[i]));
+            disagreement[node] = disagreement[node].max(distance(heat.distribution(&copy), &own) as f32);
+        }
+    }
+    let owned = piece.regions.iter().filter(|region| region.owner == piece.tile);
+    Relaxed {
+        borders: borders.iter().map(codec::encode).collect(),
+        dual: frame.net.dual(temperature, |node| !frame.is_idle(node)).map(|dual| dual as f64 / unit),
+        regions: owned
+            .zip(firsts)
+            .map(|(region, first)| region_belief(&frame, region, first as usize, temperature))
+            .collect(),
+        state: codec::encode(&frame.net.messages),
+        variables,
+        disagreement,
+    }
+}
+
+/// Gives every node and factor its counting number, and says what each link gives its copy.
+///
+/// A child region leaves half of its count with its joint, and a node at home shares half among its copies.
+fn share_counts(frame: &mut Frame<'_>, firsts: &[u32], joints: &[Joint], others: &[Border]) -> Vec<Vec<f64>> {
+    let (piece, net) = (frame.piece, &mut frame.net);
+    let count = |given: Option<f32>| given.map_or(1.0, f64::from).max(COUNT_MIN);
+    let mut cover = vec![0.0; piece.variables.len()];
+    for region in &piece.regions {
+        region.scope.iter().for_each(|&variable| cover[variable as usize] += count(region.count));
+    }
+    for ((node, variable), cover) in net.nodes.iter_mut().zip(piece.own_variables()).zip(cover) {
+        node.count = count(variable.count).max(1.0 - cover);
+    }
+    let children: std::collections::BTreeMap<u64, usize> =
+        joints.iter().enumerate().filter_map(|(i, joint)| Some((joint.child?, i))).collect();
+    let ends = firsts.iter().skip(1).copied().chain([net.factors.len() as u32]);
+    for ((region, &first), end) in
+        piece.regions.iter().filter(|region| region.owner == piece.tile).zip(firsts).zip(ends)
+    {
+        let mut count = count(region.count);
+        if let Some(joint) = children.get(&region.number) {
+            count /= 2.0;
+            net.nodes[frame.first_joint + joint].count = count;
+        }
+        for factor in &mut net.factors[first as usize..end as usize] {
+            factor.count = count;
+            if let Kernel::Spoke(_) = factor.kernel {
+                net.nodes[net.ports[factor.ports.start + 1].node as usize].count = count;
+            }
+        }
+    }
+    let given = |link: &crate::frame::Link| {
+        let node = net.nodes[link.node as usize];
+        if link.is_home { node.count / f64::from(2 * node.links) } else { 0.0 }
+    };
+    let counts: Vec<Vec<f64>> = frame.links.iter().map(|links| links.iter().map(given).collect()).collect();
+    for (links, other) in frame.links.iter().zip(others) {
+        for (i, link) in links.iter().enumerate().filter(|(_, link)| !link.is_home) {
+            net.nodes[link.node as usize].count = other.counts.get(i).copied().unwrap_or(1.0);
+        }
+    }
+    for (links, counts) in frame.links.iter().zip(&counts) {
+        links.iter().zip(counts).for_each(|(link, count)| net.nodes[link.node as usize].count -= count);
+    }
+    counts
+}
+
+fn region_belief(frame: &Frame<'_>, region: &Region, first: usize, temperature: f64) -> RegionBelief {
+    let (net, mut scratch) = (&frame.net, Scratch::default());
+    let (factor, heat) = (&net.factors[first], Heat::new(temperature * net.factors[first].count));
+    let mut differing = |factor: &Factor| net.disagreement(factor, heat, &mut scratch);
+    match (factor.kernel, region.table) {
+        (Kernel::Potts(_), _) => RegionBelief::Charges { cost: differing(factor), cap: 0.0 },
+        (Kernel::Spoke(_), _) => RegionBelief::Charges {
+            cost: net.factors[first..][..region.scope.len()].iter().map(differing).sum(),
+            cap: net.node_probabilities(net.ports[factor.ports.start + 1].node as usize, heat)[0],
+        },
+        (Kernel::Dense(table), Table::Dense(_)) => RegionBelief::Entries(
+            net.entry_probabilities(factor, table, heat).into_iter().map(|belief| belief as f32).collect(),
+        ),
+        (Kernel::Dense(table), structured) => {
+            let (sizes, mut charges): (Vec<u32>, _) = (frame.piece.sizes(region).collect(), [0.0; 2]);
+            let mut beliefs = net.entry_probabilities(factor, table, heat).into_iter();
+            each_labeling(&sizes, |labels| {
+                let strays = -Table::Robust { cost: 1, cap: Score::MAX }.entry(&[], sizes.iter().copied(), labels);
+                let belief = beliefs.next().expect("a belief for each entry");
+                match structured {
+                    Table::Robust { cost, cap } if cost.saturating_mul(strays) > cap => charges[1] += belief,
+                    _ => charges[0] += belief * strays as f64,
+                }
+            });
+            RegionBelief::Charges { cost: charges[0], cap: charges[1] }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Arithmetic on scores that may be forbidden, at a temperature that may be 0.
+//!
+//! ```text
+//! soft_max(t, f) = t log sum exp(f / t),   and the plain maximum at t = 0
+//! ```
+//!
+//! At temperature 0 everything here is exact. Above it, results are rounded up to a whole unit.
+
+use seamline_model::graph::{FORBIDDEN, Score};
+use seamline_model::math::{exp, ln};
+
+/// A term this many temperatures below the largest is left out of the sum.
+const REACH: f64 = 30.0;
+
+/// The most that leaving a term out, or computing it, takes off a soft maximum, in temperatures.
+pub(crate) const ERROR: f64 = 2e-13;
+
+/// The fewest bits below the model's unit that messages have.
+const FRACTION_BITS_MIN: u32 = 12;
+
+/// The bits that the solver adds to a model's own.
+pub(crate) fn extra_bits(fraction_bits: u32) -> u32 {
+    FRACTION_BITS_MIN.saturating_sub(fraction_bits)
+}
+
+/// A model's score in the solver's units.
+#[inline]
+pub(crate) fn widen(score: Score, extra_bits: u32) -> Score {
+    if is_forbidden(score) { FORBIDDEN } else { score << extra_bits }
+}
+
+/// Whether a sum has a forbidden term.
+#[inline]
+pub(crate) fn is_forbidden(score: Score) -> bool {
+    score < FORBIDDEN / 2
+}
+
+/// A sum that can take any number of forbidden terms.
+#[inline]
+pub(crate) fn add(a: Score, b: Score) -> Score {
+    (a + b).max(FORBIDDEN)
+}
+
+#[inline]
+pub(crate) fn max(scores: &[Score]) -> Score {
+    scores.iter().fold(FORBIDDEN, |top, &score| top.max(score))
+}
+
+/// The first place of the largest score.
+pub(crate) fn argmax(scores: &[Score]) -> usize {
+    let top = max(scores);
+    scores.iter().position(|&score| score == top).unwrap_or(0)
+}
+
+/// The largest difference between two beliefs in any label.
+pub(crate) fn distance(one: impl Iterator<Item = f64>, other: &[f64]) -> f64 {
+    one.zip(other).fold(0.0, |most, (one, other)| (one - other).abs().max(most))
+}
+
+/// A temperature, in units of score.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Heat {
+    pub temperature: f64,
+    inverse: f64,
+    reach: Score,
+}
+
+impl Heat {
+    pub const COLD: Heat = Heat { temperature: 0.0, inverse: f64::INFINITY, reach: 0 };
+
+    pub fn new(temperature: f64) -> Heat {
+        Heat { temperature, inverse: 1.0 / temperature, reach: (REACH * temperature) as Score }
+    }
+
+    #[inline]
+    pub fn is_cold(self) -> bool {
+        self.temperature == 0.0
+    }
+
+    /// Whether a term so far below the maximum counts at all.
+    #[inline]
+    pub fn reaches(self, depth: Score) -> bool {
+        depth <= self.reach
+    }
+
+    /// `exp(-depth / t)`, for a depth below the maximum.
+    #[inline]
+    pub fn weight(self, depth: Score) -> f64 {
+        match depth {
+            0 => 1.0,
+            _ if self.reaches(depth) => exp(-depth as f64 * self.inverse),
+            _ => 0.0,
+        }
+    }
+
+    /// `t log(weight)`.
+    #[inline]
+    pub fn score(self, weight: f64) -> Score {
+        if weight == 1.0 { 0 } else { (self.temperature * ln(weight)) as Score + Score::from(weight > 1.0) }
+    }
+
+    #[inline]
+    pub fn soft_max(self, scores: &[Score]) -> Score {
+        let top = max(scores);
+        if self.is_cold() || is_forbidden(top) {
+            return top;
+        }
+        top + self.score(scores.iter().map(|&score| self.weight(top - score)).sum())
+    }
+
+    /// The soft maximum of two.
+    #[inline]
+    pub fn join(self, a: Score, b: Score) -> Score {
+        if self.is_cold() { a.max(b) } else { a.max(b) + self.score(1.0 + self.weight((a - b).abs())) }
+    }
+
+    /// The distribution that is proportional to `exp(score / t)`. All zeros if every score is forbidden.
+    pub fn distribution(self, scores: &[Score]) -> impl Iterator<Item = f64> {
+        let top = max(scores);
+        let weight = move |&score: &Score| if is_forbidden(score) { 0.0 } else { self.weight(top - score) };
+        let total: f64 = scores.iter().map(weight).sum();
+        scores.iter().map(move |score| weight(score) / total.max(1.0))
+    }
+}

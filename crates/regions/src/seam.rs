@@ -1,0 +1,128 @@
+//! The multipliers on links, for the convex problems: labeling, and the relaxation that learning uses.
+//!
+//! Each end of a link *offers* it a vector, `a` and `b`, which it takes off its own node. The link's term of the dual is
+//!
+//! ```text
+//! max over labels x of  a(x) + b(x)
+//! ```
+//!
+//! Each offer has one writer, so the bound holds for *any* two records, however long either tile has slept. A round
+//! begins with each end taking back half of what the link holds, which is the multiplier `(b - a) / 2` for the first,
+//! and ends with each leaving its node's residual with the link. Neither step raises the dual.
+
+use seamline_model::graph::{FORBIDDEN, Score};
+
+use crate::frame::{Frame, Link};
+use crate::lanes::align;
+use crate::ragged::Ragged;
+use crate::scores::{Heat, add, is_forbidden, max};
+use crate::vectors::Vectors;
+
+/// The last offers of both sides of a seam. In round 0 there are none.
+#[derive(Clone, Copy)]
+pub(crate) struct Seam<'a> {
+    pub own: &'a Vectors,
+    pub other: &'a Vectors,
+}
+
+impl Seam<'_> {
+    pub fn is_open(self) -> bool {
+        self.own.len() > 0 && self.other.len() > 0
+    }
+
+    /// Calls `combine` with both offers of a link, for each of these lanes. A lane that either forbids stays forbidden.
+    fn combined(self, link: usize, lanes: &[u32], combine: impl Fn(Score, Score) -> Score) -> Vec<Score> {
+        let mut both = vec![0; 2 * lanes.len()];
+        let (own, other) = both.split_at_mut(lanes.len());
+        if self.is_open() {
+            for (offers, out) in [(self.own, &mut *own), (self.other, &mut *other)] {
+                let (from, values) = offers.get(link);
+                align(from, values, lanes, Heat::COLD, out);
+            }
+        }
+        for (own, &mut other) in own.iter_mut().zip(other) {
+            *own = if is_forbidden(other.min(*own)) { FORBIDDEN } else { combine(*own, other) };
+        }
+        both.truncate(lanes.len());
+        both
+    }
+
+    /// What this side adds to its node.
+    pub fn multiplier(self, link: usize, lanes: &[u32]) -> Vec<Score> {
+        self.combined(link, lanes, |own, other| (other - own) / 2)
+    }
+
+    /// What a link believes.
+    pub fn belief(self, link: usize, lanes: &[u32]) -> Vec<Score> {
+        self.combined(link, lanes, |own, other| own + other)
+    }
+
+    /// The share of its residual that the other side last left with a link, if the multiplier has come to rest.
+    pub fn held_by_other(self, link: usize, lanes: &[u32]) -> Vec<Score> {
+        self.combined(link, lanes, |own, other| (own + other) / 2)
+    }
+
+    /// A link's term of the dual.
+    pub fn term(self, link: usize) -> Score {
+        let ((lanes, own), (from, values)) = (self.own.get(link), self.other.get(link));
+        let mut other = vec![0; lanes.len()];
+        align(from, values, lanes, Heat::COLD, &mut other);
+        own.iter().zip(other).fold(FORBIDDEN, |top, (&own, other)| top.max(add(own, other)))
+    }
+}
+
+/// How a tile's offers are made.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    pub grain: f64,
+    pub lanes_max: usize,
+}
+
+impl Frame<'_> {
+    /// Gives the net these lanes, with the nodes' own scores and their multipliers.
+    pub fn lay(&mut self, lanes: Ragged<u32>, seams: &[Seam<'_>]) {
+        let mut scores = self.scores(&lanes);
+        for (seam, links) in seams.iter().zip(&self.links) {
+            for (i, node) in links.iter().map(|link| link.node as usize).enumerate() {
+                let terms = scores[lanes.range(node)].iter_mut().zip(seam.multiplier(i, &lanes[node]));
+                terms.for_each(|(score, multiplier)| *score = add(*score, multiplier));
+            }
+        }
+        self.net.lay(lanes, scores);
+    }
+
+    /// The next offers on each seam, and the sum of the linked nodes' terms once they are made.
+    pub fn offers(&self, seams: &[Seam<'_>], terms: Terms) -> (Vec<Vectors>, Option<i128>) {
+        let net = &self.net;
+        let (mut residuals, mut residual) = (vec![0; net.scores.len()], Vec::new());
+        let linked = || (0..net.nodes.len()).filter(|&node| net.nodes[node].links > 0);
+        for node in linked() {
+            net.residual(node, &mut residual);
+            residuals[net.lanes.range(node)].copy_from_slice(&residual);
+        }
+        let (mut left, mut all) = (residuals.clone(), Vec::new());
+        for (seam, links) in seams.iter().zip(&self.links) {
+            let mut offers = Vectors::new(terms.grain);
+            for (i, &Link { node, .. }) in links.iter().enumerate() {
+                let (lanes, range) = (&net.lanes[node as usize], net.lanes.range(node as usize));
+                let share = 1.0 / f64::from(net.nodes[node as usize].links);
+                let (multiplier, top) = (seam.multiplier(i, lanes), max(&residuals[range.clone()]));
+                let offer = |(&residual, &multiplier): (&Score, &Score)| {
+                    if is_forbidden(residual) {
+                        FORBIDDEN
+                    } else {
+                        (share * (residual - top) as f64) as Score - multiplier
+                    }
+                };
+                let mut offer: Vec<Score> = residuals[range.clone()].iter().zip(&multiplier).map(offer).collect();
+                offers.push(lanes, &mut offer, terms.lanes_max);
+                for ((left, offer), multiplier) in left[range].iter_mut().zip(offer).zip(multiplier) {
+                    *left -= if is_forbidden(*left) { 0 } else { offer + multiplier };
+                }
+            }
+            all.push(offers);
+        }
+        let term = |node| Some(max(&left[net.lanes.range(node)])).filter(|&term| !is_forbidden(term)).map(i128::from);
+        (all, linked().map(term).sum())
+    }
+}

@@ -1,0 +1,165 @@
+//! Searches over labelings of a piece. They read the model's own tables, and know nothing of messages.
+//!
+//! A piece's ghosts keep their labels. A forbidden entry counts as a loss that no allowed score can make up for, so
+//! every move that improves a labeling also repairs it.
+
+mod allowed;
+mod exact;
+
+use seamline_model::graph::{Piece, Region, Score, Table};
+
+pub(crate) use self::allowed::Outcome;
+use crate::ragged::Ragged;
+use crate::scores::{argmax, is_forbidden};
+
+/// What a forbidden entry costs here.
+const VIOLATION: Score = 1 << 50;
+
+fn softened(entry: Score) -> Score {
+    if is_forbidden(entry) { -VIOLATION } else { entry }
+}
+
+/// A labeling of a piece, ghosts too, on its way up.
+pub(crate) struct Search<'a> {
+    piece: &'a Piece,
+    scores: Vec<&'a [Score]>,
+    /// The regions that hold each variable.
+    regions_of: Ragged<u32>,
+    pub labels: Vec<u32>,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(piece: &'a Piece, labels: Vec<u32>) -> Search<'a> {
+        let pairs = (0..).zip(&piece.regions).flat_map(|(i, region)| region.scope.iter().map(move |&v| (v, i)));
+        Search {
+            piece,
+            scores: piece.own_scores().collect(),
+            regions_of: Ragged::grouped(piece.variables.len(), pairs),
+            labels,
+        }
+    }
+
+    fn regions(&self, variable: usize) -> impl Iterator<Item = &'a Region> {
+        self.regions_of[variable].iter().map(|&region| &self.piece.regions[region as usize])
+    }
+
+    /// Whether an own variable's label, or an entry that it takes part in, is forbidden.
+    fn is_violated(&self, variable: usize) -> bool {
+        let is_dense = |region: &&Region| matches!(region.table, Table::Dense(_));
+        is_forbidden(self.scores[variable][self.labels[variable] as usize])
+            || self
+                .regions(variable)
+                .filter(is_dense)
+                .any(|region| is_forbidden(entry(self.piece, region, &self.labels)))
+    }
+
+    pub fn is_allowed(&self) -> bool {
+        !(0..self.piece.own).any(|variable| self.is_violated(variable))
+    }
+
+    /// The score of each label of an own variable given all the others, up to a constant.
+    fn conditional(&self, variable: usize, out: &mut Vec<Score>) {
+        out.clear();
+        out.extend(self.scores[variable].iter().map(|&score| softened(score)));
+        let others = |region: &'a Region| {
+            region.scope.iter().filter(|&&v| v as usize != variable).map(|&v| self.labels[v as usize])
+        };
+        for region in self.regions(variable) {
+            match region.table {
+                Table::Potts { cost } => {
+                    others(region).for_each(|label| _ = out.get_mut(label as usize).map(|score| *score += cost))
+                }
+                Table::Robust { cost, cap } => {
+                    let mut labels: Vec<u32> = others(region).collect();
+                    labels.sort_unstable();
+                    let commonest = labels.chunk_by(|a, b| a == b).map(<[u32]>::len).max().unwrap_or(0);
+                    let loss = |strays: usize| cap.min(cost.saturating_mul(strays as Score));
+                    let gain = loss(labels.len() + 1 - commonest) - loss(labels.len() - commonest);
+                    for run in labels.chunk_by(|a, b| a == b).filter(|run| run.len() == commonest) {
+                        _ = out.get_mut(run[0] as usize).map(|score| *score += gain);
+                    }
+                }
+                Table::Dense(table) => {
+                    let (mut at, mut step) = (0, 0);
+                    for (&v, size) in region.scope.iter().zip(self.piece.sizes(region)) {
+                        let (label, unit) = if v as usize == variable { (0, 1) } else { (self.labels[v as usize], 0) };
+                        (at, step) = (at * size as usize + label as usize, step * size as usize + unit);
+                    }
+                    let entries = self.piece.tables[table as usize][at..].iter().step_by(step);
+                    out.iter_mut()
+                        .zip(entries)
+                        .for_each(|(score, &entry)| *score = score.saturating_add(softened(entry)));
+                }
+            }
+        }
+    }
+
+    /// Gives one variable after another its best label, starting from these, until none can gain.
+    pub fn climb(&mut self, variables: impl Iterator<Item = usize>) {
+        let (mut queue, mut scores) = (variables.collect::<std::collections::VecDeque<_>>(), Vec::new());
+        let mut is_queued = vec![false; self.piece.own];
+        queue.iter().for_each(|&variable| is_queued[variable] = true);
+        for _ in 0..8 * self.piece.own {
+            let Some(variable) = queue.pop_front() else { break };
+            is_queued[variable] = false;
+            self.conditional(variable, &mut scores);
+            let best = argmax(&scores);
+            if scores[best] > scores[self.labels[variable] as usize] {
+                self.labels[variable] = best as u32;
+                for other in self.regions(variable).flat_map(|region| &region.scope).map(|&other| other as usize) {
+                    if other < self.piece.own && !std::mem::replace(&mut is_queued[other], true) {
+                        queue.push_back(other);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Takes over each connected area in which another labeling of the own variables differs and is better.
+    pub fn fuse(&mut self, rival: &[u32]) {
+        let (mut is_seen, mut is_met) = (vec![false; self.piece.own], vec![false; self.piece.regions.len()]);
+        for start in 0..self.piece.own {
+            if self.labels[start] == rival[start] || std::mem::replace(&mut is_seen[start], true) {
+                continue;
+            }
+            let (mut area, mut regions, mut next) = (vec![start], Vec::new(), 0);
+            while let Some(&variable) = area.get(next) {
+                next += 1;
+                for &i in
+                    self.regions_of[variable].iter().filter(|&&i| !std::mem::replace(&mut is_met[i as usize], true))
+                {
+                    regions.push(&self.piece.regions[i as usize]);
+                    for other in self.piece.regions[i as usize].scope.iter().map(|&other| other as usize) {
+                        let differs = other < self.piece.own && self.labels[other] != rival[other];
+                        if differs && !std::mem::replace(&mut is_seen[other], true) {
+                            area.push(other);
+                        }
+                    }
+                }
+            }
+            let score = |labels: &[u32]| {
+                let singles = area.iter().map(|&variable| self.scores[variable][labels[variable] as usize]);
+                let entries = singles.chain(regions.iter().map(|region| entry(self.piece, region, labels)));
+                entries.map(|entry| i128::from(softened(entry))).sum::<i128>()
+            };
+            let (before, held): (_, Vec<u32>) = (score(&self.labels), area.iter().map(|&v| self.labels[v]).collect());
+            area.iter().for_each(|&variable| self.labels[variable] = rival[variable]);
+            if score(&self.labels) <= before {
+                area.iter().zip(held).for_each(|(&variable, label)| self.labels[variable] = label);
+            }
+        }
+    }
+}
+
+/// A region's entry, given a label for each of the piece's variables.
+pub(crate) fn entry(piece: &Piece, region: &Region, labels: &[u32]) -> Score {
+    let label = |place: usize| labels[region.scope[place] as usize];
+    match region.table {
+        Table::Potts { cost } => -cost * Score::from(label(0) != label(1)),
+        Table::Dense(table) => {
+            let at = piece.sizes(region).enumerate().fold(0, |at, (i, size)| at * size as usize + label(i) as usize);
+            piece.tables[table as usize][at]
+        }
+        Table::Robust { .. } => piece.entry(region, labels),
+    }
+}

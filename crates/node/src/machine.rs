@@ -23,6 +23,13 @@ pub(crate) fn memory_for_jobs(memory_bytes: u64, own_bytes: u64) -> u64 {
     memory_bytes.saturating_sub(own_bytes + memory_bytes.saturating_sub(256 << 20) / 6)
 }
 
+/// The most memory that this process has held.
+pub(crate) fn peak_memory_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(peak.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+}
+
 /// The bytes that an ordinary user can still write on the file system that holds `path`.
 pub(crate) fn free_disk_bytes(path: &Path) -> std::io::Result<u64> {
     let space = rustix::fs::statvfs(path)?;

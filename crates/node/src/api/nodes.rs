@@ -30,6 +30,8 @@ pub struct NodeView {
     pub queued_bytes: u64,
     /// The packets that found their queue full or their peer unreachable.
     pub dropped_packets: u64,
+    /// The most memory that its process has held since it started, if the system says.
+    pub peak_memory_bytes: Option<u64>,
 }
 
 /// A node, as the leader last described it.

@@ -74,6 +74,7 @@ async fn node(State(host): Hosted) -> Json<NodeView> {
         received_bytes: host.traffic.received_bytes.load(Relaxed),
         queued_bytes: host.links.queued_bytes() as u64,
         dropped_packets: host.traffic.dropped_packets.load(Relaxed),
+        peak_memory_bytes: crate::machine::peak_memory_bytes(),
     })
 }
 

@@ -84,6 +84,7 @@ impl Reading {
         Options {
             evidence: self.evidence.as_deref(),
             tile: settings.get("tile").and_then(|tile| tile.as_u64()),
+            usual_tile: None,
             memory_bytes: self.memory_bytes,
             needs_features: goal == Goal::Learn,
         }

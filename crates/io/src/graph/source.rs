@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use seamline_model::InputError;
-use seamline_model::graph::{Graph, Header, MemoryGraph};
+use seamline_model::graph::{Graph, Header, Joined, MemoryGraph};
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{self, Chunks, MANIFEST};
@@ -21,6 +21,8 @@ pub struct Options<'a> {
     pub evidence: Option<&'a Path>,
     /// The most variables in a tile.
     pub tile: Option<u64>,
+    /// The size of a tile where neither `tile` nor the chunks decide it, if not [`TILE`].
+    pub usual_tile: Option<u64>,
     /// The most memory for a graph that is read whole; by default, three quarters of this machine's.
     pub memory_bytes: Option<u64>,
     /// Whether the job is to use features. It turns them on for `regions:`.
@@ -42,6 +44,7 @@ enum Origin {
     Parcels { map: ParcelMap, tile: u64 },
     Chunks(Chunks),
     Held(Held),
+    Scenes { path: String, graphs: Vec<GraphSource> },
 }
 
 /// A graph that is read whole and then cut.
@@ -67,6 +70,19 @@ fn is_uai(path: &str) -> bool {
     Path::new(path).extension().is_some_and(|ending| ending.eq_ignore_ascii_case("uai"))
 }
 
+fn has_manifest(folder: &Path) -> bool {
+    access::to_read(folder.join(MANIFEST)).is_ok_and(|path| path.exists())
+}
+
+/// The graphs in the folders of `folder`, by name.
+fn scenes_in(folder: &Path) -> Vec<PathBuf> {
+    let entries = access::to_read(folder).and_then(std::fs::read_dir).into_iter().flatten().flatten();
+    let mut scenes: Vec<PathBuf> =
+        entries.map(|entry| folder.join(entry.file_name())).filter(|it| has_manifest(it)).collect();
+    scenes.sort();
+    scenes
+}
+
 fn most_of_memory() -> u64 {
     let system = rustix::system::sysinfo();
     system.totalram * u64::from(system.mem_unit) / 4 * 3
@@ -75,8 +91,27 @@ fn most_of_memory() -> u64 {
 impl GraphSource {
     /// Whether `model` names a region graph.
     pub fn is_named(model: &str) -> bool {
-        let has_manifest = || access::to_read(Path::new(model).join(MANIFEST)).is_ok_and(|path| path.exists());
-        model.starts_with("regions:") || is_uai(model) || has_manifest()
+        model.starts_with("regions:") || is_uai(model) || has_manifest(Path::new(model))
+    }
+
+    /// Whether `scenes` names a region graph, or a folder of them.
+    pub fn are_named(scenes: &str) -> bool {
+        GraphSource::is_named(scenes) || !scenes_in(Path::new(scenes)).is_empty()
+    }
+
+    /// Checks a graph, or a folder of graphs as one.
+    pub fn describe_all(scenes: &str, mut options: Options) -> Result<GraphSource, InputError> {
+        if GraphSource::is_named(scenes) {
+            return GraphSource::describe(scenes, options);
+        }
+        let (path, mut graphs) = (absolute(Path::new(scenes))?, Vec::new());
+        for scene in scenes_in(&path) {
+            let graph = GraphSource::describe(&scene.to_string_lossy(), options)?;
+            let held = u64::from(graph.is_held()) * u64::from(graph.header.tiles) * graph.header.largest.bytes();
+            options.memory_bytes = Some(options.memory_bytes.unwrap_or_else(most_of_memory).saturating_sub(held));
+            graphs.push(graph);
+        }
+        GraphSource::of(Origin::Scenes { path: path.to_string_lossy().into_owned(), graphs })
     }
 
     /// Checks a graph and settles its tiles. A folder's chunks are its tiles, unless it has only one or `tile` is given.
@@ -84,7 +119,8 @@ impl GraphSource {
         if options.evidence.is_some() && !is_uai(model) {
             return Err(InputError::Invalid(format!("--evidence is for UAI models, and {model} is not one")));
         }
-        let (tile, memory_bytes) = (options.tile.unwrap_or(TILE), options.memory_bytes.unwrap_or_else(most_of_memory));
+        let (tile, memory_bytes) =
+            (options.tile.or(options.usual_tile).unwrap_or(TILE), options.memory_bytes.unwrap_or_else(most_of_memory));
         let origin = if model.starts_with("regions:") {
             let map: ParcelMap = model.parse()?;
             Origin::Parcels { map: ParcelMap { features: map.features || options.needs_features, ..map }, tile }
@@ -96,19 +132,27 @@ impl GraphSource {
                 Origin::Chunks(Chunks::describe(&path, memory_bytes)?)
             }
         };
+        GraphSource::of(origin)
+    }
+
+    fn of(origin: Origin) -> Result<GraphSource, InputError> {
         let graph = origin.open()?;
         Ok(GraphSource { name: graph.name().to_owned(), header: graph.header().clone(), origin })
     }
 
     /// Whether to open it is to hold all of it. Such a graph is better sent to a cluster in pieces.
     pub fn is_held(&self) -> bool {
-        matches!(self.origin, Origin::Held(_))
+        match &self.origin {
+            Origin::Scenes { graphs, .. } => graphs.iter().any(GraphSource::is_held),
+            origin => matches!(origin, Origin::Held(_)),
+        }
     }
 
     /// The files that it consists of.
     pub fn files(&self) -> Vec<PathBuf> {
         match &self.origin {
             Origin::Parcels { .. } => Vec::new(),
+            Origin::Scenes { graphs, .. } => graphs.iter().flat_map(GraphSource::files).collect(),
             Origin::Held(held) if is_uai(&held.path) => {
                 [PathBuf::from(&held.path)].into_iter().chain(held.evidence.clone()).collect()
             }
@@ -133,6 +177,9 @@ impl Origin {
             Origin::Parcels { map, tile } => Ok(Arc::new(map.open(*tile)?)),
             Origin::Chunks(chunks) => chunks.open(),
             Origin::Held(held) => Ok(held.open()?),
+            Origin::Scenes { path, graphs } => {
+                Ok(Arc::new(Joined::new(path, graphs.iter().map(GraphSource::open).collect::<Result<_, _>>()?)?))
+            }
         }
     }
 }

@@ -8,6 +8,7 @@
 //! bound on this model is a bound on the user's. A graph is never held whole: it is read a [`Piece`] at a time.
 
 mod check;
+mod joined;
 mod memory;
 mod output;
 mod piece;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use joined::Joined;
 pub use memory::MemoryGraph;
 pub use output::{OUTPUT_BYTES_PER_VARIABLE, Output, decode_labels, decode_marginals, encode_labels, encode_marginals};
 pub use piece::{Extent, Features, Piece, Region, UNLABELED, Variable};

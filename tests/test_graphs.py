@@ -3,7 +3,8 @@ import itertools
 import json
 import math
 import re
-import runpy
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -50,12 +51,11 @@ def optimum(chunks, sizes):
     return max(score(chunks, np.array(labels)) for labels in itertools.product(*map(range, sizes)))
 
 
-def test_the_example_of_the_documentation(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
+def test_the_example_of_the_documentation(tmp_path):
     example = re.search(r"```python\n(.*?)```", (jobs.ROOT / "docs/graph-format.md").read_text(), re.DOTALL)[1]
     (tmp_path / "example.py").write_text(example)
-    runpy.run_path("example.py")
-    job, chunks = label("graph", tmp_path / "labels.npy"), read(tmp_path / "graph")
+    subprocess.run([sys.executable, "example.py"], cwd=tmp_path, check=True)
+    job, chunks = label(tmp_path / "graph", tmp_path / "labels.npy"), read(tmp_path / "graph")
     assert job.done["score"] == score(chunks, job.labels) == optimum(chunks, [3, 3, 3, 3, 2])
 
 

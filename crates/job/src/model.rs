@@ -169,6 +169,11 @@ impl Opened {
     pub fn graph(&self) -> Option<&Arc<dyn Graph>> {
         if let Opened::Graph(graph) = self { Some(graph) } else { None }
     }
+
+    /// Whether a program reads it as soon as it is made, so that not even an estimate can do without it.
+    pub fn is_read_at_once(&self) -> bool {
+        self.graph().is_some_and(|graph| seamline_regions::is_small(graph.header()))
+    }
 }
 
 impl About {

@@ -4,6 +4,7 @@ use std::fmt;
 
 use seamline_learn::LearnConfig;
 use seamline_model::{InputError, Program};
+use seamline_regions as regions;
 use seamline_soft::{Marginals, MarginalsConfig};
 use seamline_solve::{LabelConfig, Labeling};
 use serde::de::DeserializeOwned;
@@ -37,6 +38,10 @@ pub enum Task {
     LearnScenes(LearnConfig),
     /// Find a grid's marginals.
     GridMarginals(MarginalsConfig),
+    /// Label a region graph.
+    LabelGraph(regions::LabelConfig),
+    /// Find a region graph's marginals.
+    GraphMarginals(regions::MarginalsConfig),
 }
 
 impl Task {
@@ -47,6 +52,10 @@ impl Task {
             (Goal::Learn, Form::Scenes(_)) => complete(settings, "learn from scenes").map(Task::LearnScenes),
             (Goal::Marginals, &Form::Grid(shape)) => complete(settings, "find a grid's marginals")
                 .map(|config: MarginalsConfig| Task::GridMarginals(config.fitted(shape))),
+            (Goal::Label, Form::Graph(_)) => complete(&untiled(settings), "label a region graph").map(Task::LabelGraph),
+            (Goal::Marginals, Form::Graph(_)) => {
+                complete(&untiled(settings), "find a region graph's marginals").map(Task::GraphMarginals)
+            }
             _ => Err(InputError::Invalid(format!("{} is not a model that `{goal}` takes", model.name))),
         }
     }
@@ -62,18 +71,19 @@ impl Task {
     /// Its goal.
     pub fn goal(&self) -> Goal {
         match self {
-            Task::LabelGrid(_) => Goal::Label,
+            Task::LabelGrid(_) | Task::LabelGraph(_) => Goal::Label,
             Task::LearnScenes(_) => Goal::Learn,
-            Task::GridMarginals(_) => Goal::Marginals,
+            Task::GridMarginals(_) | Task::GraphMarginals(_) => Goal::Marginals,
         }
     }
 
-    /// The size of a tile: pixels along an edge, or variables.
+    /// The pixels along a tile's edge. 0 for a region graph, whose tiles are part of the model.
     pub fn tile(&self) -> u64 {
         match self {
             Task::LabelGrid(config) => config.tile,
             Task::LearnScenes(config) => config.tile(),
             Task::GridMarginals(config) => config.tile,
+            Task::LabelGraph(_) | Task::GraphMarginals(_) => 0,
         }
     }
 
@@ -88,9 +98,16 @@ impl Task {
             (Task::GridMarginals(config), Opened::Grid(grid)) => {
                 Box::new(Marginals::new(grid, config.in_units(about.fraction_bits)?, isa)?)
             }
+            (Task::LabelGraph(config), Opened::Graph(graph)) => Box::new(regions::Labeling::new(graph, *config)?),
+            (Task::GraphMarginals(config), Opened::Graph(graph)) => Box::new(regions::Marginals::new(graph, *config)?),
             _ => return Err(InputError::Invalid(format!("{} is not a model that this task takes", about.name))),
         })
     }
+}
+
+/// The settings without `tile`, which was used up when the graph was read.
+fn untiled(settings: &Settings) -> Settings {
+    settings.clone().into_iter().filter(|(name, _)| name != "tile").collect()
 }
 
 pub(crate) fn complete<Config: DeserializeOwned>(settings: &Settings, purpose: &str) -> Result<Config, InputError> {

@@ -1,6 +1,7 @@
 //! From the tiles' outputs to a file. The task says what the outputs are, and OUT's ending picks the format.
 
 mod beliefs;
+mod graph;
 mod labels;
 mod weights;
 
@@ -43,6 +44,8 @@ impl Destination {
             (Task::LabelGrid(config), &Form::Grid(shape)) => labels::claim(self, shape, config.tile),
             (Task::LearnScenes(config), Form::Scenes(survey)) => weights::claim(self, config, survey),
             (Task::GridMarginals(_), &Form::Grid(shape)) => beliefs::claim(self, shape, task.tile()),
+            (Task::LabelGraph(_), Form::Graph(header)) => graph::claim_labels(self, header),
+            (Task::GraphMarginals(_), Form::Graph(header)) => graph::claim_marginals(self, header),
             _ => Err(OutputError::Unusable(format!("{} is not a model that this task takes", model.name))),
         }
     }

@@ -107,7 +107,6 @@ mod tests {
     use crate::{About, Form, Goal};
 
     #[test]
-    #[ignore = "no task takes a graph yet"]
     fn each_piece_arrives_as_it_was_and_a_header_that_lies_is_bad_input() {
         let (original, good, blobs) = upload("regions:3000,seed=3", Goal::Label);
         let (original, copy) = (original.graph().unwrap(), good.open(blobs.clone()).unwrap().0);

@@ -21,7 +21,7 @@ pub struct Order<'a> {
 }
 
 impl Client {
-    /// Finds out whether a request's model has to be uploaded, unless `upload` says so, and sends nothing yet.
+    /// Finds out whether a request's model has to be uploaded, unless `upload` says so. Only a small graph is sent yet.
     pub fn order(&self, mut request: JobRequest, model: &Model, upload: bool) -> Result<Order<'_>, Error> {
         let (has_files, upload) = (!model.files().is_empty(), upload || model.is_held());
         let unreadable = match (has_files && !upload).then(|| self.check_readable(&request)) {
@@ -35,7 +35,11 @@ impl Client {
             let refusal = format!("{} is too large to upload; put it at a path that every node can read", about.name);
             request.model = Input::Uploaded(Upload::plan(opened, about, &task).ok_or(Error::Refused(refusal))?.into());
         }
-        Ok(Order { client: self, request, unsent, unreadable })
+        let mut order = Order { client: self, request, unsent, unreadable };
+        if order.unsent.as_ref().is_some_and(Opened::is_read_at_once) {
+            order.send(|_| ())?;
+        }
+        Ok(order)
     }
 
     /// Sends each piece of a model, and gives the names of their blobs.
@@ -76,9 +80,14 @@ impl Order<'_> {
         if self.unsent.is_some() {
             self.check_room()?;
         }
-        if let (Some(model), Input::Uploaded(plan)) = (self.unsent, &mut self.request.model) {
+        self.send(progress)?;
+        self.client.submit(&self.request)
+    }
+
+    fn send(&mut self, progress: impl FnMut(f32)) -> Result<(), Error> {
+        if let (Some(model), Input::Uploaded(plan)) = (self.unsent.take(), &mut self.request.model) {
             plan.place(self.client.wait(self.client.upload(model, (**plan).clone(), progress))?);
         }
-        self.client.submit(&self.request)
+        Ok(())
     }
 }

@@ -263,6 +263,9 @@ impl Judge {
             done["status"] = json!("no_labeling");
             done["reason"] = json!(format!("no allowed labeling was found in {round} rounds, though there may be one"));
         }
+        if done.get("reason").is_some() {
+            done["event"] = json!("failed");
+        }
         done["best_round"] = json!(memo.best_round);
         done["bound_round"] = json!(memo.bound_round);
         done["stats"] = json!({

@@ -81,6 +81,7 @@ pub(super) fn verdict(config: MarginalsConfig, scale: Scale, round: Round, mut m
         let mut done = event(json!({"event": "done", "status": status}));
         if tally.is_infeasible {
             (done["status"], done["reason"]) = (json!("infeasible"), json!(crate::INFEASIBLE));
+            done["event"] = json!("failed");
         }
         done["stats"] =
             json!({"cut_edges": tally.cut_regions, "border_bytes": tally.border_bytes, "links": tally.links});

@@ -34,10 +34,11 @@ pub struct Arguments<Answer: clap::Args> {
 
 #[derive(clap::Args)]
 struct Job {
-    /// A folder with scores.npy, right.npy, down.npy and perhaps penalty.npy; or mosaic:HxW,seed=S[,noise=N]
+    /// A folder with scores.npy, right.npy, down.npy and perhaps penalty.npy; or mosaic:HxW,seed=S[,noise=N]; or a region
+    /// graph: NAME.uai, a folder of chunks, or regions:N,seed=S
     model: String,
 
-    /// Where the result goes. The ending picks the format: .npy for an array, .png for a picture
+    /// Where the result goes. The ending picks the format: .npy for an array, .png for a picture, .MAP or .MAR for UAI
     #[arg(short, long, value_name = "OUT", required_unless_present_any = ["detach", "dry_run"])]
     output: Option<PathBuf>,
 

@@ -26,6 +26,10 @@ pub struct Label {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     patience: Option<u32>,
 
+    /// Add regions over short frustrated cycles of a region graph, where the bound would otherwise stay loose
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    tighten: Option<bool>,
+
     /// Leave the tiles unconnected, to show what the seams are worth
     #[arg(long = "no-multipliers", hide = true, num_args = 0, default_missing_value = "false")]
     multipliers: Option<bool>,

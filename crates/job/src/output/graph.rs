@@ -1,0 +1,58 @@
+//! The labels or the marginals of a region graph.
+
+use seamline_io::{GraphLabelFile, GraphMarginalFile, OutputError};
+use seamline_model::TileId;
+use seamline_model::graph::{Header, decode_labels, decode_marginals};
+use serde_json::Value;
+
+use super::{Destination, Sink};
+
+struct Answer {
+    to: Destination,
+    header: Header,
+    file: File,
+}
+
+enum File {
+    Labels(GraphLabelFile),
+    Marginals(GraphMarginalFile),
+}
+
+pub(super) fn claim_labels(to: &Destination, header: &Header) -> Result<Box<dyn Sink>, OutputError> {
+    let file = File::Labels(GraphLabelFile::create(&to.path, header)?);
+    Ok(Box::new(Answer { to: to.clone(), header: header.clone(), file }))
+}
+
+pub(super) fn claim_marginals(to: &Destination, header: &Header) -> Result<Box<dyn Sink>, OutputError> {
+    let file = File::Marginals(GraphMarginalFile::create(&to.path, header)?);
+    Ok(Box::new(Answer { to: to.clone(), header: header.clone(), file }))
+}
+
+impl Sink for Answer {
+    fn tiles(&self) -> Vec<TileId> {
+        (0..self.header.tiles).map(TileId).collect()
+    }
+
+    fn output_bytes(&self) -> usize {
+        match self.file {
+            File::Labels(_) => 4 * self.header.largest.own as usize,
+            File::Marginals(_) => 4 * self.header.largest.labels as usize,
+        }
+    }
+
+    fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {
+        let garbled = || self.to.garbled(tile);
+        match &mut self.file {
+            File::Labels(file) => file.write(&decode_labels(&self.header, output).ok_or_else(garbled)?),
+            File::Marginals(file) => file.write(&decode_marginals(&self.header, output).ok_or_else(garbled)?),
+        }
+    }
+
+    fn publish(self: Box<Self>, _: &Value) -> Result<String, OutputError> {
+        match self.file {
+            File::Labels(file) => file.finish()?.publish()?,
+            File::Marginals(file) => file.finish()?.publish()?,
+        }
+        Ok(format!("wrote {}", self.to.path.display()))
+    }
+}

@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 use seamline_model::graph::{Header, OUTPUT_BYTES_PER_VARIABLE};
 use seamline_model::{Needs, TileId};
 
+use super::palette::LANES_PER_PORT;
 use crate::cycles::{self, CYCLES_PER_VARIABLE};
 use crate::projection::entries;
 use crate::ties::{TABULATED_MAX, Ties};
 use crate::vectors::LANE_BYTES;
 use crate::whole::Whole;
 
-/// What all tiles together may keep between rounds. A tile whose messages exceed its share forgets them.
-const STATE_BYTES_MAX: u64 = 2 << 30;
+/// What all tiles together may keep between rounds. Where that could be too little, they keep nothing.
+const STATE_BYTES_MAX: u64 = 256 << 20;
 /// What all borders together may hold. On a graph where that is too little, offers have fewer lanes, down to these.
 const BORDER_BYTES_MAX: u64 = 4 << 30;
 const LANES_MIN: u64 = 16;
@@ -37,7 +38,10 @@ impl Limits {
             }
             None => 0,
         };
-        let lanes = 2 * piece.link_labels + piece.labels + (centres + piece.regions.min(centres)) * labels + tied;
+        let ends = piece.links + 2 * centres + piece.own + piece.ghosts;
+        let is_all_pruned = piece.entries == 0 && !tightens;
+        let unpruned = 2 * piece.link_labels + piece.labels + 2 * centres * (labels + 1) + tied;
+        let lanes = if is_all_pruned { unpruned.min(LANES_PER_PORT as u64 * ends) } else { unpruned };
         let scouted = whole.map_or(0, |whole| whole.piece.extent().bytes());
         let state_bytes = LANE_BYTES * lanes + 5 * header.variables * u64::from(whole.is_some()) + 1024;
 
@@ -56,7 +60,7 @@ impl Limits {
             state_bytes: if keeps_all { state_bytes } else { 0 },
             border_bytes,
             output_bytes: OUTPUT_BYTES_PER_VARIABLE * piece.own + 16 * piece.cut_links + 9 * piece.cut_rows + 1024,
-            tile_micros: if keeps_all { 10 * (piece.links + piece.entries / 50) } else { 4 * piece.links },
+            tile_micros: if keeps_all { 10 * (piece.links + piece.entries / 50) } else { 6 * piece.links },
             ..Needs::default()
         };
         Limits { needs, keeps_all, lanes_max: lanes_max.min(1 << 30) as usize }

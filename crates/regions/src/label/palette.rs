@@ -18,6 +18,9 @@ const FEW_LABELS: u32 = 12;
 const OWN: usize = 3;
 const LENT: usize = 1;
 
+/// The most lanes that pruned nodes may have at an average port.
+pub(crate) const LANES_PER_PORT: usize = 24;
+
 pub(crate) struct Palettes {
     is_pruned: Vec<bool>,
 }
@@ -67,6 +70,8 @@ impl Palettes {
             );
         }
         self.lanes(frame, &wanted)
+            .or_else(|| self.lanes(frame, &[]))
+            .expect("the lanes that a net has are within its means")
     }
 
     /// More lanes for the nodes whose rest is their favourite, if there are any.
@@ -89,11 +94,11 @@ impl Palettes {
                 wanted.extend(labels.map(|label| (node as u32, label + shift(frame, node))));
             }
         }
-        (needy > 0).then(|| self.lanes(frame, &wanted)).filter(|lanes| *lanes != net.lanes)
+        (needy > 0).then(|| self.lanes(frame, &wanted))?.filter(|lanes| *lanes != net.lanes)
     }
 
-    /// The lanes that the net has, and those that are wanted.
-    fn lanes(&self, frame: &Frame<'_>, wanted: &[(u32, u32)]) -> Ragged<u32> {
+    /// The lanes that the net has, and those that are wanted. `None` if they are too many.
+    fn lanes(&self, frame: &Frame<'_>, wanted: &[(u32, u32)]) -> Option<Ragged<u32>> {
         let net = &frame.net;
         let wanted = Ragged::grouped(net.nodes.len(), wanted.iter().copied());
         let (mut lanes, mut labels) = (Ragged::default(), Vec::new());
@@ -106,13 +111,16 @@ impl Palettes {
                 labels.sort_unstable();
                 labels.dedup();
             }
-            if self.is_pruned[i] && 2 * labels.len() < node.size as usize {
+            if self.is_pruned[i] && labels.len() + 1 < node.size as usize {
                 lanes.push(labels.iter().copied().chain([REST]));
             } else {
                 lanes.push(0..node.size);
             }
         }
-        lanes
+        let ends = |node: usize| if self.is_pruned[node] { net.ports_of[node].len() + 1 } else { 0 };
+        let (used, ends) =
+            (0..lanes.len()).fold((0, 0), |(used, all), i| (used + ends(i) * lanes[i].len(), all + ends(i)));
+        (used <= LANES_PER_PORT * ends).then_some(lanes)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Adds up a round of marginals, reports it, and decides whether the job ends.
 //!
-//! A job has converged when no two neighbouring beliefs differ by more than the tolerance in any label.
+//! A job has converged when no two neighbouring beliefs differ by more than the tolerance in any label, and the bound
+//! has come to rest.
 
 use seamline_model::graph::Score;
 use seamline_model::report::{Digest, Status};
@@ -53,22 +54,27 @@ impl Tally {
 pub(super) struct Memo {
     /// The least bound so far.
     log_z_bound: Option<f64>,
+    /// The last round's bound.
+    last: f64,
     /// The disagreement when it last made progress, and that round.
     mark: Option<(f64, Round)>,
 }
 
 pub(super) fn verdict(config: MarginalsConfig, scale: Scale, round: Round, mut memo: Memo, tally: Tally) -> Verdict {
-    if round == 0 {
-        return Verdict::default();
-    }
     let bound = tally.dual as f64 / scale.temperature;
     let bound = bound + ERROR * (tally.terms as f64 + bound.abs());
+    let fall = std::mem::replace(&mut memo.last, bound) - bound;
+    if round == 0 {
+        return Verdict { memo: codec::encode(&memo), ..Verdict::default() };
+    }
     memo.log_z_bound = Some(memo.log_z_bound.map_or(bound, |least| least.min(bound))).filter(|_| !tally.is_infeasible);
     if memo.mark.is_none_or(|(mark, _)| tally.disagreement < 0.9 * mark) {
         memo.mark = Some((tally.disagreement, round));
     }
     // Copies hear of their final weights in round 2.
     let agrees = tally.disagreement <= config.tolerance && (round >= 2 || tally.links == 0);
+    // Labels that nobody believes in can still hold the bound up.
+    let agrees = agrees && fall <= config.tolerance * (1.0 + bound.abs() / 100.0);
     let has_stalled = memo.mark.is_some_and(|(_, since)| round - since >= config.patience.unwrap_or(PATIENCE));
     let event = |mut event: Value| {
         event["round"] = json!(round);

@@ -34,7 +34,7 @@ use crate::whole::Whole;
 
 /// The most entries in all clusters together, if they give the exact answer in one sweep, and if they do not.
 const EXACT_ENTRIES_MAX: u64 = 1 << 22;
-const ENTRIES_MAX: u64 = 1 << 17;
+const ENTRIES_MAX: u64 = 1 << 19;
 /// In the solver's units, a temperature is about 2^this if the scores leave room, and never above 2^48.
 const TEMPERATURE_BITS: u32 = 32;
 const TEMPERATURE_MAX: f64 = (1u64 << 48) as f64;

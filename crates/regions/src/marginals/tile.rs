@@ -45,8 +45,12 @@ pub(super) struct Round<'a> {
     frame: Frame<'a>,
     terms: Vec<Term>,
     order: Vec<usize>,
+    /// Both sides' borders of the last round.
+    own: Vec<Border>,
     others: Vec<Border>,
     scale: Scale,
+    /// A damped vector moves by one part in 2^this of the way. The longer a job runs, the more.
+    damping: u32,
     /// For each node, the clusters that eliminate it: in this tile, and in all tiles as far as this one has heard.
     clusters: Vec<[u32; 2]>,
 }
@@ -57,8 +61,11 @@ impl<'a> Round<'a> {
         let (terms, mut order) = buckets.build(&mut frame);
         frame.net.connect();
         order.retain(|&node| !frame.is_idle(node));
-        let others = turn.inbox.iter().map(|bytes| codec::decode(bytes)).collect();
-        let mut round = Round { clusters: vec![[0; 2]; frame.net.nodes.len()], frame, terms, order, others, scale };
+        let [own, others] =
+            [&turn.record.borders[..], turn.inbox].map(|all| all.iter().map(|bytes| codec::decode(bytes)).collect());
+        let damping = 1 + (turn.round / 64).min(2);
+        let mut round =
+            Round { clusters: vec![[0; 2]; frame.net.nodes.len()], frame, terms, order, own, others, scale, damping };
         round.weigh();
 
         let Round { frame, others, .. } = &mut round;
@@ -86,15 +93,15 @@ impl<'a> Round<'a> {
                 *all = if link.is_home { *all + heard } else { heard.max(*all) };
             }
         }
-        let (net, variables) = (&mut self.frame.net, self.frame.piece.variables.len());
+        let is_head: Vec<bool> = (0..self.clusters.len()).map(|node| self.is_head(node)).collect();
+        let net = &mut self.frame.net;
         for (factor, term) in net.factors.iter_mut().zip(&self.terms) {
             factor.count = 1.0 / f64::from(self.clusters[term.variable as usize][1]);
         }
         for (i, node) in net.nodes.iter_mut().enumerate() {
             let factors = net.ports_of[i].iter().map(|&port| &net.factors[net.ports[port as usize].factor as usize]);
-            let is_head = i >= variables && matches!(self.frame.sources[i], Source::Nothing);
             // The first factor at a head is the cluster that it came from.
-            node.count = if is_head {
+            node.count = if is_head[i] {
                 -factors.take(1).map(|f| f.count).sum::<f64>()
             } else {
                 1.0 - factors.map(|f| f.count).sum::<f64>()
@@ -102,15 +109,21 @@ impl<'a> Round<'a> {
         }
     }
 
+    /// Whether a node is a cluster's head, and neither a variable nor a centre.
+    fn is_head(&self, node: usize) -> bool {
+        node >= self.frame.piece.variables.len() && matches!(self.frame.sources[node], Source::Nothing)
+    }
+
     pub fn run(mut self, sweeps: u32, keeps_state: bool) -> Step {
         let temperature = self.scale.temperature;
         self.frame.net.sweep_warm(&self.order, sweeps, temperature, 1.0);
         let (frame, net, heat) = (&self.frame, &self.frame.net, Heat::new(temperature));
         let (mut note, mut probabilities) = (Note::default(), Vec::new());
-        let (mut residuals, mut beliefs) = (self.residuals(), vec![Vec::new(); frame.piece.variables.len()]);
+        let (mut residuals, mut beliefs) = (self.residuals(), vec![Vec::new(); net.nodes.len()]);
         for node in (0..beliefs.len()).filter(|&node| !frame.is_idle(node)) {
             beliefs[node] = net.total_belief(node, temperature);
-            let belief: Vec<f64> = heat.distribution(&beliefs[node]).collect();
+            let belief: Vec<f64> =
+                Heat::new(temperature * net.total_count(node)).distribution(&beliefs[node]).collect();
             note.sums.disagreement = note.sums.disagreement.max(net.dispute(node, temperature, &belief));
             probabilities
                 .extend(belief.iter().filter(|_| node < frame.piece.own).map(|&probability| probability as f32));
@@ -121,8 +134,7 @@ impl<'a> Round<'a> {
         for &node in &self.order {
             let (lanes, residual) = (&net.lanes[node], &mut residuals[net.lanes.range(node)]);
             if net.nodes[node].links == 0 {
-                let is_root = self.clusters[node][1] == 0
-                    && (node < beliefs.len() || !matches!(frame.sources[node], Source::Nothing));
+                let is_root = self.clusters[node][1] == 0 && !self.is_head(node);
                 note.sums.count(if is_root { heat } else { Heat::COLD }.soft_max(residual));
                 continue;
             }
@@ -181,6 +193,11 @@ impl<'a> Round<'a> {
             if let Some(other) = self.others.get(seam) {
                 let told = belief.iter_mut().zip(other.beliefs.get(i).1);
                 told.filter(|(belief, _)| !is_forbidden(**belief)).for_each(|(belief, told)| *belief -= told);
+            }
+            // Where a variable's weight is split there are loops, around which tiles that all move at once overshoot.
+            if let Some(own) = self.own.get(seam).filter(|_| self.clusters[node][1] > 1) {
+                let before = belief.iter_mut().zip(own.beliefs.get(i).1).filter(|(belief, _)| !is_forbidden(**belief));
+                before.for_each(|(belief, &before)| *belief = before + ((*belief - before) >> self.damping));
             }
             border.beliefs.push(&net.lanes[node], &mut belief, usize::MAX);
             border.clusters.push(self.clusters[node][usize::from(link.is_home)]);

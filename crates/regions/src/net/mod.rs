@@ -171,6 +171,12 @@ impl Net<'_> {
         2 * self.factors[self.ports[port].factor as usize].ports.start + 1 - port
     }
 
+    /// The counting numbers of a node and of all its factors.
+    pub fn total_count(&self, node: usize) -> f64 {
+        let factors = self.ports_of[node].iter().map(|&port| &self.factors[self.ports[port as usize].factor as usize]);
+        factors.fold(self.nodes[node].count, |total, factor| total + factor.count)
+    }
+
     /// What a node has not moved to its factors. Only a forbidden lane comes out forbidden, however large the hub.
     pub fn residual(&self, node: usize, out: &mut Vec<Score>) {
         let scores = &self.scores[self.lanes.range(node)];

@@ -72,13 +72,12 @@ impl Net<'_> {
             let port = net.ports_of.items[at] as usize;
             (port, net.factors[net.ports[port].factor as usize].count)
         };
-        let mut total = self.nodes[node].count;
+        let total = self.total_count(node);
         buffers.before.clear();
         for at in self.ports_of.range(node) {
             let (port, count) = port_at(self, at);
             buffers.before.extend_from_slice(self.message(port));
             self.pull(port, Heat::new(temperature * count), buffers);
-            total += count;
         }
         self.believe(node, &mut buffers.belief);
         for (at, before) in self.ports_of.range(node).zip(buffers.before.chunks(buffers.belief.len())) {

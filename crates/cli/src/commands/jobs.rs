@@ -1,4 +1,4 @@
-//! The commands about jobs that a cluster already has: `jobs`, `status`, `watch`, `cancel`, `forget` and `fetch`.
+//! The commands about what a cluster already has: `nodes`, `jobs`, `status`, `watch`, `cancel`, `forget` and `fetch`.
 
 use std::path::PathBuf;
 
@@ -16,6 +16,8 @@ use crate::terminal;
 pub enum Command {
     /// List a cluster's jobs, oldest first
     Jobs(Cluster),
+    /// List a cluster's nodes, as its leader sees them
+    Nodes(Cluster),
     /// Say where a job stands
     Status(Job),
     /// Follow a job to its end
@@ -70,6 +72,7 @@ impl Command {
     pub fn run(self) -> Result<(), Failure> {
         match self {
             Command::Jobs(on) => on.list(),
+            Command::Nodes(on) => on.list_nodes(),
             Command::Status(Job { job, on }) => on.show(&on.connect()?.status(job)?),
             Command::Cancel(Job { job, on }) => on.show(&on.connect()?.cancel(job)?),
             Command::Forget(Job { job, on }) => Ok(on.connect()?.forget(job)?),
@@ -91,6 +94,11 @@ impl Cluster {
         } else {
             terminal::print(listing::of_jobs(&jobs))
         }
+    }
+
+    fn list_nodes(&self) -> Result<(), Failure> {
+        let line = |node| if self.json { json!(node).to_string() } else { listing::of_node(&node) };
+        self.connect()?.nodes()?.into_iter().map(line).try_for_each(terminal::print)
     }
 
     fn show(&self, job: &JobView) -> Result<(), Failure> {

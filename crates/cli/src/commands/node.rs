@@ -53,6 +53,10 @@ pub struct Arguments {
     #[arg(long = "deny", value_name = "FOLDER")]
     private: Vec<PathBuf>,
 
+    /// Stop when standard input closes, so that a launcher which is killed leaves no node behind
+    #[arg(long)]
+    until_stdin_closes: bool,
+
     #[command(flatten)]
     settings: Settings,
 }
@@ -180,6 +184,12 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let etcd = etcd_config(&arguments, &node)?;
     let credentials = confine(&arguments)?;
     crate::allocator::keep_within(node.memory_bytes);
+    if arguments.until_stdin_closes {
+        std::thread::spawn(|| {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(0)
+        });
+    }
     let failed = |why: std::io::Error| Failure::Failed(format!("the node cannot start: {why}"));
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(node.threads.div_ceil(8)).enable_all().build().map_err(failed)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use indicatif::{HumanCount, HumanDuration};
 use seamline_io::Size;
-use seamline_node::api::{EstimateView, JobView, State};
+use seamline_node::api::{EstimateView, JobView, MemberView, State};
 use serde_json::Value;
 
 use super::summary::{number, percent};
@@ -49,6 +49,15 @@ pub fn of_job(job: &JobView) -> String {
         add("note", "no leader confirms this; the job may have got further");
     }
     lines.join("\n")
+}
+
+pub fn of_node(node: &MemberView) -> String {
+    let state = [(!node.up, "down"), (node.leader, "leader")].into_iter().find(|it| it.0).map_or("up", |it| it.1);
+    let (memory, disk) = (Size(node.memory_bytes), Size(node.disk_bytes));
+    format!(
+        "{:<24}{state:<8}{} threads, {memory} of memory, {disk} of disk, on {}",
+        node.name, node.threads, node.machine
+    )
 }
 
 pub fn of_round(event: &Value) -> String {

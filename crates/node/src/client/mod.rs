@@ -19,7 +19,7 @@ use seamline_model::{Round, TileId};
 use serde_json::Value;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::api::{BestView, Error, EstimateView, JobId, JobRequest, JobView, Narrator, Position};
+use crate::api::{BestView, Error, EstimateView, JobId, JobRequest, JobView, MemberView, Narrator, Position};
 use crate::driver::Driver;
 use crate::service::Service;
 use crate::tiles;
@@ -113,6 +113,14 @@ impl Client {
         match &self.place {
             Place::Alone(..) => Ok(()),
             Place::Cluster(remote) => self.wait(remote.check_everywhere(request)),
+        }
+    }
+
+    /// The nodes, as the leader last described them.
+    pub fn nodes(&self) -> Result<Vec<MemberView>, Error> {
+        match &self.place {
+            Place::Alone(_, service, _) => Ok(MemberView::all(self.runtime.block_on(service.roster()))),
+            Place::Cluster(remote) => self.wait(remote.call(Method::GET, "nodes")),
         }
     }
 

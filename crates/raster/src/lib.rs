@@ -31,6 +31,7 @@ pub use georef::{GeoKeys, Georef};
 pub use legend::Legend;
 pub use model::{Holes, Pins, ScoreKind, Scored, with_holes};
 pub use nodata::Nodata;
+pub use read::lent::{Array, Loan};
 pub use read::{Header, Raster};
 pub use write::{Canvas, Content, NO_CLASS, Output, Product, Provenance};
 

@@ -48,7 +48,9 @@ impl Place {
             return Err(format!("a URL with a password or a query would show its secret to other users; {fix}"));
         }
         match scheme {
-            "s3" | "https" | "http" => Ok(Place::Url(name.trim_end_matches('/').to_owned())),
+            "s3" | "https" | "http" | crate::read::lent::SCHEME => {
+                Ok(Place::Url(name.trim_end_matches('/').to_owned()))
+            }
             _ => Err(format!("{name}: {scheme}:// is not known; give a path, https:// or s3://")),
         }
     }

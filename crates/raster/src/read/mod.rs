@@ -1,6 +1,7 @@
 //! Rasters as [`Image`]s. Each format only says how to get at one block: `blocks` does the rest.
 
 mod blocks;
+pub(crate) mod lent;
 mod scratch;
 mod tiff;
 mod vrt;
@@ -144,6 +145,7 @@ impl Source {
     /// Opens it for the first time, or again as it was at `version`.
     fn open(place: &Place, version: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
         let source = guarded(place, || match Format::of(&place.to_string()) {
+            _ if lent::is_lent(place) => lent::open(place, version),
             Some(Format::Vrt) => vrt::open(place, version, corner),
             Some(Format::Zarr) => zarr::open(place, version, corner),
             Some(Format::Tiff) | None => tiff::open(place, version, corner),

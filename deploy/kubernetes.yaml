@@ -1,0 +1,91 @@
+# seamline credentials team
+# kubectl create secret generic seamline --from-file=team/cluster.key
+# kubectl apply -f deploy/kubernetes.yaml
+#
+# Clients in the cluster give --cluster https://seamline:7400 and a token. To grow, raise `replicas`.
+apiVersion: v1
+kind: Service
+metadata:
+  name: seamline
+spec:
+  # A stable name for each node, which must resolve before the node is ready: they get ready together.
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app: seamline}
+  ports:
+    - {name: api, port: 7400}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: seamline
+spec:
+  serviceName: seamline
+  replicas: 5
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: seamline}
+  template:
+    metadata:
+      labels: {app: seamline}
+    spec:
+      # Kubernetes would otherwise set SEAMLINE_PORT and the like.
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: seamline}
+      containers:
+        - name: node
+          image: seamline
+          env:
+            - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+            - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          args:
+            - node
+            - --data=/var/lib/seamline/node
+            - --credentials=/etc/seamline/cluster.key
+            - --listen=0.0.0.0:7400
+            - --advertise=$(POD).seamline.$(NAMESPACE)
+            - --join=seamline-0.seamline.$(NAMESPACE),seamline-1.seamline.$(NAMESPACE),seamline-2.seamline.$(NAMESPACE)
+            - --machine=$(MACHINE)
+            - --threads=8
+            # The rest of the limit is for etcd.
+            - --memory=30GiB
+          ports:
+            - {name: api, containerPort: 7400}
+          readinessProbe:
+            tcpSocket: {port: api}
+          resources:
+            requests: {cpu: "8", memory: 32Gi}
+            limits: {memory: 32Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/seamline}
+            - {name: key, mountPath: /etc/seamline, readOnly: true}
+      volumes:
+        - name: key
+          secret: {secretName: seamline, defaultMode: 288}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 100Gi}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: seamline
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: seamline}

@@ -1,0 +1,36 @@
+#!/usr/bin/env bash
+# One Seamline node on each machine of a Slurm allocation:
+#
+#     sbatch --nodes 16 deploy/seamline.sbatch FOLDER DATA [flags of seamline node]
+#     seamline label scores.tif --scores logits --smoothing 1 -o labels.tif --cluster FOLDER
+#
+# FOLDER is on a disk that all machines share. It gets the credentials and the addresses.
+# DATA is a folder on each machine's own disk. Ask for the same machines again (--nodelist) to go on from their disks.
+#
+#SBATCH --job-name=seamline
+#SBATCH --ntasks-per-node=1
+#SBATCH --exclusive
+#SBATCH --no-kill
+set -euo pipefail
+
+folder=$(realpath -m "${1:?give a folder for the credentials}")
+data=${2:?give a folder for the data}
+shift 2
+port=${SEAMLINE_PORT:-7400}
+
+mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
+seamline credentials "$folder/credentials"
+nodes=$(for host in "${hosts[@]}"; do printf '{"name": "%s", "address": "%s:%s"},' "$host" "$host" "$port"; done)
+echo "{\"id\": \"seamline\", \"nodes\": [${nodes%,}]}" > "$folder/cluster.json"
+seeds=$(IFS=,; echo "${hosts[*]:0:3}")
+
+# A step for each machine, so that the death of one ends no other.
+for host in "${hosts[@]}"; do
+    while true; do
+        srun --nodes=1 --ntasks=1 --nodelist="$host" --cpu-bind=none seamline node --credentials "$folder/credentials" \
+            --data "$data/$host" --listen "$(getent ahostsv4 "$host" | awk '{print $1; exit}'):$port" \
+            --advertise "$host" --machine "$host" --join "$seeds" "$@" || true
+        sleep 5
+    done &
+done
+wait

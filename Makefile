@@ -3,6 +3,7 @@
 #   make          builds target/release/seamline, and installs etcd for its clusters
 #   make demo     labels a mosaic, leaves a picture in out/, and prints the proven gap
 #   make test     formatting, lints, Rust tests with the doc examples, and the Python tests from outside
+#   make wheel    installs the Python package into .venv, as `pip install .` would anywhere
 #   make bench    the benchmarks that need one machine; BENCHES=one_thread picks some
 
 SEAMLINE := target/release/seamline
@@ -11,7 +12,7 @@ NEED := bash tools/need.sh
 # The Rust tests run tools/mosaic.py with this too.
 export PYTHON := $(CURDIR)/.venv/bin/python
 
-.PHONY: all build demo test lint test-rust test-python bench clean
+.PHONY: all build demo test lint test-rust test-python wheel bench clean
 .NOTPARALLEL:
 
 all: build
@@ -36,8 +37,12 @@ test-rust: .venv/requirements.txt
 	@$(NEED) compiler etcd
 	cargo test --workspace --locked
 
-test-python: all .venv/requirements.txt
+test-python: all wheel
 	"$(PYTHON)" -m pytest -n auto --maxprocesses 8 --dist worksteal -rs tests
+
+wheel: .venv/requirements.txt
+	@$(NEED) compiler
+	"$(PYTHON)" -m pip install --quiet --disable-pip-version-check --force-reinstall --no-deps .
 
 bench: all .venv/requirements.txt
 	"$(PYTHON)" -m pip install --quiet --disable-pip-version-check -r benches/requirements.txt

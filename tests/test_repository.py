@@ -22,6 +22,7 @@ MAY_USE = {
     "job": {"learn", "soft", "raster", "model", "regions", "solve", "io"},
     "node": {"model", "solve", "protocol", "io", "job"},
     "cli": {"learn", "model", "solve", "protocol", "io", "job", "node"},
+    "python": {"io", "raster", "cli"},
     "sim": {"model", "solve", "protocol", "io"},
 }
 

@@ -1,0 +1,19 @@
+"""Labeling, marginals and learning on huge graphical models, with a proof.
+
+    result = seamline.label(logits, scores="logits", smoothing=1.5)     # logits is (classes, y, x)
+    result.labels, result.gap
+
+Each call runs the command of the same name in this process, so it gives the same bits as the program, and each of
+that command's flags is a keyword.
+"""
+from ._client import Client, Job
+from ._errors import BadInput, Error, Failed, NotConverged, Refused
+from ._jobs import label, learn, marginals
+from ._models import Graph, Grid, Scene
+from ._native import __version__
+from ._results import Labeling, Marginals, Result, Weights
+
+__all__ = [
+    "BadInput", "Client", "Error", "Failed", "Graph", "Grid", "Job", "Labeling", "Marginals", "NotConverged", "Refused",
+    "Result", "Scene", "Weights", "__version__", "label", "learn", "marginals",
+]

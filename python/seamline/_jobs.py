@@ -1,0 +1,76 @@
+"""The three jobs, each as one call that returns when it has its answer."""
+from __future__ import annotations
+
+import contextlib
+import warnings
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from ._command import Event, Progress, events, flags, text
+from ._errors import Error, NotConverged
+from ._models import Model, Scenes, Stage
+from ._results import Labeling, Marginals, Result, Weights
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
+
+    from ._options import LabelOptions, LearnOptions, MarginalsOptions, Place
+
+Kind = TypeVar("Kind", bound=Result)
+
+
+def label(
+    model: Model, output: Place | None = None, *, progress: Progress = None, **options: Unpack[LabelOptions]
+) -> Labeling:
+    """Finds the best labeling, and proves how good it is.
+
+    `model` is an array in (classes, y, x) order, a `Grid`, a `Graph`, or any path or URL that the program takes. An
+    array or a raster needs `scores="logits"` or `"probabilities"` and `smoothing=` in nats, or else `weights=`.
+    With `output` the result goes to that file, in the format of its ending, and not into memory. `progress` is True,
+    False, or a function to be given each event; by default a terminal or a notebook shows a bar.
+    """
+    return run(Labeling, "label", model, output, progress, dict(options))
+
+
+def marginals(
+    model: Model, output: Place | None = None, *, progress: Progress = None, **options: Unpack[MarginalsOptions]
+) -> Marginals:
+    """Finds each variable's probabilities, and a bound on log Z. The arguments are as for `label`."""
+    return run(Marginals, "marginals", model, output, progress, dict(options))
+
+
+def learn(
+    scenes: Scenes, output: Place | None = None, *, progress: Progress = None, **options: Unpack[LearnOptions]
+) -> Weights:
+    """Learns weights for `labels=` classes from a folder of annotated scenes, or from a list of `Scene`s."""
+    return run(Weights, "learn", scenes, output, progress, dict(options))
+
+
+def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress, options: dict[str, Any]) -> Kind:
+    with Stage() as stage:
+        file = stage.path(kind.ENDING) if output is None else output
+        said: list[Event] = []
+        try:
+            for event in events([goal, "--json", f"--output={text(file)}", *stage.words(model, options)], progress):
+                said.append(event)
+        except KeyboardInterrupt:
+            abandon(said, options)
+            raise
+        rounds = [event for event in said if event["event"] == "round"]
+        content = kind._load(stage.path(kind.ENDING), stage.like) if output is None else None
+        return checked(kind(said[-1], rounds, output and text(output), content), stacklevel=4)
+
+
+def abandon(said: Sequence[Event], options: dict[str, Any]) -> None:
+    """The caller has no handle on a job that it gave to a cluster, so nobody would ever fetch it."""
+    access = flags({name: options.get(name) for name in ("cluster", "token_file")})
+    for event in said[:1]:
+        if event["event"] == "submitted" and "key" not in options:
+            with contextlib.suppress(Error):
+                list(events(["cancel", event["job"], "--json", *access]))
+
+
+def checked(result: Kind, stacklevel: int) -> Kind:
+    if not result.converged:
+        warnings.warn(f"the job ended as {result.status} in round {result.report['round']}", NotConverged, stacklevel)
+    return result

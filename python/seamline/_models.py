@@ -1,0 +1,216 @@
+"""Models made of arrays, and their way to a command, which knows models only by name."""
+from __future__ import annotations
+
+import os
+import shutil
+import tempfile
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Union
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from . import _native
+from ._command import flags, text
+from ._errors import BadInput
+from ._results import Weights
+
+# The keywords that take a raster, and so an array too.
+RASTERS = ("guide", "pins")
+
+
+@dataclass(frozen=True)
+class Grid:
+    """A pairwise model in full. Its score is the sum of `scores`, less each edge's strength times its penalty.
+
+    `scores` is (classes, y, x), `right` is (y, x - 1) and `down` is (y - 1, x); a number stands for every edge.
+    `penalty` is (classes, classes), by default 1 where the labels differ. int16 values are used exactly as they are.
+    """
+
+    scores: ArrayLike
+    right: ArrayLike
+    down: ArrayLike
+    penalty: ArrayLike | None = None
+
+    def save(self, folder: str | os.PathLike[str]) -> None:
+        """Writes it as a model folder, which the program takes too."""
+        scores = last_bands(self.scores, "scores")
+        height, width, _ = scores.shape
+        edges = {"right": (self.right, (height, width - 1)), "down": (self.down, (height - 1, width))}
+        strengths = {name: it if np.ndim(it) else np.broadcast_to(it, shape) for name, (it, shape) in edges.items()}
+        save_arrays(folder, scores=scores, penalty=self.penalty, **strengths)
+
+
+@dataclass(frozen=True)
+class Scene:
+    """Something to learn from: `features` is (bands, y, x), and `annotations` is (y, x) with 255 for unlabeled."""
+
+    features: ArrayLike
+    annotations: ArrayLike
+
+    def save(self, folder: str | os.PathLike[str]) -> None:
+        """Writes it as one scene's folder."""
+        annotations = np.ma.filled(self.annotations, 255) if np.ma.isMA(self.annotations) else self.annotations
+        save_arrays(folder, features=last_bands(self.features, "features"), annotations=annotations)
+
+
+class Graph:
+    """A region graph, whose score is the sum of its variables' and its regions'. A score of -inf forbids.
+
+    `scores` is (variables, most labels), and `labels` says how many each variable has, if not all as many.
+    `features` (variables, any) and `annotations` (variables, -1 for unlabeled) are for learning.
+    Each way to add regions takes `scopes`, with a row of variables for each region, and returns the graph.
+    docs/graph-format.md describes the other arrays that regions may have: `counts`, `features` and `children`.
+    """
+
+    def __init__(
+        self,
+        scores: ArrayLike | None = None,
+        *,
+        labels: ArrayLike | None = None,
+        counts: ArrayLike | None = None,
+        features: ArrayLike | None = None,
+        annotations: ArrayLike | None = None,
+    ) -> None:
+        self._arrays = dict(scores=scores, labels=labels, counts=counts, features=features, annotations=annotations)
+        self._groups = 0
+
+    def add_tables(
+        self, scopes: ArrayLike, tables: ArrayLike, table: ArrayLike | None = None, **more: ArrayLike
+    ) -> Graph:
+        """Regions that share one table, or have one each, or each have the one that `table` picks."""
+        is_one = np.ndim(tables) == np.shape(scopes)[-1]
+        return self._add(scopes=scopes, tables=np.expand_dims(tables, 0) if is_one else tables, table=table, **more)
+
+    def add_potts(self, scopes: ArrayLike, cost: ArrayLike, **more: ArrayLike) -> Graph:
+        """Pairs that pay `cost` if their labels differ."""
+        return self._add(scopes=scopes, cost=cost, **more)
+
+    def add_robust(self, scopes: ArrayLike, cost: ArrayLike, cap: ArrayLike, **more: ArrayLike) -> Graph:
+        """Regions that pay `cost` for each variable outside their majority, up to `cap`. Pad short rows with -1."""
+        return self._add(scopes=scopes, cost=cost, cap=cap, **more)
+
+    def _add(self, **arrays: ArrayLike | None) -> Graph:
+        self._arrays |= {f"group{self._groups:04}_{name}": array for name, array in arrays.items()}
+        self._groups += 1
+        return self
+
+    def save(self, folder: str | os.PathLike[str]) -> None:
+        """Writes it as a folder of one chunk, which the program takes too."""
+        arrays: dict[str, Any] = {name: numbers(it, name) for name, it in self._arrays.items() if it is not None}
+        Path(folder).mkdir(parents=True, exist_ok=True)
+        np.savez(Path(folder, "chunk-0.npz"), **{name: np.asarray(it, order="C") for name, it in arrays.items()})
+        Path(folder, "graph.json").write_text('{"version": 1, "chunks": 1}')
+
+
+Model = Union[str, os.PathLike[str], ArrayLike, Grid, Graph]
+Scenes = Union[str, os.PathLike[str], Sequence[Scene], Sequence[Graph]]
+
+
+class Stage:
+    """Keeps a call's arrays where its command finds them, until the call ends."""
+
+    def __init__(self) -> None:
+        self.like: Any = None
+        """The model, if it is an xarray whose coordinates the result should have."""
+        self._loans: list[_native.Loan] = []
+        self._folder: Path | None = None
+        self._is_passing = False
+
+    def __enter__(self) -> Stage:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._loans.clear()
+        if self._folder:
+            shutil.rmtree(self._folder, ignore_errors=True)
+
+    def path(self, ending: str, name: str = "result") -> Path:
+        self._folder = self._folder or Path(tempfile.mkdtemp(prefix="seamline-"))
+        return self._folder / f"{name}{ending}"
+
+    def words(self, model: Any, options: dict[str, Any]) -> list[str]:
+        """The end of a command line."""
+        name = self._name_model(model, "model")
+        named = {key: self._name_option(key, value) for key, value in options.items()}
+        if self._is_passing and options.get("cluster"):
+            # They go with the call, and the job may outlive it.
+            named["upload"] = True
+        return [*flags(named), "--", name]
+
+    def _name_model(self, model: Any, name: str) -> str:
+        if isinstance(model, (str, os.PathLike)):
+            return text(model)
+        self._is_passing = True
+        if isinstance(model, (Grid, Graph, Scene)):
+            model.save(self.path("", name))
+            return str(self.path("", name))
+        if isinstance(model, Sequence) and all(isinstance(scene, (Scene, Graph)) for scene in model):
+            self.path("", name).mkdir()
+            for number, scene in enumerate(model):
+                self._name_model(scene, f"{name}/{number:04}")
+            return str(self.path("", name))
+        model = first_bands(model)
+        self.like = model if hasattr(model, "dims") else None
+        return self._lend(model, name, dimensions=(3,))
+
+    def _name_option(self, key: str, value: Any) -> Any:
+        if isinstance(value, Weights):
+            if value.output:
+                return value.output
+            self._is_passing = True
+            value.save(self.path(".json", key))
+            return self.path(".json", key)
+        if value is None or isinstance(value, (str, os.PathLike)):
+            return value
+        if key in RASTERS:
+            return self._lend(first_bands(value), key, dimensions=(2, 3))
+        return self._name_model(value, key) if key == "validate" else value
+
+    def _lend(self, value: Any, name: str, dimensions: tuple[int, ...]) -> str:
+        """The solver reads the array where it lies, whatever its strides."""
+        self._is_passing, array = True, numbers(value, name)
+        if array.ndim not in dimensions:
+            raise BadInput(f"{name} has shape {array.shape}; give it the axes (classes or bands, y, x)")
+        if np.ma.is_masked(value):
+            array = np.where(np.ma.getmaskarray(value), np.float32("nan"), array)
+        known = getattr(value, "attrs", {})
+        nodata = known.get("_FillValue", known.get("nodata"))
+        self._loans.append(_native.Loan(array[None] if array.ndim == 2 else array, nodata))
+        return self._loans[-1].name
+
+
+def numbers(value: Any, name: str) -> np.ndarray[Any, Any]:
+    """As an array of a type that the solver reads, without a copy where it is one already."""
+    try:
+        array = np.asarray(value)
+    except ValueError as error:
+        raise BadInput(f"{name} is not an array: {error}") from None
+    if array.dtype.kind not in "fiub":
+        raise BadInput(f"{name} is a {type(value).__name__} of {array.dtype}; give an array of real numbers")
+    if array.dtype == bool:
+        return array.view(np.uint8)
+    return array.astype(np.float64 if array.itemsize > 8 else array.dtype.newbyteorder("="), copy=False)
+
+
+def first_bands(value: Any) -> Any:
+    """An xarray that names its y and x may have its axes in any order."""
+    if {"y", "x"} <= set(getattr(value, "dims", ())):
+        return value.transpose(..., "y", "x")
+    return value
+
+
+def last_bands(value: Any, name: str) -> np.ndarray[Any, Any]:
+    array = numbers(first_bands(value), name)
+    if array.ndim != 3:
+        raise BadInput(f"{name} has shape {array.shape}; give it the axes (classes or bands, y, x)")
+    return np.moveaxis(array, 0, 2)
+
+
+def save_arrays(folder: str | os.PathLike[str], **arrays: Any) -> None:
+    Path(folder).mkdir(parents=True, exist_ok=True)
+    for name, value in arrays.items():
+        if value is not None:
+            np.save(Path(folder, f"{name}.npy"), numbers(value, name))

@@ -1,0 +1,66 @@
+"""The keywords of each job, for type checkers. `seamline label --help` and its like say what each means."""
+import os
+from collections.abc import Sequence
+from typing import Literal, TypedDict, Union
+
+from numpy.typing import ArrayLike
+
+from ._models import Scenes
+from ._results import Weights
+
+Place = Union[str, os.PathLike[str]]
+"""A path or a URL."""
+
+Size = Union[int, str]
+"""Bytes, or such as "4GiB"."""
+
+
+class Options(TypedDict, total=False):
+    # How to read the model
+    scores: Literal["logits", "probabilities"]
+    smoothing: float
+    guide: Union[Place, ArrayLike]
+    pins: Union[Place, ArrayLike]
+    legend: Place
+    weights: Union[Place, Weights]
+    evidence: Place
+    # What decides the answer
+    tolerance: float
+    max_rounds: int
+    tile: int
+    # What changes no bit of it
+    certificate: Place
+    threads: int
+    shards: int
+    memory: Size
+    disk: Size
+    state: Place
+    rounds_ahead: int
+    # On a cluster
+    cluster: Place
+    token_file: Place
+    priority: Literal["low", "normal", "high"]
+    upload: bool
+    key: str
+
+
+class LabelOptions(Options, total=False):
+    patience: int
+    tighten: bool
+
+
+class MarginalsOptions(Options, total=False):
+    temperature: float
+    row_share: float
+
+
+class LearnOptions(Options, total=False):
+    labels: int
+    validate: Scenes
+    max_margin: Union[bool, float]
+    class_weights: Sequence[float]
+    learn_penalty: bool
+    windows: int
+    regularisation: float
+    lag: int
+    sweeps: int

@@ -1,0 +1,146 @@
+"""Arrays give the bits that the program gives for the same values in a file."""
+import itertools
+
+import numpy as np
+import pytest
+import rasterio
+import xarray
+
+import jobs
+import seamline
+
+READ = dict(scores="logits", smoothing=1.5, tile=48)
+FLAGS = ("--scores", "logits", "--smoothing", 1.5, "--tile", 48)
+
+pytestmark = pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
+
+
+def write_tiff(path, array):
+    bands, height, width = array.shape
+    with rasterio.open(path, "w", "GTiff", width, height, bands, dtype=array.dtype) as file:
+        file.write(array)
+    return path
+
+
+def assert_same(result, job):
+    assert (result.labels == job.labels).all()
+    assert result.rounds == job.rounds and result.digest == job.done["digest"]
+
+
+@pytest.fixture(scope="module")
+def expected(logits, tmp_path_factory):
+    job = jobs.label(write_tiff(tmp_path_factory.mktemp("tiff") / "logits.tif", logits), *FLAGS)
+    assert (job.labels != logits.argmax(0)).mean() > 0.1, "smoothing must matter here"
+    return job
+
+
+def spread(array):
+    wide = np.full([2 * length + 1 for length in array.shape], np.nan, array.dtype)
+    wide[1::2, 1::2, 1::2] = array
+    return wide[1::2, 1::2, 1::2]
+
+
+def unaligned(array):
+    return np.frombuffer(b"?" + array.tobytes(), array.dtype, offset=1).reshape(array.shape)
+
+
+LAYOUTS = {
+    "as it is": lambda array: array,
+    "fortran": np.asfortranarray,
+    "classes last": lambda array: np.moveaxis(np.moveaxis(array, 0, 2).copy(), 2, 0),
+    "backwards": lambda array: array[::-1, ::-1, ::-1].copy()[::-1, ::-1, ::-1],
+    "spread": spread,
+    "unaligned and read-only": unaligned,
+}
+
+
+@pytest.mark.parametrize("kind", ["f2", "f4", "f8", ">f4", "g"])
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_any_float_type_and_stride(logits, expected, kind, layout):
+    assert_same(seamline.label(LAYOUTS[layout](logits.astype(kind)), threads=2, **READ), expected)
+
+
+def test_an_xarray_keeps_its_coordinates_in_any_order(logits, expected):
+    places = {"y": 500.0 - np.arange(logits.shape[1]), "x": 2.0 * np.arange(logits.shape[2]), "spatial_ref": 0}
+    array = xarray.DataArray(logits, places, ("band", "y", "x"))
+    for order in (("band", "y", "x"), ("x", "band", "y")):
+        result = seamline.label(array.transpose(*order), **READ)
+        assert_same(result, expected)
+        assert result.labels.dims == ("y", "x") and result.labels.coords.equals(array.coords)
+    beliefs = seamline.marginals(array, **READ).probabilities
+    assert beliefs.dims == ("class", "y", "x") and np.allclose(beliefs.sum("class"), 1, atol=1e-2)
+
+
+def test_pixels_without_data_stay_so(logits):
+    is_hole = np.zeros(logits.shape, bool)
+    is_hole[:, 40:60, 30:70] = True
+    with_nan = seamline.label(np.where(is_hole, np.nan, logits), **READ)
+    assert ((with_nan.labels == 255) == is_hole[0]).all()
+    declared = xarray.DataArray(np.where(is_hole, -99, logits), attrs={"_FillValue": -99})
+    for array in (np.ma.array(logits, mask=is_hole), declared):
+        assert seamline.label(array, **READ).digest == with_nan.digest
+
+
+def test_a_guide_and_pins_may_be_arrays(logits, expected, tmp_path):
+    guide = np.random.default_rng(3).integers(0, 255, (3, *logits.shape[1:]), np.uint8)
+    pins = np.full(logits.shape[1:], 255, np.uint8)
+    pins[10:14, 20:90] = 5
+    files = [write_tiff(tmp_path / f"{i}.tif", array) for i, array in enumerate((logits, guide, pins[None]))]
+    result = seamline.label(logits, guide=guide, pins=pins, **READ)
+    assert_same(result, jobs.label(files[0], *FLAGS, "--guide", files[1], "--pins", files[2]))
+    assert (result.labels[10:14, 20:90] == 5).all() and result.digest != expected.done["digest"]
+
+
+def test_a_grid_is_a_model_folder(tmp_path):
+    draw = np.random.default_rng(5).integers
+    scores, right, penalty = draw(-99, 99, (4, 30, 41), np.int16), draw(0, 9, (30, 40), np.int16), draw(0, 9, (4, 4), np.int16)
+    arrays = dict(scores=np.moveaxis(scores, 0, 2), right=right, down=np.full((29, 41), 4, np.int16), penalty=penalty)
+    for name, array in arrays.items():
+        np.save(tmp_path / f"{name}.npy", array)
+    assert_same(seamline.label(seamline.Grid(scores, right, 4, penalty), tolerance=0.1), jobs.label(tmp_path, "--tolerance", 0.1))
+
+
+def test_a_graph_from_arrays_against_every_labeling():
+    draw = np.random.default_rng(8).normal
+    scores, triple = draw(size=(7, 3)), draw(size=(3, 3, 3))
+    scores[0, scores[0].argmax()] = -np.inf
+    graph = seamline.Graph(scores).add_tables([[0, 1, 2]], triple).add_potts([[2, 3], [3, 4]], [0.5, 2.0])
+    graph.add_robust([[4, 5, 6]], cost=0.75, cap=1.0)
+
+    def score(x):
+        robust = min(1.0, 0.75 * (3 - np.bincount(x[4:]).max()))
+        return scores[range(7), x].sum() + triple[x[:3]] - 0.5 * (x[2] != x[3]) - 2.0 * (x[3] != x[4]) - robust
+
+    best = max(itertools.product(range(3), repeat=7), key=score)
+    result = seamline.label(graph, tolerance=1e-5, tile=3)
+    assert tuple(result.labels) == best and result.score == pytest.approx(score(best)) and result.bound >= result.score
+    assert seamline.marginals(graph).probabilities.shape == (7, 3)
+
+
+@pytest.mark.filterwarnings("ignore::seamline.NotConverged")
+def test_weights_learned_from_arrays_label_an_array(logits, expected, tmp_path):
+    scenes = [seamline.Scene(logits[:, :, part], expected.labels[:, part]) for part in (slice(0, 50), slice(50, 90))]
+    weights = seamline.learn(scenes, labels=6, max_rounds=40)
+    result = seamline.label(logits, weights=weights)
+    assert (result.labels == expected.labels)[:, 90:].mean() > 0.9
+    weights.save(tmp_path / "weights.json")
+    assert_same(result, jobs.label(write_tiff(tmp_path / "features.tif", logits), "--weights", tmp_path / "weights.json"))
+
+
+@pytest.mark.parametrize(
+    ("model", "keywords", "said"),
+    [
+        (np.zeros((3, 4, 5)), {"smoothing": 1}, "scores="),
+        (np.zeros((4, 5)), READ, "classes or bands, y, x"),
+        (np.zeros((3, 0, 5)), READ, "0 rows"),
+        (np.zeros((3, 4, 5), complex), READ, "real numbers"),
+        (np.zeros((3, 4, 5)), READ | {"guide": np.zeros((5, 4))}, "different grid"),
+        (np.zeros((3, 4, 5)), READ | {"smoothness": 1}, "smoothness="),
+        ({"a": 1}, READ, "dict"),
+        ("no-such-folder", {}, "no-such-folder"),
+    ],
+)
+def test_bad_input_is_a_value_error_that_speaks_of_keywords(model, keywords, said):
+    with pytest.raises(seamline.BadInput, match=said) as raised:
+        seamline.label(model, **keywords)
+    assert isinstance(raised.value, ValueError) and "--" not in str(raised.value)

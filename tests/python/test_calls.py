@@ -1,0 +1,127 @@
+"""A call is a good guest of the interpreter: its lock, its signals, its threads and its types."""
+import os
+import re
+import signal
+import subprocess
+import sys
+import threading
+import typing
+from pathlib import Path
+
+import pytest
+
+import rig
+import seamline
+from seamline import _options
+
+SMALL = "mosaic:96x96,seed=4"
+
+
+def test_other_threads_run_meanwhile():
+    """With the lock held, this thread could not look at a job that is under way."""
+    said, looks = [], 0
+    thread = threading.Thread(target=seamline.label, args=["mosaic:2000x2000"], kwargs=dict(threads=1, progress=said.append))
+    thread.start()
+    while thread.is_alive():
+        looks += bool(said) and said[-1]["event"] != "done"
+    assert looks > 100 * len(said) > 0
+
+
+def test_ctrl_c_ends_the_work_and_writes_nothing(endless, tmp_path):
+    model, keywords = endless
+    script = f"""
+import os, sys, time, seamline
+try:
+    seamline.label({str(model)!r}, "out.npy", threads=2, progress=lambda event: print("going", flush=True), **{keywords})
+except KeyboardInterrupt:
+    while len(os.listdir("/proc/self/task")) > 1:
+        time.sleep(0.01)
+    print(seamline.label({SMALL!r}).status)
+"""
+    alone = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+    process = subprocess.Popen([sys.executable, "-c", script], cwd=tmp_path, env=alone, stdout=subprocess.PIPE, text=True)
+    try:
+        assert process.stdout.readline() == "going\n"
+        process.send_signal(signal.SIGINT)
+        assert process.communicate(timeout=rig.HANG_SECONDS)[0].endswith("converged\n")
+    finally:
+        process.kill()
+    assert not os.listdir(tmp_path)
+
+
+def test_progress_shows_and_is_cleared(capsys, endless):
+    model, keywords = endless
+    with pytest.warns(seamline.NotConverged, match="round_limit in round 150"):
+        seamline.label(model, threads=1, progress=True, **keywords | {"max_rounds": 150})
+    shown = capsys.readouterr().err
+    assert re.search(r"round \d+ .*gap \d", shown) and not shown.split("\r")[-2].strip()
+
+
+def test_a_refusal_has_its_own_type():
+    with pytest.raises(seamline.Refused, match="memory"):
+        seamline.label("mosaic:4000x4000", memory="1MiB")
+
+
+def test_an_output_is_the_programs_file(tmp_path):
+    result = seamline.label(SMALL, tmp_path / "ours.npy")
+    rig.succeed("label", SMALL, "-o", tmp_path / "theirs.npy")
+    assert Path(result.output).read_bytes() == (tmp_path / "theirs.npy").read_bytes()
+
+
+@pytest.mark.parametrize("goal", ["label", "marginals", "learn"])
+def test_every_flag_has_a_typed_keyword(goal):
+    flags = set(re.findall(r"^ +(?:-\w, )?--([a-z-]+)", rig.succeed(goal, "-h"), re.MULTILINE))
+    keywords = typing.get_type_hints(getattr(_options, f"{goal.title()}Options"))
+    assert {flag.replace("-", "_") for flag in flags - {"help", "json", "output", "detach", "dry-run"}} == set(keywords)
+
+
+def test_the_types_hold_and_catch_a_mistake(tmp_path):
+    script = "import seamline, seamline.ray\ngap: float | None = seamline.label('a.tif', scores='logits').gap\n"
+    (tmp_path / "script.py").write_text(script + "seamline.label('a.tif', scores='guess')\n")
+    said = subprocess.run([sys.executable, "-m", "mypy", "--strict", "script.py"], cwd=tmp_path, capture_output=True, text=True)
+    assert re.findall(r"script.py:(\d+): error", said.stdout) == ["3"], said.stdout
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Started by the wheel's own program, and allowed to read nothing."""
+    folder, program = tmp_path_factory.mktemp("wheel") / "cluster", [sys.executable, "-m", "seamline", "cluster"]
+    try:
+        subprocess.run([*program, "up", folder, "--nodes=3", "--threads=1", "--memory=1GiB"], check=True)
+        yield seamline.Client(folder)
+    finally:
+        subprocess.run([*program, "down", folder], check=True)
+
+
+def test_a_submitted_array_may_be_changed_at_once(cluster, logits):
+    keywords, mine = dict(scores="logits", smoothing=1.0, tile=32), logits.copy()
+    job = cluster.submit(mine, **keywords)
+    mine[:] = 0
+    expected, found = seamline.label(logits, **keywords), job.result()
+    assert (found.labels == expected.labels).all() and (found.digest, found.rounds) == (expected.digest, expected.rounds)
+    assert (cluster.job(job.name).fetch(window=(5, 7, 40, 9)).labels == expected.labels[5:45, 7:16]).all()
+    beliefs = cluster.submit(logits, "marginals", **keywords).result()
+    assert (beliefs.probabilities == seamline.marginals(logits, **keywords).probabilities).all()
+
+
+def test_a_job_is_watched_cancelled_fetched_and_forgotten(cluster, endless):
+    job = cluster.submit(endless[0], **endless[1])
+    assert next(event for event in job.watch(3) if event["event"] == "round")["round"] == 3
+    assert job.cancel()["state"] == "cancelled" and job.fetch().labels.shape == (320, 320)
+    with pytest.raises(seamline.Failed, match="cancelled"):
+        job.result()
+    job.forget()
+    assert job.name not in [status["job"] for status in cluster.jobs()]
+
+
+def test_an_interrupted_call_cancels_its_job(cluster, endless):
+    said = []
+
+    def interrupt(event):
+        said.append(event)
+        if event["event"] == "round":
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        seamline.label(endless[0], cluster=cluster.address, progress=interrupt, **endless[1])
+    assert cluster.job(next(event["job"] for event in said if "job" in event)).status()["state"] == "cancelled"

@@ -1,0 +1,45 @@
+"""Runs the examples in the documents: each page's fenced `sh` and `python` blocks, in order, in an empty folder.
+
+A block that is only indented is not run. That is for what needs other machines, or the reader's own data.
+"""
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import jobs
+
+ROOT = Path(__file__).resolve().parent.parent
+EXAMPLE = re.compile(r"^```(sh|python)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
+PAGES = [page for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))] if EXAMPLE.search(page.read_text())]
+
+
+def script_of(page):
+    """One Python program, so that a page's Python blocks share their variables."""
+    lines = ["import subprocess"]
+    for language, code in EXAMPLE.findall(page.read_text()):
+        shell = f"subprocess.run(['bash', '-euo', 'pipefail', '-c', {code!r}], check=True)"
+        lines.append(code if language == "python" else shell)
+    return "\n".join(lines)
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def test_the_examples_run(page, tmp_path):
+    for name in ("examples", "tools"):
+        (tmp_path / name).symlink_to(ROOT / name)
+    path = os.pathsep.join([str(Path(jobs.binary()).parent), str(Path(sys.executable).parent), os.environ["PATH"]])
+    (tmp_path / "page.py").write_text(script_of(page))
+    try:
+        subprocess.run([sys.executable, "page.py"], cwd=tmp_path, env=os.environ | {"PATH": path}, check=True, timeout=900)
+    finally:
+        for cluster in tmp_path.glob("*/cluster.json"):
+            jobs.run("cluster", "down", cluster.parent)
+
+
+@pytest.mark.parametrize("page", sorted({*ROOT.glob("*.md"), *ROOT.glob("[dj]*/*.md")}), ids=lambda page: page.name)
+def test_links_lead_somewhere(page):
+    targets = re.findall(r"\]\((?!https?://)([^)#\s]+)[^)\s]*\)", page.read_text())
+    assert not [target for target in targets if not (page.parent / target).exists()]

@@ -15,7 +15,7 @@ MAY_USE = {
     "solve": {"model"},
     "regions": {"model"},
     "soft": {"model"},
-    "learn": {"model", "soft"},
+    "learn": {"model", "regions", "soft"},
     "protocol": {"model"},
     "io": {"model"},
     "raster": {"model", "io"},

@@ -47,10 +47,13 @@ pub enum ImageSource {
 
 /// Reads a weights file.
 pub fn read_weights(path: &Path) -> Result<Weights, InputError> {
-    let text = seamline_io::access::open(path).and_then(std::io::read_to_string).map_err(|error| {
+    Weights::from_json(&path.display().to_string(), read_text(path)?.as_bytes())
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String, InputError> {
+    seamline_io::access::open(path).and_then(std::io::read_to_string).map_err(|error| {
         InputError::Unreadable(format!("{} cannot be read: {error}; give weights that `learn` wrote", path.display()))
-    })?;
-    Weights::from_json(&path.display().to_string(), text.as_bytes())
+    })
 }
 
 impl About {

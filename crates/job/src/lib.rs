@@ -17,6 +17,7 @@
 //! | `sourced` | Reports in the user's own units |
 //! | `output` | From the tiles' outputs to a file |
 
+mod graphs;
 mod learned;
 mod model;
 mod output;
@@ -26,6 +27,7 @@ mod spec;
 mod task;
 mod upload;
 
+pub use graphs::{GraphModel, GraphSurvey, read_graph_weights};
 pub use learned::{ImageSource, Scenes, Survey, Weighted, read_weights};
 pub use model::{About, Form, Model, Opened, Reading};
 pub use output::{Destination, Sink};

@@ -3,13 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use seamline_io::graph::{GraphSource, Options};
 use seamline_io::{Directory, Folder, Mosaic};
 use seamline_model::graph::{Graph, Header};
 use seamline_model::{Grid, InputError, Scene, Shape};
 use serde::{Deserialize, Serialize};
 
-use crate::{Goal, Scenes, Settings, Survey, Weighted};
+use crate::{Goal, GraphModel, GraphSurvey, Scenes, Settings, Survey, Weighted};
 
 /// How a MODEL argument is to be read. These are flags of the program, keys in a request and keywords in Python.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
@@ -37,7 +36,7 @@ pub enum Model {
     /// A folder of `.npy` files.
     Folder(Folder),
     /// A region graph: a UAI file, a folder of chunks or the built-in map of parcels.
-    Graph(Box<GraphSource>),
+    Graph(Box<GraphModel>),
     /// An image of features, scored by weights.
     Weighted(Weighted),
     /// Annotated scenes.
@@ -74,28 +73,17 @@ pub enum Form {
     Grid(Shape),
     /// A region graph, with its tiles.
     Graph(Header),
+    /// A region graph to learn from.
+    AnnotatedGraph(GraphSurvey),
     /// Annotated scenes.
     Scenes(Survey),
-}
-
-impl Reading {
-    /// A graph's tiles are settled when it is read, so `tile` is of use here and not to the task.
-    fn for_graph(&self, goal: Goal, settings: &Settings) -> Options<'_> {
-        Options {
-            evidence: self.evidence.as_deref(),
-            tile: settings.get("tile").and_then(|tile| tile.as_u64()),
-            usual_tile: None,
-            memory_bytes: self.memory_bytes,
-            needs_features: goal == Goal::Learn,
-        }
-    }
 }
 
 impl Model {
     /// Checks the model that a user named for a job. That may take a pass over its files, so do it once.
     pub fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
-        if GraphSource::is_named(model) || reading.evidence.is_some() {
-            return Ok(Model::Graph(GraphSource::describe(model, reading.for_graph(goal, settings))?.into()));
+        if GraphModel::is_named(model, reading, goal) {
+            return Ok(Model::Graph(GraphModel::describe(model, reading, goal, settings)?.into()));
         }
         if goal == Goal::Learn {
             return Scenes::describe(model, reading.weights.as_deref(), settings).map(Model::Scenes);
@@ -115,9 +103,7 @@ impl Model {
         match self {
             Model::Mosaic(mosaic) => grid(mosaic.to_string(), mosaic.shape(), None),
             Model::Folder(folder) => grid(folder.path.clone(), folder.shape, folder.fraction_bits),
-            Model::Graph(graph) => {
-                About { name: graph.name.clone(), form: Form::Graph(graph.header.clone()), fraction_bits: None }
-            }
+            Model::Graph(graph) => graph.about(),
             Model::Weighted(weighted) => weighted.about(),
             Model::Scenes(scenes) => scenes.about(),
         }
@@ -128,7 +114,7 @@ impl Model {
         match self {
             Model::Mosaic(_) => Vec::new(),
             Model::Folder(folder) => folder.files.iter().map(|file| Path::new(&folder.path).join(&file.name)).collect(),
-            Model::Graph(graph) => graph.files(),
+            Model::Graph(graph) => graph.source.files(),
             Model::Weighted(weighted) => weighted.files(),
             Model::Scenes(scenes) => scenes.files(),
         }
@@ -136,7 +122,7 @@ impl Model {
 
     /// Whether to open it is to hold all of it, so that nodes should get it in pieces even if they can read its files.
     pub fn is_held(&self) -> bool {
-        matches!(self, Model::Graph(graph) if graph.is_held())
+        matches!(self, Model::Graph(graph) if graph.source.is_held())
     }
 
     /// Opens the model where it was described. Its files must be as they were then.
@@ -154,6 +140,7 @@ impl Model {
     pub(crate) fn reading_bytes(&self) -> u64 {
         match self {
             Model::Weighted(weighted) => weighted.reading_bytes(),
+            Model::Graph(graph) => graph.reading_bytes(),
             _ => 0,
         }
     }

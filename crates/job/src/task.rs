@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use seamline_learn::LearnConfig;
+use seamline_learn::{GraphLearning, LearnConfig};
 use seamline_model::{InputError, Program};
 use seamline_regions as regions;
 use seamline_soft::{Marginals, MarginalsConfig};
@@ -42,6 +42,8 @@ pub enum Task {
     LabelGraph(regions::LabelConfig),
     /// Find a region graph's marginals.
     GraphMarginals(regions::MarginalsConfig),
+    /// Learn from a region graph.
+    LearnGraph(LearnConfig),
 }
 
 impl Task {
@@ -52,6 +54,7 @@ impl Task {
             (Goal::Learn, Form::Scenes(_)) => complete(settings, "learn from scenes").map(Task::LearnScenes),
             (Goal::Marginals, &Form::Grid(shape)) => complete(settings, "find a grid's marginals")
                 .map(|config: MarginalsConfig| Task::GridMarginals(config.fitted(shape))),
+            (Goal::Learn, Form::AnnotatedGraph(_)) => complete(settings, "learn from a graph").map(Task::LearnGraph),
             (Goal::Label, Form::Graph(_)) => complete(&untiled(settings), "label a region graph").map(Task::LabelGraph),
             (Goal::Marginals, Form::Graph(_)) => {
                 complete(&untiled(settings), "find a region graph's marginals").map(Task::GraphMarginals)
@@ -72,7 +75,7 @@ impl Task {
     pub fn goal(&self) -> Goal {
         match self {
             Task::LabelGrid(_) | Task::LabelGraph(_) => Goal::Label,
-            Task::LearnScenes(_) => Goal::Learn,
+            Task::LearnScenes(_) | Task::LearnGraph(_) => Goal::Learn,
             Task::GridMarginals(_) | Task::GraphMarginals(_) => Goal::Marginals,
         }
     }
@@ -83,13 +86,14 @@ impl Task {
             Task::LabelGrid(config) => config.tile,
             Task::LearnScenes(config) => config.tile(),
             Task::GridMarginals(config) => config.tile,
-            Task::LabelGraph(_) | Task::GraphMarginals(_) => 0,
+            Task::LabelGraph(_) | Task::GraphMarginals(_) | Task::LearnGraph(_) => 0,
         }
     }
 
     /// Checks the settings against the model, and reads next to none of it.
     pub(crate) fn program(&self, model: Opened, about: &About) -> Result<Box<dyn Program>, InputError> {
         let isa = seamline_io::chosen_isa()?;
+        let misfit = || InputError::Invalid(format!("{} is not a model that this task takes", about.name));
         Ok(match (self, model) {
             (Task::LabelGrid(config), Opened::Grid(grid)) => Box::new(Labeling::new(grid, *config)?.with_isa(isa)),
             (Task::LearnScenes(config), Opened::Scenes(scenes)) => {
@@ -100,7 +104,11 @@ impl Task {
             }
             (Task::LabelGraph(config), Opened::Graph(graph)) => Box::new(regions::Labeling::new(graph, *config)?),
             (Task::GraphMarginals(config), Opened::Graph(graph)) => Box::new(regions::Marginals::new(graph, *config)?),
-            _ => return Err(InputError::Invalid(format!("{} is not a model that this task takes", about.name))),
+            (Task::LearnGraph(config), Opened::Graph(graph)) => match &about.form {
+                Form::AnnotatedGraph(survey) => Box::new(GraphLearning::new(graph, survey.plan(), config, isa)?),
+                _ => return Err(misfit()),
+            },
+            _ => return Err(misfit()),
         })
     }
 }

@@ -9,6 +9,7 @@
 //! | `features` | From an image's bands to features and kinds of edge |
 //! | `weights`, `weighted` | [`Weights`] and their file; the grid that they make of an image |
 //! | `scenes` | [`Learning`] from annotated scenes, and the [`Plan`] that is made for it first |
+//! | `graphs` | The same for region graphs: [`GraphWeights`], [`GraphPlan`] and [`GraphLearning`] |
 //! | `confusion` | Accuracy and IoU on held-out scenes |
 //! | `matrix` | Products and eigenvectors, with the same bits on every processor |
 
@@ -16,6 +17,7 @@
 
 mod confusion;
 mod features;
+mod graphs;
 mod matrix;
 mod scenes;
 pub mod training;
@@ -24,5 +26,6 @@ mod weights;
 
 pub use confusion::Confusion;
 pub use features::{Band, Recipe};
+pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
 pub use scenes::{LearnConfig, Learning, Plan};
 pub use weights::{Class, Weights};

@@ -106,22 +106,7 @@ impl Weights {
     pub fn to_json(&self, made_from: impl Serialize) -> String {
         let (labels, bands, features) = (self.classes.len(), self.recipe.bands.len(), self.recipe.names());
         let file = File { format: FORMAT, labels, bands, made_from, features, weights: self };
-        let mut text = String::new();
-        // Numbers in a list share a line, so that a table looks like one.
-        let mut was_number = false;
-        for line in serde_json::to_string_pretty(&file).expect("weights are JSON").lines() {
-            let is_number = line.trim_start().starts_with(|first: char| first == '-' || first.is_ascii_digit());
-            text += if is_number && was_number {
-                " "
-            } else if is_number || was_number {
-                ""
-            } else {
-                "\n"
-            };
-            text += if is_number || was_number { line.trim_start() } else { line };
-            was_number = is_number;
-        }
-        format!("{}\n", text.trim_start())
+        readable(&file)
     }
 
     /// What the reports of the job that learned them call them.
@@ -165,4 +150,24 @@ impl Weights {
             recipe,
         }
     }
+}
+
+/// The text of a weights file.
+pub(crate) fn readable(file: &impl Serialize) -> String {
+    let mut text = String::new();
+    // Numbers in a list share a line, so that a table looks like one.
+    let mut was_number = false;
+    for line in serde_json::to_string_pretty(file).expect("weights are JSON").lines() {
+        let is_number = line.trim_start().starts_with(|first: char| first == '-' || first.is_ascii_digit());
+        text += if is_number && was_number {
+            " "
+        } else if is_number || was_number {
+            ""
+        } else {
+            "\n"
+        };
+        text += if is_number || was_number { line.trim_start() } else { line };
+        was_number = is_number;
+    }
+    format!("{}\n", text.trim_start())
 }

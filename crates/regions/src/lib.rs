@@ -52,7 +52,7 @@ mod whole;
 
 pub use label::{LabelConfig, Labeling};
 pub use marginals::{Marginals, MarginalsConfig};
-pub use relaxation::{RegionBelief, Relaxed, Visit, relax};
+pub use relaxation::{RegionBelief, Relaxed, Visit, relax, relax_needs};
 pub use whole::is_small;
 
 /// The reason that goes with the status `infeasible`.

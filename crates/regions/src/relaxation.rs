@@ -9,8 +9,8 @@
 //! tiles' duals add up to a bound on T log Z. Counts that do not cover a variable are topped up to 1.
 
 use bytes::Bytes;
-use seamline_model::graph::{Piece, Region, Score, Table};
-use seamline_model::{TileId, codec};
+use seamline_model::graph::{Header, Piece, Region, Score, Table};
+use seamline_model::{Needs, TileId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::Frame;
@@ -19,7 +19,7 @@ use crate::projection::{each_labeling, entries};
 use crate::scores::{Heat, distance, extra_bits};
 use crate::seam::{Seam, Terms};
 use crate::ties::{self, Joint};
-use crate::vectors::Vectors;
+use crate::vectors::{LANE_BYTES, Vectors};
 
 /// A count of 0 is taken as this: without any entropy, message passing need not reach the optimum.
 const COUNT_MIN: f64 = 0.01;
@@ -85,6 +85,25 @@ struct Border {
     offers: Vectors,
     /// The counting number of each copy on the other side.
     counts: Vec<f64>,
+}
+
+/// What [`relax`] needs for any tile of a graph. A link of a robust region has two messages.
+pub fn relax_needs(header: &Header) -> Needs {
+    let piece = header.largest;
+    let written_out = (piece.links - 2 * piece.regions.min(piece.links / 2)).min(piece.regions) * ROBUST_ENTRIES_MAX;
+    let lanes = 2 * piece.link_labels + piece.links + piece.labels;
+    let state_bytes = LANE_BYTES * lanes + 16;
+    Needs {
+        workspace_bytes: piece.bytes()
+            + 16 * (piece.entries + written_out)
+            + 24 * lanes
+            + 400 * piece.links
+            + state_bytes,
+        state_bytes,
+        border_bytes: 2 * LANE_BYTES * piece.cut_link_labels + 32 * piece.cut_links + 1024,
+        tile_micros: lanes + piece.regions * piece.table_max,
+        ..Needs::default()
+    }
 }
 
 /// Runs a round of a tile.

@@ -44,6 +44,7 @@ impl Destination {
             (Task::LabelGrid(config), &Form::Grid(shape)) => labels::claim(self, shape, config.tile),
             (Task::LearnScenes(config), Form::Scenes(survey)) => weights::claim(self, config, survey),
             (Task::GridMarginals(_), &Form::Grid(shape)) => beliefs::claim(self, shape, task.tile()),
+            (Task::LearnGraph(config), Form::AnnotatedGraph(survey)) => weights::claim_for_graph(self, config, survey),
             (Task::LabelGraph(_), Form::Graph(header)) => graph::claim_labels(self, header),
             (Task::GraphMarginals(_), Form::Graph(header)) => graph::claim_marginals(self, header),
             _ => Err(OutputError::Unusable(format!("{} is not a model that this task takes", model.name))),

@@ -1,29 +1,51 @@
-//! The weights that were learned from scenes.
+//! The weights that were learned from scenes or from a region graph.
 
 use std::io::Write;
 
 use seamline_io::{OutputError, Staged};
-use seamline_learn::{LearnConfig, Weights};
+use seamline_learn::LearnConfig;
 use seamline_model::TileId;
 use serde_json::{Value, json};
 
 use super::{Destination, Sink};
-use crate::Survey;
+use crate::{GraphSurvey, Survey};
 
 /// More than the text of any weights that a cluster can learn.
 const TEXT_BYTES: u64 = 4 << 20;
 
+/// Makes a file's text from the first tile's output, and a record of what it was made from.
+type Text = Box<dyn Fn(&[u8], Value) -> Option<String> + Send>;
+
 struct Learned {
     to: Destination,
     config: LearnConfig,
-    survey: Survey,
+    data: Value,
+    text: Text,
     file: Staged,
-    weights: Option<Weights>,
+    output: Vec<u8>,
 }
 
 pub(super) fn claim(to: &Destination, config: &LearnConfig, survey: &Survey) -> Result<Box<dyn Sink>, OutputError> {
-    let file = Staged::create(&to.path, TEXT_BYTES)?;
-    Ok(Box::new(Learned { to: to.clone(), config: config.clone(), survey: survey.clone(), file, weights: None }))
+    let (settled, of) = (LearnConfig { tile: Some(config.tile()), ..config.clone() }, (survey.clone(), config.clone()));
+    let text = move |output: &[u8], made_from| Some(of.0.plan().weights(&of.1, output)?.to_json(made_from));
+    Learned::claim(to, settled, &survey.record, Box::new(text))
+}
+
+pub(super) fn claim_for_graph(
+    to: &Destination,
+    config: &LearnConfig,
+    survey: &GraphSurvey,
+) -> Result<Box<dyn Sink>, OutputError> {
+    let plan = survey.plan.clone();
+    let text = move |output: &[u8], made_from| Some(plan.weights(output)?.to_json(made_from));
+    Learned::claim(to, config.clone(), &survey.record, Box::new(text))
+}
+
+impl Learned {
+    fn claim(to: &Destination, config: LearnConfig, data: &Value, text: Text) -> Result<Box<dyn Sink>, OutputError> {
+        let file = Staged::create(&to.path, TEXT_BYTES)?;
+        Ok(Box::new(Learned { to: to.clone(), config, data: data.clone(), text, file, output: Vec::new() }))
+    }
 }
 
 impl Sink for Learned {
@@ -35,22 +57,22 @@ impl Sink for Learned {
         TEXT_BYTES as usize
     }
 
-    fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {
-        self.weights = Some(self.survey.plan().weights(&self.config, output).ok_or_else(|| self.to.garbled(tile))?);
+    fn write(&mut self, _: TileId, output: &[u8]) -> Result<(), OutputError> {
+        self.output = output.to_vec();
         Ok(())
     }
 
     fn publish(self: Box<Self>, report: &Value) -> Result<String, OutputError> {
-        let weights = self.weights.ok_or_else(|| self.to.garbled(TileId(0)))?;
         // Nothing here differs between two runs of one job, or between its ending and a fetch of the same round.
         let made_from = json!({
-            "data": self.survey.record,
-            "config": LearnConfig { tile: Some(self.config.tile()), ..self.config },
+            "data": self.data,
+            "config": self.config,
             "round": report.get("best_round").unwrap_or(&report["round"]),
             "objective": report["objective"],
             "weights_digest": report["weights_digest"],
         });
-        self.file.write(|mut file| file.write_all(weights.to_json(made_from).as_bytes()))?;
+        let text = (self.text)(&self.output, made_from).ok_or_else(|| self.to.garbled(TileId(0)))?;
+        self.file.write(|mut file| file.write_all(text.as_bytes()))?;
         self.file.finish()?.publish()?;
         Ok(format!("wrote {}", self.to.path.display()))
     }

@@ -20,17 +20,10 @@ pub(super) struct GraphCut {
     bundle: u32,
 }
 
-fn piece_bytes(header: &Header) -> u64 {
-    let largest = header.largest;
-    let variables = largest.own.saturating_mul(u64::from(header.variable_features) + 1).saturating_add(largest.ghosts);
-    let features = variables.saturating_add(largest.regions.saturating_mul(header.region_features.into()));
-    largest.bytes().saturating_add(features.saturating_mul(4)).max(1)
-}
-
 impl GraphCut {
     /// The cut and its number of bundles, if the description will fit in a submission.
     pub fn plan(graph: &dyn Graph) -> Option<(GraphCut, u32)> {
-        let (tiles, piece_bytes) = (graph.header().tiles, piece_bytes(graph.header()));
+        let (tiles, piece_bytes) = (graph.header().tiles, graph.header().piece_bytes());
         let pairs = (0..tiles).flat_map(|tile| graph.neighbours(TileId(tile)).into_iter().map(move |it| (tile, it.0)));
         let bundle = ((BUNDLE_BYTES / piece_bytes) as u32).clamp(tiles.div_ceil(PIECES_MAX / 2), tiles);
         let cut = GraphCut { seams: Seams::new(tiles, pairs), bundle };
@@ -49,7 +42,7 @@ impl GraphCut {
         let is_sound = self.seams.tiles() == header.tiles
             && (1..=header.tiles).contains(&self.bundle)
             && header.tiles.div_ceil(self.bundle) as usize == shelf.pieces();
-        let bytes = piece_bytes(header).saturating_mul(self.bundle.into());
+        let bytes = header.piece_bytes().saturating_mul(self.bundle.into());
         if !is_sound || header.fraction_bits > 32 || bytes > 1 << 48 {
             return Err(shelf.invalid("its description breaks the limits of a model"));
         }

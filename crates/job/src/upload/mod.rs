@@ -103,6 +103,7 @@ impl Upload {
             (Cut::Grid(cut), &Form::Grid(shape)) => cut.open(shape, shelf)?,
             (Cut::Scenes(cut), Form::Scenes(_)) => cut.open(shelf)?,
             (Cut::Graph(cut), Form::Graph(header)) => cut.open(header, shelf)?,
+            (Cut::Graph(cut), Form::AnnotatedGraph(survey)) => cut.open(&survey.header, shelf)?,
             _ => return Err(shelf.invalid("its pieces are those of another kind of model")),
         };
         Ok((opened, shelf::CACHED_PER_READER as u64 * piece_bytes))

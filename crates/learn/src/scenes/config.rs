@@ -1,6 +1,6 @@
 //! What a user may say about learning from scenes.
 
-use seamline_model::{InputError, LABELS_MAX};
+use seamline_model::{InputError, LABELS_MAX, math};
 use serde::{Deserialize, Serialize};
 
 use crate::features::WINDOWS_MAX;
@@ -56,6 +56,13 @@ impl LearnConfig {
     /// The height and width of a tile. Its messages then take a megabyte or two.
     pub fn tile(&self) -> u64 {
         self.tile.unwrap_or(if self.labels <= 32 { 128 } else { 64 })
+    }
+
+    /// What is added to the score of every wrong label, by the right one.
+    pub(crate) fn margins(&self) -> Vec<f32> {
+        let lightest = self.class_weights.iter().copied().fold(f64::MAX, f64::min);
+        let weight = |label| self.class_weights.get(label).map_or(0.0, |weight| math::ln(weight / lightest));
+        (0..self.labels).map(|label| (self.margin + weight(label)) as f32).collect()
     }
 
     /// Refuses what makes no sense.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_model::{
-    InputError, Isa, Needs, Program, Record, Round, Scene, Shape, Step, TileId, Tiling, Turn, Verdict, math,
+    InputError, Isa, Needs, Program, Record, Round, Scene, Shape, Step, TileId, Tiling, Turn, Verdict,
 };
 use seamline_soft::{Inference, Settings};
 
@@ -19,7 +19,9 @@ use crate::training::{Sums, Trainer};
 use crate::weights::{EDGE_NATS_MAX, Layout};
 pub use config::LearnConfig;
 pub use plan::Plan;
+pub(crate) use plan::{class_unknowns, start_warm};
 pub(crate) use sample::Sample;
+pub(crate) use shape::{Run, Shape as LossShape};
 
 /// Scenes, and the config to learn from them with.
 pub struct Learning {
@@ -65,8 +67,7 @@ impl Learning {
             tiles = tiles.checked_add(tiling.tiles()).ok_or_else(too_many)?;
         }
 
-        let (layout, lightest) = (plan.layout(config), config.class_weights.iter().copied().fold(f64::MAX, f64::min));
-        let weight = |label| config.class_weights.get(label).map_or(0.0, |weight| math::ln(weight / lightest));
+        let layout = plan.layout(config);
         let trainer = Trainer {
             schedule,
             unknowns: plan.unknowns(config),
@@ -81,7 +82,7 @@ impl Learning {
             parts,
             recipe: plan.recipe.clone(),
             layout,
-            margins: (0..labels).map(|label| (config.margin + weight(label)) as f32).collect(),
+            margins: config.margins(),
             sweeps: config.sweeps,
             inference: Inference::new(settings, isa),
             trainer,

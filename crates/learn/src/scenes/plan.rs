@@ -86,17 +86,7 @@ impl Plan {
 
     /// The start, the prior and the limits of each weight.
     pub(super) fn unknowns(&self, config: &LearnConfig) -> Vec<Unknown> {
-        let (layout, mut unknowns) = (self.layout(config), Vec::new());
-        let fixed = |value: f32| Unknown { start: value, centre: value, ridge: 1.0, limits: (value, value) };
-        let ridge = (config.regularisation * knob("RIDGE", 10.0)) as f32;
-        for (label, &pixels) in self.class_pixels.iter().enumerate() {
-            let free = |start| Unknown { start, centre: 0.0, ridge, limits: (f32::MIN, f32::MAX) };
-            if pixels > 0 {
-                unknowns.extend(self.shape.discriminant(label).into_iter().map(free));
-            } else {
-                unknowns.extend((1..layout.features).map(|_| fixed(0.0)).chain([fixed(ABSENT)]));
-            }
-        }
+        let (layout, mut unknowns) = (self.layout(config), class_unknowns(&self.shape, &self.class_pixels, config));
 
         // A chain without scores changes its label at these odds. Its edges count twice.
         let others = (config.labels - 1) as f64;
@@ -112,16 +102,39 @@ impl Plan {
         let is_diagonal = |at: usize| at.is_multiple_of(config.labels + 1);
         unknowns.extend((0..layout.penalty().len()).map(|at| if is_diagonal(at) { fixed(0.0) } else { penalty }));
 
-        // A class that the warm weights never saw starts afresh.
-        let warm = self.warm.as_deref().unwrap_or_default();
-        let is_new = |at: usize| {
-            layout.classes().contains(&at) && warm.get((at + 1).next_multiple_of(layout.features) - 1) == Some(&ABSENT)
-        };
-        for (at, (unknown, weight)) in unknowns.iter_mut().zip(warm).enumerate() {
-            if !is_new(at) {
-                unknown.start = weight.clamp(unknown.limits.0, unknown.limits.1);
-            }
-        }
+        start_warm(&mut unknowns, self.warm.as_deref().unwrap_or_default(), layout);
         unknowns
+    }
+}
+
+fn fixed(value: f32) -> Unknown {
+    Unknown { start: value, centre: value, ridge: 1.0, limits: (value, value) }
+}
+
+/// The weights and the bias of each class, given how many examples it has.
+pub fn class_unknowns(shape: &Shape, examples: &[u64], config: &LearnConfig) -> Vec<Unknown> {
+    let mut unknowns = Vec::new();
+    let ridge = (config.regularisation * knob("RIDGE", 10.0)) as f32;
+    for (label, &count) in examples.iter().enumerate() {
+        let free = |start| Unknown { start, centre: 0.0, ridge, limits: (f32::MIN, f32::MAX) };
+        let start = shape.discriminant(label);
+        if count > 0 {
+            unknowns.extend(start.into_iter().map(free));
+        } else {
+            unknowns.extend((1..start.len()).map(|_| fixed(0.0)).chain([fixed(ABSENT)]));
+        }
+    }
+    unknowns
+}
+
+/// Starts from `warm` weights. A class that they never saw starts afresh.
+pub fn start_warm(unknowns: &mut [Unknown], warm: &[f32], layout: Layout) {
+    let is_new = |at: usize| {
+        layout.classes().contains(&at) && warm.get((at + 1).next_multiple_of(layout.features) - 1) == Some(&ABSENT)
+    };
+    for (at, (unknown, weight)) in unknowns.iter_mut().zip(warm).enumerate() {
+        if !is_new(at) {
+            unknown.start = weight.clamp(unknown.limits.0, unknown.limits.1);
+        }
     }
 }

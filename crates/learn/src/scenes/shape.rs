@@ -37,10 +37,10 @@ pub struct Shape {
 }
 
 /// The summed features of some pixels in a row.
-struct Run {
-    label: usize,
-    length: f32,
-    sum: Vec<f32>,
+pub struct Run {
+    pub label: usize,
+    pub length: f32,
+    pub sum: Vec<f32>,
 }
 
 impl Shape {
@@ -69,24 +69,34 @@ impl Shape {
                 }
             }
         }
-        let means = means(&runs, sample.counts.len(), features);
+        let differing = edges.iter().map(|[same, different]| (different + 0.5) / (same + different + 5.0)).collect();
+        Ok(Shape { differing, ..Shape::of_runs(&runs, sample.counts.len(), features, isa) })
+    }
+
+    /// The classes' part. In a region graph each variable is a run.
+    pub fn of_runs(runs: &[Run], labels: usize, features: usize, isa: Isa) -> Shape {
+        let means = means(runs, labels, features);
         let pixels = runs.iter().map(|run| f64::from(run.length)).sum::<f64>().max(1.0);
         let narrow = |(value, vector): (f64, Vec<f64>)| {
             ((value / pixels).max(0.0) as f32, vector.iter().map(|&entry| entry as f32).collect())
         };
-        Ok(Shape {
-            axes: eigen(scatter(&runs, &means, isa)).into_iter().map(narrow).collect(),
+        Shape {
+            axes: eigen(scatter(runs, &means, isa)).into_iter().map(narrow).collect(),
             run: (runs.iter().map(|run| f64::from(run.length * run.length)).sum::<f64>() / pixels).max(1.0) as f32,
-            differing: edges.iter().map(|[same, different]| (different + 0.5) / (same + different + 5.0)).collect(),
+            differing: Vec::new(),
             means,
-        })
+        }
     }
 
     /// Whether it is the shape of a model of this size.
     pub fn fits(&self, labels: usize, recipe: &Recipe) -> bool {
-        let vectors = self.means.iter().chain(self.axes.iter().map(|(_, vector)| vector));
-        (self.means.len(), self.axes.len(), self.differing.len()) == (labels, recipe.features(), recipe.kinds())
-            && vectors.into_iter().all(|vector| vector.len() == recipe.features())
+        self.has_size(labels, recipe.features()) && self.differing.len() == recipe.kinds()
+    }
+
+    /// The same, for the classes' part alone.
+    pub fn has_size(&self, labels: usize, features: usize) -> bool {
+        let mut vectors = self.means.iter().chain(self.axes.iter().map(|(_, vector)| vector));
+        (self.means.len(), self.axes.len()) == (labels, features) && vectors.all(|vector| vector.len() == features)
     }
 
     /// A class's first weights, and then its bias.

@@ -50,6 +50,17 @@ pub struct Header {
     pub largest: Extent,
 }
 
+impl Header {
+    /// The memory that the largest piece holds.
+    pub fn piece_bytes(&self) -> u64 {
+        let largest = self.largest;
+        let variables =
+            largest.own.saturating_mul(u64::from(self.variable_features) + 1).saturating_add(largest.ghosts);
+        let features = variables.saturating_add(largest.regions.saturating_mul(self.region_features.into()));
+        largest.bytes().saturating_add(features.saturating_mul(4)).max(1)
+    }
+}
+
 /// A region graph, cut into tiles, that can be read or made a tile at a time.
 pub trait Graph: Send + Sync {
     /// What the user calls this model, for messages.

@@ -1,6 +1,7 @@
 //! `label`, `marginals` and `learn`: checks all that can be checked, runs the job, and only then touches the outputs.
 
 mod certificate;
+mod graph_validation;
 pub mod settings;
 mod validation;
 

@@ -5,34 +5,46 @@
 use std::path::Path;
 
 use seamline_io::SceneSet;
-use seamline_job::{About, Goal, ImageSource, Model, Settings, Task, Weighted, read_weights};
+use seamline_io::graph::GraphSource;
+use seamline_job::{About, Form, Goal, ImageSource, Model, Settings, Task, Weighted, read_weights};
 use seamline_learn::Confusion;
 use seamline_model::{InputError, TileId, Tiling};
 use seamline_node::Client;
 use seamline_node::api::{Input, JobRequest};
 use serde_json::Value;
 
+use super::graph_validation;
 use crate::failure::Failure;
 use crate::report::Reporter;
 
-pub struct Validation(SceneSet);
+pub enum Validation {
+    Scenes(SceneSet),
+    Graphs(GraphSource),
+}
 
 impl Validation {
     pub fn check(scenes: &str, model: &About) -> Result<Validation, Failure> {
         let checked = || -> Result<_, InputError> {
+            if let Form::AnnotatedGraph(survey) = &model.form {
+                return graph_validation::check(scenes, survey).map(Validation::Graphs);
+            }
             let (survey, set) = (model.survey()?, SceneSet::describe(scenes)?);
-            survey.plan().check_held_out(&set.open()?).map(|()| Validation(set))
+            survey.plan().check_held_out(&set.open()?).map(|()| Validation::Scenes(set))
         };
         checked().map_err(|error| Failure::BadInput(format!("--validate: {error}")))
     }
 
     /// Scores the weights in a file.
     pub fn run(self, weights: &Path, client: &Client, reporter: &mut Reporter) -> Result<Value, Failure> {
-        let (weights, scenes) = (read_weights(weights)?, self.0.open()?);
+        let set = match self {
+            Validation::Scenes(set) => set,
+            Validation::Graphs(source) => return graph_validation::run(source, weights, client),
+        };
+        let (weights, scenes) = (read_weights(weights)?, set.open()?);
         let mut confusion = Confusion::new(weights.classes.len());
         for (index, scene) in scenes.iter().enumerate() {
             reporter.step("validating", index as f32 / scenes.len() as f32);
-            let model = Model::Weighted(Weighted::new(ImageSource::Scene(self.0.clone(), index), weights.clone())?);
+            let model = Model::Weighted(Weighted::new(ImageSource::Scene(set.clone(), index), weights.clone())?);
             let (about, settings) = (model.about(), Settings::new());
             let tiling =
                 Tiling::new(about.shape().expect("it is a grid"), Task::new(Goal::Label, &settings, &about)?.tile());

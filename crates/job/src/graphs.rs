@@ -1,0 +1,138 @@
+//! A region graph as a job's model: as it is, scored by weights, or annotated to learn from.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use seamline_io::graph::{GraphSource, Options, TILE};
+use seamline_learn::{GraphPlan, GraphWeights, LearnConfig};
+use seamline_model::InputError;
+use seamline_model::graph::{Graph, Header};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::packed::Packed;
+use crate::{About, Form, Goal, Reading, Settings};
+
+/// The labels in a tile that is learned from, unless the user says otherwise. Its messages then take a few megabytes.
+const LEARNING_LABELS: u64 = 1 << 17;
+
+/// A region graph, and what it is to the job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GraphModel {
+    pub(crate) source: GraphSource,
+    role: Role,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Role {
+    Given,
+    Weighted { weights: Packed<GraphWeights>, header: Header },
+    Annotated(GraphSurvey),
+}
+
+/// What is known of an annotated graph without opening it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GraphSurvey {
+    pub(crate) header: Header,
+    pub(crate) plan: Packed<GraphPlan>,
+    /// What the weights file says of its data.
+    pub(crate) record: Value,
+}
+
+/// Reads a file of weights for region graphs.
+pub fn read_graph_weights(path: &Path) -> Result<GraphWeights, InputError> {
+    GraphWeights::from_json(&path.display().to_string(), crate::learned::read_text(path)?.as_bytes())
+}
+
+impl GraphModel {
+    /// Whether a MODEL argument is one of these.
+    pub(crate) fn is_named(model: &str, reading: &Reading, goal: Goal) -> bool {
+        reading.evidence.is_some()
+            || if goal == Goal::Learn { GraphSource::are_named(model) } else { GraphSource::is_named(model) }
+    }
+
+    /// A graph's tiles are settled when it is read, so `tile` is used up here.
+    pub(crate) fn describe(
+        model: &str,
+        reading: &Reading,
+        goal: Goal,
+        settings: &Settings,
+    ) -> Result<Self, InputError> {
+        let weights = reading.weights.as_deref().map(read_graph_weights).transpose()?;
+        let options = Options {
+            evidence: reading.evidence.as_deref(),
+            tile: settings.get("tile").and_then(Value::as_u64),
+            usual_tile: None,
+            memory_bytes: reading.memory_bytes,
+            needs_features: goal == Goal::Learn || weights.is_some(),
+        };
+        if goal == Goal::Learn {
+            return GraphModel::annotated(
+                model,
+                options,
+                &crate::task::complete(settings, "learn from a graph")?,
+                weights,
+            );
+        }
+        let source = GraphSource::describe(model, options)?;
+        match weights {
+            Some(weights) => GraphModel::weighted(source, weights),
+            None => Ok(GraphModel { source, role: Role::Given }),
+        }
+    }
+
+    /// Checks that the weights were learned for graphs like this one.
+    pub fn weighted(source: GraphSource, weights: GraphWeights) -> Result<GraphModel, InputError> {
+        let header = weights.header(&source.name, &source.header)?;
+        Ok(GraphModel { source, role: Role::Weighted { weights: weights.into(), header } })
+    }
+
+    fn annotated(
+        scenes: &str,
+        options: Options,
+        config: &LearnConfig,
+        warm: Option<GraphWeights>,
+    ) -> Result<Self, InputError> {
+        let usual_tile = Some(TILE.min(LEARNING_LABELS / config.labels.max(1) as u64));
+        let source = GraphSource::describe_all(scenes, Options { usual_tile, ..options })?;
+        let plan = GraphPlan::survey(&*source.open()?, config, warm.as_ref(), seamline_io::chosen_isa()?)?;
+        let record = json!({
+            "source": source.name,
+            "variables": source.header.variables,
+            "tiles": source.header.tiles,
+            "class_variables": plan.class_variables,
+            "warm_start": warm.as_ref().map(GraphWeights::digest),
+        });
+        let survey = GraphSurvey { header: source.header.clone(), plan: plan.into(), record };
+        Ok(GraphModel { source, role: Role::Annotated(survey) })
+    }
+
+    pub(crate) fn about(&self) -> About {
+        let form = match &self.role {
+            Role::Given => Form::Graph(self.source.header.clone()),
+            Role::Weighted { header, .. } => Form::Graph(header.clone()),
+            Role::Annotated(survey) => Form::AnnotatedGraph(survey.clone()),
+        };
+        About::new(self.source.name.clone(), form)
+    }
+
+    /// A weighted piece is made from another.
+    pub(crate) fn reading_bytes(&self) -> u64 {
+        if matches!(self.role, Role::Weighted { .. }) { 2 * self.source.header.piece_bytes() } else { 0 }
+    }
+
+    /// Opens the graph where it was described. Its files must be as they were then.
+    pub fn open(&self) -> Result<Arc<dyn Graph>, InputError> {
+        match &self.role {
+            Role::Weighted { weights, .. } => weights.graph(self.source.open()?, seamline_io::chosen_isa()?),
+            Role::Given | Role::Annotated(_) => self.source.open(),
+        }
+    }
+}
+
+impl GraphSurvey {
+    /// The terms that will be learned, and how much is annotated.
+    pub fn plan(&self) -> &GraphPlan {
+        &self.plan
+    }
+}

@@ -1,0 +1,111 @@
+//! Learning from an annotated region graph, as a [`Program`]. Several scenes are one graph in several parts.
+//!
+//! ```text
+//! score(x) = sum over variables of  given[x_v] + class[x_v] . features_v  +  sum over regions of  strength_r * table_r(x_r)
+//! ```
+//!
+//! The strength is linear in its weights, so the loss is convex. The judge is the one that learns grids.
+
+mod example;
+mod plan;
+#[cfg(test)]
+mod tests;
+mod tile;
+mod weighted;
+mod weights;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_model::graph::Graph;
+use seamline_model::{InputError, Isa, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+
+use crate::LearnConfig;
+use crate::training::{Sums, Trainer};
+pub use plan::GraphPlan;
+pub use weights::{GraphWeights, Kind, Ramp, Term};
+
+/// An annotated graph, and the config to learn from it with.
+pub struct GraphLearning {
+    graph: Arc<dyn Graph>,
+    form: GraphWeights,
+    /// What is added to the score of every wrong label, by the right one.
+    margins: Vec<f32>,
+    sweeps: u32,
+    needs: Needs,
+    trainer: Trainer,
+    isa: Isa,
+}
+
+impl GraphLearning {
+    /// Checks the config against the plan, which was made for this graph, and reads none of it.
+    pub fn new(
+        graph: Arc<dyn Graph>,
+        plan: &GraphPlan,
+        config: &LearnConfig,
+        isa: Isa,
+    ) -> Result<GraphLearning, InputError> {
+        let (schedule, weighted) = (config.check()?, plan.form.header(graph.name(), graph.header())?);
+        if !plan.fits(config) {
+            return Err(InputError::Invalid("the graph does not fit its description; submit it again".into()));
+        }
+        let trainer = Trainer {
+            schedule,
+            unknowns: plan.unknowns(config),
+            metric: Box::new(plan.shape.clone()),
+            curvatures: plan.form.layout().curvatures(),
+            examples: plan.examples(),
+            cut_edges: plan.cut_regions,
+        };
+        // Besides what inference holds there are two more copies of the piece, and the features twice.
+        let (inference, largest) = (seamline_regions::relax_needs(&weighted), weighted.largest);
+        let features = largest.own * (plan.form.layout().features + config.labels) as u64
+            + largest.regions * u64::from(plan.form.region_features);
+        let workspace_bytes = inference.workspace_bytes + 2 * largest.bytes() + 12 * features;
+        let needs = trainer.needs(Needs { workspace_bytes, output_bytes: 0, ..inference });
+        Ok(GraphLearning {
+            graph,
+            form: plan.form.clone(),
+            margins: config.margins(),
+            sweeps: config.sweeps,
+            needs,
+            trainer,
+            isa,
+        })
+    }
+}
+
+impl Program for GraphLearning {
+    fn tiles(&self) -> u32 {
+        self.graph.header().tiles
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.graph.neighbours(tile)
+    }
+
+    fn lag(&self) -> Round {
+        self.trainer.schedule.lag
+    }
+
+    fn needs(&self) -> Needs {
+        self.needs
+    }
+
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        tile::advance(self, turn, self.sweeps).map(Some)
+    }
+
+    /// A tile's part of the loss is whole without its neighbours' records, so all of it is in its sums.
+    fn tally(&self, _: TileId, _: &Record, _: &[Bytes]) -> Bytes {
+        Bytes::new()
+    }
+
+    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
+        Sums::merge(left, right)
+    }
+
+    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
+        self.trainer.judge(round, memo, tally)
+    }
+}

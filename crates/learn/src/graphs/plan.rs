@@ -1,0 +1,188 @@
+//! What is found out about a graph once, before training, and given to every machine.
+
+use seamline_model::graph::{FORBIDDEN, Graph, Header, Piece, Table, UNLABELED};
+use seamline_model::{InputError, Isa, TileId};
+use serde::{Deserialize, Serialize};
+
+use super::weights::{GraphWeights, Kind, Ramp, Term};
+use crate::LearnConfig;
+use crate::scenes::{LossShape, Run, class_unknowns, start_warm};
+use crate::training::{Unknown, decode_weights};
+use crate::weights::{Class, EDGE_NATS_MAX};
+
+/// The most features that are held as a sample.
+const SAMPLE_MAX: u64 = 1 << 22;
+/// Dense tables get a strength of their own for each region only if a tile can hold so many entries.
+const ENTRIES_MAX: u64 = 1 << 22;
+
+/// The features and terms to learn weights for, the shape of the loss, and how much is annotated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GraphPlan {
+    /// The weights of a warm start, or else weights that only give the model's form.
+    pub(super) form: GraphWeights,
+    is_warm: bool,
+    pub(super) shape: LossShape,
+    /// The annotated variables of each class.
+    pub class_variables: Vec<u64>,
+    /// The regions that lie in more than one tile.
+    pub(super) cut_regions: u64,
+}
+
+/// What the regions of one kind are like.
+#[derive(Clone, Default)]
+struct Census {
+    regions: f64,
+    /// The sum of their costs, or of their tables' spans.
+    size: f64,
+    /// The least and the greatest value of each feature.
+    ranges: Vec<[f32; 2]>,
+}
+
+impl GraphPlan {
+    /// Reads every piece, one at a time. With `warm` weights, training starts from those and keeps their terms.
+    pub fn survey(
+        graph: &dyn Graph,
+        config: &LearnConfig,
+        warm: Option<&GraphWeights>,
+        isa: Isa,
+    ) -> Result<GraphPlan, InputError> {
+        let (name, header, labels) = (graph.name(), graph.header(), config.labels);
+        check(name, header, config)?;
+        let width = header.variable_features as usize;
+        let stride = (header.variables * width.max(16) as u64).div_ceil(SAMPLE_MAX);
+        let (mut class_variables, mut sample, mut cut_regions) = (vec![0u64; labels], Vec::new(), 0);
+        let mut kinds: [Census; 3] = Default::default();
+        for tile in (0..header.tiles).map(TileId) {
+            let piece = graph.read(tile)?;
+            for (variable, &label) in piece.features.annotations.iter().take(piece.own).enumerate() {
+                let Some(count) = class_variables.get_mut(label as usize).filter(|_| label != UNLABELED) else {
+                    continue;
+                };
+                if count.is_multiple_of(stride) {
+                    let sum = piece.features.variables[variable * width..][..width].to_vec();
+                    sample.push(Run { label: label as usize, length: 1.0, sum });
+                }
+                *count += 1;
+            }
+            for (place, region) in piece.regions.iter().enumerate().filter(|(_, region)| region.owner == tile) {
+                kinds[Kind::of(region.table) as usize].add(&piece, place, header);
+                cut_regions += u64::from(piece.is_cut(region));
+            }
+        }
+        if sample.is_empty() {
+            return Err(InputError::Invalid(format!(
+                "{name} has no annotated variable; give its chunks `annotations`"
+            )));
+        }
+        let form = match warm {
+            Some(warm) => {
+                warm.check(name, &Header { labels_max: labels as u32, ..header.clone() }).map(|()| warm.clone())?
+            }
+            None => GraphWeights {
+                standardise: (0..width).map(|feature| standardise(sample.iter().map(|run| run.sum[feature]))).collect(),
+                classes: vec![Class { bias: 0.0, weights: vec![0.0; width] }; labels],
+                region_features: header.region_features,
+                terms: Kind::ALL.into_iter().zip(kinds).flat_map(|(kind, census)| census.terms(kind, header)).collect(),
+            },
+        };
+        for run in &mut sample {
+            run.sum
+                .iter_mut()
+                .zip(&form.standardise)
+                .for_each(|(value, [offset, scale])| *value = (*value - offset) * scale);
+        }
+        let shape = LossShape::of_runs(&sample, labels, width, isa);
+        Ok(GraphPlan { form, is_warm: warm.is_some(), shape, class_variables, cut_regions })
+    }
+
+    /// The weights in the first tile's output, or `None` if that is not what it holds.
+    pub fn weights(&self, output: &[u8]) -> Option<GraphWeights> {
+        let vector = decode_weights(output);
+        (vector.len() == self.form.layout().len()).then(|| self.form.with_vector(&vector))
+    }
+
+    /// Refuses a graph that the weights to come cannot score.
+    pub fn check_held_out(&self, graph: &dyn Graph) -> Result<(), InputError> {
+        self.form.check(graph.name(), graph.header())
+    }
+
+    /// Whether this can be a plan for that config. It may have come over the network.
+    pub(super) fn fits(&self, config: &LearnConfig) -> bool {
+        (self.form.classes.len(), self.class_variables.len()) == (config.labels, config.labels)
+            && self.shape.has_size(config.labels, self.form.standardise.len())
+            && self.examples() > 0
+    }
+
+    pub(super) fn examples(&self) -> u64 {
+        self.class_variables.iter().fold(0, |sum, &count| sum.saturating_add(count))
+    }
+
+    /// The start, the prior and the limits of each weight.
+    pub(super) fn unknowns(&self, config: &LearnConfig) -> Vec<Unknown> {
+        let mut unknowns = class_unknowns(&self.shape, &self.class_variables, config);
+        let term = |term: &Term| Unknown { start: term.weight, centre: 0.0, ridge: 1.0, limits: (0.0, EDGE_NATS_MAX) };
+        unknowns.extend(self.form.terms.iter().map(term));
+        if self.is_warm {
+            start_warm(&mut unknowns, &self.form.vector(), self.form.layout());
+        }
+        unknowns
+    }
+}
+
+fn check(name: &str, header: &Header, config: &LearnConfig) -> Result<(), InputError> {
+    config.check()?;
+    let why = if header.labels_max as usize > config.labels {
+        format!("--labels is {}, but {name} has variables with {} labels", config.labels, header.labels_max)
+    } else if config.windows.is_some() || config.learn_penalty {
+        format!("--windows and --learn-penalty are for images, and {name} is a region graph; leave them out")
+    } else {
+        return Ok(());
+    };
+    Err(InputError::Invalid(why))
+}
+
+/// The mean, and the inverse of the deviation or 0 if there is none.
+fn standardise(values: impl ExactSizeIterator<Item = f32> + Clone) -> [f32; 2] {
+    let count = values.len() as f64;
+    let mean = values.clone().map(f64::from).sum::<f64>() / count;
+    let variance = values.map(|value| (f64::from(value) - mean) * (f64::from(value) - mean)).sum::<f64>() / count;
+    [mean as f32, Some((1.0 / variance.sqrt()) as f32).filter(|scale| scale.is_finite()).unwrap_or(0.0)]
+}
+
+impl Census {
+    fn add(&mut self, piece: &Piece, region: usize, header: &Header) {
+        let size = match piece.regions[region].table {
+            Table::Potts { cost } => cost,
+            Table::Robust { cost, cap } => cost.min(cap),
+            table @ Table::Dense(place) => {
+                let allowed = piece.tables[place as usize].iter().filter(|&&entry| entry != FORBIDDEN);
+                allowed.min().map_or(0, |least| piece.top(table) - least)
+            }
+        };
+        self.regions += 1.0;
+        self.size += size as f64 / (1u64 << header.fraction_bits) as f64;
+        self.ranges.resize(header.region_features as usize, [f32::MAX, f32::MIN]);
+        let features = &piece.features.regions[region * self.ranges.len()..];
+        self.ranges
+            .iter_mut()
+            .zip(features)
+            .for_each(|(range, &value)| *range = [range[0].min(value), range[1].max(value)]);
+    }
+
+    /// Two ramps for each feature that varies, or else a constant. They start at one nat for the typical table.
+    fn terms(self, kind: Kind, header: &Header) -> Vec<Term> {
+        let can_vary =
+            kind != Kind::Dense || header.largest.regions.saturating_mul(header.largest.table_max) <= ENTRIES_MAX;
+        let varying = (0..).zip(self.ranges).filter(|(_, [least, most])| can_vary && (most - least).is_normal());
+        let both = |(feature, [least, most])| {
+            [(least, most), (most, least)].map(|(from, to)| Some(Ramp { feature, from, to }))
+        };
+        let mut ramps: Vec<Option<Ramp>> = varying.flat_map(both).collect();
+        if ramps.is_empty() && self.regions > 0.0 {
+            ramps.push(None);
+        }
+        let unit = if self.size > 0.0 { (self.regions / self.size) as f32 } else { 1.0 };
+        let weight = 1.0 / ramps.len().div_ceil(2) as f32;
+        ramps.into_iter().map(|ramp| Term { kind, ramp, unit, weight }).collect()
+    }
+}

@@ -1,0 +1,113 @@
+//! The loss against brute force, and its gradient against differences, on a graph with every kind of region.
+
+use seamline_model::Lockstep;
+use seamline_model::graph::{FORBIDDEN, MemoryGraph, Piece, Table, UNLABELED};
+use seamline_model::math::{exp, ln};
+
+use super::weighted::NAT;
+use super::*;
+
+const SIZES: [u32; 7] = [3, 3, 2, 3, 3, 3, 3];
+
+fn whole(annotations: [u32; 7]) -> Piece {
+    let number = |i: usize| (i * i * 7919 % 101) as i64 - 50;
+    let mut graph = Piece::default();
+    for (variable, size) in SIZES.into_iter().enumerate() {
+        graph.add_variable(&(0..size as usize).map(|label| number(5 * variable + label)).collect::<Vec<_>>());
+    }
+    let shared = graph.add_table((0..9).map(|i| if i == 2 { FORBIDDEN } else { number(i + 40) }).collect());
+    for (scope, cost) in [([0, 1], 30), ([1, 2], 50), ([2, 3], 10), ([6, 0], 40)] {
+        graph.add_region(&scope, Table::Potts { cost });
+    }
+    let child = graph.add_region(&[3, 4], shared);
+    graph.add_region(&[5, 6], shared);
+    let table = graph.add_table((0..27).map(number).collect());
+    let parent = graph.add_region(&[3, 4, 5], table);
+    graph.regions[parent as usize].children.push(child);
+    graph.add_region(&[0, 2, 4, 6], Table::Robust { cost: 20, cap: 30 });
+    graph.add_region(&[0, 1, 2, 3, 4, 5, 6], Table::Robust { cost: 16, cap: 50 });
+    graph.features.variables = (0..14).map(|i| number(i + 3) as f32 / 9.0).collect();
+    graph.features.regions = (0..graph.regions.len()).map(|i| number(i + 7) as f32).collect();
+    graph.features.annotations = annotations.to_vec();
+    graph
+}
+
+fn learning(whole: &Piece, tile: usize) -> GraphLearning {
+    let graph = Arc::new(MemoryGraph::in_ranges(whole, 5, tile));
+    let config = LearnConfig { labels: 3, max_rounds: 12, tolerance: 0.0, ..LearnConfig::default() };
+    let plan = GraphPlan::survey(&*graph, &config, None, Isa::best()).unwrap();
+    GraphLearning::new(graph, &plan, &config, Isa::best()).unwrap()
+}
+
+/// The sums of a round at these weights, with the messages that `rounds` rounds at the first weights left.
+fn sums_after(job: &GraphLearning, rounds: Round, weights: &[f32]) -> Sums {
+    let directive = Trainer::output(TileId(0), weights);
+    let mut steps = vec![Step::default(); job.tiles() as usize];
+    for round in 0..=rounds {
+        let step = |tile: TileId| {
+            let border = |other: TileId| {
+                let place = job.neighbours(other).iter().position(|&back| back == tile).unwrap();
+                steps[other.0 as usize].record.borders.get(place).cloned()
+            };
+            let (inbox, last): (Vec<Bytes>, _) =
+                (job.neighbours(tile).into_iter().filter_map(border).collect(), &steps[tile.0 as usize]);
+            let directive = if round == rounds { &directive[..] } else { &[] };
+            let turn =
+                Turn { tile, round, directive, record: &last.record, state: &last.state, inbox: &inbox, tally: &[] };
+            tile::advance(job, turn, u32::from(round < rounds)).unwrap()
+        };
+        steps = (0..job.tiles()).map(TileId).map(step).collect();
+    }
+    Sums::decode(&steps.iter().fold(Bytes::new(), |sum, step| Sums::merge(&sum, &step.sums)), weights.len())
+}
+
+#[test]
+fn the_gradient_is_that_of_the_loss_long_before_the_beliefs_agree() {
+    for (tile, annotations) in
+        [(7, [0, 0, 1, 1, 2, 2, 0]), (2, [0, 0, 1, 1, 2, 2, 0]), (3, [UNLABELED, 0, 1, 1, 2, UNLABELED, 0])]
+    {
+        let job = learning(&whole(annotations), tile);
+        let weights = job.trainer.weights(&[]);
+        let gradient = sums_after(&job, 2, &weights).gradient;
+        for (i, slope) in gradient.iter().enumerate() {
+            let loss = |step: f32| {
+                let moved: Vec<f32> =
+                    weights.iter().enumerate().map(|(j, weight)| weight + if i == j { step } else { 0.0 }).collect();
+                sums_after(&job, 2, &moved).loss.get()
+            };
+            let difference = (loss(0.01) - loss(-0.01)) / 0.02;
+            assert!(
+                (difference - slope.get()).abs() < 5e-3,
+                "weight {i} in tiles of {tile}: {difference} and {}",
+                slope.get()
+            );
+        }
+    }
+}
+
+#[test]
+fn the_loss_bounds_the_true_one_and_training_lowers_it() {
+    let annotations = [0, 0, 1, 1, 2, 2, 0];
+    let whole = whole(annotations);
+    let job = learning(&whole, 2);
+    let weights = job.trainer.weights(&[]);
+    let weighted = job.form.with_vector(&weights).apply(&whole, 5, job.isa);
+    let labeling = |mut code: u32| SIZES.map(|size| (code % size, code /= size).0);
+    let nats = |labels: [u32; 7]| weighted.score(&labels).map(|score| score as f64 / NAT);
+    let log_z = ln((0..SIZES.iter().product()).map(labeling).filter_map(nats).map(exp).sum());
+    for rounds in [1, 2, 30] {
+        assert!(sums_after(&job, rounds, &weights).loss.get() >= log_z - nats(annotations).unwrap());
+    }
+    let run = Lockstep::run(&job).unwrap();
+    let objective = |round: usize| {
+        let report: serde_json::Value = serde_json::from_str(run.verdicts()[round].report.as_ref().unwrap()).unwrap();
+        report["objective"].as_f64().unwrap()
+    };
+    assert!(objective(12) < objective(1));
+}
+
+#[test]
+fn annotations_that_the_graph_forbids_are_bad_input() {
+    let job = learning(&whole([0, 0, 1, 0, 2, 2, 0]), 2);
+    assert!(matches!(Lockstep::run(&job), Err(InputError::Invalid(why)) if why.contains("forbidden")));
+}

@@ -1,0 +1,128 @@
+//! The graph that weights make of one with features.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use seamline_model::graph::{FORBIDDEN, Features, Graph, Header, Piece, Region, SCORE_MAX, Score, Table, top};
+use seamline_model::{InputError, Isa, TileId};
+
+use super::weights::{GraphWeights, Kind, Term};
+use crate::matrix::{Strided, multiply, padded};
+
+/// Weighted scores count units of 2^-this nats.
+pub const FRACTION_BITS: u32 = 20;
+/// One nat.
+pub const NAT: f64 = (1u64 << FRACTION_BITS) as f64;
+
+/// A standardised feature is held within this many deviations, so that one wild value cannot overflow a score.
+const DEVIATIONS_MAX: f32 = 1e3;
+
+struct Weighted {
+    graph: Arc<dyn Graph>,
+    weights: GraphWeights,
+    header: Header,
+    isa: Isa,
+}
+
+impl GraphWeights {
+    /// The graph with its features turned into scores.
+    pub fn graph(&self, graph: Arc<dyn Graph>, isa: Isa) -> Result<Arc<dyn Graph>, InputError> {
+        let header = self.header(graph.name(), graph.header())?;
+        Ok(Arc::new(Weighted { graph, weights: self.clone(), header, isa }))
+    }
+
+    /// The header of [that graph](Self::graph). Regions with different strengths can no longer share a dense table.
+    pub fn header(&self, name: &str, given: &Header) -> Result<Header, InputError> {
+        self.check(name, given)?;
+        let mut largest = given.largest;
+        if self.terms.iter().any(|term| term.kind == Kind::Dense && term.ramp.is_some()) {
+            largest.entries = largest.regions.saturating_mul(largest.table_max);
+        }
+        Ok(Header { fraction_bits: FRACTION_BITS, variable_features: 0, region_features: 0, largest, ..given.clone() })
+    }
+
+    /// `[own variables][features + 1]`: the standardised features, and a 1 for the bias.
+    pub(super) fn inputs(&self, piece: &Piece) -> Vec<f32> {
+        let (width, mut inputs) = (self.standardise.len(), Vec::new());
+        for variable in 0..piece.own {
+            let features = piece.features.variables[variable * width..].iter().zip(&self.standardise);
+            inputs.extend(
+                features
+                    .map(|(value, [offset, scale])| ((value - offset) * scale).clamp(-DEVIATIONS_MAX, DEVIATIONS_MAX)),
+            );
+            inputs.push(1.0);
+        }
+        inputs
+    }
+
+    /// The terms of one of a piece's regions, each with its place among all terms and its factor.
+    pub(super) fn factors<'a>(&'a self, piece: &'a Piece, region: usize) -> impl Iterator<Item = (usize, f64)> + Clone {
+        let features = &piece.features.regions[region * self.region_features as usize..];
+        let applies = move |(_, term): &(usize, &Term)| term.kind == Kind::of(piece.regions[region].table);
+        self.terms.iter().enumerate().filter(applies).map(|(place, term)| (place, term.factor(features)))
+    }
+
+    /// Scores a piece whose own scores have `given_bits`.
+    pub(super) fn apply(&self, given: &Piece, given_bits: u32, isa: Isa) -> Piece {
+        let (layout, unit) = (self.layout(), NAT / (1u64 << given_bits) as f64);
+        let (lanes, inputs) = (padded(layout.labels), self.inputs(given));
+        let mut learned = vec![0.0; given.own * lanes];
+        let inputs = Strided { values: &inputs, steps: (layout.features, 1) };
+        multiply(isa, inputs, &layout.matrix(&self.vector()), lanes, &mut learned);
+
+        let features = Features { annotations: given.features.annotations.clone(), ..Features::default() };
+        let mut piece = Piece {
+            tile: given.tile,
+            variables: given.variables.clone(),
+            own: given.own,
+            features,
+            ..Piece::default()
+        };
+        for (scores, learned) in given.own_scores().zip(learned.chunks_exact(lanes)) {
+            piece.scores.extend(scores.iter().zip(learned).map(|(&score, &learned)| scaled(score, unit, learned)));
+        }
+        piece.ceiling = piece.own_scores().map(|scores| i128::from(top(scores))).sum();
+
+        let mut shared = BTreeMap::new();
+        for (place, region) in given.regions.iter().enumerate() {
+            let terms = self.factors(given, place).map(|(term, factor)| f64::from(self.terms[term].weight) * factor);
+            let strength = terms.reduce(|sum, term| sum + term).unwrap_or(1.0);
+            let times = |score: Score| scaled(score, unit * strength, 0.0);
+            let (table, best) = match region.table {
+                Table::Potts { cost } => (Table::Potts { cost: times(cost) }, 0),
+                Table::Robust { cost, cap } => (Table::Robust { cost: times(cost), cap: times(cap) }, 0),
+                Table::Dense(table) => *shared.entry((table, strength.to_bits())).or_insert_with(|| {
+                    let table = piece.add_table(given.tables[table as usize].iter().copied().map(times).collect());
+                    (table, piece.top(table))
+                }),
+            };
+            piece.ceiling += if region.owner == piece.tile { best.into() } else { 0 };
+            piece.regions.push(Region { table, ..region.clone() });
+        }
+        piece
+    }
+}
+
+/// `score * factor` units and `nats` more. What is forbidden stays so, and nothing else becomes so.
+fn scaled(score: Score, factor: f64, nats: f32) -> Score {
+    let units = score as f64 * factor + f64::from(nats) * NAT;
+    if score == FORBIDDEN { FORBIDDEN } else { (units as Score).clamp(-SCORE_MAX / 2, SCORE_MAX / 2) }
+}
+
+impl Graph for Weighted {
+    fn name(&self) -> &str {
+        self.graph.name()
+    }
+
+    fn header(&self) -> &Header {
+        &self.header
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.graph.neighbours(tile)
+    }
+
+    fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError> {
+        Ok(Arc::new(self.weights.apply(&*self.graph.read(tile)?, self.graph.header().fraction_bits, self.isa)))
+    }
+}

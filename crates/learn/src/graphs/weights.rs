@@ -1,0 +1,152 @@
+//! What is learned from a region graph, and the file that holds it.
+
+use seamline_model::InputError;
+use seamline_model::graph::{Header, Table};
+use serde::{Deserialize, Serialize};
+
+use crate::training::Digest;
+use crate::weights::{Class, Layout};
+
+const FORMAT: &str = "seamline graph weights 1";
+
+/// A model of any region graph with certain features. All scores are in nats.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GraphWeights {
+    /// What is taken from each feature of a variable, and what it is then multiplied by.
+    pub standardise: Vec<[f32; 2]>,
+    /// One for each label. Its score is added to the one that the graph gives.
+    pub classes: Vec<Class>,
+    /// The number of features of a region.
+    pub region_features: u32,
+    /// A region's table is multiplied by its *strength*: the sum of the terms for its kind. A kind that has no terms
+    /// was not in the training data, and keeps its tables.
+    pub terms: Vec<Term>,
+}
+
+/// The kinds of table, which learn their strengths apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum Kind {
+    Potts,
+    Robust,
+    Dense,
+}
+
+/// `weight * unit * ramp`, which is never below 0, so an attractive table stays attractive.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Term {
+    /// The tables that it applies to.
+    pub kind: Kind,
+    /// What it depends on. Without one it is a constant.
+    pub ramp: Option<Ramp>,
+    /// Makes the typical table of that kind worth one nat.
+    pub unit: f32,
+    /// What is learned.
+    pub weight: f32,
+}
+
+/// Goes from 0 to 1 as a feature goes from one value to another, up or down. One of each makes any linear function that
+/// is not negative between them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Ramp {
+    pub feature: u32,
+    pub from: f32,
+    pub to: f32,
+}
+
+impl Kind {
+    pub(super) const ALL: [Kind; 3] = [Kind::Potts, Kind::Robust, Kind::Dense];
+
+    pub(super) fn of(table: Table) -> Kind {
+        match table {
+            Table::Potts { .. } => Kind::Potts,
+            Table::Robust { .. } => Kind::Robust,
+            Table::Dense(_) => Kind::Dense,
+        }
+    }
+}
+
+impl Term {
+    /// What its weight is multiplied by, for a region of its kind with these features.
+    pub(super) fn factor(&self, features: &[f32]) -> f64 {
+        let along = |Ramp { feature, from, to }| ((features[feature as usize] - from) / (to - from)).clamp(0.0, 1.0);
+        f64::from(self.unit * self.ramp.map_or(1.0, along))
+    }
+}
+
+impl GraphWeights {
+    /// Reads a weights file, which is called `name` in messages.
+    pub fn from_json(name: &str, text: &[u8]) -> Result<GraphWeights, InputError> {
+        let invalid = |why: &dyn std::fmt::Display| {
+            let fix = "give a file that `seamline learn` wrote for region graphs";
+            InputError::Invalid(format!("{name} does not hold a region graph's weights: {why}; {fix}"))
+        };
+        let weights: GraphWeights = serde_json::from_slice(text).map_err(|error| invalid(&error))?;
+        if weights.is_sound() { Ok(weights) } else { Err(invalid(&"its numbers do not fit each other")) }
+    }
+
+    /// The text of a weights file, with a record of what it was `made_from`.
+    pub fn to_json(&self, made_from: impl Serialize) -> String {
+        #[derive(Serialize)]
+        struct File<'a, Provenance> {
+            format: &'a str,
+            labels: usize,
+            made_from: Provenance,
+            #[serde(flatten)]
+            weights: &'a GraphWeights,
+        }
+        crate::weights::readable(&File { format: FORMAT, labels: self.classes.len(), made_from, weights: self })
+    }
+
+    /// What the reports of the job that learned them call them.
+    pub fn digest(&self) -> String {
+        Digest::of(&self.vector()).to_string()
+    }
+
+    /// Refuses a graph with other features or labels.
+    pub fn check(&self, name: &str, header: &Header) -> Result<(), InputError> {
+        let wanted = (self.classes.len() as u32, self.standardise.len() as u32, self.region_features);
+        let found = (header.labels_max, header.variable_features, header.region_features);
+        if self.is_sound() && found.0 <= wanted.0 && (found.1, found.2) == (wanted.1, wanted.2) {
+            return Ok(());
+        }
+        let say = |(labels, variable, region)| {
+            format!("{labels} labels, {variable} features a variable and {region} a region")
+        };
+        Err(InputError::Invalid(format!("{name} has {}, but the weights are for {}", say(found), say(wanted))))
+    }
+
+    fn is_sound(&self) -> bool {
+        let is_ramp = |ramp: &Ramp| ramp.feature < self.region_features && (ramp.to - ramp.from).is_normal();
+        let is_term =
+            |term: &Term| term.weight >= 0.0 && (0.0..f32::MAX).contains(&term.unit) && term.ramp.iter().all(is_ramp);
+        self.classes.iter().all(|class| class.weights.len() == self.standardise.len())
+            && self.vector().iter().chain(self.standardise.as_flattened()).all(|number| number.is_finite())
+            && self.terms.iter().all(is_term)
+    }
+
+    pub(super) fn layout(&self) -> Layout {
+        let (labels, features) = (self.classes.len(), self.standardise.len() + 1);
+        Layout { labels, features, kinds: self.terms.len(), has_penalty: false }
+    }
+
+    pub(super) fn vector(&self) -> Vec<f32> {
+        let classes = self.classes.iter().flat_map(|class| class.weights.iter().chain([&class.bias]));
+        classes.chain(self.terms.iter().map(|term| &term.weight)).copied().collect()
+    }
+
+    /// The same features and terms with other weights.
+    pub(super) fn with_vector(&self, vector: &[f32]) -> GraphWeights {
+        let (layout, features) = (self.layout(), self.standardise.len());
+        let class = |class: &[f32]| Class { bias: class[features], weights: class[..features].to_vec() };
+        let term = |(term, &weight): (&Term, &f32)| Term { weight, ..*term };
+        GraphWeights {
+            classes: vector[layout.classes()].chunks_exact(layout.features).map(class).collect(),
+            terms: self.terms.iter().zip(&vector[layout.strengths()]).map(term).collect(),
+            standardise: self.standardise.clone(),
+            ..*self
+        }
+    }
+}

@@ -174,7 +174,7 @@ impl Census {
         let can_vary =
             kind != Kind::Dense || header.largest.regions.saturating_mul(header.largest.table_max) <= ENTRIES_MAX;
         let varying = (0..).zip(self.ranges).filter(|(_, [least, most])| can_vary && (most - least).is_normal());
-        let both = |(feature, [least, most])| {
+        let both = |(feature, [least, most]): (u32, [f32; 2])| {
             [(least, most), (most, least)].map(|(from, to)| Some(Ramp { feature, from, to }))
         };
         let mut ramps: Vec<Option<Ramp>> = varying.flat_map(both).collect();

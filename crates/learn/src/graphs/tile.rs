@@ -10,6 +10,10 @@ use super::{GraphLearning, GraphWeights, example};
 use crate::matrix::{Strided, multiply, padded};
 use crate::training::{Sums, Trainer};
 
+/// The counting number of a region that has none. At 1, a variable's entropy is counted once more for each of its
+/// regions, and the strengths grow to their limit to make up for that. See journal/learning-on-region-graphs.md.
+const REGION_COUNT: f32 = 0.1;
+
 pub fn advance(job: &GraphLearning, turn: Turn<'_>, sweeps: u32) -> Result<Step, InputError> {
     let (header, vector) = (job.graph.header(), job.trainer.weights(turn.directive));
     let weights = job.form.with_vector(&vector);
@@ -25,6 +29,7 @@ pub fn advance(job: &GraphLearning, turn: Turn<'_>, sweeps: u32) -> Result<Step,
         given.features.annotations.iter().map(|&label| if label == UNLABELED { 0 } else { label }).collect();
     let score = piece.score(&labels).ok_or_else(forbidden)?;
     add_margins(&mut piece, &job.margins);
+    piece.regions.iter_mut().for_each(|region| region.count = region.count.or(Some(REGION_COUNT)));
 
     let relaxed = relax(Visit {
         piece: &piece,

@@ -157,3 +157,48 @@ def test_the_map_has_the_same_bits_however_it_is_run_and_beats_its_scores(tmp_pa
     assert max(job.done["score"], again.done["score"]) <= min(job.done["bound"], again.done["bound"])
     right = sum((job.labels[chunk["variables"]] == chunk["annotations"]).sum() for chunk in chunks)
     assert right > 1.3 * sum((chunk["scores"].argmax(1) == chunk["annotations"]).sum() for chunk in chunks)
+
+
+def learn(scenes, weights, *options):
+    process = jobs.run("learn", scenes, "-o", weights, "--labels", 5, "--json", *options)
+    assert process.returncode == 0, process.stderr
+    return jobs.events_of(process.stdout)
+
+
+def annotated_map(folder, seed, tile):
+    assert jobs.run("export", f"regions:1600,seed={seed},labels=5,noise=200,features", "--tile", tile, "-o", folder).returncode == 0
+    return read(folder)
+
+
+def test_learning_beats_its_own_unaries_and_unaries_learned_alone_on_held_out_data(tmp_path):
+    """Two scenes, one in chunks and one whole, with a fifth of their variables unlabeled."""
+    draw, scenes, bare = np.random.default_rng(1), tmp_path / "scenes", tmp_path / "bare"
+    for seed, tile in ((1, 400), (2, 1600)):
+        chunks = annotated_map(scenes / str(seed), seed, tile)
+        for chunk in chunks:
+            chunk["annotations"][draw.random(len(chunk["annotations"])) < 0.2] = (-1, 255)[seed - 1]
+        write(scenes / str(seed), *chunks)
+        bare.mkdir(exist_ok=True)
+        write(bare / str(seed), *({name: values for name, values in chunk.items() if "_" not in name} for chunk in chunks))
+    (held_out,) = annotated_map(tmp_path / "held-out", 3, 1600)
+    write(tmp_path / "bare-held-out", {name: values for name, values in held_out.items() if "_" not in name})
+
+    events = learn(scenes, tmp_path / "w.json", "--max-rounds", 60, "--validate", tmp_path / "held-out")
+    alone = learn(bare, tmp_path / "bare.json", "--validate", tmp_path / "bare-held-out")[-1]["validation"]
+    joint = events[-1]["validation"]
+    job = label(tmp_path / "held-out", tmp_path / "labels.npy", "--weights", tmp_path / "w.json")
+    assert (job.labels == held_out["annotations"]).mean() == joint["accuracy"]
+    assert joint["accuracy"] > max(joint["accuracy_without_regions"], alone["accuracy"]) + 0.15
+
+    again = learn(scenes, tmp_path / "again.json", "--max-rounds", 60, "--threads", 1, "--shards", 3)
+    assert again[:-1] == events[:-1] and (tmp_path / "again.json").read_text() == (tmp_path / "w.json").read_text()
+    process = jobs.run("label", tmp_path / "bare-held-out", "--weights", tmp_path / "w.json", "-o", tmp_path / "no.npy")
+    assert process.returncode == 2 and "but the weights are for" in process.stderr
+
+
+def test_evidence_that_contradicts_the_model_writes_nothing(tmp_path):
+    (tmp_path / "m.uai").write_text(UAI)
+    (tmp_path / "m.evid").write_text("2 1 1 2 1")
+    for goal in ("label", "marginals"):
+        process = jobs.run(goal, tmp_path / "m.uai", "--evidence", tmp_path / "m.evid", "-o", tmp_path / "out.npy")
+        assert process.returncode == 1 and "no labeling is allowed" in process.stderr and not (tmp_path / "out.npy").exists()

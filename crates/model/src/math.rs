@@ -4,17 +4,86 @@
 //! branches, so a loop over them vectorises without changing a bit. Their errors are bounded, so that whoever proves a
 //! bound with them can round it outward. A NaN gives an unspecified result.
 
+use std::ops::{Add, Div, Mul, Sub};
+
 /// [`exp`] and [`ln`] are within this fraction of the true value.
 pub const ERROR: f64 = 2e-14;
 
 /// [`exp_f32`] and [`ln_f32`] are within this fraction of the true value.
 pub const ERROR_F32: f32 = 4e-7;
 
+/// One float, or a vector of them in registers. The formulas below are written once for all of these.
+pub trait Floats: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> + Div<Output = Self> {
+    /// `f32` or `f64`.
+    type Float;
+
+    /// This in every lane.
+    fn splat(value: Self::Float) -> Self;
+    /// `self` where it is above `other`, else `other`.
+    fn greater(self, other: Self) -> Self;
+    /// `self` where it is below `other`, else `other`.
+    fn lesser(self, other: Self) -> Self;
+    /// `self` where `value` is at least `limit`, else 0.
+    fn where_at_least(self, value: Self, limit: Self) -> Self;
+    /// The bits of both, added as integers that wrap.
+    fn add_bits(self, other: Self) -> Self;
+    /// The bits that both have.
+    fn and_bits(self, other: Self) -> Self;
+    /// The bits moved up by the width of the mantissa.
+    fn bits_up(self) -> Self;
+    /// The bits moved down by that much.
+    fn bits_down(self) -> Self;
+}
+
+macro_rules! scalar {
+    ($float:ty) => {
+        impl Floats for $float {
+            type Float = $float;
+
+            #[inline(always)]
+            fn splat(value: Self) -> Self {
+                value
+            }
+            #[inline(always)]
+            fn greater(self, other: Self) -> Self {
+                if self > other { self } else { other }
+            }
+            #[inline(always)]
+            fn lesser(self, other: Self) -> Self {
+                if self < other { self } else { other }
+            }
+            #[inline(always)]
+            fn where_at_least(self, value: Self, limit: Self) -> Self {
+                if value >= limit { self } else { 0.0 }
+            }
+            #[inline(always)]
+            fn add_bits(self, other: Self) -> Self {
+                Self::from_bits(self.to_bits().wrapping_add(other.to_bits()))
+            }
+            #[inline(always)]
+            fn and_bits(self, other: Self) -> Self {
+                Self::from_bits(self.to_bits() & other.to_bits())
+            }
+            #[inline(always)]
+            fn bits_up(self) -> Self {
+                Self::from_bits(self.to_bits() << (Self::MANTISSA_DIGITS - 1))
+            }
+            #[inline(always)]
+            fn bits_down(self) -> Self {
+                Self::from_bits(self.to_bits() >> (Self::MANTISSA_DIGITS - 1))
+            }
+        }
+    };
+}
+
+scalar!(f32);
+scalar!(f64);
+
 /// The polynomial with these coefficients, highest first.
 macro_rules! horner {
     ($x:ident; $first:expr $(, $next:expr)*) => {{
-        let sum = $first;
-        $(let sum = sum * $x + $next;)*
+        let sum = V::splat($first);
+        $(let sum = sum * $x + V::splat($next);)*
         sum
     }};
 }
@@ -27,18 +96,23 @@ macro_rules! horner {
 /// ```
 #[inline(always)]
 pub fn exp(x: f64) -> f64 {
+    exp_each(x)
+}
+
+/// [`exp`] of each lane.
+#[inline(always)]
+pub fn exp_each<V: Floats<Float = f64>>(x: V) -> V {
     // Adding this rounds to a whole number, and leaves that number plus the exponent's bias in the low bits.
-    const ROUNDER: f64 = (3u64 << 51) as f64 + 1023.0;
+    let rounder = V::splat((3u64 << 51) as f64 + 1023.0);
     // ln 2 in two parts, of which the first has so few bits that its multiples are exact.
-    const LN_2: (f64, f64) = (0.693_147_180_369_123_8, 1.908_214_929_270_587_7e-10);
-    let held = if x > -708.0 { x } else { -708.0 };
-    let held = if held < 709.0 { held } else { 709.0 };
-    let rounded = held * std::f64::consts::LOG2_E + ROUNDER;
-    let twos = rounded - ROUNDER;
-    let r = held - twos * LN_2.0 - twos * LN_2.1;
+    let ln_2 = (V::splat(0.693_147_180_369_123_8), V::splat(1.908_214_929_270_587_7e-10));
+    let held = x.greater(V::splat(-708.0)).lesser(V::splat(709.0));
+    let rounded = held * V::splat(std::f64::consts::LOG2_E) + rounder;
+    let twos = rounded - rounder;
+    let r = held - twos * ln_2.0 - twos * ln_2.1;
     let taylor = horner!(r; 1.0 / 39_916_800.0, 1.0 / 3_628_800.0, 1.0 / 362_880.0, 1.0 / 40_320.0, 1.0 / 5040.0,
         1.0 / 720.0, 1.0 / 120.0, 1.0 / 24.0, 1.0 / 6.0, 0.5, 1.0, 1.0);
-    if x >= -708.0 { taylor * f64::from_bits(rounded.to_bits() << 52) } else { 0.0 }
+    (taylor * rounded.bits_up()).where_at_least(x, V::splat(-708.0))
 }
 
 /// The natural logarithm of a positive, normal, finite number. It is exactly 0 at 1, and about -709 at 0.
@@ -49,43 +123,60 @@ pub fn exp(x: f64) -> f64 {
 /// ```
 #[inline(always)]
 pub fn ln(x: f64) -> f64 {
-    const LEAST: u64 = std::f64::consts::FRAC_1_SQRT_2.to_bits();
+    ln_each(x)
+}
+
+/// [`ln`] of each lane.
+#[inline(always)]
+pub fn ln_each<V: Floats<Float = f64>>(x: V) -> V {
+    const LEAST: f64 = std::f64::consts::FRAC_1_SQRT_2;
     const WHOLE: f64 = (1u64 << 52) as f64;
     // x = m 2^twos with m between the square roots of 1/2 and 2, and ln m = 2 artanh((m - 1) / (m + 1)).
-    let moved = x.to_bits().wrapping_add(1f64.to_bits() - LEAST);
-    let twos = f64::from_bits(WHOLE.to_bits() | moved >> 52) - (WHOLE + 1023.0);
-    let m = f64::from_bits((moved & ((1 << 52) - 1)).wrapping_add(LEAST));
-    let s = (m - 1.0) / (m + 1.0);
+    let moved = x.add_bits(V::splat(f64::from_bits(1f64.to_bits() - LEAST.to_bits())));
+    let twos = moved.bits_down().add_bits(V::splat(WHOLE)) - V::splat(WHOLE + 1023.0);
+    let m = moved.and_bits(V::splat(f64::from_bits((1 << 52) - 1))).add_bits(V::splat(LEAST));
+    let s = (m - V::splat(1.0)) / (m + V::splat(1.0));
     let z = s * s;
     let series = horner!(z; 2.0 / 17.0, 2.0 / 15.0, 2.0 / 13.0, 2.0 / 11.0, 2.0 / 9.0, 2.0 / 7.0, 0.4, 2.0 / 3.0, 2.0);
-    twos * std::f64::consts::LN_2 + s * series
+    twos * V::splat(std::f64::consts::LN_2) + s * series
 }
 
 /// As [`exp`]. It is 0 below -87, and stays at `e^88` above 88.
 #[inline(always)]
 pub fn exp_f32(x: f32) -> f32 {
-    const ROUNDER: f32 = (3u32 << 22) as f32 + 127.0;
-    const LN_2: (f32, f32) = (355.0 / 512.0, -2.121_944_4e-4);
-    let held = if x > -87.0 { x } else { -87.0 };
-    let held = if held < 88.0 { held } else { 88.0 };
-    let rounded = held * std::f32::consts::LOG2_E + ROUNDER;
-    let twos = rounded - ROUNDER;
-    let r = held - twos * LN_2.0 - twos * LN_2.1;
+    exp_f32_each(x)
+}
+
+/// [`exp_f32`] of each lane.
+#[inline(always)]
+pub fn exp_f32_each<V: Floats<Float = f32>>(x: V) -> V {
+    let rounder = V::splat((3u32 << 22) as f32 + 127.0);
+    let ln_2 = (V::splat(355.0 / 512.0), V::splat(-2.121_944_4e-4));
+    let held = x.greater(V::splat(-87.0)).lesser(V::splat(88.0));
+    let rounded = held * V::splat(std::f32::consts::LOG2_E) + rounder;
+    let twos = rounded - rounder;
+    let r = held - twos * ln_2.0 - twos * ln_2.1;
     let taylor = horner!(r; 1.0 / 720.0, 1.0 / 120.0, 1.0 / 24.0, 1.0 / 6.0, 0.5, 1.0, 1.0);
-    if x >= -87.0 { taylor * f32::from_bits(rounded.to_bits() << 23) } else { 0.0 }
+    (taylor * rounded.bits_up()).where_at_least(x, V::splat(-87.0))
 }
 
 /// As [`ln`]. It is about -88 at 0.
 #[inline(always)]
 pub fn ln_f32(x: f32) -> f32 {
-    const LEAST: u32 = std::f32::consts::FRAC_1_SQRT_2.to_bits();
+    ln_f32_each(x)
+}
+
+/// [`ln_f32`] of each lane.
+#[inline(always)]
+pub fn ln_f32_each<V: Floats<Float = f32>>(x: V) -> V {
+    const LEAST: f32 = std::f32::consts::FRAC_1_SQRT_2;
     const WHOLE: f32 = (1u32 << 23) as f32;
-    let moved = x.to_bits().wrapping_add(1f32.to_bits() - LEAST);
-    let twos = f32::from_bits(WHOLE.to_bits() | moved >> 23) - (WHOLE + 127.0);
-    let m = f32::from_bits((moved & ((1 << 23) - 1)).wrapping_add(LEAST));
-    let s = (m - 1.0) / (m + 1.0);
+    let moved = x.add_bits(V::splat(f32::from_bits(1f32.to_bits() - LEAST.to_bits())));
+    let twos = moved.bits_down().add_bits(V::splat(WHOLE)) - V::splat(WHOLE + 127.0);
+    let m = moved.and_bits(V::splat(f32::from_bits((1 << 23) - 1))).add_bits(V::splat(LEAST));
+    let s = (m - V::splat(1.0)) / (m + V::splat(1.0));
     let z = s * s;
-    twos * std::f32::consts::LN_2 + s * horner!(z; 2.0 / 9.0, 2.0 / 7.0, 0.4, 2.0 / 3.0, 2.0)
+    twos * V::splat(std::f32::consts::LN_2) + s * horner!(z; 2.0 / 9.0, 2.0 / 7.0, 0.4, 2.0 / 3.0, 2.0)
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@
 
 use bytes::Bytes;
 
-use crate::lanes::Real;
+use crate::vector::Real;
 
 /// No change has more bits than this.
 const DIGITS: usize = 30;

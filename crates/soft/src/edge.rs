@@ -4,11 +4,12 @@
 //! which sums to 1, into the *message* `m(b) = sum over a of h(a) K(a, b)` for the other. For Potts that is
 //! `q + (1 - q) h(b)` with `q = exp(-cost)`.
 
+use std::slice::from_mut;
+
 use seamline_model::math;
 
-use crate::domain::{Domain, Weights};
-use crate::lanes::{LANES, Lanes, Real, flat, flat_mut, for_vectors};
-use crate::target::apart;
+use crate::domain::Domain;
+use crate::vector::{Floats, Real, Vector, apart, flat, flat_mut};
 
 /// The most kernels of a table that are kept, each for one cost and direction.
 pub(crate) const KERNELS_MAX: usize = 32;
@@ -27,12 +28,21 @@ impl<F: Real> Edge<F> {
     #[inline(always)]
     pub fn all<D: Domain<Float = F>>(strengths: &[f32], scale: f64) -> Vec<Edge<F>> {
         let mut edges = Vec::with_capacity(strengths.len());
-        for some in strengths.chunks(LANES) {
-            let mut cost = Lanes::all(0.0);
-            cost.0.iter_mut().zip(some).for_each(|(lane, &strength)| *lane = F::of(f64::from(strength) * scale));
-            let floor = D::from_nats(Lanes::all(0.0) - cost);
-            let rise = D::from_odds(Lanes::all(1.0) - D::odds(floor));
-            edges.extend((0..some.len()).map(|i| Edge { cost: cost.0[i], floor: floor.0[i], rise: rise.0[i] }));
+        for some in strengths.chunks(D::LANES) {
+            let mut cost = D::all(0.0);
+            flat_mut(from_mut(&mut cost))
+                .iter_mut()
+                .zip(some)
+                .for_each(|(lane, &strength)| *lane = F::of(f64::from(strength) * scale));
+            let floor = D::from_nats(D::all(0.0) - cost);
+            let rise = D::from_odds(D::all(1.0) - D::odds(floor));
+            let all = [cost, floor, rise];
+            let lanes = flat(&all);
+            edges.extend((0..some.len()).map(|i| Edge {
+                cost: lanes[i],
+                floor: lanes[D::LANES + i],
+                rise: lanes[2 * D::LANES + i],
+            }));
         }
         edges
     }
@@ -47,12 +57,14 @@ pub(crate) enum Penalty<D: Domain> {
 impl<D: Domain> Penalty<D> {
     /// Sends a cavity to the edge's second end if `is_forward`, else to its first.
     #[inline(always)]
-    pub fn send(&mut self, edge: Edge<D::Float>, is_forward: bool, cavity: &[Weights<D>], message: &mut [Weights<D>]) {
+    pub fn send(&mut self, edge: Edge<D::Float>, is_forward: bool, cavity: &[D::Weights], message: &mut [D::Weights]) {
         let message = &mut message[..cavity.len()];
         match self {
             Penalty::Potts => {
-                let (floor, rise) = (Lanes::splat(edge.floor), Lanes::splat(edge.rise));
-                for_vectors!(j in cavity.len() => message[j] = D::plus(floor, D::times(rise, cavity[j])));
+                let (floor, rise) = (D::splat(edge.floor), D::splat(edge.rise));
+                for j in 0..cavity.len() {
+                    message[j] = D::plus(floor, D::times(rise, cavity[j]));
+                }
             }
             Penalty::Table(table) => apart!(D::Target, table.send(edge.cost, is_forward, cavity, message)),
         }
@@ -61,15 +73,15 @@ impl<D: Domain> Penalty<D> {
     /// The mean penalty under the belief `first(a) K(a, b) second(b) / total`, of which `first` sums to 1. A table
     /// also counts that belief, `strength` times, among its pairs.
     #[inline(always)]
-    pub fn expect(&mut self, edge: Edge<D::Float>, ends: [&[Weights<D>]; 2], total: Weights<D>, strength: f32) -> f32 {
+    pub fn expect(&mut self, edge: Edge<D::Float>, ends: [&[D::Weights]; 2], total: D::Weights, strength: f32) -> f32 {
         let (first, second) = (ends[0], &ends[1][..ends[0].len()]);
         match self {
             Penalty::Potts => {
-                let (scale, mut sum) = (D::over(Lanes::splat(edge.floor), total), Lanes::all(0.0));
-                for_vectors!(j in first.len() => {
-                    sum = sum + D::odds(D::times(second[j], scale)) * (Lanes::all(1.0) - D::odds(first[j]));
-                });
-                sum.sum().first().narrow()
+                let (scale, mut sum) = (D::over(D::splat(edge.floor), total), D::all(0.0));
+                for j in 0..first.len() {
+                    sum = sum + D::odds(D::times(second[j], scale)) * (D::all(1.0) - D::odds(first[j]));
+                }
+                sum.sum().first().wide() as f32
             }
             Penalty::Table(table) => apart!(D::Target, table.expect(edge.cost, [first, second], total, strength)),
         }
@@ -80,31 +92,31 @@ impl<D: Domain> Penalty<D> {
 pub(crate) struct Table<D: Domain> {
     labels: usize,
     /// `[second][first]` and `[first][second]`, in rows of whole vectors.
-    penalties: [Vec<Weights<D>>; 2],
+    penalties: [Vec<D::Weights>; 2],
     largest: f64,
     kernels: Vec<Kernel<D>>,
     /// The counts of pairs since they were last added to `pairs`.
-    recent: Vec<Weights<D>>,
+    recent: Vec<D::Weights>,
     pairs: Vec<f64>,
-    scaled: Vec<Weights<D>>,
+    scaled: Vec<D::Weights>,
 }
 
 struct Kernel<D: Domain> {
     name: (D::Float, bool),
-    weights: Vec<Weights<D>>,
+    weights: Vec<D::Weights>,
     /// A label with less weight than this in the cavity adds nothing to any label of the message.
     least: D::Float,
 }
 
 impl<D: Domain> Table<D> {
     pub fn new(table: &[f32], labels: usize) -> Table<D> {
-        let vectors = labels.div_ceil(LANES);
-        let zeros = vec![Lanes::all(0.0); labels * vectors];
+        let vectors = labels.div_ceil(D::LANES);
+        let zeros = vec![D::all(0.0); labels * vectors];
         let mut penalties = [zeros.clone(), zeros.clone()];
         for (i, &penalty) in table.iter().enumerate() {
             let (first, second) = (i / labels, i % labels);
-            flat_mut(&mut penalties[0][second * vectors..])[first] = Real::of_f32(penalty);
-            flat_mut(&mut penalties[1][first * vectors..])[second] = Real::of_f32(penalty);
+            flat_mut(&mut penalties[0][second * vectors..])[first] = Real::of(penalty.into());
+            flat_mut(&mut penalties[1][first * vectors..])[second] = Real::of(penalty.into());
         }
         let largest = table.iter().copied().fold(0.0, f32::max).into();
         let (pairs, scaled) = (vec![0.0; labels * labels], zeros[..vectors].to_vec());
@@ -120,47 +132,53 @@ impl<D: Domain> Table<D> {
         let penalties = &self.penalties[usize::from(is_forward)];
         let used = (self.kernels.len() == KERNELS_MAX).then(|| self.kernels.pop()).flatten();
         let mut weights = used.map_or_else(|| penalties.clone(), |kernel| kernel.weights);
-        let scale = Lanes::all(0.0) - Lanes::splat(cost);
-        for_vectors!(j in weights.len() => weights[j] = D::from_nats(scale * penalties[j]));
-        let least = D::from_nats(Lanes::all(-cost.wide() * self.largest - D::NEGLIGIBLE)).first();
+        let scale = D::all(0.0) - D::splat(cost);
+        for j in 0..weights.len() {
+            weights[j] = D::from_nats(scale * penalties[j]);
+        }
+        let least = D::from_nats(D::all(-cost.wide() * self.largest - D::NEGLIGIBLE)).first();
         self.kernels.push(Kernel { name: (cost, is_forward), weights, least });
         self.kernels.len() - 1
     }
 
     #[inline(always)]
-    fn send(&mut self, cost: D::Float, is_forward: bool, cavity: &[Weights<D>], message: &mut [Weights<D>]) {
+    fn send(&mut self, cost: D::Float, is_forward: bool, cavity: &[D::Weights], message: &mut [D::Weights]) {
         let place = self.kernel(cost, is_forward);
         let kernel = &self.kernels[place];
-        message.fill(Lanes::all(D::ZERO));
+        message.fill(D::all(D::ZERO));
         for (&weight, row) in flat(cavity).iter().zip(kernel.weights.chunks_exact(message.len())) {
             if weight >= kernel.least {
-                let weight = Lanes::splat(weight);
-                for_vectors!(j in message.len() => message[j] = D::plus(message[j], D::times(weight, row[j])));
+                let weight = D::splat(weight);
+                for j in 0..message.len() {
+                    message[j] = D::plus(message[j], D::times(weight, row[j]));
+                }
             }
         }
     }
 
     #[inline(always)]
-    fn expect(&mut self, cost: D::Float, [first, second]: [&[Weights<D>]; 2], total: Weights<D>, strength: f32) -> f32 {
+    fn expect(&mut self, cost: D::Float, [first, second]: [&[D::Weights]; 2], total: D::Weights, strength: f32) -> f32 {
         let (place, vectors) = (self.kernel(cost, true), first.len());
         let (kernel, scaled) = (&self.kernels[place], &mut self.scaled[..vectors]);
         // Products of smaller weights would be subnormal, and slow.
-        let least = D::from_odds(Lanes::all(math::exp(-1.5 * D::NEGLIGIBLE)));
-        for_vectors!(j in vectors => scaled[j] = D::over(second[j], total).max(least));
-        let (strength, mut sum) = (Lanes::splat(Real::of_f32(strength)), Lanes::all(0.0));
+        let least = D::from_odds(D::all(math::exp(-1.5 * D::NEGLIGIBLE)));
+        for j in 0..vectors {
+            scaled[j] = D::over(second[j], total).greater(least);
+        }
+        let (strength, mut sum) = (D::all(strength.into()), D::all(0.0));
         for (a, &weight) in flat(first)[..self.labels].iter().enumerate().filter(|&(_, &weight)| weight >= kernel.least)
         {
-            let (weight, row) = (Lanes::splat(weight), a * vectors..(a + 1) * vectors);
+            let (weight, row) = (D::splat(weight), a * vectors..(a + 1) * vectors);
             let (weights, penalties) = (&kernel.weights[row.clone()], &self.penalties[1][row.clone()]);
-            let (counts, mut part) = (&mut self.recent[row], Lanes::all(0.0));
-            for_vectors!(j in vectors => {
+            let (counts, mut part) = (&mut self.recent[row], D::all(0.0));
+            for j in 0..vectors {
                 let belief = D::odds(D::times(D::times(weight, weights[j]), scaled[j]));
                 part = part + belief * penalties[j];
                 counts[j] = counts[j] + belief * strength;
-            });
+            }
             sum = sum + part;
         }
-        sum.sum().first().narrow()
+        sum.sum().first().wide() as f32
     }
 
     /// Moves the recent counts into wider sums, before they grow so large that small ones are lost.
@@ -169,7 +187,7 @@ impl<D: Domain> Table<D> {
         for (sums, counts) in self.pairs.chunks_exact_mut(self.labels).zip(rows) {
             sums.iter_mut().zip(flat(counts)).for_each(|(sum, count)| *sum += count.wide());
         }
-        self.recent.fill(Lanes::all(0.0));
+        self.recent.fill(D::all(0.0));
         &self.pairs
     }
 }

@@ -5,10 +5,9 @@ use seamline_model::{Isa, Level, Needs, Side, math};
 
 use crate::domain::{Domain, Logs, Odds};
 use crate::edge::{KERNELS_MAX, Penalty};
-use crate::lanes::{LANES, Real};
 use crate::seam::{self, Seam};
 use crate::sheet::{BALANCE, PARTS, READ, SEND, STRIP, Sheet};
-use crate::target::{self, Target, apart};
+use crate::vector::{self, Floats, Real, Target, Vector, apart};
 use crate::{border, state};
 
 /// The dearest edge, in nats, that the fast kernel has the range for.
@@ -115,7 +114,6 @@ pub(crate) struct Plan {
     /// For each axis: its chains' counting number, and the nats that a unit of strength costs in them.
     pub shares: [f64; 2],
     pub scales: [f64; 2],
-    pub is_plain: bool,
     is_fast: bool,
     is_chain: bool,
     /// Whether states hold half floats.
@@ -128,9 +126,17 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
+    pub fn lanes(&self) -> usize {
+        if self.is_fast && self.settings.labels > 8 { 16 } else { 8 }
+    }
+
+    pub fn float_bytes(&self) -> usize {
+        if self.is_fast { size_of::<f32>() } else { size_of::<f64>() }
+    }
+
     /// The most bytes in a border. A chain's seam is one edge, and is sent in full so that the answer is exact.
     pub fn border_bytes(&self, cut_edges: usize) -> usize {
-        let full = border::bytes_max(cut_edges * self.settings.labels.next_multiple_of(LANES));
+        let full = border::bytes_max(cut_edges * self.settings.labels.next_multiple_of(self.lanes()));
         if self.is_chain { full } else { full.min(cut_edges * BORDER_BYTES) }
     }
 }
@@ -148,7 +154,6 @@ impl Inference {
             settings,
             shares,
             scales,
-            is_plain: isa.level() == Level::Plain,
             is_fast,
             is_chain,
             is_halved: tolerance >= half_precision && !is_chain,
@@ -162,11 +167,11 @@ impl Inference {
     /// The most that a tile of this size needs, apart from its output and its caller's own memory.
     pub fn needs(&self, height: usize, width: usize) -> Needs {
         let (plan, labels, pixels) = (&self.plan, self.plan.settings.labels, height * width);
-        let float = if plan.is_fast { size_of::<f32>() } else { size_of::<f64>() };
-        let weights = labels.next_multiple_of(LANES) * float;
+        let float = plan.float_bytes();
+        let weights = labels.next_multiple_of(plan.lanes()) * float;
         let chains = [height, width].map(|chains| chains * 2);
         let seams = [0, 1].map(|axis| if plan.shares[axis] > 0.0 { chains[axis] } else { 0 });
-        let state = state::bytes_max(pixels, seams[0] + seams[1], labels, float, plan.is_halved);
+        let state = state::bytes_max(plan, pixels, seams[0] + seams[1]);
         let rows =
             PARTS * pixels + 5 * (seams[0] + seams[1]) + height + (STRIP + 3) * width + (KERNELS_MAX + 7) * labels;
         let edges = 2 * (pixels + height + width) * (3 * float + 4);
@@ -183,10 +188,10 @@ impl Inference {
         let call = Call { plan: &self.plan, tile, visit, scores, beliefs };
         match self.isa.level() {
             #[cfg(target_arch = "x86_64")]
-            Level::Avx512 => call.on::<target::Avx512>(),
+            Level::Avx512 => call.on::<vector::x86::Avx512>(),
             #[cfg(target_arch = "x86_64")]
-            Level::Avx2 => call.on::<target::Avx2>(),
-            _ => call.on::<target::Portable>(),
+            Level::Avx2 => call.on::<vector::x86::Avx2>(),
+            _ => call.on::<vector::Plain>(),
         }
     }
 }
@@ -235,7 +240,11 @@ struct Call<'a> {
 
 impl Call<'_> {
     fn on<T: Target>(self) -> Outcome {
-        if self.plan.is_fast { self.run::<Odds<T>>() } else { self.run::<Logs<T>>() }
+        match (self.plan.is_fast, self.plan.lanes()) {
+            (true, 8) => self.run::<Odds<T, T::F32x8>>(),
+            (true, _) => self.run::<Odds<T, T::F32x16>>(),
+            (false, _) => self.run::<Logs<T, T::F64x8>>(),
+        }
     }
 
     fn run<D: Domain>(self) -> Outcome {

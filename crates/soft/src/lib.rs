@@ -18,24 +18,24 @@
 //! | `sheet`, `edge` | The passes over a tile's pixels, and the messages across one edge |
 //! | `seam`, `border` | What tiles publish and why the bound survives it; its bytes |
 //! | `state` | What a tile keeps |
-//! | `domain`, `lanes`, `target` | Weights as fast `f32` odds or as `f64` logarithms; vectors; instruction sets |
+//! | `domain`, `vector` | Weights as fast `f32` odds or as `f64` logarithms; vectors; instruction sets |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+#![allow(clippy::needless_range_loop, reason = "the kernels index many rows alike")]
 
 mod border;
 mod domain;
 mod edge;
 mod inference;
 mod judge;
-mod lanes;
 mod marginals;
 mod output;
 mod seam;
 mod sheet;
 mod state;
-mod target;
 #[cfg(test)]
 mod tests;
+mod vector;
 
 pub use inference::{FAST_NATS_MAX, Inference, Outcome, ReadRow, Settings, TakeRow, Tile, Visit};
 pub use marginals::{Marginals, MarginalsConfig};

@@ -16,20 +16,19 @@ use bytes::Bytes;
 use seamline_model::Side;
 
 use crate::border;
-use crate::domain::{Domain, Weights, dot, normalise};
-use crate::lanes::{Lanes, Real, flat, flat_mut, for_vectors};
+use crate::domain::Domain;
 use crate::sheet::Sheet;
-use crate::target::apart;
+use crate::vector::{Floats, Vector, apart, flat, flat_mut};
 
 pub(crate) struct Seam<D: Domain> {
     side: Side,
     /// The published levels, for each cut edge.
-    pub ours: Vec<Weights<D>>,
-    pub theirs: Vec<Weights<D>>,
+    pub ours: Vec<D::Weights>,
+    pub theirs: Vec<D::Weights>,
     /// The cavities that `theirs` stand for.
-    incoming: Vec<Weights<D>>,
+    incoming: Vec<D::Weights>,
     /// The tile's cavities after its last pass towards this side.
-    outgoing: Vec<Weights<D>>,
+    outgoing: Vec<D::Weights>,
 }
 
 /// What a tile has to say about a seam.
@@ -46,7 +45,7 @@ pub(crate) fn axis(side: Side) -> usize {
 impl<D: Domain> Seam<D> {
     /// A seam on which nothing has been published: all labels are alike.
     pub fn new(sheet: &Sheet<'_, D>, side: Side) -> Self {
-        let zeros = vec![Lanes::all(0.0); sheet.cavities[axis(side)].len()];
+        let zeros = vec![D::all(0.0); sheet.cavities[axis(side)].len()];
         Seam { side, ours: zeros.clone(), theirs: zeros.clone(), incoming: zeros.clone(), outgoing: zeros }
     }
 
@@ -74,9 +73,9 @@ impl<D: Domain> Seam<D> {
     #[inline(always)]
     pub fn close(&mut self, sheet: &mut Sheet<'_, D>) -> Account {
         let (vectors, plan, mut account) = (sheet.vectors, sheet.plan, Account::default());
-        let mut changes = vec![Lanes::all(0.0); self.ours.len()];
+        let mut changes = vec![D::all(0.0); self.ours.len()];
         let (mut published, mut scratch) = (sheet.live.clone(), [sheet.live.clone(), sheet.live.clone()]);
-        let knee = D::from_nats(Lanes::all(plan.knee_depth));
+        let knee = D::from_nats(D::all(plan.knee_depth));
         for chain in 0..self.ours.len() / vectors {
             let (pixel, place) = sheet.tile.cut_edge(self.side, chain);
             let range = chain * vectors..(chain + 1) * vectors;
@@ -91,10 +90,10 @@ impl<D: Domain> Seam<D> {
             if self.side.is_first() {
                 account.slack += apart!(D::Target, cut.correct(sheet, &mut scratch));
             }
-            for_vectors!(j in vectors => {
-                let level = D::nats(D::plus(Lanes::all(D::ONE), D::times(outgoing[j], knee)));
-                changes[j] = (level - levels[j]) * Lanes::all(plan.stride);
-            });
+            for j in 0..vectors {
+                let level = D::nats(D::plus(D::all(D::ONE), D::times(outgoing[j], knee)));
+                changes[j] = (level - levels[j]) * D::all(plan.stride);
+            }
         }
         let budget = plan.border_bytes(self.ours.len() / vectors);
         account.border = border::encode(flat(&changes), budget, plan.finest);
@@ -105,50 +104,52 @@ impl<D: Domain> Seam<D> {
 
 /// The cavity that some levels stand for.
 #[inline(always)]
-fn expand<D: Domain>(levels: &[Weights<D>], live: &[Weights<D>], cavity: &mut [Weights<D>]) {
+fn expand<D: Domain>(levels: &[D::Weights], live: &[D::Weights], cavity: &mut [D::Weights]) {
     // So that levels of 0 all round are an even cavity.
-    let least = D::from_nats(Lanes::all(-1.5 * D::NEGLIGIBLE));
-    for_vectors!(j in cavity.len() => {
-        let is_out = levels[j].is_below(Real::of(1e-30));
-        cavity[j] = D::times(if is_out { least } else { D::less_one(levels[j]).max(least) }, live[j]);
-    });
-    normalise::<D>(cavity);
+    let least = D::from_nats(D::all(-1.5 * D::NEGLIGIBLE));
+    for j in 0..cavity.len() {
+        let is_out = levels[j].is_below(D::all(1e-30));
+        cavity[j] = D::times(if is_out { least } else { D::less_one(levels[j]).greater(least) }, live[j]);
+    }
+    D::normalise(cavity);
 }
 
 /// A cut edge and its three cavities: the tile's own, that which it had published, and the neighbour's.
 struct Cut<'a, D: Domain> {
     side: Side,
     place: usize,
-    outgoing: &'a [Weights<D>],
-    published: &'a [Weights<D>],
-    incoming: &'a [Weights<D>],
+    outgoing: &'a [D::Weights],
+    published: &'a [D::Weights],
+    incoming: &'a [D::Weights],
 }
 
 impl<D: Domain> Cut<'_, D> {
     /// Notes how far the belief of the tile's pixel is from that which the published cavities give it.
     #[inline(always)]
-    fn compare(&self, sheet: &mut Sheet<'_, D>, message: &mut [Weights<D>]) {
+    fn compare(&self, sheet: &mut Sheet<'_, D>, message: &mut [D::Weights]) {
         let edge = sheet.edges[axis(self.side)][self.place];
         sheet.penalty.send(edge, !self.side.is_first(), self.incoming, message);
-        let totals = [dot::<D>(self.outgoing, message), dot::<D>(self.published, message)];
-        for_vectors!(j in message.len() => {
+        let totals = [D::dot(self.outgoing, message), D::dot(self.published, message)];
+        for j in 0..message.len() {
             let own = D::odds(D::times(self.outgoing[j], D::over(message[j], totals[0])));
             let published = D::odds(D::times(self.published[j], D::over(message[j], totals[1])));
-            sheet.reading.disagreement = sheet.reading.disagreement.max(own.distance(published));
+            sheet.reading.disagreement = sheet.reading.disagreement.greater(own.distance(published));
             sheet.reading.differences = sheet.reading.differences + own.distance(published);
-        });
+        }
     }
 
     /// At the edge's first end: adds the mean ratio to the dual and its derivatives, and gives the slack.
     #[inline(always)]
-    fn correct(&self, sheet: &mut Sheet<'_, D>, [own, used]: &mut [Vec<Weights<D>>; 2]) -> f64 {
+    fn correct(&self, sheet: &mut Sheet<'_, D>, [own, used]: &mut [Vec<D::Weights>; 2]) -> f64 {
         let (axis, place) = (axis(self.side), self.place);
         let (edge, strength) = (sheet.edges[axis][place], sheet.tile.strengths()[axis][place]);
         sheet.penalty.send(edge, true, self.outgoing, own);
         sheet.penalty.send(edge, true, self.published, used);
-        let totals = [dot::<D>(own, self.incoming), dot::<D>(used, self.incoming)];
-        let mut greatest = Lanes::all(D::ZERO);
-        for_vectors!(j in own.len() => greatest = greatest.max(D::times(D::over(own[j], used[j]), sheet.live[j])));
+        let totals = [D::dot(own, self.incoming), D::dot(used, self.incoming)];
+        let mut greatest = D::all(D::ZERO);
+        for j in 0..own.len() {
+            greatest = greatest.greater(D::times(D::over(own[j], used[j]), sheet.live[j]));
+        }
         let mean = D::wide_nats(totals[0].first()) - D::wide_nats(totals[1].first());
 
         let (reading, share) = (&mut sheet.reading, sheet.plan.shares[axis]);

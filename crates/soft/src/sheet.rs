@@ -7,16 +7,24 @@
 //! A *balancing* pass first sets the pixel's multiplier so that its row and column have the same belief. Given the
 //! cavities at the tile's edge the messages from both sides are exact, so that minimises the dual over the multiplier.
 
-use crate::domain::{Domain, Weights, dot, normalise};
+use std::any::Any;
+use std::cell::Cell;
+
+use crate::domain::Domain;
 use crate::edge::{Edge, Penalty, Table};
 use crate::inference::{Plan, ReadRow, TakeRow, Tile};
-use crate::lanes::{LANES, Lanes, Real, each, for_vectors};
+use crate::vector::{Floats, Real, Target, Vector, flat_mut};
 
-/// A pass takes so many rows at once, each a pixel behind the last, so that the processor has independent work.
+/// With few labels a pass takes so many rows at once, each a pixel behind the last, to have independent work.
 pub(crate) const STRIP: usize = 4;
 
 /// The most memory that a thread holds on to between tiles.
 const SPARE_BYTES_MAX: usize = 64 << 20;
+
+thread_local! {
+    /// The memory of this thread's last tile. Fresh pages would cost more than the passes over them.
+    static SPARE: Cell<Option<Box<dyn Any>>> = const { Cell::new(None) };
+}
 
 /// A pixel's rows of weights: its unary, its multiplier, and a message for each axis.
 pub(crate) const PARTS: usize = 4;
@@ -34,14 +42,14 @@ pub(crate) struct Sheet<'a, D: Domain> {
     /// The vectors in a row of weights.
     pub vectors: usize,
     /// Weights of 1 for the labels, and 0 for the lanes beyond them.
-    pub live: Vec<Weights<D>>,
+    pub live: Vec<D::Weights>,
     pub penalty: Penalty<D>,
     pub edges: [Vec<Edge<D::Float>>; 2],
     /// A cavity for each chain: before a pass those that come in, and after it those that go out.
-    pub cavities: [Vec<Weights<D>>; 2],
+    pub cavities: [Vec<D::Weights>; 2],
     pub reading: Reading<D>,
-    cells: Vec<Weights<D>>,
-    fresh: [Vec<Weights<D>>; 2],
+    cells: Vec<D::Weights>,
+    fresh: [Vec<D::Weights>; 2],
 }
 
 /// What the last pass finds.
@@ -50,19 +58,19 @@ pub(crate) struct Reading<D: Domain> {
     pub dual: f64,
     pub magnitude: f64,
     /// The greatest and the sum of the differences between two beliefs in one label.
-    pub disagreement: Weights<D>,
-    pub differences: Weights<D>,
+    pub disagreement: D::Weights,
+    pub differences: D::Weights,
     /// Each edge's mean penalty, or nothing if those are not wanted.
     pub penalties: [Vec<f32>; 2],
     /// For each pixel of a strip: its beliefs, and the sums by which its two cavities were scaled.
-    beliefs: Vec<Lanes<f32>>,
+    beliefs: Vec<f32>,
     scales: [Vec<D::Float>; 2],
 }
 
 impl<D: Domain> Drop for Sheet<'_, D> {
     fn drop(&mut self) {
         if size_of_val(&self.cells[..]) <= SPARE_BYTES_MAX {
-            D::Float::spare().set(std::mem::take(&mut self.cells));
+            SPARE.set(Some(Box::new(std::mem::take(&mut self.cells))));
         }
     }
 }
@@ -70,10 +78,11 @@ impl<D: Domain> Drop for Sheet<'_, D> {
 impl<'a, D: Domain> Sheet<'a, D> {
     #[inline(always)]
     pub fn new(plan: &'a Plan, tile: Tile<'a>, statistics: bool) -> Self {
-        let (labels, one) = (plan.settings.labels, Lanes::all(D::ONE));
-        let (vectors, strip) = (labels.div_ceil(LANES), STRIP.min(tile.height) * tile.width);
-        let live = |j| each!(i => Real::of(if j * LANES + i < labels { D::ONE } else { D::ZERO }));
-        let mut cells = D::Float::spare().take();
+        let (labels, one) = (plan.settings.labels, D::all(D::ONE));
+        let (vectors, strip) = (labels.div_ceil(D::LANES), STRIP.min(tile.height) * tile.width);
+        let mut live = vec![one; vectors];
+        flat_mut(&mut live)[labels..].fill(Real::of(D::ZERO));
+        let mut cells: Vec<_> = SPARE.take().and_then(|spare| spare.downcast().ok()).map_or(Vec::new(), |spare| *spare);
         let needed = tile.height * tile.width * PARTS * vectors;
         if cells.len() < needed {
             drop(cells);
@@ -82,17 +91,17 @@ impl<'a, D: Domain> Sheet<'a, D> {
         let reading = Reading {
             dual: 0.0,
             magnitude: 0.0,
-            disagreement: Lanes::all(0.0),
-            differences: Lanes::all(0.0),
+            disagreement: D::all(0.0),
+            differences: D::all(0.0),
             penalties: tile.strengths().map(|edges| vec![0.0; if statistics { edges.len() } else { 0 }]),
-            beliefs: vec![Lanes::all(0.0); strip * vectors],
+            beliefs: vec![0.0; STRIP.min(tile.height) * (tile.width * labels + D::LANES)],
             scales: [0, 1].map(|_| vec![one.first(); strip]),
         };
         Sheet {
             plan,
             tile,
             vectors,
-            live: (0..vectors).map(live).collect(),
+            live,
             penalty: tile.penalty.map_or(Penalty::Potts, |table| Penalty::Table(Box::new(Table::new(table, labels)))),
             edges: [Edge::all::<D>(tile.across, plan.scales[0]), Edge::all::<D>(tile.along, plan.scales[1])],
             cavities: [tile.height, tile.width].map(|chains| vec![one; chains * vectors]),
@@ -106,24 +115,27 @@ impl<'a, D: Domain> Sheet<'a, D> {
     #[inline(always)]
     pub fn load(&mut self, depth: f64, read: ReadRow<'_>) {
         let (labels, vectors, width) = (self.plan.settings.labels, self.vectors, self.tile.width);
-        let (coldness, floor) = (1.0 / self.plan.settings.temperature, Lanes::all(-depth));
-        let beyond: Lanes<f32> = each!(i => if (vectors - 1) * LANES + i < labels { f32::MAX } else { f32::MIN });
-        let mut row = vec![0.0; width * labels + LANES];
+        let (coldness, floor) = (1.0 / self.plan.settings.temperature, D::all(-depth));
+        // A pixel's last vector runs on into the next pixel.
+        let mut beyond = [D::all(f32::MAX.into())];
+        flat_mut(&mut beyond)[labels - (vectors - 1) * D::LANES..].fill(Real::of(f32::MIN.into()));
+        let mut row = vec![0.0; width * labels + D::LANES];
         for y in 0..self.tile.height {
             read(y, &mut row[..width * labels]);
             let (mut tops, mut magnitude) = (0.0, 0.0);
             for x in (0..width).filter(|x| !self.tile.skips(y * width + x)) {
-                let scores = row[x * labels..][..vectors * LANES].as_chunks::<LANES>().0;
-                let mut top = Lanes(scores[vectors - 1]).min(beyond);
-                for_vectors!(j in vectors - 1 => top = top.max(Lanes(scores[j])));
-                let top = top.top().first();
-                (tops, magnitude) = (tops + f64::from(top), magnitude + f64::from(top.abs()));
                 let unary = &mut self.cells[(y * width + x) * PARTS * vectors..][..vectors];
-                for_vectors!(j in vectors => {
-                    let below: Weights<D> = each!(i => D::Float::of_f32(scores[j][i]) - D::Float::of_f32(top));
-                    let nats = (below * Lanes::all(coldness)).max(floor).min(Lanes::all(0.0));
-                    unary[j] = D::times(D::from_nats(nats), self.live[j]);
-                });
+                let scores = &row[x * labels..][..vectors * D::LANES];
+                let mut top = D::Weights::read(&scores[(vectors - 1) * D::LANES..]).lesser(beyond[0]);
+                for scores in scores.chunks_exact(D::LANES).take(vectors - 1) {
+                    top = top.greater(Vector::read(scores));
+                }
+                top = top.top();
+                (tops, magnitude) = (tops + top.first().wide(), magnitude + top.first().wide().abs());
+                for ((unary, scores), &live) in unary.iter_mut().zip(scores.chunks_exact(D::LANES)).zip(&self.live) {
+                    let nats = (D::Weights::read(scores) - top) * D::all(coldness);
+                    *unary = D::times(D::from_nats(nats.greater(floor).lesser(D::all(0.0))), live);
+                }
             }
             self.reading.dual += tops * coldness;
             self.reading.magnitude += magnitude * coldness;
@@ -132,7 +144,7 @@ impl<'a, D: Domain> Sheet<'a, D> {
 
     /// The multipliers of each pixel that is not skipped.
     #[inline(always)]
-    pub fn multipliers(&mut self) -> impl Iterator<Item = &mut [Weights<D>]> {
+    pub fn multipliers(&mut self) -> impl Iterator<Item = &mut [D::Weights]> {
         let (tile, vectors) = (self.tile, self.vectors);
         let cells = self.cells.chunks_exact_mut(PARTS * vectors).take(tile.height * tile.width).enumerate();
         cells.filter(move |&(pixel, _)| !tile.skips(pixel)).map(move |(_, cell)| &mut cell[vectors..2 * vectors])
@@ -142,7 +154,7 @@ impl<'a, D: Domain> Sheet<'a, D> {
     #[inline(always)]
     pub fn enter_evenly(&mut self, axis: usize) {
         let mut even = self.live.clone();
-        normalise::<D>(&mut even);
+        D::normalise(&mut even);
         self.cavities[axis].chunks_exact_mut(self.vectors).for_each(|cavity| cavity.copy_from_slice(&even));
     }
 
@@ -150,8 +162,7 @@ impl<'a, D: Domain> Sheet<'a, D> {
     #[inline(always)]
     pub fn pass<const MODE: Mode>(&mut self, is_forward: bool, take: TakeRow<'_>) {
         let (height, width) = (self.tile.height, self.tile.width);
-        // The order of pixels changes no bit, except in the sums of a table's pairs.
-        let lag = if self.plan.is_plain || self.tile.penalty.is_some() { width } else { 1 };
+        let lag = if self.vectors == 1 { 1 } else { width };
         for top in (0..height).step_by(STRIP) {
             let rows = STRIP.min(height - top);
             for step in 0..width + (rows - 1) * lag {
@@ -178,7 +189,12 @@ impl<'a, D: Domain> Sheet<'a, D> {
     #[inline(always)]
     fn visit<const MODE: Mode>(&mut self, y: usize, x: usize, is_forward: bool, vectors: usize) {
         let (width, behind) = (self.tile.width, usize::from(!is_forward));
-        let (cell, share) = ((y * width + x) * PARTS * vectors, Real::of(self.plan.settings.row_share));
+        let (cell, share) = ((y * width + x) * PARTS * vectors, D::all(self.plan.settings.row_share));
+        let ahead = self
+            .cells
+            .as_ptr()
+            .wrapping_add(cell)
+            .wrapping_offset(if is_forward { 2 } else { -2 } * (PARTS * vectors) as isize);
         let (unary, rest) = self.cells[cell..][..PARTS * vectors].split_at_mut(vectors);
         let (multiplier, rest) = rest.split_at_mut(vectors);
         let (row_left, column_left) = rest.split_at_mut(vectors);
@@ -193,11 +209,11 @@ impl<'a, D: Domain> Sheet<'a, D> {
         self.penalty.send(edges[1], is_forward, cavities[1], fresh[1]);
         if MODE == READ {
             // Now `left` is the pixel's cavity towards the edge just passed, and its product with `fresh` the belief.
-            for_vectors!(j in vectors => {
+            for j in 0..vectors {
                 let [row, column] = D::split(unary[j], multiplier[j], share);
                 (left[0][j], left[1][j]) = (D::times(row, left[0][j]), D::times(column, left[1][j]));
-            });
-            let totals = [dot::<D>(left[0], fresh[0]), dot::<D>(left[1], fresh[1])];
+            }
+            let totals = [D::dot(left[0], fresh[0]), D::dot(left[1], fresh[1])];
             if !self.reading.penalties[0].is_empty() {
                 for axis in 0..2 {
                     let (ends, strength) =
@@ -206,30 +222,35 @@ impl<'a, D: Domain> Sheet<'a, D> {
                         self.penalty.expect(edges[axis], ends, totals[axis], strength);
                 }
             }
-            let scales = [D::over(Lanes::all(D::ONE), totals[0]), D::over(Lanes::all(D::ONE), totals[1])];
-            let (share, mut disagreement, mut sum) = (Lanes::splat(share), self.reading.disagreement, Lanes::all(0.0));
-            let beliefs = &mut self.reading.beliefs[(y % STRIP * width + x) * vectors..][..vectors];
-            for_vectors!(j in vectors => {
+            let scales = [D::inverse(totals[0]), D::inverse(totals[1])];
+            let (mut disagreement, mut sum) = (self.reading.disagreement, D::all(0.0));
+            let (labels, row) = (self.plan.settings.labels, y % STRIP);
+            // The last vector runs on into the next pixel, which comes later.
+            let beliefs = &mut self.reading.beliefs[(row * width + x) * labels + row * D::LANES..];
+            for j in 0..vectors {
                 let row = D::odds(D::times(D::times(left[0][j], scales[0]), fresh[0][j]));
                 let column = D::odds(D::times(D::times(left[1][j], scales[1]), fresh[1][j]));
-                (disagreement, sum) = (disagreement.max(row.distance(column)), sum + row.distance(column));
-                let belief = share * row + (Lanes::all(1.0) - share) * column;
-                beliefs[j] = each!(i => belief.0[i].narrow());
-            });
+                (disagreement, sum) = (disagreement.greater(row.distance(column)), sum + row.distance(column));
+                let belief = share * row + (D::all(1.0) - share) * column;
+                belief.write(&mut beliefs[j * D::LANES..]);
+            }
             (self.reading.disagreement, self.reading.differences) = (disagreement, self.reading.differences + sum);
         }
-        for_vectors!(j in vectors => {
+        for j in 0..vectors {
+            for part in (0..PARTS).filter(|_| vectors > 1) {
+                D::Target::prefetch(ahead.wrapping_add(PARTS * j + part));
+            }
             if MODE == BALANCE {
                 multiplier[j] = D::balance(D::times(fresh[0][j], left[0][j]), D::times(fresh[1][j], left[1][j]));
             }
             let [row, column] = D::split(unary[j], multiplier[j], share);
             (cavities[0][j], cavities[1][j]) = (D::times(row, fresh[0][j]), D::times(column, fresh[1][j]));
             (left[0][j], left[1][j]) = (fresh[0][j], fresh[1][j]);
-        });
-        let scales = [normalise::<D>(cavities[0]), normalise::<D>(cavities[1])];
+        }
+        let scales = [D::normalise(cavities[0]), D::normalise(cavities[1])];
         if MODE == READ {
-            self.reading.scales[0][y % STRIP * width + x] = scales[0].first();
-            self.reading.scales[1][y % STRIP * width + x] = scales[1].first();
+            self.reading.scales[0][y % STRIP * width + x] = scales[0];
+            self.reading.scales[1][y % STRIP * width + x] = scales[1];
         }
     }
 
@@ -237,14 +258,10 @@ impl<'a, D: Domain> Sheet<'a, D> {
     #[inline(always)]
     fn hand_over(&mut self, top: usize, rows: usize, take: TakeRow<'_>) {
         let (labels, width, reading) = (self.plan.settings.labels, self.tile.width, &mut self.reading);
-        let (mut row, mut nats) = (vec![0.0; width * labels + LANES], vec![0.0; width]);
-        for (y, beliefs) in (top..top + rows).zip(reading.beliefs.chunks_exact_mut(width * self.vectors)) {
-            for (x, beliefs) in beliefs.chunks_exact_mut(self.vectors).enumerate() {
-                if self.tile.skips(y * width + x) {
-                    beliefs.fill(Lanes::all(0.0));
-                }
-                let place = row[x * labels..][..beliefs.len() * LANES].as_chunks_mut::<LANES>().0;
-                for_vectors!(j in beliefs.len() => place[j] = beliefs[j].0);
+        let mut nats = vec![0.0; width];
+        for (y, row) in (top..top + rows).zip(reading.beliefs.chunks_exact_mut(width * labels + D::LANES)) {
+            for x in (0..width).filter(|x| self.tile.skips(y * width + x)) {
+                row[x * labels..][..labels].fill(0.0);
             }
             take(y, &row[..width * labels]);
             for (scales, share) in reading.scales.iter_mut().zip(self.plan.shares) {

@@ -3,18 +3,20 @@
 //! Messages are not kept: one pass makes them again. Any multipliers give a true bound, so rounding them costs only a
 //! little agreement, and they are kept as half floats unless the tolerance is too tight for that.
 
-use bytemuck::{Pod, bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
+use bytemuck::{Zeroable, cast_slice, cast_slice_mut, pod_read_unaligned};
 use bytes::Bytes;
 
 use crate::domain::Domain;
-use crate::lanes::{LANES, Lanes, flat, flat_mut, for_vectors};
+use crate::inference::Plan;
 use crate::seam::Seam;
 use crate::sheet::Sheet;
+use crate::vector::{flat, flat_mut};
 
-/// The most bytes in a state, for floats of `float` bytes.
-pub(crate) fn bytes_max(pixels: usize, cut_edges: usize, labels: usize, float: usize, is_halved: bool) -> usize {
-    let multipliers = (pixels * labels + LANES) * if is_halved { float / 2 } else { float };
-    size_of::<f32>() + 2 * cut_edges * labels.next_multiple_of(LANES) * float + multipliers
+/// The most bytes in a state.
+pub(crate) fn bytes_max(plan: &Plan, pixels: usize, cut_edges: usize) -> usize {
+    let (labels, lanes, float, is_halved) = (plan.settings.labels, plan.lanes(), plan.float_bytes(), plan.is_halved);
+    let multipliers = pixels * labels * if is_halved { float / 2 } else { float };
+    size_of::<f32>() + 2 * cut_edges * labels.next_multiple_of(lanes) * float + multipliers
 }
 
 #[inline(always)]
@@ -22,20 +24,19 @@ pub(crate) fn save<D: Domain>(sheet: &mut Sheet<'_, D>, seams: &[Option<Seam<D>>
     let (labels, is_halved) = (sheet.plan.settings.labels, sheet.plan.is_halved);
     let (pixels, seams) = (sheet.multipliers().count(), seams.iter().flatten());
     let cut_edges = seams.clone().map(|seam| seam.ours.len() / sheet.vectors).sum();
-    let mut bytes = Vec::with_capacity(bytes_max(pixels, cut_edges, labels, size_of::<D::Float>(), is_halved));
+    let mut bytes = Vec::with_capacity(bytes_max(sheet.plan, pixels, cut_edges));
     bytes.extend(reach.to_le_bytes());
     for levels in seams.flat_map(|seam| [&seam.ours, &seam.theirs]) {
         bytes.extend_from_slice(cast_slice(flat(levels)));
     }
-    // Whole vectors are written, and each pixel then overwrites the last one's spare lanes.
-    let (mut end, width) = (bytes.len(), size_of::<D::Float>() >> u32::from(is_halved));
-    for multipliers in sheet.multipliers() {
-        bytes.truncate(end);
-        end += labels * width;
-        for_vectors!(j in multipliers.len() => match is_halved {
-            true => bytes.extend_from_slice(bytes_of(&D::halve(multipliers[j], reach))),
-            false => bytes.extend_from_slice(bytes_of(&multipliers[j].0)),
-        });
+    let mut halves = vec![Zeroable::zeroed(); labels];
+    for multipliers in sheet.multipliers().map(|multipliers| &flat(multipliers)[..labels]) {
+        if is_halved {
+            for (half, &multiplier) in halves.iter_mut().zip(multipliers) {
+                *half = D::halve(multiplier, reach);
+            }
+        }
+        bytes.extend_from_slice(if is_halved { cast_slice(&halves) } else { cast_slice(multipliers) });
     }
     bytes.into()
 }
@@ -44,7 +45,7 @@ pub(crate) fn save<D: Domain>(sheet: &mut Sheet<'_, D>, seams: &[Option<Seam<D>>
 #[inline(always)]
 pub(crate) fn restore<D: Domain>(state: &[u8], sheet: &mut Sheet<'_, D>, seams: &mut [Option<Seam<D>>]) -> f32 {
     let Some((reach, mut rest)) = state.split_first_chunk() else {
-        sheet.multipliers().for_each(|multipliers| multipliers.fill(Lanes::all(D::ONE)));
+        sheet.multipliers().for_each(|multipliers| multipliers.fill(D::all(D::ONE)));
         return 0.0;
     };
     let (reach, labels, is_halved) = (f32::from_le_bytes(*reach), sheet.plan.settings.labels, sheet.plan.is_halved);
@@ -53,18 +54,17 @@ pub(crate) fn restore<D: Domain>(state: &[u8], sheet: &mut Sheet<'_, D>, seams: 
         bytes.copy_from_slice(&rest[..bytes.len()]);
         rest = &rest[bytes.len()..];
     }
-    let width = size_of::<D::Float>() >> u32::from(is_halved);
-    for multipliers in sheet.multipliers() {
-        for_vectors!(j in multipliers.len() => multipliers[j] = match is_halved {
-            true => D::restore(nth(rest, j), reach),
-            false => Lanes(nth(rest, j)),
-        });
-        rest = &rest[labels * width..];
+    let width = if is_halved { size_of::<D::Half>() } else { size_of::<D::Float>() };
+    for (multipliers, kept) in sheet.multipliers().zip(rest.chunks_exact(labels * width)) {
+        multipliers[multipliers.len() - 1] = D::all(D::ONE);
+        let multipliers = &mut flat_mut(multipliers)[..labels];
+        if is_halved {
+            for (multiplier, half) in multipliers.iter_mut().zip(kept.chunks_exact(size_of::<D::Half>())) {
+                *multiplier = D::restore(pod_read_unaligned(half), reach);
+            }
+        } else {
+            cast_slice_mut(multipliers).copy_from_slice(kept);
+        }
     }
     reach
-}
-
-#[inline(always)]
-fn nth<T: Pod>(bytes: &[u8], index: usize) -> T {
-    pod_read_unaligned(&bytes[index * size_of::<T>()..][..size_of::<T>()])
 }

@@ -123,7 +123,6 @@ pub(crate) struct Plan {
     /// The part of the way to its new level that a border goes, and the exponent of its finest step.
     pub stride: f64,
     pub finest: i32,
-    pub omega: f64,
 }
 
 impl Plan {
@@ -159,9 +158,8 @@ impl Inference {
             is_chain,
             is_halved: tolerance >= half_precision && !is_chain,
             knee_depth: reach.max(math::ln(labels as f64)),
-            omega: if is_chain { 1.0 } else { tune("OMEGA", 1.0) },
             stride: if is_chain { 1.0 } else { tune("STRIDE", 1.0) },
-            finest: border::exponent(if is_chain { 1e-9 } else { tolerance.max(1e-12) / 8.0 }),
+            finest: border::exponent(if is_chain { 1e-9 } else { tolerance.max(1e-12) / 16.0 }),
         };
         Inference { plan, isa }
     }

@@ -26,6 +26,8 @@ pub(crate) struct Tally {
     /// On log Z, in the judge's units.
     pub bound: i128,
     pub disagreement: f64,
+    /// Whether some tile is still improving its multipliers.
+    pub is_balancing: bool,
     /// Whether some border is not empty.
     pub is_sending: bool,
     /// Whether some record has no output.
@@ -43,6 +45,7 @@ impl Tally {
         Tally {
             bound: self.bound + other.bound,
             disagreement: self.disagreement.max(other.disagreement),
+            is_balancing: self.is_balancing || other.is_balancing,
             is_sending: self.is_sending || other.is_sending,
             lacks_beliefs: self.lacks_beliefs || other.lacks_beliefs,
             border_bytes: self.border_bytes + other.border_bytes,

@@ -167,11 +167,25 @@ impl Marginals {
         (self.inference.run(tile, visit, &mut read, &mut take), beliefs)
     }
 
-    /// Whether another round would change next to nothing.
-    fn is_at_rest(&self, turn: &Turn<'_>, last: &Tally) -> bool {
+    /// How many passes should improve a tile's multipliers, given its last round.
+    ///
+    /// None, once its beliefs agree well, and for as long as they still agree. The multipliers of labels that are out
+    /// of play would go on drifting, and keep the seams slack and the neighbours awake.
+    fn passes(&self, round: Round, last: &Tally) -> u32 {
+        let enough = self.judge.config.tolerance
+            * if last.is_balancing { crate::inference::tune("ENOUGH", 1.0 / 16.0) } else { 0.75 };
+        match () {
+            _ if self.judge.is_exact => 1,
+            _ if round > 0 && last.disagreement <= enough => 0,
+            _ => crate::inference::tune("PASSES", PASSES.into()) as u32,
+        }
+    }
+
+    /// Whether another round would change nothing.
+    fn is_at_rest(&self, turn: &Turn<'_>, passes: u32) -> bool {
         let is_quiet = turn.inbox.iter().chain(&turn.record.borders).all(Bytes::is_empty);
         // Before the first directive nothing could wake a tile for a last round.
-        turn.round > LAG && is_quiet && last.disagreement <= self.judge.config.tolerance / 2.0
+        turn.round > LAG && is_quiet && (passes == 0 || self.judge.is_exact)
     }
 }
 
@@ -205,7 +219,8 @@ impl Program for Marginals {
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         let last: Tally = codec::decode(&turn.record.note);
         let is_wanted = self.judge.wants_beliefs(turn.round, turn.directive);
-        if self.is_at_rest(&turn, &last) && !(is_wanted && turn.record.output.is_empty()) {
+        let passes = self.passes(turn.round, &last);
+        if self.is_at_rest(&turn, passes) && !(is_wanted && turn.record.output.is_empty()) {
             return Ok(None);
         }
         let (rect, mut inbox) = (self.tiling().rect(turn.tile), [None; 4]);
@@ -213,7 +228,6 @@ impl Program for Marginals {
         for (place, side) in sides().enumerate() {
             inbox[side] = Some(turn.inbox.get(place).map_or(&[][..], |border| border));
         }
-        let passes = if self.judge.is_exact { 1 } else { crate::inference::tune("PASSES", PASSES.into()) as u32 };
         let (patch, input) = self.read(rect, (turn.round > 0).then_some(last.input))?;
         let visit = Visit { state: turn.state, inbox, passes, statistics: false };
         let (outcome, beliefs) = self.infer(rect, &patch, visit, is_wanted);
@@ -224,6 +238,7 @@ impl Program for Marginals {
         let note = codec::encode(&Tally {
             bound: self.judge.units(outcome.dual, outcome.slack),
             disagreement: outcome.disagreement,
+            is_balancing: passes > 0,
             is_sending: border_bytes > 0,
             lacks_beliefs: !is_wanted,
             border_bytes: last.border_bytes + border_bytes,

@@ -241,8 +241,7 @@ impl<'a, D: Domain> Sheet<'a, D> {
                 D::Target::prefetch(ahead.wrapping_add(PARTS * j + part));
             }
             if MODE == BALANCE {
-                let best = D::balance(D::times(fresh[0][j], left[0][j]), D::times(fresh[1][j], left[1][j]));
-                multiplier[j] = if self.plan.omega == 1.0 { best } else { D::times(best, D::from_nats(D::nats(D::over(best, multiplier[j])) * D::all(self.plan.omega - 1.0))) };
+                multiplier[j] = D::balance(D::times(fresh[0][j], left[0][j]), D::times(fresh[1][j], left[1][j]));
             }
             let [row, column] = D::split(unary[j], multiplier[j], share);
             (cavities[0][j], cavities[1][j]) = (D::times(row, fresh[0][j]), D::times(column, fresh[1][j]));

@@ -19,6 +19,10 @@ const FAST_TOLERANCE_MIN: f64 = 1e-5;
 /// The most bytes that one end of a cut edge sends in a round, on average over its seam.
 const BORDER_BYTES: usize = 56;
 
+/// The part of the way to its new level that a border goes. All tiles balance at once against the same stale cavities,
+/// and where edges are strong they would otherwise swing for ever.
+const STRIDE: f64 = 0.85;
+
 /// What all tiles of a job have in common, in all its rounds.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Settings {
@@ -120,8 +124,7 @@ pub(crate) struct Plan {
     pub is_halved: bool,
     /// The nats from 1 down to the knee of the seams' levels.
     pub knee_depth: f64,
-    /// The part of the way to its new level that a border goes, and the exponent of its finest step.
-    pub stride: f64,
+    /// The exponent of a border's finest step.
     pub finest: i32,
 }
 
@@ -158,7 +161,6 @@ impl Inference {
             is_chain,
             is_halved: tolerance >= half_precision && !is_chain,
             knee_depth: reach.max(math::ln(labels as f64)),
-            stride: if is_chain { 1.0 } else { tune("STRIDE", 1.0) },
             finest: border::exponent(if is_chain { 1e-9 } else { tolerance.max(1e-12) / 16.0 }),
         };
         Inference { plan, isa }
@@ -194,11 +196,6 @@ impl Inference {
             _ => call.on::<vector::Plain>(),
         }
     }
-}
-
-#[allow(clippy::disallowed_methods)]
-pub(crate) fn tune(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }
 
 impl<'a> Tile<'a> {
@@ -280,10 +277,11 @@ impl Call<'_> {
             }
         }
 
+        let stride = if plan.is_chain || visit.passes == 0 { 1.0 } else { STRIDE };
         let mut outcome = Outcome::default();
         for (seam, border) in seams.iter_mut().zip(&mut outcome.borders) {
             let Some(seam) = seam else { continue };
-            let account = apart!(D::Target, seam.close(&mut sheet));
+            let account = apart!(D::Target, seam.close(&mut sheet, stride));
             *border = account.border;
             outcome.slack += account.slack;
         }

@@ -172,12 +172,11 @@ impl Marginals {
     /// None, once its beliefs agree well, and for as long as they still agree. The multipliers of labels that are out
     /// of play would go on drifting, and keep the seams slack and the neighbours awake.
     fn passes(&self, round: Round, last: &Tally) -> u32 {
-        let enough = self.judge.config.tolerance
-            * if last.is_balancing { crate::inference::tune("ENOUGH", 1.0 / 16.0) } else { 0.75 };
+        let enough = self.judge.config.tolerance * if last.is_balancing { 1.0 / 16.0 } else { 0.75 };
         match () {
             _ if self.judge.is_exact => 1,
             _ if round > 0 && last.disagreement <= enough => 0,
-            _ => crate::inference::tune("PASSES", PASSES.into()) as u32,
+            _ => PASSES,
         }
     }
 

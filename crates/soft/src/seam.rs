@@ -69,9 +69,9 @@ impl<D: Domain> Seam<D> {
         self.outgoing.copy_from_slice(&sheet.cavities[axis(self.side)]);
     }
 
-    /// Adds the cut edges to the sheet's reading, and publishes the tile's cavities.
+    /// Adds the cut edges to the sheet's reading, and moves the published levels a `stride` towards the cavities.
     #[inline(always)]
-    pub fn close(&mut self, sheet: &mut Sheet<'_, D>) -> Account {
+    pub fn close(&mut self, sheet: &mut Sheet<'_, D>, stride: f64) -> Account {
         let (vectors, plan, mut account) = (sheet.vectors, sheet.plan, Account::default());
         let mut changes = vec![D::all(0.0); self.ours.len()];
         let (mut published, mut scratch) = (sheet.live.clone(), [sheet.live.clone(), sheet.live.clone()]);
@@ -92,7 +92,7 @@ impl<D: Domain> Seam<D> {
             }
             for j in 0..vectors {
                 let level = D::nats(D::plus(D::all(D::ONE), D::times(outgoing[j], knee)));
-                changes[j] = (level - levels[j]) * D::all(plan.stride);
+                changes[j] = (level - levels[j]) * D::all(stride);
             }
         }
         let budget = plan.border_bytes(self.ours.len() / vectors);

@@ -75,7 +75,7 @@ def label(model, *options, certify=False, env=None, timeout=900):
         options = (*options, "--certificate", proof) if certify else options
         process = run("label", model, "-o", output, "--json", *options, env=env, timeout=timeout)
         job = Job.read(process, output, proof if certify else None)
-    return job.check(model) if Path(model).is_dir() else job
+    return job.check(model) if Path(model, "scores.npy").is_file() else job
 
 
 def write_mosaic(folder, height, width, seed, noise=None):

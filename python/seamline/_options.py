@@ -30,6 +30,7 @@ class Options(TypedDict, total=False):
     tile: int
     # What changes no bit of it
     certificate: Place
+    confidence: Place
     threads: int
     shards: int
     memory: Size

@@ -3,19 +3,20 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use seamline_io::{Directory, Fingerprint, ImageFolder, SceneSet};
+use seamline_io::{Directory, Fingerprint, ImageFolder};
 use seamline_learn::{LearnConfig, Learning, Plan, Weights};
 use seamline_model::{Image, InputError, Isa, Scene, Shape};
+use seamline_raster::{Raster, with_holes};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::packed::Packed;
-use crate::{About, Form, Opened, Settings};
+use crate::{About, Form, Map, Opened, SceneSource, Settings};
 
 /// Annotated scenes that have been surveyed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scenes {
-    set: SceneSet,
+    set: SceneSource,
     survey: Survey,
 }
 
@@ -34,6 +35,7 @@ pub struct Weighted {
     name: String,
     shape: Shape,
     weights: Packed<Weights>,
+    weights_digest: String,
 }
 
 /// Where an image of features is.
@@ -41,8 +43,10 @@ pub struct Weighted {
 pub enum ImageSource {
     /// A folder with `features.npy`.
     Folder(ImageFolder),
+    /// A raster with a band for each feature.
+    Raster(Box<Raster>),
     /// The scene of this number, without its annotations.
-    Scene(SceneSet, usize),
+    Scene(SceneSource, usize),
 }
 
 /// Reads a weights file.
@@ -85,21 +89,17 @@ impl Survey {
 impl Scenes {
     pub(crate) fn describe(scenes: &str, warm: Option<&Path>, settings: &Settings) -> Result<Scenes, InputError> {
         let config: LearnConfig = crate::task::complete(settings, "learn from scenes")?;
-        let (weights, set) = (warm.map(read_weights).transpose()?, SceneSet::describe(scenes)?);
+        let (weights, set) = (warm.map(read_weights).transpose()?, SceneSource::describe(scenes)?);
         let opened = set.open()?;
         let plan = Plan::survey(&opened, &config, weights.as_ref(), seamline_io::chosen_isa()?)?;
         let scene = |(scene, annotated): (&Arc<dyn Scene>, &u64)| {
             let (name, extent) = (scene.name().rsplit('/').next(), scene.extent());
             json!({"name": name, "height": extent.height, "width": extent.width, "annotated": annotated})
         };
-        let file = |file: &Fingerprint| {
-            let sample = format!("{:032x}", u128::from_be_bytes(file.sample));
-            json!({"name": file.name, "bytes": file.size, "sample_digest": sample})
-        };
         let record = json!({
             "source": set.name(),
             "scenes": opened.iter().zip(&plan.scene_pixels).map(scene).collect::<Vec<_>>(),
-            "files": set.files().iter().map(file).collect::<Vec<_>>(),
+            "files": set.record(),
             "class_pixels": plan.class_pixels,
             "warm_start": weights.as_ref().map(Weights::digest),
         });
@@ -111,7 +111,11 @@ impl Scenes {
     }
 
     pub(crate) fn files(&self) -> Vec<PathBuf> {
-        paths(&self.set.name(), self.set.files())
+        self.set.files()
+    }
+
+    pub(crate) fn reading_bytes(&self) -> u64 {
+        self.set.reading_bytes()
     }
 
     pub(crate) fn open(&self) -> Result<Opened, InputError> {
@@ -123,31 +127,49 @@ impl Weighted {
     /// Checks that the weights were learned for images like this one.
     pub fn new(image: ImageSource, weights: Weights) -> Result<Weighted, InputError> {
         let grid = weights.grid(image.open()?, seamline_io::chosen_isa()?)?;
-        Ok(Weighted { image, name: grid.name().to_owned(), shape: grid.shape(), weights: weights.into() })
+        let (name, shape, weights_digest) = (grid.name().to_owned(), grid.shape(), weights.digest().to_string());
+        Ok(Weighted { image, name, shape, weights: weights.into(), weights_digest })
     }
 
     pub(crate) fn describe(image: &str, weights: &Path) -> Result<Weighted, InputError> {
         let weights = read_weights(weights)?;
+        if seamline_raster::is_raster(image) {
+            return Weighted::new(ImageSource::Raster(Raster::describe(image)?.into()), weights);
+        }
         Weighted::new(ImageSource::Folder(ImageFolder::describe(image)?), weights)
     }
 
     pub(crate) fn about(&self) -> About {
-        About { fraction_bits: Some(Weights::FRACTION_BITS), ..About::new(self.name.clone(), Form::Grid(self.shape)) }
+        let mut map = self.raster().map_or_else(Map::default, Map::of);
+        map.reading.insert("weights".into(), self.weights_digest.clone().into());
+        About {
+            fraction_bits: Some(Weights::FRACTION_BITS),
+            map,
+            ..About::new(self.name.clone(), Form::Grid(self.shape))
+        }
     }
 
     pub(crate) fn files(&self) -> Vec<PathBuf> {
         match &self.image {
             ImageSource::Folder(folder) => paths(&folder.path, &folder.files),
-            ImageSource::Scene(set, _) => paths(&set.name(), set.files()),
+            ImageSource::Raster(raster) => vec![raster.name().into()],
+            ImageSource::Scene(set, _) => set.files(),
         }
     }
 
     pub(crate) fn reading_bytes(&self) -> u64 {
-        self.weights.reading_bytes()
+        self.weights.reading_bytes() + self.raster().map_or(0, |raster| raster.reading_bytes)
+    }
+
+    fn raster(&self) -> Option<&Raster> {
+        if let ImageSource::Raster(raster) = &self.image { Some(raster) } else { None }
     }
 
     pub(crate) fn open(&self) -> Result<Opened, InputError> {
-        self.weights.grid(self.image.open()?, seamline_io::chosen_isa()?).map(Opened::Grid)
+        let image = self.image.open()?;
+        let grid = self.weights.grid(image.clone(), seamline_io::chosen_isa()?)?;
+        let has_holes = self.raster().is_some_and(|raster| raster.header.has_holes);
+        Ok(Opened::Grid(if has_holes { with_holes(grid, image) } else { grid }))
     }
 }
 
@@ -155,6 +177,7 @@ impl ImageSource {
     fn open(&self) -> Result<Arc<dyn Image>, InputError> {
         match self {
             ImageSource::Folder(folder) => folder.open(&Directory::new(&folder.path)),
+            ImageSource::Raster(raster) => raster.open(),
             ImageSource::Scene(set, index) => match set.open()?.get(*index) {
                 Some(scene) => Ok(scene.clone()),
                 None => Err(InputError::Invalid(format!("{} has no scene {index}", set.name()))),

@@ -10,18 +10,23 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `model` | What a MODEL argument means, and what is known of it without opening it |
-//! | `learned`, `packed` | Scenes to learn from, and images that weights score; many numbers in little JSON |
+//! | `scene_source`, `learned`, `packed` | Scenes to learn from, and images that weights score; many numbers in little JSON |
+//! | `map` | Rasters of scores, legends and pins, and what a result keeps of them |
 //! | `task` | What is to be done with it, and the program that does that |
 //! | `spec` | Both together, as every node gets them |
 //! | `upload` | A model in pieces, for nodes that cannot read its files |
 //! | `sourced` | Reports in the user's own units |
+//! | `masked` | Outputs that say which pixels have no data |
 //! | `output` | From the tiles' outputs to a file |
 
 mod graphs;
 mod learned;
+mod map;
+mod masked;
 mod model;
 mod output;
 mod packed;
+mod scene_source;
 mod sourced;
 mod spec;
 mod task;
@@ -29,8 +34,10 @@ mod upload;
 
 pub use graphs::{GraphModel, GraphSurvey, read_graph_weights};
 pub use learned::{ImageSource, Scenes, Survey, Weighted, read_weights};
+pub use map::{Map, MapModel, MapReading};
 pub use model::{About, Form, Model, Opened, Reading};
 pub use output::{Destination, Sink};
+pub use scene_source::SceneSource;
 pub use spec::{Source, Spec};
 pub use task::{Goal, Settings, Task};
 pub use upload::{BLOB_BYTES_MAX, Blobs, Upload};

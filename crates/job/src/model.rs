@@ -8,12 +8,17 @@ use seamline_model::graph::{Graph, Header};
 use seamline_model::{Grid, InputError, Scene, Shape};
 use serde::{Deserialize, Serialize};
 
-use crate::{Goal, GraphModel, GraphSurvey, Scenes, Settings, Survey, Weighted};
+use crate::{Goal, GraphModel, GraphSurvey, Map, MapModel, MapReading, Scenes, Settings, Survey, Weighted};
 
 /// How a MODEL argument is to be read. These are flags of the program, keys in a request and keywords in Python.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
 pub struct Reading {
+    /// For rasters.
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub map: MapReading,
+
     /// Weights that `learn` wrote. MODEL then holds features for them to score; `learn` starts from them
     #[arg(long, value_name = "W.json", alias = "warm-start")]
     pub weights: Option<PathBuf>,
@@ -35,6 +40,8 @@ pub enum Model {
     Mosaic(Mosaic),
     /// A folder of `.npy` files.
     Folder(Folder),
+    /// A raster of scores, or any grid with a legend or pins.
+    Map(Box<MapModel>),
     /// A region graph: a UAI file, a folder of chunks or the built-in map of parcels.
     Graph(Box<GraphModel>),
     /// An image of features, scored by weights.
@@ -63,6 +70,9 @@ pub struct About {
     pub form: Form,
     /// `Some(k)` if the files hold fractions, which the solver gets as whole multiples of 2^-k.
     pub fraction_bits: Option<u32>,
+    /// Where a grid lies, and what its classes are.
+    #[serde(default)]
+    pub map: Map,
 }
 
 /// A model's kind and size.
@@ -82,6 +92,13 @@ pub enum Form {
 impl Model {
     /// Checks the model that a user named for a job. That may take a pass over its files, so do it once.
     pub fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
+        if seamline_raster::is_raster(model) && goal != Goal::Learn && reading.weights.is_none() {
+            return reading.map.scored(model);
+        }
+        reading.map.dress(Model::describe_plain(model, reading, goal, settings)?)
+    }
+
+    fn describe_plain(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
         if GraphModel::is_named(model, reading, goal) {
             return Ok(Model::Graph(GraphModel::describe(model, reading, goal, settings)?.into()));
         }
@@ -99,10 +116,11 @@ impl Model {
 
     /// What is known of it.
     pub fn about(&self) -> About {
-        let grid = |name, shape, fraction_bits| About { name, form: Form::Grid(shape), fraction_bits };
+        let grid = |name, shape, fraction_bits| About { fraction_bits, ..About::new(name, Form::Grid(shape)) };
         match self {
             Model::Mosaic(mosaic) => grid(mosaic.to_string(), mosaic.shape(), None),
             Model::Folder(folder) => grid(folder.path.clone(), folder.shape, folder.fraction_bits),
+            Model::Map(map) => map.about(),
             Model::Graph(graph) => graph.about(),
             Model::Weighted(weighted) => weighted.about(),
             Model::Scenes(scenes) => scenes.about(),
@@ -114,6 +132,7 @@ impl Model {
         match self {
             Model::Mosaic(_) => Vec::new(),
             Model::Folder(folder) => folder.files.iter().map(|file| Path::new(&folder.path).join(&file.name)).collect(),
+            Model::Map(map) => map.files(),
             Model::Graph(graph) => graph.source.files(),
             Model::Weighted(weighted) => weighted.files(),
             Model::Scenes(scenes) => scenes.files(),
@@ -130,6 +149,7 @@ impl Model {
         match self {
             Model::Mosaic(mosaic) => mosaic.open().map(Opened::Grid),
             Model::Folder(folder) => folder.open(&Directory::new(&folder.path)).map(Opened::Grid),
+            Model::Map(map) => map.open(),
             Model::Graph(graph) => graph.open().map(Opened::Graph),
             Model::Weighted(weighted) => weighted.open(),
             Model::Scenes(scenes) => scenes.open(),
@@ -141,6 +161,8 @@ impl Model {
         match self {
             Model::Weighted(weighted) => weighted.reading_bytes(),
             Model::Graph(graph) => graph.reading_bytes(),
+            Model::Map(map) => map.reading_bytes(),
+            Model::Scenes(scenes) => scenes.reading_bytes(),
             _ => 0,
         }
     }
@@ -166,7 +188,7 @@ impl Opened {
 impl About {
     /// A model of whole numbers, of which nothing more is known.
     pub(crate) fn new(name: String, form: Form) -> About {
-        About { name, form, fraction_bits: None }
+        About { name, form, fraction_bits: None, map: Map::default() }
     }
 
     /// The size of the grid, if the model is one.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, Program};
 use serde::{Deserialize, Serialize};
 
+use crate::masked::Masked;
 use crate::sourced::Sourced;
 use crate::{About, Blobs, Goal, Model, Opened, Settings, Task, Upload};
 
@@ -71,7 +72,11 @@ impl Spec {
             Source::Uploaded(upload) => upload.open(blobs)?,
         };
         let about = self.source.about();
-        let program = self.task.program(opened, &about)?;
+        let holed = opened.grid().cloned().filter(|_| about.map.has_holes);
+        let mut program = self.task.program(opened, &about)?;
+        if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {
+            program = Box::new(Masked { program, grid, tiling });
+        }
         Ok(Arc::new(Sourced { program, fraction_bits: about.fraction_bits, reading_bytes }))
     }
 }

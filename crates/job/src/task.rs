@@ -3,7 +3,7 @@
 use std::fmt;
 
 use seamline_learn::{GraphLearning, LearnConfig};
-use seamline_model::{InputError, Program};
+use seamline_model::{InputError, Program, Tiling};
 use seamline_regions as regions;
 use seamline_soft::{Marginals, MarginalsConfig};
 use seamline_solve::{LabelConfig, Labeling};
@@ -88,6 +88,11 @@ impl Task {
             Task::GridMarginals(config) => config.tile,
             Task::LabelGraph(_) | Task::GraphMarginals(_) | Task::LearnGraph(_) => 0,
         }
+    }
+
+    /// Its tiles, if the model is a grid.
+    pub fn tiling(&self, model: &About) -> Option<Tiling> {
+        Tiling::new(model.shape()?, self.tile())
     }
 
     /// Checks the settings against the model, and reads next to none of it.

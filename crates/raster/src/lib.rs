@@ -10,6 +10,7 @@
 //! | `place` | Paths and URLs: the only module that opens anything |
 //! | `read` | Each format as an [`Image`](seamline_model::Image), and the scratch space for decoded blocks |
 //! | `model` | A network's scores, a guide, pins and pixels without data, as a [`Grid`](seamline_model::Grid) |
+//! | `scenes` | Features and annotations to learn from |
 //! | `write` | Results as a COG, as COG pieces under a VRT, or as Zarr |
 //! | `georef`, `legend`, `nodata` | What is carried from the one end to the other |
 
@@ -19,7 +20,8 @@ mod model;
 mod nodata;
 mod place;
 mod read;
-mod rects;
+pub mod rects;
+mod scenes;
 mod tags;
 mod write;
 
@@ -33,6 +35,7 @@ pub use model::{Holes, Pins, ScoreKind, Scored, with_holes};
 pub use nodata::Nodata;
 pub use read::lent::{Array, Loan};
 pub use read::{Header, Raster};
+pub use scenes::RasterScenes;
 pub use write::{Canvas, Content, NO_CLASS, Output, Product, Provenance};
 
 /// The kinds of raster file.

@@ -9,25 +9,18 @@ pub(crate) fn cells(rect: Rect, height: usize, width: usize) -> impl Iterator<It
         .flat_map(move |top| starts(rect.left, rect.right(), width).map(move |left| Rect { top, left, height, width }))
 }
 
-/// The same, each cut down to its part of `rect`.
-pub(crate) fn parts(rect: Rect, height: usize, width: usize) -> impl Iterator<Item = Rect> {
+/// `rect`, cut along a mesh that begins at row 0 and column 0, row by row.
+pub fn parts(rect: Rect, height: usize, width: usize) -> impl Iterator<Item = Rect> {
     cells(rect, height, width).filter_map(move |cell| cell.intersection(rect))
 }
 
 /// The place of a pixel among those of `rect`, row by row.
-pub(crate) fn index(rect: Rect, y: u64, x: u64) -> usize {
+pub fn index(rect: Rect, y: u64, x: u64) -> usize {
     (y - rect.top) as usize * rect.width + (x - rect.left) as usize
 }
 
-/// `rect` and the pixels around it, as far as `extent` goes.
-pub(crate) fn with_rim(rect: Rect, extent: Rect) -> Rect {
-    let (top, left) = (rect.top.saturating_sub(1), rect.left.saturating_sub(1));
-    let (bottom, right) = (extent.bottom().min(rect.bottom() + 1), extent.right().min(rect.right() + 1));
-    Rect { top, left, height: (bottom - top) as usize, width: (right - left) as usize }
-}
-
 /// Copies where two arrays overlap. Each covers a rectangle, with `depth` values to a pixel.
-pub(crate) fn copy<T: Copy>((from, source): (&[T], Rect), (to, target): (&mut [T], Rect), depth: usize) {
+pub fn copy<T: Copy>((from, source): (&[T], Rect), (to, target): (&mut [T], Rect), depth: usize) {
     let Some(both) = source.intersection(target) else { return };
     for y in both.top..both.bottom() {
         let row = &from[index(source, y, both.left) * depth..][..both.width * depth];

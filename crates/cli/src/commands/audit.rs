@@ -70,7 +70,9 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let tiling = labeling.tiling();
     let tile = tiling.at(row / tiling.edge(), column / tiling.edge());
     let tiles = [vec![tile], labeling.neighbours(tile)].concat();
-    let saved: Vec<_> = tiles.iter().copied().zip(client.outputs(job, best.round, tiles.clone())?).collect();
+    let mut outputs = client.outputs(job, best.round, tiles.clone())?;
+    outputs.iter_mut().for_each(|output| output.truncate(best.model.map.unmask(output).map_or(0, <[u8]>::len)));
+    let saved: Vec<_> = tiles.into_iter().zip(outputs).collect();
 
     let Audit { ceiling, score, bound, certificate } = audit(&labeling, tile, &saved).map_err(|why| match why {
         AuditError::Input(error) => error.into(),

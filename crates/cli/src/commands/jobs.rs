@@ -121,7 +121,7 @@ impl Job {
         let (client, mut reporter) = (self.on.connect()?, Reporter::new(self.on.json));
         let claim = |best: &BestView| {
             let window = window.map(|window| window.within(&best.model)).transpose()?;
-            Ok::<_, Failure>(Destination { path: output.clone(), window }.claim(&best.task, &best.model)?)
+            Ok::<_, Failure>(Destination { window, ..Destination::whole(&output) }.claim(&best.task, &best.model)?)
         };
         let (best, sink) = client.read(self.job, claim, |done| reporter.step("writing", done))?;
         let written = sink.publish(&best.report)?;

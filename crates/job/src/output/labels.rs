@@ -5,18 +5,26 @@ use seamline_model::{Rect, Shape, TileId, Tiling};
 use serde_json::Value;
 
 use super::{Destination, Sink};
+use crate::Map;
 
 struct Labels {
     to: Destination,
     tiling: Tiling,
     window: Rect,
+    map: Map,
     file: LabelFile,
 }
 
-pub(super) fn claim(to: &Destination, shape: Shape, tile: u64) -> Result<Box<dyn Sink>, OutputError> {
+pub(super) fn claim(to: &Destination, shape: Shape, tile: u64, map: &Map) -> Result<Box<dyn Sink>, OutputError> {
     let tiling = Tiling::new(shape, tile).expect("a job that has a program has tiles");
     let window = to.window.unwrap_or(shape.rect());
-    Ok(Box::new(Labels { to: to.clone(), tiling, window, file: LabelFile::create(&to.path, window)? }))
+    Ok(Box::new(Labels {
+        to: to.clone(),
+        tiling,
+        window,
+        map: map.clone(),
+        file: LabelFile::create(&to.path, window)?,
+    }))
 }
 
 impl Sink for Labels {
@@ -30,7 +38,7 @@ impl Sink for Labels {
 
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {
         let rect = self.tiling.rect(tile);
-        self.file.write(rect, &seamline_solve::decode_labels(output, rect).ok_or_else(|| self.to.garbled(tile))?)
+        self.file.write(rect, &self.map.decode_labels(output, rect).ok_or_else(|| self.to.garbled(tile))?)
     }
 
     fn publish(self: Box<Self>, _: &Value) -> Result<String, OutputError> {

@@ -1,25 +1,39 @@
 //! From the tiles' outputs to a file. The task says what the outputs are, and OUT's ending picks the format.
 
 mod beliefs;
+mod confidence;
 mod graph;
 mod labels;
+mod painter;
+mod raster;
 mod weights;
 
 use std::path::PathBuf;
 
 use seamline_io::OutputError;
 use seamline_model::{Rect, TileId};
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::{About, Form, Task};
+use crate::{About, Form, Model, Task};
 
 /// Where a result is to go, and how much of it.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Destination {
     /// OUT.
     pub path: PathBuf,
     /// Only these pixels, which lie inside the grid.
     pub window: Option<Rect>,
+    /// Only this piece of a result that another machine has claimed, and will publish.
+    pub piece: Option<Piece>,
+}
+
+/// One of the [pieces](Sink::pieces) of a result.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    attempt: u32,
+    rect: Rect,
 }
 
 /// A result on its way to a file. Nothing shows there until it is published.
@@ -33,21 +47,57 @@ pub trait Sink: Send {
     /// Takes the output of the next tile.
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError>;
 
+    /// The pieces that other machines could write, if it comes in pieces. Each is complete once its tiles have come.
+    fn pieces(&mut self) -> Result<Vec<Destination>, OutputError> {
+        Ok(Vec::new())
+    }
+
+    /// Leaves out a piece that another machine has written. This comes before [`Sink::tiles`].
+    fn skip(&mut self, _written: &Destination) {}
+
     /// Puts the file in place, and returns a line that says so. `report` is the event that the result belongs to.
     fn publish(self: Box<Self>, report: &Value) -> Result<String, OutputError>;
 }
 
 impl Destination {
+    /// All of a result.
+    pub fn whole(path: impl Into<PathBuf>) -> Destination {
+        Destination { path: path.into(), ..Destination::default() }
+    }
+
+    /// Whether OUT is a GeoTIFF, a VRT or a Zarr store.
+    pub fn is_raster(&self) -> bool {
+        seamline_raster::is_raster(&self.path.to_string_lossy())
+    }
+
     /// Makes sure, before any work, that the result of this task can be written here.
     pub fn claim(&self, task: &Task, model: &About) -> Result<Box<dyn Sink>, OutputError> {
         match (task, &model.form) {
-            (Task::LabelGrid(config), &Form::Grid(shape)) => labels::claim(self, shape, config.tile),
+            (Task::LabelGrid(_), &Form::Grid(shape)) if self.is_raster() => raster::of_labels(self, task, model, shape),
+            (Task::GridMarginals(_), &Form::Grid(shape)) if self.is_raster() => {
+                raster::of_beliefs(self, task, model, shape)
+            }
+            (Task::LabelGrid(config), &Form::Grid(shape)) => labels::claim(self, shape, config.tile, &model.map),
             (Task::LearnScenes(config), Form::Scenes(survey)) => weights::claim(self, config, survey),
-            (Task::GridMarginals(_), &Form::Grid(shape)) => beliefs::claim(self, shape, task.tile()),
+            (Task::GridMarginals(_), &Form::Grid(shape)) => beliefs::claim(self, shape, task.tile(), &model.map),
             (Task::LearnGraph(config), Form::AnnotatedGraph(survey)) => weights::claim_for_graph(self, config, survey),
             (Task::LabelGraph(_), Form::Graph(header)) => graph::claim_labels(self, header),
             (Task::GraphMarginals(_), Form::Graph(header)) => graph::claim_marginals(self, header),
             _ => Err(OutputError::Unusable(format!("{} is not a model that this task takes", model.name))),
+        }
+    }
+
+    /// The same for a raster that says how sure the result is of each pixel.
+    pub fn claim_confidence(&self, task: &Task, model: &Model) -> Result<Box<dyn Sink>, OutputError> {
+        let opened = model.open().map_err(|why| OutputError::Unusable(why.to_string()))?;
+        match (task, opened.grid()) {
+            (Task::LabelGrid(_), Some(grid)) => confidence::claim(self, task, &model.about(), grid.clone()),
+            (Task::GridMarginals(_), Some(grid)) => {
+                raster::of_greatest_beliefs(self, task, &model.about(), grid.shape())
+            }
+            _ => {
+                Err(OutputError::Unusable("--confidence is for the labels or marginals of a grid; leave it out".into()))
+            }
         }
     }
 

@@ -5,6 +5,7 @@ mod follow;
 mod interrupt;
 mod nodes;
 mod order;
+mod pieces;
 mod remote;
 mod users;
 
@@ -206,6 +207,18 @@ impl Client {
         loop {
             let best = self.best(job)?;
             let mut sink = claim(&best)?;
+            if let Place::Cluster(remote) = &self.place {
+                let (pieces, mut done) = (sink.pieces()?, 0);
+                let count = pieces.len();
+                let written = |piece: &_| {
+                    done += 1;
+                    progress(done as f32 / count as f32);
+                    sink.skip(piece);
+                };
+                if count > 1 {
+                    self.wait(remote.deal(job, best.round, pieces, written))?;
+                }
+            }
             let (wanted, mut done) = (sink.tiles(), 0);
             let outputs = |wanted| self.place.outputs(job, best.round, wanted);
             match self.wait(tiles::read(&wanted, sink.output_bytes(), outputs, |tile, output| {

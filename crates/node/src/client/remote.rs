@@ -62,7 +62,7 @@ impl Remote {
         Ok(node)
     }
 
-    async fn persist<T>(&self, attempt: impl AsyncFn(&str) -> Result<T, Error>) -> Result<T, Error> {
+    pub(super) async fn persist<T>(&self, attempt: impl AsyncFn(&str) -> Result<T, Error>) -> Result<T, Error> {
         let (start, mut wait) = (Instant::now(), RETRY_AFTER[0]);
         loop {
             let mut why = "no node answers".to_owned();

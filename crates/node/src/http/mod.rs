@@ -53,6 +53,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .route("/v1/jobs/{job}/best", get(results::best))
         .route("/v1/jobs/{job}/labels", get(results::labels))
         .route("/v1/jobs/{job}/rounds/{round}/tiles", post(results::tiles))
+        .route("/v1/jobs/{job}/rounds/{round}/pieces", post(results::piece))
         .fallback(async || Error::NotFound("there is no such path; the API is under /v1".into()))
         .layer(DefaultBodyLimit::max(Submission::BYTES_MAX))
         .layer(middleware::from_fn_with_state(gate, gate::pass))

@@ -3,11 +3,16 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
-use seamline_job::Task;
+use seamline_io::OutputError;
+use seamline_job::{Destination, Task};
 use seamline_model::{Round, TileId, Tiling};
 use serde::Deserialize;
+use tokio::runtime::Handle;
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
 
 use super::Hosted;
+use super::caller::Acting;
 use super::jobs::{Job, JsonBody};
 use crate::api::{BestView, Error, Window};
 use crate::tiles;
@@ -26,6 +31,35 @@ pub(super) async fn tiles(
     JsonBody(wanted): JsonBody<Vec<TileId>>,
 ) -> Result<Vec<u8>, Error> {
     Ok(tiles::pack(&host.service.outputs(job, round, wanted).await?))
+}
+
+/// Writes one piece of a result that the caller will publish.
+pub(super) async fn piece(
+    State(host): Hosted,
+    _: Acting,
+    Job(job): Job,
+    Path((_, round)): Path<(String, Round)>,
+    JsonBody(to): JsonBody<Destination>,
+) -> Result<Json<()>, Error> {
+    // One at a time, since a node has set no memory aside for this.
+    static WRITER: Mutex<()> = Mutex::const_new(());
+    let best = host.service.best(job).await?;
+    to.window.map(|window| Window(window).within(&best.model)).transpose()?;
+    if to.piece.is_none() || !to.is_raster() {
+        return Err(Error::Invalid("a node writes only pieces of a .vrt or a .zarr".into()));
+    }
+    let (turn, runtime) = (WRITER.lock().await, Handle::current());
+    let write = move || {
+        let (_turn, failed) = (turn, |why: OutputError| Error::Unreadable(why.to_string()));
+        let mut sink = to.claim(&best.task, &best.model).map_err(failed)?;
+        let (wanted, bytes) = (sink.tiles(), sink.output_bytes());
+        if wanted.is_empty() {
+            return Err(Error::Invalid("the result has no such piece; is the client this version?".into()));
+        }
+        let outputs = |wanted| host.service.outputs(job, round, wanted);
+        runtime.block_on(tiles::read(&wanted, bytes, outputs, |tile, output| sink.write(tile, output)))?.map_err(failed)
+    };
+    spawn_blocking(write).await.map_err(|why| Error::Unavailable(why.to_string()))?.map(Json)
 }
 
 #[derive(Deserialize)]
@@ -57,8 +91,7 @@ pub(super) async fn labels(
     let wanted: Vec<_> = tiling.covering(window).collect();
     tiles::read(&wanted, tiling.rect(TileId(0)).area(), outputs, |tile, output| {
         let tile = tiling.rect(tile);
-        let from =
-            seamline_solve::decode_labels(output, tile).ok_or(Error::Unavailable("labels are garbled".into()))?;
+        let from = best.model.map.decode_labels(output, tile).ok_or(Error::Unavailable("labels are garbled".into()))?;
         let both = tile.intersection(window).expect("the tile meets the window");
         for y in both.top..both.bottom() {
             let start =

@@ -63,7 +63,13 @@ impl Leader {
         if too_few.is_none() {
             mark_lost(cx, job, copies, &mut slots, self.last_turnover, self.peers.up.len() * 2 > view.members.len());
         }
-        let wait = |reason| if started { JobState::Paused(reason) } else { JobState::Queued(reason) };
+        let is_failing = job.draft.fate.failure.is_some() && job.committed.fate.failure.is_none();
+        let wait = |reason| match (started, is_failing) {
+            // Bad input has taken its runners away. That is about to be its end, and must not show as a pause first.
+            (true, true) => JobState::Running,
+            (true, false) => JobState::Paused(reason),
+            (false, _) => JobState::Queued(reason),
+        };
         let state = match (too_few, no_disk.filter(|_| !started)) {
             (Some(reason), _) => JobState::Paused(reason),
             (None, Some(reason)) => JobState::Queued(reason),

@@ -55,7 +55,7 @@ impl Guide {
         rect: Rect,
         patch: &mut Patch,
     ) -> Result<(), InputError> {
-        let (rim, bands, mut pixels) = (rects::with_rim(rect, image.extent()), image.bands(), Pixels::default());
+        let (rim, bands, mut pixels) = (rect.grown(1, image.extent()), image.bands(), Pixels::default());
         image.read(rim, &mut pixels)?;
         fill_edges(rect, rim, patch, |_, first, second| {
             let unlikeness =

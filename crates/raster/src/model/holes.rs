@@ -18,8 +18,8 @@ pub struct Holes;
 
 /// The grid, with a hole wherever the image that it was made from has no data. No score of it may be the least `i16`.
 pub fn with_holes(grid: Arc<dyn Grid>, image: Arc<dyn Image>) -> Arc<dyn Grid> {
-    let amend = move |rect, patch: &mut Patch| {
-        let rim = rects::with_rim(rect, image.extent());
+    let amend = move |rect: Rect, patch: &mut Patch| {
+        let rim = rect.grown(1, image.extent());
         read_stripes(&*image, rim, |_, _| Ok(())).map(|valid| punch(rect, (&valid, rim), patch))
     };
     Arc::new(Amended { grid, amend })

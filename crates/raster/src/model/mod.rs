@@ -52,7 +52,8 @@ pub struct Scored {
     kind: ScoreKind,
     /// What an edge between unrelated classes costs where the pixels look the same, in nats.
     smoothing: f64,
-    legend: Legend,
+    /// The classes.
+    pub legend: Legend,
     guide: Option<Guide>,
 }
 
@@ -163,7 +164,7 @@ impl Grid for ScoredGrid {
     }
 
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        let (labels, rim) = (self.shape.labels, rects::with_rim(rect, self.shape.rect()));
+        let (labels, rim) = (self.shape.labels, rect.grown(1, self.shape.rect()));
         patch.resize(rect, labels);
         // An edge depends on whether both its ends have data.
         let valid = read_stripes(&*self.image, if self.has_holes { rim } else { rect }, |stripe, pixels| {

@@ -1,5 +1,6 @@
 //! An open file, near or far. Every read makes sure that it is still the file that was opened.
 
+use std::fmt;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -34,6 +35,12 @@ impl Stamp {
 
     fn of_remote(meta: &ObjectMeta) -> Stamp {
         Stamp::of(&(meta.size, &meta.e_tag, meta.e_tag.is_none().then(|| modified(meta))))
+    }
+}
+
+impl fmt::Display for Stamp {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:012x}", self.0)
     }
 }
 

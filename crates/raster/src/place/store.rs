@@ -6,14 +6,18 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use object_store::aws::AmazonS3Builder;
-use object_store::client::{HttpClient, HttpConnector};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
 use object_store::http::HttpBuilder;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
+use reqwest::header::CONTENT_LENGTH;
 use reqwest::redirect::Policy;
 use seamline_io::access;
 
 /// A store that says nothing for this long is asked again, unless `SEAMLINE_STORE_TIMEOUT` gives other seconds.
 const SILENCE_SECONDS: f64 = 10.0;
+const SHORT_BYTES_MAX: u64 = 1 << 20;
 const REDIRECTS_MAX: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -86,11 +90,27 @@ fn client(wanted: Use) -> io::Result<reqwest::Client> {
 }
 
 /// `object_store`'s own client would follow a redirect anywhere.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Connector(reqwest::Client);
 
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.0.clone()))
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+/// `object_store` resumes a file that is cut off, but not a listing or a complaint. So short answers are taken whole
+/// here, where a failure is still retried.
+#[async_trait::async_trait]
+impl HttpService for Connector {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let answer = self.0.call(request).await?;
+        let bytes = answer.headers().get(CONTENT_LENGTH).and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
+        if bytes.is_some_and(|bytes| bytes > SHORT_BYTES_MAX) {
+            return Ok(answer);
+        }
+        let (head, body) = answer.into_parts();
+        let body = body.bytes().await.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, error))?;
+        Ok(HttpResponse::from_parts(head, body.into()))
     }
 }

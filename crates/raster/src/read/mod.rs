@@ -8,9 +8,9 @@ mod vrt;
 mod zarr;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::PathBuf;
 use std::sync::Arc;
 
+use seamline_io::access;
 use seamline_model::{Image, InputError, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
@@ -82,7 +82,7 @@ impl Raster {
     pub fn describe(name: &str) -> Result<Raster, InputError> {
         let place = match Place::parse(name).map_err(InputError::Invalid)? {
             // Other machines may not have the link, and a mosaic's files lie beside the real one.
-            Place::Path(path) => Place::Path(path.canonicalize().unwrap_or(path)),
+            Place::Path(path) => Place::Path(access::to_read(&path).and_then(std::fs::canonicalize).unwrap_or(path)),
             url => url,
         };
         let Source { header, version, reading_bytes, .. } = Source::open(&place, None, Corner::new())?;
@@ -94,9 +94,13 @@ impl Raster {
         self.place.to_string()
     }
 
-    /// The same, if that is on this machine.
-    pub fn path(&self) -> Option<PathBuf> {
-        if let Place::Path(path) = &self.place { Some(path.clone()) } else { None }
+    /// A short name for the state that it is in, for the record.
+    pub fn version(&self) -> String {
+        Stamp::of(&self.version).to_string()
+    }
+
+    pub(crate) fn without_georef(self) -> Raster {
+        Raster { header: Header { georef: Georef::default(), ..self.header }, ..self }
     }
 
     /// Refuses another raster unless its pixels are this one's.
@@ -107,7 +111,9 @@ impl Raster {
     /// Opens it, if it is still what was described.
     pub fn open(&self) -> Result<Arc<dyn Image>, InputError> {
         let source = Source::open(&self.place, Some(&self.version), Corner::new())?;
-        if source.header != self.header {
+        let is_placed = self.header.georef != Georef::default();
+        let georef = if is_placed { source.header.georef.clone() } else { Georef::default() };
+        if (Header { georef, ..source.header.clone() }) != self.header {
             return Err(self.place.changed());
         }
         let is_scaled = source.scales.iter().any(|&scale| scale != [1.0, 0.0]);

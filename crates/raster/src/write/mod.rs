@@ -275,6 +275,8 @@ impl Canvas {
         let written = match &mut self.blocks {
             Blocks::Cog(pyramid) => pyramid.write(0, part, values),
             Blocks::Zarr(quilt, chunks) => quilt.add(part, values, |block, values| {
+                // A node that was frozen meanwhile must not write into a later result.
+                self.output.check_marker()?;
                 chunks.put(self.piece.top + block.top, self.piece.left + block.left, &values)
             }),
         };

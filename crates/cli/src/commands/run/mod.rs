@@ -35,11 +35,13 @@ pub struct Arguments<Answer: clap::Args> {
 
 #[derive(clap::Args)]
 struct Job {
-    /// A folder with scores.npy, right.npy, down.npy and perhaps penalty.npy; or mosaic:HxW,seed=S[,noise=N]; or a region
-    /// graph: NAME.uai, a folder of chunks, or regions:N,seed=S
+    /// A grid: a folder with scores.npy, right.npy, down.npy and perhaps penalty.npy; a .tif, .vrt or .zarr, or its
+    /// https:// or s3:// URL; or mosaic:HxW,seed=S[,noise=N]. Or a region graph: NAME.uai, a folder of chunks, or
+    /// regions:N,seed=S
     model: String,
 
-    /// Where the result goes. The ending picks the format: .npy for an array, .png for a picture, .MAP or .MAR for UAI
+    /// Where the result goes. The ending picks the format: .npy for an array, .png for a picture, .MAP or .MAR for UAI,
+    /// and for a map .tif, or if it is huge .vrt or .zarr. A map may go to s3://
     #[arg(short, long, value_name = "OUT", required_unless_present_any = ["detach", "dry_run"])]
     output: Option<PathBuf>,
 
@@ -50,6 +52,10 @@ struct Job {
     /// After `learn`, label these held-out scenes, and report accuracy and IoU by class
     #[arg(long, value_name = "SCENES", conflicts_with = "detach")]
     validate: Option<String>,
+
+    /// Also write a map of how sure the result is of each pixel, from 0 to 1
+    #[arg(long, value_name = "MAP.tif")]
+    confidence: Option<PathBuf>,
 
     /// Print one JSON event a line, and no summary
     #[arg(long)]
@@ -110,7 +116,7 @@ struct OnCluster {
     priority: Option<Priority>,
 
     /// Leave once the job is safely submitted. `seamline watch` follows it, and `seamline fetch` writes its result
-    #[arg(long, requires = "cluster", conflicts_with = "certificate")]
+    #[arg(long, requires = "cluster", conflicts_with_all = ["certificate", "confidence"])]
     detach: bool,
 
     /// Send the model's files to the cluster [default: only if some node cannot read them]
@@ -157,16 +163,19 @@ pub fn run<Answer: clap::Args + Serialize>(goal: Goal, arguments: Arguments<Answ
     if arguments.on.cluster.is_some() {
         reporter.event(&json!({"event": "submitted", "job": job.to_string()}))?;
     }
-    let Some((sink, certificate)) = outputs else { return reporter.remark(job) };
+    let Some((sinks, certificate)) = outputs else { return reporter.remark(job) };
 
     let mut done = follow(&client, job, &mut reporter)?;
     let removed = || Failure::Failed(format!("the result of job {job} was removed while it was being fetched"));
-    let mut claimed = Some(sink);
-    let only_sink = |_: &BestView| claimed.take().ok_or_else(removed);
-    let (_, sink) = client.read(job, only_sink, |done| reporter.step("writing", done))?;
+    let fill = |sink| {
+        let mut claimed = Some(sink);
+        let only_sink = |_: &BestView| claimed.take().ok_or_else(removed);
+        client.read(job, only_sink, |done| reporter.step("writing", done)).map(|(_, sink)| sink)
+    };
+    let sinks = sinks.into_iter().map(fill).collect::<Result<_, _>>()?;
     // Unless validation needs the client, this frees the job's memory for the certificate.
     let validation = validation.zip(output).zip(Some(client));
-    let written = publish(sink, certificate, &done, &mut reporter)?;
+    let written = publish(sinks, certificate, &done, &mut reporter)?;
     if let Some(((validation, weights), client)) = validation {
         done["validation"] = validation.run(weights, &client, &mut reporter)?;
     }
@@ -177,29 +186,37 @@ pub fn run<Answer: clap::Args + Serialize>(goal: Goal, arguments: Arguments<Answ
     reporter.remark(written)
 }
 
-type Outputs = (Box<dyn Sink>, Option<Certificate>);
+type Outputs = (Vec<Box<dyn Sink>>, Option<Certificate>);
 
 fn claim(output: &Path, arguments: &Job, model: &Model, task: &Task) -> Result<Outputs, Failure> {
-    let target = output.canonicalize().ok();
-    if target.is_some() && model.files().iter().any(|input| input.canonicalize().ok() == target) {
-        return Err(Failure::BadInput(format!("{} is part of the model; name another output", output.display())));
+    let real = |path: &Path| path.canonicalize().unwrap_or(path.into());
+    let mut taken: Vec<_> = model.files().iter().map(|input| real(input)).collect();
+    for output in std::iter::once(output).chain(arguments.confidence.as_deref()) {
+        if taken.iter().any(|other| other.starts_with(real(output))) {
+            let why = "is part of the model, or another output";
+            return Err(Failure::BadInput(format!("{} {why}; name another output", output.display())));
+        }
+        taken.push(real(output));
     }
-    let sink = Destination { path: output.into(), window: None }.claim(task, &model.about());
+    let confidence = arguments.confidence.iter().map(|path| Destination::whole(path).claim_confidence(task, model));
+    let sinks = std::iter::once(Destination::whole(output).claim(task, &model.about())).chain(confidence);
+    let sinks = sinks.collect::<Result<_, _>>().map_err(Failure::from);
     let certify = |path: &PathBuf| Certificate::claim(path, model, task, arguments.resources.memory());
-    Failure::both(sink.map_err(Failure::from), arguments.certificate.as_ref().map(certify).transpose())
+    Failure::both(sinks, arguments.certificate.as_ref().map(certify).transpose())
 }
 
 /// Puts the files in place, and returns a line that says so.
 fn publish(
-    sink: Box<dyn Sink>,
+    sinks: Vec<Box<dyn Sink>>,
     certificate: Option<Certificate>,
     done: &Value,
     reporter: &mut Reporter,
 ) -> Result<String, Failure> {
-    let Some(certificate) = certificate else { return Ok(sink.publish(done)?) };
+    let publish_all = || sinks.into_iter().map(|sink| sink.publish(done)).collect::<Result<Vec<_>, _>>();
+    let Some(certificate) = certificate else { return Ok(publish_all()?.join(", ")) };
     reporter.step("certifying", 0.0);
     let (path, proof) = (certificate.path.clone(), certificate.finish(done)?);
-    let written = sink.publish(done)?;
+    let written = publish_all()?.join(", ");
     proof.publish()?;
     Ok(format!("{written} and {}", path.display()))
 }

@@ -4,9 +4,8 @@
 
 use std::path::Path;
 
-use seamline_io::SceneSet;
 use seamline_io::graph::GraphSource;
-use seamline_job::{About, Form, Goal, ImageSource, Model, Settings, Task, Weighted, read_weights};
+use seamline_job::{About, Form, Goal, ImageSource, Model, SceneSource, Settings, Task, Weighted, read_weights};
 use seamline_learn::Confusion;
 use seamline_model::{InputError, TileId, Tiling};
 use seamline_node::Client;
@@ -18,7 +17,7 @@ use crate::failure::Failure;
 use crate::report::Reporter;
 
 pub enum Validation {
-    Scenes(SceneSet),
+    Scenes(SceneSource),
     Graphs(GraphSource),
 }
 
@@ -28,7 +27,7 @@ impl Validation {
             if let Form::AnnotatedGraph(survey) = &model.form {
                 return graph_validation::check(scenes, survey).map(Validation::Graphs);
             }
-            let (survey, set) = (model.survey()?, SceneSet::describe(scenes)?);
+            let (survey, set) = (model.survey()?, SceneSource::describe(scenes)?);
             survey.plan().check_held_out(&set.open()?).map(|()| Validation::Scenes(set))
         };
         checked().map_err(|error| Failure::BadInput(format!("--validate: {error}")))

@@ -40,7 +40,11 @@ pub(super) fn metadata(place: &Place) -> Result<Option<Value>, InputError> {
 }
 
 impl Variable {
-    pub fn new(place: Place, metadata: Value) -> Result<Variable, InputError> {
+    pub fn new(place: Place, mut metadata: Value) -> Result<Variable, InputError> {
+        // In v2 xarray gives text no fill value, and `zarrs` would take 0.
+        if metadata["dtype"].as_str().is_some_and(|kind| kind.contains('U')) {
+            metadata["fill_value"] = "".into();
+        }
         let store = Arc::new(Store::new(&place, None));
         let metadata = serde_json::from_str(&metadata.to_string()).map_err(|error| store.explain(error))?;
         let array = Array::new_with_metadata(store.clone(), "/", metadata).map_err(|error| store.explain(error))?;
@@ -117,6 +121,11 @@ impl Variable {
 
     /// The values of a coordinate, if they are text.
     pub fn texts(&self) -> Option<Vec<String>> {
-        self.array.retrieve_array_subset(&self.array.subset_all()).ok()
+        let all = self.array.subset_all();
+        let of_fixed_length = |_| {
+            let texts: Vec<Vec<char>> = self.array.retrieve_array_subset(&all).ok()?;
+            Some(texts.iter().map(|text| text.iter().take_while(|&&it| it != '\0').collect()).collect())
+        };
+        self.array.retrieve_array_subset(&all).map_or_else(of_fixed_length, Some)
     }
 }

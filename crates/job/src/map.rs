@@ -1,0 +1,166 @@
+//! Grids that are maps: a raster of scores, or any grid with a legend or pinned pixels.
+
+use std::path::PathBuf;
+
+use seamline_model::{InputError, Shape};
+use seamline_raster::{Georef, Header, Legend, Pins, Provenance, Raster, ScoreKind, Scored};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::{About, Form, Model, Opened};
+
+const SMOOTHING: f64 = 1.0;
+
+/// The part of [`Reading`](crate::Reading) that has to do with rasters.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[serde(default)]
+pub struct MapReading {
+    /// What a raster's bands hold, one for each class: logits or probabilities
+    #[arg(long, value_name = "KIND")]
+    pub scores: Option<ScoreKind>,
+
+    /// What it costs for two neighbours in such a raster to differ [default: 1]
+    #[arg(long, value_name = "NATS", allow_negative_numbers = true)]
+    pub smoothing: Option<f64>,
+
+    /// A raster on the same grid, such as the photograph. Smoothing gives way at its edges
+    #[arg(long, value_name = "IMAGE")]
+    pub guide: Option<String>,
+
+    /// The classes' names, colours and groups. Smoothing is weaker between classes of one group
+    #[arg(long, value_name = "LEGEND.json")]
+    pub legend: Option<String>,
+
+    /// A raster on the same grid, with the class of each pixel that is known and 255 elsewhere
+    #[arg(long, value_name = "RASTER", alias = "pin")]
+    pub pins: Option<String>,
+}
+
+/// What a result keeps of its input.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Map {
+    /// Where it lies.
+    pub georef: Georef,
+    /// Its classes.
+    pub legend: Legend,
+    /// Whether some pixels may have no data. Each tile's output then says which: see [`Map::decode_labels`].
+    pub has_holes: bool,
+    /// How the model was made of its files, for the record.
+    pub reading: Provenance,
+}
+
+/// A grid, and what makes it a map.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MapModel {
+    base: Base,
+    legend: Option<Legend>,
+    pins: Option<Pins>,
+    reading: Provenance,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Base {
+    Scores(Scored),
+    Other(Model),
+}
+
+impl Map {
+    /// That of a model which has a pixel for each of this raster's.
+    pub(crate) fn of(raster: &Raster) -> Map {
+        let reading = Provenance::from_iter([("input_version".into(), raster.version().into())]);
+        Map { georef: raster.header.georef.clone(), has_holes: raster.header.has_holes, reading, ..Map::default() }
+    }
+}
+
+impl MapReading {
+    /// The model of a raster that has one band for each class.
+    pub(crate) fn scored(&self, name: &str) -> Result<Model, InputError> {
+        let raster = Raster::describe(name)?;
+        let kind = self.scores.ok_or_else(|| {
+            let fix = "say --scores logits or --scores probabilities, or if they are features, give --weights";
+            InputError::Invalid(format!("what the bands of {} hold is never guessed; {fix}", raster.name()))
+        })?;
+        let given = self.legend.as_ref().map(|name| Legend::read(name, raster.header.bands)).transpose()?;
+        let legend = given.unwrap_or_else(|| Legend::of_names(&raster.header.names));
+        let smoothing = self.smoothing.unwrap_or(SMOOTHING);
+        let scored = Scored::describe(raster, kind, smoothing, legend, self.guide.as_deref())?;
+        MapReading { smoothing: Some(smoothing), ..self.clone() }.finish(Base::Scores(scored), None)
+    }
+
+    /// Any other model, with its legend and pins if it is given some.
+    pub(crate) fn dress(&self, model: Model) -> Result<Model, InputError> {
+        if *self == MapReading::default() {
+            return Ok(model);
+        }
+        let About { name, form, .. } = model.about();
+        let invalid = |why| Err(InputError::Invalid(format!("{name} {why}; leave that out")));
+        if self.scores.is_some() || self.smoothing.is_some() || self.guide.is_some() {
+            return invalid("has edges of its own, and --scores, --smoothing and --guide are for a raster of scores");
+        }
+        let Form::Grid(shape) = form else { return invalid("is not a grid, so it takes no --legend and no --pins") };
+        self.finish(Base::Other(model), self.legend.as_ref().map(|name| Legend::read(name, shape.labels)).transpose()?)
+    }
+
+    fn finish(&self, base: Base, legend: Option<Legend>) -> Result<Model, InputError> {
+        let about = base.about();
+        let Shape { height, width, .. } = about.shape().expect("it is a grid");
+        let grid = Header { height, width, georef: about.map.georef, ..Header::default() };
+        let pins = self.pins.as_ref().map(|name| Pins::describe(name, &about.name, &grid)).transpose()?;
+        let mut reading = serde_json::from_value::<Provenance>(json!(self)).expect("flags are named");
+        reading.retain(|_, value| !value.is_null());
+        Ok(Model::Map(MapModel { base, legend, pins, reading }.into()))
+    }
+}
+
+impl Base {
+    fn about(&self) -> About {
+        match self {
+            Base::Scores(scored) => About {
+                fraction_bits: scored.fraction_bits(),
+                map: Map { legend: scored.legend.clone(), ..Map::of(&scored.raster) },
+                ..About::new(scored.raster.name(), Form::Grid(scored.shape()))
+            },
+            Base::Other(model) => model.about(),
+        }
+    }
+}
+
+impl MapModel {
+    pub(crate) fn about(&self) -> About {
+        let mut about = self.base.about();
+        about.map.legend = self.legend.clone().unwrap_or(about.map.legend);
+        about.map.reading.extend(self.reading.clone());
+        about
+    }
+
+    pub(crate) fn files(&self) -> Vec<PathBuf> {
+        let own = match &self.base {
+            Base::Scores(scored) => scored.rasters().map(|raster| raster.name().into()).collect(),
+            Base::Other(model) => model.files(),
+        };
+        own.into_iter().chain(self.pins.iter().map(|pins| pins.0.name().into())).collect()
+    }
+
+    pub(crate) fn reading_bytes(&self) -> u64 {
+        let own = match &self.base {
+            Base::Scores(scored) => scored.reading_bytes(),
+            Base::Other(model) => model.reading_bytes(),
+        };
+        own + self.pins.as_ref().map_or(0, |pins| pins.0.reading_bytes)
+    }
+
+    pub(crate) fn open(&self) -> Result<Opened, InputError> {
+        let about = self.base.about();
+        let grid = match &self.base {
+            Base::Scores(scored) => scored.open(seamline_io::chosen_isa()?)?,
+            Base::Other(model) => model
+                .open()?
+                .grid()
+                .cloned()
+                .ok_or_else(|| InputError::Invalid(format!("{} is no grid", about.name)))?,
+        };
+        let Some(pins) = &self.pins else { return Ok(Opened::Grid(grid)) };
+        pins.hold(grid, about.map.has_holes).map(Opened::Grid)
+    }
+}

@@ -1,0 +1,116 @@
+"""Input and output over https:// and s3://, with real servers on loopback."""
+import functools
+import http.server
+import itertools
+import time
+import uuid
+
+import numpy as np
+import pytest
+import xarray
+
+import jobs
+import rasters
+import stores
+from rasters import LOGITS
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+MODELS = ["cog.tif", "strips by band.tif", "jpeg.tif", "a.vrt", "v2.zarr", "v3.zarr"]
+QUICK = {"SEAMLINE_STORE_TIMEOUT": "1"}
+
+
+@pytest.fixture(scope="module")
+def files(tmp_path_factory):
+    folder, scores = tmp_path_factory.mktemp("files"), rasters.speckled(8, 300, 280)[1]
+    rasters.write(folder / "cog.tif", scores, "COG", blocksize=128)
+    rasters.write(folder / "strips by band.tif", scores, interleave="band")
+    rasters.write(folder / "jpeg.tif", np.uint8(scores[:3] + 50), compress="jpeg", tiled=True)
+    rasters.write_mosaic(folder / "a.vrt", scores, [100], [200], compress="zstd")
+    data = rasters.as_xarray(scores)
+    data.to_zarr(folder / "v2.zarr", zarr_format=2)
+    data.logits.encoding |= {"chunks": (5, 128, 128), "shards": (5, 256, 256)}
+    data.to_zarr(folder / "v3.zarr", zarr_format=3)
+    return folder
+
+
+@pytest.fixture
+def s3(files):
+    with stores.s3(uuid.uuid4().hex) as store:
+        store.upload(files)
+        yield store
+
+
+def test_every_format_from_s3(files, s3):
+    for name in MODELS:
+        assert jobs.label(f"{s3.url}/{name}", *LOGITS, env=s3.env()).answer == jobs.label(files / name, *LOGITS).answer, name
+    assert "no such raster" in rasters.refusal("label", f"{s3.url}/absent.tif", *LOGITS, "--dry-run", env=s3.env())
+
+
+def test_every_format_over_https(files, tmp_path):
+    certificate = stores.certify(tmp_path)
+    with stores.web(files, certificate) as port:
+        for name in MODELS:
+            found = jobs.label(f"https://127.0.0.1:{port}/{name}", *LOGITS, env={"SSL_CERT_FILE": str(certificate[0])})
+            assert found.answer == jobs.label(files / name, *LOGITS).answer, name
+        assert "certificate" in rasters.refusal("label", f"https://127.0.0.1:{port}/cog.tif", *LOGITS, "--dry-run")
+
+
+def test_a_server_that_knows_no_ranges(files):
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=files)
+    with stores.serving(http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler)) as port:
+        assert jobs.label(f"http://127.0.0.1:{port}/a.vrt", *LOGITS).answer == jobs.label(files / "a.vrt", *LOGITS).answer
+
+
+@pytest.mark.parametrize("model, out", [("cog.tif", "b.tif"), ("a.vrt", "b.vrt"), ("v3.zarr", "b.zarr")])
+def test_a_store_that_throttles_hangs_and_cuts_off(files, s3, tmp_path, model, out):
+    turns = itertools.chain(["hang", "throttle", "cut", None, "throttle", "hang"], itertools.cycle([None, "throttle", None, "cut", None]))
+    puts = iter(["hang", "throttle"])
+    proxy = stores.Proxy(s3.port, lambda method, path: next(puts, None) if method == "PUT" else next(turns) if "?" not in path else None)
+    with stores.serving(proxy) as port:
+        rasters.run("label", f"{s3.url}/{model}", *LOGITS, "-o", f"{s3.url}/out/{out}", env=s3.env(port) | QUICK)
+    assert all(proxy.done[mischief] >= 2 for mischief in ("hang", "throttle", "cut"))
+    result = s3.download(tmp_path) / "out" / out
+    labels = xarray.open_zarr(result, chunks=None).labels if out == "b.zarr" else rasters.read(result)
+    assert (labels == jobs.label(files / model, *LOGITS).labels).all()
+    assert not [key for key in s3.keys() if "unfinished" in key]
+
+
+def test_a_large_file_goes_up_in_parts(s3, tmp_path):
+    model = rasters.write(tmp_path / "a.tif", np.random.default_rng(9).standard_normal((2, 1500, 1500), np.float32))
+    arguments = ("label", model, "--scores", "logits", "--smoothing", 0, "-o", tmp_path / "b.npy", "--confidence")
+    rasters.run(*arguments, tmp_path / "here.tif")
+    rasters.run(*arguments, f"{s3.url}/there.tif", env=s3.env())
+    there = s3.client.get_object(Bucket=s3.bucket, Key="there.tif")
+    assert there["ETag"].endswith('-2"') and there["Body"].read() == (tmp_path / "here.tif").read_bytes()
+
+
+@pytest.mark.parametrize("out, index", [("b.vrt", "b.vrt"), ("b.zarr", "b.zarr/.zgroup")])
+def test_a_result_that_cannot_be_finished_is_not_published(s3, out, index):
+    arguments = ("label", "mosaic:9x2100,seed=1", "-o", f"{s3.url}/{out}")
+    last_piece = lambda method, path: "deny" if method == "PUT" and path.endswith(("0-2048.tif", "labels/0.4")) else None
+    with stores.serving(stores.Proxy(s3.port, last_piece)) as port:
+        why = rasters.refusal(*arguments, env=s3.env(port), code=1)
+    assert "InvalidAccessKeyId" in why and stores.KEY not in why and not [key for key in s3.keys() if key.startswith(out)]
+    for _ in range(2):
+        rasters.run(*arguments, env=s3.env())
+    assert index in s3.keys()
+
+
+@pytest.mark.parametrize("model, victim", [("cog.tif", "cog.tif"), ("a.vrt", "parts/100 200.tif"), ("v2.zarr", "v2.zarr/logits/0.1.0")])
+def test_an_input_that_is_replaced_under_a_job_ends_it(files, s3, tmp_path, model, victim):
+    def replace_when_the_output_is_claimed(method, path):
+        if method == "PUT":
+            # A store tells the time only to the second.
+            time.sleep(1.1)
+            s3.client.put_object(Bucket=s3.bucket, Key=victim, Body=(files / victim).read_bytes() + b" ")
+
+    with stores.serving(stores.Proxy(s3.port, replace_when_the_output_is_claimed)) as port:
+        why = rasters.refusal("label", f"{s3.url}/{model}", *LOGITS, "-o", f"{s3.url}/b.tif", env=s3.env(port), code=1)
+    assert "has changed since the job began" in why and "b.tif" not in s3.keys()
+
+
+def test_a_far_mosaic_cannot_name_a_file_of_this_machine(files, tmp_path):
+    (tmp_path / "a.vrt").write_text((files / "a.vrt").read_text().replace("parts/", f"{files}/parts/"))
+    with stores.web(tmp_path) as port:
+        assert "not a URL" in rasters.refusal("label", f"http://127.0.0.1:{port}/a.vrt", *LOGITS, "--dry-run")

@@ -1,0 +1,98 @@
+"""A network's speckled output as the files that a mapping team has, written by their own tools. For tests/ and benches/."""
+import warnings
+import xml.etree.ElementTree as xml
+from pathlib import Path
+
+import numpy as np
+import rasterio
+import rasterio.shutil
+from rasterio.crs import CRS
+from rasterio.transform import Affine
+
+import check
+import jobs
+
+warnings.filterwarnings("ignore", category=rasterio.errors.NotGeoreferencedWarning)
+
+UTM = CRS.from_epsg(32633)
+TRANSFORM = Affine(0.3, 0, 500000.1, 0, -0.3, 4100000.7)
+LOGITS = ("--scores", "logits", "--smoothing", 1.5)
+
+
+def speckled(seed, height, width, classes=5, parcel=40, noise=1.3):
+    """Rectangular parcels, and float32 logits in (classes, y, x) order that are wrong in about one pixel of four."""
+    rng = np.random.default_rng(seed)
+    truth = rng.integers(classes, size=(height // parcel + 1, width // parcel + 1), dtype=np.uint8)
+    truth = truth.repeat(parcel, 0).repeat(parcel, 1)[:height, :width]
+    logits = noise * rng.standard_normal((classes, height, width), dtype=np.float32)
+    logits += np.float32(2.5) * (truth == np.arange(classes)[:, None, None])
+    return truth, logits
+
+
+def softmax(logits):
+    odds = np.exp(logits - logits.max(0))
+    return odds / odds.sum(0)
+
+
+def write(path, bands, driver="GTiff", mask=None, **options):
+    """Through GDAL. Options are those of rasterio.open, and by default put the raster in UTM."""
+    bands = bands[None] if bands.ndim == 2 else bands
+    shape = dict(zip(("count", "height", "width"), bands.shape))
+    with rasterio.open(path, "w", driver, dtype=bands.dtype, **shape, **{"crs": UTM, "transform": TRANSFORM} | options) as out:
+        out.write(bands)
+        if mask is not None:
+            out.write_mask(mask)
+    return path
+
+
+def read(path):
+    with rasterio.open(path) as raster:
+        return raster.read(1) if raster.count == 1 else raster.read()
+
+
+def write_mosaic(path, bands, rows, columns, leave_out=(), **options):
+    """GeoTIFFs cut at these rows and columns, under a VRT whose every source GDAL has described."""
+    path = Path(path)
+    (path.parent / "parts").mkdir(exist_ok=True)
+    root, rows, columns = None, [0, *rows, bands.shape[1]], [0, *columns, bands.shape[2]]
+    windows = [(y, x, bottom, right) for y, bottom in zip(rows, rows[1:]) for x, right in zip(columns, columns[1:])]
+    for y, x, bottom, right in (window for i, window in enumerate(windows) if i == 0 or i not in leave_out):
+        part = path.parent / f"parts/{y} {x}.tif"
+        write(part, bands[:, y:bottom, x:right], transform=TRANSFORM @ Affine.translation(x, y), **options)
+        rasterio.shutil.copy(part, path, driver="VRT")
+        one = xml.parse(path).getroot()
+        for rect in one.iter("DstRect"):
+            rect.attrib.update(xOff=str(x), yOff=str(y))
+        if root is None:
+            root = one
+        else:
+            for band, more in zip(root.findall("VRTRasterBand"), one.findall("VRTRasterBand")):
+                band.extend(child for child in more if child.tag.endswith("Source"))
+    root.attrib.update(rasterYSize=str(bands.shape[1]), rasterXSize=str(bands.shape[2]))
+    xml.ElementTree(root).write(path)
+    return path
+
+
+def as_xarray(bands, name="logits"):
+    """With coordinates, CRS and transform as rioxarray attaches them."""
+    import rioxarray  # noqa: F401
+    import xarray
+
+    y, x = (np.arange(side) + 0.5 for side in bands.shape[1:])
+    coordinates = {"y": TRANSFORM.f + TRANSFORM.e * y, "x": TRANSFORM.c + TRANSFORM.a * x}
+    array = xarray.DataArray(bands, coordinates, ("class", "y", "x"), name)
+    return array.rio.write_crs(UTM).rio.write_transform(TRANSFORM).to_dataset()
+
+
+def run(*arguments, env=None):
+    """A command that must succeed. Returns its last event."""
+    process = jobs.run(*arguments, "--json", env=env)
+    check.require(process.returncode == 0, f"exit {process.returncode} from {' '.join(process.args)}\n{process.stderr}")
+    return jobs.events_of(process.stdout)[-1]
+
+
+def refusal(*arguments, env=None, code=2):
+    """A command that must fail in an orderly way. Returns the reason."""
+    process = jobs.run(*arguments, env=env)
+    check.require(process.returncode == code and "panicked" not in process.stderr, f"exit {process.returncode}: {process.stderr}")
+    return process.stderr

@@ -1,0 +1,132 @@
+"""Stores on loopback: moto's S3 server, a web server with TLS, and a proxy that misbehaves in front of either."""
+import collections
+import contextlib
+import datetime
+import http.client
+import http.server
+import ipaddress
+import logging
+import ssl
+import threading
+from pathlib import Path
+
+import boto3
+import flask
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from moto.server import create_backend_app
+from werkzeug.serving import make_server
+
+logging.getLogger("werkzeug").setLevel(logging.ERROR)
+
+KEY, SECRET = "AKIAHUSHHUSHHUSHHUSH", "hush-this-is-the-secret"
+
+
+@contextlib.contextmanager
+def serving(server):
+    threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
+    try:
+        yield server.server_address[1]
+    finally:
+        server.shutdown()
+        server.server_close()
+
+
+class S3:
+    """One bucket."""
+
+    def __init__(self, port, bucket):
+        self.port, self.bucket, self.url = port, bucket, f"s3://{bucket}"
+        keys = {"aws_access_key_id": KEY, "aws_secret_access_key": SECRET}
+        self.client = boto3.client("s3", "us-east-1", endpoint_url=f"http://127.0.0.1:{port}", **keys)
+        self.client.create_bucket(Bucket=bucket)
+
+    def env(self, port=None):
+        endpoint = f"http://127.0.0.1:{port or self.port}"
+        return {"AWS_ENDPOINT_URL": endpoint, "AWS_ACCESS_KEY_ID": KEY, "AWS_SECRET_ACCESS_KEY": SECRET}
+
+    def keys(self):
+        return [it["Key"] for it in self.client.list_objects_v2(Bucket=self.bucket).get("Contents", [])]
+
+    def upload(self, folder):
+        for path in (path for path in Path(folder).rglob("*") if path.is_file()):
+            self.client.put_object(Bucket=self.bucket, Key=str(path.relative_to(folder)), Body=path.read_bytes())
+
+    def download(self, folder):
+        for key in self.keys():
+            Path(folder, key).parent.mkdir(parents=True, exist_ok=True)
+            Path(folder, key).write_bytes(self.client.get_object(Bucket=self.bucket, Key=key)["Body"].read())
+        return Path(folder)
+
+
+@contextlib.contextmanager
+def s3(bucket):
+    with serving(make_server("127.0.0.1", 0, create_backend_app("s3"), threaded=True)) as port:
+        yield S3(port, bucket)
+
+
+def certify(folder):
+    """Writes a certificate for 127.0.0.1 that vouches for itself, and its key."""
+    key, name = ec.generate_private_key(ec.SECP256R1()), x509.Name.from_rfc4514_string("CN=loopback")
+    now, day = datetime.datetime.now(datetime.timezone.utc), datetime.timedelta(days=1)
+    draft = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
+    draft = draft.add_extension(x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))]), False)
+    pem, paths = serialization.Encoding.PEM, (Path(folder, "certificate.pem"), Path(folder, "key.pem"))
+    paths[0].write_bytes(draft.sign(key, hashes.SHA256()).public_bytes(pem))
+    paths[1].write_bytes(key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))
+    return paths
+
+
+@contextlib.contextmanager
+def web(folder, certificate=None):
+    """Serves a folder, with byte ranges and without listings. /to/PORT/NAME redirects to that port."""
+    app = flask.Flask("web", static_folder=folder, static_url_path="")
+    app.add_url_rule("/to/<int:port>/<name>", "to", lambda port, name: flask.redirect(f"http://127.0.0.1:{port}/{name}"))
+    context = certificate and ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    if context:
+        context.load_cert_chain(*certificate)
+    with serving(make_server("127.0.0.1", 0, app, threaded=True, ssl_context=context)) as port:
+        yield port
+
+
+class Proxy(http.server.ThreadingHTTPServer):
+    """Passes requests on, unless `mischief(method, path)` says "throttle", "hang", "cut" (half way) or "deny"."""
+
+    request_queue_size = 128
+
+    def __init__(self, port, mischief):
+        super().__init__(("127.0.0.1", 0), Relay)
+        self.port, self.mischief, self.done, self.lock = port, mischief, collections.Counter(), threading.Lock()
+
+    def handle_error(self, request, client_address):
+        """Clients hang up, and are killed."""
+
+
+class Relay(http.server.BaseHTTPRequestHandler):
+    def relay(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        with self.server.lock:
+            mischief = self.server.mischief(self.command, self.path)
+            self.server.done[mischief] += 1
+        if mischief == "hang":
+            return self.rfile.read(1)
+        if mischief in ("throttle", "deny"):
+            status, code = (503, "SlowDown") if mischief == "throttle" else (403, "InvalidAccessKeyId")
+            content = f"<Error><Code>{code}</Code><AWSAccessKeyId>{KEY}</AWSAccessKeyId></Error>".encode()
+            headers = [("Content-Length", len(content))]
+        else:
+            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.port)) as connection:
+                connection.request(self.command, self.path, body, dict(self.headers))
+                response = connection.getresponse()
+                status, headers, content = response.status, response.getheaders(), response.read()
+        self.send_response_only(status)
+        for header in headers:
+            self.send_header(*header)
+        self.end_headers()
+        self.wfile.write(content[: len(content) // 2] if mischief == "cut" else content)
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay
+
+    def log_message(self, *_):
+        pass

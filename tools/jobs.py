@@ -78,6 +78,13 @@ def label(model, *options, certify=False, env=None, timeout=900):
     return job.check(model) if Path(model, "scores.npy").is_file() else job
 
 
+def marginals(model, *options, env=None, timeout=900):
+    """Finds the marginals of `model`, which must succeed. The job's `labels` are its beliefs."""
+    with tempfile.TemporaryDirectory(prefix="seamline-") as scratch:
+        output = Path(scratch, "beliefs.npy")
+        return Job.read(run("marginals", model, "-o", output, "--json", *options, env=env, timeout=timeout), output)
+
+
 def write_mosaic(folder, height, width, seed, noise=None):
     """Writes the twin of a `mosaic:` model as a folder, to check its answers against. Returns the model's name."""
     mosaic.write(folder, seed, 0, 0, height, width, noise)

@@ -192,10 +192,10 @@ class Cluster:
         self.ask("fetch", job, "-o", self.folder / "fetched.npy")
         return np.load(self.folder / "fetched.npy")
 
-    def follow(self, *arguments, output=True):
-        """Starts `seamline label` on this cluster."""
+    def follow(self, *arguments, output=True, goal="label"):
+        """Starts `seamline label`, or another goal, on this cluster."""
         path = self.folder / f"labels-{len(self.clients)}.npy" if output else None
-        self.clients.append(Client(path, *arguments, "--cluster", self.folder))
+        self.clients.append(Client(path, *arguments, "--cluster", self.folder, goal=goal))
         return self.clients[-1]
 
     def finish(self, client, expected):
@@ -220,9 +220,9 @@ class Cluster:
 class Client:
     """One `seamline label`, started once, and all that it has printed so far."""
 
-    def __init__(self, output, *arguments):
+    def __init__(self, output, *arguments, goal="label"):
         self.output, self.events, self.times = output, [], []
-        command = [str(part) for part in (jobs.binary(), "label", *arguments, *(("-o", output) if output else ()), "--json")]
+        command = [str(part) for part in (jobs.binary(), goal, *arguments, *(("-o", output) if output else ()), "--json")]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         self.reader = threading.Thread(target=self.read, daemon=True)
         self.reader.start()

@@ -231,14 +231,17 @@ impl Program for Marginals {
         let visit = Visit { state: turn.state, inbox, passes, statistics: false };
         let (outcome, beliefs) = self.infer(rect, &patch, visit, is_wanted);
 
-        let borders: Vec<Bytes> = sides().map(|side| outcome.borders[side].clone()).collect();
+        let is_sending = outcome.borders.iter().any(|border| !border.is_empty());
+        // Nobody would read those of the last round.
+        let borders = if turn.round < self.judge.config.max_rounds { outcome.borders } else { Default::default() };
+        let borders: Vec<Bytes> = sides().map(|side| borders[side].clone()).collect();
         let border_bytes = borders.iter().map(|border| border.len() as u64).sum::<u64>();
         let (output, digest) = if is_wanted { output::encode(turn.tile, &beliefs) } else { Default::default() };
         let note = codec::encode(&Tally {
             bound: self.judge.units(outcome.dual, outcome.slack),
             disagreement: outcome.disagreement,
             is_balancing: passes > 0,
-            is_sending: border_bytes > 0,
+            is_sending,
             lacks_beliefs: !is_wanted,
             border_bytes: last.border_bytes + border_bytes,
             pixel_passes: last.pixel_passes + rect.area() as u64 * u64::from(passes + 2),

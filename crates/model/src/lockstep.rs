@@ -76,6 +76,11 @@ impl<'a> Lockstep<'a> {
         &self.records
     }
 
+    /// The state that came with each of those records.
+    pub fn states(&self) -> &[Bytes] {
+        &self.states
+    }
+
     /// Each tile's output as of the best round.
     pub fn best_outputs(&self) -> &[Bytes] {
         &self.best

@@ -40,6 +40,8 @@ pub(crate) struct Frame<'a> {
     pub sources: Vec<Source<'a>>,
     /// For each neighbour, the links to it, in the order in which it lists them too.
     pub links: Vec<Vec<Link>>,
+    /// What each link has added to its node's scores, end to end.
+    pub multipliers: Vec<Score>,
     /// The node of the first joint.
     pub first_joint: usize,
     pub extra_bits: u32,
@@ -69,7 +71,7 @@ impl<'a> Frame<'a> {
             links.dedup();
             links.iter().for_each(|link| net.nodes[link.node as usize].links += 1);
         }
-        Frame { piece, first_joint: net.nodes.len(), net, sources, links, extra_bits }
+        Frame { piece, first_joint: net.nodes.len(), net, sources, links, multipliers: Vec::new(), extra_bits }
     }
 
     /// Adds the regions that the tile owns, and the joints. Gives each owned region's first factor.

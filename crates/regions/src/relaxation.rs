@@ -132,9 +132,9 @@ pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
 
     let unit = (1u128 << (visit.fraction_bits + frame.extra_bits)) as f64;
     let temperature = visit.temperature * unit;
-    frame.net.sweep_warm(&frame.in_order(), visit.sweeps, temperature, 1.0);
+    frame.net.sweep_warm(&frame.in_order(), visit.sweeps, temperature);
     let terms = Terms { grain: GRAIN * temperature, lanes_max: usize::MAX };
-    let offers = frame.offers(&seams, terms).0.into_iter().zip(counts);
+    let offers = frame.offers(terms).0.into_iter().zip(counts);
     let borders: Vec<Border> = offers.map(|(offers, counts)| Border { offers, counts }).collect();
 
     let (mut variables, mut disagreement) = (Vec::new(), Vec::new());

@@ -14,6 +14,7 @@ use seamline_model::graph::{FORBIDDEN, Score};
 
 use crate::frame::{Frame, Link};
 use crate::lanes::align;
+use crate::net::MESSAGE_MAX;
 use crate::ragged::Ragged;
 use crate::scores::{Heat, add, is_forbidden, max};
 use crate::vectors::Vectors;
@@ -48,7 +49,7 @@ impl Seam<'_> {
     }
 
     /// What this side adds to its node.
-    pub fn multiplier(self, link: usize, lanes: &[u32]) -> Vec<Score> {
+    fn multiplier(self, link: usize, lanes: &[u32]) -> Vec<Score> {
         self.combined(link, lanes, |own, other| (other - own) / 2)
     }
 
@@ -81,18 +82,42 @@ pub(crate) struct Terms {
 impl Frame<'_> {
     /// Gives the net these lanes, with the nodes' own scores and their multipliers.
     pub fn lay(&mut self, lanes: Ragged<u32>, seams: &[Seam<'_>]) {
-        let mut scores = self.scores(&lanes);
+        self.multipliers.clear();
         for (seam, links) in seams.iter().zip(&self.links) {
-            for (i, node) in links.iter().map(|link| link.node as usize).enumerate() {
-                let terms = scores[lanes.range(node)].iter_mut().zip(seam.multiplier(i, &lanes[node]));
-                terms.for_each(|(score, multiplier)| *score = add(*score, multiplier));
+            for (i, link) in links.iter().enumerate() {
+                self.multipliers.extend(seam.multiplier(i, &lanes[link.node as usize]));
             }
+        }
+        let mut scores = self.scores(&lanes);
+        for (lane, &multiplier) in linked_lanes(&self.links, &lanes).zip(&self.multipliers) {
+            scores[lane] = add(scores[lane], multiplier);
         }
         self.net.lay(lanes, scores);
     }
 
+    /// The multipliers, then the messages: the tile's part of a point of the dual.
+    pub fn point(&self) -> Vec<Score> {
+        [&self.multipliers[..], &self.net.messages].concat()
+    }
+
+    /// Goes on from the last point to this one by `momentum` times as far again (Nesterov). A link hands over only a
+    /// small part of what its tile believes in each round, and without this a long flow would take thousands.
+    pub fn hasten(&mut self, last: &[Score], momentum: f64) {
+        let further = |now: Score, before: Score| match is_forbidden(now.min(before)) {
+            true => now,
+            false => (now + (momentum * (now - before) as f64) as Score).clamp(-MESSAGE_MAX, MESSAGE_MAX),
+        };
+        let (multipliers, messages) = last.split_at(self.multipliers.len());
+        let lanes = linked_lanes(&self.links, &self.net.lanes);
+        for ((multiplier, &before), lane) in self.multipliers.iter_mut().zip(multipliers).zip(lanes) {
+            let step = further(*multiplier, before) - *multiplier;
+            (*multiplier, self.net.scores[lane]) = (*multiplier + step, add(self.net.scores[lane], step));
+        }
+        self.net.messages.iter_mut().zip(messages).for_each(|(message, &before)| *message = further(*message, before));
+    }
+
     /// The next offers on each seam, and the sum of the linked nodes' terms once they are made.
-    pub fn offers(&self, seams: &[Seam<'_>], terms: Terms) -> (Vec<Vectors>, Option<i128>) {
+    pub fn offers(&self, terms: Terms) -> (Vec<Vectors>, Option<i128>) {
         let net = &self.net;
         let (mut residuals, mut residual) = (vec![0; net.scores.len()], Vec::new());
         let linked = || (0..net.nodes.len()).filter(|&node| net.nodes[node].links > 0);
@@ -100,21 +125,17 @@ impl Frame<'_> {
             net.residual(node, &mut residual);
             residuals[net.lanes.range(node)].copy_from_slice(&residual);
         }
-        let (mut left, mut all) = (residuals.clone(), Vec::new());
-        for (seam, links) in seams.iter().zip(&self.links) {
+        let (mut left, mut multipliers, mut all) = (residuals.clone(), &self.multipliers[..], Vec::new());
+        for links in &self.links {
             let mut offers = Vectors::new(terms.grain);
-            for (i, &Link { node, .. }) in links.iter().enumerate() {
-                let (lanes, range) = (&net.lanes[node as usize], net.lanes.range(node as usize));
-                let share = 1.0 / f64::from(net.nodes[node as usize].links);
-                let (multiplier, top) = (seam.multiplier(i, lanes), max(&residuals[range.clone()]));
+            for node in links.iter().map(|link| link.node as usize) {
+                let (lanes, range) = (&net.lanes[node], net.lanes.range(node));
+                let multiplier = multipliers.split_off(..lanes.len()).expect("one for each link");
+                let (top, links) = (max(&residuals[range.clone()]), Score::from(net.nodes[node].links));
                 let offer = |(&residual, &multiplier): (&Score, &Score)| {
-                    if is_forbidden(residual) {
-                        FORBIDDEN
-                    } else {
-                        (share * (residual - top) as f64) as Score - multiplier
-                    }
+                    if is_forbidden(residual) { FORBIDDEN } else { (residual - top) / links - multiplier }
                 };
-                let mut offer: Vec<Score> = residuals[range.clone()].iter().zip(&multiplier).map(offer).collect();
+                let mut offer: Vec<Score> = residuals[range.clone()].iter().zip(multiplier).map(offer).collect();
                 offers.push(lanes, &mut offer, terms.lanes_max);
                 for ((left, offer), multiplier) in left[range].iter_mut().zip(offer).zip(multiplier) {
                     *left -= if is_forbidden(*left) { 0 } else { offer + multiplier };
@@ -125,4 +146,9 @@ impl Frame<'_> {
         let term = |node| Some(max(&left[net.lanes.range(node)])).filter(|&term| !is_forbidden(term)).map(i128::from);
         (all, linked().map(term).sum())
     }
+}
+
+/// The lanes of each link's node, as places among all lanes.
+fn linked_lanes(links: &[Vec<Link>], lanes: &Ragged<u32>) -> impl Iterator<Item = usize> {
+    links.iter().flatten().flat_map(|link| lanes.range(link.node as usize))
 }

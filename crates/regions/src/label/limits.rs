@@ -43,7 +43,9 @@ impl Limits {
         let unpruned = 2 * piece.link_labels + piece.labels + 2 * centres * (labels + 1) + tied;
         let lanes = if is_all_pruned { unpruned.min(LANES_PER_PORT as u64 * ends) } else { unpruned };
         let scouted = whole.map_or(0, |whole| whole.piece.extent().bytes());
-        let state_bytes = LANE_BYTES * lanes + 5 * header.variables * u64::from(whole.is_some()) + 1024;
+        let state_bytes = 2 * LANE_BYTES * lanes + 5 * header.variables * u64::from(whole.is_some()) + 1024;
+
+        let keeps_all = whole.is_some() || state_bytes <= STATE_BYTES_MAX / tiles;
 
         let lanes_max = (BORDER_BYTES_MAX / (LANE_BYTES * tiles * piece.cut_links.max(1))).max(LANES_MIN);
         let offered = piece.cut_link_labels.min(piece.cut_links * lanes_max) + if whole.is_some() { tied } else { 0 };
@@ -53,8 +55,12 @@ impl Limits {
         let cycles =
             if tightens { 2 * cycles::TOTAL_ENTRIES_MAX + 2 * TABULATED_MAX * piece.regions.min(1 << 10) } else { 0 };
         let tables = piece.entries + 3 * piece.table_max + cycles;
-        let workspace = piece.bytes() + 8 * tables + 28 * lanes + 200 * piece.links + 4 * border_bytes + 3 * scouted;
-        let keeps_all = whole.is_some() || state_bytes <= STATE_BYTES_MAX / tiles;
+        let workspace = piece.bytes()
+            + 8 * tables
+            + if keeps_all { 72 } else { 28 } * lanes
+            + 200 * piece.links
+            + 4 * border_bytes
+            + 3 * scouted;
         let needs = Needs {
             workspace_bytes: workspace + (16 << 20),
             state_bytes: if keeps_all { state_bytes } else { 0 },

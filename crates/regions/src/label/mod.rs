@@ -62,9 +62,11 @@ impl Labeling {
         Ok(Labeling::with(graph, config, whole))
     }
 
-    /// The same job as it would be run if the graph were not small. For tests of what large graphs go through.
-    pub fn without_overview(self) -> Labeling {
-        Labeling::with(self.graph, self.judge.config, None)
+    /// The same job as it would be run on a graph that is not small, and perhaps too large to keep its messages.
+    pub fn as_if_large(self, forgets: bool) -> Labeling {
+        let mut large = Labeling::with(self.graph, self.judge.config, None);
+        (large.limits.keeps_all, large.judge.can_anneal) = (!forgets, !forgets);
+        large
     }
 
     fn with(graph: Arc<dyn Graph>, config: LabelConfig, whole: Option<Whole>) -> Labeling {

@@ -20,6 +20,8 @@ use crate::seam::{Seam, Terms};
 use crate::search::Search;
 use crate::ties::{self, Ties};
 
+/// The most of its last step that a warm tile takes again.
+const MOMENTUM_MAX: f64 = 0.97;
 /// How often the palettes may grow in one round.
 const GROWTHS_MAX: u32 = 6;
 /// The table entries that a tile of a large graph may spend in a round on finding an allowed labeling.
@@ -38,6 +40,9 @@ pub(super) struct Orders {
 struct Kept {
     lanes: Ragged<u32>,
     messages: Vec<Score>,
+    /// While it is warm: the point at which its last round began, and for how many rounds it has gathered momentum.
+    point: Vec<Score>,
+    streak: u32,
     /// The cycles that it has added, by their places among its candidates.
     cycles: Vec<u32>,
     /// The scout's best labeling.
@@ -83,7 +88,7 @@ impl Labeling {
         let answer = answer.unwrap_or_else(|| vec![0; piece.own]);
         let output = encode_labels(&piece, &answer);
         let mut note = Note::new(&piece, &neighbours, &answer, &output);
-        let bound = self.offer(&frame, &seams, orders, &note.sums, &mut borders);
+        let bound = self.offer(&frame, orders, &note.sums, &mut borders);
         announce(&frame, &neighbours, &answer, &lanes, &mut borders);
 
         let borders: Vec<Bytes> = borders.iter().map(codec::encode).collect();
@@ -130,14 +135,20 @@ impl Labeling {
     fn settle(&self, frame: &mut Frame<'_>, seams: &[Seam<'_>], kept: &mut Kept, orders: Orders) -> u32 {
         let palettes = Palettes::new(frame);
         if kept.lanes.len() > 0 {
-            frame.lay(std::mem::take(&mut kept.lanes), seams);
+            frame.lay(kept.lanes.clone(), seams);
             frame.net.resume(std::mem::take(&mut kept.messages));
         }
         frame.lay(palettes.opening(frame, seams), seams);
         let temperature = orders.directive.temperature;
+        let last = std::mem::replace(&mut kept.point, if temperature > 0.0 { frame.point() } else { Vec::new() });
+        let is_steady = temperature > 0.0 && last.len() == kept.point.len();
+        kept.streak = if is_steady { kept.streak + 1 } else { 0 };
+        if is_steady {
+            frame.hasten(&last, (f64::from(kept.streak) / f64::from(kept.streak + 3)).min(MOMENTUM_MAX));
+        }
         let sweep = |frame: &mut Frame<'_>, sweeps: u32| {
             if temperature > 0.0 {
-                frame.net.sweep_warm(&frame.in_order(), sweeps, temperature, 1.0);
+                frame.net.sweep_warm(&frame.in_order(), sweeps, temperature);
             } else {
                 frame.net.sweep_cold(sweeps);
             }
@@ -153,14 +164,7 @@ impl Labeling {
     }
 
     /// Makes the offers, and gives the tile's part of the bound but for its links. `None` if nothing is allowed.
-    fn offer(
-        &self,
-        frame: &Frame<'_>,
-        seams: &[Seam<'_>],
-        orders: Orders,
-        sums: &Tally,
-        borders: &mut [Border],
-    ) -> Option<i128> {
+    fn offer(&self, frame: &Frame<'_>, orders: Orders, sums: &Tally, borders: &mut [Border]) -> Option<i128> {
         // Offers are rounded by so little that all of them together cannot cost a tenth of the tolerance.
         let energy = ((sums.ceiling - sums.score) << frame.extra_bits) as f64;
         let links = frame.links.iter().map(Vec::len).sum::<usize>() + frame.piece.own;
@@ -168,7 +172,7 @@ impl Labeling {
         if orders.directive.temperature > 0.0 {
             grain = grain.min(orders.directive.temperature / 4096.0);
         }
-        let (offers, linked) = frame.offers(seams, Terms { grain, lanes_max: self.limits.lanes_max });
+        let (offers, linked) = frame.offers(Terms { grain, lanes_max: self.limits.lanes_max });
         borders.iter_mut().zip(offers).for_each(|(border, offers)| border.offers = offers);
         Some(linked? + frame.net.dual(0.0, |node| frame.net.nodes[node].links == 0)?)
     }

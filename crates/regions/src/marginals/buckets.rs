@@ -29,9 +29,8 @@ pub(super) struct Buckets {
     stars: Vec<usize>,
     /// The piece's variables, earliest first.
     order: Vec<u32>,
-    /// The entries of all clusters, and how many more clusters there are than buckets.
+    /// The entries of all clusters.
     pub entries: u64,
-    pub splits: u64,
 }
 
 /// A factor of the net, as a term `weight * entropy(variable | head)`.
@@ -66,7 +65,7 @@ impl Buckets {
             }
         }
         let order = sorted((0..piece.variables.len() as u32).collect()).into_iter().rev().collect();
-        let mut buckets = Buckets { clusters: Vec::new(), stars, order, entries: 0, splits: 0 };
+        let mut buckets = Buckets { clusters: Vec::new(), stars, order, entries: 0 };
         while let Some((_, mut items)) = waiting.pop_first() {
             items.sort_by_key(|item| std::cmp::Reverse(size(&item.scope)));
             let first = buckets.clusters.len();
@@ -87,7 +86,6 @@ impl Buckets {
                     None => buckets.clusters.push(item),
                 }
             }
-            buckets.splits += (buckets.clusters.len() - first - 1) as u64;
             for (i, cluster) in buckets.clusters.iter().enumerate().skip(first) {
                 buckets.entries += if cluster.is_closed { 0 } else { size(&cluster.scope) };
                 if cluster.scope.len() > 2 {
@@ -97,6 +95,12 @@ impl Buckets {
             }
         }
         buckets
+    }
+
+    /// The variable that each cluster or spoke eliminates.
+    pub fn eliminated<'a>(&'a self, piece: &'a Piece) -> impl Iterator<Item = u32> + 'a {
+        let members = self.stars.iter().flat_map(|&region| &piece.regions[region].scope);
+        self.clusters.iter().filter_map(|cluster| cluster.scope.last()).chain(members).copied()
     }
 
     /// Adds a factor for each cluster and spoke. Gives their terms, and the nodes in order of elimination.

@@ -73,7 +73,7 @@ struct Packing {
     turns: Option<Vec<u32>>,
     /// The most entries in a cluster.
     limit: u64,
-    /// What that gives over all tiles: splits, entries, and the most entries in one tile.
+    /// What that gives over all tiles: the clusters that are not their variable's first, their entries, and the most entries in one tile.
     outcome: Option<[u64; 3]>,
 }
 
@@ -110,8 +110,8 @@ impl Marginals {
         Ok(Marginals { graph, config, scale, packing })
     }
 
-    /// The same job as it would be run if the graph were not small. For tests of what large graphs go through.
-    pub fn without_overview(self) -> Marginals {
+    /// The same job as it would be run on a graph that is not small.
+    pub fn as_if_large(self) -> Marginals {
         Marginals { packing: Packing::default(), ..self }
     }
 
@@ -173,9 +173,7 @@ impl Packing {
         for turns in [order::least_fill(whole), (0..whole.own as u32).collect()] {
             for limit in [0].into_iter().chain((3..=EXACT_ENTRIES_MAX.ilog2()).map(|bits| 1 << bits)) {
                 let mut packing = Packing { turns: Some(turns.clone()), limit, outcome: None };
-                let tiles = pieces.iter().map(|piece| packing.buckets(piece));
-                let outcome =
-                    tiles.fold([0; 3], |[a, b, c], tile| [a + tile.splits, b + tile.entries, c.max(tile.entries)]);
+                let outcome = packing.try_on(&pieces, whole.own);
                 let ([splits, entries, _], is_alone) = (outcome, pieces.len() == 1);
                 let fits =
                     limit == 0 || entries <= if is_alone && splits == 0 { EXACT_ENTRIES_MAX } else { ENTRIES_MAX };
@@ -189,6 +187,18 @@ impl Packing {
             }
         }
         Ok(best)
+    }
+
+    fn try_on(&self, pieces: &[Arc<Piece>], variables: usize) -> [u64; 3] {
+        let (mut has_cluster, mut splits, mut entries, mut most) = (vec![false; variables], 0, 0, 0);
+        for piece in pieces {
+            let buckets = self.buckets(piece);
+            for variable in buckets.eliminated(piece).map(|variable| piece.variables[variable as usize].number) {
+                splits += u64::from(std::mem::replace(&mut has_cluster[variable as usize], true));
+            }
+            (entries, most) = (entries + buckets.entries, buckets.entries.max(most));
+        }
+        [splits, entries, most]
     }
 
     fn buckets(&self, piece: &Piece) -> Buckets {

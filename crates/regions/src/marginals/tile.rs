@@ -116,7 +116,7 @@ impl<'a> Round<'a> {
 
     pub fn run(mut self, sweeps: u32, keeps_state: bool) -> Step {
         let temperature = self.scale.temperature;
-        self.frame.net.sweep_warm(&self.order, sweeps, temperature, 1.0);
+        self.frame.net.sweep_warm(&self.order, sweeps, temperature);
         let (frame, net, heat) = (&self.frame, &self.frame.net, Heat::new(temperature));
         let (mut note, mut probabilities) = (Note::default(), Vec::new());
         let (mut residuals, mut beliefs) = (self.residuals(), vec![Vec::new(); net.nodes.len()]);

@@ -23,6 +23,7 @@ use std::ops::Range;
 use seamline_model::graph::{FORBIDDEN, Score};
 
 pub(crate) use self::message::Scratch;
+pub(crate) use self::pass::MESSAGE_MAX;
 use crate::lanes::align;
 use crate::projection::Projection;
 use crate::ragged::Ragged;

@@ -17,7 +17,6 @@ pub(crate) const MESSAGE_MAX: Score = 1 << 48;
 struct Buffers {
     scratch: Scratch,
     belief: Vec<Score>,
-    before: Vec<Score>,
 }
 
 impl Net<'_> {
@@ -56,40 +55,28 @@ impl Net<'_> {
         }
     }
 
-    /// Sweeps at a temperature above 0, with each step `stride` times as long as the exact one.
-    pub fn sweep_warm(&mut self, order: &[usize], sweeps: u32, temperature: f64, stride: f64) {
+    /// Sweeps at a temperature above 0, each a pass over these nodes and one back.
+    pub fn sweep_warm(&mut self, order: &[usize], sweeps: u32, temperature: f64) {
         let mut buffers = Buffers::default();
         for _ in 0..sweeps {
-            order
-                .iter()
-                .chain(order.iter().rev())
-                .for_each(|&node| self.visit_warm(node, temperature, stride, &mut buffers));
+            order.iter().chain(order.iter().rev()).for_each(|&node| self.visit_warm(node, temperature, &mut buffers));
         }
     }
 
-    fn visit_warm(&mut self, node: usize, temperature: f64, stride: f64, buffers: &mut Buffers) {
+    fn visit_warm(&mut self, node: usize, temperature: f64, buffers: &mut Buffers) {
         let port_at = |net: &Net<'_>, at: usize| {
             let port = net.ports_of.items[at] as usize;
             (port, net.factors[net.ports[port].factor as usize].count)
         };
-        let total = self.total_count(node);
-        buffers.before.clear();
         for at in self.ports_of.range(node) {
             let (port, count) = port_at(self, at);
-            buffers.before.extend_from_slice(self.message(port));
             self.pull(port, Heat::new(temperature * count), buffers);
         }
         self.believe(node, &mut buffers.belief);
-        for (at, before) in self.ports_of.range(node).zip(buffers.before.chunks(buffers.belief.len())) {
+        let total = self.total_count(node);
+        for at in self.ports_of.range(node) {
             let (port, count) = port_at(self, at);
-            self.push(port, if total > 0.0 { count / total } else { 0.0 }, &buffers.belief);
-            if stride != 1.0 {
-                let span = self.span(port);
-                for (message, &before) in self.messages[span].iter_mut().zip(before).filter(|(m, _)| !is_forbidden(**m))
-                {
-                    *message = clamp(*message + ((stride - 1.0) * (*message - before) as f64) as Score);
-                }
-            }
+            self.push(port, count / total, &buffers.belief);
         }
     }
 

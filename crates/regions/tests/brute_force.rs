@@ -1,0 +1,101 @@
+//! Random small graphs of every kind, in random tiles, against enumeration.
+
+mod graphs;
+
+use graphs::{Recipe, Truth, run};
+use proptest::prelude::*;
+use seamline_model::graph::Graph;
+use seamline_regions::{LabelConfig, Labeling, Marginals, MarginalsConfig};
+
+fn config() -> ProptestConfig {
+    ProptestConfig { cases: 96, failure_persistence: None, ..ProptestConfig::default() }
+}
+
+proptest! {
+    #![proptest_config(config())]
+
+    /// Every round's bound is true, the score is the labeling's, and the scout finds the optimum or the contradiction.
+    #[test]
+    fn labelings_are_optimal_and_bounds_true(recipe: Recipe, tighten: bool) {
+        let (whole, graph) = recipe.make();
+        let config = LabelConfig { tolerance: 0.0, max_rounds: 60, tighten, ..LabelConfig::default() };
+        let job = run(&Labeling::new(graph.clone(), config).unwrap());
+        let Some(best) = Truth::of(&whole, recipe.unit()).best else {
+            prop_assert_eq!(&job.done["status"], "infeasible");
+            return Ok(());
+        };
+        job.check_bounds(recipe.in_model_units(best));
+        prop_assert_eq!(whole.score(&graph.labels(&job.outputs)), Some(best));
+        prop_assert_eq!(job.done["score"].as_f64(), Some(recipe.in_model_units(best)));
+    }
+
+    /// The path of a large graph: no scout, and tiles that sleep, so that records of any ages meet.
+    #[test]
+    fn tiles_alone_keep_the_bound_true(recipe: Recipe, tighten: bool, forgets: bool, tolerance in 0.0..0.02) {
+        let (whole, graph) = recipe.make();
+        let config = LabelConfig { tolerance, max_rounds: 40, tighten, ..LabelConfig::default() };
+        let job = run(&Labeling::new(graph.clone(), config).unwrap().as_if_large(forgets));
+        match Truth::of(&whole, recipe.unit()).best {
+            Some(best) => job.check_bounds(recipe.in_model_units(best)),
+            None => prop_assert!(job.done["score"].is_null()),
+        }
+        if let Some(score) = job.done["score"].as_f64() {
+            prop_assert_eq!(whole.score(&graph.labels(&job.outputs)).map(|score| recipe.in_model_units(score)), Some(score));
+        }
+    }
+
+    #[test]
+    fn log_z_is_bounded_in_every_round(recipe: Recipe, is_large: bool, counts: bool, temperature in 0.3..3.0) {
+        let (whole, graph) = Recipe { counts, ..recipe }.make();
+        let config = MarginalsConfig { temperature, max_rounds: 30, ..MarginalsConfig::default() };
+        let marginals = Marginals::new(graph.clone(), config).unwrap();
+        let job = run(&if is_large { marginals.as_if_large() } else { marginals });
+        let truth = Truth::of(&whole, temperature * recipe.unit());
+        prop_assume!(truth.best.is_some());
+        for report in &job.reports {
+            prop_assert!(report["log_z_bound"].as_f64().unwrap() >= truth.log_z - 1e-12, "{report} < {}", truth.log_z);
+        }
+        for (row, exact) in job.marginals(graph.header()).iter().zip(&truth.marginals) {
+            prop_assert!((row.iter().sum::<f32>() - 1.0).abs() < 1e-5 && row.len() == exact.len());
+        }
+    }
+
+    /// A tree in any tiles, or a small graph of any shape in one tile.
+    #[test]
+    fn marginals_are_exact_where_no_bucket_is_split(recipe: Recipe, is_tree: bool) {
+        let recipe = Recipe { is_tree, many_labels: false, tiles: if is_tree { recipe.tiles } else { 1 }, ..recipe };
+        let (whole, graph) = recipe.make();
+        let job = run(&Marginals::new(graph.clone(), MarginalsConfig { tolerance: 1e-6, ..Default::default() }).unwrap());
+        let truth = Truth::of(&whole, recipe.unit());
+        prop_assert_eq!(&job.done["status"], if truth.best.is_some() { "converged" } else { "infeasible" });
+        prop_assume!(truth.best.is_some());
+        prop_assert!((job.done["log_z_bound"].as_f64().unwrap() - truth.log_z).abs() < 2e-5, "{} {}", job.done, truth.log_z);
+        for (found, exact) in job.marginals(graph.header()).concat().into_iter().zip(truth.marginals.concat()) {
+            prop_assert!((f64::from(found) - exact).abs() < 1e-5, "{found} is not {exact}");
+        }
+    }
+
+    #[test]
+    fn a_tree_is_proven_optimal(recipe: Recipe) {
+        let (whole, graph) = Recipe { is_tree: true, ..recipe }.make();
+        prop_assume!(Truth::of(&whole, 1.0).best.is_some());
+        let job = run(&Labeling::new(graph, LabelConfig { tolerance: 1e-5, ..Default::default() }).unwrap());
+        let [bound, score] = ["bound", "score"].map(|key| job.done[key].as_f64().unwrap());
+        prop_assert!(job.done["status"] == "converged" || bound - score < 1e-6, "{}", job.done);
+    }
+
+    /// Under the user's counting numbers the problem does not depend on the tiles.
+    #[test]
+    fn counted_marginals_are_the_same_in_any_tiles(recipe: Recipe) {
+        let solve = |tiles| {
+            let (_, graph) = Recipe { counts: true, forbids: false, many_labels: false, tiles, ..recipe }.make();
+            let config = MarginalsConfig { temperature: 3.0, tolerance: 1e-5, max_rounds: 5000, patience: None };
+            let job = run(&Marginals::new(graph.clone(), config).unwrap());
+            assert_eq!(job.done["status"], "converged");
+            (job.done["log_z_bound"].as_f64().unwrap(), job.marginals(graph.header()).concat())
+        };
+        let (alone, split) = (solve(1), solve(recipe.tiles));
+        prop_assert!((alone.0 - split.0).abs() < 1e-3, "{} is not {}", alone.0, split.0);
+        prop_assert!(alone.1.iter().zip(&split.1).all(|(a, b)| (a - b).abs() < 2e-3));
+    }
+}

@@ -24,6 +24,7 @@ class Options(TypedDict, total=False):
     legend: Place
     weights: Union[Place, Weights]
     evidence: Place
+    validate: Scenes
     # What decides the answer
     tolerance: float
     max_rounds: int
@@ -57,7 +58,6 @@ class MarginalsOptions(Options, total=False):
 
 class LearnOptions(Options, total=False):
     labels: int
-    validate: Scenes
     max_margin: Union[bool, float]
     class_weights: Sequence[float]
     learn_penalty: bool

@@ -40,6 +40,8 @@ pub(crate) struct Frame<'a> {
     pub sources: Vec<Source<'a>>,
     /// For each neighbour, the links to it, in the order in which it lists them too.
     pub links: Vec<Vec<Link>>,
+    /// The nodes' own scores in the net's lanes, if it was laid with multipliers.
+    pub own_scores: Vec<Score>,
     /// What each link has added to its node's scores, end to end.
     pub multipliers: Vec<Score>,
     /// The node of the first joint.
@@ -71,7 +73,16 @@ impl<'a> Frame<'a> {
             links.dedup();
             links.iter().for_each(|link| net.nodes[link.node as usize].links += 1);
         }
-        Frame { piece, first_joint: net.nodes.len(), net, sources, links, multipliers: Vec::new(), extra_bits }
+        Frame {
+            piece,
+            first_joint: net.nodes.len(),
+            net,
+            sources,
+            links,
+            own_scores: Vec::new(),
+            multipliers: Vec::new(),
+            extra_bits,
+        }
     }
 
     /// Adds the regions that the tile owns, and the joints. Gives each owned region's first factor.
@@ -194,7 +205,11 @@ impl<'a> Frame<'a> {
     /// The nodes' own scores in these lanes.
     pub fn scores(&self, lanes: &Ragged<u32>) -> Vec<Score> {
         let mut scores = Vec::with_capacity(lanes.items.len());
-        for (lanes, &source) in lanes.iter().zip(&self.sources) {
+        for (node, (lanes, &source)) in lanes.iter().zip(&self.sources).enumerate() {
+            if !self.own_scores.is_empty() && self.net.lanes[node] == *lanes {
+                scores.extend(&self.own_scores[self.net.lanes.range(node)]);
+                continue;
+            }
             let score = |&label: &u32| match source {
                 Source::Variable(scores) if label == REST => best_outside(scores, &lanes[..lanes.len() - 1]),
                 Source::Variable(scores) => scores[label as usize],

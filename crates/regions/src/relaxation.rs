@@ -64,6 +64,8 @@ pub struct Relaxed {
     pub regions: Vec<RegionBelief>,
     /// For each own variable, the most that a region or a copy disputes its belief in any label.
     pub disagreement: Vec<f32>,
+    /// The most of that at any node: copies and child regions too.
+    pub worst_disagreement: f32,
 }
 
 /// What is believed of a region.
@@ -137,19 +139,18 @@ pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
     let offers = frame.offers(terms).0.into_iter().zip(counts);
     let borders: Vec<Border> = offers.map(|(offers, counts)| Border { offers, counts }).collect();
 
-    let (mut variables, mut disagreement) = (Vec::new(), Vec::new());
-    for node in 0..piece.own {
-        let belief = frame.net.node_probabilities(node, Heat::new(temperature * frame.net.nodes[node].count));
-        disagreement.push(frame.net.dispute(node, temperature, &belief) as f32);
-        variables.extend(belief.iter().map(|&probability| probability as f32));
+    let heat = |count: f64| Heat::new(temperature * count);
+    let (mut beliefs, mut disagreement) = (vec![Vec::new(); frame.net.nodes.len()], vec![0.0; frame.net.nodes.len()]);
+    for node in frame.in_order() {
+        beliefs[node] = frame.net.node_probabilities(node, heat(frame.net.nodes[node].count));
+        disagreement[node] = frame.net.dispute(node, temperature, &beliefs[node]) as f32;
     }
     for ((seam, links), border) in seams.iter().zip(&frame.links).zip(&borders) {
-        for (i, link) in links.iter().enumerate().filter(|(_, link)| (link.node as usize) < piece.own) {
+        for (i, (link, &given)) in links.iter().zip(&border.counts).enumerate() {
             let node = link.node as usize;
-            let own = frame.net.node_probabilities(node, Heat::new(temperature * frame.net.nodes[node].count));
-            let (copy, heat) =
-                (seam.held_by_other(i, &frame.net.lanes[node]), Heat::new(temperature * border.counts[i]));
-            disagreement[node] = disagreement[node].max(distance(heat.distribution(&copy), &own) as f32);
+            let count = if link.is_home { given } else { frame.net.nodes[node].count };
+            let dispute = distance(heat(count).distribution(&seam.mean(i, &frame.net.lanes[node])), &beliefs[node]);
+            disagreement[node] = disagreement[node].max(dispute as f32);
         }
     }
     let owned = piece.regions.iter().filter(|region| region.owner == piece.tile);
@@ -161,8 +162,9 @@ pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
             .map(|(region, first)| region_belief(&frame, region, first as usize, temperature))
             .collect(),
         state: codec::encode(&frame.net.messages),
-        variables,
-        disagreement,
+        variables: beliefs[..piece.own].iter().flatten().map(|&belief| belief as f32).collect(),
+        worst_disagreement: disagreement.iter().copied().fold(0.0, f32::max),
+        disagreement: disagreement[..piece.own].to_vec(),
     }
 }
 

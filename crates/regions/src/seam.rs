@@ -58,8 +58,8 @@ impl Seam<'_> {
         self.combined(link, lanes, |own, other| own + other)
     }
 
-    /// The share of its residual that the other side last left with a link, if the multiplier has come to rest.
-    pub fn held_by_other(self, link: usize, lanes: &[u32]) -> Vec<Score> {
+    /// The mean of the residuals that the two sides last left with a link.
+    pub fn mean(self, link: usize, lanes: &[u32]) -> Vec<Score> {
         self.combined(link, lanes, |own, other| (own + other) / 2)
     }
 
@@ -88,7 +88,8 @@ impl Frame<'_> {
                 self.multipliers.extend(seam.multiplier(i, &lanes[link.node as usize]));
             }
         }
-        let mut scores = self.scores(&lanes);
+        self.own_scores = self.scores(&lanes);
+        let mut scores = self.own_scores.clone();
         for (lane, &multiplier) in linked_lanes(&self.links, &lanes).zip(&self.multipliers) {
             scores[lane] = add(scores[lane], multiplier);
         }

@@ -12,8 +12,10 @@ use crate::ties::{TABULATED_MAX, Ties};
 use crate::vectors::LANE_BYTES;
 use crate::whole::Whole;
 
-/// What all tiles together may keep between rounds. Where that could be too little, they keep nothing.
+/// What all tiles together may keep between rounds. If that is too little for the worst data, a tile keeps its messages
+/// when they take no more than ordinary ones do, and on a still larger graph never.
 const STATE_BYTES_MAX: u64 = 256 << 20;
+const ORDINARY_LINK_BYTES: u64 = 48;
 /// What all borders together may hold. On a graph where that is too little, offers have fewer lanes, down to these.
 const BORDER_BYTES_MAX: u64 = 4 << 30;
 const LANES_MIN: u64 = 16;
@@ -47,6 +49,9 @@ impl Limits {
 
         let keeps_all = whole.is_some() || state_bytes <= STATE_BYTES_MAX / tiles;
 
+        let ordinary_state =
+            Some(ORDINARY_LINK_BYTES * piece.links).filter(|&bytes| bytes <= STATE_BYTES_MAX / tiles).unwrap_or(0);
+
         let lanes_max = (BORDER_BYTES_MAX / (LANE_BYTES * tiles * piece.cut_links.max(1))).max(LANES_MIN);
         let offered = piece.cut_link_labels.min(piece.cut_links * lanes_max) + if whole.is_some() { tied } else { 0 };
         let advice = if whole.is_some() { 5 * (header.variables + piece.own) + 16 * tiles } else { 0 };
@@ -63,7 +68,7 @@ impl Limits {
             + 3 * scouted;
         let needs = Needs {
             workspace_bytes: workspace + (16 << 20),
-            state_bytes: if keeps_all { state_bytes } else { 0 },
+            state_bytes: if keeps_all { state_bytes } else { ordinary_state },
             border_bytes,
             output_bytes: OUTPUT_BYTES_PER_VARIABLE * piece.own + 16 * piece.cut_links + 9 * piece.cut_rows + 1024,
             tile_micros: if keeps_all { 10 * (piece.links + piece.entries / 50) } else { 6 * piece.links },

@@ -4,7 +4,9 @@ mod judge;
 mod limits;
 pub(crate) mod palette;
 mod record;
+mod rounding;
 mod scout;
+mod settle;
 mod tile;
 
 use std::collections::BTreeMap;
@@ -65,7 +67,9 @@ impl Labeling {
     /// The same job as it would be run on a graph that is not small, and perhaps too large to keep its messages.
     pub fn as_if_large(self, forgets: bool) -> Labeling {
         let mut large = Labeling::with(self.graph, self.judge.config, None);
-        (large.limits.keeps_all, large.judge.can_anneal) = (!forgets, !forgets);
+        if forgets {
+            (large.limits.keeps_all, large.judge.can_anneal, large.limits.needs.state_bytes) = (false, false, 0);
+        }
         large
     }
 

@@ -74,15 +74,17 @@ impl Palettes {
             .expect("the lanes that a net has are within its means")
     }
 
-    /// More lanes for the nodes whose rest is their favourite, if there are any.
-    pub fn grown(&self, frame: &Frame<'_>) -> Option<Ragged<u32>> {
+    /// More lanes for the nodes whose rest leads, if there are any; and those nodes and their neighbours.
+    pub fn grown(&self, frame: &Frame<'_>) -> Option<(Ragged<u32>, Vec<usize>)> {
         let net = &frame.net;
         let favourite = |node: usize| net.lanes[node][net.nodes[node].favourite as usize];
-        let (mut wanted, mut needy) = (Vec::new(), 0);
-        for node in (0..net.nodes.len()).filter(|&node| favourite(node) == REST && !frame.is_idle(node)) {
-            needy += 1;
+        let (mut wanted, mut nearby) = (Vec::new(), Vec::new());
+        for node in
+            (0..net.nodes.len()).filter(|&node| net.nodes[node].last_leads && net.lanes[node].last() == Some(&REST))
+        {
+            nearby.extend(neighbours(frame, node).chain([node]));
             let has_scores = if let Source::Variable(scores) = frame.sources[node] {
-                wanted.extend(best(scores, 2 * net.lanes[node].len()).into_iter().map(|label| (node as u32, label)));
+                wanted.extend(best(scores, net.lanes[node].len() + OWN).into_iter().map(|label| (node as u32, label)));
                 true
             } else {
                 false
@@ -94,7 +96,10 @@ impl Palettes {
                 wanted.extend(labels.map(|label| (node as u32, label + shift(frame, node))));
             }
         }
-        (needy > 0).then(|| self.lanes(frame, &wanted))?.filter(|lanes| *lanes != net.lanes)
+        nearby.sort_unstable();
+        nearby.dedup();
+        let lanes = (!wanted.is_empty()).then(|| self.lanes(frame, &wanted))??;
+        (lanes != net.lanes).then_some((lanes, nearby))
     }
 
     /// The lanes that the net has, and those that are wanted. `None` if they are too many.

@@ -19,12 +19,30 @@ use crate::vectors::Vectors;
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Border {
     pub offers: Vectors,
-    /// For each link, the label of its node if that is at home here.
-    pub choices: Vec<Option<u32>>,
+    /// For each link, the label that this side gave its node.
+    pub choices: Vec<Choice>,
     /// The labels of the variables that are ghosts on the other side, rising in number.
     pub labels: Vec<u32>,
     /// To the scout, a proposal for all the tile's variables. From it, advice for all the other tile's.
     pub scouting: Vec<u32>,
+}
+
+/// A label or the rest, and whether the node is at home, in one small number.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Choice(u64);
+
+impl Choice {
+    pub fn new(label: u32, is_home: bool) -> Choice {
+        Choice(2 * u64::from(label.wrapping_add(1)) + u64::from(is_home))
+    }
+
+    pub fn label(self) -> u32 {
+        ((self.0 / 2) as u32).wrapping_sub(1)
+    }
+
+    fn is_home(self) -> bool {
+        self.0 % 2 == 1
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -95,13 +113,14 @@ impl Note {
     }
 }
 
-pub(super) fn borders(bytes: &[Bytes]) -> Vec<Border> {
-    bytes.iter().map(|bytes| codec::decode(bytes)).collect()
+/// So many borders. Before round 0 they are empty.
+pub(super) fn borders(bytes: &[Bytes], count: usize) -> Vec<Border> {
+    (0..count).map(|i| bytes.get(i).map(|bytes| codec::decode(bytes)).unwrap_or_default()).collect()
 }
 
 pub(super) fn tally(tile: TileId, record: &Record, inbox: &[Bytes], extra_bits: u32) -> Tally {
     let Note { sums: mut tally, pending, rows } = codec::decode(&record.note);
-    let (own, others) = (borders(&record.borders), borders(inbox));
+    let (own, others) = (borders(&record.borders, inbox.len()), borders(inbox, inbox.len()));
     for Pending { table, own_labels: mut labels, ghosts } in pending {
         labels.extend(ghosts.iter().map(|&(seam, place, _)| others[seam as usize].labels[place as usize]));
         tally.count(table.entry(&rows, ghosts.iter().map(|ghost| ghost.2), &labels));
@@ -110,14 +129,14 @@ pub(super) fn tally(tile: TileId, record: &Record, inbox: &[Bytes], extra_bits: 
     for (own, other) in own.iter().zip(&others) {
         let seam = Seam { own: &own.offers, other: &other.offers };
         for (link, (here, there)) in own.choices.iter().zip(&other.choices).enumerate() {
-            let label = here.or(*there).expect("a link has one end at home");
+            let label = if here.is_home() { here } else { there }.label();
             let offered = |offers: &Vectors| {
                 let (lanes, values) = offers.get(link);
                 i128::from(values[lane_of(lanes, label)])
             };
             let term = seam.term(link);
             tally.is_infeasible |= is_forbidden(term);
-            tally.bound += if here.is_some() { term.into() } else { 0 };
+            tally.bound += if here.is_home() { term.into() } else { 0 };
             slack += offered(seam.own) + (i128::from(term) - offered(seam.own) - offered(seam.other)) / 2;
         }
     }

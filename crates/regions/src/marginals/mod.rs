@@ -139,7 +139,7 @@ impl Marginals {
             dual: relaxed.dual.map_or(0, |dual| (dual / temperature * self.scale.temperature).ceil() as i128),
             terms: piece.extent().link_labels + piece.regions.len() as u64 * piece.extent().table_max,
             is_infeasible: relaxed.dual.is_none(),
-            disagreement: relaxed.disagreement.iter().fold(0.0, |most, &one| f64::from(one).max(most)),
+            disagreement: relaxed.worst_disagreement.into(),
             links: neighbours.len() as u64,
             ..Tally::default()
         };

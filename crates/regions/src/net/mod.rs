@@ -67,8 +67,9 @@ pub(crate) struct Node {
     pub count: f64,
     /// The tiles that share it with this one.
     pub links: u32,
-    /// The lane that it believed in when a pass last came by; the last of them if several tie.
+    /// When a pass last came by: its best lane but for the last, and whether the last was at least as good.
     pub favourite: u32,
+    pub last_leads: bool,
 }
 
 #[derive(Default)]
@@ -130,7 +131,7 @@ impl Net<'_> {
             if !self.messages.is_empty() {
                 let old = &self.lanes[port.node as usize];
                 let (before, after) = (&self.messages[port.at..][..old.len()], &mut messages[at..][..new.len()]);
-                align(old, before, new, Heat::COLD, after);
+                if old == new { after.copy_from_slice(before) } else { align(old, before, new, Heat::COLD, after) }
             }
             (port.at, at) = (at, at + new.len());
         }

@@ -8,7 +8,7 @@
 use seamline_model::graph::{FORBIDDEN, Score};
 
 use super::{Net, Scratch};
-use crate::scores::{Heat, is_forbidden, max};
+use crate::scores::{Heat, argmax, is_forbidden, max};
 
 /// No message needs to be further from 0, and so no factor's sum overflows.
 pub(crate) const MESSAGE_MAX: Score = 1 << 48;
@@ -20,12 +20,12 @@ struct Buffers {
 }
 
 impl Net<'_> {
-    /// Sweeps of TRW-S, each a pass forward and one back. The last pass keeps back a share for each link.
-    pub fn sweep_cold(&mut self, sweeps: u32) {
-        let (mut buffers, nodes) = (Buffers::default(), self.nodes.len());
+    /// Sweeps of TRW-S, each a pass over these rising nodes and one back. The last pass keeps back a share for each link.
+    pub fn sweep_cold(&mut self, nodes: &[usize], sweeps: u32) {
+        let mut buffers = Buffers::default();
         for sweep in 1..=sweeps {
-            (0..nodes).for_each(|node| self.visit_cold(node, true, false, &mut buffers));
-            (0..nodes).rev().for_each(|node| self.visit_cold(node, false, sweep == sweeps, &mut buffers));
+            nodes.iter().for_each(|&node| self.visit_cold(node, true, false, &mut buffers));
+            nodes.iter().rev().for_each(|&node| self.visit_cold(node, false, sweep == sweeps, &mut buffers));
         }
     }
 
@@ -100,7 +100,8 @@ impl Net<'_> {
     fn believe(&mut self, node: usize, belief: &mut Vec<Score>) {
         self.residual(node, belief);
         let top = max(belief);
-        self.nodes[node].favourite = belief.iter().rposition(|&score| score == top).unwrap_or(0) as u32;
+        let (&last, others) = belief.split_last().expect("a node has a lane");
+        (self.nodes[node].favourite, self.nodes[node].last_leads) = (argmax(others) as u32, last == top);
         if !is_forbidden(top) {
             belief.iter_mut().for_each(|score| *score -= top);
         }

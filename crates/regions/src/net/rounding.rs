@@ -34,7 +34,7 @@ impl Net<'_> {
                     total.iter_mut().zip(&belief).for_each(|(total, &belief)| *total = add(*total, belief - top));
                 }
             }
-            let lane = if is_forbidden(max(&total)) { self.nodes[node].favourite as usize } else { argmax(&total) };
+            let lane = argmax(if is_forbidden(max(&total)) { &self.scores[self.lanes.range(node)] } else { &total });
             chosen[node] = lane as u32;
             for at in self.ports_of.range(node) {
                 let span = self.span(self.ports_of.items[at] as usize);

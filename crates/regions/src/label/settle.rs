@@ -1,0 +1,101 @@
+//! How long a tile passes messages in a round, and what it keeps of them for the next.
+
+use bytes::Bytes;
+use seamline_model::graph::Score;
+use seamline_model::{Round, codec};
+use serde::{Deserialize, Serialize};
+
+use super::palette::Palettes;
+use crate::frame::Frame;
+use crate::ragged::Ragged;
+use crate::seam::Seam;
+use crate::ties::Ties;
+
+/// The most of its last step that a warm tile takes again.
+const MOMENTUM_MAX: f64 = 0.97;
+/// How often the palettes may grow in one round.
+const GROWTHS_MAX: u32 = 6;
+/// The most sweeps in a round. A tile that has forgotten its messages needs more, the longer it has been kept awake.
+const SWEEPS_MAX: u32 = 16;
+
+#[derive(Clone, Copy)]
+pub(super) struct Effort {
+    pub temperature: f64,
+    pub round: Round,
+    /// Whether there is no other tile to wait for.
+    pub is_alone: bool,
+}
+
+/// What a tile keeps, if it fits.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Kept {
+    lanes: Ragged<u32>,
+    messages: Vec<Score>,
+    /// While it is warm: the point at which its last round began, and for how many rounds it has gathered momentum.
+    point: Vec<Score>,
+    streak: u32,
+    /// The cycles that it has added, by their places among its candidates.
+    pub cycles: Vec<u32>,
+    /// The scout's best labeling.
+    pub best: Vec<u32>,
+}
+
+impl Kept {
+    /// Completes a frame that has its regions, and passes messages on it. Says for how many sweeps over all of it.
+    pub fn settle(&mut self, frame: &mut Frame<'_>, ties: &Ties, seams: &[Seam<'_>], effort: Effort) -> u32 {
+        let Effort { temperature, round, is_alone } = effort;
+        self.cycles.iter().for_each(|&cycle| frame.add_cycle(&ties.cycles[cycle as usize]));
+        frame.net.connect();
+        frame.net.nodes.iter_mut().for_each(|node| node.count = f64::from(node.links));
+        let (palettes, remembers) = (Palettes::new(frame), self.lanes.len() > 0);
+        if remembers {
+            frame.lay(std::mem::take(&mut self.lanes), seams);
+            frame.net.resume(std::mem::take(&mut self.messages));
+        }
+        frame.lay(palettes.opening(frame, seams), seams);
+
+        let last = std::mem::replace(&mut self.point, if temperature > 0.0 { frame.point() } else { Vec::new() });
+        self.streak = if temperature > 0.0 && last.len() == self.point.len() { self.streak + 1 } else { 0 };
+        if self.streak > 0 {
+            frame.hasten(&last, (f64::from(self.streak) / f64::from(self.streak + 3)).min(MOMENTUM_MAX));
+        }
+
+        let sweep = |frame: &mut Frame<'_>, nodes: &[usize], sweeps: u32| match temperature {
+            0.0 => frame.net.sweep_cold(nodes, sweeps),
+            _ => frame.net.sweep_warm(nodes, sweeps, temperature),
+        };
+        let all = frame.in_order();
+        sweep(frame, &all, 1);
+        for _ in 0..GROWTHS_MAX {
+            let Some((lanes, nearby)) = palettes.grown(frame) else { break };
+            frame.lay(lanes, seams);
+            sweep(frame, &nearby, 1);
+        }
+        let sweeps = match (is_alone, remembers) {
+            (true, _) => 7,
+            (false, true) => 2,
+            (false, false) => (1 + round.saturating_mul(round)).min(SWEEPS_MAX),
+        };
+        sweep(frame, &all, sweeps);
+        1 + sweeps
+    }
+
+    /// Notes the candidates whose sides disagree by more than the temperature explains.
+    pub fn add_frustrated(&mut self, frame: &Frame<'_>, ties: &Ties, temperature: f64) {
+        let beliefs: Vec<_> =
+            (frame.first_joint..frame.net.nodes.len()).map(|joint| frame.net.total_belief(joint, 0.0)).collect();
+        let mut is_added = vec![false; ties.cycles.len()];
+        self.cycles.iter().for_each(|&cycle| is_added[cycle as usize] = true);
+        let is_frustrated =
+            |&i: &usize| !is_added[i] && frame.frustration(&ties.cycles[i], &beliefs) as f64 > temperature;
+        self.cycles.extend((0..ties.cycles.len()).filter(is_frustrated).map(|cycle| cycle as u32));
+    }
+
+    /// The state, or nothing if it would take more than `bytes_max`.
+    pub fn into_state(self, frame: Frame<'_>, bytes_max: u64) -> Bytes {
+        let Frame { net, .. } = frame;
+        let state = (net.messages.len() as u64 <= bytes_max)
+            .then(|| codec::encode(&Kept { lanes: net.lanes, messages: net.messages, ..self }));
+        state.filter(|state| state.len() as u64 <= bytes_max).unwrap_or_default()
+    }
+}

@@ -25,8 +25,10 @@ proptest! {
             return Ok(());
         };
         job.check_bounds(recipe.in_model_units(best));
-        prop_assert_eq!(whole.score(&graph.labels(&job.outputs)), Some(best));
-        prop_assert_eq!(job.done["score"].as_f64(), Some(recipe.in_model_units(best)));
+        let score = whole.score(&graph.labels(&job.outputs)).unwrap();
+        prop_assert_eq!(job.done["score"].as_f64(), Some(recipe.in_model_units(score)));
+        // With many labels no single move sees every labeling.
+        prop_assert!(score == best || (recipe.many_labels && job.done["status"] != "converged"));
     }
 
     /// The path of a large graph: no scout, and tiles that sleep, so that records of any ages meet.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use seamline_model::graph::{Header, OUTPUT_BYTES_PER_VARIABLE};
 use seamline_model::{Needs, TileId};
 
-use super::palette::LANES_PER_PORT;
+use super::palette;
 use crate::cycles::{self, CYCLES_PER_VARIABLE};
 use crate::projection::entries;
 use crate::ties::{TABULATED_MAX, Ties};
@@ -43,7 +43,7 @@ impl Limits {
         let ends = piece.links + 2 * centres + piece.own + piece.ghosts;
         let is_all_pruned = piece.entries == 0 && !tightens;
         let unpruned = 2 * piece.link_labels + piece.labels + 2 * centres * (labels + 1) + tied;
-        let lanes = if is_all_pruned { unpruned.min(LANES_PER_PORT as u64 * ends) } else { unpruned };
+        let lanes = if is_all_pruned { unpruned.min(palette::lanes_max(ends)) } else { unpruned };
         let scouted = whole.map_or(0, |whole| whole.piece.extent().bytes());
         let state_bytes = 2 * LANE_BYTES * lanes + 5 * header.variables * u64::from(whole.is_some()) + 1024;
 
@@ -62,7 +62,7 @@ impl Limits {
         let tables = piece.entries + 3 * piece.table_max + cycles;
         let workspace = piece.bytes()
             + 8 * tables
-            + if keeps_all { 72 } else { 28 } * lanes
+            + if keeps_all { 64 } else { 20 } * lanes
             + 200 * piece.links
             + 4 * border_bytes
             + 3 * scouted;

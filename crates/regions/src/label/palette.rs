@@ -18,8 +18,10 @@ const FEW_LABELS: u32 = 12;
 const OWN: usize = 3;
 const LENT: usize = 1;
 
-/// The most lanes that pruned nodes may have at an average port.
-pub(crate) const LANES_PER_PORT: usize = 24;
+/// The most lanes that pruned nodes may have at so many ports and nodes together.
+pub(crate) fn lanes_max(ends: u64) -> u64 {
+    (16 * ends).max(1 << 23)
+}
 
 pub(crate) struct Palettes {
     is_pruned: Vec<bool>,
@@ -84,7 +86,9 @@ impl Palettes {
         {
             nearby.extend(neighbours(frame, node).chain([node]));
             let has_scores = if let Source::Variable(scores) = frame.sources[node] {
-                wanted.extend(best(scores, net.lanes[node].len() + OWN).into_iter().map(|label| (node as u32, label)));
+                wanted.extend(
+                    best(scores, net.lanes[node].len() * 3 / 2 + OWN).into_iter().map(|label| (node as u32, label)),
+                );
                 true
             } else {
                 false
@@ -125,7 +129,7 @@ impl Palettes {
         let ends = |node: usize| if self.is_pruned[node] { net.ports_of[node].len() + 1 } else { 0 };
         let (used, ends) =
             (0..lanes.len()).fold((0, 0), |(used, all), i| (used + ends(i) * lanes[i].len(), all + ends(i)));
-        (used <= LANES_PER_PORT * ends).then_some(lanes)
+        (used as u64 <= lanes_max(ends as u64)).then_some(lanes)
     }
 }
 

@@ -11,13 +11,14 @@ use seamline_model::graph::{Score, Table};
 use super::{Search, entry, softened};
 use crate::label::palette::best;
 use crate::projection::{Projection, each_labeling, entries};
+use crate::scores::{argmax, is_forbidden, max};
 
 /// The most entries in a table of a move.
 const ENTRIES_MAX: u64 = 1 << 13;
 /// A move has at most 2^this variables.
 const VARIABLES_BITS: u32 = 9;
 /// Below this a sum of violations would no longer be safe.
-const FLOOR: Score = -(1 << 58);
+const FLOOR: Score = -(1 << 52);
 
 /// A table over some free variables, given by their turns.
 struct Function {
@@ -35,7 +36,14 @@ impl Search<'_> {
             let centre = centre.unwrap_or_else(|| rng.u32(..self.piece.own as u32) as usize);
             let area = self.around(centre, 1 << rng.u32(3..=VARIABLES_BITS), rng);
             let count = [2, 3, 5, 12, 48][rng.u32(..5) as usize];
-            let choices = area.iter().map(|&variable| (variable, self.choices(variable, rival[variable], count, rng)));
+            // One label that all may take makes the move an expansion too.
+            let common = if rng.bool() {
+                self.labels[area[rng.u32(..area.len() as u32) as usize]]
+            } else {
+                rng.u32(..self.scores[centre].len() as u32)
+            };
+            let choices =
+                area.iter().map(|&variable| (variable, self.choices(variable, [rival[variable], common], count, rng)));
             let choices: BTreeMap<usize, Vec<u32>> = choices.filter(|(_, labels)| labels.len() > 1).collect();
             let order = self.order(&choices, rng, &mut spent);
             spent += self.solve(&order, &choices) + 200 * area.len() as u64;
@@ -54,16 +62,16 @@ impl Search<'_> {
         area
     }
 
-    /// The labels that a variable may take: its own, the rival's, and some that look good.
-    fn choices(&self, variable: usize, rival: u32, count: usize, rng: &mut Rng) -> Vec<u32> {
+    /// The labels that a variable may take: its own, those offered, and some that look good.
+    fn choices(&self, variable: usize, offered: [u32; 2], count: usize, rng: &mut Rng) -> Vec<u32> {
         let (own, mut scores) = (self.scores[variable], Vec::new());
         let mut labels: Vec<u32> = if own.len() <= count {
             (0..own.len() as u32).collect()
         } else {
             self.conditional(variable, &mut scores);
-            [best(&scores, count.div_ceil(2)), best(own, count / 4), vec![rival, rng.u32(..own.len() as u32)]].concat()
+            [best(&scores, count.div_ceil(2)), best(own, count / 4), offered.to_vec()].concat()
         };
-        labels.retain(|&label| softened(own[label as usize]) == own[label as usize]);
+        labels.retain(|&label| own.get(label as usize).is_some_and(|&score| !is_forbidden(score)));
         labels.push(self.labels[variable]);
         labels.sort_unstable();
         labels.dedup();
@@ -119,9 +127,9 @@ impl Search<'_> {
                 spent += table.len() as u64 + 100;
             }
             let rest = scope[..scope.len() - 1].to_vec();
-            let mut tops: Vec<Score> = table.chunks(choices[turn].len()).map(crate::scores::max).collect();
-            let top = crate::scores::max(&tops);
-            tops.iter_mut().for_each(|score| *score = (*score - top).max(FLOOR / 64));
+            let mut tops: Vec<Score> = table.chunks(choices[turn].len()).map(max).collect();
+            let top = max(&tops);
+            tops.iter_mut().for_each(|score| *score = (*score - top).max(FLOOR));
             if let Some(&next) = rest.last() {
                 buckets[next].push(Function { scope: rest.clone(), table: tops });
             }
@@ -130,7 +138,7 @@ impl Search<'_> {
         let mut chosen = vec![0; order.len()];
         for (turn, Function { scope, table }) in tables.iter().enumerate().rev() {
             let row = scope.iter().fold(0, |row, &later| row * choices[later].len() + chosen[later]);
-            chosen[turn] = crate::scores::argmax(&table[row * choices[turn].len()..][..choices[turn].len()]);
+            chosen[turn] = argmax(&table[row * choices[turn].len()..][..choices[turn].len()]);
             self.labels[order[turn]] = choices[turn][chosen[turn]];
         }
         spent

@@ -133,6 +133,14 @@ impl Blob for OpenFile {
     }
 }
 
+/// Allows this process as many open files as the system will. The usual 1,024 are too few for a leader's sockets,
+/// or for the chunks around a hub.
+pub fn allow_many_files() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
 fn unreadable(name: &str, error: &io::Error) -> InputError {
     InputError::Unreadable(format!("{name} cannot be read: {error}; check the path and its permissions"))
 }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use seamline_model::{Grid, InputError, Isa};
 
-pub use blob::{Blob, Directory, Files};
+pub use blob::{Blob, Directory, Files, allow_many_files};
 pub use folder::{Fingerprint, Folder};
 pub use mosaic::Mosaic;
 pub use npy::Element;

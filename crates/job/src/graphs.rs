@@ -118,7 +118,8 @@ impl GraphModel {
 
     /// A weighted piece is made from another.
     pub(crate) fn reading_bytes(&self) -> u64 {
-        if matches!(self.role, Role::Weighted { .. }) { 2 * self.source.header.piece_bytes() } else { 0 }
+        let given = if matches!(self.role, Role::Weighted { .. }) { 2 * self.source.header.piece_bytes() } else { 0 };
+        self.source.reading_bytes() + given
     }
 
     /// Opens the graph where it was described. Its files must be as they were then.

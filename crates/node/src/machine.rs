@@ -36,13 +36,6 @@ pub(crate) fn free_disk_bytes(path: &Path) -> std::io::Result<u64> {
     Ok(space.f_bavail.saturating_mul(space.f_frsize))
 }
 
-/// Allows this process as many open files as the system will. The usual 1,024 are too few for a leader's sockets.
-pub(crate) fn allow_many_files() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-}
-
 /// A number that no other process will draw.
 pub(crate) fn random() -> u64 {
     getrandom::u64().expect("the system has random numbers")

@@ -36,7 +36,7 @@ pub struct Node {
 impl Node {
     /// Starts a node on the current runtime, for which one thread is enough.
     pub async fn start(config: NodeConfig, etcd: EtcdConfig, credentials: Credentials) -> Result<Node, String> {
-        machine::allow_many_files();
+        seamline_io::allow_many_files();
         let unusable = |error| format!("{} cannot hold a node's data: {error}", config.data.display());
         let disk = Disk::durable(&config.data).map_err(unusable)?;
         let disk_bytes = config.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(unusable)?;

@@ -148,6 +148,11 @@ impl GraphSource {
         }
     }
 
+    /// The memory that reading a piece takes besides the piece. Chunks pass through doubles.
+    pub fn reading_bytes(&self) -> u64 {
+        if matches!(self.origin, Origin::Parcels { .. }) { 0 } else { self.header.piece_bytes().saturating_mul(2) }
+    }
+
     /// The files that it consists of.
     pub fn files(&self) -> Vec<PathBuf> {
         match &self.origin {

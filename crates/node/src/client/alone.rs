@@ -42,7 +42,7 @@ impl Alone {
     }
 
     pub(super) fn start(&self) -> Result<Driver, Error> {
-        machine::allow_many_files();
+        seamline_io::allow_many_files();
         let (disk, mode) = match &self.state {
             Some(folder) => (Disk::durable(folder).map_err(|error| self.unusable(&error))?, Mode::Alone),
             None => (Disk::scratch(), Mode::Scratch),

@@ -32,7 +32,8 @@ impl Client {
         if let Some(opened) = &unsent {
             let about = model.about();
             let task = Task::new(request.goal, &request.config, &about)?;
-            let refusal = format!("{} is too large to upload; put it at a path that every node can read", about.name);
+            let refusal =
+                format!("{} is too large to upload; try larger tiles, or a path that every node can read", about.name);
             request.model = Input::Uploaded(Upload::plan(opened, about, &task).ok_or(Error::Refused(refusal))?.into());
         }
         let mut order = Order { client: self, request, unsent, unreadable };

@@ -18,14 +18,14 @@ use crate::report::Reporter;
 
 pub enum Validation {
     Scenes(SceneSource),
-    Graphs(GraphSource),
+    Graphs(Box<GraphSource>),
 }
 
 impl Validation {
     pub fn check(scenes: &str, model: &About) -> Result<Validation, Failure> {
         let checked = || -> Result<_, InputError> {
             if let Form::AnnotatedGraph(survey) = &model.form {
-                return graph_validation::check(scenes, survey).map(Validation::Graphs);
+                return graph_validation::check(scenes, survey).map(|source| Validation::Graphs(source.into()));
             }
             let (survey, set) = (model.survey()?, SceneSource::describe(scenes)?);
             survey.plan().check_held_out(&set.open()?).map(|()| Validation::Scenes(set))
@@ -37,7 +37,7 @@ impl Validation {
     pub fn run(self, weights: &Path, client: &Client, reporter: &mut Reporter) -> Result<Value, Failure> {
         let set = match self {
             Validation::Scenes(set) => set,
-            Validation::Graphs(source) => return graph_validation::run(source, weights, client),
+            Validation::Graphs(source) => return graph_validation::run(*source, weights, client),
         };
         let (weights, scenes) = (read_weights(weights)?, set.open()?);
         let mut confusion = Confusion::new(weights.classes.len());

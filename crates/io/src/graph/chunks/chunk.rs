@@ -169,14 +169,9 @@ impl Group {
             children: rest.take(&key("children"), &[rows, ANY, ANY], Rule::Padded)?,
         }))
     }
-
-    /// Every region's variables.
-    pub fn read_scopes(&self) -> Result<Vec<Vec<u32>>, InputError> {
-        Ok(self.scopes.read_all()?.chunks_exact(self.scopes.width()).map(unpadded).collect())
-    }
 }
 
 /// A row of variables without its padding.
-pub fn unpadded(row: &[f64]) -> Vec<u32> {
-    row.iter().filter(|&&number| number >= 0.0).map(|&number| number as u32).collect()
+pub fn unpadded(row: &[f64]) -> impl Iterator<Item = u32> {
+    row.iter().filter(|&&number| number >= 0.0).map(|&number| number as u32)
 }

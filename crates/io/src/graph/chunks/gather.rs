@@ -1,23 +1,16 @@
 //! From chunks to a piece. A tile reads all of its own chunk; of a neighbour's, the lists of variables and scopes, and
 //! then only the rows that concern it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use seamline_model::graph::{Header, Piece, Region, Score, Table, UNLABELED, Variable, top};
 use seamline_model::{InputError, TileId};
 
-use super::chunk::{Chunk, Group, Tables, unpadded};
+use super::choose::{Chosen, Selection, choose, sorted};
+use super::chunk::{Chunk, Tables};
 use super::column::{Column, read_optional};
 use crate::graph::fixed::round_up;
-
-/// The regions of one group, and which of them the piece has.
-struct Candidates<'a> {
-    chunk: &'a Chunk,
-    group: &'a Group,
-    scopes: Vec<Vec<u32>>,
-    /// The chosen rows, each with the sorted scopes of its children.
-    chosen: BTreeMap<usize, Vec<Vec<u32>>>,
-}
 
 /// A piece in the making.
 struct Gathering<'a> {
@@ -30,62 +23,20 @@ struct Gathering<'a> {
 }
 
 /// The piece of `tile`, given its chunk among those of its neighbours; or, without a tile, all the chunks as one.
-pub fn gather(chunks: &[Chunk], tile: Option<TileId>, header: &Header) -> Result<Piece, InputError> {
-    let is_own = |chunk: &&Chunk| tile.is_none_or(|tile| tile.0 == chunk.index);
+pub fn gather(chunks: &[Arc<Chunk>], tile: Option<TileId>, header: &Header) -> Result<Piece, InputError> {
+    let is_own = |chunk: &&Arc<Chunk>| tile.is_none_or(|tile| tile.0 == chunk.index);
     let own = sorted(chunks.iter().filter(is_own).flat_map(|chunk| chunk.numbers.iter().copied()));
-    let candidates = choose(chunks, &own)?;
-    let mentioned = candidates.iter().flat_map(|it| it.chosen.keys().flat_map(|&row| it.scopes[row].iter().copied()));
+    let selections = choose(chunks, &own)?;
+    let mentioned = selections.iter().flat_map(|it| it.rows.values().flat_map(|chosen| chosen.scope.iter().copied()));
     let ghosts = sorted(mentioned.filter(|number| own.binary_search(number).is_err()));
 
     let piece = Piece { tile: tile.unwrap_or_default(), own: own.len(), ..Piece::default() };
     let mut gathering = Gathering { header, piece, numbers: [own, ghosts], is_whole: tile.is_none() };
     gathering.add_variables(chunks)?;
     gathering.add_scores(chunks.iter().filter(is_own))?;
-    candidates.iter().try_for_each(|group| gathering.add_regions(group))?;
-    gathering.link_children(&candidates)?;
+    selections.iter().try_for_each(|group| gathering.add_regions(group))?;
+    gathering.link_children(&selections)?;
     Ok(gathering.piece)
-}
-
-fn sorted(numbers: impl Iterator<Item = u32>) -> Vec<u32> {
-    let mut numbers: Vec<u32> = numbers.collect();
-    numbers.sort_unstable();
-    numbers.dedup();
-    numbers
-}
-
-/// Chooses the regions that hold one of `own`, and then their descendants, a generation at a time.
-fn choose<'a>(chunks: &'a [Chunk], own: &[u32]) -> Result<Vec<Candidates<'a>>, InputError> {
-    let groups = chunks.iter().flat_map(|chunk| chunk.groups.iter().map(move |group| (chunk, group)));
-    let open = |(chunk, group): (_, &'a Group)| {
-        Ok(Candidates { chunk, group, scopes: group.read_scopes()?, chosen: BTreeMap::new() })
-    };
-    let mut all: Vec<Candidates> = groups.map(open).collect::<Result<_, InputError>>()?;
-    let mut children = choose_where(&mut all, |scope| scope.iter().any(|number| own.binary_search(number).is_ok()))?;
-    while !children.is_empty() {
-        children = choose_where(&mut all, |scope| children.contains(&sorted(scope.iter().copied())))?;
-    }
-    Ok(all)
-}
-
-/// Chooses more regions, and gives the scopes of their children.
-fn choose_where(all: &mut [Candidates], is_wanted: impl Fn(&[u32]) -> bool) -> Result<BTreeSet<Vec<u32>>, InputError> {
-    let mut next = BTreeSet::new();
-    for Candidates { group, scopes, chosen, .. } in all {
-        let rows: Vec<usize> =
-            (0..scopes.len()).filter(|row| is_wanted(&scopes[*row]) && !chosen.contains_key(row)).collect();
-        let Some(column) = &group.children else {
-            chosen.extend(rows.into_iter().map(|row| (row, Vec::new())));
-            continue;
-        };
-        for (row, values) in rows.iter().zip(column.read(&rows)?.chunks_exact(column.width())) {
-            let scopes =
-                values.chunks_exact(column.array.shape()[2] as usize).map(|it| sorted(unpadded(it).into_iter()));
-            let scopes: BTreeSet<Vec<u32>> = scopes.filter(|scope| scope.len() > 1).collect();
-            next.extend(scopes.iter().cloned());
-            chosen.insert(*row, scopes.into_iter().collect());
-        }
-    }
-    Ok(next)
 }
 
 fn count_of(counts: &Option<Vec<f64>>, at: usize) -> Option<f32> {
@@ -115,7 +66,7 @@ impl Gathering<'_> {
         TileId(if self.is_whole { 0 } else { chunk.index })
     }
 
-    fn add_variables(&mut self, chunks: &[Chunk]) -> Result<(), InputError> {
+    fn add_variables(&mut self, chunks: &[Arc<Chunk>]) -> Result<(), InputError> {
         let count = self.numbers.iter().map(Vec::len).sum();
         let mut variables = vec![Variable { number: 0, labels: 0, tile: TileId(0), count: None }; count];
         let mut annotations = vec![UNLABELED; count];
@@ -140,7 +91,7 @@ impl Gathering<'_> {
         Ok(())
     }
 
-    fn add_scores<'a>(&mut self, chunks: impl Iterator<Item = &'a Chunk>) -> Result<(), InputError> {
+    fn add_scores<'a>(&mut self, chunks: impl Iterator<Item = &'a Arc<Chunk>>) -> Result<(), InputError> {
         let mut starts = vec![0];
         self.piece.own_variables().iter().for_each(|it| starts.push(starts[starts.len() - 1] + it.labels as usize));
         let width = self.header.variable_features as usize;
@@ -163,10 +114,10 @@ impl Gathering<'_> {
         Ok(())
     }
 
-    fn add_regions(&mut self, Candidates { chunk, group, scopes, chosen }: &Candidates) -> Result<(), InputError> {
+    fn add_regions(&mut self, Selection { chunk, group, rows: chosen }: &Selection) -> Result<(), InputError> {
         let rows: Vec<usize> = chosen.keys().copied().collect();
         let local = |&number: &u32| self.place(number).expect("each was listed") as u32;
-        let scopes: Vec<Vec<u32>> = rows.iter().map(|&row| scopes[row].iter().map(local).collect()).collect();
+        let scopes: Vec<Vec<u32>> = chosen.values().map(|chosen| chosen.scope.iter().map(local).collect()).collect();
         // Scores are rounded up, so costs are rounded down.
         let bits = self.header.fraction_bits;
         let costs =
@@ -230,24 +181,25 @@ impl Gathering<'_> {
     }
 
     /// A child is the first region over the variables that its parent lists.
-    fn link_children(&mut self, candidates: &[Candidates]) -> Result<(), InputError> {
-        if candidates.iter().all(|it| it.group.children.is_none()) {
+    fn link_children(&mut self, selections: &[Selection]) -> Result<(), InputError> {
+        if selections.iter().all(|it| it.group.children.is_none()) {
             return Ok(());
         }
-        let chosen =
-            || candidates.iter().flat_map(|it| it.chosen.iter().map(move |(&row, children)| (it, row, children)));
+        let all = || selections.iter().flat_map(|it| it.rows.iter().map(move |(&row, chosen)| (it.group, row, chosen)));
         let mut places = BTreeMap::new();
-        for (place, (group, row, _)) in (0..).zip(chosen()) {
-            places.entry(sorted(group.scopes[row].iter().copied())).or_insert(place);
+        for (place, (_, _, chosen)) in (0..).zip(all()) {
+            places.entry(sorted(chosen.scope.iter().copied())).or_insert(place);
         }
-        for (region, (Candidates { group, scopes, .. }, row, children)) in self.piece.regions.iter_mut().zip(chosen()) {
+        for (region, (group, row, Chosen { scope, children })) in self.piece.regions.iter_mut().zip(all()) {
             for child in children {
-                let is_part =
-                    child.len() < scopes[row].len() && child.iter().all(|number| scopes[row].contains(number));
+                let is_part = child.len() < scope.len() && child.iter().all(|number| scope.contains(number));
                 region.children.push(*places.get(child).filter(|_| is_part).ok_or_else(|| {
-                    let why =
-                        format_args!("lists {child:?}; a child is a region over a proper part of its parent's scope");
-                    group.children.as_ref().expect("it has children").invalid(row, why)
+                    let fix = "a child is a region over a proper part of its parent's scope";
+                    group
+                        .children
+                        .as_ref()
+                        .expect("it has children")
+                        .invalid(row, format_args!("lists {child:?}; {fix}"))
                 })?);
             }
         }

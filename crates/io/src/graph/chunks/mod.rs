@@ -3,6 +3,7 @@
 //! The checks that need all chunks run once, in [`Chunks::describe`]. After that a tile opens only its own chunk and
 //! its neighbours'.
 
+mod choose;
 mod chunk;
 mod column;
 mod gather;
@@ -10,8 +11,9 @@ mod npz;
 mod survey;
 mod write;
 
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use seamline_model::graph::{Graph, Header, Piece, Seams};
 use seamline_model::{InputError, TileId};
@@ -25,6 +27,8 @@ pub use write::export;
 /// The file that makes a folder a graph.
 pub const MANIFEST: &str = "graph.json";
 const VERSION: u32 = 1;
+/// How many chunks stay open. To parse the headers of nine small chunks takes half as long as a round of their tile.
+const OPEN_MAX: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct Manifest {
@@ -40,6 +44,13 @@ pub struct Chunks {
     seams: Seams,
     /// A digest of each chunk's fingerprint, short enough that tens of thousands fit in a submission.
     stamps: Vec<u32>,
+}
+
+/// The chunks as a graph.
+struct Reader {
+    chunks: Chunks,
+    /// Those opened last, newest first.
+    open: Mutex<VecDeque<Arc<Chunk>>>,
 }
 
 fn file_name(chunk: u32) -> String {
@@ -78,7 +89,9 @@ pub fn count(path: &str) -> Result<u32, InputError> {
 pub fn read_whole(path: &str, memory_bytes: u64) -> Result<Whole, InputError> {
     let mut graph = Chunks::survey(path, memory_bytes, true)?;
     graph.header.tiles = 1;
-    let chunks = (0..graph.stamps.len() as u32).map(|index| graph.open_chunk(index)).collect::<Result<Vec<_>, _>>()?;
+    let chunks = (0..graph.stamps.len() as u32)
+        .map(|index| graph.open_chunk(index).map(Arc::new))
+        .collect::<Result<Vec<_>, _>>()?;
     let whole = gather::gather(&chunks, None, &graph.header);
     chunks.iter().try_for_each(|chunk| chunk.file.check_unchanged())?;
     Ok(Whole { name: graph.path, graph: whole?, fraction_bits: graph.header.fraction_bits })
@@ -87,14 +100,15 @@ pub fn read_whole(path: &str, memory_bytes: u64) -> Result<Whole, InputError> {
 impl Chunks {
     /// Checks everything, with one chunk and its neighbours in memory at a time.
     pub fn describe(path: &str, memory_bytes: u64) -> Result<Chunks, InputError> {
-        let mut graph = Chunks::survey(path, memory_bytes, false)?;
-        for tile in (0..graph.header.tiles).map(TileId) {
-            graph.header.largest = graph.header.largest.max(graph.gather(tile)?.extent());
+        let mut reader = Reader { chunks: Chunks::survey(path, memory_bytes, false)?, open: Mutex::default() };
+        for tile in (0..reader.chunks.header.tiles).map(TileId) {
+            reader.chunks.header.largest = reader.chunks.header.largest.max(reader.gather(tile)?.extent());
         }
-        Ok(graph)
+        Ok(reader.chunks)
     }
 
     fn survey(path: &str, memory_bytes: u64, is_whole: bool) -> Result<Chunks, InputError> {
+        crate::allow_many_files();
         let stamps = (0..count(path)?).map(|index| stamp(&*open_file(path, &file_name(index))?));
         let stamps: Vec<u32> = stamps.collect::<Result<_, _>>()?;
         let mut graph = Chunks { path: path.to_owned(), header: Header::default(), seams: Seams::default(), stamps };
@@ -110,7 +124,7 @@ impl Chunks {
             return Err(InputError::Invalid(format!("the description of {} is damaged; submit it again", self.path)));
         }
         self.open_chunk(tiles - 1)?;
-        Ok(Arc::new(self.clone()))
+        Ok(Arc::new(Reader { chunks: self.clone(), open: Mutex::default() }))
     }
 
     fn open_chunk(&self, index: u32) -> Result<Chunk, InputError> {
@@ -121,35 +135,51 @@ impl Chunks {
         }
         Chunk::open(index, file)
     }
+}
+
+impl Reader {
+    fn chunk(&self, index: u32) -> Result<Arc<Chunk>, InputError> {
+        if let Some(chunk) = self.open.lock().unwrap().iter().find(|chunk| chunk.index == index) {
+            return Ok(chunk.clone());
+        }
+        let chunk = Arc::new(self.chunks.open_chunk(index)?);
+        let mut open = self.open.lock().unwrap();
+        open.truncate(OPEN_MAX - 1);
+        open.push_front(chunk.clone());
+        Ok(chunk)
+    }
 
     fn gather(&self, tile: TileId) -> Result<Piece, InputError> {
-        let mut near = [self.seams.of(tile), &[tile]].concat();
+        let mut near = [self.chunks.seams.of(tile), &[tile]].concat();
         near.sort_unstable();
-        let chunks = near.iter().map(|near| self.open_chunk(near.0)).collect::<Result<Vec<_>, _>>()?;
-        let piece = gather::gather(&chunks, Some(tile), &self.header);
+        let chunks = near.iter().map(|near| self.chunk(near.0)).collect::<Result<Vec<_>, _>>()?;
+        let piece = gather::gather(&chunks, Some(tile), &self.chunks.header);
         chunks.iter().try_for_each(|chunk| chunk.file.check_unchanged())?;
         piece
     }
 }
 
-impl Graph for Chunks {
+impl Graph for Reader {
     fn name(&self) -> &str {
-        &self.path
+        &self.chunks.path
     }
 
     fn header(&self) -> &Header {
-        &self.header
+        &self.chunks.header
     }
 
     fn neighbours(&self, tile: TileId) -> Vec<TileId> {
-        self.seams.of(tile).to_vec()
+        self.chunks.seams.of(tile).to_vec()
     }
 
     /// The description came from a client, and only a sample of each file is pinned, so the piece is checked again.
     fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError> {
         let piece = self.gather(tile)?;
-        piece.check(&self.header, tile, self.seams.of(tile)).map_err(|why| {
-            InputError::Changed(format!("{} is not as it was when the job began: {why}; start a new job", self.path))
+        piece.check(&self.chunks.header, tile, self.chunks.seams.of(tile)).map_err(|why| {
+            InputError::Changed(format!(
+                "{} is not as it was when the job began: {why}; start a new job",
+                self.chunks.path
+            ))
         })?;
         Ok(Arc::new(piece))
     }

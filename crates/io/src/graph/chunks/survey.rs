@@ -1,9 +1,11 @@
 //! What one pass over the chunks finds, a chunk at a time. It holds 4 bytes for each variable of the graph.
 
+use std::collections::BTreeSet;
+
 use seamline_model::InputError;
 use seamline_model::graph::{Header, Region, Score, Seams, Variable};
 
-use super::chunk::Chunk;
+use super::chunk::{Chunk, unpadded};
 use crate::graph::{Budget, fixed};
 
 const NO_CHUNK: u32 = u32::MAX;
@@ -76,10 +78,11 @@ fn claim_variables(chunk: &Chunk, chunk_of: &mut [u32]) -> Result<(), InputError
 }
 
 /// Checks a chunk's scopes, and gives the pairs of chunks that they join.
-fn seams_of(chunk: &Chunk, chunk_of: &[u32]) -> Result<std::collections::BTreeSet<(u32, u32)>, InputError> {
-    let mut spans = std::collections::BTreeSet::new();
+fn seams_of(chunk: &Chunk, chunk_of: &[u32]) -> Result<BTreeSet<(u32, u32)>, InputError> {
+    let mut spans = BTreeSet::new();
     for group in &chunk.groups {
-        for (row, mut scope) in group.read_scopes()?.into_iter().enumerate() {
+        for (row, scope) in group.scopes.read_all()?.chunks_exact(group.scopes.width()).enumerate() {
+            let mut scope: Vec<u32> = unpadded(scope).collect();
             let invalid = |why: String| Err(group.scopes.invalid(row, why));
             scope.sort_unstable();
             match scope[..] {

@@ -13,8 +13,8 @@ use crate::ties::Ties;
 
 /// The most of its last step that a warm tile takes again.
 const MOMENTUM_MAX: f64 = 0.97;
-/// How often the palettes may grow in one round.
-const GROWTHS_MAX: u32 = 6;
+/// How often the palettes may grow after a sweep.
+const GROWTHS_MAX: u32 = 4;
 /// The most sweeps in a round. A tile that has forgotten its messages needs more, the longer it has been kept awake.
 const SWEEPS_MAX: u32 = 16;
 
@@ -65,19 +65,21 @@ impl Kept {
             _ => frame.net.sweep_warm(nodes, sweeps, temperature),
         };
         let all = frame.in_order();
-        sweep(frame, &all, 1);
-        for _ in 0..GROWTHS_MAX {
-            let Some((lanes, nearby)) = palettes.grown(frame) else { break };
-            frame.lay(lanes, seams);
-            sweep(frame, &nearby, 1);
-        }
         let sweeps = match (is_alone, remembers) {
             (true, _) => 7,
             (false, true) => 2,
             (false, false) => (1 + round.saturating_mul(round)).min(SWEEPS_MAX),
         };
-        sweep(frame, &all, sweeps);
-        1 + sweeps
+        for done in 1..=sweeps {
+            sweep(frame, &all, 1);
+            for _ in (0..GROWTHS_MAX).filter(|_| done.is_power_of_two()) {
+                let Some((lanes, nearby)) = palettes.grown(frame) else { break };
+                frame.lay(lanes, seams);
+                sweep(frame, &nearby, 1);
+            }
+        }
+        sweep(frame, &all, 1);
+        sweeps + 1
     }
 
     /// Notes the candidates whose sides disagree by more than the temperature explains.

@@ -76,6 +76,10 @@ impl Kept {
                 let Some((lanes, nearby)) = palettes.grown(frame) else { break };
                 frame.lay(lanes, seams);
                 sweep(frame, &nearby, 1);
+                // Laying the lanes again costs half a sweep, and after a small growth next to nothing is left.
+                if 32 * nearby.len() < all.len() {
+                    break;
+                }
             }
         }
         sweep(frame, &all, 1);

@@ -10,7 +10,8 @@ use crate::agenda::{Micros, SECOND};
 const LINE_MAX: usize = 600;
 
 /// What only a node's log shows: a phrase in it, and the name under which it is counted.
-const RECOVERIES: [(&str, &str); 6] = [
+const RECOVERIES: [(&str, &str); 7] = [
+    ("every copy of", "shards are taken for lost"),
     ("is damaged at byte", "a damaged record is found"),
     ("the disk takes writes again", "a disk recovers"),
     ("restoring the store", "the store is restored from a witness"),
@@ -41,6 +42,8 @@ pub struct Chronicle {
     pub detail: Detail,
     /// What the run has reached.
     pub reached: Reached,
+    /// How often a leader has taken a node for dead.
+    pub burials: u64,
 }
 
 impl Chronicle {
@@ -55,6 +58,7 @@ impl Chronicle {
 
     /// Takes note of the way of recovering that a line of a node's log tells of, if any.
     pub fn read_log(&mut self, line: &str) {
+        self.burials += u64::from(line.ends_with(" is down"));
         RECOVERIES.iter().filter(|(phrase, _)| line.contains(phrase)).for_each(|&(_, what)| self.reach(what));
     }
 

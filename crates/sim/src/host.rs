@@ -26,6 +26,8 @@ pub struct Hardware {
     pub disk_bytes_per_second: u64,
     /// The processor time that the driver spends on one input or packet. Tasks lose it, and inputs pile up meanwhile.
     pub overhead: Micros,
+    /// What it spends besides on each 1,000 bytes of the control lane that it sends.
+    pub control_overhead: Micros,
 }
 
 /// What outlives a node's process.

@@ -134,6 +134,7 @@ impl Scenario {
             sync: dice.scale(200..=300 * MILLI),
             disk_bytes_per_second: dice.scale(1 << 20..=1 << 30),
             overhead: dice.scale(1..=MILLI),
+            control_overhead: 0,
         };
         Host::new(config, hardware)
     }

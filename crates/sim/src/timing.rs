@@ -13,7 +13,7 @@ use seamline_protocol::{
 use seamline_solve::{LabelConfig, Labeling};
 
 use crate::agenda::{MILLI, Micros, SECOND};
-use crate::chronicle::Detail;
+use crate::chronicle::{Detail, Reached};
 use crate::cluster::{Cluster, Notice};
 use crate::dice::{Dice, mix};
 use crate::host::{Hardware, Host, Load};
@@ -79,6 +79,15 @@ pub struct Trial {
     /// Kills this many machines for 10 s during the job, the leader first, and the last for good.
     #[arg(long, default_value_t = 0)]
     pub kills: usize,
+    /// Kills this many at one moment instead, the leader among them, and all for good.
+    #[arg(long, default_value_t = 0)]
+    pub massacre: usize,
+    /// Makes each packet cost the nodes so many times more, as when they crowd one host.
+    #[arg(long, default_value_t = 1)]
+    pub crowding: u64,
+    /// Cuts this percentage of the links between nodes for good, each in one direction. The leader's are spared.
+    #[arg(long, default_value_t = 0)]
+    pub dead_links: u64,
     /// Decides speeds, delays, and when and where trouble strikes.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -97,6 +106,10 @@ pub struct Timing {
     pub silence: Micros,
     /// The work that was done, in percent of the work that was needed.
     pub work_percent: u64,
+    /// How often a leader took a node for dead.
+    pub burials: u64,
+    /// The ways of recovering that were needed.
+    pub reached: Reached,
     /// The load of the node that had the most control packets.
     pub leader: Load,
     /// The load of the node that had the median number.
@@ -113,6 +126,7 @@ enum Alarm {
     Ask(Request),
     Freeze,
     Kill(usize),
+    Massacre,
     Start(usize),
     Second,
 }
@@ -147,6 +161,9 @@ impl Trial {
         for kill in 0..self.kills {
             course.cluster.alarm(WARM_UP + course.dice.among(ideal / 10..=ideal * 9 / 10), Alarm::Kill(kill));
         }
+        if self.massacre > 0 {
+            course.cluster.alarm(WARM_UP + ideal / 2, Alarm::Massacre);
+        }
         let ending = course.follow()?;
         require!(Some(&ending) == truth.ending.as_ref(), SameBits, "{ending}, not {:?}", truth.ending);
 
@@ -159,6 +176,8 @@ impl Trial {
             ideal,
             silence,
             work_percent: cluster.hosts.iter().map(ordinary).sum::<u64>() * 100 / work.max(1),
+            burials: cluster.chronicle.burials,
+            reached: cluster.chronicle.reached.clone(),
             leader: loads[loads.len() - 1],
             worker: loads[loads.len() / 2],
             store_operations: cluster.store.operations,
@@ -242,8 +261,9 @@ impl Trial {
             () if self.uneven => dice.among(70..=140),
             () => 100,
         };
-        let hardware =
-            Hardware { slowness_percent, task: 200, sync: 5 * MILLI, disk_bytes_per_second: 100 << 20, overhead: 30 };
+        let (overhead, control_overhead) = (30 * self.crowding, 10 * (self.crowding - 1));
+        let (task, sync, disk_bytes_per_second) = (200, 5 * MILLI, 100 << 20);
+        let hardware = Hardware { slowness_percent, task, sync, disk_bytes_per_second, overhead, control_overhead };
         let mut config = Config::new(profile, Mode::Cluster { replicas: 3 }, 0);
         if self.learning.is_some() {
             // The toy's states stand for some that are far too large to lend.
@@ -300,6 +320,10 @@ impl Course<'_> {
             Alarm::Submit => {
                 cluster.hosts.iter_mut().for_each(|host| host.load = Load::default());
                 (cluster.store.operations, cluster.store.written_bytes) = (0, 0);
+                let workers: Vec<usize> = (0..nodes).filter(|&host| !cluster.hosts[host].leads()).collect();
+                let links = workers.iter().flat_map(|&from| workers.iter().map(move |&to| (from, to)));
+                let is_dead = |_: &_| self.trial.dead_links > 0 && self.dice.percent(self.trial.dead_links);
+                links.filter(is_dead).for_each(|(from, to)| cluster.network.cut(from, to));
                 cluster.alarm(0, Alarm::Ask(Request::Submit(self.submission.clone())));
             }
             Alarm::Ask(request) => {
@@ -320,6 +344,13 @@ impl Course<'_> {
                 cluster.hosts[host].retired |= number + 1 == self.trial.kills;
                 cluster.alarm(10 * SECOND, Alarm::Start(host));
             }
+            Alarm::Massacre => {
+                let leader = cluster.hosts.iter().position(Host::leads);
+                for host in leader.into_iter().chain((1..self.trial.massacre).map(|_| self.dice.below(nodes))) {
+                    cluster.tell(format_args!("n{host} is killed"));
+                    cluster.kill(host);
+                }
+            }
             Alarm::Start(host) => cluster.start(host),
             Alarm::Second => {
                 require!(cluster.now() - self.news_at < PATIENCE, Progress, "stuck at {:?}", self.progress);
@@ -335,7 +366,8 @@ impl fmt::Display for Timing {
         let seconds = |time: Micros| time as f64 / SECOND as f64;
         let (time, ideal, silence) = (seconds(self.time), seconds(self.ideal), seconds(self.silence));
         write!(f, "{time:.1} s, {:.2} times the ideal {ideal:.1} s; ", time / ideal)?;
-        writeln!(f, "{}% of the work; longest silence {silence:.1} s", self.work_percent)?;
+        write!(f, "{}% of the work; longest silence {silence:.1} s; ", self.work_percent)?;
+        writeln!(f, "{} nodes taken for dead; {:?}", self.burials, self.reached)?;
         for (role, load) in [("leader", self.leader), ("worker", self.worker)] {
             let [packets, control, sent, syncs] =
                 [load.control_packets, load.control_bytes / 1000, load.sent_bytes / 1000, load.syncs]

@@ -16,6 +16,9 @@ const SHORT_ROUNDS: Trial = Trial {
     straggler: false,
     freezes: false,
     kills: 0,
+    massacre: 0,
+    crowding: 1,
+    dead_links: 0,
     seed: 0,
     story: false,
 };

@@ -287,7 +287,7 @@ impl<A> Cluster<A> {
     /// Gives the node all that waits, and starts all that it asks for.
     fn take_turn(&mut self, host: usize) {
         let now = self.now();
-        let (clock, overhead) = (self.hosts[host].clock(now), self.hosts[host].hardware.overhead);
+        let (clock, hardware) = (self.hosts[host].clock(now), self.hosts[host].hardware);
         let process = self.process(host);
         let mut chores = process.inbox.len() as u64;
         process.turn_due = false;
@@ -295,13 +295,16 @@ impl<A> Cluster<A> {
         process.inbox.drain(..).for_each(|input| process.node.handle(clock, input));
         let outputs: Vec<_> = std::iter::from_fn(|| process.node.poll()).collect();
         self.hosts[host].load.thinking += began.elapsed();
+        let control_bytes = self.hosts[host].load.control_bytes;
         for output in outputs {
             chores += u64::from(matches!(output, Output::Send { .. }));
             self.perform(host, output);
         }
+        let control_bytes = self.hosts[host].load.control_bytes - control_bytes;
+        let spent = chores * hardware.overhead + control_bytes * hardware.control_overhead / 1000;
         let process = self.process(host);
-        process.busy_until = now + chores * overhead;
-        process.stolen += chores * overhead;
+        process.busy_until = now + spent;
+        process.stolen += spent;
         process.tick_at = now + (process.node.wake_after().as_micros() as Micros).max(1);
         self.set_timer(host);
     }

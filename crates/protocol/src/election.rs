@@ -45,7 +45,7 @@ pub enum Outcome {
 pub struct Election {
     /// The store operation that is out, when it was sent, and the seat that it claims.
     pending: Option<(u64, Duration, Option<Seat>)>,
-    next_look: Duration,
+    last_look: Duration,
     /// The seat's last value, and when that was first seen.
     seen: Option<(Bytes, Duration)>,
     /// The term that it names, and when that was first seen.
@@ -57,14 +57,14 @@ pub struct Election {
 }
 
 impl Election {
-    /// Reads the seat, unless that has just been done.
-    pub fn look(&mut self, cx: &mut Context, urgent: bool) {
+    /// Reads the seat, unless that was done less than a `pause` ago.
+    pub fn look(&mut self, cx: &mut Context, pause: Duration) {
         if self.pending.take_if(|(_, sent, _)| cx.since(*sent) > cx.config.failure_timeout).is_some() {
             self.store_error = Some("the store does not answer".into());
         }
-        if self.pending.is_none() && (urgent || cx.now >= self.next_look) {
+        if self.pending.is_none() && cx.since(self.last_look) >= pause {
             self.pending = Some((cx.store(StoreOp::Read(SEAT_KEY.into())), cx.now, None));
-            self.next_look = cx.now + cx.config.heartbeat;
+            self.last_look = cx.now;
         }
     }
 
@@ -72,7 +72,7 @@ impl Election {
     pub fn step_down(&mut self, cx: &mut Context, store_error: Option<String>) {
         self.store_error = store_error;
         self.abstain_until = if cx.config.is_alone() { cx.now } else { cx.now + cx.config.failure_timeout * 3 / 2 };
-        self.look(cx, true);
+        self.look(cx, Duration::ZERO);
     }
 
     /// `silence` is the time since any leader was heard. A node without a view would make a poorer leader.
@@ -107,7 +107,7 @@ impl Election {
                 seat.map(Outcome::Follow)
             }
             _ => {
-                self.look(cx, true);
+                self.look(cx, Duration::ZERO);
                 None
             }
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use seamline_model::Round;
 
+use crate::codec::decode;
 use crate::context::Context;
 use crate::election::Seat;
 use crate::holder::Holder;
@@ -22,6 +23,8 @@ use crate::{Address, JobId};
 /// The least time between two reports of a node, or two broadcasts of the leader, for each node in the cluster. It
 /// holds the leader to 5,000 reports a second, and costs a small cluster nothing.
 const GAP_PER_NODE: Duration = Duration::from_micros(200);
+/// So many nodes may all turn to the store, or to the leader, at one moment.
+pub const CROWD: usize = 32;
 
 pub fn gap(cx: &Context, nodes: usize) -> Duration {
     (GAP_PER_NODE * nodes.saturating_sub(1) as u32).min(cx.config.heartbeat / 2)
@@ -37,6 +40,8 @@ struct Session {
     copies: BTreeMap<ShardId, Round>,
     ledgers: BTreeSet<JobId>,
     waiting: bool,
+    /// The leader is to be told soon that a large view has come.
+    owes_receipt: bool,
     lacking: Vec<(JobId, Option<Version>)>,
 }
 
@@ -49,6 +54,8 @@ pub struct Follower {
     last_sent: Option<Duration>,
     /// Whether the view is one that the present leader sent.
     pub is_current: bool,
+    /// Whether a node has come or gone, for whoever wants to take note.
+    pub has_new_members: bool,
 }
 
 impl Follower {
@@ -101,9 +108,11 @@ impl Follower {
         }
     }
 
-    pub fn tick(&mut self, cx: &Context) {
+    pub fn tick(&mut self, cx: &Context, world: &World) {
+        // In a large cluster the leader may merely be behind, and new sessions for all would set it further back.
+        let patience = cx.config.failure_timeout * if world.view.members.len() > CROWD { 3 } else { 1 };
         // Falling silent in turn makes the leader stop counting on a node that cannot hear it.
-        if self.session.is_some() && self.silence(cx) > cx.config.failure_timeout {
+        if self.session.is_some() && self.silence(cx) > patience {
             self.end_session();
         }
     }
@@ -111,9 +120,13 @@ impl Follower {
     /// When the next report is due, given whether there is anything new to say.
     pub fn due(&self, cx: &Context, world: &World, has_news: bool) -> Option<Duration> {
         self.leader.as_ref()?;
-        let eager =
-            self.session.as_ref().is_some_and(|session| !session.waiting && (has_news || !session.lacking.is_empty()));
-        let pause = if eager { gap(cx, world.view.members.len()).max(cx.linger()) } else { cx.config.heartbeat };
+        let eager = self.session.as_ref().is_some_and(|session| {
+            !session.waiting && (has_news || session.owes_receipt || !session.lacking.is_empty())
+        });
+        // A crowd that goes on beating at a leader who is behind keeps it from ever catching up.
+        let is_behind = world.view.members.len() > CROWD && self.silence(cx) > 2 * cx.config.heartbeat;
+        let beat = cx.config.heartbeat * if is_behind { 3 } else { 1 };
+        let pause = if eager { gap(cx, world.view.members.len()).max(cx.linger()) } else { beat };
         Some(self.last_sent.map_or(Duration::ZERO, |sent| sent + pause))
     }
 
@@ -124,7 +137,7 @@ impl Follower {
         let Some(session) = &mut self.session else {
             return cx.send(leader, Message::Join(Join { term: *term, incarnation: cx.config.incarnation }));
         };
-        (session.number, session.waiting) = (session.number + 1, true);
+        (session.number, session.waiting, session.owes_receipt) = (session.number + 1, true, false);
         (report.ticket, report.number, report.view) = (session.ticket, session.number, session.view);
         report.profile = (!session.acknowledged).then(|| cx.config.profile.clone());
         session.copies.extend(std::mem::take(&mut holder.changed).into_iter().map(|of| (of, 0)));
@@ -162,17 +175,20 @@ impl Follower {
         let Some(update) = news.view.as_ref().filter(|update| Some(update.version) > session.view) else {
             return Some(touched);
         };
+        let Some(all) = decode::<Vec<Change>>(&update.changes) else { return Some(touched) };
+        session.owes_receipt |= update.is_large();
         let changes = if update.whole {
             touched.extend(std::mem::take(&mut world.view).jobs.into_keys());
-            &update.changes[..]
+            &all[..]
         } else {
             let unseen = session.view.map(|version| (update.version - version) as usize);
-            let first = unseen.and_then(|unseen| update.changes.len().checked_sub(unseen));
+            let first = unseen.and_then(|unseen| all.len().checked_sub(unseen));
             let Some(first) = first else { return Some(touched) };
-            &update.changes[first..]
+            &all[first..]
         };
         for change in changes {
             touched.extend(touches(&world.view, change));
+            self.has_new_members |= matches!(change, Change::Member(..));
             world.view.apply(change);
         }
         (session.view, self.is_current) = (Some(update.version), true);

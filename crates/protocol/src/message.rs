@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::entry::{Border, Mark, Sealed};
 use crate::ledger::{Delta, Version};
 use crate::plan::{RunId, Shard, ShardId};
-use crate::view::{Change, Place};
+use crate::view::Place;
 use crate::worker::{Loan, Repayment};
 use crate::{BlobId, JobId, Lane, Profile, Reply, Request};
 
@@ -245,9 +245,17 @@ pub struct News {
 pub struct ViewNews {
     /// Whether the changes start from an empty view. Otherwise each of them makes one version.
     pub whole: bool,
-    pub changes: Vec<Change>,
+    /// A list of [`Change`](crate::view::Change)s, encoded once for all the nodes that need it.
+    pub changes: Bytes,
     /// The version after the changes.
     pub version: u64,
+}
+
+impl ViewNews {
+    /// Whether it is worth a report of its own to say that it has come.
+    pub fn is_large(&self) -> bool {
+        self.changes.len() > 8 << 10
+    }
 }
 
 /// Two large messages to one peer with the same subject say the same, or the later one can wait.
@@ -274,6 +282,12 @@ impl Message {
             Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
             _ => Lane::Bulk,
         }
+    }
+
+    /// Whether its sender waits for the receiver, on the bulk lane.
+    pub fn is_request(&self) -> bool {
+        use Message::*;
+        matches!(self, WantBorders(_) | WantLog(_) | WantOutputs(_) | WantSums(_) | WantBlob(_) | KeepBlob(..))
     }
 
     pub fn subject(&self) -> Subject {

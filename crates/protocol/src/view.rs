@@ -149,6 +149,14 @@ impl View {
         self.members.iter().position(|member| member.profile.address == *address).map(|place| place as Place)
     }
 
+    /// Draws a node to pass packets between two others. Both must hear the leader, so now and then it is tried.
+    pub fn relay(&self, ends: [&Address; 2], leader: Option<&Address>, lot: u64) -> Option<Address> {
+        let up = self.members.iter().filter(|member| member.up).map(|member| &member.profile.address);
+        let others: Vec<&Address> = up.filter(|address| !ends.contains(address)).collect();
+        let drawn = others.get(((lot / 4) as usize).checked_rem(others.len())?).copied();
+        leader.filter(|leader| lot.is_multiple_of(4) && !ends.contains(leader)).or(drawn).cloned()
+    }
+
     pub fn run(&self, run: RunId) -> Option<&JobView> {
         self.jobs.get(&run.job).filter(|job| job.standing.run == run)
     }

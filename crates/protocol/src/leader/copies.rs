@@ -1,6 +1,6 @@
 //! What the holders have shown the leader of one run: how far each copy reaches, and each shard's marks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use seamline_model::{Program, Round};
@@ -44,6 +44,8 @@ impl Known {
 #[derive(Default)]
 pub struct Copies {
     shards: Vec<Known>,
+    /// The shards of which each node has spoken.
+    shown: BTreeMap<Place, BTreeSet<Shard>>,
     /// The first round for which two holders have shown different marks.
     dispute: Option<Round>,
     /// The sums of the blocks' tallies, and their round.
@@ -74,6 +76,7 @@ impl Copies {
         if shard >= self.shards.len() {
             self.shards.resize_with(shard + 1, Known::default);
         }
+        self.shown.entry(place).or_default().insert(report.of.shard);
         let known = &mut self.shards[shard];
         let old = known.copies.extract_if(.., |copy| copy.place == place).next();
         if report.next > 0 {
@@ -92,7 +95,9 @@ impl Copies {
     }
 
     pub fn forget(&mut self, place: Place) {
-        self.shards.iter_mut().for_each(|known| known.copies.retain(|copy| copy.place != place));
+        for shard in self.shown.remove(&place).unwrap_or_default() {
+            self.shards[shard as usize].copies.retain(|copy| copy.place != place);
+        }
     }
 
     /// The sums of the digests and of the balances in a round.

@@ -71,6 +71,7 @@ pub struct Leader {
     last_broadcast: Duration,
     last_review: Duration,
     last_paced: Duration,
+    last_placed: Duration,
     needy: Needy,
     /// When a node last came or went.
     last_turnover: Duration,
@@ -116,6 +117,7 @@ impl Leader {
             last_broadcast: cx.now,
             last_review: cx.now,
             last_paced: cx.now,
+            last_placed: Duration::ZERO,
             needy: Needy::default(),
             last_turnover: cx.now,
             blind_since: None,
@@ -214,8 +216,12 @@ impl Leader {
         self.reported.insert(id);
     }
 
-    /// When there is news to be sent.
+    /// When it next has something to do, besides its ticks.
     pub fn due(&self, cx: &Context) -> Option<Duration> {
+        self.news_due(cx).into_iter().chain(self.placement_due(cx)).min()
+    }
+
+    fn news_due(&self, cx: &Context) -> Option<Duration> {
         self.has_news.then(|| self.last_broadcast + gap(cx, self.peers.up.len()))
     }
 

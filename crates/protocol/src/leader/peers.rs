@@ -7,6 +7,7 @@ use seamline_model::InputError;
 
 use super::balance::Needy;
 use super::job::Job;
+use crate::codec::encode;
 use crate::context::Context;
 use crate::ledger::{Delta, Version};
 use crate::message::{Appetite, LedgerReport, Load, Message, News, ViewNews};
@@ -24,16 +25,19 @@ pub struct Board {
     pub view: View,
     pub version: u64,
     changes: VecDeque<Change>,
+    /// What has been sent of this version, by the version that its receivers had.
+    updates: BTreeMap<Option<u64>, ViewNews>,
 }
 
 impl Board {
     pub fn new(view: View) -> Board {
-        Board { view, version: 0, changes: VecDeque::new() }
+        Board { view, version: 0, changes: VecDeque::new(), updates: BTreeMap::new() }
     }
 
     pub fn post(&mut self, change: Change) {
         self.view.apply(&change);
         self.version += 1;
+        self.updates.clear();
         self.changes.push_back(change);
         if self.changes.len() > CHANGES_KEPT {
             self.changes.pop_front();
@@ -46,15 +50,20 @@ impl Board {
         let unseen = self.version.saturating_sub(seen) as usize;
         self.changes.drain(..self.changes.len().saturating_sub(unseen));
         self.changes.shrink_to_fit();
+        self.updates.clear();
     }
 
-    fn since(&self, version: Option<u64>) -> Option<ViewNews> {
+    fn since(&mut self, version: Option<u64>) -> Option<ViewNews> {
         let unseen = version.and_then(|version| self.version.checked_sub(version));
-        let (whole, changes) = match unseen.and_then(|unseen| self.changes.len().checked_sub(unseen as usize)) {
-            Some(first) => (false, self.changes.range(first..).cloned().collect()),
-            None => (true, self.view.changes()),
+        let first = unseen.and_then(|unseen| self.changes.len().checked_sub(unseen as usize));
+        let update = || {
+            let changes = match first {
+                Some(first) => encode(&self.changes.range(first..).collect::<Vec<_>>()),
+                None => encode(&self.view.changes()),
+            };
+            ViewNews { whole: first.is_none(), changes, version: self.version }
         };
-        (whole || !changes.is_empty()).then_some(ViewNews { whole, changes, version: self.version })
+        (unseen != Some(0)).then(|| self.updates.entry(first.and(version)).or_insert_with(update).clone())
     }
 }
 
@@ -65,6 +74,8 @@ pub struct Peer {
     pub report: u64,
     pub last_heard: Duration,
     pub view: Option<u64>,
+    /// A large update of its view that it has not confirmed: its length, and when it was sent.
+    pub update: Option<(usize, Duration)>,
     pub ledgers: BTreeMap<JobId, LedgerReport>,
     /// The jobs whose ledgers may differ from ours.
     pub unequal: BTreeSet<JobId>,
@@ -102,13 +113,25 @@ impl Peer {
         ours.filter(|&(id, ours)| self.known(id).adds_to(&ours.unwrap_or_default())).collect()
     }
 
+    /// The changes of the view that it lacks. A large update is not repeated while it may be on its way, and is put off
+    /// if it takes more than the `room` that other nodes' have left.
+    pub fn view_news(&mut self, cx: &Context, board: &mut Board, room: &mut usize) -> Option<ViewNews> {
+        self.update.is_none().then_some(())?;
+        let update = board.since(self.view)?;
+        if update.is_large() {
+            (*room > 0).then_some(())?;
+            (*room, self.update) = (room.saturating_sub(update.changes.len()), Some((update.changes.len(), cx.now)));
+        }
+        Some(update)
+    }
+
     /// Sends it all that it has not reported knowing.
     pub fn send_news(
         &mut self,
         cx: &mut Context,
         to: &Address,
         jobs: &BTreeMap<JobId, Job>,
-        board: Option<&Board>,
+        view: Option<ViewNews>,
         needy: &Needy,
     ) {
         let lender = needy.lender_for(self);
@@ -134,7 +157,7 @@ impl Peer {
                 cx.send(to, Message::Parcel(self.ticket, delta));
             }
         }
-        let (view, discard) = (board.and_then(|board| board.since(self.view)), std::mem::take(&mut self.discard));
+        let discard = std::mem::take(&mut self.discard);
         let news = News { ticket: self.ticket, report: self.report, ledgers, lacking, view, lender, discard };
         cx.send(to, Message::News(Box::new(news)));
     }

@@ -2,14 +2,17 @@
 //!
 //! One procedure serves a new job, a death, a return and a power cut: keep what still stands, and fill what is empty.
 
+use std::time::Duration;
+
 use super::admission::{disk_needed, shortage, sum};
 use super::copies::Copies;
 use super::job::Job;
 use super::peers::Peers;
 use super::pool::Pool;
-use super::{Leader, is_at_work};
+use super::{Leader, Phase, is_at_work};
 use crate::codec::mix;
 use crate::context::Context;
+use crate::follower::gap;
 use crate::plan::{Plan, Shard};
 use crate::view::{Change, Place, Slot, View, slot_changes};
 use crate::{JobId, JobState};
@@ -32,14 +35,22 @@ impl Leader {
         pool
     }
 
-    /// Looks at every job that asks for it, oldest first.
+    /// When to look at the jobs that ask for it. That takes time for every shard, so it is not done for every report.
+    pub(super) fn placement_due(&self, cx: &Context) -> Option<Duration> {
+        let is_wanted =
+            self.phase == Phase::Leading && self.jobs.values().any(|job| job.unsettled && job.plan().is_some());
+        is_wanted.then(|| self.last_placed + gap(cx, self.peers.up.len()))
+    }
+
+    /// Looks at every job that asks for it, oldest first, if it is time.
     pub(super) fn place(&mut self, cx: &mut Context) {
+        if self.placement_due(cx).is_none_or(|due| cx.now < due && cx.now != self.last_placed) {
+            return;
+        }
+        self.last_placed = cx.now;
         let unsettled = self.jobs.iter().filter(|(_, job)| job.unsettled);
         let mut order: Vec<_> =
             unsettled.filter_map(|(&id, job)| Some((job.committed.header.as_ref()?.submitted, id))).collect();
-        if order.is_empty() {
-            return;
-        }
         order.sort_unstable();
         let mut pool = self.pool();
         for (_, id) in order {
@@ -140,7 +151,7 @@ fn mark_lost(
     job: &mut Job,
     copies: &Copies,
     slots: &mut [Slot],
-    last_turnover: std::time::Duration,
+    last_turnover: Duration,
     most_are_up: bool,
 ) {
     let (id, shards) = (job.committed.job, 0..slots.len() as Shard);
@@ -152,6 +163,12 @@ fn mark_lost(
     let wanted = job.committed.fate.failure.is_none() && (!job.retired || !job.pins.is_empty());
     let lost: Vec<Shard> = shards.clone().filter(|&shard| wanted && copies.reach(shard) < job.frontier).collect();
     if lost.iter().any(|&shard| !slots[shard as usize].lost) {
+        // Nobody waits for the results of an ended job, so nodes that have only just gone get time to come back.
+        let can_wait = job.committed.has_ended() && job.pins.is_empty() && !job.committed.is_rewound();
+        if can_wait && cx.since(last_turnover) < 3 * cx.config.failure_timeout {
+            job.stirred = true;
+            return;
+        }
         cx.log(format!("job {id}: every copy of {} shards is gone; recomputing them", lost.len()));
     }
     if lost.is_empty() {

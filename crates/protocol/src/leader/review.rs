@@ -61,7 +61,7 @@ impl Leader {
     /// Keeps a round's outputs from being folded away for a while.
     pub(super) fn pin(&mut self, cx: &Context, id: JobId, round: Round) {
         if let Some(job) = self.jobs.get_mut(&id).filter(|job| job.committed.best_at(round) == Some(round)) {
-            job.unsettled |= job.pins.insert(round, cx.now).is_none() && job.retired;
+            job.unsettled |= job.pins.insert(round, cx.now).is_none() && job.committed.has_ended();
             job.last_active = cx.now;
         }
     }

@@ -6,11 +6,16 @@ use super::job::Job;
 use super::peers::Peer;
 use super::{Leader, Phase};
 use crate::context::Context;
-use crate::message::{CopyReport, Join, Message, Report};
+use crate::message::{CopyReport, Join, Message, Report, Subject};
 use crate::view::{Change, Place};
-use crate::{Address, Bug, JobState, Member, Profile};
+use crate::{Address, Bug, JobState, Lane, Member, Profile};
 
 const SHARDS_MAX: u32 = 1 << 20;
+/// The bytes of large views that may be on their way to all nodes together. Only a small part of that
+/// is sent at a time, so that the leader is never deaf for long.
+const UPDATE_BYTES_MAX: usize = 16 << 20;
+/// More nodes than this, and than a sixteenth of all, seldom die at once.
+const FEW_NODES: usize = 8;
 
 impl Leader {
     pub fn join(&mut self, cx: &mut Context, from: Address, join: Join) {
@@ -85,6 +90,7 @@ impl Leader {
             _ => return cx.send(&from, Message::Expired(report.ticket)),
         };
         let Some(peer) = self.peers.up.get_mut(&place).filter(|peer| report.number > peer.report) else { return };
+        peer.update.take_if(|_| report.view != peer.view);
         (peer.report, peer.last_heard, peer.view, peer.disk_used) =
             (report.number, cx.now, report.view, report.disk_used);
         (peer.loads, peer.appetite) = (std::mem::take(&mut report.loads).into_iter().collect(), report.appetite);
@@ -168,7 +174,16 @@ impl Leader {
     pub(super) fn check_sessions(&mut self, cx: &mut Context) {
         let timeout = cx.config.failure_timeout;
         self.peers.offers.retain(|_, (.., asked)| cx.now < *asked + timeout);
-        let silent = self.peers.up.iter().filter(|(_, peer)| cx.since(peer.last_heard) > timeout);
+        // When many are late, it is likely this node that is behind, and to bury them would only add to its work.
+        let late = self.peers.up.values().filter(|peer| cx.since(peer.last_heard) > timeout / 2).count();
+        let patience = if late > FEW_NODES.max(self.peers.up.len() / 16) { 3 * timeout } else { timeout };
+        for (&place, peer) in &mut self.peers.up {
+            let to = &self.board.view.members[place as usize].profile.address;
+            let is_overdue = |sent| cx.since(sent) > 3 * cx.config.heartbeat;
+            peer.update
+                .take_if(|(_, sent)| is_overdue(*sent) && !cx.links.is_sending(to, Lane::Control, Subject::News));
+        }
+        let silent = self.peers.up.iter().filter(|(_, peer)| cx.since(peer.last_heard) > patience);
         for place in silent.map(|(&place, _)| place).collect::<Vec<_>>() {
             self.bury(cx, place);
         }
@@ -183,16 +198,20 @@ impl Leader {
     }
 
     pub(super) fn send_news(&mut self, cx: &mut Context) {
-        if self.due(cx).is_some_and(|due| due <= cx.now) {
+        if self.news_due(cx).is_some_and(|due| due <= cx.now) {
             (self.has_news, self.last_broadcast) = (false, cx.now);
             self.unanswered.extend(self.peers.up.keys());
         }
-        let board = (self.phase == Phase::Leading).then_some(&self.board);
+        if self.unanswered.is_empty() {
+            return;
+        }
+        let on_the_way = self.peers.up.values().filter_map(|peer| peer.update).map(|(bytes, _)| bytes).sum();
+        let mut room = UPDATE_BYTES_MAX.saturating_sub(on_the_way).min(UPDATE_BYTES_MAX / 64);
         while let Some(place) = self.unanswered.pop_first() {
-            if let Some(peer) = self.peers.up.get_mut(&place) {
-                let address = &self.board.view.members[place as usize].profile.address;
-                peer.send_news(cx, address, &self.jobs, board, &self.needy);
-            }
+            let Some(peer) = self.peers.up.get_mut(&place) else { continue };
+            let view = (self.phase == Phase::Leading).then(|| peer.view_news(cx, &mut self.board, &mut room)).flatten();
+            let address = &self.board.view.members[place as usize].profile.address;
+            peer.send_news(cx, address, &self.jobs, view, &self.needy);
         }
     }
 }

@@ -5,6 +5,7 @@ use super::{Leader, Phase};
 use crate::Address;
 use crate::context::Context;
 use crate::election::Seat;
+use crate::follower::CROWD;
 use crate::ledger::{Ledger, Version};
 use crate::message::Message;
 use crate::view::{Change, Place, View};
@@ -61,6 +62,9 @@ impl Leader {
         let is_outside = |address| self.peers.places.get(address).is_none_or(|place| !up.contains_key(place));
         let is_knocked = self.is_unsure(cx) && self.peers.offers.keys().any(is_outside);
         let patience = if is_knocked { patience.max(cx.config.failure_timeout) } else { patience };
+        // Those that have not come yet may be standing in line behind the others.
+        let are_coming = up.len() > CROWD && cx.since(self.last_turnover) < 2 * cx.config.heartbeat;
+        let patience = if are_coming { 5 * cx.config.failure_timeout } else { patience };
         let waited = cx.since(self.began) >= patience && !up.is_empty();
         (all_came || waited) && self.drafted.is_empty() && up.values().all(|peer| peer.lacking(&self.jobs).is_empty())
     }

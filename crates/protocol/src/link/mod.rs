@@ -4,6 +4,7 @@
 //! enough to limit the bytes in flight, and to ignore a repeated request whose answer is still on its way, so the
 //! layers above may ask as often as they like without making a slow link slower. Small messages bypass all this.
 
+mod route;
 #[cfg(test)]
 mod tests;
 
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use route::Route;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{append, decode, encode, encoded_len, hash64};
@@ -21,7 +23,7 @@ const SMALL_BYTES: usize = 1 << 10;
 const FRAGMENT_BYTES: usize = 128 << 10;
 const WINDOW_BYTES: usize = 2 << 20;
 const MESSAGE_BYTES_MAX: usize = 1 << 31;
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// A peer's packet, checked and decoded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,8 +36,20 @@ pub struct Packet {
     /// The receiver's incarnation, and the highest number that has arrived from it.
     heard: (u64, u64),
     wants_answer: bool,
+    way: Way,
+    /// Whether the receiver's packets have lately come by the direct way.
+    hears_directly: bool,
     messages: Vec<Message>,
     fragment: Option<Fragment>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Way {
+    Direct,
+    /// The receiver is to pass it on to this node.
+    Onward(Address),
+    /// This node has passed it on.
+    Through(Address),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +76,11 @@ impl Packet {
             },
             _ => Err("the packet fails its checksum".into()),
         }
+    }
+
+    /// The node for which a relay has been given it.
+    pub(crate) fn onward(&self) -> Option<&Address> {
+        if let Way::Onward(to) = &self.way { Some(to) } else { None }
     }
 
     fn encode(&self) -> Bytes {
@@ -100,6 +119,7 @@ struct Link {
     flights: VecDeque<Flight>,
     last_sent: Duration,
     probe: bool,
+    route: Route,
 
     heard: (u64, u64),
     /// When a packet last came, or the link last had nothing to wait for.
@@ -162,6 +182,19 @@ impl Links {
         last.is_some_and(|last| now < last + 2 * self.heartbeat)
     }
 
+    /// Passes on a packet between two nodes that cannot reach each other.
+    pub fn relay(&self, mut packet: Packet) -> Option<Output> {
+        let to = packet.onward().filter(|&to| *to != self.address && packet.cluster == self.cluster)?.clone();
+        packet.way = Way::Through(self.address.clone());
+        let (lane, packet) = (packet.lane, packet.encode());
+        (packet.len() <= Packet::BYTES_MAX).then_some(Output::Send { to, lane, packet })
+    }
+
+    /// Whether a large message is queued for a peer or in flight, so that another on its subject would be dropped.
+    pub fn is_sending(&self, to: &Address, lane: Lane, subject: Subject) -> bool {
+        self.links.get(&(to.clone(), lane)).is_some_and(|link| link.subjects.contains(&subject))
+    }
+
     /// The messages that a packet holds or completes.
     pub fn receive(&mut self, now: Duration, packet: Packet) -> Vec<Message> {
         if packet.cluster != self.cluster || packet.from == self.address {
@@ -177,7 +210,10 @@ impl Links {
         link.last_heard = now;
         if packet.heard.0 == self.incarnation {
             link.land(packet.heard.1);
+            link.route.arrived(packet.heard.1);
         }
+        let relay = if let Way::Through(relay) = packet.way { Some(relay) } else { None };
+        link.route.heard(now, relay.filter(|relay| ![&key.0, &self.address].contains(&relay)), packet.hears_directly);
         if packet.wants_answer {
             let bytes = encoded_len(&(&packet.messages, &packet.fragment));
             link.unanswered_bytes += bytes;
@@ -190,8 +226,9 @@ impl Links {
         messages
     }
 
-    /// Answers what is unanswered, probes where an answer is overdue, and forgets silent peers.
-    pub fn tick(&mut self, now: Duration) {
+    /// Answers what is unanswered, probes where an answer is overdue, and forgets silent peers. `relay` draws a node
+    /// through which a peer might be reached.
+    pub fn tick(&mut self, now: Duration, mut relay: impl FnMut(&Address) -> Option<Address>) {
         self.links.retain(|key, link| {
             if now > link.last_heard + 2 * self.timeout {
                 self.queued_bytes -= link.large_bytes;
@@ -201,7 +238,9 @@ impl Links {
                 link.pieces.clear();
             }
             link.answer |= link.unanswered_bytes > 0;
-            link.probe |= !link.flights.is_empty() && now >= link.last_sent + self.heartbeat / 2;
+            link.route.review(now, self.timeout, || relay(&key.0));
+            let is_waiting = !link.flights.is_empty() || link.route.is_in_doubt();
+            link.probe |= is_waiting && now >= link.last_sent + self.heartbeat / 2;
             if link.answer || link.probe {
                 self.stirred.insert(key.clone());
             }
@@ -224,13 +263,25 @@ impl Links {
                     number: self.last_number,
                     heard: link.heard,
                     wants_answer: link.probe,
+                    way: Way::Direct,
+                    hears_directly: link.route.hears_directly(now, self.heartbeat),
                     messages: Vec::new(),
                     fragment: None,
                 };
+                if link.route.tries_directly(now, self.heartbeat) {
+                    // With no number, since it must not pass for the arrival of those before it.
+                    let trial = Packet { number: 0, ..packet.clone() };
+                    outputs.push_back(Output::Send { to: key.0.clone(), lane: key.1, packet: trial.encode() });
+                }
                 link.fill(&mut packet);
+                if packet.messages.iter().any(Message::is_request) {
+                    link.route.asked(now, packet.number);
+                }
                 link.last_sent = if packet.wants_answer { now } else { link.last_sent };
                 (link.answer, link.probe, link.unanswered_bytes) = (false, false, 0);
-                outputs.push_back(Output::Send { to: key.0.clone(), lane: key.1, packet: packet.encode() });
+                packet.way = link.route.relay.as_ref().map_or(Way::Direct, |_| Way::Onward(key.0.clone()));
+                let to = link.route.relay.as_ref().unwrap_or(&key.0).clone();
+                outputs.push_back(Output::Send { to, lane: key.1, packet: packet.encode() });
             }
             self.queued_bytes += link.large_bytes;
         }

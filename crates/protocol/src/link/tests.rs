@@ -52,9 +52,9 @@ fn a_message_is_sent_again_only_once_it_is_known_to_be_lost() {
     let _lost = packets(&mut a);
     assert_eq!(a.send(NOW, &"b".into(), message.clone()), 0);
 
-    a.tick(Duration::from_secs(1));
+    a.tick(Duration::from_secs(1), |_| None);
     assert_eq!(deliver(&mut b, packets(&mut a)), []);
-    b.tick(Duration::from_secs(1));
+    b.tick(Duration::from_secs(1), |_| None);
     deliver(&mut a, packets(&mut b));
     a.send(NOW, &"b".into(), message);
     assert_eq!(deliver(&mut b, packets(&mut a)), [id]);

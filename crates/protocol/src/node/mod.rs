@@ -8,7 +8,7 @@ use crate::blobs::Blobs;
 use crate::context::Context;
 use crate::election::Election;
 use crate::fetch::Fetcher;
-use crate::follower::Follower;
+use crate::follower::{CROWD, Follower};
 use crate::front::{Front, Situation};
 use crate::holder::Holder;
 use crate::leader::Leader;
@@ -83,6 +83,10 @@ impl Node {
         match input {
             Input::Tick => {}
             Input::Leave => (self.leaving, self.blobs.leaving) = (true, true),
+            Input::Packet(packet) if packet.onward().is_some() => {
+                let is_for_member = packet.onward().is_some_and(|to| self.world.view.place_of(to).is_some());
+                cx.outputs.extend(cx.links.relay(packet).filter(|_| is_for_member));
+            }
             Input::Packet(packet) => {
                 let from = packet.from.clone();
                 cx.links.receive(cx.now, packet).into_iter().for_each(|message| self.receive(from.clone(), message));
@@ -147,7 +151,7 @@ impl Node {
             self.started = true;
             self.world.witness.start(&mut self.storage);
             self.follower.start(&self.cx);
-            self.election.look(&mut self.cx, true);
+            self.election.look(&mut self.cx, Duration::ZERO);
         }
         if self.cx.since(self.last_tick) >= self.tick_period() {
             self.last_tick = self.cx.now;
@@ -206,7 +210,8 @@ impl Node {
 
     fn tick(&mut self) {
         let Node { cx, world, storage, .. } = self;
-        cx.links.tick(cx.now);
+        let (me, lot) = (cx.address().clone(), cx.new_nonce());
+        cx.links.tick(cx.now, |peer| world.view.relay([&me, peer], self.follower.leader(), lot));
         cx.repeat_deletions();
         // A burst must not keep its memory for good.
         cx.outputs.shrink_to(64);
@@ -218,11 +223,13 @@ impl Node {
             }
             return;
         }
-        self.follower.tick(cx);
+        self.follower.tick(cx, world);
+        // The first few nodes watch the seat closely. The others look later and less often, to spare the store.
+        let pause = cx.config.heartbeat * (1 + world.me.unwrap_or(0) / CROWD as u32).min(16);
         if self.leader.is_none()
-            && (self.follower.leader().is_none() || self.follower.silence(cx) > 2 * cx.config.heartbeat)
+            && (self.follower.leader().is_none() || self.follower.silence(cx) > cx.config.heartbeat + pause)
         {
-            self.election.look(cx, false);
+            self.election.look(cx, pause);
         }
         self.leader.iter_mut().for_each(|leader| leader.tick(cx));
         world.witness.tick(storage);

@@ -1,6 +1,7 @@
 //! Which role each input is for.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Node;
 use crate::election::Outcome;
@@ -8,7 +9,6 @@ use crate::front::reply;
 use crate::leader::Leader;
 use crate::message::{LogRequest, Message, News, Role};
 use crate::storage::{Event, Key, PROBE_FILE};
-use crate::view::Change;
 use crate::witness::Witness;
 use crate::worker::SPILL_PREFIX;
 use crate::{Address, BlobId, DiskOp, DiskReply, JobId, Refusal, Request, StoreReply};
@@ -20,7 +20,7 @@ impl Node {
         let Node { cx, world, storage, worker, holder, leader, programs, .. } = self;
         match (message, leader) {
             _ if !self.started => {}
-            (Message::Hello, _) => self.election.look(cx, true),
+            (Message::Hello, _) => self.election.look(cx, Duration::ZERO),
             (Message::Join(join), Some(leader)) => leader.join(cx, from, join),
             (Message::Report(report), Some(leader)) => leader.report(cx, from, *report),
             (Message::Ask(id, request), Some(leader)) => leader.ask(cx, from, id, *request),
@@ -79,7 +79,7 @@ impl Node {
             world.witness.apply(storage, delta);
             touched.insert(delta.job);
         }
-        if news.view.iter().flat_map(|view| &view.changes).any(|change| matches!(change, Change::Member(..))) {
+        if std::mem::take(&mut self.follower.has_new_members) {
             self.blobs.next_offer = self.blobs.next_offer.min(cx.now + cx.config.heartbeat);
         }
         if let Some((run, place)) = news.lender

@@ -186,7 +186,9 @@ impl Plan {
     /// yet, and an eighth for what is being replaced.
     pub fn copy_disk(&self) -> u64 {
         let base = self.record_bytes() + self.logged_state_bytes() + self.outline.needs.output_bytes;
-        let unfolded = self.logged_state_bytes().saturating_mul(u64::from(self.window) + 1);
+        // Only learning is sure to renew every state in every round of its window.
+        let rounds = if self.sheds() { u64::from(self.window) + 1 } else { 0 };
+        let unfolded = self.logged_state_bytes().saturating_mul(rounds);
         let tile = base.saturating_add(unfolded / u64::from(self.replay_rounds.max(1)));
         let bytes = tile.saturating_mul(self.tiles_max()).saturating_add(self.log_bytes());
         bytes.saturating_add(bytes / 8)

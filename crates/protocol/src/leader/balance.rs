@@ -145,6 +145,7 @@ impl Leader {
     fn settled_loads(&self, cx: &Context, run: RunId) -> Vec<(Place, Load)> {
         let is_able = |peer: &Peer| is_prompt(cx, peer) && peer.is_fit() && peer.input_error(run.job).is_none();
         let settled = self.peers.up.iter().filter(|(_, peer)| peer.view >= Some(peer.reassigned) && is_able(peer));
+        let settled = settled.filter(|(place, _)| Some(**place) != self.spared(cx));
         let load = |(&place, peer): (&Place, &Peer)| (place, peer.loads.get(&run).cloned().unwrap_or_default());
         let mut loads: Vec<(Place, Load)> = settled.map(load).collect();
         loads.sort_by_key(|(_, load)| std::cmp::Reverse(load.pace));

@@ -12,7 +12,7 @@ use super::pool::Pool;
 use super::{Leader, Phase, is_at_work};
 use crate::codec::mix;
 use crate::context::Context;
-use crate::follower::gap;
+use crate::follower::{CROWD, gap};
 use crate::plan::{Plan, Shard};
 use crate::view::{Change, Place, Slot, View, slot_changes};
 use crate::{JobId, JobState};
@@ -58,8 +58,13 @@ impl Leader {
         }
     }
 
+    /// The leader of a crowd may have no time to compute, and every round would wait for its shards.
+    pub(super) fn spared(&self, cx: &Context) -> Option<Place> {
+        self.peers.places.get(cx.address()).copied().filter(|_| self.peers.up.len() > CROWD)
+    }
+
     fn place_job(&mut self, cx: &mut Context, pool: &mut Pool, id: JobId) {
-        let no_disk = self.lack_of_disk(id);
+        let (no_disk, spared) = (self.lack_of_disk(id), self.spared(cx));
         let Some(job) = self.jobs.get_mut(&id) else { return };
         let Some(plan) = job.plan() else { return };
         (job.unsettled, job.stirred) = (false, false);
@@ -84,7 +89,7 @@ impl Leader {
         let state = match (too_few, no_disk.filter(|_| !started)) {
             (Some(reason), _) => JobState::Paused(reason),
             (None, Some(reason)) => JobState::Queued(reason),
-            (None, None) => assign_runners(view, &self.peers, pool, job, &plan, &mut slots)
+            (None, None) => assign_runners(view, &self.peers, spared, pool, job, &plan, &mut slots)
                 .map_or_else(wait, |()| JobState::Running),
         };
         if job.committed.has_ended() && job.committed.len() == 0 {
@@ -193,10 +198,12 @@ fn mark_lost(
     }
 }
 
-/// Gives every shard that needs one a runner, or none of them, so that a job that cannot run holds no memory.
+/// Gives every shard that needs one a runner, or none of them, so that a job that cannot run holds no memory. The
+/// `spared` node gets some only if they fit nowhere else.
 fn assign_runners(
     view: &View,
     peers: &Peers,
+    spared: Option<Place>,
     pool: &mut Pool,
     job: &Job,
     plan: &Plan,
@@ -205,17 +212,18 @@ fn assign_runners(
     let id = job.committed.job;
     let can_run =
         |place: Place| peers.up.get(&place).is_some_and(|peer| peer.is_fit() && peer.input_error(id).is_none());
-    let needs_runner = |slot: &&mut Slot| is_at_work(job, slot) && !slot.runner.is_some_and(can_run);
-    let orphans: Vec<&mut Slot> = slots.iter_mut().filter(needs_runner).collect();
-    if orphans.is_empty() {
-        return Ok(());
-    }
     // By name, so that after a power cut a shard is likely to run where it did, beside a copy of its log.
     let mut candidates: Vec<Place> = peers.up.keys().copied().filter(|&place| can_run(place)).collect();
     candidates.sort_by_key(|&place| &view.members[place as usize].profile.name);
-    if let Some(runners) = pool.choose_runners(plan, &candidates, orphans.len()) {
-        orphans.into_iter().zip(runners).for_each(|(slot, runner)| slot.runner = Some(runner));
-        return Ok(());
+    for spared in [spared, None] {
+        let will_do = |place: Place| can_run(place) && Some(place) != spared;
+        let needs_runner = |slot: &&mut Slot| is_at_work(job, slot) && !slot.runner.is_some_and(will_do);
+        let orphans: Vec<&mut Slot> = slots.iter_mut().filter(needs_runner).collect();
+        let willing: Vec<Place> = candidates.iter().copied().filter(|&place| will_do(place)).collect();
+        if let Some(runners) = pool.choose_runners(plan, &willing, orphans.len()) {
+            orphans.into_iter().zip(runners).for_each(|(slot, runner)| slot.runner = Some(runner));
+            return Ok(());
+        }
     }
     let own = slots.iter_mut().filter_map(|slot| slot.runner.take()).filter(|&place| can_run(place)).count() as u64;
     let available = pool.free_memory_of(plan, &candidates).saturating_add(own * plan.shard_memory());

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
 use crate::context::Context;
+use crate::follower::CROWD;
 use crate::{Address, StoreOp, StoreReply};
 
 pub const SEAT_KEY: &str = "leader";
@@ -50,6 +51,7 @@ pub struct Election {
     seen: Option<(Bytes, Duration)>,
     /// The term that it names, and when that was first seen.
     term: (u64, Duration),
+    has_seen_a_takeover: bool,
     /// Why the store did not answer, if it did not.
     pub store_error: Option<String>,
     /// No claim is made before this time.
@@ -98,6 +100,7 @@ impl Election {
                 }
                 let seat: Option<Seat> = value.as_deref().and_then(decode);
                 if let Some(seat) = seat.as_ref().filter(|seat| seat.term != self.term.0) {
+                    self.has_seen_a_takeover = self.term.0 != 0;
                     self.term = (seat.term, cx.now);
                 }
                 if !leads && seat.as_ref().is_none_or(|seat| self.is_vacant(cx, seat, silence, has_view)) {
@@ -116,6 +119,9 @@ impl Election {
     fn is_vacant(&self, cx: &Context, seat: &Seat, silence: Duration, has_view: bool) -> bool {
         let (heartbeat, timeout) = (cx.config.heartbeat, cx.config.failure_timeout);
         let timeout = if has_view { timeout } else { timeout + heartbeat };
+        // A leader that takes over a crowd has the most to do at first, and a successor would have it all to do again.
+        let is_settling_in = seat.nodes as usize > CROWD && cx.since(self.term.1) < 8 * timeout;
+        let timeout = if is_settling_in && self.has_seen_a_takeover { 3 * timeout } else { timeout };
         // Looking began two heartbeats into the silence, and the leader's last transaction may be younger than that.
         let still =
             self.seen.as_ref().is_some_and(|(_, since)| cx.since(*since) + 3 * heartbeat >= timeout.max(5 * heartbeat));

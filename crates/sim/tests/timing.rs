@@ -60,3 +60,20 @@ fn kills_and_freezes_cost_little() {
     let rough = seconds(Trial { uneven: true, freezes: true, kills: 2, ..LONG_ROUND });
     assert!(rough <= 1.3 * calm, "{calm} s became {rough} s");
 }
+
+#[test]
+fn a_job_goes_on_over_links_that_stay_dead() {
+    let calm = seconds(SHORT_ROUNDS);
+    for dead_links in [10, 100] {
+        let cut = seconds(Trial { dead_links, ..SHORT_ROUNDS });
+        assert!(cut <= calm + 30.0, "{calm} s became {cut} s with {dead_links}% of the links dead");
+    }
+}
+
+/// A packet costs the leader so much that heartbeats alone take all its time, as among 1,000 nodes on one busy host.
+#[test]
+fn an_overloaded_leader_buries_only_the_dead_and_stays_in_office() {
+    let crowd = Trial { nodes: 64, side: 6_000, tile_micros: 4_000_000, massacre: 3, crowding: 160, ..LONG_ROUND };
+    let timing = crowd.run().unwrap_or_else(|violation| panic!("{violation}"));
+    assert!(timing.burials <= 3 && timing.reached.is_empty(), "{timing}");
+}

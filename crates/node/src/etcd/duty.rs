@@ -81,10 +81,14 @@ fn first_store(view: &View, offer: Ticket, now: Instant) -> Option<Charter> {
         .then(|| found(1, view, offer, roster, Vec::new()))
 }
 
-/// Of a majority that has given up on the store, the first in order founds the next.
+/// Of a majority that has given up on the store, the first in order founds the next. If the last founder got
+/// nowhere, it is the turn of the one after it.
 fn next_store(view: &View, charter: &Charter, offer: Ticket, now: Instant) -> Option<Charter> {
     // A store that has never worked may only be slow to start, and replacing it would not make it any faster.
-    let patience = if charter.version == 0 { 3 * PATIENCE } else { PATIENCE };
+    // That does not go for one whose only member has stopped, as it does on a full disk.
+    let unproven = charter.seats.first().filter(|_| charter.version == 0);
+    let runs = |seat: &Seat| view.standing(&seat.host.address).is_some_and(|it| it.sitting == Some(seat.ticket));
+    let patience = if unproven.is_some_and(runs) { 3 * PATIENCE } else { PATIENCE };
     let has_given_up = |host: &Host| {
         view.heard(&host.address).is_some_and(|answer| {
             answer.waited >= patience && answer.greeting.charter.as_ref().map(Charter::stamp) == Some(charter.stamp())
@@ -92,7 +96,9 @@ fn next_store(view: &View, charter: &Charter, offer: Ticket, now: Instant) -> Op
     };
     let can_found =
         |host: &&Host| has_given_up(host) && view.standing(&host.address).is_some_and(|it| it.offer.is_some());
-    let founder = charter.roster.iter().find(can_found)?;
+    let failed = unproven.and_then(|seat| charter.roster.iter().position(|host| *host == seat.host));
+    let (before, after) = charter.roster.split_at(failed.map_or(0, |failed| failed + 1));
+    let founder = after.iter().chain(before).find(can_found)?;
     (view.waited(now) >= patience && charter.carried(has_given_up) && founder.address == view.me.host.address).then(
         || found(charter.generation.number + 1, view, offer, charter.roster.clone(), charter.former_roster.clone()),
     )

@@ -191,17 +191,24 @@ impl Node {
         if self.follower.is_current && self.follower.silence(cx) < 2 * cx.config.heartbeat {
             self.last_led = cx.now;
         }
-        let stranded = (cx.since(self.last_led) > 3 * cx.config.failure_timeout && !cx.config.is_alone()).then(|| {
-            let cause = self.election.store_error.as_deref().unwrap_or("the leader cannot be reached");
-            let replicas = cx.config.replicas();
-            format!("too few machines are up, or this one is cut off: {cause}; {replicas} replicas need {replicas}")
-        });
+        let stranded = self.stranded();
+        let cx = &mut self.cx;
         self.front.flush(cx, &self.world, &Situation { leader: self.follower.leader(), stranded });
         self.fetcher.flush(cx, &self.world);
         self.blobs.flush(cx, &self.world);
         if cx.local.is_empty() {
             self.storage.flush(cx);
         }
+    }
+
+    /// Why nothing can be saved, if the node has long been without a leader. It cannot know who else is up.
+    fn stranded(&self) -> Option<String> {
+        let (config, replicas) = (&self.cx.config, self.cx.config.replicas());
+        (self.cx.since(self.last_led) > 3 * config.failure_timeout && !config.is_alone()).then(|| {
+            let cause = self.election.store_error.as_deref().unwrap_or("the leader cannot be reached");
+            let disk = self.disk_error().map(|error| format!("; this node's disk fails: {error}")).unwrap_or_default();
+            format!("there is no leader: {cause}{disk}; {replicas} replicas need {replicas} machines up and in touch")
+        })
     }
 
     fn tick_period(&self) -> Duration {

@@ -16,6 +16,8 @@ struct Node {
     on_disk: Option<Ticket>,
     up: bool,
     side: u64,
+    /// No member can run there.
+    disk_is_full: bool,
 }
 
 struct World {
@@ -41,6 +43,7 @@ impl World {
                 on_disk: None,
                 up: true,
                 side: 0,
+                disk_is_full: false,
             });
         }
         world.run(20);
@@ -116,14 +119,17 @@ impl World {
 
     fn attend(&mut self, i: usize) {
         let offer = Some(Ticket(self.draw()));
-        let Node { view, on_disk, .. } = &mut self.nodes[i];
+        let Node { view, on_disk, disk_is_full, .. } = &mut self.nodes[i];
+        if *disk_is_full {
+            (view.me.sitting, *on_disk) = (None, None);
+        }
         let Some(duty) = duty(view, *on_disk, self.now) else { return };
         self.log.push(format!("{i}: {duty}"));
         match duty {
             Duty::Wipe => (view.me.sitting, *on_disk) = (None, None),
             Duty::TakeSeat | Duty::RestartInPlace => {
                 let ticket = view.charter().unwrap().seat_of(&view.me.host.address).map(|seat| seat.ticket);
-                (view.me.sitting, *on_disk, view.me.offer) = (ticket, ticket, offer);
+                (view.me.sitting, *on_disk, view.me.offer) = (ticket.filter(|_| !*disk_is_full), ticket, offer);
             }
             Duty::Found(charter) => {
                 self.stores
@@ -242,6 +248,18 @@ fn a_lost_quorum_is_replaced_only_by_a_majority_of_the_machines() {
     world.start(4, true);
     world.run(25);
     assert_eq!(world.store(), store(2, "cde"));
+}
+
+#[test]
+fn a_founding_that_failed_on_a_full_disk_is_soon_repeated_by_another_machine() {
+    for seconds in 12..35 {
+        let mut world = World::new("abcde", 1);
+        world.nodes.iter_mut().for_each(|node| node.disk_is_full = true);
+        world.run(seconds);
+        world.nodes[1..].iter_mut().for_each(|node| node.disk_is_full = false);
+        let log = world.run(13);
+        assert!(world.store().is_some(), "no store 13 s after {seconds} s of full disks: {log:#?}");
+    }
 }
 
 #[test]

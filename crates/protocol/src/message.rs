@@ -200,7 +200,7 @@ pub struct Load {
     pub tile_time: Option<Duration>,
     /// It has shards whose pace it does not know yet.
     pub is_settling: bool,
-    /// A few shards that it could do without, the dearest last.
+    /// A few shards that it could do without, those last that are dear to run and cheap to move.
     pub spare: Vec<Spare>,
 }
 

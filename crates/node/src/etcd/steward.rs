@@ -21,6 +21,8 @@ use super::view::{Answer, Greeting, LEASE, Standing, View};
 use crate::NodeConfig;
 
 const GREET_EVERY: Duration = Duration::from_millis(500);
+/// The longest that a node outside the roster waits between greetings that have long brought it no lease.
+const GREET_EVERY_MAX: Duration = Duration::from_secs(8);
 const GREET_LIMIT: Duration = Duration::from_millis(1500);
 const GREETING_BYTES_MAX: usize = 64 << 10;
 
@@ -157,7 +159,7 @@ impl Steward {
     pub async fn greet(self: Arc<Self>) {
         let (mut out, mut calls) = (BTreeSet::new(), tokio::task::JoinSet::new());
         // A node outside the roster stays with the one that it has drawn while that serves, and keeps its connection.
-        let mut draw = random() as usize;
+        let (mut draw, mut last_leased) = (random() as usize, Instant::now());
         loop {
             while let Some(Ok(address)) = calls.try_join_next() {
                 out.remove(&address);
@@ -169,7 +171,12 @@ impl Steward {
             for address in due.into_iter().filter(|address| out.insert(address.clone())) {
                 calls.spawn(self.clone().call(address));
             }
-            let _ = timeout(GREET_EVERY, self.hurry.notified()).await;
+            // Each call in vain may cost a handshake, and a thousand callers would keep the store from ever starting.
+            if self.view().is_insider() || !self.view().lease_left(Instant::now()).is_zero() {
+                last_leased = Instant::now();
+            }
+            let back_off = (last_leased.elapsed() / 2).min(GREET_EVERY_MAX).mul_f64((draw % 1024) as f64 / 1024.0);
+            let _ = timeout(GREET_EVERY + back_off, self.hurry.notified()).await;
             sleep(GREET_EVERY / 25).await;
         }
     }

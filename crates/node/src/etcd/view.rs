@@ -137,6 +137,13 @@ impl View {
         circle
     }
 
+    /// Whether the store may depend on this node.
+    pub fn is_insider(&self) -> bool {
+        let is_me =
+            |address: &String| self.standing(address).map_or(address, |it| &it.host.address) == &self.me.host.address;
+        self.seeds.iter().chain(self.charter.iter().flat_map(Charter::hosts).map(|host| &host.address)).any(is_me)
+    }
+
     /// Whom to greet now. The same `draw` picks the same nodes.
     pub fn due(&self, draw: usize, now: Instant) -> Vec<String> {
         let circle = self.circle();

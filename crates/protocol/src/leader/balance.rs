@@ -19,8 +19,8 @@ use crate::{JobId, JobState};
 const SLOW: f64 = 1.15;
 /// A shard moves only to a node that would still be quicker by this factor,
 const GAIN: f64 = 1.05;
-/// and that would spend no more than so many rounds on replay.
-const REPLAY_ROUNDS: u32 = 4;
+/// and that would spend no more than this part of the window on replay.
+const REPLAY_SHARE: f64 = 0.25;
 /// One helper is worth its messages for about this much backlog.
 const BACKLOG_PER_HELPER: Duration = Duration::from_millis(100);
 
@@ -113,12 +113,13 @@ impl Leader {
             while let Some(spare) = loads[giver].1.spare.pop().filter(|_| loads[giver].1.pace > limit) {
                 let (from, given) = &loads[giver];
                 let after = |taker: usize| loads[taker].1.pace + convert(spare.pace, given, &loads[taker].1);
-                // Its replay must fit in the window, or everybody waits for it.
+                // Everybody waits for a replay that does not fit in the window, as they do now for the giver.
+                let replay_max = mean.mul_f64(REPLAY_SHARE * f64::from(plan.window)).max(given.pace - mean);
                 let replay = |taker: usize| replays[taker] + convert(spare.replay, given, &loads[taker].1);
                 let will_do = |&taker: &usize| {
                     !loads[taker].1.is_settling
                         && after(taker).mul_f64(GAIN) < given.pace
-                        && replay(taker) <= mean * REPLAY_ROUNDS
+                        && replay(taker) <= replay_max
                         && pool.room(&plan, loads[taker].0) > 0
                 };
                 let taker = (0..loads.len()).filter(will_do).min_by_key(|&taker| after(taker));

@@ -49,16 +49,24 @@ pub struct Committer {
     /// The operation that is out for the step, and when it was sent.
     op: Option<u64>,
     sent: Duration,
-    /// When the last transaction began.
-    pub began: Duration,
+    /// When the last transaction began, by the node's clock and by the driver's.
+    began: (Duration, Duration),
     pub error: Option<String>,
 }
 
 impl Committer {
     pub fn new(cx: &mut Context, seat: Seat) -> Committer {
         let (stored, step) = (encode(&seat), Some(Step::Load));
-        let mut committer =
-            Committer { seat, stored, confirmed_beat: 0, step, op: None, sent: cx.now, began: cx.now, error: None };
+        let mut committer = Committer {
+            seat,
+            stored,
+            confirmed_beat: 0,
+            step,
+            op: None,
+            sent: cx.now,
+            began: (cx.now, cx.wall),
+            error: None,
+        };
         committer.send(cx);
         committer
     }
@@ -67,14 +75,19 @@ impl Committer {
         self.step.is_none()
     }
 
+    /// The time since the last transaction began. Rivals count it even while this node is too busy to.
+    pub fn age(&self, cx: &Context) -> Duration {
+        cx.since(self.began.0).max(cx.wall.saturating_sub(self.began.1))
+    }
+
     /// Whether one step has gone on for so long that another node may well do better.
     pub fn is_stuck(&self, cx: &Context) -> bool {
-        self.step.is_some() && cx.since(self.began) > 2 * cx.config.failure_timeout
+        self.step.is_some() && cx.since(self.began.0) > 2 * cx.config.failure_timeout
     }
 
     /// Starts a transaction with as many of these parts as fit.
     pub fn commit(&mut self, cx: &mut Context, deltas: impl Iterator<Item = Delta>) {
-        (self.seat.beat, self.began) = (self.seat.beat + 1, cx.now);
+        (self.seat.beat, self.began) = (self.seat.beat + 1, (cx.now, cx.wall));
         let seat = encode(&self.seat);
         let put = vec![(SEAT_KEY.to_owned(), seat.clone())];
         let mut transaction = Transaction { seat, put, delete: Vec::new(), deltas: Vec::new() };

@@ -246,7 +246,7 @@ impl Leader {
     fn commit(&mut self, cx: &mut Context) {
         let is_behind = |job: &Job| !job.committed.version().covers(&job.draft.version()) || job.has_to_shed();
         self.drafted.retain(|id| self.jobs.get(id).is_some_and(is_behind));
-        let beat_is_due = !cx.config.is_alone() && cx.since(self.committer.began) >= 2 * cx.config.heartbeat;
+        let beat_is_due = !cx.config.is_alone() && self.committer.age(cx) >= 2 * cx.config.heartbeat;
         if self.committer.is_idle() && (beat_is_due || !self.drafted.is_empty() || self.awaits_beat()) {
             let (nodes, view) = (self.peers.up.len(), &self.board.view);
             if self.phase == Phase::Leading {

@@ -240,7 +240,9 @@ impl Links {
             link.answer |= link.unanswered_bytes > 0;
             link.route.review(now, self.timeout, || relay(&key.0));
             let is_waiting = !link.flights.is_empty() || link.route.is_in_doubt();
-            link.probe |= is_waiting && now >= link.last_sent + self.heartbeat / 2;
+            // Ever more seldom: a peer that is behind would only fall further behind.
+            let pause = link.last_sent.saturating_sub(link.last_heard).clamp(self.heartbeat / 2, self.timeout / 2);
+            link.probe |= is_waiting && now >= link.last_sent + pause;
             if link.answer || link.probe {
                 self.stirred.insert(key.clone());
             }

@@ -232,7 +232,10 @@ impl Node {
         }
         self.follower.tick(cx, world);
         // The first few nodes watch the seat closely. The others look later and less often, to spare the store.
-        let pause = cx.config.heartbeat * (1 + world.me.unwrap_or(0) / CROWD as u32).min(16);
+        // One that has yet to join cannot know how many it is among, and takes a long wait for a sign of many.
+        let (heartbeat, waited) = (cx.config.heartbeat, self.follower.silence(cx));
+        let pause = world.me.map_or((waited / 16).min(8 * heartbeat), |me| heartbeat * (1 + me / CROWD as u32));
+        let pause = pause.clamp(heartbeat, 16 * heartbeat);
         if self.leader.is_none()
             && (self.follower.leader().is_none() || self.follower.silence(cx) > cx.config.heartbeat + pause)
         {

@@ -171,10 +171,13 @@ impl Run {
                 load.backlog += self.ask_time(frontier) * left / threads;
             }
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;
-            load.spare.extend(runner.pace().map(|pace| Spare { shard, pace: pace / threads, replay: runner.replay }));
+            load.spare.extend(runner.pace().map(|pace| Spare { shard, pace: pace / threads, replay: runner.replay() }));
             load.is_settling |= runner.pace().is_none();
         }
-        load.spare.sort_by_key(|spare| spare.pace);
+        let worth = |spare: &Spare| {
+            spare.pace.mul_f64(spare.pace.div_duration_f64(spare.pace + spare.replay + Duration::from_nanos(1)))
+        };
+        load.spare.sort_by_key(worth);
         load.spare.drain(..load.spare.len().saturating_sub(SPARE_SHARDS));
         load
     }

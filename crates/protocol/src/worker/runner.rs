@@ -78,8 +78,8 @@ pub struct Runner {
     pub sums: BTreeMap<Round, (u64, Bytes)>,
     /// The time spent on this round and the two before.
     spent: [Duration; 3],
-    /// The time spent since the last snapshot.
-    pub replay: Duration,
+    /// For the last saved round and each later one, the time spent since the snapshot before, and in that round alone.
+    replays: BTreeMap<Round, (Duration, Duration)>,
 }
 
 impl Runner {
@@ -102,7 +102,7 @@ impl Runner {
             kept: BTreeMap::new(),
             sums: BTreeMap::new(),
             spent: Default::default(),
-            replay: Duration::ZERO,
+            replays: BTreeMap::new(),
         };
         runner.load(cx, world, false);
         runner
@@ -187,6 +187,7 @@ impl Runner {
         }
         let frontier = self.frontier(world);
         self.sums = self.sums.split_off(&frontier);
+        self.replays = self.replays.split_off(&frontier.min(self.next).saturating_sub(1));
         if !self.is_lost(world) {
             self.seams.forget_before(frontier);
             self.kept = self.kept.split_off(&frontier);
@@ -242,6 +243,13 @@ impl Runner {
     /// The time that a round takes. The lesser of two, so that a freeze does not pass for slowness.
     pub fn pace(&self) -> Option<Duration> {
         Some(self.spent[1].min(self.spent[2])).filter(|_| !self.spent[2].is_zero())
+    }
+
+    /// The time that a new runner would take to get as far. It replays up to its [horizon](Runner::horizon).
+    pub fn replay(&self) -> Duration {
+        let mut rounds = self.replays.values();
+        let loaded = if self.plan.sheds() { rounds.next() } else { rounds.by_ref().last() };
+        loaded.map_or(Duration::ZERO, |(replay, _)| *replay) + rounds.map(|(_, spent)| *spent).sum()
     }
 
     /// Begins the next round. If no tile has to be asked, that is all there is to it.
@@ -347,7 +355,8 @@ impl Runner {
                     self.seams.tell(cx, self.id, &self.plan, round, borders);
                 }
                 (self.layout, self.cargo.tiles, self.books) = (Some(layout), restored.tiles, restored.books);
-                (self.stage, self.born, self.replay) = (Stage::Resting, cx.now, took);
+                (self.stage, self.born) = (Stage::Resting, cx.now);
+                self.replays.insert(self.next.saturating_sub(1), (took, Duration::ZERO));
                 self.reconcile(cx, world);
             }
             Outcome::Advanced(paid, unasked) => {
@@ -391,7 +400,9 @@ impl Runner {
         if self.plan.has_sums() && self.next >= self.frontier(world) {
             self.sums.insert(self.next, (entry.head.mark.digest, sums));
         }
-        self.replay = if entry.head.kind == entry::Kind::Plain { self.replay + self.spent[0] } else { Duration::ZERO };
+        let before = self.replays.last_key_value().map_or(Duration::ZERO, |(_, &(replay, _))| replay);
+        let replay = if entry.head.kind == entry::Kind::Plain { before + self.spent[0] } else { Duration::ZERO };
+        self.replays.insert(self.next, (replay, self.spent[0]));
         self.spent = [Duration::ZERO, self.spent[0].max(Duration::from_nanos(1)), self.spent[1]];
         // A node that is alone hands the entry to itself, which cannot fail short of the disk's failing.
         if !self.plan.alone {

@@ -33,6 +33,16 @@ BLANKS = {
     "bay-{}": partial(blanks.bay, shape=(300, 1400), shore=200, core=300, labels=12, strength=100, turns=1),
 }
 
+# These come in two sizes too, and only with the narrow margins.
+NARROWS = {
+    "rooms": lambda rng, n, margin: blanks.rooms(rng, (n, 2 * n), 4, margin),
+    "canal": partial(blanks.canal, labels=5),
+    "twins": partial(blanks.twins, labels=7),
+    "bay-180": lambda rng, n, margin: blanks.bay(rng, (n // 2, 2 * n), n // 4, n // 2, 180, margin, strength=144, turns=3),
+    "bay-strong": lambda rng, n, margin: blanks.bay(rng, (n // 2, 2 * n), n // 4, n // 2, 3, margin, strength=450),
+    "bay-table": lambda rng, n, margin: blanks.bay(rng, (n // 2, 2 * n), n // 4, n // 2, 10, margin, strength=20, penalty=STEPS),
+}
+
 # Each of these comes in two sizes.
 SQUARES = {
     "ordinary": lambda rng, n: aerial(rng, (n, n)),
@@ -47,6 +57,9 @@ SQUARES = {
     "beacon": lambda rng, n: blanks.beacon(rng, (n, 2 * n), 9, strength=40),
     "maze": lambda rng, n: blanks.maze(rng, n, 5, lane=n // 5),
     "strait": partial(blanks.strait, labels=6),
+    "strait-180": partial(blanks.strait, labels=180),
+    "strait-table": partial(blanks.strait, labels=10, penalty=STEPS),
+    "sound": partial(blanks.sound, labels=4),
     "runner-up": partial(potts.runner_up, labels=180, spread=40, strength=144),
     "two-scales": partial(potts.two_scales, labels=6),
     "thin-lines": partial(potts.thin_lines, labels=12),
@@ -80,6 +93,12 @@ SQUARES = {
 
 CATALOGUE = {
     **{name.format(outcome): partial(build, margin=margin) for name, build in BLANKS.items() for outcome, margin in MARGINS.items()},
+    **{
+        f"{name}-{outcome}{ending}": lambda rng, build=build, n=n, outcome=outcome: build(rng, n, margin=MARGINS[outcome])
+        for name, build in NARROWS.items()
+        for outcome in ("just-wins", "just-loses")
+        for ending, n in (("-t64", 200), ("", 540))
+    },
     **{f"{name}-t64": lambda rng, build=build: build(rng, 200) for name, build in SQUARES.items()},
     **{name: lambda rng, build=build: build(rng, 540) for name, build in SQUARES.items()},
     "row": partial(parcels, shape=(1, 5003), labels=7, signal=20, strength=(200, 400), pitch=12),

@@ -31,6 +31,11 @@ def _pin(scene, area, label):
     scene.scores[area, label] = CERTAIN
 
 
+def _charge_by(scene, penalty):
+    if penalty is not None:
+        scene.penalty, scene.right, scene.down = penalty, scene.right // penalty.max(), scene.down // penalty.max()
+
+
 def _clear(rng, scene, area, strength, noise):
     scene.scores[area] = rng.integers(-noise, noise + 1, (area.sum(), scene.scores.shape[2]), np.int16)
     scene.set_strength(area, strength)
@@ -62,8 +67,7 @@ def lake(rng, size, at, side, core, labels, margin, strength=50, noise=0, guests
     scene, (host, decoy, *others) = _surroundings(rng, shape, labels), rng.permutation(labels)
     area, inset = _mask(shape, at, at, side, side), at + (side - core) // 2
     _pin(scene, ndimage.maximum_filter(area, 7), host)
-    if penalty is not None:
-        scene.penalty, scene.right, scene.down = penalty, scene.right // penalty.max(), scene.down // penalty.max()
+    _charge_by(scene, penalty)
     pitch, stretch = side // (guests + 2), (inset - at) // 2
     for i, guest in enumerate(others[:guests], 1):
         _pin(scene, _mask(shape, at - 3 if i % 2 else at + side, at + i * pitch, 3, stretch), guest)
@@ -71,12 +75,13 @@ def lake(rng, size, at, side, core, labels, margin, strength=50, noise=0, guests
     return _add_decoy(rng, scene, area, _mask(shape, inset, inset, core, core), host, decoy, margin, dot)
 
 
-def bay(rng, shape, shore, core, labels, margin, strength=50, turns=0):
+def bay(rng, shape, shore, core, labels, margin, strength=50, turns=0, penalty=None):
     """A blank that reaches three sides of the image: its label comes from one end, and the decoy sits at the other."""
     height, width = shape
     scene, (host, decoy) = _surroundings(rng, shape, labels), rng.permutation(labels)[:2]
     area = _mask(shape, 0, shore, height, width)
     _pin(scene, _mask(shape, 0, shore - 3, height, 3), host)
+    _charge_by(scene, penalty)
     _clear(rng, scene, area, strength, noise=0)
     _add_decoy(rng, scene, area, _mask(shape, 0, width - core, height, core), host, decoy, margin)
     if margin > 0:  # the boundary costs the same anywhere between the shore and the decoy
@@ -84,6 +89,43 @@ def bay(rng, shape, shore, core, labels, margin, strength=50, turns=0):
     for _ in range(turns):
         scene.scores, scene.optimum = np.rot90(scene.scores), np.rot90(scene.optimum)
         scene.right, scene.down = np.rot90(scene.down), np.rot90(scene.right)
+    return scene
+
+
+def _bare(rng, shape, labels, strength):
+    """All blank, so that the gap is the blank's alone, and two labels to play with."""
+    return Scene(np.zeros((*shape, labels), np.int16), *strengths(rng, shape, strength)), rng.permutation(labels)[:2]
+
+
+def rooms(rng, shape, labels, margin, strength=50):
+    """Two rooms with one door in the wall between them. The shore is a corner of one, and the decoy fills the other."""
+    (height, width), (scene, (host, decoy)) = shape, _bare(rng, shape, labels, strength)
+    door, wall = rng.integers(height - height // 8), rng.integers(width // 3, 2 * width // 3)
+    _pin(scene, _mask(shape, 2 * height // 3, width - 2, height, 2), host)
+    scene.right[:, wall] *= _mask((height, 1), door, 0, height // 8, 1)[:, 0]
+    return _add_decoy(rng, scene, np.ones(shape, bool), _mask(shape, 0, 0, height, wall + 1), host, decoy, margin)
+
+
+def canal(rng, size, labels, margin, lanes=3, strength=60):
+    """A bay that winds between walls of zero strength, with a lock where the decoy's last half lane begins."""
+    shape, lane = (size - size % lanes, size), size // lanes
+    scene, (host, decoy) = _bare(rng, shape, labels, strength)
+    for i in range(1, lanes):
+        scene.down[i * lane - 1, slice(None, -lane) if i % 2 else slice(lane, None)] = 0
+    _pin(scene, _mask(shape, 0, 0, lane, 2), host)
+    scene.right[-lane:, size // 2 - 1] = strength * 9 // 10
+    return _add_decoy(rng, scene, np.ones(shape, bool), _mask(shape, shape[0] - lane, size // 2, lane, size), host, decoy, margin)
+
+
+def twins(rng, side, labels, margin, strength=50):
+    """One blank with two decoys side by side: one wins by the margin, and the other loses by it."""
+    shape, core = (side, 5 * side // 2), side // 2
+    scene, (host, *decoys) = _bare(rng, shape, labels, strength)[0], rng.permutation(labels)[:3]
+    _pin(scene, ~_mask(shape, 2, 2, side - 4, shape[1] - 4), host)
+    for decoy, left, sign in zip(decoys, (side // 4, 7 * side // 4), (-1, 1) if margin > 0 else (1, -1)):
+        before, inside = scene.optimum, _mask(shape, side // 4, left, core, core)
+        _add_decoy(rng, scene, np.ones(shape, bool), inside, host, decoy, sign * abs(margin))
+        scene.optimum = scene.optimum if before is None else np.where(before == host, scene.optimum, before)
     return scene
 
 
@@ -124,13 +166,29 @@ def maze(rng, size, labels, lane):
     return scene
 
 
-def strait(rng, size, labels):
+def strait(rng, size, labels, penalty=None):
     """A blank between two shores. Their labels must meet along the one column whose edges are a little weaker."""
     shape, (west, east), column = (size, 2 * size), rng.permutation(labels)[:2], rng.integers(size // 2, 3 * size // 2)
     scene = Scene(np.zeros((*shape, labels), np.int16), *strengths(rng, shape, 100))
     scene.scores[:, 0, west] = scene.scores[:, -1, east] = CERTAIN
     scene.right[:, column] = 95
+    scene.penalty = penalty
     scene.optimum = np.where(np.indices(shape)[1] <= column, west, east)
+    return scene
+
+
+def sound(rng, size, labels):
+    """A strait that runs from the lower left corner to the upper right one, across the way that sweeps go."""
+    shape = (size, size)
+    scene, (west, east) = _bare(rng, shape, labels, 100)
+    y, x = np.indices(shape)
+    along, narrows = x - y, rng.integers(-size // 3, size // 3)
+    _pin(scene, along < -3 * size // 4, west)
+    _pin(scene, along > 3 * size // 4, east)
+    scene.right[along[:, :-1] == narrows] = scene.down[along[1:] == narrows] = 90
+    water = abs(x + y - size) < size // 4 - 2
+    scene.set_strength(~water, 0)
+    scene.optimum = np.where(water, np.where(along <= narrows, west, east), UNKNOWN)
     return scene
 
 

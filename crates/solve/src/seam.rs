@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec;
 use crate::offers::Offers;
 use crate::penalty::{VECTORS_MAX, level};
+use crate::routes::{Route, leader_at};
 use crate::sheet::{Beyond, way_out};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, least, vectorised};
 use crate::units::Units;
@@ -41,6 +42,8 @@ pub(crate) struct Border {
     pub hints: Vec<Option<[Label; 2]>>,
     /// The edges in or beside a blank area.
     pub watched: Vec<bool>,
+    /// Where the labels that flow through a blank are wanted.
+    pub routes: Vec<Route>,
     /// The number of seams across which this tile's trouble may still wake others.
     pub unrest: u8,
     /// Makes every border new, so that it wakes a neighbour that rests.
@@ -117,6 +120,11 @@ impl<'a, W: Word> Seam<'a, W> {
         if is_watched { self.other.unrest } else { (self.other.unrest == UNREST_MAX).into() }
     }
 
+    /// Where the other side wants labels to flow.
+    pub fn into_routes(self) -> Vec<Route> {
+        self.other.routes
+    }
+
     /// Calls `visit` with each edge's number and strength, this side's offer and the other's.
     #[inline(always)]
     fn each_edge(&self, mut visit: impl FnMut(usize, W, &mut [Lanes<W>], &mut [Lanes<W>])) {
@@ -169,6 +177,7 @@ impl<'a, W: Word> Seam<'a, W> {
             Steering::FromBottomRight => !self.side.is_first(),
             Steering::ByLabels => false,
         };
+        let routes = if matches!(Steering::of(round), Steering::ByLabels) { &[] } else { &self.other.routes[..] };
         // Round 0 leaves one offer, which the other side must take.
         let takes = self.own.offers.is_empty() || (is_turn_to_take && !self.other.offers.is_empty());
         let (penalty, way_in) = (&self.units.penalty, way_out(self.side.opposite()));
@@ -186,8 +195,10 @@ impl<'a, W: Word> Seam<'a, W> {
             match (self.other.labels.get(i), first.hints.get(i)) {
                 (None, Some(Some(hint))) => penalty.charges(way_in, strength, hint[usize::from(self.side.is_first())], other),
                 (None, _) => other.copy_from_slice(own),
-                (Some(_), _) if follows_message => {}
-                (Some(&label), _) => penalty.charges(way_in, strength, label, other),
+                (Some(&label), _) => match leader_at(routes, i) {
+                    None if follows_message => {}
+                    leader => penalty.charges(way_in, strength, leader.unwrap_or(label), other),
+                },
             }
             steering.extend_from_slice(other);
         }));

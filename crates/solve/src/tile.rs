@@ -11,8 +11,9 @@ use crate::blanks::Blanks;
 use crate::certificate::Certificate;
 use crate::judge::{Tally, TileGap};
 use crate::offers::{COARSE_BITS, Detail, EXACT_BITS, GUESS_BITS, Offers};
+use crate::routes::{ROUTES_MAX, Routes};
 use crate::seam::{Border, Seam, UNREST_MAX};
-use crate::settle::{settle, share};
+use crate::settle::{Solved, settle, share};
 use crate::sheet::{BLOCKS_IN_PATCH, Beyond, EDGE, Loader, Prior, Sheet};
 use crate::simd::{LANES, Word};
 use crate::units::Units;
@@ -35,8 +36,8 @@ const KEPT_BYTES_MAX: u64 = 256;
 const BORDER_BYTES_MAX: usize = 80;
 
 /// The most bytes of an edge besides its offer, and of a border besides its edges.
-const EDGE_BYTES: usize = 8;
-const HEADER_BYTES: usize = 64;
+const EDGE_BYTES: usize = 8 + ROUTES_MAX;
+const HEADER_BYTES: usize = 80;
 
 /// A tile that mends its seams is in doubt while they have more of the gap than a band of this many pixels is allowed.
 const SEAM_BAND: f64 = 4.0;
@@ -120,8 +121,10 @@ impl<W: Word> Solver for TileSolver<W> {
         };
         let rect = self.tiling.rect(turn.tile);
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
+        let mut routes = Routes::default();
         for (side, seam) in self.seams(turn.tile, turn.record, turn.inbox) {
             beyond[side as usize] = Some(seam.handshake(orders.is_taker, turn.round));
+            routes[side as usize] = seam.into_routes();
         }
         let labels = decode_labels(&turn.record.output, rect);
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
@@ -132,7 +135,7 @@ impl<W: Word> Solver for TileSolver<W> {
             return Err(InputError::Changed(why));
         }
         let blanks = Blanks::find(&sheet);
-        let solved = settle(&mut sheet, &mut loader, &blanks, labels, orders, before.cut_above)?;
+        let solved = settle(&mut sheet, &mut loader, &blanks, labels, &routes, orders, before.cut_above)?;
         if let Some(certificate) = certificate {
             certificate.take_in(&sheet);
         }
@@ -141,7 +144,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let is_hard = before.is_labeled || !solved.is_settled;
         // Only a wide blank hands on the unrest of others.
         let unrest = if blanks.is_wide || orders.unrest == UNREST_MAX { orders.unrest } else { 0 };
-        let borders = self.borders(turn, &sheet, &blanks, &solved.labels, unrest, is_hard);
+        let borders = self.borders(turn, &sheet, &blanks, &solved, unrest, is_hard);
         let note = Note {
             is_labeled: true,
             unrest,
@@ -257,7 +260,7 @@ impl<W: Word> TileSolver<W> {
         turn: Turn<'_>,
         sheet: &Sheet<'_, W>,
         blanks: &Blanks,
-        labels: &[Label],
+        solved: &Solved,
         unrest: u8,
         is_hard: bool,
     ) -> Vec<Bytes> {
@@ -268,7 +271,8 @@ impl<W: Word> TileSolver<W> {
             let bits = if is_hard || watched.contains(&true) { EXACT_BITS } else { COARSE_BITS };
             let border = Border {
                 strengths: if side.is_first() { strengths.clone() } else { Vec::new() },
-                labels: sheet.along(side).map(|(y, x)| labels[y * sheet.rect.width + x]).collect(),
+                labels: sheet.along(side).map(|(y, x)| solved.labels[y * sheet.rect.width + x]).collect(),
+                routes: solved.routes[side as usize].clone(),
                 watched,
                 unrest,
                 round: turn.round,

@@ -83,7 +83,7 @@ impl<W: Word> Block<W> {
     }
 
     /// The edges whose messages a forward pass reads before it writes them.
-    fn edges_ahead(&self) -> impl Iterator<Item = ((usize, usize), Side)> + use<W> {
+    pub(super) fn edges_ahead(&self) -> impl Iterator<Item = ((usize, usize), Side)> + use<W> {
         let width = self.width;
         (0..self.height * width)
             .flat_map(move |i| [Side::Right, Side::Bottom].map(|side| ((i / width, i % width), side)))

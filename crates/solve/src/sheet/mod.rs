@@ -8,6 +8,7 @@
 //! ```
 
 mod block;
+mod flow;
 mod keep;
 mod load;
 mod palette;
@@ -22,6 +23,7 @@ use seamline_model::{Label, Rect, Side};
 use crate::simd::{LANES, Lanes, Word};
 use crate::units::Units;
 pub(crate) use block::{Block, way_out};
+pub(crate) use flow::AlongSeams;
 pub(crate) use load::{BLOCKS_IN_PATCH, Loader, Prior};
 pub(crate) use slack::Slack;
 pub(crate) use sweep::Seams;

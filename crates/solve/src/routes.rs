@@ -1,0 +1,136 @@
+//! Where a label's surplus is to go, across the tiles of a blank.
+//!
+//! A deficit gives off a *scent*, which grows with its size, spreads against the arcs that have room, and fades at each
+//! seam. A tile first fills its own deficits, and sends what is left to the seams where the scent is strongest. This is
+//! the region discharge of Shekhovtsov and Hlavac (2013): a flow crosses a tile in a round, where by sweeps alone it
+//! would wander. A scent is only advice. A stale one sends surplus the wrong way, which lowers no bound.
+//!
+//! Scents also tell labels. An edge with room for a label charges something unless the label spreads along it. So once
+//! no surplus can move, a pixel that reaches a deficit has its label in every labeling that meets the bound.
+
+use std::cmp::Reverse;
+
+use seamline_model::{Label, Side};
+use serde::{Deserialize, Serialize};
+
+use crate::network::Network;
+use crate::sheet::{AlongSeams, Sheet};
+use crate::simd::Word;
+
+/// The labels that a tile routes in a round.
+pub(crate) const ROUTES_MAX: usize = 3;
+
+/// A scent tells a label if it is this much stronger than any other, which may be the echo of a deficit since filled.
+const CLEAR_LEAD: u8 = 16;
+
+/// What a border tells of one label.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Route {
+    label: Label,
+    /// At this side's pixel of each edge. 0 if it reaches no deficit.
+    scents: Vec<u8>,
+}
+
+/// By [`Side`].
+pub(crate) type Routes = [Vec<Route>; 4];
+
+/// A deficit twice as large draws surplus from two seams further. Sweeps leave crumbs of deficit everywhere, and a flow
+/// that turned aside for each would never arrive.
+fn scent(deficit: i64) -> u8 {
+    (deficit as u128).pow(2).checked_ilog2().map_or(0, |bits| bits as u8 + 1)
+}
+
+fn leader(scents: impl Iterator<Item = (Label, u8)>) -> Option<Label> {
+    let (mut best, mut second) = ((0, 0), 0);
+    for (label, scent) in scents {
+        second = second.max(scent.min(best.1));
+        best = if scent > best.1 { (label, scent) } else { best };
+    }
+    (best.1 >= second + CLEAR_LEAD).then_some(best.0)
+}
+
+/// The label that a border's scents tell for the pixel at one of its edges.
+pub(crate) fn leader_at(routes: &[Route], edge: usize) -> Option<Label> {
+    leader(routes.iter().map(|route| (route.label, route.scents[edge])))
+}
+
+/// Moves the labels that are most wanted, here or beyond, through the blocks that are awake or that a scent reaches.
+/// These must then be swept. Where `labels` gain by following the scents, they do.
+pub(crate) fn route<W: Word>(sheet: &mut Sheet<'_, W>, heard: &Routes, labels: &mut [Label]) -> Routes {
+    for (side, Route { scents, .. }) in sides(heard) {
+        for block in sheet.blocks.iter_mut().filter(|block| block.rims[side as usize].is_some()) {
+            block.is_awake |= scents[block.offset(side)..][..block.length(side)].iter().any(|&scent| scent > 1);
+        }
+    }
+    let mut strongest = sheet.make_way().map(scent);
+    for (_, Route { label, scents }) in sides(heard) {
+        let beyond = scents.iter().max().map_or(0, |scent| scent - 1);
+        strongest[*label as usize] = strongest[*label as usize].max(beyond);
+    }
+    let mut wanted: Vec<Label> = (0..=Label::MAX).filter(|&label| strongest[label as usize] > 0).collect();
+    wanted.sort_by_key(|&label| Reverse(strongest[label as usize]));
+    wanted.truncate(ROUTES_MAX);
+    let scents: Vec<_> = wanted.into_iter().map(|label| (label, discharge(sheet, label, heard))).collect();
+
+    let told = |pixel: usize| leader(scents.iter().map(|(label, scents)| (*label, scents[pixel])));
+    let proposal: Vec<Label> = labels.iter().enumerate().map(|(pixel, &label)| told(pixel).unwrap_or(label)).collect();
+    sheet.fuse(labels, &proposal);
+    Side::ALL.map(|side| {
+        let route = |(label, scents): &(Label, Vec<u8>)| Route {
+            label: *label,
+            scents: sheet.along(side).map(|(y, x)| scents[y * sheet.rect.width + x]).collect(),
+        };
+        scents.iter().map(route).filter(|route| route.scents.iter().any(|&scent| scent > 1)).collect()
+    })
+}
+
+fn sides(routes: &Routes) -> impl Iterator<Item = (Side, &Route)> {
+    Side::ALL.into_iter().zip(routes).flat_map(|(side, routes)| routes.iter().map(move |route| (side, route)))
+}
+
+/// An edge of a seam, beyond which a label is wanted.
+struct Exit {
+    scent: u8,
+    pixel: (usize, usize),
+    side: usize,
+    edge: usize,
+    /// What it can still carry.
+    room: i32,
+}
+
+/// Moves one label's surplus, and returns its scent at each pixel.
+fn discharge<W: Word>(sheet: &mut Sheet<'_, W>, label: Label, heard: &Routes) -> Vec<u8> {
+    let (before, rooms) = sheet.network(label);
+    let mut exits = Vec::new();
+    for (side, route) in sides(heard).filter(|(_, route)| route.label == label) {
+        for (edge, (pixel, &scent)) in sheet.along(side).zip(&route.scents).enumerate() {
+            let (side, scent) = (side as usize, scent.saturating_sub(1));
+            exits.push(Exit { scent, pixel, side, edge, room: rooms[side][edge] });
+        }
+    }
+    exits.retain(|exit| exit.scent > 0 && exit.room > 0);
+    exits.sort_by_key(|exit| Reverse(exit.scent));
+
+    let mut network = before.clone();
+    network.drain();
+    exits.chunk_by_mut(|a, b| a.scent == b.scent).for_each(|exits| drain_through(&mut network, exits));
+    let mut left: AlongSeams = rooms.each_ref().map(|rooms| vec![0; rooms.len()]);
+    exits.iter().for_each(|exit| left[exit.side][exit.edge] = rooms[exit.side][exit.edge] - exit.room);
+    sheet.carry(label, [&before, &network], &left);
+    network.scents(scent, exits.iter().filter(|exit| exit.room > 0).map(|exit| (exit.pixel, exit.scent)))
+}
+
+/// For a while, each exit is a deficit as large as its room.
+fn drain_through(network: &mut Network, exits: &mut [Exit]) {
+    // No surplus is left where there is still a way to a deficit.
+    let open: Vec<_> = exits.iter_mut().filter(|exit| !network.reaches_deficit(exit.pixel)).collect();
+    if open.is_empty() {
+        return;
+    }
+    open.iter().for_each(|exit| network[exit.pixel].surplus -= exit.room);
+    network.drain();
+    for exit in open {
+        exit.room = (-network[exit.pixel].surplus).clamp(0, exit.room);
+        network[exit.pixel].surplus += exit.room;
+    }
+}

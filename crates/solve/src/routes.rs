@@ -20,19 +20,54 @@ use crate::simd::Word;
 /// The labels that a tile routes in a round.
 pub(crate) const ROUTES_MAX: usize = 3;
 
-/// A scent tells a label if it is this much stronger than any other, which may be the echo of a deficit since filled.
-const CLEAR_LEAD: u8 = 16;
+/// A scent tells a label if it is this much stronger than any other that lasts.
+const CLEAR_LEAD: u8 = 8;
 
-/// What a border tells of one label.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Route {
-    label: Label,
-    /// At this side's pixel of each edge. 0 if it reaches no deficit.
-    scents: Vec<u8>,
+/// What a border tells of the flows behind it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Routes {
+    /// For some labels, the scent at this side's pixel of each edge. 0 if it reaches no deficit.
+    scents: Vec<(Label, Vec<u8>)>,
+    /// For each edge, the label that they tell for that pixel.
+    pub leaders: Vec<Option<Label>>,
 }
 
-/// By [`Side`].
-pub(crate) type Routes = [Vec<Route>; 4];
+/// By [`Side`]: what the neighbours have told a tile, and what it told them in its last round.
+#[derive(Default)]
+pub(crate) struct News {
+    pub heard: [Routes; 4],
+    pub told: [Routes; 4],
+}
+
+impl News {
+    pub fn is_empty(&self) -> bool {
+        self.scents().next().is_none()
+    }
+
+    fn scents(&self) -> impl Iterator<Item = (Side, Label, &[u8])> {
+        let sides = Side::ALL.into_iter().zip(&self.heard);
+        sides.flat_map(|(side, routes)| routes.scents.iter().map(move |(label, scents)| (side, *label, &scents[..])))
+    }
+}
+
+impl Routes {
+    /// When a deficit is filled or cut off, its scent echoes between tiles for a while, and fades by one a round.
+    /// Only a scent that has not faded since it was last `told` tells a label.
+    fn new(mut scents: Vec<(Label, Vec<u8>)>, told: &Routes) -> Routes {
+        scents.retain(|(_, scents)| scents.iter().any(|&scent| scent > 1));
+        let leader = |edge: usize| {
+            let (mut best, mut second) = ((0, 0), 0);
+            for (label, scent) in scents.iter().map(|(label, scents)| (*label, scents[edge])) {
+                if !told.scents.iter().any(|(other, before)| *other == label && before[edge] > scent + 1) {
+                    second = second.max(scent.min(best.1));
+                    best = if scent > best.1 { (label, scent) } else { best };
+                }
+            }
+            (best.1 >= second + CLEAR_LEAD).then_some(best.0)
+        };
+        Routes { leaders: (0..scents.first().map_or(0, |(_, scents)| scents.len())).map(leader).collect(), scents }
+    }
+}
 
 /// A deficit twice as large draws surplus from two seams further. Sweeps leave crumbs of deficit everywhere, and a flow
 /// that turned aside for each would never arrive.
@@ -40,52 +75,33 @@ fn scent(deficit: i64) -> u8 {
     (deficit as u128).pow(2).checked_ilog2().map_or(0, |bits| bits as u8 + 1)
 }
 
-fn leader(scents: impl Iterator<Item = (Label, u8)>) -> Option<Label> {
-    let (mut best, mut second) = ((0, 0), 0);
-    for (label, scent) in scents {
-        second = second.max(scent.min(best.1));
-        best = if scent > best.1 { (label, scent) } else { best };
-    }
-    (best.1 >= second + CLEAR_LEAD).then_some(best.0)
-}
-
-/// The label that a border's scents tell for the pixel at one of its edges.
-pub(crate) fn leader_at(routes: &[Route], edge: usize) -> Option<Label> {
-    leader(routes.iter().map(|route| (route.label, route.scents[edge])))
-}
-
 /// Moves the labels that are most wanted, here or beyond, through the blocks that are awake or that a scent reaches.
-/// These must then be swept. Where `labels` gain by following the scents, they do.
-pub(crate) fn route<W: Word>(sheet: &mut Sheet<'_, W>, heard: &Routes, labels: &mut [Label]) -> Routes {
-    for (side, Route { scents, .. }) in sides(heard) {
+/// These must then be swept. Where `labels` gain by following a scent, they do.
+pub(crate) fn route<W: Word>(sheet: &mut Sheet<'_, W>, news: &News, labels: &mut [Label]) -> [Routes; 4] {
+    for (side, _, scents) in news.scents() {
         for block in sheet.blocks.iter_mut().filter(|block| block.rims[side as usize].is_some()) {
             block.is_awake |= scents[block.offset(side)..][..block.length(side)].iter().any(|&scent| scent > 1);
         }
     }
     let mut strongest = sheet.make_way().map(scent);
-    for (_, Route { label, scents }) in sides(heard) {
+    for (_, label, scents) in news.scents() {
         let beyond = scents.iter().max().map_or(0, |scent| scent - 1);
-        strongest[*label as usize] = strongest[*label as usize].max(beyond);
+        strongest[label as usize] = strongest[label as usize].max(beyond);
     }
     let mut wanted: Vec<Label> = (0..=Label::MAX).filter(|&label| strongest[label as usize] > 0).collect();
     wanted.sort_by_key(|&label| Reverse(strongest[label as usize]));
     wanted.truncate(ROUTES_MAX);
-    let scents: Vec<_> = wanted.into_iter().map(|label| (label, discharge(sheet, label, heard))).collect();
 
-    let told = |pixel: usize| leader(scents.iter().map(|(label, scents)| (*label, scents[pixel])));
-    let proposal: Vec<Label> = labels.iter().enumerate().map(|(pixel, &label)| told(pixel).unwrap_or(label)).collect();
-    sheet.fuse(labels, &proposal);
-    Side::ALL.map(|side| {
-        let route = |(label, scents): &(Label, Vec<u8>)| Route {
-            label: *label,
-            scents: sheet.along(side).map(|(y, x)| scents[y * sheet.rect.width + x]).collect(),
-        };
-        scents.iter().map(route).filter(|route| route.scents.iter().any(|&scent| scent > 1)).collect()
-    })
-}
-
-fn sides(routes: &Routes) -> impl Iterator<Item = (Side, &Route)> {
-    Side::ALL.into_iter().zip(routes).flat_map(|(side, routes)| routes.iter().map(move |route| (side, route)))
+    let mut along = Side::ALL.map(|_| Vec::new());
+    for label in wanted {
+        let scents = discharge(sheet, label, news);
+        let proposal: Vec<_> = labels.iter().zip(&scents).map(|(&old, &scent)| if scent > 1 { label } else { old }).collect();
+        sheet.fuse(labels, &proposal);
+        for (side, along) in Side::ALL.into_iter().zip(&mut along) {
+            along.push((label, sheet.along(side).map(|(y, x)| scents[y * sheet.rect.width + x]).collect()));
+        }
+    }
+    Side::ALL.map(|side| Routes::new(std::mem::take(&mut along[side as usize]), &news.told[side as usize]))
 }
 
 /// An edge of a seam, beyond which a label is wanted.
@@ -99,11 +115,11 @@ struct Exit {
 }
 
 /// Moves one label's surplus, and returns its scent at each pixel.
-fn discharge<W: Word>(sheet: &mut Sheet<'_, W>, label: Label, heard: &Routes) -> Vec<u8> {
+fn discharge<W: Word>(sheet: &mut Sheet<'_, W>, label: Label, news: &News) -> Vec<u8> {
     let (before, rooms) = sheet.network(label);
     let mut exits = Vec::new();
-    for (side, route) in sides(heard).filter(|(_, route)| route.label == label) {
-        for (edge, (pixel, &scent)) in sheet.along(side).zip(&route.scents).enumerate() {
+    for (side, _, scents) in news.scents().filter(|&(_, other, _)| other == label) {
+        for (edge, (pixel, &scent)) in sheet.along(side).zip(scents).enumerate() {
             let (side, scent) = (side as usize, scent.saturating_sub(1));
             exits.push(Exit { scent, pixel, side, edge, room: rooms[side][edge] });
         }

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec;
 use crate::offers::Offers;
 use crate::penalty::{VECTORS_MAX, level};
-use crate::routes::{Route, leader_at};
+use crate::routes::Routes;
 use crate::sheet::{Beyond, way_out};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, least, vectorised};
 use crate::units::Units;
@@ -43,7 +43,7 @@ pub(crate) struct Border {
     /// The edges in or beside a blank area.
     pub watched: Vec<bool>,
     /// Where the labels that flow through a blank are wanted.
-    pub routes: Vec<Route>,
+    pub routes: Routes,
     /// The number of seams across which this tile's trouble may still wake others.
     pub unrest: u8,
     /// Makes every border new, so that it wakes a neighbour that rests.
@@ -120,9 +120,9 @@ impl<'a, W: Word> Seam<'a, W> {
         if is_watched { self.other.unrest } else { (self.other.unrest == UNREST_MAX).into() }
     }
 
-    /// Where the other side wants labels to flow.
-    pub fn into_routes(self) -> Vec<Route> {
-        self.other.routes
+    /// What the other side and this one have told of their flows.
+    pub fn into_routes(self) -> (Routes, Routes) {
+        (self.other.routes, self.own.routes)
     }
 
     /// Calls `visit` with each edge's number and strength, this side's offer and the other's.
@@ -177,7 +177,7 @@ impl<'a, W: Word> Seam<'a, W> {
             Steering::FromBottomRight => !self.side.is_first(),
             Steering::ByLabels => false,
         };
-        let routes = if matches!(Steering::of(round), Steering::ByLabels) { &[] } else { &self.other.routes[..] };
+        let leaders = if matches!(Steering::of(round), Steering::ByLabels) { &[] } else { &self.other.routes.leaders[..] };
         // Round 0 leaves one offer, which the other side must take.
         let takes = self.own.offers.is_empty() || (is_turn_to_take && !self.other.offers.is_empty());
         let (penalty, way_in) = (&self.units.penalty, way_out(self.side.opposite()));
@@ -195,7 +195,7 @@ impl<'a, W: Word> Seam<'a, W> {
             match (self.other.labels.get(i), first.hints.get(i)) {
                 (None, Some(Some(hint))) => penalty.charges(way_in, strength, hint[usize::from(self.side.is_first())], other),
                 (None, _) => other.copy_from_slice(own),
-                (Some(&label), _) => match leader_at(routes, i) {
+                (Some(&label), _) => match leaders.get(i).copied().flatten() {
                     None if follows_message => {}
                     leader => penalty.charges(way_in, strength, leader.unwrap_or(label), other),
                 },

@@ -6,7 +6,7 @@
 use seamline_model::{InputError, Label, Round, Side};
 
 use crate::blanks::Blanks;
-use crate::routes::{Routes, route};
+use crate::routes::{News, Routes, route};
 use crate::sheet::{Loader, Seams, Sheet, Slack};
 use crate::simd::Word;
 use crate::wake::Orders;
@@ -34,7 +34,7 @@ const STUCK_ROUND: Round = 6;
 pub(crate) struct Solved {
     pub labels: Vec<Label>,
     pub slack: Slack,
-    pub routes: Routes,
+    pub routes: [Routes; 4],
     pub pixel_sweeps: u64,
     pub is_settled: bool,
     /// For the next round: 0 if cuts paid, else a little above the slack, so that new trouble is cut at once.
@@ -48,16 +48,16 @@ pub(crate) fn settle<W: Word>(
     loader: &mut Loader<'_, W>,
     blanks: &Blanks,
     labels: Option<Vec<Label>>,
-    heard: &Routes,
+    news: &News,
     orders: Orders,
     cut_above: i64,
 ) -> Result<Solved, InputError> {
     let (pixels, blocks) = (sheet.rect.area(), sheet.blocks.len());
     let budget = if labels.is_none() { FIRST_BUDGET } else { BUDGET } * pixels as u64;
-    let is_called = heard.iter().any(|routes| !routes.is_empty());
+    let is_called = !news.is_empty();
     let carries = orders.unrest > 0 && (!blanks.is_empty() || is_called);
     let (mut labels, mut slack) = (labels.unwrap_or_default(), Slack::new(blocks));
-    let (mut pixel_sweeps, mut cuts_paid, mut routes) = (0, false, Routes::default());
+    let (mut pixel_sweeps, mut cuts_paid, mut routes) = (0, false, Default::default());
     let target = |slack: &Slack| share(OWN_PART * orders.tolerance, slack.energy());
     let is_doubtful = |slack: &Slack| blanks.slack(slack) > blanks.allowance(slack, OWN_PART * orders.tolerance);
     let is_settled = |slack: &Slack| slack.total() <= target(slack) && !is_doubtful(slack);
@@ -66,7 +66,7 @@ pub(crate) fn settle<W: Word>(
         if carries && look == 1 {
             sweeps = BUDGET as usize - SWEEPS[0];
             if (blanks.is_wide || is_called) && sheet.units.penalty.is_potts() {
-                routes = route(sheet, heard, &mut labels);
+                routes = route(sheet, news, &mut labels);
             }
         }
         if orders.round == 1 && look > 0 {

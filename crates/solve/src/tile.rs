@@ -11,7 +11,7 @@ use crate::blanks::Blanks;
 use crate::certificate::Certificate;
 use crate::judge::{Tally, TileGap};
 use crate::offers::{COARSE_BITS, Detail, EXACT_BITS, GUESS_BITS, Offers};
-use crate::routes::{ROUTES_MAX, Routes};
+use crate::routes::{News, ROUTES_MAX};
 use crate::seam::{Border, Seam, UNREST_MAX};
 use crate::settle::{Solved, settle, share};
 use crate::sheet::{BLOCKS_IN_PATCH, Beyond, EDGE, Loader, Prior, Sheet};
@@ -36,7 +36,7 @@ const KEPT_BYTES_MAX: u64 = 256;
 const BORDER_BYTES_MAX: usize = 80;
 
 /// The most bytes of an edge besides its offer, and of a border besides its edges.
-const EDGE_BYTES: usize = 8 + ROUTES_MAX;
+const EDGE_BYTES: usize = 10 + ROUTES_MAX;
 const HEADER_BYTES: usize = 80;
 
 /// A tile that mends its seams is in doubt while they have more of the gap than a band of this many pixels is allowed.
@@ -121,10 +121,10 @@ impl<W: Word> Solver for TileSolver<W> {
         };
         let rect = self.tiling.rect(turn.tile);
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
-        let mut routes = Routes::default();
+        let mut news = News::default();
         for (side, seam) in self.seams(turn.tile, turn.record, turn.inbox) {
             beyond[side as usize] = Some(seam.handshake(orders.is_taker, turn.round));
-            routes[side as usize] = seam.into_routes();
+            (news.heard[side as usize], news.told[side as usize]) = seam.into_routes();
         }
         let labels = decode_labels(&turn.record.output, rect);
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
@@ -135,7 +135,7 @@ impl<W: Word> Solver for TileSolver<W> {
             return Err(InputError::Changed(why));
         }
         let blanks = Blanks::find(&sheet);
-        let solved = settle(&mut sheet, &mut loader, &blanks, labels, &routes, orders, before.cut_above)?;
+        let solved = settle(&mut sheet, &mut loader, &blanks, labels, &news, orders, before.cut_above)?;
         if let Some(certificate) = certificate {
             certificate.take_in(&sheet);
         }

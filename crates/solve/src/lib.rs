@@ -8,6 +8,7 @@
 //! | `tile`, `opening` | A tile's round, and the record that it leaves |
 //! | `wake`, `settle`, `blanks` | Whether a tile sleeps, how long it sweeps, and where a small gap is not enough |
 //! | `seam`, `offers` | What crosses a seam, and the multipliers that follow from it |
+//! | `routes`, `network` | How a label flows through a blank, across tiles and inside one |
 //! | `output`, `certificate`, `audit` | What a client gets, and how it can check that |
 //! | `sheet`, `labels` | Message passing inside a tile, and the labeling that comes of it |
 //! | `penalty`, `units`, `simd` | One message, the integers that it is in, and the instructions that make it |

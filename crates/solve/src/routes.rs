@@ -95,7 +95,8 @@ pub(crate) fn route<W: Word>(sheet: &mut Sheet<'_, W>, news: &News, labels: &mut
     let mut along = Side::ALL.map(|_| Vec::new());
     for label in wanted {
         let scents = discharge(sheet, label, news);
-        let proposal: Vec<_> = labels.iter().zip(&scents).map(|(&old, &scent)| if scent > 1 { label } else { old }).collect();
+        let proposal: Vec<_> =
+            labels.iter().zip(&scents).map(|(&old, &scent)| if scent > 1 { label } else { old }).collect();
         sheet.fuse(labels, &proposal);
         for (side, along) in Side::ALL.into_iter().zip(&mut along) {
             along.push((label, sheet.along(side).map(|(y, x)| scents[y * sheet.rect.width + x]).collect()));

@@ -177,7 +177,8 @@ impl<'a, W: Word> Seam<'a, W> {
             Steering::FromBottomRight => !self.side.is_first(),
             Steering::ByLabels => false,
         };
-        let leaders = if matches!(Steering::of(round), Steering::ByLabels) { &[] } else { &self.other.routes.leaders[..] };
+        let leaders =
+            if matches!(Steering::of(round), Steering::ByLabels) { &[] } else { &self.other.routes.leaders[..] };
         // Round 0 leaves one offer, which the other side must take.
         let takes = self.own.offers.is_empty() || (is_turn_to_take && !self.other.offers.is_empty());
         let (penalty, way_in) = (&self.units.penalty, way_out(self.side.opposite()));

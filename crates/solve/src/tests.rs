@@ -96,6 +96,25 @@ fn check_handshake<W: Word>(grid: &DenseGrid, words: &[u32], first_takes: bool) 
     Ok(())
 }
 
+/// Noise around a blank, so that flows run through blocks of different palettes, and across seams.
+fn blanks() -> impl Strategy<Value = (DenseGrid, LabelConfig)> {
+    let parts = (prop::sample::select(vec![2, 5, 40]), prop::sample::select(vec![9u32, 400, 1 << 20]), 17..50u64);
+    parts.prop_perturb(|(labels, strength, tile), mut rng| {
+        let (side, shore, noise) = (70, rng.random_range(1..20), rng.random_range(0..2));
+        let score = |i: usize| match (i / labels / side, i / labels % side, i % labels) {
+            (y, x, label) if y < shore || x + shore >= side => {
+                rng.random_range(0..50) + if label == (y / 30 + x / 25) % labels { 5000 } else { 0 }
+            }
+            (_, _, label) => rng.random_range(0..=noise) + i16::from(label == 1 && rng.random()),
+        };
+        let scores = (0..side * side * labels).map(score).collect();
+        let mut draw = || (0..side * (side - 1)).map(|_| rng.random_range(strength / 2..=strength)).collect();
+        let shape = Shape { height: side as u64, width: side as u64, labels };
+        let grid = DenseGrid { shape, scores, right: draw(), down: draw(), penalty: None };
+        (grid, LabelConfig { tile, tolerance: 0.0, ..Default::default() })
+    })
+}
+
 /// What went into a tile's round, and what came of it.
 struct Trace {
     inbox: Vec<Bytes>,
@@ -158,7 +177,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases / 4))]
 
     #[test]
-    fn no_round_from_kept_state_lowers_the_bound((grid, config) in jobs()) {
+    fn no_round_from_kept_state_lowers_the_bound((grid, config) in prop_oneof![jobs(), blanks()]) {
         let rounds = trace(&Labeling::new(Arc::new(grid), config)?, 10);
         for ((_, before), (traces, after)) in rounds[1..].iter().zip(&rounds[2..]) {
             let is_from_state = traces.iter().all(|trace| trace.had_state || trace.step.is_none());
@@ -167,7 +186,7 @@ proptest! {
     }
 
     #[test]
-    fn a_job_keeps_to_its_needs_and_a_tile_sleeps_until_its_inbox_changes((grid, config) in jobs()) {
+    fn a_job_keeps_to_its_needs_and_a_tile_sleeps_until_its_inbox_changes((grid, config) in prop_oneof![3 => jobs(), 1 => blanks()]) {
         let job = Labeling::new(Arc::new(grid), config)?;
         let (needs, rounds) = (job.needs(), trace(&job, 10));
         for Step { record, state, .. } in rounds.iter().flat_map(|(traces, _)| traces).flat_map(|trace| &trace.step) {

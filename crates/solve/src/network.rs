@@ -180,7 +180,7 @@ mod tests {
         #[test]
         fn the_flow_fills_the_least_cut(surpluses in vec(-9..9i32, 12), rooms in vec(any::<[u8; 4]>(), 12)) {
             let other = |p: usize, side: usize| {
-                [p % 4 > 0, p >= 4, p % 4 < 3, p < 8][side].then(|| p.wrapping_add_signed([-1, -4, 1, 4][side]))
+                [p % 4 >= 1, p >= 4, p % 4 < 3, p < 8][side].then(|| p.wrapping_add_signed([-1, -4, 1, 4][side]))
             };
             let room = |p: usize, side: usize| other(p, side).map_or(0, |_| i32::from(rooms[p][side] % 5));
             let mut network = Network::new(3, 4);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_model::report::Digest;
-use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Side, Step, TileId, Tiling, Turn};
+use seamline_model::{Grid, InputError, Isa, Needs, Record, Rect, Side, Step, TileId, Tiling, Turn};
 use serde::{Deserialize, Serialize};
 
 use crate::blanks::Blanks;

@@ -22,16 +22,19 @@ impl Side {
     pub const ALL: [Side; 4] = [Side::Left, Side::Top, Side::Right, Side::Bottom];
 
     /// The side of the neighbour that touches this one.
+    #[inline]
     pub fn opposite(self) -> Side {
         Side::ALL[(self as usize + 2) % 4]
     }
 
     /// Whether the rectangle's own pixel is the first end of each edge across this side.
+    #[inline]
     pub fn is_first(self) -> bool {
         matches!(self, Side::Right | Side::Bottom)
     }
 
     /// Whether this side runs from top to bottom.
+    #[inline]
     pub fn is_upright(self) -> bool {
         matches!(self, Side::Left | Side::Right)
     }

@@ -10,6 +10,7 @@ use seamline_model::{InputError, Pixels, Rect};
 use super::{Header, Source, Values, Version};
 use crate::Nodata;
 use crate::place::{Place, Stamp};
+use crate::rects::interleave;
 
 pub(crate) const SCHEME: &str = "array";
 
@@ -71,38 +72,36 @@ pub(super) fn open(place: &Place, known: Option<&Version>) -> Result<Source, Inp
 }
 
 impl Array {
-    /// Copies one row of pixels, band after band: along a row is where most arrays have their values side by side.
-    fn gather<const SIZE: usize>(&self, y: u64, left: u64, row: &mut [u8]) {
-        let (memory, bands, [band_stride, y_stride, x_stride]) = ((*self.memory).as_ref(), self.shape[0], self.strides);
-        let (first, row) =
-            (self.start as isize + y as isize * y_stride + left as isize * x_stride, row.as_chunks_mut().0);
-        if band_stride == SIZE as isize && x_stride == (bands * SIZE) as isize {
-            return row.copy_from_slice(&memory[first as usize..].as_chunks::<SIZE>().0[..row.len()]);
+    /// The values of `rect`, with the axes in this order, the last fastest.
+    fn gather(&self, rect: Rect, axes: [usize; 3]) -> Vec<u8> {
+        let (memory, size) = ((*self.memory).as_ref(), self.element.size());
+        let corner = self.start as isize + rect.top as isize * self.strides[1] + rect.left as isize * self.strides[2];
+        let [outer, middle, inner] =
+            axes.map(|axis| ([self.shape[0], rect.height, rect.width][axis], self.strides[axis]));
+        let places =
+            |from: isize, (length, stride): (usize, isize)| (0..length as isize).map(move |i| from + i * stride);
+        // Values that lie side by side are copied as one.
+        let (runs, run_bytes) = if inner.1 == size as isize { ((1, 0), inner.0 * size) } else { (inner, size) };
+        let mut values = Vec::with_capacity(rect.area() * self.shape[0] * size);
+        for line in places(corner, outer).flat_map(|from| places(from, middle)) {
+            places(line, runs).for_each(|run| values.extend_from_slice(&memory[run as usize..][..run_bytes]));
         }
-        for band in 0..bands {
-            let places = (0..).map(|x| (first + band as isize * band_stride + x * x_stride) as usize);
-            for (pixel, place) in row.chunks_exact_mut(bands).zip(places) {
-                pixel[band] = *memory[place..].first_chunk().expect("every value lies in the memory");
-            }
-        }
+        values
     }
 }
 
 impl Values for Arc<Array> {
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         let (bands, size) = (self.shape[0], self.element.size());
+        // Memory is read in the order in which it lies, and only then put in ours.
+        let values = if self.strides[0].abs() < self.strides[2].abs() {
+            self.gather(rect, [1, 2, 0])
+        } else {
+            interleave(&self.gather(rect, [0, 1, 2]), size, [1, rect.area(), bands], [0, 1, rect.area()])
+        };
         pixels.resize(rect, bands);
         pixels.valid.fill(true);
-        let mut row = vec![0; rect.width * bands * size];
-        for (y, values) in (rect.top..).zip(pixels.values.chunks_exact_mut(rect.width * bands)) {
-            match size {
-                1 => self.gather::<1>(y, rect.left, &mut row),
-                2 => self.gather::<2>(y, rect.left, &mut row),
-                4 => self.gather::<4>(y, rect.left, &mut row),
-                _ => self.gather::<8>(y, rect.left, &mut row),
-            }
-            self.element.to_floats(&row, values);
-        }
+        self.element.to_floats(&values, &mut pixels.values);
         Nodata::declared(self.nodata, size == 1).mark(pixels, bands);
         Ok(())
     }

@@ -179,7 +179,7 @@ impl Inference {
         let edges = 2 * (pixels + height + width) * (3 * float + 4);
         Needs {
             workspace_bytes: (rows * weights + edges + state) as u64,
-            state_bytes: state as u64,
+            state_bytes: (state + pixels * weights) as u64,
             border_bytes: seams.iter().map(|&edges| 2 * plan.border_bytes(edges / 2) as u64).sum(),
             ..Needs::default()
         }
@@ -253,7 +253,20 @@ impl Call<'_> {
         let mut sheet = apart!(D::Target, Sheet::<D>::new(plan, tile, visit.statistics));
         let mut seams = Side::ALL.map(|side| visit.inbox[side as usize].map(|_| Seam::new(&sheet, side)));
         apart!(D::Target, sheet.load(depth, scores));
-        let reach_before = apart!(D::Target, state::restore(visit.state, &mut sheet, &mut seams));
+        let count = tile.height * tile.width * sheet.vectors;
+        let (kept, speeds) = visit.state.split_at(visit.state.len().saturating_sub(count * size_of::<D::Weights>()));
+        let reach_before = apart!(D::Target, state::restore(kept, &mut sheet, &mut seams));
+        let mut speed = vec![D::all(0.0); count];
+        if !speeds.is_empty() {
+            bytemuck::cast_slice_mut(&mut speed).copy_from_slice(speeds);
+        }
+        let tune = |name: &str| std::env::var(name).map_or(0.0, |value| value.parse::<f64>().unwrap());
+        let beta = if visit.passes > 0 { tune("BETA") } else { 0.0 };
+        let mut before = Vec::with_capacity(count);
+        apart!(D::Target, for (multiplier, speed) in sheet.multipliers().flatten().zip(&speed) {
+            before.push(D::nats(*multiplier));
+            *multiplier = D::times(*multiplier, D::from_nats(*speed * D::all(beta)));
+        });
         for (seam, border) in seams.iter_mut().flatten().zip(visit.inbox.into_iter().flatten()) {
             apart!(D::Target, seam.receive(&sheet, border));
         }
@@ -287,6 +300,14 @@ impl Call<'_> {
         }
         let kept_reach = if visit.passes == 0 { reach_before } else { reach as f32 };
         outcome.state = apart!(D::Target, state::save(&mut sheet, &seams, kept_reach));
+        let (reset, cap) = (tune("RESET"), tune("CAP"));
+        apart!(D::Target, for ((multiplier, speed), before) in sheet.multipliers().flatten().zip(&mut speed).zip(before) {
+            let moved = D::nats(*multiplier) - before;
+            let pull = moved - *speed * D::all(beta);
+            let kept = moved.where_at_least(pull * moved, D::all(0.0));
+            *speed = (kept * D::all(reset) + moved * D::all(1.0 - reset)).greater(D::all(-cap)).lesser(D::all(cap));
+        });
+        outcome.state = [&outcome.state[..], bytemuck::cast_slice(&speed)].concat().into();
         outcome.slack += rounding(&sheet, depth + 3.0 * reach.max(kept_reach.into()) + plan.knee_depth);
         if let (Penalty::Table(table), true) = (&mut sheet.penalty, visit.statistics) {
             outcome.pairs = table.settle_counts().to_vec();

@@ -16,7 +16,7 @@ use crate::vector::{flat, flat_mut};
 pub(crate) fn bytes_max(plan: &Plan, pixels: usize, cut_edges: usize) -> usize {
     let (labels, lanes, float, is_halved) = (plan.settings.labels, plan.lanes(), plan.float_bytes(), plan.is_halved);
     let multipliers = pixels * labels * if is_halved { float / 2 } else { float };
-    size_of::<f32>() + 2 * cut_edges * labels.next_multiple_of(lanes) * float + multipliers
+    size_of::<f32>() + 3 * cut_edges * labels.next_multiple_of(lanes) * float + multipliers
 }
 
 #[inline(always)]
@@ -26,7 +26,7 @@ pub(crate) fn save<D: Domain>(sheet: &mut Sheet<'_, D>, seams: &[Option<Seam<D>>
     let cut_edges = seams.clone().map(|seam| seam.ours.len() / sheet.vectors).sum();
     let mut bytes = Vec::with_capacity(bytes_max(sheet.plan, pixels, cut_edges));
     bytes.extend(reach.to_le_bytes());
-    for levels in seams.flat_map(|seam| [&seam.ours, &seam.theirs]) {
+    for levels in seams.flat_map(|seam| [&seam.ours, &seam.theirs, &seam.last]) {
         bytes.extend_from_slice(cast_slice(flat(levels)));
     }
     let mut halves = vec![Zeroable::zeroed(); labels];
@@ -49,7 +49,7 @@ pub(crate) fn restore<D: Domain>(state: &[u8], sheet: &mut Sheet<'_, D>, seams: 
         return 0.0;
     };
     let (reach, labels, is_halved) = (f32::from_le_bytes(*reach), sheet.plan.settings.labels, sheet.plan.is_halved);
-    for levels in seams.iter_mut().flatten().flat_map(|seam| [&mut seam.ours, &mut seam.theirs]) {
+    for levels in seams.iter_mut().flatten().flat_map(|seam| [&mut seam.ours, &mut seam.theirs, &mut seam.last]) {
         let bytes: &mut [u8] = cast_slice_mut(flat_mut(levels));
         bytes.copy_from_slice(&rest[..bytes.len()]);
         rest = &rest[bytes.len()..];

@@ -7,6 +7,7 @@ use crate::domain::{Domain, Logs, Odds};
 use crate::edge::{KERNELS_MAX, Penalty};
 use crate::seam::{self, Seam};
 use crate::sheet::{BALANCE, PARTS, READ, SEND, STRIP, Sheet};
+use crate::state::Kept;
 use crate::vector::{self, Floats, Real, Target, Vector, apart};
 use crate::{border, state};
 
@@ -122,6 +123,8 @@ pub(crate) struct Plan {
     is_chain: bool,
     /// Whether states hold half floats.
     pub is_halved: bool,
+    /// Whether they hold speeds, which takes multipliers in nats.
+    pub has_momentum: bool,
     /// The nats from 1 down to the knee of the seams' levels.
     pub knee_depth: f64,
     /// The exponent of a border's finest step.
@@ -160,6 +163,7 @@ impl Inference {
             is_fast,
             is_chain,
             is_halved: tolerance >= half_precision && !is_chain,
+            has_momentum: !is_fast && !is_chain,
             knee_depth: reach.max(math::ln(labels as f64)),
             finest: border::exponent(if is_chain { 1e-9 } else { tolerance.max(1e-12) / 16.0 }),
         };
@@ -179,7 +183,7 @@ impl Inference {
         let edges = 2 * (pixels + height + width) * (3 * float + 4);
         Needs {
             workspace_bytes: (rows * weights + edges + state) as u64,
-            state_bytes: (state + pixels * weights) as u64,
+            state_bytes: state as u64,
             border_bytes: seams.iter().map(|&edges| 2 * plan.border_bytes(edges / 2) as u64).sum(),
             ..Needs::default()
         }
@@ -206,6 +210,11 @@ impl<'a> Tile<'a> {
     #[inline(always)]
     pub(crate) fn skips(&self, pixel: usize) -> bool {
         self.skip.is_some_and(|skip| skip[pixel])
+    }
+
+    /// How many are not skipped.
+    pub(crate) fn pixels(&self) -> usize {
+        self.skip.map_or(self.height * self.width, |skip| skip.iter().filter(|&&skips| !skips).count())
     }
 
     /// The pixel at which a chain meets a side, and the place of its edge there among those of its axis.
@@ -253,20 +262,7 @@ impl Call<'_> {
         let mut sheet = apart!(D::Target, Sheet::<D>::new(plan, tile, visit.statistics));
         let mut seams = Side::ALL.map(|side| visit.inbox[side as usize].map(|_| Seam::new(&sheet, side)));
         apart!(D::Target, sheet.load(depth, scores));
-        let count = tile.height * tile.width * sheet.vectors;
-        let (kept, speeds) = visit.state.split_at(visit.state.len().saturating_sub(count * size_of::<D::Weights>()));
-        let reach_before = apart!(D::Target, state::restore(kept, &mut sheet, &mut seams));
-        let mut speed = vec![D::all(0.0); count];
-        if !speeds.is_empty() {
-            bytemuck::cast_slice_mut(&mut speed).copy_from_slice(speeds);
-        }
-        let tune = |name: &str| std::env::var(name).map_or(0.0, |value| value.parse::<f64>().unwrap());
-        let beta = if visit.passes > 0 { tune("BETA") } else { 0.0 };
-        let mut before = Vec::with_capacity(count);
-        apart!(D::Target, for (multiplier, speed) in sheet.multipliers().flatten().zip(&speed) {
-            before.push(D::nats(*multiplier));
-            *multiplier = D::times(*multiplier, D::from_nats(*speed * D::all(beta)));
-        });
+        let kept = apart!(D::Target, Kept::restore(visit.state, &mut sheet, &mut seams, visit.passes));
         for (seam, border) in seams.iter_mut().flatten().zip(visit.inbox.into_iter().flatten()) {
             apart!(D::Target, seam.receive(&sheet, border));
         }
@@ -298,16 +294,8 @@ impl Call<'_> {
             *border = account.border;
             outcome.slack += account.slack;
         }
-        let kept_reach = if visit.passes == 0 { reach_before } else { reach as f32 };
-        outcome.state = apart!(D::Target, state::save(&mut sheet, &seams, kept_reach));
-        let (reset, cap) = (tune("RESET"), tune("CAP"));
-        apart!(D::Target, for ((multiplier, speed), before) in sheet.multipliers().flatten().zip(&mut speed).zip(before) {
-            let moved = D::nats(*multiplier) - before;
-            let pull = moved - *speed * D::all(beta);
-            let kept = moved.where_at_least(pull * moved, D::all(0.0));
-            *speed = (kept * D::all(reset) + moved * D::all(1.0 - reset)).greater(D::all(-cap)).lesser(D::all(cap));
-        });
-        outcome.state = [&outcome.state[..], bytemuck::cast_slice(&speed)].concat().into();
+        let kept_reach = if visit.passes == 0 { kept.reach } else { reach as f32 };
+        outcome.state = apart!(D::Target, kept.next(&mut sheet, &seams, kept_reach));
         outcome.slack += rounding(&sheet, depth + 3.0 * reach.max(kept_reach.into()) + plan.knee_depth);
         if let (Penalty::Table(table), true) = (&mut sheet.penalty, visit.statistics) {
             outcome.pairs = table.settle_counts().to_vec();
@@ -324,7 +312,7 @@ impl Call<'_> {
 fn rounding<D: Domain>(sheet: &Sheet<'_, D>, range: f64) -> f64 {
     let (tile, labels) = (sheet.tile, sheet.plan.settings.labels);
     let operations = 32 + sheet.vectors + if tile.penalty.is_some() { 3 * labels } else { 0 };
-    let pixels = (0..tile.height * tile.width).filter(|&pixel| !tile.skips(pixel)).count();
+    let pixels = tile.pixels();
     let cut_edges = (tile.height + tile.width).min(2 * pixels);
     let additions = 4 * (tile.height + tile.width) + 8;
     (pixels + 2 * cut_edges) as f64 * D::error(operations as f64, range)

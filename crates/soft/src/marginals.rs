@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::judge::{Judge, LAG, Tally};
-use crate::{Inference, Outcome, Settings, Tile, Visit, output};
+use crate::output::{self, Planes};
+use crate::{Inference, Outcome, Settings, Tile, Visit};
 
 /// The passes that a tile makes between two looks at its neighbours.
 const PASSES: u32 = 6;
@@ -152,19 +153,18 @@ impl Marginals {
         Ok((patch, hash))
     }
 
-    /// Runs a tile, and gives its beliefs too if they are wanted.
-    fn infer(&self, rect: Rect, patch: &Patch, visit: Visit<'_>, is_wanted: bool) -> (Outcome, Vec<f32>) {
+    /// Runs a tile, and puts its beliefs in `planes` if there are any.
+    fn infer(&self, rect: Rect, patch: &Patch, visit: Visit<'_>, planes: &mut Option<Planes>) -> Outcome {
         let [across, along]: [Vec<f32>; 2] =
             [&patch.across, &patch.along].map(|strengths| strengths.iter().map(|&strength| strength as f32).collect());
         let (height, width, penalty) = (rect.height, rect.width, self.penalty.as_deref());
         let tile = Tile { height, width, across: &across, along: &along, penalty, skip: None };
-        let mut beliefs = Vec::with_capacity(if is_wanted { patch.scores.len() } else { 0 });
         let mut read = |y: usize, row: &mut [f32]| {
             let scores = &patch.scores[y * row.len()..];
             row.iter_mut().zip(scores).for_each(|(slot, &score)| *slot = score.into());
         };
-        let mut take = |_, row: &[f32]| beliefs.extend_from_slice(if is_wanted { row } else { &[] });
-        (self.inference.run(tile, visit, &mut read, &mut take), beliefs)
+        let mut take = |y, row: &[f32]| planes.iter_mut().for_each(|planes| planes.put(y, row));
+        self.inference.run(tile, visit, &mut read, &mut take)
     }
 
     /// How many passes should improve a tile's multipliers, given its last round.
@@ -205,8 +205,8 @@ impl Program for Marginals {
         let (rect, labels) = (self.tiling().rect(TileId(0)), self.tiling().shape().labels as u64);
         let (needs, scores) = (self.inference.needs(rect.height, rect.width), rect.area() as u64 * labels);
         let output = output::bytes_max(scores as usize) as u64;
-        // The patch and its strengths, the beliefs, and those on their way to the output.
-        let own = 2 * scores + 16 * (rect.area() + rect.height + rect.width) as u64 + 4 * scores + 2 * output;
+        // The patch and its strengths, and the beliefs before and after compression.
+        let own = 2 * scores + 16 * (rect.area() + rect.height + rect.width) as u64 + 2 * output;
         Needs {
             workspace_bytes: needs.workspace_bytes + own,
             output_bytes: output + size_of::<Tally>() as u64 * 2,
@@ -229,14 +229,15 @@ impl Program for Marginals {
         }
         let (patch, input) = self.read(rect, (turn.round > 0).then_some(last.input))?;
         let visit = Visit { state: turn.state, inbox, passes, statistics: false };
-        let (outcome, beliefs) = self.infer(rect, &patch, visit, is_wanted);
+        let mut planes = is_wanted.then(|| Planes::new(patch.scores.len()));
+        let outcome = self.infer(rect, &patch, visit, &mut planes);
 
         let is_sending = outcome.borders.iter().any(|border| !border.is_empty());
         // Nobody would read those of the last round.
         let borders = if turn.round < self.judge.config.max_rounds { outcome.borders } else { Default::default() };
         let borders: Vec<Bytes> = sides().map(|side| borders[side].clone()).collect();
         let border_bytes = borders.iter().map(|border| border.len() as u64).sum::<u64>();
-        let (output, digest) = if is_wanted { output::encode(turn.tile, &beliefs) } else { Default::default() };
+        let (output, digest) = planes.map(|planes| planes.finish(turn.tile)).unwrap_or_default();
         let note = codec::encode(&Tally {
             bound: self.judge.units(outcome.dual, outcome.slack),
             disagreement: outcome.disagreement,

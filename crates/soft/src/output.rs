@@ -11,18 +11,30 @@ pub(crate) fn bytes_max(beliefs: usize) -> usize {
     zstd::zstd_safe::compress_bound(beliefs * PLANES)
 }
 
-/// The output, and a hash of the beliefs and whose they are.
-pub(crate) fn encode(tile: TileId, beliefs: &[f32]) -> (Bytes, Digest) {
-    let mut planes = vec![0; beliefs.len() * PLANES];
-    for (place, plane) in planes.chunks_exact_mut(beliefs.len()).enumerate() {
-        // Rounding can leave a certain label a hair above 1.
-        plane
-            .iter_mut()
-            .zip(beliefs)
-            .for_each(|(byte, belief)| *byte = (belief.min(1.0).to_bits() >> (8 * place)) as u8);
+/// An output in the making.
+pub(crate) struct Planes(Vec<u8>);
+
+impl Planes {
+    pub fn new(beliefs: usize) -> Planes {
+        Planes(vec![0; beliefs * PLANES])
     }
-    let output = zstd::bulk::compress(&planes, 1).expect("compression in memory");
-    (output.into_boxed_slice().into(), Digest::of(&tile.0.to_le_bytes(), &planes))
+
+    /// Takes the beliefs of row `y`.
+    pub fn put(&mut self, y: usize, row: &[f32]) {
+        let beliefs = self.0.len() / PLANES;
+        for (place, plane) in self.0.chunks_exact_mut(beliefs).enumerate() {
+            for (byte, belief) in plane[y * row.len()..].iter_mut().zip(row) {
+                // Rounding can leave a certain label a hair above 1.
+                *byte = (belief.min(1.0).to_bits() >> (8 * place)) as u8;
+            }
+        }
+    }
+
+    /// The output, and a hash of the beliefs and whose they are.
+    pub fn finish(self, tile: TileId) -> (Bytes, Digest) {
+        let output = zstd::bulk::compress(&self.0, 1).expect("compression in memory");
+        (output.into_boxed_slice().into(), Digest::of(&tile.0.to_le_bytes(), &self.0))
+    }
 }
 
 /// A tile's beliefs, `[height][width][labels]`, from the output of its record. `None` if it is not such an output.

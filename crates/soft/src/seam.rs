@@ -25,7 +25,6 @@ pub(crate) struct Seam<D: Domain> {
     /// The published levels, for each cut edge.
     pub ours: Vec<D::Weights>,
     pub theirs: Vec<D::Weights>,
-    pub last: Vec<D::Weights>,
     /// The cavities that `theirs` stand for.
     incoming: Vec<D::Weights>,
     /// The tile's cavities after its last pass towards this side.
@@ -47,7 +46,7 @@ impl<D: Domain> Seam<D> {
     /// A seam on which nothing has been published: all labels are alike.
     pub fn new(sheet: &Sheet<'_, D>, side: Side) -> Self {
         let zeros = vec![D::all(0.0); sheet.cavities[axis(side)].len()];
-        Seam { side, ours: zeros.clone(), theirs: zeros.clone(), last: zeros.clone(), incoming: zeros.clone(), outgoing: zeros }
+        Seam { side, ours: zeros.clone(), theirs: zeros.clone(), incoming: zeros.clone(), outgoing: zeros }
     }
 
     /// Takes the neighbour's border.
@@ -74,8 +73,6 @@ impl<D: Domain> Seam<D> {
     #[inline(always)]
     pub fn close(&mut self, sheet: &mut Sheet<'_, D>, stride: f64) -> Account {
         let (vectors, plan, mut account) = (sheet.vectors, sheet.plan, Account::default());
-        let tune = |name: &str| std::env::var(name).map_or(0.0, |value| value.parse::<f64>().unwrap());
-        let (beta, gate) = (if stride < 1.0 { tune("SEAM") } else { 0.0 }, tune("GATE"));
         let mut changes = vec![D::all(0.0); self.ours.len()];
         let (mut published, mut scratch) = (sheet.live.clone(), [sheet.live.clone(), sheet.live.clone()]);
         let knee = D::from_nats(D::all(plan.knee_depth));
@@ -95,16 +92,12 @@ impl<D: Domain> Seam<D> {
             }
             for j in 0..vectors {
                 let level = D::nats(D::plus(D::all(D::ONE), D::times(outgoing[j], knee)));
-                let (pull, last) = (level - levels[j], self.last[chain * vectors + j]);
-                let push = last.where_at_least(last * pull, D::all(gate)).greater(D::all(-1.0)).lesser(D::all(1.0));
-                changes[j] = pull * D::all(stride) + push * D::all(beta);
+                changes[j] = (level - levels[j]) * D::all(stride);
             }
         }
         let budget = plan.border_bytes(self.ours.len() / vectors);
         account.border = border::encode(flat(&changes), budget, plan.finest);
-        self.last.copy_from_slice(&self.ours);
         border::apply(&account.border, flat_mut(&mut self.ours));
-        self.last.iter_mut().zip(&self.ours).for_each(|(last, &now)| *last = now - *last);
         account
     }
 }

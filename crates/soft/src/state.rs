@@ -2,6 +2,11 @@
 //!
 //! Messages are not kept: one pass makes them again. Any multipliers give a true bound, so rounding them costs only a
 //! little agreement, and they are kept as half floats unless the tolerance is too tight for that.
+//!
+//! In a cold model the multipliers have many nats to go, at a speed that falls as the disagreement does. There a state
+//! also has each one's *speed*, how far it went in the last round, and a round starts most of that further on.
+//!
+//! The bytes are the reach, each seam's two sets of levels, the multipliers, and the speeds.
 
 use bytemuck::{Zeroable, cast_slice, cast_slice_mut, pod_read_unaligned};
 use bytes::Bytes;
@@ -10,61 +15,119 @@ use crate::domain::Domain;
 use crate::inference::Plan;
 use crate::seam::Seam;
 use crate::sheet::Sheet;
-use crate::vector::{flat, flat_mut};
+use crate::vector::{Real, flat, flat_mut};
+
+/// The part of its speed by which a multiplier goes on, and the most nats that a speed can be.
+const MOMENTUM: f64 = 0.85;
+const SPEED_MAX: f64 = 1.0;
+
+/// A round with fewer passes could not correct an overshoot, and has no momentum.
+const MOMENTUM_PASSES_MIN: u32 = 4;
+
+/// The upper half of an `f32`.
+type Speed = [u8; 2];
 
 /// The most bytes in a state.
 pub(crate) fn bytes_max(plan: &Plan, pixels: usize, cut_edges: usize) -> usize {
-    let (labels, lanes, float, is_halved) = (plan.settings.labels, plan.lanes(), plan.float_bytes(), plan.is_halved);
-    let multipliers = pixels * labels * if is_halved { float / 2 } else { float };
-    size_of::<f32>() + 3 * cut_edges * labels.next_multiple_of(lanes) * float + multipliers
+    let (labels, speed) = (plan.settings.labels, if plan.has_momentum { size_of::<Speed>() } else { 0 });
+    let levels = 2 * cut_edges * labels.next_multiple_of(plan.lanes()) * plan.float_bytes();
+    size_of::<f32>() + levels + pixels * labels * (multiplier_bytes(plan) + speed)
 }
 
-#[inline(always)]
-pub(crate) fn save<D: Domain>(sheet: &mut Sheet<'_, D>, seams: &[Option<Seam<D>>], reach: f32) -> Bytes {
-    let (labels, is_halved) = (sheet.plan.settings.labels, sheet.plan.is_halved);
-    let (pixels, seams) = (sheet.multipliers().count(), seams.iter().flatten());
-    let cut_edges = seams.clone().map(|seam| seam.ours.len() / sheet.vectors).sum();
-    let mut bytes = Vec::with_capacity(bytes_max(sheet.plan, pixels, cut_edges));
-    bytes.extend(reach.to_le_bytes());
-    for levels in seams.flat_map(|seam| [&seam.ours, &seam.theirs, &seam.last]) {
-        bytes.extend_from_slice(cast_slice(flat(levels)));
-    }
-    let mut halves = vec![Zeroable::zeroed(); labels];
-    for multipliers in sheet.multipliers().map(|multipliers| &flat(multipliers)[..labels]) {
-        if is_halved {
-            for (half, &multiplier) in halves.iter_mut().zip(multipliers) {
-                *half = D::halve(multiplier, reach);
+fn multiplier_bytes(plan: &Plan) -> usize {
+    plan.float_bytes() >> u32::from(plan.is_halved)
+}
+
+/// The state that a round starts from. That of a tile that has not run is empty.
+#[derive(Default)]
+pub(crate) struct Kept<'a> {
+    /// The [reach](crate::Tile::reach) that the multipliers were found under.
+    pub reach: f32,
+    multipliers: &'a [u8],
+    speeds: &'a [Speed],
+}
+
+impl<'a> Kept<'a> {
+    /// Puts a state into the sheet and its seams, for a round of so many passes.
+    #[inline(always)]
+    pub fn restore<D: Domain>(
+        state: &'a [u8],
+        sheet: &mut Sheet<'_, D>,
+        seams: &mut [Option<Seam<D>>],
+        passes: u32,
+    ) -> Self {
+        let Some((reach, mut rest)) = state.split_first_chunk() else {
+            for multipliers in sheet.multipliers() {
+                multipliers.fill(D::all(D::ONE));
+            }
+            return Kept::default();
+        };
+        for levels in seams.iter_mut().flatten().flat_map(|seam| [&mut seam.ours, &mut seam.theirs]) {
+            let bytes: &mut [u8] = cast_slice_mut(levels);
+            bytes.copy_from_slice(&rest[..bytes.len()]);
+            rest = &rest[bytes.len()..];
+        }
+        let (plan, labels) = (sheet.plan, sheet.plan.settings.labels);
+        let (multipliers, speeds) = rest.split_at(sheet.tile.pixels() * labels * multiplier_bytes(plan));
+        let kept = Kept { reach: f32::from_le_bytes(*reach), multipliers, speeds: speeds.as_chunks().0 };
+        for (pixel, multipliers) in sheet.multipliers().enumerate() {
+            multipliers[multipliers.len() - 1] = D::all(D::ONE);
+            let multipliers = &mut flat_mut(multipliers)[..labels];
+            kept.read::<D>(plan, pixel, multipliers);
+            if plan.has_momentum && passes >= MOMENTUM_PASSES_MIN {
+                for (nats, &speed) in multipliers.iter_mut().zip(&kept.speeds[pixel * labels..]) {
+                    let speed = f32::from_bits(u32::from(u16::from_le_bytes(speed)) << 16);
+                    *nats = Real::of(nats.wide() + MOMENTUM * f64::from(speed));
+                }
             }
         }
-        bytes.extend_from_slice(if is_halved { cast_slice(&halves) } else { cast_slice(multipliers) });
+        kept
     }
-    bytes.into()
-}
 
-/// The empty state is that of a tile that has not run. Gives the `reach` that the multipliers were saved with.
-#[inline(always)]
-pub(crate) fn restore<D: Domain>(state: &[u8], sheet: &mut Sheet<'_, D>, seams: &mut [Option<Seam<D>>]) -> f32 {
-    let Some((reach, mut rest)) = state.split_first_chunk() else {
-        sheet.multipliers().for_each(|multipliers| multipliers.fill(D::all(D::ONE)));
-        return 0.0;
-    };
-    let (reach, labels, is_halved) = (f32::from_le_bytes(*reach), sheet.plan.settings.labels, sheet.plan.is_halved);
-    for levels in seams.iter_mut().flatten().flat_map(|seam| [&mut seam.ours, &mut seam.theirs, &mut seam.last]) {
-        let bytes: &mut [u8] = cast_slice_mut(flat_mut(levels));
-        bytes.copy_from_slice(&rest[..bytes.len()]);
-        rest = &rest[bytes.len()..];
+    /// The state for the next round.
+    #[inline(always)]
+    pub fn next<D: Domain>(&self, sheet: &mut Sheet<'_, D>, seams: &[Option<Seam<D>>], reach: f32) -> Bytes {
+        let (plan, labels, seams) = (sheet.plan, sheet.plan.settings.labels, seams.iter().flatten());
+        let cut_edges = seams.clone().map(|seam| seam.ours.len() / sheet.vectors).sum();
+        let mut bytes = Vec::with_capacity(bytes_max(plan, sheet.tile.pixels(), cut_edges));
+        bytes.extend(reach.to_le_bytes());
+        for levels in seams.flat_map(|seam| [&seam.ours, &seam.theirs]) {
+            bytes.extend_from_slice(cast_slice(levels));
+        }
+        let mut halves = vec![Zeroable::zeroed(); labels];
+        for multipliers in sheet.multipliers().map(|multipliers| &flat(multipliers)[..labels]) {
+            if plan.is_halved {
+                for (half, &multiplier) in halves.iter_mut().zip(multipliers) {
+                    *half = D::halve(multiplier, reach);
+                }
+            }
+            bytes.extend_from_slice(if plan.is_halved { cast_slice(&halves) } else { cast_slice(multipliers) });
+        }
+        let (mut before, mut speeds) = (vec![Real::of(D::ONE); labels], vec![Speed::default(); labels]);
+        for (pixel, multipliers) in sheet.multipliers().enumerate().take_while(|_| plan.has_momentum) {
+            if !self.multipliers.is_empty() {
+                self.read::<D>(plan, pixel, &mut before);
+            }
+            for ((speed, nats), before) in speeds.iter_mut().zip(flat(multipliers)).zip(&before) {
+                let moved = (nats.wide() - before.wide()).clamp(-SPEED_MAX, SPEED_MAX) as f32;
+                *speed = ((moved.to_bits() >> 16) as u16).to_le_bytes();
+            }
+            bytes.extend_from_slice(speeds.as_flattened());
+        }
+        bytes.into()
     }
-    let width = if is_halved { size_of::<D::Half>() } else { size_of::<D::Float>() };
-    for (multipliers, kept) in sheet.multipliers().zip(rest.chunks_exact(labels * width)) {
-        multipliers[multipliers.len() - 1] = D::all(D::ONE);
-        let multipliers = &mut flat_mut(multipliers)[..labels];
-        if is_halved {
+
+    /// The multipliers of one of the pixels that are not skipped.
+    #[inline(always)]
+    fn read<D: Domain>(&self, plan: &Plan, pixel: usize, multipliers: &mut [D::Float]) {
+        let bytes = multipliers.len() * multiplier_bytes(plan);
+        let kept = &self.multipliers[pixel * bytes..][..bytes];
+        if plan.is_halved {
             for (multiplier, half) in multipliers.iter_mut().zip(kept.chunks_exact(size_of::<D::Half>())) {
-                *multiplier = D::restore(pod_read_unaligned(half), reach);
+                *multiplier = D::restore(pod_read_unaligned(half), self.reach);
             }
         } else {
             cast_slice_mut(multipliers).copy_from_slice(kept);
         }
     }
-    reach
 }

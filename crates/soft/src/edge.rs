@@ -70,6 +70,14 @@ impl<D: Domain> Penalty<D> {
         }
     }
 
+    /// The counts of pairs so far; none for Potts. Ask often, or small counts are lost beside large ones.
+    pub fn settle_counts(&mut self) -> &[f64] {
+        match self {
+            Penalty::Potts => &[],
+            Penalty::Table(table) => table.settle_counts(),
+        }
+    }
+
     /// The mean penalty under the belief `first(a) K(a, b) second(b) / total`, of which `first` sums to 1. A table
     /// also counts that belief, `strength` times, among its pairs.
     #[inline(always)]
@@ -181,8 +189,7 @@ impl<D: Domain> Table<D> {
         sum.sum().first().wide() as f32
     }
 
-    /// Moves the recent counts into wider sums, before they grow so large that small ones are lost.
-    pub fn settle_counts(&mut self) -> &[f64] {
+    fn settle_counts(&mut self) -> &[f64] {
         let rows = self.recent.chunks_exact(self.scaled.len());
         for (sums, counts) in self.pairs.chunks_exact_mut(self.labels).zip(rows) {
             sums.iter_mut().zip(flat(counts)).for_each(|(sum, count)| *sum += count.wide());

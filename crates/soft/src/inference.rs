@@ -4,21 +4,11 @@ use bytes::Bytes;
 use seamline_model::{Isa, Level, Needs, Side, math};
 
 use crate::domain::{Domain, Logs, Odds};
-use crate::edge::{KERNELS_MAX, Penalty};
+use crate::plan::{FAST_NATS_MAX, Plan};
 use crate::seam::{self, Seam};
-use crate::sheet::{BALANCE, PARTS, READ, SEND, STRIP, Sheet};
+use crate::sheet::{BALANCE, READ, SEND, Sheet};
 use crate::state::Kept;
 use crate::vector::{self, Floats, Real, Target, Vector, apart};
-use crate::{border, state};
-
-/// The dearest edge, in nats, that the fast kernel has the range for.
-pub const FAST_NATS_MAX: f64 = 10.0;
-
-/// The tightest tolerance that the fast kernel has the precision for.
-const FAST_TOLERANCE_MIN: f64 = 1e-5;
-
-/// The most bytes that one end of a cut edge sends in a round, on average over its seam.
-const BORDER_BYTES: usize = 56;
 
 /// The part of the way to its new level that a border goes. All tiles balance at once against the same stale cavities,
 /// and where edges are strong they would otherwise swing for ever.
@@ -112,81 +102,15 @@ pub struct Inference {
     isa: Isa,
 }
 
-/// What follows from the settings.
-#[derive(Clone, Debug)]
-pub(crate) struct Plan {
-    pub settings: Settings,
-    /// For each axis: its chains' counting number, and the nats that a unit of strength costs in them.
-    pub shares: [f64; 2],
-    pub scales: [f64; 2],
-    is_fast: bool,
-    is_chain: bool,
-    /// Whether states hold half floats.
-    pub is_halved: bool,
-    /// Whether they hold speeds, which takes multipliers in nats.
-    pub has_momentum: bool,
-    /// The nats from 1 down to the knee of the seams' levels.
-    pub knee_depth: f64,
-    /// The exponent of a border's finest step.
-    pub finest: i32,
-}
-
-impl Plan {
-    pub fn lanes(&self) -> usize {
-        if self.is_fast && self.settings.labels > 8 { 16 } else { 8 }
-    }
-
-    pub fn float_bytes(&self) -> usize {
-        if self.is_fast { size_of::<f32>() } else { size_of::<f64>() }
-    }
-
-    /// The most bytes in a border. A chain's seam is one edge, and is sent in full so that the answer is exact.
-    pub fn border_bytes(&self, cut_edges: usize) -> usize {
-        let full = border::bytes_max(cut_edges * self.settings.labels.next_multiple_of(self.lanes()));
-        if self.is_chain { full } else { full.min(cut_edges * BORDER_BYTES) }
-    }
-}
-
 impl Inference {
     /// The instruction set changes no bit of any outcome.
     pub fn new(settings: Settings, isa: Isa) -> Inference {
-        let Settings { labels, temperature, cost_max, tolerance, row_share } = settings;
-        let shares = [row_share, 1.0 - row_share];
-        let scales = shares.map(|share| if share > 0.0 { 1.0 / (share * temperature) } else { 0.0 });
-        let (reach, is_chain) = (cost_max * scales[0].max(scales[1]), shares.contains(&0.0));
-        let is_fast = row_share == 0.5 && cost_max <= FAST_NATS_MAX * temperature && tolerance >= FAST_TOLERANCE_MIN;
-        let half_precision = if is_fast { 1e-3 } else { 8.0 * reach * f64::from(f32::EPSILON) };
-        let plan = Plan {
-            settings,
-            shares,
-            scales,
-            is_fast,
-            is_chain,
-            is_halved: tolerance >= half_precision && !is_chain,
-            has_momentum: !is_fast && !is_chain,
-            knee_depth: reach.max(math::ln(labels as f64)),
-            finest: border::exponent(if is_chain { 1e-9 } else { tolerance.max(1e-12) / 16.0 }),
-        };
-        Inference { plan, isa }
+        Inference { plan: Plan::new(settings), isa }
     }
 
     /// The most that a tile of this size needs, apart from its output and its caller's own memory.
     pub fn needs(&self, height: usize, width: usize) -> Needs {
-        let (plan, labels, pixels) = (&self.plan, self.plan.settings.labels, height * width);
-        let float = plan.float_bytes();
-        let weights = labels.next_multiple_of(plan.lanes()) * float;
-        let chains = [height, width].map(|chains| chains * 2);
-        let seams = [0, 1].map(|axis| if plan.shares[axis] > 0.0 { chains[axis] } else { 0 });
-        let state = state::bytes_max(plan, pixels, seams[0] + seams[1]);
-        let rows =
-            PARTS * pixels + 5 * (seams[0] + seams[1]) + height + (STRIP + 3) * width + (KERNELS_MAX + 7) * labels;
-        let edges = 2 * (pixels + height + width) * (3 * float + 4);
-        Needs {
-            workspace_bytes: (rows * weights + edges + state) as u64,
-            state_bytes: state as u64,
-            border_bytes: seams.iter().map(|&edges| 2 * plan.border_bytes(edges / 2) as u64).sum(),
-            ..Needs::default()
-        }
+        self.plan.needs(height, width)
     }
 
     /// Runs a round of a tile.
@@ -297,8 +221,8 @@ impl Call<'_> {
         let kept_reach = if visit.passes == 0 { kept.reach } else { reach as f32 };
         outcome.state = apart!(D::Target, kept.next(&mut sheet, &seams, kept_reach));
         outcome.slack += rounding(&sheet, depth + 3.0 * reach.max(kept_reach.into()) + plan.knee_depth);
-        if let (Penalty::Table(table), true) = (&mut sheet.penalty, visit.statistics) {
-            outcome.pairs = table.settle_counts().to_vec();
+        if visit.statistics {
+            outcome.pairs = sheet.penalty.settle_counts().to_vec();
         }
         outcome.total_disagreement = sheet.reading.differences.sum().first().wide() / 2.0;
         [outcome.across, outcome.along] = std::mem::take(&mut sheet.reading.penalties);

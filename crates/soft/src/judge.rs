@@ -9,7 +9,7 @@ use seamline_model::{Round, Tiling, Verdict};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::{MarginalsConfig, border};
+use crate::MarginalsConfig;
 
 /// Rounds from a verdict to the tiles.
 pub(crate) const LAG: Round = 4;
@@ -20,10 +20,13 @@ const CHECKPOINTS: [Round; 5] = [16, 64, 256, 1024, 4096];
 /// A job has stalled after this many rounds without progress.
 const PATIENCE: Round = 100;
 
+/// The nats in a unit of the tallies' bounds.
+const UNIT: f64 = 1.0 / (1u64 << 40) as f64;
+
 /// The sums of some tiles for one round.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Tally {
-    /// On log Z, in the judge's units.
+    /// On log Z, in [`UNIT`]s.
     pub bound: i128,
     pub disagreement: f64,
     /// Whether some tile is still improving its multipliers.
@@ -41,6 +44,12 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
+    /// A tile's part of the bound, rounded up.
+    pub fn bound_of(dual: f64, slack: f64) -> i128 {
+        assert!(dual.is_finite() && slack.is_finite(), "a tile's bound is {dual} + {slack}");
+        ((dual + slack).next_up() / UNIT).ceil() as i128
+    }
+
     pub fn merge(self, other: Tally) -> Tally {
         Tally {
             bound: self.bound + other.bound,
@@ -74,20 +83,11 @@ pub(crate) struct Judge {
     pub tiling: Tiling,
     /// Whether the model is a chain. Its job runs until no message changes at all, which makes the answer exact.
     pub is_exact: bool,
+    /// The temperature of the tiles, which may be above that of the config.
+    pub temperature: f64,
 }
 
 impl Judge {
-    /// The nats in a unit of the tallies' bounds: a power of two, small beside both a nat and a unit of score.
-    fn unit(&self) -> f64 {
-        border::power_of_two((-border::exponent(self.config.temperature)).max(0) - 40)
-    }
-
-    /// A tile's part of the bound, rounded up.
-    pub fn units(&self, dual: f64, slack: f64) -> i128 {
-        assert!(dual.is_finite() && slack.is_finite(), "a tile's bound is {dual} + {slack}");
-        ((dual + slack).next_up() / self.unit()).ceil() as i128
-    }
-
     /// Whether the records of this round must carry beliefs.
     pub fn wants_beliefs(&self, round: Round, directive: &[u8]) -> bool {
         round == self.config.max_rounds || (round > 0 && round == decode::<Round>(directive))
@@ -133,7 +133,7 @@ impl Judge {
     /// message that is still on its way.
     fn note_progress(&self, round: Round, memo: &mut Memo, tally: &Tally) {
         memo.bound = memo.bound.min(tally.bound);
-        if (memo.bound_mark - memo.bound) as f64 * self.unit() > 1e-3 {
+        if (memo.bound_mark - memo.bound) as f64 * UNIT > 1e-3 {
             (memo.bound_mark, memo.progress_round) = (memo.bound, round);
         }
         if tally.disagreement < 0.96 * memo.disagreement_mark {
@@ -146,7 +146,9 @@ impl Judge {
 
     fn event(&self, mut event: Value, round: Round, memo: &Memo, tally: &Tally) -> Value {
         event["round"] = json!(round);
-        event["log_z_bound"] = json!((memo.bound as f64 * self.unit()).next_up());
+        // T log Z grows with T, so a bound at a higher temperature holds at a lower one.
+        let bound = memo.bound as f64 * UNIT * (self.temperature / self.config.temperature);
+        event["log_z_bound"] = json!(bound + bound.abs() * 4.0 * f64::EPSILON);
         event["disagreement"] = json!(tally.disagreement);
         if !tally.lacks_beliefs {
             event["digest"] = json!(tally.digest.to_string());

@@ -15,7 +15,8 @@
 //! |---|---|
 //! | `marginals`, `judge`, `output` | The [`Marginals`] job: when tiles sleep, when it ends, what it gives |
 //! | `inference` | [`Inference`]: one round of one tile, from scores to beliefs, borders and its part of the bound |
-//! | `sheet`, `edge` | The passes over a tile's pixels, and the messages across one edge |
+//! | `plan` | What follows from the settings: kind of number, precision, memory |
+//! | `sheet`, `edge`, `reading` | The passes over a tile's pixels; the messages across one edge; what the last pass finds |
 //! | `seam`, `border` | What tiles publish and why the bound survives it; its bytes |
 //! | `state` | What a tile keeps |
 //! | `domain`, `vector` | Weights as fast `f32` odds or as `f64` logarithms; vectors; instruction sets |
@@ -30,6 +31,8 @@ mod inference;
 mod judge;
 mod marginals;
 mod output;
+mod plan;
+mod reading;
 mod seam;
 mod sheet;
 mod state;
@@ -37,6 +40,7 @@ mod state;
 mod tests;
 mod vector;
 
-pub use inference::{FAST_NATS_MAX, Inference, Outcome, ReadRow, Settings, TakeRow, Tile, Visit};
+pub use inference::{Inference, Outcome, ReadRow, Settings, TakeRow, Tile, Visit};
 pub use marginals::{Marginals, MarginalsConfig};
 pub use output::decode_beliefs;
+pub use plan::FAST_NATS_MAX;

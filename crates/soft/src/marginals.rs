@@ -18,6 +18,10 @@ use crate::{Inference, Outcome, Settings, Tile, Visit};
 /// The passes that a tile makes between two looks at its neighbours.
 const PASSES: u32 = 6;
 
+/// An `f64` cannot tell two beliefs apart beside more nats than this. A job that is colder still runs at the temperature
+/// that gives so many, where one unit of score is already tens of thousands of nats.
+const NATS_MAX: f64 = (1u64 << 36) as f64;
+
 /// Everything, besides the model, that decides a marginals job's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -105,10 +109,12 @@ impl Marginals {
         // Every product of a strength and a penalty is far below 2^24, and so exact in an `f32`.
         let penalty = grid.penalty().map(|table| table.iter().map(|&penalty| penalty as f32).collect());
         let penalty_max = grid.penalty().map_or(1, |table| table.iter().copied().max().unwrap_or(0));
+        let cost_max = f64::from(grid.strength_max()) * f64::from(penalty_max);
+        let temperature = config.temperature.max((cost_max + f64::from(u16::MAX)) / NATS_MAX);
         let settings = Settings {
             labels: shape.labels,
-            temperature: config.temperature,
-            cost_max: f64::from(grid.strength_max()) * f64::from(penalty_max),
+            temperature,
+            cost_max,
             tolerance: config.tolerance,
             row_share: match (shape.height, shape.width) {
                 (1, _) => 1.0,
@@ -116,7 +122,7 @@ impl Marginals {
                 _ => config.row_share.unwrap_or(0.5),
             },
         };
-        let judge = Judge { config, tiling, is_exact: is_chain(shape) };
+        let judge = Judge { config, tiling, is_exact: is_chain(shape), temperature };
         Ok(Marginals { inference: Inference::new(settings, isa), grid, penalty, judge })
     }
 
@@ -239,7 +245,7 @@ impl Program for Marginals {
         let border_bytes = borders.iter().map(|border| border.len() as u64).sum::<u64>();
         let (output, digest) = planes.map(|planes| planes.finish(turn.tile)).unwrap_or_default();
         let note = codec::encode(&Tally {
-            bound: self.judge.units(outcome.dual, outcome.slack),
+            bound: Tally::bound_of(outcome.dual, outcome.slack),
             disagreement: outcome.disagreement,
             is_balancing: passes > 0,
             is_sending,

@@ -17,6 +17,7 @@ use seamline_model::Side;
 
 use crate::border;
 use crate::domain::Domain;
+use crate::reading::Belief;
 use crate::sheet::Sheet;
 use crate::vector::{Floats, Vector, apart, flat, flat_mut};
 
@@ -129,13 +130,8 @@ impl<D: Domain> Cut<'_, D> {
     fn compare(&self, sheet: &mut Sheet<'_, D>, message: &mut [D::Weights]) {
         let edge = sheet.edges[axis(self.side)][self.place];
         sheet.penalty.send(edge, !self.side.is_first(), self.incoming, message);
-        let totals = [D::dot(self.outgoing, message), D::dot(self.published, message)];
-        for j in 0..message.len() {
-            let own = D::odds(D::times(self.outgoing[j], D::over(message[j], totals[0])));
-            let published = D::odds(D::times(self.published[j], D::over(message[j], totals[1])));
-            sheet.reading.disagreement = sheet.reading.disagreement.greater(own.distance(published));
-            sheet.reading.differences = sheet.reading.differences + own.distance(published);
-        }
+        let beliefs = [Belief::new(self.outgoing, message), Belief::new(self.published, message)];
+        sheet.reading.compare(beliefs, |_, _, _| {});
     }
 
     /// At the edge's first end: adds the mean ratio to the dual and its derivatives, and gives the slack.
@@ -153,8 +149,7 @@ impl<D: Domain> Cut<'_, D> {
         let mean = D::wide_nats(totals[0].first()) - D::wide_nats(totals[1].first());
 
         let (reading, share) = (&mut sheet.reading, sheet.plan.shares[axis]);
-        reading.dual += share * mean;
-        reading.magnitude += share * mean.abs();
+        reading.add(share * mean, share * mean.abs());
         if let Some(penalty) = reading.penalties[axis].get_mut(place) {
             *penalty = sheet.penalty.expect(edge, [self.outgoing, self.incoming], totals[0], strength)
                 - sheet.penalty.expect(edge, [self.published, self.incoming], totals[1], -strength);

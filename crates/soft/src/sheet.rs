@@ -12,7 +12,9 @@ use std::cell::Cell;
 
 use crate::domain::Domain;
 use crate::edge::{Edge, Penalty, Table};
-use crate::inference::{Plan, ReadRow, TakeRow, Tile};
+use crate::inference::{ReadRow, TakeRow, Tile};
+use crate::plan::Plan;
+use crate::reading::{Belief, Reading};
 use crate::vector::{Floats, Real, Target, Vector, flat_mut};
 
 /// With few labels a pass takes so many rows at once, each a pixel behind the last, to have independent work.
@@ -52,21 +54,6 @@ pub(crate) struct Sheet<'a, D: Domain> {
     fresh: [Vec<D::Weights>; 2],
 }
 
-/// What the last pass finds.
-pub(crate) struct Reading<D: Domain> {
-    /// The part of log Z so far, and the sum of the sizes of its terms.
-    pub dual: f64,
-    pub magnitude: f64,
-    /// The greatest and the sum of the differences between two beliefs in one label.
-    pub disagreement: D::Weights,
-    pub differences: D::Weights,
-    /// Each edge's mean penalty, or nothing if those are not wanted.
-    pub penalties: [Vec<f32>; 2],
-    /// For each pixel of a strip: its beliefs, and the sums by which its two cavities were scaled.
-    beliefs: Vec<f32>,
-    scales: [Vec<D::Float>; 2],
-}
-
 impl<D: Domain> Drop for Sheet<'_, D> {
     fn drop(&mut self) {
         if size_of_val(&self.cells[..]) <= SPARE_BYTES_MAX {
@@ -79,7 +66,7 @@ impl<'a, D: Domain> Sheet<'a, D> {
     #[inline(always)]
     pub fn new(plan: &'a Plan, tile: Tile<'a>, statistics: bool) -> Self {
         let (labels, one) = (plan.settings.labels, D::all(D::ONE));
-        let (vectors, strip) = (labels.div_ceil(D::LANES), STRIP.min(tile.height) * tile.width);
+        let vectors = labels.div_ceil(D::LANES);
         let mut live = vec![one; vectors];
         flat_mut(&mut live)[labels..].fill(Real::of(D::ZERO));
         let mut cells: Vec<_> = SPARE.take().and_then(|spare| spare.downcast().ok()).map_or(Vec::new(), |spare| *spare);
@@ -88,15 +75,6 @@ impl<'a, D: Domain> Sheet<'a, D> {
             drop(cells);
             cells = vec![one; needed];
         }
-        let reading = Reading {
-            dual: 0.0,
-            magnitude: 0.0,
-            disagreement: D::all(0.0),
-            differences: D::all(0.0),
-            penalties: tile.strengths().map(|edges| vec![0.0; if statistics { edges.len() } else { 0 }]),
-            beliefs: vec![0.0; STRIP.min(tile.height) * (tile.width * labels + D::LANES)],
-            scales: [0, 1].map(|_| vec![one.first(); strip]),
-        };
         Sheet {
             plan,
             tile,
@@ -105,7 +83,7 @@ impl<'a, D: Domain> Sheet<'a, D> {
             penalty: tile.penalty.map_or(Penalty::Potts, |table| Penalty::Table(Box::new(Table::new(table, labels)))),
             edges: [Edge::all::<D>(tile.across, plan.scales[0]), Edge::all::<D>(tile.along, plan.scales[1])],
             cavities: [tile.height, tile.width].map(|chains| vec![one; chains * vectors]),
-            reading,
+            reading: Reading::new(tile, labels, statistics),
             cells,
             fresh: [0, 1].map(|_| vec![one; vectors]),
         }
@@ -137,8 +115,7 @@ impl<'a, D: Domain> Sheet<'a, D> {
                     *unary = D::times(D::from_nats(nats.greater(floor).lesser(D::all(0.0))), live);
                 }
             }
-            self.reading.dual += tops * coldness;
-            self.reading.magnitude += magnitude * coldness;
+            self.reading.add(tops * coldness, magnitude * coldness);
         }
     }
 
@@ -181,20 +158,19 @@ impl<'a, D: Domain> Sheet<'a, D> {
                 }
             }
             if MODE == READ {
-                self.hand_over(top, rows, take);
+                self.reading.hand_over(self.plan, self.tile, top, take);
+                self.penalty.settle_counts();
             }
         }
     }
 
+    /// `fresh` are the messages from behind, and `left` those that the last pass left, from ahead.
     #[inline(always)]
     fn visit<const MODE: Mode>(&mut self, y: usize, x: usize, is_forward: bool, vectors: usize) {
         let (width, behind) = (self.tile.width, usize::from(!is_forward));
         let (cell, share) = ((y * width + x) * PARTS * vectors, D::all(self.plan.settings.row_share));
-        let ahead = self
-            .cells
-            .as_ptr()
-            .wrapping_add(cell)
-            .wrapping_offset(if is_forward { 2 } else { -2 } * (PARTS * vectors) as isize);
+        let soon = if is_forward { cell + 2 * PARTS * vectors } else { cell.wrapping_sub(2 * PARTS * vectors) };
+        let soon = self.cells.as_ptr().wrapping_add(soon);
         let (unary, rest) = self.cells[cell..][..PARTS * vectors].split_at_mut(vectors);
         let (multiplier, rest) = rest.split_at_mut(vectors);
         let (row_left, column_left) = rest.split_at_mut(vectors);
@@ -208,37 +184,23 @@ impl<'a, D: Domain> Sheet<'a, D> {
         self.penalty.send(edges[0], is_forward, cavities[0], fresh[0]);
         self.penalty.send(edges[1], is_forward, cavities[1], fresh[1]);
         if MODE == READ {
-            // Now `left` is the pixel's cavity towards the edge just passed, and its product with `fresh` the belief.
+            // Now `left` is the pixel's cavity towards the edge just passed.
             for j in 0..vectors {
                 let [row, column] = D::split(unary[j], multiplier[j], share);
                 (left[0][j], left[1][j]) = (D::times(row, left[0][j]), D::times(column, left[1][j]));
             }
-            let totals = [D::dot(left[0], fresh[0]), D::dot(left[1], fresh[1])];
-            if !self.reading.penalties[0].is_empty() {
-                for axis in 0..2 {
-                    let (ends, strength) =
-                        ([&*cavities[axis], &*left[axis]], self.tile.strengths()[axis][places[axis]]);
-                    self.reading.penalties[axis][places[axis]] =
-                        self.penalty.expect(edges[axis], ends, totals[axis], strength);
+            let beliefs = [Belief::<D>::new(left[0], fresh[0]), Belief::new(left[1], fresh[1])];
+            for axis in 0..2 {
+                if let Some(mean) = self.reading.penalties[axis].get_mut(places[axis]) {
+                    let (ends, strength) = ([&*cavities[axis], left[axis]], self.tile.strengths()[axis][places[axis]]);
+                    *mean = self.penalty.expect(edges[axis], ends, beliefs[axis].total, strength);
                 }
             }
-            let scales = [D::inverse(totals[0]), D::inverse(totals[1])];
-            let (mut disagreement, mut sum) = (self.reading.disagreement, D::all(0.0));
-            let (labels, row) = (self.plan.settings.labels, y % STRIP);
-            // The last vector runs on into the next pixel, which comes later.
-            let beliefs = &mut self.reading.beliefs[(row * width + x) * labels + row * D::LANES..];
-            for j in 0..vectors {
-                let row = D::odds(D::times(D::times(left[0][j], scales[0]), fresh[0][j]));
-                let column = D::odds(D::times(D::times(left[1][j], scales[1]), fresh[1][j]));
-                (disagreement, sum) = (disagreement.greater(row.distance(column)), sum + row.distance(column));
-                let belief = share * row + (D::all(1.0) - share) * column;
-                belief.write(&mut beliefs[j * D::LANES..]);
-            }
-            (self.reading.disagreement, self.reading.differences) = (disagreement, self.reading.differences + sum);
+            self.reading.pixel(y, x, beliefs, share);
         }
         for j in 0..vectors {
             for part in (0..PARTS).filter(|_| vectors > 1) {
-                D::Target::prefetch(ahead.wrapping_add(PARTS * j + part));
+                D::Target::prefetch(soon.wrapping_add(PARTS * j + part));
             }
             if MODE == BALANCE {
                 multiplier[j] = D::balance(D::times(fresh[0][j], left[0][j]), D::times(fresh[1][j], left[1][j]));
@@ -251,29 +213,6 @@ impl<'a, D: Domain> Sheet<'a, D> {
         if MODE == READ {
             self.reading.scales[0][y % STRIP * width + x] = scales[0];
             self.reading.scales[1][y % STRIP * width + x] = scales[1];
-        }
-    }
-
-    /// Gives away the beliefs of a strip, and adds its scales to the dual.
-    #[inline(always)]
-    fn hand_over(&mut self, top: usize, rows: usize, take: TakeRow<'_>) {
-        let (labels, width, reading) = (self.plan.settings.labels, self.tile.width, &mut self.reading);
-        let mut nats = vec![0.0; width];
-        for (y, row) in (top..top + rows).zip(reading.beliefs.chunks_exact_mut(width * labels + D::LANES)) {
-            for x in (0..width).filter(|x| self.tile.skips(y * width + x)) {
-                row[x * labels..][..labels].fill(0.0);
-            }
-            take(y, &row[..width * labels]);
-            for (scales, share) in reading.scales.iter_mut().zip(self.plan.shares) {
-                let scales = &mut scales[(y - top) * width..][..width];
-                nats.iter_mut().zip(&*scales).for_each(|(nats, &scale)| *nats = D::wide_nats(scale));
-                reading.dual += share * nats.iter().sum::<f64>();
-                reading.magnitude += share * nats.iter().map(|nats| nats.abs()).sum::<f64>();
-                scales.fill(Real::of(D::ONE));
-            }
-        }
-        if let Penalty::Table(table) = &mut self.penalty {
-            table.settle_counts();
         }
     }
 }

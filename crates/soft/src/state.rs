@@ -12,7 +12,7 @@ use bytemuck::{Zeroable, cast_slice, cast_slice_mut, pod_read_unaligned};
 use bytes::Bytes;
 
 use crate::domain::Domain;
-use crate::inference::Plan;
+use crate::plan::Plan;
 use crate::seam::Seam;
 use crate::sheet::Sheet;
 use crate::vector::{Real, flat, flat_mut};

@@ -70,7 +70,7 @@ fn distance(left: &[f32], right: impl IntoIterator<Item = f64>) -> f64 {
 }
 
 /// The greatest score, the greatest cost and the temperature: from warm to the ends of what is allowed.
-const CLIMATES: [(i16, u32, f64); 8] = [
+const CLIMATES: [(i16, u32, f64); 9] = [
     (100, 100, 50.0),
     (100, 500, 50.0),
     (20, 20, 1.0),
@@ -78,13 +78,15 @@ const CLIMATES: [(i16, u32, f64); 8] = [
     (i16::MAX, 1 << 20, 1.0),
     (i16::MAX, 1 << 16, 3e4),
     (100, 100, 1e-6),
+    (i16::MAX, 1 << 20, 1e-60),
     (100, 100, 1e30),
 ];
 
 #[test]
 fn chains_are_exact_however_they_are_cut() {
-    for seed in 0..160 {
-        let (random, (scores, costs, temperature)) = (&mut Rng::with_seed(seed), CLIMATES[seed as usize % 8]);
+    for seed in 0..180 {
+        let (random, (scores, costs, temperature)) =
+            (&mut Rng::with_seed(seed), CLIMATES[seed as usize % CLIMATES.len()]);
         let (length, labels) = *random.choice(&[(1, 256), (3, 17), (4, 9), (7, 3), (12, 2)]).unwrap();
         let shape = if random.bool() { [1, length, labels] } else { [length, 1, labels] };
         let grid = grid(random, shape, scores, costs);
@@ -100,8 +102,9 @@ fn chains_are_exact_however_they_are_cut() {
 
 #[test]
 fn no_round_of_a_grid_is_below_log_z() {
-    for seed in 0..160 {
-        let (random, (scores, costs, temperature)) = (&mut Rng::with_seed(seed), CLIMATES[seed as usize % 8]);
+    for seed in 0..180 {
+        let (random, (scores, costs, temperature)) =
+            (&mut Rng::with_seed(seed), CLIMATES[seed as usize % CLIMATES.len()]);
         let shape = *random.choice(&[[2, 2, 11], [3, 3, 3], [2, 3, 5], [4, 3, 2], [2, 6, 2]]).unwrap();
         let grid = grid(random, shape, scores, if seed % 5 == 0 { 0 } else { costs });
         let row_share = random.choice([None, None, Some(0.2)]).unwrap();
@@ -130,8 +133,9 @@ fn every_tiling_and_both_kinds_of_number_reach_the_same_beliefs() {
 
 #[test]
 fn every_instruction_set_gives_the_same_bits() {
-    for seed in 0..16 {
-        let (random, (scores, costs, temperature)) = (&mut Rng::with_seed(seed), CLIMATES[seed as usize % 8]);
+    for seed in 0..18 {
+        let (random, (scores, costs, temperature)) =
+            (&mut Rng::with_seed(seed), CLIMATES[seed as usize % CLIMATES.len()]);
         let labels = *random.choice(&[2, 8, 21, 40]).unwrap();
         let (grid, config) = (grid(random, [11, 14, labels], scores, costs), config(temperature, 9));
         let answer = |isa| solve(&grid, MarginalsConfig { max_rounds: 5, ..config }, isa);
@@ -221,4 +225,26 @@ fn derivatives_match_differences_while_beliefs_still_disagree() {
             assert!(is_close || !inside(part, i), "seed {seed}, part {part}, entry {i}: {slope} for {difference}");
         }
     }
+}
+
+#[test]
+fn skipped_pixels_are_as_if_they_were_not_there() {
+    let (mut random, labels) = (Rng::with_seed(1), 5);
+    let scores: Vec<f32> = (0..3 * 3 * labels).map(|_| random.f32()).collect();
+    let settings = Settings { labels, temperature: 1.0, cost_max: 2.0, tolerance: 1e-3, row_share: 0.5 };
+    let skip = [true, false, false].repeat(3);
+    let run = |width: usize, across: &[f32], along: &[f32], skip| {
+        let (tile, mut beliefs) = (Tile { height: 3, width, across, along, penalty: None, skip }, Vec::new());
+        let outcome = Inference::new(settings, Isa::best()).run(
+            tile,
+            Visit { state: &[], inbox: [None; 4], passes: 3, statistics: false },
+            &mut |y, row| row.copy_from_slice(&scores[(3 * y + 3 - width) * labels..][..width * labels]),
+            &mut |_, row| beliefs.extend_from_slice(&row[(width - 2) * labels..]),
+        );
+        (outcome.dual, outcome.state.len(), beliefs)
+    };
+    let along = [[0.0; 3], [0.0, 1.0, 2.0], [0.0, 0.5, 1.5], [0.0; 3]];
+    let with = run(3, &[0.0, 0.0, 1.0, 0.0].repeat(3), along.as_flattened(), Some(&skip));
+    let without = run(2, &[0.0, 1.0, 0.0].repeat(3), along.map(|row| [row[1], row[2]]).as_flattened(), None);
+    assert_eq!(with, without);
 }

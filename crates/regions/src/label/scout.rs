@@ -16,7 +16,7 @@ pub(super) const SCOUT: TileId = TileId(0);
 
 /// The table entries that a round may spend on large moves, and on finding any allowed labeling.
 const IMPROVING: u64 = 1 << 20;
-const FINDING: u64 = 1 << 24;
+const FINDING: u64 = 1 << 22;
 
 /// Proposes labels to the scout, or is the scout. Gives the last advice, or `None` if no labeling is allowed.
 pub(super) fn consult(
@@ -51,7 +51,8 @@ fn scout(whole: &Whole, round: Round, best: Vec<u32>, proposals: &[Vec<u32>]) ->
     let mut search = Search::new(piece, proposed.clone());
     search.climb(0..piece.own);
     let has_allowed = !best.is_empty() && Search::new(piece, best.clone()).is_allowed();
-    let budget = if has_allowed { IMPROVING } else { FINDING };
+    // Every other round searches twice as long, every fourth four times, and so on: some proofs take long.
+    let budget = if has_allowed { IMPROVING } else { FINDING << (round + 1).trailing_zeros().min(6) };
     if !search.is_allowed() && search.find_allowed(&mut rng, budget) == Outcome::Impossible {
         return None;
     }

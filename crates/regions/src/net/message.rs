@@ -125,3 +125,59 @@ impl Net<'_> {
         1.0 - heat.weight((self.term(factor, heat, scratch) - self.with_message(port, heat, &mut same)).max(0))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::ragged::Ragged;
+
+    const LABELS: u32 = 6;
+
+    /// The labels that a lane stands for.
+    fn members(lanes: &[u32], lane: u32, size: u32) -> Vec<u32> {
+        (0..size).filter(|label| if lane == REST { !lanes.contains(label) } else { *label == lane }).collect()
+    }
+
+    proptest! {
+        /// The plain twin tries every pair of lanes.
+        #[test]
+        fn structured_beliefs_are_those_of_the_table(
+            is_spoke: bool,
+            masks in any::<[u8; 2]>(),
+            messages in prop::collection::vec(prop_oneof![9 => -4000..0 as Score, 1 => Just(FORBIDDEN)], 16),
+            cost in prop_oneof![Just(0), 0..3000 as Score],
+            temperature in prop_oneof![Just(0.0), 10.0..2000.0],
+        ) {
+            // Label 5 is in no palette of either end, so that two rests always have a label in common.
+            let (shift, mut net, mut lanes) = (u32::from(is_spoke), Net::default(), Ragged::default());
+            net.add_factor(if is_spoke { Kernel::Spoke(cost) } else { Kernel::Potts(cost) }, 1.0);
+            for (mask, shift) in masks.into_iter().zip([0, shift]) {
+                let node = net.add_node(LABELS + shift);
+                net.add_port(node);
+                let some = (0..LABELS - 1).filter(|label| mask >> label & 1 == 1).map(|label| label + shift);
+                if mask >= 192 { lanes.push(0..LABELS + shift) } else { lanes.push((0..shift).chain(some).chain([REST])) }
+            }
+            net.connect();
+            net.lay(lanes.clone(), vec![0; lanes.items.len()]);
+            net.resume(messages);
+
+            let entry = |a: u32, b: u32| {
+                let (first, second) = (members(&lanes[0], a, LABELS), members(&lanes[1], b, LABELS + shift));
+                let agrees = second.iter().any(|&b| (is_spoke && b == 0) || first.contains(&(b - shift)));
+                if agrees { 0 } else { -cost }
+            };
+            let (heat, mut fast) = (Heat::new(temperature), Vec::new());
+            for port in [0, 1] {
+                net.belief(port, heat, &mut Scratch::default(), &mut fast);
+                for (&lane, &fast) in lanes[port].iter().zip(&fast) {
+                    let term = |(&other, &message)| add(message, if port == 0 { entry(lane, other) } else { entry(other, lane) });
+                    let plain = heat.soft_max(&lanes[1 - port].iter().zip(net.message(1 - port)).map(term).collect::<Vec<_>>());
+                    let error = if heat.is_cold() { 0 } else { 8 };
+                    prop_assert!(fast.max(plain) < FORBIDDEN / 2 || (fast - plain).abs() <= error, "{fast} is not {plain}");
+                }
+            }
+        }
+    }
+}

@@ -10,12 +10,23 @@ use crate::projection::each_labeling;
 use crate::ragged::Ragged;
 use crate::scores::is_forbidden;
 
+/// The search looks at so many variables to choose one.
+const WINDOW: usize = 2048;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
     Found,
     /// There is none, given the ghosts' labels.
     Impossible,
     OutOfBudget,
+}
+
+struct Choice {
+    variable: usize,
+    label: usize,
+    /// The length of the trail before it, and the first variable that was open then.
+    mark: usize,
+    first_open: usize,
 }
 
 /// The labels that are still possible, and how to get the others back.
@@ -82,35 +93,39 @@ impl<'a, 'b> Domains<'a, 'b> {
 
     /// One run of the search. What it learns without any choice stays for the next.
     fn dive(&mut self, hints: &mut [u32], rng: &mut Rng, failures_max: u64, budget: u64) -> Outcome {
-        let (mut choices, mut failures) = (Vec::<(usize, usize, usize)>::new(), 0);
+        let (mut choices, mut failures) = (Vec::<Choice>::new(), 0);
         let luck: Vec<u64> = self.live.iter().map(|_| rng.u64(1000..1300)).collect();
-        while let Some(variable) = self.most_pressed(&luck) {
+        while let Some((first_open, variable)) =
+            self.most_pressed(choices.last().map_or(0, |last| last.first_open), &luck)
+        {
             let label = self.label(variable, hints[variable]);
-            choices.push((variable, label, self.trail.len()));
+            choices.push(Choice { variable, label, mark: self.trail.len(), first_open });
             (0..self.is_live[variable].len())
                 .filter(|&other| other != label)
                 .for_each(|other| self.remove(variable, other));
             let mut changed = variable;
             while !self.propagate(vec![changed]) {
-                let Some((variable, label, mark)) = choices.pop() else { return Outcome::Impossible };
+                let Some(Choice { variable, label, mark, .. }) = choices.pop() else { return Outcome::Impossible };
                 self.undo(mark);
                 self.remove(variable, label);
                 (changed, failures) = (variable, failures + 1);
             }
             hints[variable] = self.label(variable, hints[variable]) as u32;
             if failures > failures_max || (failures > 0 && self.spent > budget) {
-                self.undo(choices.first().map_or(self.trail.len(), |&(_, _, mark)| mark));
+                self.undo(choices.first().map_or(self.trail.len(), |first| first.mark));
                 return Outcome::OutOfBudget;
             }
         }
         Outcome::Found
     }
 
-    /// The open variable with the most failures for each of its labels.
-    fn most_pressed(&mut self, luck: &[u64]) -> Option<usize> {
-        self.spent += luck.len() as u64 / 4;
-        let open = (0..luck.len()).filter(|&variable| self.live[variable] > 1 && self.failures[variable] > 0);
-        open.max_by_key(|&variable| luck[variable] * self.failures[variable] / u64::from(self.live[variable]))
+    /// The first open variable from `start` on, and the one not far beyond with the most failures for each label.
+    fn most_pressed(&mut self, start: usize, luck: &[u64]) -> Option<(usize, usize)> {
+        self.spent += luck.len().min(WINDOW) as u64 / 4;
+        let is_open = |&variable: &usize| self.live[variable] > 1 && self.failures[variable] > 0;
+        let first = (start..luck.len()).find(is_open)?;
+        let pressure = |&variable: &usize| luck[variable] * self.failures[variable] / u64::from(self.live[variable]);
+        Some((first, (first..luck.len()).take(WINDOW).filter(is_open).max_by_key(pressure)?))
     }
 
     fn remove(&mut self, variable: usize, label: usize) {

@@ -1,0 +1,92 @@
+"""How good the answers on region graphs are: against proven optima, an LP solver, exact marginals and the grid solver."""
+import json
+
+import numpy as np
+import pytest
+
+import jobs
+import uai
+
+FINE = ("--tile", 32, "--tolerance", 1e-5)
+COMPETITION = """Segmentation_11 Segmentation_12 Segmentation_13 Segmentation21_11 Segmentation21_15 ObjectDetection_11
+ObjectDetection_12 ImageAlignment_12 pdb2erl pdb2mcm pdb1aho Grids_11 Grids_12 Grids_15 Pedigree_11""".split()
+
+
+def competition(test_data, name):
+    """The model's words for a command line, and its reference answers."""
+    known = json.loads((test_data / "uai/reference.json").read_text())[name]
+    evidence = ("--evidence", test_data / "uai" / known["evidence_file"]) if "evidence_file" in known else ()
+    return (test_data / f"uai/{name}.uai", *evidence), known
+
+
+@pytest.mark.parametrize("name", COMPETITION)
+def test_a_competition_model_gets_the_lps_bound_and_where_that_is_tight_the_optimum(test_data, name):
+    model, known = competition(test_data, name)
+    job, best, lp = jobs.label(*model, *FINE), known["map_score"], known["lp_bound"]
+    assert best - 1e-7 <= job.done["bound"] <= lp + 0.002 * abs(lp)
+    assert job.done["score"] == pytest.approx(uai.Model.read(model[0]).score(job.labels), abs=1e-6)
+    if lp < best + 1e-6:
+        assert job.done["status"] == "converged" and job.done["score"] == pytest.approx(best, abs=1e-6)
+
+
+@pytest.mark.parametrize("name", ["Grids_11", "Grids_12", "Grids_15", "pdb1aho"])
+def test_tightening_closes_half_the_gap(test_data, name):
+    model, known = competition(test_data, name)
+    bound = jobs.label(*model, *FINE, "--tighten").done["bound"]
+    assert known["map_score"] - 1e-7 <= bound <= (known["map_score"] + known["lp_bound"]) / 2
+
+
+@pytest.mark.parametrize("name", ["Segmentation_12", "Grids_12"])
+def test_marginals_are_exact_where_the_junction_tree_is_small(test_data, name):
+    model, known = competition(test_data, name)
+    job, exact = jobs.marginals(*model), uai.read_marginals(test_data / "uai" / known["marginals_file"])
+    assert -1e-7 <= job.done["log_z_bound"] - known["log_z"] < 1e-4
+    assert np.abs(job.labels - exact).max() < 1e-5
+
+
+@pytest.mark.parametrize("kind", uai.MADE_UP)
+def test_a_made_up_model_gets_the_lps_bound(tmp_path, kind):
+    model = uai.MADE_UP[kind](np.random.default_rng(6))
+    job, lp = jobs.label(model.write(tmp_path / "m.uai"), *FINE), model.lp_bound()
+    assert lp - 1e-5 <= job.done["bound"] <= lp + 0.002 * abs(lp)
+    assert job.done["score"] == pytest.approx(model.score(job.labels), abs=1e-6)
+    if kind in ("attractive grid", "tied tree", "star"):
+        assert job.done["status"] == "converged"
+
+
+def test_a_contradiction_that_no_single_table_shows_is_proven(tmp_path):
+    """Five variables, all different, with four labels."""
+    model = uai.Model([4] * 5, [([a, b], 1 - np.eye(4)) for a in range(5) for b in range(a)])
+    process = jobs.run("label", model.write(tmp_path / "m.uai"), "--tile", 2, "-o", tmp_path / "out.npy", "--json")
+    assert process.returncode == 1 and "no labeling is allowed" in process.stderr
+    assert all(event.get("score") is None for event in jobs.events_of(process.stdout))
+
+
+@pytest.mark.parametrize(("seed", "tile"), [(1, 40), (2, 150), (3, 10000)])
+def test_a_grid_written_as_a_region_graph_gets_the_grid_solvers_optimum(tmp_path, seed, tile):
+    grid, graph = tmp_path / "grid", tmp_path / "graph"
+    jobs.write_mosaic(grid, 24, 30, seed, noise=11)
+    scores, right, down = (np.load(grid / f"{name}.npy") for name in ("scores", "right", "down"))
+    numbers = np.arange(24 * 30).reshape(24, 30)
+    ends = [(numbers[:, :-1], numbers[:, 1:]), (numbers[:-1], numbers[1:])]
+    graph.mkdir()
+    (graph / "graph.json").write_text(json.dumps({"version": 1, "chunks": 1}))
+    np.savez(
+        graph / "chunk-0.npz",
+        variables=numbers.ravel(),
+        scores=scores.reshape(numbers.size, -1),
+        edge_scopes=np.concatenate([np.stack(pair, -1).reshape(-1, 2) for pair in ends]),
+        edge_cost=np.concatenate([right.ravel(), down.ravel()]),
+    )
+    theirs, ours = jobs.label(grid, "--tolerance", 0).done, jobs.label(graph, "--tolerance", 0, "--tile", tile).done
+    assert ours["score"] == ours["bound"] == theirs["score"] == theirs["bound"]
+
+
+@pytest.mark.parametrize(("solve", "options"), [(jobs.label, ("--tighten", "--tolerance", 1e-5)), (jobs.marginals, ())])
+def test_warm_jobs_have_the_same_bits_for_any_shards_and_threads(tmp_path, solve, options):
+    model = uai.ising(np.random.default_rng(3), 9, -4, 4).write(tmp_path / "m.uai")
+    first, *others = (
+        solve(model, "--tile", 12, "--max-rounds", 60, *options, "--threads", threads, "--shards", shards).answer
+        for threads, shards in ((1, 1), (3, 2), (2, 50))
+    )
+    assert len(first[0]) > 10 and all(other == first for other in others)

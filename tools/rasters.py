@@ -1,6 +1,6 @@
 """A network's speckled output as the files that a mapping team has, written by their own tools. For tests/ and benches/."""
+import ctypes
 import warnings
-import xml.etree.ElementTree as xml
 from pathlib import Path
 
 import numpy as np
@@ -50,27 +50,28 @@ def read(path):
         return raster.read(1) if raster.count == 1 else raster.read()
 
 
-def write_mosaic(path, bands, rows, columns, leave_out=(), **options):
-    """GeoTIFFs cut at these rows and columns, under a VRT whose every source GDAL has described."""
-    path = Path(path)
-    (path.parent / "parts").mkdir(exist_ok=True)
-    root, rows, columns = None, [0, *rows, bands.shape[1]], [0, *columns, bands.shape[2]]
-    windows = [(y, x, bottom, right) for y, bottom in zip(rows, rows[1:]) for x, right in zip(columns, columns[1:])]
-    for y, x, bottom, right in (window for i, window in enumerate(windows) if i == 0 or i not in leave_out):
-        part = path.parent / f"parts/{y} {x}.tif"
-        write(part, bands[:, y:bottom, x:right], transform=TRANSFORM @ Affine.translation(x, y), **options)
-        rasterio.shutil.copy(part, path, driver="VRT")
-        one = xml.parse(path).getroot()
-        for rect in one.iter("DstRect"):
-            rect.attrib.update(xOff=str(x), yOff=str(y))
-        if root is None:
-            root = one
-        else:
-            for band, more in zip(root.findall("VRTRasterBand"), one.findall("VRTRasterBand")):
-                band.extend(child for child in more if child.tag.endswith("Source"))
-    root.attrib.update(rasterYSize=str(bands.shape[1]), rasterXSize=str(bands.shape[2]))
-    xml.ElementTree(root).write(path)
+def build_vrt(path, files, *options):
+    """gdalbuildvrt, from the GDAL that rasterio has loaded."""
+    gdal, pointer = ctypes.CDLL(rasterio._base.__file__), ctypes.c_void_p
+    strings = lambda all: (ctypes.c_char_p * (len(all) + 1))(*(str(one).encode() for one in all))
+    gdal.GDALBuildVRTOptionsNew.restype = gdal.GDALBuildVRT.restype = pointer
+    with rasterio.Env():
+        settings = pointer(gdal.GDALBuildVRTOptionsNew(strings(options), None))
+        gdal.GDALClose(pointer(gdal.GDALBuildVRT(str(path).encode(), len(files), None, strings(files), settings, None)))
     return path
+
+
+def write_mosaic(path, bands, rows, columns, leave_out=(), **options):
+    """GeoTIFFs cut at these rows and columns, under a VRT."""
+    folder, rows, columns = Path(path).parent / "parts", [0, *rows, bands.shape[1]], [0, *columns, bands.shape[2]]
+    folder.mkdir(exist_ok=True)
+    windows = [(y, x, bottom, right) for y, bottom in zip(rows, rows[1:]) for x, right in zip(columns, columns[1:])]
+    files = [
+        write(folder / f"{y} {x}.tif", bands[:, y:bottom, x:right], transform=TRANSFORM @ Affine.translation(x, y), **options)
+        for i, (y, x, bottom, right) in enumerate(windows)
+        if i not in leave_out
+    ]
+    return build_vrt(path, files)
 
 
 def as_xarray(bands, name="logits"):

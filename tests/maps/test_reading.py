@@ -120,6 +120,25 @@ def test_a_vrt_that_picks_a_window_and_bands(tmp_path):
     assert (grid(tmp_path, tmp_path / "a.vrt")[0] == steps(SCORES[[3, 0, 1], 5:65, 7:107])).all()
 
 
+def test_a_vrt_that_stacks_a_file_for_each_class(tmp_path):
+    files = [rasters.write(tmp_path / f"{i}.tif", band) for i, band in enumerate(SCORES)]
+    assert (grid(tmp_path, rasters.build_vrt(tmp_path / "a.vrt", files, "-separate"))[0] == steps(SCORES)).all()
+
+
+def test_where_files_overlap_the_last_with_data_counts(tmp_path):
+    upper = np.where(TRUTH == 1, np.float32(-9999), SCORES + 1)[:, :, 50:]
+    files = [rasters.write(tmp_path / "1.tif", SCORES[:, :, :120], nodata=-9999)]
+    files += [rasters.write(tmp_path / "2.tif", upper, nodata=-9999, transform=rasters.TRANSFORM @ Affine.translation(50, 0))]
+    expected = rasters.read(rasters.build_vrt(tmp_path / "a.vrt", files))
+    assert_holes(grid(tmp_path, tmp_path / "a.vrt"), expected[0] == -9999, expected)
+
+
+@pytest.mark.parametrize("move", [Affine.translation(203.4, 0), Affine.translation(204, 0) @ Affine.scale(2)])
+def test_a_vrt_that_would_resample_is_refused(tmp_path, move):
+    files = [rasters.write(tmp_path / "1.tif", SCORES), rasters.write(tmp_path / "2.tif", SCORES, transform=rasters.TRANSFORM @ move)]
+    assert "different grid" in rasters.refusal("label", rasters.build_vrt(tmp_path / "a.vrt", files), *LOGITS, "--dry-run")
+
+
 ZARRS = {
     "v2": (2, {"chunks": (5, 64, 50)}),
     "v2 by class": (2, {"chunks": (1, 100, 100), "compressors": None}),

@@ -61,7 +61,7 @@ pub struct MapModel {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Base {
-    Scores(Scored),
+    Scores(Box<Scored>),
     Other(Model),
 }
 
@@ -85,7 +85,7 @@ impl MapReading {
         let legend = given.unwrap_or_else(|| Legend::of_names(&raster.header.names));
         let smoothing = self.smoothing.unwrap_or(SMOOTHING);
         let scored = Scored::describe(raster, kind, smoothing, legend, self.guide.as_deref())?;
-        MapReading { smoothing: Some(smoothing), ..self.clone() }.finish(Base::Scores(scored), None)
+        MapReading { smoothing: Some(smoothing), ..self.clone() }.finish(Base::Scores(scored.into()), None)
     }
 
     /// Any other model, with its legend and pins if it is given some.

@@ -12,7 +12,7 @@ use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectS
 use seamline_io::access;
 use tokio::runtime::{Builder, Runtime};
 
-use super::store::{Use, connect};
+use super::store::{Use, connect, root_cause};
 use super::{Moment, moment};
 
 /// The requests that one call has under way at a time.
@@ -171,8 +171,8 @@ fn explain(error: object_store::Error) -> io::Error {
     if let Some(body) = text.find('<') {
         let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map_or("", |(code, _)| code);
         text = format!("{}{code}", &text[..body]);
-    } else if let Some(cause) = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source()).last() {
-        text = if text.contains(&cause.to_string()) { text } else { format!("{text}: {cause}") };
+    } else if !text.contains(&root_cause(&error).to_string()) {
+        text = format!("{text}: {}", root_cause(&error));
     }
     match error {
         NotFound { .. } => io::Error::new(ErrorKind::NotFound, text),

@@ -1,6 +1,7 @@
 //! Clients for S3 and for web servers, set up from the environment of this process and from nothing else.
 
 use std::collections::HashMap;
+use std::error::Error;
 use std::io;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
@@ -104,7 +105,7 @@ impl HttpConnector for Connector {
 #[async_trait::async_trait]
 impl HttpService for Connector {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let answer = self.0.call(request).await?;
+        let answer = self.0.call(request).await.map_err(final_if_distrusted)?;
         let bytes = answer.headers().get(CONTENT_LENGTH).and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
         if bytes.is_some_and(|bytes| bytes > SHORT_BYTES_MAX) {
             return Ok(answer);
@@ -113,4 +114,14 @@ impl HttpService for Connector {
         let body = body.bytes().await.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, error))?;
         Ok(HttpResponse::from_parts(head, body.into()))
     }
+}
+
+/// To ask again does not mend a certificate.
+fn final_if_distrusted(error: HttpError) -> HttpError {
+    let is_distrusted = root_cause(&error).to_string().contains("certificate");
+    if is_distrusted { HttpError::new(HttpErrorKind::Unknown, error) } else { error }
+}
+
+pub(super) fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
+    error.source().map_or(error, root_cause)
 }

@@ -3,13 +3,15 @@
 use seamline_io::{Blob, Element};
 use seamline_model::{InputError, Pixels, Rect};
 
-use super::scratch::Corner;
+use super::scratch::{Corner, Kept};
 use super::{Values, guarded};
 use crate::place::{Place, ReadAt};
 use crate::{Nodata, rects};
 
 /// A block must be decoded whole, so one that is larger than this is refused.
 const BLOCK_BYTES_MAX: u64 = 2 << 30;
+
+const KEPT_AT_ONCE: usize = 256 << 10;
 
 /// How a raster is cut.
 #[derive(Clone, Copy, Debug)]
@@ -21,10 +23,17 @@ pub(super) struct Layout {
     pub block: (usize, usize),
 }
 
+/// A block's values, in this machine's byte order.
+pub(super) struct Decoded {
+    pub values: Vec<u8>,
+    /// How many values it is from one row to the next, from one column, and from one band.
+    pub steps: [usize; 3],
+}
+
 /// What a format must be able to do.
 pub(super) trait Decoder: Send + Sync {
-    /// The values of the block whose pixels are `rect`: `[height][width][bands]`, in this machine's byte order.
-    fn decode(&self, rect: Rect) -> Result<Vec<u8>, InputError>;
+    /// The block whose pixels are `rect`.
+    fn decode(&self, rect: Rect) -> Result<Decoded, InputError>;
 
     /// If the values lie so in a file on this machine, that file, and the offset of each pixel's.
     fn in_place(&self) -> Option<(&dyn Blob, &dyn Offsets)> {
@@ -60,6 +69,21 @@ impl Layout {
 }
 
 impl<D: Decoder> Blocks<D> {
+    /// Decodes a block, and keeps it as `[height][width][bands]`. A little at a time, so that it is never held twice.
+    fn keep(&self, block: Rect, kept: &Kept) -> Result<(), InputError> {
+        let Decoded { values, steps } = guarded(&self.place, || self.decoder.decode(block))?;
+        let (bands, size) = (self.layout.bands, self.layout.element.size());
+        if steps == [block.width * bands, bands, 1] {
+            return kept.write_at(0, &values);
+        }
+        let rows = (KEPT_AT_ONCE / (block.width * bands * size)).max(1);
+        (0..block.height).step_by(rows).try_for_each(|y| {
+            let shape = [rows.min(block.height - y), block.width, bands];
+            let pixels = rects::interleave(&values[y * steps[0] * size..], size, shape, steps);
+            kept.write_at((y * block.width * bands * size) as u64, &pixels)
+        })
+    }
+
     /// Fills `values` with those of `rect`.
     pub fn read_values(&self, rect: Rect, values: &mut [f32]) -> Result<(), InputError> {
         let Layout { extent, bands, element, block: (height, width) } = self.layout;
@@ -81,7 +105,7 @@ impl<D: Decoder> Blocks<D> {
             if let Some((file, offsets)) = self.decoder.in_place() {
                 read_rows(&|y, into| file.read_at(offsets.offset(y, part.left), into))?;
             } else {
-                let kept = self.corner.block(number, || guarded(&self.place, || self.decoder.decode(block)))?;
+                let kept = self.corner.block(number, block.area() * pixel_bytes, |kept| self.keep(block, kept))?;
                 read_rows(&|y, into| kept.read_at((rects::index(block, y, part.left) * pixel_bytes) as u64, into))?;
             }
         }

@@ -72,21 +72,29 @@ impl Corner {
         Corner { part: self.part + 1, ..self.clone() }
     }
 
-    /// Finds a block, or decodes it. Other threads that want it meanwhile wait, rather than do the same work.
-    pub fn block(&self, block: u64, decode: impl FnOnce() -> Result<Vec<u8>, InputError>) -> Result<Kept, InputError> {
+    /// Finds a block of so many bytes, or has `decode` write it. Other threads that want it meanwhile wait, rather than
+    /// do the same work.
+    pub fn block(
+        &self,
+        block: u64,
+        bytes: usize,
+        decode: impl FnOnce(&Kept) -> Result<(), InputError>,
+    ) -> Result<Kept, InputError> {
         let key = (self.raster, self.part, block);
         let slot = self.scratch.lock().unwrap().slots.entry(key).or_default().clone();
         let kept = slot.get_or_init(|| {
-            let bytes = decode()?;
-            let kept = self.scratch.lock().unwrap().reserve(key, bytes.len() as u64).map_err(no_room)?;
-            kept.file.write_all_at(&bytes, kept.offset).map_err(no_room)?;
-            Ok(kept)
+            let kept = self.scratch.lock().unwrap().reserve(key, bytes as u64).map_err(no_room)?;
+            decode(&kept).map(|()| kept)
         });
         kept.clone().inspect_err(|_| drop(self.scratch.lock().unwrap().slots.remove(&key)))
     }
 }
 
 impl Kept {
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<(), InputError> {
+        self.file.write_all_at(bytes, self.offset + offset).map_err(no_room)
+    }
+
     pub fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), InputError> {
         self.file.read_exact_at(into, self.offset + offset).map_err(no_room)
     }
@@ -135,9 +143,10 @@ mod tests {
     fn a_block_is_decoded_again_only_when_it_has_been_pushed_out() {
         let scratch = Arc::new(Mutex::new(Scratch { bytes_max: 3200, ..Scratch::new() }));
         let (corner, mut decoded) = (Corner { scratch, raster: 0, part: 0 }, Vec::new());
-        let first = corner.block(0, || Ok(vec![0; 100])).unwrap();
+        let first = corner.block(0, 100, |kept| kept.write_at(0, &[0; 100])).unwrap();
         for block in (1..40).chain([39, 10, 1]) {
-            let kept = corner.block(block, || Ok(vec![block as u8; 100]).inspect(|_| decoded.push(block))).unwrap();
+            let decode = |kept: &Kept| kept.write_at(0, &[block as u8; 100]).inspect(|_| decoded.push(block));
+            let kept = corner.block(block, 100, decode).unwrap();
             let mut byte = [0];
             kept.read_at(99, &mut byte).unwrap();
             assert_eq!(byte, [block as u8]);

@@ -14,8 +14,7 @@ use tiff_reader::{ByteOrder, TiffFile, filters};
 
 use super::explain;
 use crate::place::Object;
-use crate::read::blocks::{Decoder, Layout, Offsets};
-use crate::rects::interleave;
+use crate::read::blocks::{Decoded, Decoder, Layout, Offsets};
 
 /// Strips are taken together until they make about this much.
 const STRIPS_BYTES: usize = 1 << 20;
@@ -154,22 +153,22 @@ impl TiffImage {
         Ok(())
     }
 
-    fn decode_plain(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
+    fn decode_plain(&self, rect: Rect) -> Result<Decoded, InputError> {
         let tops = (rect.top..rect.bottom()).step_by(self.chunk.0);
         let chunks: Vec<_> = (0..self.planes).flat_map(|plane| tops.clone().map(move |y| (plane, y))).collect();
         let ranges: Vec<_> = chunks.iter().map(|&(plane, y)| self.chunk_at(plane, y, rect.left)).collect();
         let (bands, stride) = (self.layout.bands, self.chunk.1);
         let mut values =
             Vec::with_capacity(if chunks.len() > 1 { rect.height * stride * self.layout.pixel_bytes() } else { 0 });
-        for (packed, (_, y)) in self.object.read_all(&ranges)?.into_iter().zip(chunks) {
-            self.unpack(packed, self.chunk.0.min((rect.bottom() - y) as usize), &mut values)?;
+        // A far file is asked for all at once. From a near one, that would only take more memory.
+        let at_once = if self.object.near().is_some() { 1 } else { chunks.len() };
+        for (ranges, chunks) in ranges.chunks(at_once).zip(chunks.chunks(at_once)) {
+            for (packed, (_, y)) in self.object.read_all(ranges)?.into_iter().zip(chunks) {
+                self.unpack(packed, self.chunk.0.min((rect.bottom() - y) as usize), &mut values)?;
+            }
         }
-        let steps = match self.planes {
-            1 if stride == rect.width => return Ok(values),
-            1 => [stride * bands, bands, 1],
-            _ => [stride, 1, rect.height * stride],
-        };
-        Ok(interleave(&values, self.layout.element.size(), [rect.height, rect.width, bands], steps))
+        let steps = if self.planes == 1 { [stride * bands, bands, 1] } else { [stride, 1, rect.height * stride] };
+        Ok(Decoded { values, steps })
     }
 
     fn decode_by_library(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
@@ -186,8 +185,12 @@ impl TiffImage {
 }
 
 impl Decoder for TiffImage {
-    fn decode(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
-        if self.is_plain() { self.decode_plain(rect) } else { self.decode_by_library(rect) }
+    fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {
+        if self.is_plain() {
+            return self.decode_plain(rect);
+        }
+        let bands = self.layout.bands;
+        self.decode_by_library(rect).map(|values| Decoded { values, steps: [rect.width * bands, bands, 1] })
     }
 
     fn in_place(&self) -> Option<(&dyn Blob, &dyn Offsets)> {

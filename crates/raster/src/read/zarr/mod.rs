@@ -10,11 +10,10 @@ use seamline_model::{InputError, Rect};
 use serde_json::Value;
 use zarrs::array::{ArrayShardedExt, ArraySubset};
 
-use super::blocks::{Blocks, Decoder, Layout};
+use super::blocks::{Blocks, Decoded, Decoder, Layout};
 use super::scratch::Corner;
 use super::{Header, Source, Version};
 use crate::place::{Moment, Place, Stamp};
-use crate::rects::interleave;
 use crate::{Georef, Nodata};
 use variable::{Variable, metadata, read_json};
 
@@ -32,7 +31,6 @@ struct Axes {
 struct Chunks {
     variable: Variable,
     axes: Axes,
-    layout: Layout,
     newest: Option<Moment>,
 }
 
@@ -84,10 +82,10 @@ pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Re
     };
     let values = chunk.iter().fold(1u64, |values, side| values.saturating_mul(side.get()));
     let one_chunk = Layout { bands: 1, block: (1, values as usize), ..layout }.block_bytes(&place)?;
-    let reading_bytes = 2 * layout.block_bytes(&place)? + 2 * one_chunk;
+    let reading_bytes = layout.block_bytes(&place)? + 2 * one_chunk;
     let number = |name, default| variable.attribute(name).as_f64().map_or(default, |value| value as f32);
     let scales = vec![[number("scale_factor", 1.0), number("add_offset", 0.0)]; bands];
-    let decoder = Chunks { variable, axes, layout, newest: version.newest };
+    let decoder = Chunks { variable, axes, newest: version.newest };
     Ok(Source {
         header,
         scales,
@@ -182,14 +180,12 @@ fn georef(
 }
 
 impl Decoder for Chunks {
-    fn decode(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
+    fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {
         let Axes { y, x, band } = self.axes;
         let mut ranges: Vec<_> = self.variable.array.shape().iter().map(|&side| 0..side).collect();
         (ranges[y], ranges[x]) = (rect.top..rect.bottom(), rect.left..rect.right());
         let values = self.variable.read(&ArraySubset::new_with_ranges(&ranges), self.newest)?;
         let step = |axis: usize| ranges[axis + 1..].iter().map(|range| (range.end - range.start) as usize).product();
-        let (shape, steps) = ([rect.height, rect.width, self.layout.bands], [step(y), step(x), band.map_or(1, step)]);
-        let is_in_order = steps == [shape[1] * shape[2], shape[2], 1];
-        Ok(if is_in_order { values } else { interleave(&values, self.layout.element.size(), shape, steps) })
+        Ok(Decoded { values, steps: [step(y), step(x), band.map_or(1, step)] })
     }
 }

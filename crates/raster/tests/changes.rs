@@ -1,0 +1,49 @@
+//! A raster that changes under a job. The formats themselves are tested against GDAL and xarray, in tests/maps.
+
+use std::fs::File;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use seamline_model::{InputError, Pixels, Rect};
+use seamline_raster::{Content, Output, Product, Provenance, Raster};
+
+const ALL: Rect = Rect { top: 0, left: 0, height: 3, width: 1500 };
+
+fn write(path: &Path, label: u8) {
+    let (georef, legend) = Default::default();
+    let product = Product { height: 3, width: 1500, content: Content::Labels(9), has_holes: false, georef, legend };
+    let (output, mut last) = (Output::claim(path.to_str().unwrap(), product).unwrap(), None);
+    output.begin().unwrap();
+    for piece in output.pieces() {
+        let mut canvas = output.canvas(piece).unwrap();
+        canvas.write(ALL, (0, 0), &vec![label; ALL.area()]).unwrap();
+        if let Some(earlier) = last.replace(canvas) {
+            earlier.finish().unwrap();
+        }
+    }
+    output.publish(last, &Provenance::new()).unwrap();
+}
+
+/// The last file under `path` that holds pixels.
+fn victim(path: &Path) -> std::path::PathBuf {
+    let Ok(entries) = path.read_dir() else { return path.into() };
+    victim(&entries.map(|entry| entry.unwrap().path()).max().unwrap())
+}
+
+#[test]
+fn a_file_that_is_written_to_is_noticed_before_its_values_are_used() {
+    for (name, holder) in [("a.tif", "a.tif"), ("a.vrt", "a.vrt.pieces"), ("a.zarr", "a.zarr")] {
+        let folder = tempfile::tempdir().unwrap();
+        write(&folder.path().join(name), 7);
+        let raster = Raster::describe(folder.path().join(name).to_str().unwrap()).unwrap();
+        let (early, late, mut pixels) = (raster.open().unwrap(), raster.open().unwrap(), Pixels::default());
+        early.read(ALL, &mut pixels).unwrap();
+        assert!(pixels.values.iter().all(|&value| value == 7.0));
+
+        let file = File::options().write(true).open(victim(&folder.path().join(holder))).unwrap();
+        file.set_modified(SystemTime::now() + Duration::from_secs(5)).unwrap();
+        assert!(matches!(late.read(ALL, &mut pixels), Err(InputError::Changed(_))), "{name}");
+        let again = raster.open().and_then(|image| image.read(ALL, &mut pixels));
+        assert!(matches!(again, Err(InputError::Changed(_))), "{name}");
+    }
+}

@@ -97,3 +97,34 @@ impl From<Coded> for Vectors {
         Vectors { grain_bits, lanes, values: depths.iter().map(value).collect() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use seamline_model::codec;
+
+    use super::*;
+    use crate::lanes::lane_of;
+
+    proptest! {
+        /// The sender's term of the dual is made from the values that `push` leaves, so those must be what arrives.
+        #[test]
+        fn what_arrives_is_what_the_sender_accounts_for(
+            values in prop::collection::vec(prop_oneof![9 => -300..300 as Score, 1 => Just(FORBIDDEN)], 1..20),
+            has_rest: bool,
+            grain in 0.0..100.0,
+            lanes_max in 2..24usize,
+        ) {
+            let lanes: Vec<u32> = (0..values.len() as u32 - u32::from(has_rest)).chain(has_rest.then_some(REST)).collect();
+            let (mut sent, mut vectors, top) = (values.clone(), Vectors::new(grain), max(&values));
+            vectors.push(&lanes, &mut sent, lanes_max);
+            let vectors: Vectors = codec::decode(&codec::encode(&vectors));
+            let (kept, arrived) = vectors.get(0);
+            prop_assert!(kept.len() <= lanes_max);
+            for ((&lane, sent), value) in lanes.iter().zip(sent).zip(values) {
+                prop_assert_eq!(arrived[lane_of(kept, lane)], sent);
+                prop_assert!(is_forbidden(value) || sent >= value - top);
+            }
+        }
+    }
+}

@@ -9,11 +9,14 @@ use seamline_model::{InputError, TileId};
 const VARIABLES_MAX: u64 = 1 << 16;
 const TILES_MAX: u32 = 1 << 12;
 const BYTES_MAX: u64 = 1 << 30;
+/// Without dense tables no combination is forbidden, and the tiles do well enough alone.
+const STRUCTURED_BYTES_MAX: u64 = 1 << 26;
 
 /// Whether a program reads all of such a graph when it is made.
 pub fn is_small(header: &Header) -> bool {
     let bytes = header.largest.bytes().saturating_mul(header.tiles.into());
-    header.variables <= VARIABLES_MAX && header.tiles <= TILES_MAX && bytes <= BYTES_MAX
+    let bytes_max = if header.largest.entries == 0 { STRUCTURED_BYTES_MAX } else { BYTES_MAX };
+    header.variables <= VARIABLES_MAX && header.tiles <= TILES_MAX && bytes <= bytes_max
 }
 
 pub(crate) struct Whole {

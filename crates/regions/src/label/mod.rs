@@ -68,7 +68,7 @@ impl Labeling {
     pub fn as_if_large(self, forgets: bool) -> Labeling {
         let mut large = Labeling::with(self.graph, self.judge.config, None);
         if forgets {
-            (large.limits.keeps_all, large.judge.can_anneal, large.limits.needs.state_bytes) = (false, false, 0);
+            (large.judge.can_anneal, large.limits.needs.state_bytes) = (false, 0);
         }
         large
     }
@@ -90,10 +90,10 @@ impl Labeling {
             variables: header.variables,
             fraction_bits: header.fraction_bits,
             extra_bits: extra_bits(header.fraction_bits),
-            can_anneal: limits.keeps_all,
+            can_anneal: limits.keeps_state(),
             lag: if header.tiles == 1 {
                 1
-            } else if limits.keeps_all {
+            } else if limits.keeps_state() {
                 4
             } else {
                 8

@@ -13,14 +13,14 @@ use crate::ragged::Ragged;
 use crate::seam::Seam;
 
 /// A node with no more labels than this has them all in play.
-const FEW_LABELS: u32 = 12;
+pub(crate) const FEW_LABELS: u32 = 12;
 /// How many of its best labels a variable starts with, and how many of those it lends to its neighbours.
 const OWN: usize = 3;
 const LENT: usize = 1;
 
 /// The most lanes that pruned nodes may have at so many ports and nodes together.
 pub(crate) fn lanes_max(ends: u64) -> u64 {
-    (16 * ends).max(1 << 23)
+    (16 * ends).max(6 << 20)
 }
 
 pub(crate) struct Palettes {

@@ -24,6 +24,8 @@ pub(super) struct Effort {
     pub round: Round,
     /// Whether there is no other tile to wait for.
     pub is_alone: bool,
+    /// The most that the tile may keep.
+    pub state_bytes: u64,
 }
 
 /// What a tile keeps, if it fits.
@@ -43,7 +45,7 @@ pub(super) struct Kept {
 impl Kept {
     /// Completes a frame that has its regions, and passes messages on it. Says for how many sweeps over all of it.
     pub fn settle(&mut self, frame: &mut Frame<'_>, ties: &Ties, seams: &[Seam<'_>], effort: Effort) -> u32 {
-        let Effort { temperature, round, is_alone } = effort;
+        let Effort { temperature, round, is_alone, state_bytes } = effort;
         self.cycles.iter().for_each(|&cycle| frame.add_cycle(&ties.cycles[cycle as usize]));
         frame.net.connect();
         frame.net.nodes.iter_mut().for_each(|node| node.count = f64::from(node.links));
@@ -54,8 +56,9 @@ impl Kept {
         }
         frame.lay(palettes.opening(frame, seams), seams);
 
-        let last = std::mem::replace(&mut self.point, if temperature > 0.0 { frame.point() } else { Vec::new() });
-        self.streak = if temperature > 0.0 && last.len() == self.point.len() { self.streak + 1 } else { 0 };
+        let gathers = temperature > 0.0 && can_keep(frame, state_bytes);
+        let last = std::mem::replace(&mut self.point, if gathers { frame.point() } else { Vec::new() });
+        self.streak = if gathers && last.len() == self.point.len() { self.streak + 1 } else { 0 };
         if self.streak > 0 {
             frame.hasten(&last, (f64::from(self.streak) / f64::from(self.streak + 3)).min(MOMENTUM_MAX));
         }
@@ -99,9 +102,13 @@ impl Kept {
 
     /// The state, or nothing if it would take more than `bytes_max`.
     pub fn into_state(self, frame: Frame<'_>, bytes_max: u64) -> Bytes {
-        let Frame { net, .. } = frame;
-        let state = (net.messages.len() as u64 <= bytes_max)
-            .then(|| codec::encode(&Kept { lanes: net.lanes, messages: net.messages, ..self }));
+        let (fits, Frame { net, .. }) = (can_keep(&frame, bytes_max), frame);
+        let state = fits.then(|| codec::encode(&Kept { lanes: net.lanes, messages: net.messages, ..self }));
         state.filter(|state| state.len() as u64 <= bytes_max).unwrap_or_default()
     }
+}
+
+/// Whether the messages are within a limit on the state even as they are in memory.
+fn can_keep(frame: &Frame<'_>, bytes_max: u64) -> bool {
+    size_of_val(&frame.net.messages[..]) as u64 <= bytes_max
 }

@@ -38,16 +38,12 @@ impl Labeling {
         let seams: Vec<_> =
             own.iter().zip(&others).map(|(own, other)| Seam { own: &own.offers, other: &other.offers }).collect();
         let (mut kept, ties): (Kept, _) = (codec::decode(turn.state), self.ties(&piece));
-        let temperature = orders.directive.temperature;
+        let (temperature, state_bytes) = (orders.directive.temperature, self.limits.needs.state_bytes);
+        let effort = Effort { temperature, round: turn.round, is_alone: self.tiles() == 1, state_bytes };
 
         let mut frame = Frame::bare(&piece, &neighbours, self.judge.extra_bits);
         frame.add_regions(&ties.joints, &neighbours, |_| false);
-        let sweeps = kept.settle(
-            &mut frame,
-            &ties,
-            &seams,
-            Effort { temperature, round: turn.round, is_alone: self.tiles() == 1 },
-        );
+        let sweeps = kept.settle(&mut frame, &ties, &seams, effort);
         if orders.directive.tightens {
             kept.add_frustrated(&frame, &ties, temperature);
         }
@@ -82,14 +78,14 @@ impl Labeling {
             ..note.sums
         };
         let record = Record { borders, note: codec::encode(&note), output };
-        Ok(Step { record, state: kept.into_state(frame, self.limits.needs.state_bytes), ..Step::default() })
+        Ok(Step { record, state: kept.into_state(frame, state_bytes), ..Step::default() })
     }
 
     /// The user's child regions, then the sides of cycles. On a large graph those lie within one tile's own regions.
     fn ties(&self, piece: &Piece) -> Ties {
         let mut ties = Ties { joints: ties::children(piece), cycles: Vec::new() };
         let added = match self.whole {
-            None if self.judge.config.tighten && self.limits.keeps_all => {
+            None if self.judge.config.tighten && self.limits.keeps_state() => {
                 cycles::plan(piece, piece.regions.iter().filter(|region| region.owner == piece.tile))
                     .remove(&piece.tile)
             }
@@ -107,12 +103,13 @@ impl Labeling {
     fn offer(&self, frame: &Frame<'_>, orders: Orders, sums: &Tally, borders: &mut [Border]) -> Option<i128> {
         // Offers are rounded by so little that all of them together cannot cost a tenth of the tolerance.
         let energy = ((sums.ceiling - sums.score) << frame.extra_bits) as f64;
-        let links = frame.links.iter().map(Vec::len).sum::<usize>() + frame.piece.own;
-        let mut grain = self.judge.config.tolerance.min(1e-3) * energy / (16 * links) as f64;
+        let links = frame.links.iter().map(Vec::len).sum::<usize>();
+        let mut grain = self.judge.config.tolerance.min(1e-3) * energy / (16 * (links + frame.piece.own)) as f64;
         if orders.directive.temperature > 0.0 {
             grain = grain.min(orders.directive.temperature / 4096.0);
         }
-        let (offers, linked) = frame.offers(Terms { grain, lanes_max: self.limits.lanes_max });
+        let lanes_max = self.limits.offered_lanes.map_or(usize::MAX, |lanes| (lanes as usize / links.max(1)).max(2));
+        let (offers, linked) = frame.offers(Terms { grain, lanes_max });
         borders.iter_mut().zip(offers).for_each(|(border, offers)| border.offers = offers);
         Some(linked? + frame.net.dual(0.0, |node| frame.net.nodes[node].links == 0)?)
     }

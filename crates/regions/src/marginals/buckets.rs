@@ -10,7 +10,6 @@ use seamline_model::graph::{Piece, Table};
 use crate::frame::{Frame, Source};
 use crate::net::Kernel;
 use crate::projection::{Projection, entries};
-use crate::ties::can_be_tied;
 
 #[derive(Default)]
 pub(super) struct Cluster {
@@ -41,8 +40,8 @@ pub(super) struct Term {
 }
 
 impl Buckets {
-    /// `turn` orders the piece's variables.
-    pub fn new(piece: &Piece, turn: impl Fn(u32) -> u64, limit: u64) -> Buckets {
+    /// `turn` orders the piece's variables. A structured region is written out if it has at most `tabulated_max` entries.
+    pub fn new(piece: &Piece, turn: impl Fn(u32) -> u64, limit: u64, tabulated_max: u64) -> Buckets {
         let size = |scope: &[u32]| entries(scope.iter().map(|&variable| piece.variables[variable as usize].labels));
         let sorted = |mut scope: Vec<u32>| {
             scope.sort_unstable_by_key(|&variable| std::cmp::Reverse(turn(variable)));
@@ -54,7 +53,7 @@ impl Buckets {
             waiting.entry(turn(item.scope[item.scope.len() - 1])).or_default().push(item);
         };
         for (i, region) in piece.regions.iter().enumerate().filter(|(_, region)| region.owner == piece.tile) {
-            let is_closed = !can_be_tied(piece, region);
+            let is_closed = !matches!(region.table, Table::Dense(_)) && size(&region.scope) > tabulated_max;
             if is_closed && matches!(region.table, Table::Robust { .. }) {
                 Vec::push(&mut stars, i);
             } else {

@@ -19,14 +19,14 @@ mod tile;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_model::graph::{Graph, OUTPUT_BYTES_PER_VARIABLE, Piece, Table, encode_marginals};
+use seamline_model::graph::{Graph, Header, OUTPUT_BYTES_PER_VARIABLE, Piece, Table, encode_marginals};
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict, codec};
 use serde::{Deserialize, Serialize};
 
 use self::buckets::Buckets;
 use self::judge::Tally;
-use crate::relaxation::{Visit, relax_finely};
+use crate::relaxation::{Visit, relax_finely, relax_needs};
 use crate::scores::{extra_bits, is_forbidden};
 use crate::ties::TABULATED_MAX;
 use crate::vectors::LANE_BYTES;
@@ -67,12 +67,13 @@ struct Scale {
 }
 
 /// How buckets are made.
-#[derive(Default)]
 struct Packing {
     /// Each variable's turn, if the graph is small. If not, a tile's inner variables go first, then all by number.
     turns: Option<Vec<u32>>,
     /// The most entries in a cluster.
     limit: u64,
+    /// The most in a Potts or robust region that is written out.
+    tabulated_max: u64,
     /// What that gives over all tiles: the clusters that are not their variable's first, their entries, and the most entries in one tile.
     outcome: Option<[u64; 3]>,
 }
@@ -105,14 +106,14 @@ impl Marginals {
         let scale = Scale { extra_bits, temperature: temperature * (1u64 << extra_bits) as f64 };
         let packing = match whole {
             Some(whole) if !header.has_counts => Packing::best(&*graph, &whole.piece)?,
-            _ => Packing::default(),
+            _ => Packing::unplanned(header),
         };
         Ok(Marginals { graph, config, scale, packing })
     }
 
     /// The same job as it would be run on a graph that is not small.
     pub fn as_if_large(self) -> Marginals {
-        Marginals { packing: Packing::default(), ..self }
+        Marginals { packing: Packing::unplanned(self.graph.header()), ..self }
     }
 
     /// Whether one sweep gives the exact answer.
@@ -166,13 +167,19 @@ fn spare_bits(piece: &Piece) -> u32 {
 }
 
 impl Packing {
+    /// For a graph that is not small. With many labels hardly a region could be written out, so none is.
+    fn unplanned(header: &Header) -> Packing {
+        Packing { turns: None, limit: 0, tabulated_max: if header.labels_max <= 8 { 64 } else { 0 }, outcome: None }
+    }
+
     /// The order and the limit with the fewest splits that are within the budget.
     fn best(graph: &dyn Graph, whole: &Piece) -> Result<Packing, InputError> {
         let pieces = (0..graph.header().tiles).map(|tile| graph.read(TileId(tile))).collect::<Result<Vec<_>, _>>()?;
-        let mut best = Packing::default();
+        let mut best = Packing::unplanned(graph.header());
         for turns in [order::least_fill(whole), (0..whole.own as u32).collect()] {
             for limit in [0].into_iter().chain((3..=EXACT_ENTRIES_MAX.ilog2()).map(|bits| 1 << bits)) {
-                let mut packing = Packing { turns: Some(turns.clone()), limit, outcome: None };
+                let mut packing =
+                    Packing { turns: Some(turns.clone()), limit, tabulated_max: TABULATED_MAX, outcome: None };
                 let outcome = packing.try_on(&pieces, whole.own);
                 let ([splits, entries, _], is_alone) = (outcome, pieces.len() == 1);
                 let fits =
@@ -211,7 +218,7 @@ impl Packing {
                 .as_ref()
                 .map_or(u64::from(is_shared[variable as usize]) << 63 | number, |turns| turns[number as usize].into())
         };
-        Buckets::new(piece, turn, self.limit)
+        Buckets::new(piece, turn, self.limit, self.tabulated_max)
     }
 }
 
@@ -231,21 +238,22 @@ impl Program for Marginals {
 
     fn needs(&self) -> Needs {
         let (piece, labels) = (self.graph.header().largest, u64::from(self.graph.header().labels_max));
+        if self.graph.header().has_counts {
+            let needs = relax_needs(self.graph.header());
+            return Needs { output_bytes: OUTPUT_BYTES_PER_VARIABLE * piece.own + 4 * piece.labels + 1024, ..needs };
+        }
         // Without a plan, each region may have a table of its own, and heads that add up to as much again.
-        let wide = (piece.links - 2 * piece.regions.min(piece.links / 2)).min(piece.regions);
-        let guess = 2 * (piece.regions * piece.table_max.max(labels.pow(2).min(TABULATED_MAX)) + wide * TABULATED_MAX);
+        let guess = 2 * piece.regions * piece.table_max.max(self.packing.tabulated_max);
         let entries = self.packing.outcome.map_or(guess, |[.., most]| most);
-        let heads =
-            if self.packing.outcome.is_some() { entries } else { 2 * wide * piece.table_max.max(TABULATED_MAX) };
-        let lanes =
-            2 * piece.link_labels + piece.labels + (piece.links + piece.regions) * labels.min(wide * labels) + heads;
+        let lanes = piece.link_labels + piece.links * (labels + 1) + entries;
         let state_bytes = if self.is_exact() { 0 } else { LANE_BYTES * lanes + 16 };
         let border_bytes = 2 * LANE_BYTES * piece.cut_link_labels + 32 * piece.cut_links + 1024;
         let output_bytes = OUTPUT_BYTES_PER_VARIABLE * piece.own + 4 * piece.labels + border_bytes;
         Needs {
             workspace_bytes: piece.bytes()
-                + 16 * (entries + piece.entries)
-                + 24 * lanes
+                + 20 * entries
+                + 8 * piece.entries
+                + 16 * (lanes + piece.labels)
                 + 400 * piece.links
                 + state_bytes
                 + 4 * output_bytes,

@@ -7,11 +7,13 @@
 //! belief(b) = soft_max(all - w, same(b) + t log(1 - q))
 //! ```
 
+use seamline_model::Isa;
 use seamline_model::graph::{FORBIDDEN, Score};
+use seamline_model::math::{exp, ln};
 
 use super::{Factor, Kernel, Net};
 use crate::lanes::{REST, align};
-use crate::scores::{Heat, add, distance};
+use crate::scores::{Heat, add, distance, is_forbidden, max};
 
 /// Buffers that are reused from message to message.
 #[derive(Default)]
@@ -19,6 +21,7 @@ pub(crate) struct Scratch {
     table: Vec<Score>,
     sums: Vec<f64>,
     labels: Vec<u32>,
+    isa: Option<Isa>,
 }
 
 impl Net<'_> {
@@ -32,6 +35,13 @@ impl Net<'_> {
                 let projection = &self.projections[self.ports[port].projection as usize];
                 projection.gather(&scratch.table, heat, out, &mut scratch.sums);
             }
+            Kernel::Potts(cost) | Kernel::Spoke(cost) if self.is_wide_and_warm(port, cost, heat) => {
+                let isa = *scratch.isa.get_or_insert_with(Isa::best);
+                isa.run(
+                    #[inline(always)]
+                    || self.wide_belief(port, cost, heat, &mut scratch.sums, out),
+                );
+            }
             Kernel::Potts(cost) | Kernel::Spoke(cost) => {
                 let differing = add(heat.soft_max(self.message(self.opposite(port))), -cost);
                 let discount = match 1.0 - heat.weight(cost) {
@@ -42,6 +52,46 @@ impl Net<'_> {
                 self.agreement(port, heat, scratch, out);
                 out.iter_mut().for_each(|same| *same = heat.join(differing, add(*same, discount)));
             }
+        }
+    }
+
+    /// Whether both ends have all their labels in play, and `q` is far from the least that a float holds.
+    fn is_wide_and_warm(&self, port: usize, cost: Score, heat: Heat) -> bool {
+        let is_full = |port: usize| self.lanes[self.ports[port].node as usize].last() != Some(&REST);
+        (cost as f64) < 500.0 * heat.temperature && is_full(port) && is_full(self.opposite(port))
+    }
+
+    /// The same belief by way of `exp(h / t)`, in loops without branches: `t log(q * all + (1 - q) * same(b))`.
+    #[inline(always)]
+    fn wide_belief(&self, port: usize, cost: Score, heat: Heat, weights: &mut Vec<f64>, out: &mut [Score]) {
+        let (other, inverse) = (self.opposite(port), 1.0 / heat.temperature);
+        let (values, q) = (self.message(other), exp(-cost as f64 * inverse));
+        let top = max(values);
+        if is_forbidden(top) {
+            return out.fill(FORBIDDEN);
+        }
+        // One place is left before the labels, for a centre's first lane.
+        weights.clear();
+        weights.resize(1 + values.len().max(out.len() + 1), 0.0);
+        for (weight, &value) in weights[1..].iter_mut().zip(values) {
+            *weight = (value - top) as f64 * inverse;
+        }
+        for weight in &mut weights[1..=values.len()] {
+            *weight = exp(*weight);
+        }
+        let all: f64 = weights.iter().sum();
+        let (first, always) = match self.factors[self.ports[port].factor as usize].kernel {
+            Kernel::Spoke(_) if other > port => (2, weights[1]),
+            Kernel::Spoke(_) => (0, 0.0),
+            _ => (1, 0.0),
+        };
+        weights[0] = all;
+        let same = &mut weights[first..][..out.len()];
+        for weight in same.iter_mut() {
+            *weight = heat.temperature * ln(q * all + (1.0 - q) * (*weight + always));
+        }
+        for (out, &above) in out.iter_mut().zip(&*same) {
+            *out = top + above as Score + Score::from(above > 0.0);
         }
     }
 
@@ -157,7 +207,7 @@ mod tests {
                 let node = net.add_node(LABELS + shift);
                 net.add_port(node);
                 let some = (0..LABELS - 1).filter(|label| mask >> label & 1 == 1).map(|label| label + shift);
-                if mask >= 192 { lanes.push(0..LABELS + shift) } else { lanes.push((0..shift).chain(some).chain([REST])) }
+                if mask >= 128 { lanes.push(0..LABELS + shift) } else { lanes.push((0..shift).chain(some).chain([REST])) }
             }
             net.connect();
             net.lay(lanes.clone(), vec![0; lanes.items.len()]);

@@ -47,7 +47,7 @@ def landsat():
     return 7, train, test
 
 
-def synthetic(seed=0, labels=180, bands=16, size=160, cell=14, noise=1.0, drift=0.15, logits=False, drawn="parcels"):
+def synthetic(seed=0, labels=180, bands=16, size=160, cell=14, noise=1.0, drift=0.15, logits=False, drawn="parcels", wrong=0.05):
     """Parcels of unequal classes in scenes of unequal size. `drift` is noise that varies slowly, as light does."""
     rng = np.random.default_rng(seed)
     means = np.eye(labels) * 3 if logits else rng.normal(size=(labels, bands))
@@ -63,18 +63,17 @@ def synthetic(seed=0, labels=180, bands=16, size=160, cell=14, noise=1.0, drift=
         slow = gaussian_filter(rng.normal(size=features.shape), (6, 6, 0))
         features += drift * slow / slow.std()
         features = features if logits else (features + offset) * gain
-        annotations = classes[parcel] if is_test else annotate(rng, parcel, classes, labels, drawn)
+        annotations = classes[parcel] if is_test else annotate(rng, parcel, classes, labels, drawn, wrong)
         return features.astype(np.float32), annotations.astype(np.uint8)
 
     return labels, [scene(False) for _ in range(12)], [scene(True) for _ in range(4)]
 
 
-def annotate(rng, parcel, classes, labels, drawn):
+def annotate(rng, parcel, classes, labels, drawn, wrong):
     """What a person might draw: some whole `parcels`, only their `interiors`, `patches` across them, or `points`."""
-    wrong = rng.random(len(classes)) < 0.05
-    annotations = np.where(wrong, rng.integers(labels, size=len(classes)), classes)[parcel]
+    annotations = np.where(rng.random(len(classes)) < wrong, rng.integers(labels, size=len(classes)), classes)[parcel]
     if drawn == "points":
-        annotations = np.where(rng.random(parcel.shape) < 0.05, rng.integers(labels, size=parcel.shape), classes[parcel])
+        annotations = np.where(rng.random(parcel.shape) < wrong, rng.integers(labels, size=parcel.shape), classes[parcel])
     kept = {
         "parcels": (rng.random(len(classes)) < 0.7)[parcel],
         "interiors": maximum_filter(parcel, 3) == minimum_filter(parcel, 3),
@@ -88,6 +87,7 @@ CATALOGUE = {
     "dubai": dubai,
     "landsat": landsat,
     "parcels": synthetic,
+    "clean": partial(synthetic, wrong=0),
     "interiors": partial(synthetic, drawn="interiors"),
     "points": partial(synthetic, drawn="points", noise=1.5),
     "noisy": partial(synthetic, drawn="patches", noise=2.5, drift=0),

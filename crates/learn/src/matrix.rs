@@ -1,11 +1,14 @@
 //! The two pieces of linear algebra that learning needs, with every operation in a fixed order.
 
+use bytemuck::Pod;
 use seamline_model::{Isa, Level};
 
 /// The rows of the right factor and of a product are padded to a multiple of this.
 pub const LANES: usize = 16;
 /// The rows of a product that are made at once. Their sums just fit the registers of AVX2.
 const ROWS: usize = 6;
+
+type Lanes = [f32; LANES];
 
 /// A length with its padding.
 pub fn padded(length: usize) -> usize {
@@ -23,13 +26,43 @@ pub struct Strided<'a> {
 ///
 /// Each entry is summed in the order of `k`, with no fused operation, so the instruction set changes no bit.
 pub fn multiply(isa: Isa, left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
-    if isa.level() == Level::Plain {
-        return plain(left, right, width, product);
+    match isa.level() {
+        Level::Plain => plain(left, right, width, product),
+        // SAFETY: an `Isa` is one that this processor has.
+        #[cfg(target_arch = "x86_64")]
+        Level::Avx2 => unsafe { x86::avx2(left, right, width, product) },
+        // SAFETY: as above.
+        #[cfg(target_arch = "x86_64")]
+        Level::Avx512 => unsafe { x86::avx512(left, right, width, product) },
+        _ => blocked(left, right, width, product, |sum: &mut Lanes, factor, lanes| {
+            sum.iter_mut().zip(lanes).for_each(|(sum, lane)| *sum += factor * lane);
+        }),
     }
-    isa.run(
-        #[inline(always)]
-        || blocked(left, right, width, product),
-    );
+}
+
+/// Left to itself the compiler gathers across the rows, which takes fifteen times as long.
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use std::arch::x86_64::*;
+
+    use bytemuck::cast;
+
+    use super::{Strided, blocked};
+
+    #[target_feature(enable = "avx2")]
+    pub fn avx2(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
+        blocked(left, right, width, product, |sum: &mut [__m256; 2], factor, lanes| {
+            let (factor, [low, high]): (_, [__m256; 2]) = (_mm256_set1_ps(factor), cast(*lanes));
+            *sum = [_mm256_add_ps(sum[0], _mm256_mul_ps(factor, low)), _mm256_add_ps(sum[1], _mm256_mul_ps(factor, high))];
+        });
+    }
+
+    #[target_feature(enable = "avx512f")]
+    pub fn avx512(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
+        blocked(left, right, width, product, |sum: &mut __m512, factor, lanes| {
+            *sum = _mm512_add_ps(*sum, _mm512_mul_ps(_mm512_set1_ps(factor), cast(*lanes)));
+        });
+    }
 }
 
 fn plain(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
@@ -39,9 +72,9 @@ fn plain(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
     }
 }
 
+/// `add` adds a factor times some lanes to a sum, which is held in whatever registers suit.
 #[inline(always)]
-#[allow(clippy::needless_range_loop, reason = "only loops this plain leave the sums in registers")]
-fn blocked(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
+fn blocked<Sum: Pod>(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32], add: impl Fn(&mut Sum, f32, &Lanes)) {
     let (rows, inner, vectors) = (product.len() / width, right.len() / width, width / LANES);
     if rows == 0 || inner == 0 {
         return product.fill(0.0);
@@ -52,19 +85,17 @@ fn blocked(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) 
         // A last block that is short makes its last row several times.
         let row = |i: usize| (first + i).min(rows - 1);
         for vector in 0..vectors {
-            let mut sums = [[0.0; LANES]; ROWS];
+            let mut sums = [Sum::zeroed(); ROWS];
             for k in 0..inner {
                 let lanes = &right[k * vectors + vector];
-                for i in 0..ROWS {
+                for (i, sum) in sums.iter_mut().enumerate() {
                     // SAFETY: the assertion covers the last row and the last `k`.
                     let factor = unsafe { *left.values.get_unchecked(row(i) * left.steps.0 + k * left.steps.1) };
-                    for lane in 0..LANES {
-                        sums[i][lane] += factor * lanes[lane];
-                    }
+                    add(sum, factor, lanes);
                 }
             }
-            for i in 0..ROWS {
-                product[row(i) * vectors + vector] = sums[i];
+            for (i, sum) in sums.iter().enumerate() {
+                product[row(i) * vectors + vector] = bytemuck::cast(*sum);
             }
         }
     }

@@ -76,7 +76,7 @@ impl Learning {
             examples: plan.examples(),
             cut_edges: parts.iter().map(|part| part.tiling.cut_edges()).sum(),
         };
-        let (labels, tolerance) = (config.labels, crate::training::knob("SOFT", config.tolerance / 10.0));
+        let (labels, tolerance) = (config.labels, crate::training::knob("SOFT", config.tolerance / 2.0));
         let settings = Settings { labels, temperature: 1.0, cost_max: EDGE_NATS_MAX.into(), tolerance, row_share: 0.5 };
         Ok(Learning {
             parts,

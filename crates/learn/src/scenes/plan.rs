@@ -114,9 +114,9 @@ fn fixed(value: f32) -> Unknown {
 /// The weights and the bias of each class, given how many examples it has.
 pub fn class_unknowns(shape: &Shape, examples: &[u64], config: &LearnConfig) -> Vec<Unknown> {
     let mut unknowns = Vec::new();
-    let ridge = (config.regularisation * knob("RIDGE", 10.0)) as f32;
+    let ridge = (config.regularisation * knob("RIDGE", 1.5) * shape.run() * examples.len().max(16) as f64) as f32;
     for (label, &count) in examples.iter().enumerate() {
-        let free = |start| Unknown { start, centre: 0.0, ridge, limits: (f32::MIN, f32::MAX) };
+        let free = |start| Unknown { start, centre: start, ridge, limits: (f32::MIN, f32::MAX) };
         let start = shape.discriminant(label);
         if count > 0 {
             unknowns.extend(start.into_iter().map(free));

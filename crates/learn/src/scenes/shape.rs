@@ -12,17 +12,29 @@
 //!
 //! One eigendecomposition of `S` inverts that for every class and every `h`. The same `S` gives the start: linear
 //! discriminant analysis, which with it does not count correlated pixels as independent witnesses.
+//!
+//! One wrong polygon would drag a rare class's mean halfway to another's. So the means and `S` are found a few times
+//! over, each time without the runs that the discriminants flatly contradict.
 
-use seamline_model::{InputError, Isa, UNLABELED};
+use seamline_model::{InputError, Isa, UNLABELED, math};
 use serde::{Deserialize, Serialize};
 
 use super::Sample;
 use crate::features::{NO_EDGE, Recipe};
 use crate::matrix::{Strided, add_scaled, dot, eigen, multiply, padded};
 use crate::training::{Diagonal, Metric, Unknown, knob};
+use crate::weights::Layout;
 
 /// Runs are added to the covariance this many at a time.
 const BATCH: usize = 256;
+/// The most pixels in a run.
+const RUN_MAX: usize = 16;
+/// How often the contradicted runs are picked anew.
+const REFITS: usize = 3;
+/// A run counts half if another class leads its own by this many nats.
+const LEAD: f32 = 8.0;
+/// Added to `S` for the discriminants, so that a feature that hardly varies gets no huge weight.
+const SHRINKAGE: f64 = 0.1;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shape {
@@ -47,12 +59,11 @@ impl Shape {
     pub fn survey(sample: &Sample<'_>, recipe: &Recipe, isa: Isa) -> Result<Shape, InputError> {
         let (features, mut runs) = (recipe.features(), Vec::<Run>::new());
         let mut edges = vec![[0.0, 0.0]; recipe.kinds()];
-        let longest = knob("RUN", 16.0) as usize;
         for window in sample.windows((1 << 24) / features.max(64)) {
             let (made, width) = (recipe.read(window.scene, window.rect, isa)?, window.rect.width);
             for (y, row) in window.labels.chunks_exact(width).enumerate().step_by(window.stride) {
                 let mut x = 0;
-                for pixels in row.chunk_by(|a, b| a == b).flat_map(|same| same.chunks(longest)) {
+                for pixels in row.chunk_by(|a, b| a == b).flat_map(|same| same.chunks(RUN_MAX)) {
                     if pixels[0] != UNLABELED {
                         let mut sum = vec![0.0; features];
                         for at in y * width + x..y * width + x + pixels.len() {
@@ -75,17 +86,16 @@ impl Shape {
 
     /// The classes' part. In a region graph each variable is a run.
     pub fn of_runs(runs: &[Run], labels: usize, features: usize, isa: Isa) -> Shape {
-        let means = means(runs, labels, features);
-        let pixels = runs.iter().map(|run| f64::from(run.length)).sum::<f64>().max(1.0);
-        let narrow = |(value, vector): (f64, Vec<f64>)| {
-            ((value / pixels).max(0.0) as f32, vector.iter().map(|&entry| entry as f32).collect())
+        let fit = |credits: &[f32]| {
+            let means = means(runs, credits, labels, features);
+            let lengths = || runs.iter().zip(credits).map(|(run, &credit)| (f64::from(run.length), f64::from(credit)));
+            let pixels = lengths().map(|(length, credit)| credit * length).sum::<f64>().max(1.0);
+            let run = lengths().map(|(length, credit)| credit * length * length).sum::<f64>() / pixels;
+            let axes = eigen(scatter(runs, credits, &means, isa)).into_iter();
+            let axes = axes.map(|(value, vector)| ((value / pixels).max(0.0) as f32, narrow(&vector))).collect();
+            Shape { means, axes, run: run.max(1.0) as f32, differing: Vec::new() }
         };
-        Shape {
-            axes: eigen(scatter(runs, &means, isa)).into_iter().map(narrow).collect(),
-            run: (runs.iter().map(|run| f64::from(run.length * run.length)).sum::<f64>() / pixels).max(1.0) as f32,
-            differing: Vec::new(),
-            means,
-        }
+        (0..REFITS).fold(fit(&vec![1.0; runs.len()]), |shape, _| fit(&shape.credits(runs, isa)))
     }
 
     /// Whether it is the shape of a model of this size.
@@ -99,15 +109,35 @@ impl Shape {
         (self.means.len(), self.axes.len()) == (labels, features) && vectors.all(|vector| vector.len() == features)
     }
 
+    /// The usual length of a run.
+    pub fn run(&self) -> f64 {
+        self.run.into()
+    }
+
     /// A class's first weights, and then its bias.
     pub fn discriminant(&self, label: usize) -> Vec<f32> {
         let mean = wide(&self.means[label]);
-        let weights = self.divide(&mean, 1.0, knob("LDA", 0.5));
-        weights
-            .iter()
-            .chain([&(-dot(&weights, &mean) / 2.0)])
-            .map(|&weight| (weight * knob("LDAS", 1.0)) as f32)
-            .collect()
+        let mut weights = self.divide(&mean, 1.0, SHRINKAGE);
+        weights.push(-dot(&weights, &mean) / 2.0);
+        narrow(&weights)
+    }
+
+    /// The chance that each run's annotation is right, as far as the discriminants can tell.
+    fn credits(&self, runs: &[Run], isa: Isa) -> Vec<f32> {
+        let (labels, features, lanes) = (self.means.len(), self.axes.len() + 1, padded(self.means.len()));
+        let vector: Vec<f32> = (0..labels).flat_map(|label| self.discriminant(label)).collect();
+        let matrix = Layout { labels, features, kinds: 0, has_penalty: false }.matrix(&vector);
+        let mut credits = Vec::with_capacity(runs.len());
+        for batch in runs.chunks(BATCH) {
+            let values: Vec<f32> = batch.iter().flat_map(|run| run.sum.iter().chain([&run.length])).copied().collect();
+            let mut scores = vec![0.0; batch.len() * lanes];
+            multiply(isa, Strided { values: &values, steps: (features, 1) }, &matrix, lanes, &mut scores);
+            credits.extend(batch.iter().zip(scores.chunks_exact(lanes)).map(|(run, scores)| {
+                let lead = scores[..labels].iter().copied().fold(f32::MIN, f32::max) - scores[run.label];
+                1.0 / (1.0 + math::exp_f32((lead - LEAD).min(LEAD)))
+            }));
+        }
+        credits
     }
 
     /// Divides a vector by `scale * S + ridge`.
@@ -130,10 +160,30 @@ impl Metric for Shape {
         for (label, class) in classes.chunks_exact_mut(features + 1).enumerate() {
             let (weights, bias) = class.split_at_mut(features);
             let (mean, ridge) = (wide(&self.means[label]), f64::from(unknowns[label * (features + 1)].ridge));
-            // With the features measured from the class's own mean, the bias is independent of the weights.
-            add_scaled(weights, -bias[0], &mean);
-            weights.copy_from_slice(&self.divide(weights, curvature[label], ridge));
-            bias[0] = bias[0] / (curvature[label] * f64::from(self.run) + ridge) - dot(weights, &mean);
+            let (doubt, stiffness) = (curvature[label], curvature[label] * self.run());
+            // Eliminating the bias leaves `h S + ridge + share * ridge * m m'`: Sherman and Morrison's case.
+            let share = stiffness / (stiffness + ridge);
+            add_scaled(weights, -share * bias[0], &mean);
+            weights.copy_from_slice(&self.divide(weights, doubt, ridge));
+            let along = self.divide(&mean, doubt, ridge);
+            add_scaled(weights, -share * ridge * dot(&mean, weights) / (1.0 + share * ridge * dot(&mean, &along)), &along);
+            bias[0] = bias[0] / (stiffness + ridge) - share * dot(weights, &mean);
+        }
+    }
+
+    fn restrain(&self, step: &mut [f64]) {
+        let (classes, edges) = step.split_at_mut(self.means.len() * (self.axes.len() + 1));
+        Diagonal.restrain(edges);
+        for (class, mean) in classes.chunks_exact_mut(self.axes.len() + 1).zip(&self.means) {
+            // The change in the score of one of the class's runs: at their mean, and as they scatter about it.
+            let shift = self.run() * (dot(class, &wide(mean)) + class[mean.len()]);
+            let along = |(value, axis): &(f32, Vec<f32>)| {
+                let part = dot(class, &wide(axis));
+                f64::from(*value) * part * part
+            };
+            let change = (shift * shift + self.run() * self.axes.iter().map(along).sum::<f64>()).sqrt();
+            let factor = (knob("CAP", 2.0) / change).min(1.0);
+            class.iter_mut().for_each(|entry| *entry *= factor);
         }
     }
 }
@@ -142,23 +192,27 @@ fn wide(vector: &[f32]) -> Vec<f64> {
     vector.iter().map(|&entry| entry.into()).collect()
 }
 
-fn means(runs: &[Run], labels: usize, features: usize) -> Vec<Vec<f32>> {
-    let mut totals = vec![(0.0, vec![0.0; features]); labels];
-    for run in runs {
-        totals[run.label].0 += f64::from(run.length);
-        add_scaled(&mut totals[run.label].1, 1.0, &wide(&run.sum));
-    }
-    totals.iter().map(|(pixels, sums)| sums.iter().map(|sum| (sum / (pixels + 1.0)) as f32).collect()).collect()
+fn narrow(vector: &[f64]) -> Vec<f32> {
+    vector.iter().map(|&entry| entry as f32).collect()
 }
 
-/// The sum over all runs of `d d'`, where `d` is a run's sum less its length times its class's mean.
-fn scatter(runs: &[Run], means: &[Vec<f32>], isa: Isa) -> Vec<Vec<f64>> {
+fn means(runs: &[Run], credits: &[f32], labels: usize, features: usize) -> Vec<Vec<f32>> {
+    let mut totals = vec![(f64::MIN_POSITIVE, vec![0.0; features]); labels];
+    for (run, &credit) in runs.iter().zip(credits) {
+        totals[run.label].0 += f64::from(credit * run.length);
+        add_scaled(&mut totals[run.label].1, credit.into(), &wide(&run.sum));
+    }
+    totals.iter().map(|(pixels, sums)| sums.iter().map(|sum| (sum / pixels) as f32).collect()).collect()
+}
+
+/// The sum over all runs of `credit * d d'`, where `d` is a run's sum less its length times its class's mean.
+fn scatter(runs: &[Run], credits: &[f32], means: &[Vec<f32>], isa: Isa) -> Vec<Vec<f64>> {
     let (features, width) = (means[0].len(), padded(means[0].len().max(1)));
     let (mut total, mut product) = (vec![vec![0.0; features]; features], vec![0.0; features * width]);
-    for batch in runs.chunks(BATCH) {
+    for (batch, credits) in runs.chunks(BATCH).zip(credits.chunks(BATCH)) {
         let mut rows = vec![0.0; batch.len() * width];
-        for (row, run) in rows.chunks_exact_mut(width).zip(batch) {
-            (0..features).for_each(|f| row[f] = run.sum[f] - run.length * means[run.label][f]);
+        for ((row, run), credit) in rows.chunks_exact_mut(width).zip(batch).zip(credits) {
+            (0..features).for_each(|f| row[f] = credit.sqrt() * (run.sum[f] - run.length * means[run.label][f]));
         }
         multiply(isa, Strided { values: &rows, steps: (1, width) }, &rows, width, &mut product);
         total.iter_mut().zip(product.chunks_exact(width)).for_each(|(total, row)| add_scaled(total, 1.0, &wide(row)));

@@ -111,15 +111,34 @@ impl<'a> Example<'a> {
         let tile = Tile { height, width, across: &across, along: &along, penalty, skip: Some(&skip) };
 
         let (matrix, mut row) = (layout.matrix(weights), vec![0.0; width * lanes]);
+        let (alpha, rho) = (knob("PIXEL", 0.0) as f32, knob("RHO", 0.0) as f32);
+        let (alone, mut alone_loss) = (std::cell::RefCell::new(vec![0.0f32; height * width * layout.labels]), 0.0);
         let mut scores = |y: usize, scores: &mut [f32]| {
             multiply(job.isa, self.features.by_pixel(y), &matrix, lanes, &mut row);
             self.measure_from_annotations(y, &row, scores);
+            let mut alone = alone.borrow_mut();
+            let (l, mut loss) = (layout.labels, 0.0);
+            job.isa.run(#[inline(always)] || {
+            for (x, (scores, into)) in scores.chunks_exact(l).zip(alone[y * width * l..].chunks_exact_mut(l)).enumerate() {
+                let label = self.labels[y * width + x];
+                if label == UNLABELED { continue; }
+                let top = scores.iter().fold(f32::MIN, |a, &b| if b > a { b } else { a });
+                for (into, score) in into.iter_mut().zip(scores) { *into = seamline_model::math::exp_f32((score - top).max(-40.0)); }
+                let z: f32 = into.iter().sum();
+                let p = into[usize::from(label)] / z;
+                let rho = rho / l as f32;
+                let f = if rho > 0.0 { p / (p + rho) } else { 1.0 };
+                loss += if rho > 0.0 { -seamline_model::math::ln(f64::from(p + rho)) } else { f64::from(top) + seamline_model::math::ln(z.into()) };
+                into.iter_mut().for_each(|v| *v *= f * alpha / z);
+                into[usize::from(label)] -= f * alpha;
+            }});
+            alone_loss += loss * f64::from(alpha);
         };
         let mut errors = Errors::new(self);
-        let outcome = job.inference.run(tile, visit, &mut scores, &mut |y, beliefs| errors.add_row(y, beliefs));
+        let outcome = job.inference.run(tile, visit, &mut scores, &mut |y, beliefs| { let b: Vec<f32> = beliefs.iter().zip(&alone.borrow()[y * width * layout.labels..]).map(|(a, b)| a + b).collect(); errors.add_row(y, &b) });
 
         let mut sums = errors.into_sums();
-        sums.loss.add(outcome.dual + outcome.slack);
+        sums.loss.add(outcome.dual + outcome.slack + alone_loss);
         sums.disagreement.add(outcome.total_disagreement);
         sums.border_bytes = outcome.borders.iter().map(|border| border.len() as u64).sum();
         self.add_edges(weights, &outcome, &mut sums);
@@ -211,7 +230,7 @@ impl<'a> Errors<'a> {
             errors
                 .iter_mut()
                 .zip(beliefs)
-                .for_each(|(error, &belief)| *error = if belief < 1e-20 { 0.0 } else { belief });
+                .for_each(|(error, &belief)| *error = if belief.abs() < 1e-20 { 0.0 } else { belief });
             if label != UNLABELED {
                 errors[usize::from(label)] -= 1.0;
             }

@@ -67,6 +67,12 @@ pub trait Metric: Send + Sync {
     /// Divides `vector` by the guess, which may depend on a round's [`Sums::curvature`]. The guess must not couple a
     /// weight that can reach its limits to any other.
     fn solve(&self, curvature: &[f64], unknowns: &[Unknown], vector: &mut [f64]);
+
+    /// Shortens those parts of a step that would change some score by more than a few nats. The loss is exponential in
+    /// the scores, so no curvature that was measured here holds that far away.
+    fn restrain(&self, step: &mut [f64]) {
+        step.iter_mut().for_each(|entry| *entry = entry.clamp(-1.0, 1.0));
+    }
 }
 
 /// The [`Metric`] for sums that hold one second derivative for each weight.
@@ -165,7 +171,8 @@ impl Trainer {
         };
         let (head, status) = self.review(&window, now, sums.border_bytes);
 
-        let step = step::newton(&slope, self.secants(&window, round, &weights, &gradient, &free), solve);
+        let mut step = step::newton(&slope, self.secants(&window, round, &weights, &gradient, &free), solve);
+        self.metric.restrain(&mut step);
         // The loss cannot fall below 0, so a step that promises more than that is too long.
         let length = head.trust * (knob("POLYAK", 1.0) * objective * examples / dot(&slope, &step)).clamp(0.0, 1.0);
         let length = if round < knob("WARM", 0.0) as u32 || length.is_nan() { 0.0 } else { length };

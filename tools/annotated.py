@@ -93,6 +93,7 @@ CATALOGUE = {
     "noisy": partial(synthetic, drawn="patches", noise=2.5, drift=0),
     "few-bands": partial(synthetic, bands=6, noise=0.6, drift=0.05),
     "few-parcels": partial(synthetic, bands=32, cell=24, size=128, noise=2.0, drawn="patches"),
+    "few-classes": partial(synthetic, labels=6, bands=3, size=64, noise=1.5, drawn="patches"),
     "logits": partial(synthetic, logits=True, size=112, cell=10, drift=0.3),
 }
 

@@ -53,7 +53,8 @@ mod x86 {
     pub fn avx2(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
         blocked(left, right, width, product, |sum: &mut [__m256; 2], factor, lanes| {
             let (factor, [low, high]): (_, [__m256; 2]) = (_mm256_set1_ps(factor), cast(*lanes));
-            *sum = [_mm256_add_ps(sum[0], _mm256_mul_ps(factor, low)), _mm256_add_ps(sum[1], _mm256_mul_ps(factor, high))];
+            *sum =
+                [_mm256_add_ps(sum[0], _mm256_mul_ps(factor, low)), _mm256_add_ps(sum[1], _mm256_mul_ps(factor, high))];
         });
     }
 
@@ -74,7 +75,13 @@ fn plain(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
 
 /// `add` adds a factor times some lanes to a sum, which is held in whatever registers suit.
 #[inline(always)]
-fn blocked<Sum: Pod>(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32], add: impl Fn(&mut Sum, f32, &Lanes)) {
+fn blocked<Sum: Pod>(
+    left: Strided<'_>,
+    right: &[f32],
+    width: usize,
+    product: &mut [f32],
+    add: impl Fn(&mut Sum, f32, &Lanes),
+) {
     let (rows, inner, vectors) = (product.len() / width, right.len() / width, width / LANES);
     if rows == 0 || inner == 0 {
         return product.fill(0.0);

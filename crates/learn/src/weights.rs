@@ -111,7 +111,7 @@ impl Weights {
 
     /// What the reports of the job that learned them call them.
     pub fn digest(&self) -> String {
-        crate::training::Digest::of(&self.vector()).to_string()
+        crate::training::digest(&self.vector()).to_string()
     }
 
     /// Whether the parts fit each other, and every number is within its limits.

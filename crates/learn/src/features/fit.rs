@@ -4,7 +4,7 @@ use seamline_model::{InputError, Isa, Pixels};
 
 use super::{Band, Recipe, WINDOWS_MAX};
 use crate::matrix::{add_scaled, eigen};
-use crate::scenes::Sample;
+use crate::scenes::{LearnConfig, Sample};
 
 /// A component with less than this share of a band's variance is only the rounding of the bands.
 const VARIANCE_MIN: f64 = 1e-8;
@@ -16,23 +16,20 @@ const PRODUCTS_MAX: usize = 1 << 29;
 const PIXELS_MAX: usize = 1 << 16;
 /// The shares of all edges that have less contrast than each step.
 const CONTRAST_SHARES: [f64; 5] = [0.4, 0.7, 0.85, 0.93, 0.975];
-
-/// What a user may say about the features.
-#[derive(Clone, Copy, Debug)]
-pub struct Wanted {
-    /// The number of classes.
-    pub labels: usize,
-    /// The number of windows, if not as many as suit the numbers of bands and classes.
-    pub windows: Option<usize>,
-}
+/// The same with a penalty table, for which inference keeps a kernel for each of 16 strengths.
+const FEW_CONTRAST_SHARES: [f64; 3] = [0.6, 0.85, 0.96];
+/// The most components that are looked at through windows.
+const LEADING_MAX: usize = 16;
+/// A window is used if the average class has enough pixels to fill it this often.
+const WINDOWS_EACH: u64 = 16;
 
 impl Recipe {
-    pub(crate) fn fit(sample: &Sample<'_>, wanted: Wanted, isa: Isa) -> Result<Recipe, InputError> {
+    pub(crate) fn fit(sample: &Sample<'_>, config: &LearnConfig, isa: Isa) -> Result<Recipe, InputError> {
         let values = values_of(sample)?;
         let bands: Vec<_> =
             (0..sample.bands()).map(|b| fit_band(values.iter().map(|pixel| pixel[b]).collect())).collect();
         let components = principal_components(&values, &bands);
-        let (windows, leading, spreads, folds) = context(components.len(), wanted);
+        let (windows, leading, spreads, folds) = context(components.len(), sample.counts.iter().sum(), config);
         let mut recipe = Recipe {
             bands,
             contrast_weights: vec![1.0; components.len()],
@@ -46,7 +43,11 @@ impl Recipe {
             window_contrasts: Vec::new(),
         };
         recipe.fit_offsets_and_weights(sample, isa)?;
-        recipe.fit_contrasts(sample, isa)?;
+        recipe.fit_contrasts(
+            sample,
+            if config.learn_penalty { &FEW_CONTRAST_SHARES } else { &CONTRAST_SHARES },
+            isa,
+        )?;
         Ok(recipe)
     }
 
@@ -76,7 +77,7 @@ impl Recipe {
         Ok(())
     }
 
-    fn fit_contrasts(&mut self, sample: &Sample<'_>, isa: Isa) -> Result<(), InputError> {
+    fn fit_contrasts(&mut self, sample: &Sample<'_>, shares: &[f64], isa: Isa) -> Result<(), InputError> {
         let mut contrasts = Vec::new();
         for window in sample.windows(PIXELS_MAX) {
             let layers = self.layers(window.scene, window.rect, isa)?;
@@ -87,7 +88,7 @@ impl Recipe {
         let steps = |which: usize| {
             let mut sorted: Vec<f32> = contrasts.iter().map(|both| both[which]).collect();
             sorted.sort_unstable_by(f32::total_cmp);
-            let steps = CONTRAST_SHARES.iter().filter_map(|share| sorted.get((share * sorted.len() as f64) as usize));
+            let steps = shares.iter().filter_map(|share| sorted.get((share * sorted.len() as f64) as usize));
             let mut steps: Vec<f32> = steps.copied().filter(|step| Some(step) != sorted.last()).collect();
             steps.dedup();
             steps
@@ -97,20 +98,18 @@ impl Recipe {
     }
 }
 
-/// `(windows, leading, spreads, folds)`. Few bands say little about a pixel, so they need all the context there is.
-/// Many classes have few parcels each, and would learn by heart what lies around those.
-fn context(components: usize, wanted: Wanted) -> (usize, usize, bool, bool) {
-    if let Ok(text) = std::env::var("CTX") {
-        let v: Vec<usize> = text.split(',').map(|v| v.parse().unwrap()).collect();
-        return (v[0], components.min(v[1]), v[2] > 0, v[3] > 0);
-    }
-    let (windows, leading, spreads, folds) = match (components, wanted.labels) {
-        (..=6, ..=32) => (WINDOWS_MAX, components, true, true),
-        (_, ..=32) => (3, components.min(16), true, false),
-        (..=32, _) => (1, components, false, false),
-        _ => (0, 16, false, false),
+/// `(windows, leading, spreads, folds)`. Few bands say little about a pixel, so they need all the context there is. But
+/// a class with few polygons would learn by heart what lies around those, so wide windows take much data.
+fn context(components: usize, annotated: u64, config: &LearnConfig) -> (usize, usize, bool, bool) {
+    let useful = match (components, config.labels) {
+        (..=6, ..=32) => WINDOWS_MAX,
+        (_, ..=32) => 3,
+        (..=4, _) => 2,
+        _ => 0,
     };
-    (wanted.windows.unwrap_or(windows), leading, spreads, folds)
+    let is_affordable = |&windows: &usize| 9u64.pow(windows as u32) * WINDOWS_EACH * config.labels as u64 <= annotated;
+    let windows = config.windows.unwrap_or_else(|| (1..=useful).take_while(is_affordable).count());
+    (windows, components.min(LEADING_MAX), windows > 0, components <= 6 && windows > 2)
 }
 
 /// The bands of some annotated pixels.

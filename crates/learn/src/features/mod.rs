@@ -17,7 +17,6 @@ use seamline_model::{Image, InputError, Isa, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
 use crate::matrix::{Strided, multiply, padded};
-pub use fit::Wanted;
 use plane::Plane;
 
 /// The most windows: the widest is then 81 pixels across.

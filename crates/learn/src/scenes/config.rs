@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::features::WINDOWS_MAX;
 use crate::training::Schedule;
+use crate::weights::{EDGE_NATS_MAX, PENALTY_MAX};
 
 /// Everything, besides the scenes and a warm start, that decides the weights.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,14 +25,18 @@ pub struct LearnConfig {
     pub sweeps: u32,
     /// How many windows features are taken over, if not as many as suit the bands and the classes.
     pub windows: Option<usize>,
-    /// Multiplies the pull of every class's weights towards 0.
+    /// Multiplies the pull of every class's weights towards where they start from.
     pub regularisation: f64,
+    /// The greatest strength of an edge, in nats, if not what suits the number of classes.
+    pub max_strength: Option<f64>,
     /// The nats by which the annotated class must beat each other one. 0 is the likelihood.
     pub margin: f64,
     /// What a mistake on each class costs, compared with the others. Empty means the same for all.
     pub class_weights: Vec<f64>,
     /// Whether to learn a penalty for each pair of classes.
     pub learn_penalty: bool,
+    /// Whether to learn even from polygons that the rest of the annotations flatly contradict.
+    pub trust_annotations: bool,
 }
 
 impl Default for LearnConfig {
@@ -45,9 +50,11 @@ impl Default for LearnConfig {
             sweeps: 1,
             windows: None,
             regularisation: 1.0,
+            max_strength: None,
             margin: 0.0,
             class_weights: Vec::new(),
             learn_penalty: false,
+            trust_annotations: false,
         }
     }
 }
@@ -65,15 +72,26 @@ impl LearnConfig {
         (0..self.labels).map(|label| (self.margin + weight(label)) as f32).collect()
     }
 
+    /// The greatest strength of an edge. Drawn polygons are so smooth that the likelihood alone would have edges far
+    /// stronger than scores. Such a model loses thin things, and is slow both to train and to label with.
+    pub(crate) fn strength_max(&self) -> f64 {
+        self.max_strength.unwrap_or((0.75 * math::ln(self.labels as f64)).max(1.0))
+    }
+
     /// Refuses what makes no sense.
     pub(crate) fn check(&self) -> Result<Schedule, InputError> {
         let (labels, weights) = (self.labels, &self.class_weights);
+        let strength_limit = f64::from(EDGE_NATS_MAX / PENALTY_MAX);
         let rules = [
             ((2..=LABELS_MAX).contains(&labels), format!("--labels is {labels}; give 2 to {LABELS_MAX} classes")),
             (self.tile() > 0, "the tile size must be at least 1".into()),
             ((1..=10_000).contains(&self.sweeps), "give 1 to 10000 sweeps".into()),
             (self.windows <= Some(WINDOWS_MAX), format!("give 0 to {WINDOWS_MAX} windows")),
             ((1e-6..=1e6).contains(&self.regularisation), "give a regularisation from 1e-6 to 1e6".into()),
+            (
+                self.max_strength.is_none_or(|most| (0.0..=strength_limit).contains(&most)),
+                format!("give a greatest strength from 0 to {strength_limit} nats"),
+            ),
             ((0.0..=16.0).contains(&self.margin), "give a margin from 0 to 16 nats".into()),
             ([0, labels].contains(&weights.len()), format!("give {labels} class weights, not {}", weights.len())),
             (weights.iter().all(|weight| (1e-9..=1e9).contains(weight)), "give class weights above 0".into()),

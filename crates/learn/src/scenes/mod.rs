@@ -3,6 +3,7 @@
 mod config;
 mod plan;
 mod sample;
+mod screen;
 mod shape;
 mod tile;
 
@@ -31,6 +32,8 @@ pub struct Learning {
     layout: Layout,
     /// What is added to the score of every wrong label, by the right one.
     margins: Vec<f32>,
+    /// What annotations are screened against, unless all are trusted.
+    screen: Option<LossShape>,
     sweeps: u32,
     inference: Inference,
     trainer: Trainer,
@@ -76,13 +79,14 @@ impl Learning {
             examples: plan.examples(),
             cut_edges: parts.iter().map(|part| part.tiling.cut_edges()).sum(),
         };
-        let (labels, tolerance) = (config.labels, crate::training::knob("SOFT", config.tolerance / 2.0));
+        let (labels, tolerance) = (config.labels, config.tolerance / 2.0);
         let settings = Settings { labels, temperature: 1.0, cost_max: EDGE_NATS_MAX.into(), tolerance, row_share: 0.5 };
         Ok(Learning {
             parts,
             recipe: plan.recipe.clone(),
             layout,
             margins: config.margins(),
+            screen: (!config.trust_annotations).then(|| plan.shape.clone()),
             sweeps: config.sweeps,
             inference: Inference::new(settings, isa),
             trainer,
@@ -117,9 +121,10 @@ impl Program for Learning {
         let width = largest().map(|rect| rect.width).max().unwrap_or(0);
         let inference = self.inference.needs(height, width);
         let entries = (height * width * self.layout.labels.next_multiple_of(16)) as u64;
+        let [height, width] = [height, width].map(|size| size as u64 + 2 * screen::REACH);
         self.trainer.needs(Needs {
-            workspace_bytes: inference.workspace_bytes + self.recipe.bytes(height as u64, width as u64),
-            output_bytes: 1,
+            workspace_bytes: inference.workspace_bytes + inference.state_bytes + self.recipe.bytes(height, width),
+            state_bytes: inference.state_bytes + height * width,
             tile_micros: entries * (self.layout.features as u64 + 100) / 100,
             ..inference
         })

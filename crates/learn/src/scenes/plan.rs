@@ -6,10 +6,15 @@ use seamline_model::{InputError, Isa, Scene, math};
 use serde::{Deserialize, Serialize};
 
 use super::shape::Shape;
+use super::tile::DOUBT;
 use super::{LearnConfig, Sample};
-use crate::features::{Recipe, Wanted};
-use crate::training::{Unknown, decode_weights, knob};
-use crate::weights::{ABSENT, EDGE_NATS_MAX, Layout, PENALTY_MAX, Weights};
+use crate::features::Recipe;
+use crate::training::{Unknown, decode_weights};
+use crate::weights::{ABSENT, Layout, PENALTY_MAX, Weights};
+
+/// The prior's pull on a class's weights, for each pixel of a run and each class: the more classes there are, the fewer
+/// polygons each has to learn from.
+const RIDGE: f64 = 1.5;
 
 /// The features to learn from, the shape of the loss, and how much is annotated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,7 +46,7 @@ impl Plan {
                 return Err(InputError::Invalid(format!("the weights to start from have {has} classes; {fix}")));
             }
             Some(warm) => warm.recipe.check_bands(&*scenes[0]).map(|()| warm.recipe.clone())?,
-            None => Recipe::fit(&sample, Wanted { labels, windows: config.windows }, isa)?,
+            None => Recipe::fit(&sample, config, isa)?,
         };
         let (shape, warm) = (Shape::survey(&sample, &recipe, isa)?, warm.map(Weights::vector));
         Ok(Plan { recipe, shape, warm, class_pixels: sample.counts, scene_pixels: sample.annotated })
@@ -49,7 +54,7 @@ impl Plan {
 
     /// How far beyond a tile its pixels are read.
     pub fn margin(&self) -> usize {
-        self.recipe.margin()
+        self.recipe.margin() + super::screen::REACH as usize
     }
 
     /// Refuses scenes that the weights to come cannot be scored on.
@@ -90,12 +95,11 @@ impl Plan {
 
         // A chain without scores changes its label at these odds. Its edges count twice.
         let others = (config.labels - 1) as f64;
+        let most = config.strength_max() as f32;
         let strength = |&differing: &f32| {
-            let differing = f64::from(differing) + knob("EPS", 0.01);
-            let most = if layout.has_penalty { EDGE_NATS_MAX / PENALTY_MAX } else { EDGE_NATS_MAX };
-            let start = ((math::ln(others * (1.0 - differing).max(1e-3) / differing) / 2.0 * knob("ES", 1.0)) as f32)
-                .clamp(0.0, most);
-            Unknown { start, centre: 1.0, ridge: 1.0, limits: (0.0, most) }
+            let differing = f64::from(differing) + DOUBT;
+            let start = ((math::ln(others * (1.0 - differing).max(1e-3) / differing) / 2.0) as f32).clamp(0.0, most);
+            Unknown { start, centre: start, ridge: 1.0, limits: (0.0, most) }
         };
         unknowns.extend(self.shape.differing.iter().map(strength));
         let penalty = Unknown { start: 1.0, centre: 1.0, ridge: 100.0, limits: (0.0, PENALTY_MAX) };
@@ -111,10 +115,11 @@ fn fixed(value: f32) -> Unknown {
     Unknown { start: value, centre: value, ridge: 1.0, limits: (value, value) }
 }
 
-/// The weights and the bias of each class, given how many examples it has.
+/// The weights and the bias of each class, given how many examples it has. The prior pulls them towards its
+/// discriminant, so a class keeps that until its examples say otherwise.
 pub fn class_unknowns(shape: &Shape, examples: &[u64], config: &LearnConfig) -> Vec<Unknown> {
     let mut unknowns = Vec::new();
-    let ridge = (config.regularisation * knob("RIDGE", 1.5) * shape.run() * examples.len().max(16) as f64) as f32;
+    let ridge = (config.regularisation * RIDGE * shape.run() * examples.len().max(16) as f64) as f32;
     for (label, &count) in examples.iter().enumerate() {
         let free = |start| Unknown { start, centre: start, ridge, limits: (f32::MIN, f32::MAX) };
         let start = shape.discriminant(label);

@@ -53,9 +53,7 @@ impl<'a> Sample<'a> {
         }
         let taken = places.len().min(WINDOWS_MAX);
         for (index, rect) in (0..taken).map(|i| places[i * places.len() / taken]) {
-            let mut labels = vec![0; rect.area()];
-            scenes[index].annotations(rect, &mut labels)?;
-            let mut pixels = Default::default();
+            let (mut labels, mut pixels) = (annotations(&*scenes[index], rect, labels)?, Default::default());
             scenes[index].read(rect, &mut pixels)?;
             labels.iter_mut().zip(pixels.valid).filter(|(_, valid)| !valid).for_each(|(label, _)| *label = UNLABELED);
             sample.windows.push((index, rect, labels));
@@ -87,16 +85,13 @@ impl<'a> Sample<'a> {
 
 /// Adds a scene's pixels to the counts of their classes, and gives the windows that have any.
 fn count(scene: &dyn Scene, counts: &mut [u64]) -> Result<Vec<Rect>, InputError> {
-    let (extent, mut places, mut labels) = (scene.extent(), Vec::new(), Vec::new());
+    let (extent, mut places) = (scene.extent(), Vec::new());
     for top in (0..extent.height).step_by(EDGE) {
         let strip = Rect { top: top as u64, height: EDGE.min(extent.height - top), ..extent };
-        labels.resize(strip.area(), 0);
-        scene.annotations(strip, &mut labels)?;
         let mut is_annotated = vec![false; extent.width.div_ceil(EDGE)];
-        for (y, row) in (top..).zip(labels.chunks_exact(extent.width)) {
+        for row in annotations(scene, strip, counts.len())?.chunks_exact(extent.width) {
             for (x, &label) in row.iter().enumerate().filter(|(_, label)| **label != UNLABELED) {
-                let labels = counts.len();
-                *counts.get_mut(usize::from(label)).ok_or_else(|| out_of_range(scene, (y, x), label, labels))? += 1;
+                counts[usize::from(label)] += 1;
                 is_annotated[x / EDGE] = true;
             }
         }
@@ -106,12 +101,18 @@ fn count(scene: &dyn Scene, counts: &mut [u64]) -> Result<Vec<Rect>, InputError>
     Ok(places)
 }
 
-/// The error for an annotation that is no class.
-pub fn out_of_range(scene: &dyn Scene, (y, x): (usize, usize), label: Label, labels: usize) -> InputError {
-    InputError::Invalid(format!(
-        "{} has the annotation {label} at [{y}, {x}], which is out of range for {labels} labels; \
+/// Reads the annotations of a rectangle, and refuses any that is no class.
+pub fn annotations(scene: &dyn Scene, rect: Rect, labels: usize) -> Result<Vec<Label>, InputError> {
+    let mut read = vec![0; rect.area()];
+    scene.annotations(rect, &mut read)?;
+    let Some(at) = read.iter().position(|&label| label != UNLABELED && usize::from(label) >= labels) else {
+        return Ok(read);
+    };
+    let (name, label, place) =
+        (scene.name(), read[at], [rect.top + (at / rect.width) as u64, rect.left + (at % rect.width) as u64]);
+    Err(InputError::Invalid(format!(
+        "{name} has the annotation {label} at {place:?}, which is out of range for {labels} labels; \
          annotations run from 0 to {}, and 255 means unlabeled",
-        scene.name(),
         labels - 1
-    ))
+    )))
 }

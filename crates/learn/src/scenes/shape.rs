@@ -22,17 +22,19 @@ use serde::{Deserialize, Serialize};
 use super::Sample;
 use crate::features::{NO_EDGE, Recipe};
 use crate::matrix::{Strided, add_scaled, dot, eigen, multiply, padded};
-use crate::training::{Diagonal, Metric, Unknown, knob};
+use crate::training::{Diagonal, Metric, Unknown};
 use crate::weights::Layout;
 
 /// Runs are added to the covariance this many at a time.
 const BATCH: usize = 256;
 /// The most pixels in a run.
-const RUN_MAX: usize = 16;
+pub const RUN_MAX: usize = 16;
 /// How often the contradicted runs are picked anew.
 const REFITS: usize = 3;
 /// A run counts half if another class leads its own by this many nats.
 const LEAD: f32 = 8.0;
+/// The most by which one step may change a run's score.
+const STEP_NATS: f64 = 2.0;
 /// Added to `S` for the discriminants, so that a feature that hardly varies gets no huge weight.
 const SHRINKAGE: f64 = 0.1;
 
@@ -109,6 +111,11 @@ impl Shape {
         (self.means.len(), self.axes.len()) == (labels, features) && vectors.all(|vector| vector.len() == features)
     }
 
+    /// The number of classes.
+    pub fn labels(&self) -> usize {
+        self.means.len()
+    }
+
     /// The usual length of a run.
     pub fn run(&self) -> f64 {
         self.run.into()
@@ -123,7 +130,7 @@ impl Shape {
     }
 
     /// The chance that each run's annotation is right, as far as the discriminants can tell.
-    fn credits(&self, runs: &[Run], isa: Isa) -> Vec<f32> {
+    pub fn credits(&self, runs: &[Run], isa: Isa) -> Vec<f32> {
         let (labels, features, lanes) = (self.means.len(), self.axes.len() + 1, padded(self.means.len()));
         let vector: Vec<f32> = (0..labels).flat_map(|label| self.discriminant(label)).collect();
         let matrix = Layout { labels, features, kinds: 0, has_penalty: false }.matrix(&vector);
@@ -166,7 +173,11 @@ impl Metric for Shape {
             add_scaled(weights, -share * bias[0], &mean);
             weights.copy_from_slice(&self.divide(weights, doubt, ridge));
             let along = self.divide(&mean, doubt, ridge);
-            add_scaled(weights, -share * ridge * dot(&mean, weights) / (1.0 + share * ridge * dot(&mean, &along)), &along);
+            add_scaled(
+                weights,
+                -share * ridge * dot(&mean, weights) / (1.0 + share * ridge * dot(&mean, &along)),
+                &along,
+            );
             bias[0] = bias[0] / (stiffness + ridge) - share * dot(weights, &mean);
         }
     }
@@ -182,7 +193,7 @@ impl Metric for Shape {
                 f64::from(*value) * part * part
             };
             let change = (shift * shift + self.run() * self.axes.iter().map(along).sum::<f64>()).sqrt();
-            let factor = (knob("CAP", 2.0) / change).min(1.0);
+            let factor = (STEP_NATS / change).min(1.0);
             class.iter_mut().for_each(|entry| *entry *= factor);
         }
     }

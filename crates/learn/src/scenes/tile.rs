@@ -8,23 +8,29 @@ use seamline_model::{InputError, Label, Record, Rect, Scene, Side, Step, Turn, U
 use seamline_soft::{Outcome, Tile, Visit};
 
 use super::Learning;
-use super::sample::out_of_range;
+use super::sample::annotations;
+use super::screen::screened;
 use crate::features::{Features, NO_EDGE};
 use crate::matrix::{multiply, padded};
-use crate::training::{Sums, Trainer, knob};
+use crate::training::{Sums, Trainer};
 
-/// The note of a tile that has no annotations, and so sleeps.
-const BLANK: &[u8] = &[0];
+/// The share by which every edge's annotations count as differing. Polygons that never touch would otherwise teach that
+/// neighbours never differ.
+pub const DOUBT: f64 = 0.005;
 
+/// A tile's state begins with its annotations, which it screens in round 0. One that has none keeps nothing, and sleeps.
 pub fn advance(job: &Learning, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-    if turn.record.note == BLANK && turn.tile.0 > 0 {
+    if turn.round > 0 && turn.state.is_empty() && turn.tile.0 > 0 {
         return Ok(None);
     }
     let ((part, tile), weights) = (job.locate(turn.tile), job.trainer.weights(turn.directive));
+    let (scene, rect) = (&*part.scene, part.tiling.rect(tile));
+    let (kept, state) = turn.state.split_at(turn.state.len().min((rect.height + 2) * (rect.width + 2)));
+    let framed = if turn.round == 0 { framed_annotations(job, scene, rect)? } else { kept.to_vec() };
     let sides: Vec<Side> = part.tiling.neighbours(tile).map(|(side, _)| side).collect();
     let output = Trainer::output(turn.tile, &weights);
-    let Some(example) = Example::read(job, &*part.scene, part.tiling.rect(tile))? else {
-        let record = Record { borders: vec![Bytes::new(); sides.len()], note: BLANK.into(), output };
+    let Some(example) = Example::read(job, scene, rect, &framed)? else {
+        let record = Record { borders: vec![Bytes::new(); sides.len()], note: Bytes::new(), output };
         return Ok(Some(Step { record, ..Step::default() }));
     };
 
@@ -32,10 +38,10 @@ pub fn advance(job: &Learning, turn: Turn<'_>) -> Result<Option<Step>, InputErro
     for (i, &side) in sides.iter().enumerate().filter(|(_, side)| example.is_joined(**side)) {
         inbox[side as usize] = Some(turn.inbox.get(i).map_or(&[][..], |border| border));
     }
-    let (outcome, sums) =
-        example.visit(&weights, Visit { state: turn.state, inbox, passes: job.sweeps, statistics: true });
+    let (outcome, sums) = example.visit(&weights, Visit { state, inbox, passes: job.sweeps, statistics: true });
     let borders = sides.iter().map(|&side| outcome.borders[side as usize].clone()).collect();
-    Ok(Some(Step { record: Record { borders, note: Bytes::new(), output }, state: outcome.state, sums: sums.encode() }))
+    let state = [&framed[..], &outcome.state].concat().into();
+    Ok(Some(Step { record: Record { borders, note: Bytes::new(), output }, state, sums: sums.encode() }))
 }
 
 /// A tile's features and annotations.
@@ -59,8 +65,12 @@ struct Edge {
 
 impl<'a> Example<'a> {
     /// `None` if nothing is annotated there.
-    pub fn read(job: &'a Learning, scene: &dyn Scene, rect: Rect) -> Result<Option<Example<'a>>, InputError> {
-        let framed = framed_annotations(scene, rect, job.layout.labels)?;
+    pub fn read(
+        job: &'a Learning,
+        scene: &dyn Scene,
+        rect: Rect,
+        framed: &[Label],
+    ) -> Result<Option<Example<'a>>, InputError> {
         let pitch = rect.width + 2;
         let rows = framed.chunks_exact(pitch).skip(1).take(rect.height);
         let mut labels: Vec<Label> = rows.flat_map(|row| &row[1..=rect.width]).copied().collect();
@@ -111,34 +121,15 @@ impl<'a> Example<'a> {
         let tile = Tile { height, width, across: &across, along: &along, penalty, skip: Some(&skip) };
 
         let (matrix, mut row) = (layout.matrix(weights), vec![0.0; width * lanes]);
-        let (alpha, rho) = (knob("PIXEL", 0.0) as f32, knob("RHO", 0.0) as f32);
-        let (alone, mut alone_loss) = (std::cell::RefCell::new(vec![0.0f32; height * width * layout.labels]), 0.0);
         let mut scores = |y: usize, scores: &mut [f32]| {
             multiply(job.isa, self.features.by_pixel(y), &matrix, lanes, &mut row);
             self.measure_from_annotations(y, &row, scores);
-            let mut alone = alone.borrow_mut();
-            let (l, mut loss) = (layout.labels, 0.0);
-            job.isa.run(#[inline(always)] || {
-            for (x, (scores, into)) in scores.chunks_exact(l).zip(alone[y * width * l..].chunks_exact_mut(l)).enumerate() {
-                let label = self.labels[y * width + x];
-                if label == UNLABELED { continue; }
-                let top = scores.iter().fold(f32::MIN, |a, &b| if b > a { b } else { a });
-                for (into, score) in into.iter_mut().zip(scores) { *into = seamline_model::math::exp_f32((score - top).max(-40.0)); }
-                let z: f32 = into.iter().sum();
-                let p = into[usize::from(label)] / z;
-                let rho = rho / l as f32;
-                let f = if rho > 0.0 { p / (p + rho) } else { 1.0 };
-                loss += if rho > 0.0 { -seamline_model::math::ln(f64::from(p + rho)) } else { f64::from(top) + seamline_model::math::ln(z.into()) };
-                into.iter_mut().for_each(|v| *v *= f * alpha / z);
-                into[usize::from(label)] -= f * alpha;
-            }});
-            alone_loss += loss * f64::from(alpha);
         };
         let mut errors = Errors::new(self);
-        let outcome = job.inference.run(tile, visit, &mut scores, &mut |y, beliefs| { let b: Vec<f32> = beliefs.iter().zip(&alone.borrow()[y * width * layout.labels..]).map(|(a, b)| a + b).collect(); errors.add_row(y, &b) });
+        let outcome = job.inference.run(tile, visit, &mut scores, &mut |y, beliefs| errors.add_row(y, beliefs));
 
         let mut sums = errors.into_sums();
-        sums.loss.add(outcome.dual + outcome.slack + alone_loss);
+        sums.loss.add(outcome.dual + outcome.slack);
         sums.disagreement.add(outcome.total_disagreement);
         sums.border_bytes = outcome.borders.iter().map(|border| border.len() as u64).sum();
         self.add_edges(weights, &outcome, &mut sums);
@@ -162,11 +153,8 @@ impl<'a> Example<'a> {
     }
 
     /// The edges' part: what the annotations pay, less what the beliefs expect to.
-    ///
-    /// Each edge's annotations also count as differing by a share of `DOUBT`. Polygons that never touch would otherwise
-    /// teach that neighbours never differ.
     fn add_edges(&self, weights: &[f32], outcome: &Outcome, sums: &mut Sums) {
-        let (layout, doubt) = (self.job.layout, knob("EPS", 0.01));
+        let layout = self.job.layout;
         let (strengths, table) = (&weights[layout.strengths()], &weights[layout.penalty()]);
         let others = (layout.labels * (layout.labels - 1)) as f64;
         let mean_penalty =
@@ -180,10 +168,10 @@ impl<'a> Example<'a> {
             kinds[kind][1] += f64::from(expected);
             if edge.is_own {
                 let penalty = table.get(pair).map_or(f64::from(edge.ends[0] != edge.ends[1]), |&entry| entry.into());
-                kinds[kind][0] += penalty + doubt * mean_penalty;
+                kinds[kind][0] += penalty + DOUBT * mean_penalty;
                 if layout.has_penalty {
                     pairs[pair] += f64::from(strengths[kind]);
-                    doubted += doubt * f64::from(strengths[kind]) / others;
+                    doubted += DOUBT * f64::from(strengths[kind]) / others;
                 }
             }
         }
@@ -196,7 +184,7 @@ impl<'a> Example<'a> {
             kinds.into_iter().map(|kind| (kind, mean_penalty)).chain(pairs).enumerate()
         {
             sums.gradient[layout.classes().end + at].add(paid - expected);
-            sums.curvature[layout.labels + at].add((paid + expected) * scale * knob("EC", 1.0));
+            sums.curvature[layout.labels + at].add((paid + expected) * scale);
         }
     }
 }
@@ -230,7 +218,7 @@ impl<'a> Errors<'a> {
             errors
                 .iter_mut()
                 .zip(beliefs)
-                .for_each(|(error, &belief)| *error = if belief.abs() < 1e-20 { 0.0 } else { belief });
+                .for_each(|(error, &belief)| *error = if belief < 1e-20 { 0.0 } else { belief });
             if label != UNLABELED {
                 errors[usize::from(label)] -= 1.0;
             }
@@ -252,23 +240,20 @@ impl<'a> Errors<'a> {
     }
 }
 
-/// The annotations of a rectangle and of one more pixel on every side. What lies outside the scene is unlabeled.
-fn framed_annotations(scene: &dyn Scene, rect: Rect, labels: usize) -> Result<Vec<Label>, InputError> {
-    let around @ Rect { top, left, .. } = rect.grown(1, scene.extent());
-    let mut read = vec![0; around.area()];
-    scene.annotations(around, &mut read)?;
-    if let Some(at) = read.iter().position(|&label| label != UNLABELED && usize::from(label) >= labels) {
-        return Err(out_of_range(
-            scene,
-            (top as usize + at / around.width, left as usize + at % around.width),
-            read[at],
-            labels,
-        ));
+/// The annotations to learn from, of a rectangle and of one more pixel on every side, with unlabeled pixels for what lies
+/// outside the scene. Empty if there are none.
+fn framed_annotations(job: &Learning, scene: &dyn Scene, rect: Rect) -> Result<Vec<Label>, InputError> {
+    let around = rect.grown(1, scene.extent());
+    let mut read = annotations(scene, around, job.layout.labels)?;
+    if read.iter().all(|&label| label == UNLABELED) {
+        return Ok(Vec::new());
+    }
+    if let Some(shape) = &job.screen {
+        read = screened(scene, around, &job.recipe, shape, job.isa)?;
     }
     let mut framed = vec![UNLABELED; (rect.height + 2) * (rect.width + 2)];
-    for (into, row) in
-        framed.chunks_exact_mut(rect.width + 2).skip(usize::from(rect.top == 0)).zip(read.chunks_exact(around.width))
-    {
+    let rows = framed.chunks_exact_mut(rect.width + 2).skip(usize::from(rect.top == 0));
+    for (into, row) in rows.zip(read.chunks_exact(around.width)) {
         into[usize::from(rect.left == 0)..][..around.width].copy_from_slice(row);
     }
     Ok(framed)

@@ -1,11 +1,10 @@
 //! What the judge remembers of each round. All memos of a job have one length, so a window of them needs no index.
 
-use std::fmt;
-
 use bytes::Bytes;
 use seamline_model::Round;
+use seamline_model::report::Digest;
 
-const HEAD_BYTES: usize = 7 * 8 + 16;
+const HEAD_BYTES: usize = 7 * 8 + 32;
 
 /// The few numbers in a memo.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,21 +29,9 @@ pub struct Standing {
     pub digest: Digest,
 }
 
-/// The name of some weights.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Digest([u8; 16]);
-
-impl Digest {
-    /// That of these, bit for bit.
-    pub fn of(weights: &[f32]) -> Digest {
-        Digest(*blake3::hash(&encode_weights(weights)).as_bytes().first_chunk().expect("a hash is longer"))
-    }
-}
-
-impl fmt::Display for Digest {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{:032x}", u128::from_be_bytes(self.0))
-    }
+/// The name of some weights, bit for bit.
+pub fn digest(weights: &[f32]) -> Digest {
+    Digest::of(b"weights", &encode_weights(weights))
 }
 
 pub fn bytes(weights: usize) -> usize {
@@ -57,7 +44,12 @@ pub fn encode(head: Head, gradient: &[f64], sent: &[u8]) -> Bytes {
     let floats = [head.objective, head.trust, best.objective, best.gradient, best.disagreement].map(f64::to_bits);
     let numbers = floats.into_iter().chain([best.round.into(), head.border_bytes]).flat_map(u64::to_le_bytes);
     let gradient = gradient.iter().flat_map(|&entry| (entry as f32).to_le_bytes());
-    numbers.chain(best.digest.0).chain(gradient).chain(sent.iter().copied()).collect::<Vec<_>>().into()
+    numbers
+        .chain(best.digest.0.into_iter().flat_map(u128::to_le_bytes))
+        .chain(gradient)
+        .chain(sent.iter().copied())
+        .collect::<Vec<_>>()
+        .into()
 }
 
 pub fn encode_weights(weights: &[f32]) -> Bytes {
@@ -78,11 +70,16 @@ pub struct Window<'a> {
 impl Window<'_> {
     /// The head of so many rounds ago, from 1.
     pub fn head(&self, ago: Round) -> Option<Head> {
-        let (numbers, digest) = self.memo(ago)?[..HEAD_BYTES].split_last_chunk()?;
+        let (numbers, digest) = self.memo(ago)?[..HEAD_BYTES].split_last_chunk::<32>()?;
         let number = |i: usize| u64::from_le_bytes(numbers.as_chunks().0[i]);
         let [objective, trust, least, gradient, disagreement] = std::array::from_fn(|i| f64::from_bits(number(i)));
-        let best =
-            Standing { round: number(5) as Round, objective: least, gradient, disagreement, digest: Digest(*digest) };
+        let best = Standing {
+            round: number(5) as Round,
+            objective: least,
+            gradient,
+            disagreement,
+            digest: Digest([0, 1].map(|i| u128::from_le_bytes(digest.as_chunks().0[i]))),
+        };
         Some(Head { objective, trust, best, border_bytes: number(6) })
     }
 

@@ -80,13 +80,21 @@ pub struct Learn {
     #[arg(long, num_args = 0, default_missing_value = "true")]
     learn_penalty: Option<bool>,
 
+    /// Learn even from polygons that the other annotations flatly contradict. By default they count as unlabeled
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    trust_annotations: Option<bool>,
+
     /// Take local features over this many windows, of 3, 9, 27 and 81 pixels [default: by the bands and classes]
     #[arg(long, value_name = "N")]
     windows: Option<usize>,
 
-    /// Multiplies the pull of the weights towards 0 [default: 1]
+    /// Multiplies the pull of the weights towards each class's linear discriminant [default: 1]
     #[arg(long, value_name = "C")]
     regularisation: Option<f64>,
+
+    /// The most nats that an edge may cost [default: 0.75 ln L, and at least 1]
+    #[arg(long, value_name = "NATS")]
+    max_strength: Option<f64>,
 
     /// The rounds from a gradient to the weights that follow from it: the slack for a machine that pauses [default: 4]
     #[arg(long, value_name = "ROUNDS")]

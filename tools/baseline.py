@@ -12,7 +12,7 @@ from annotated import UNLABELED
 STEPS = 64  # in a nat
 
 
-def logistic_regression(scenes, labels, pixels=60_000):
+def logistic_regression(scenes, labels, pixels):
     """Gives a function from features to log probabilities."""
     x = np.concatenate([features[annotations != UNLABELED] for features, annotations in scenes]).astype(np.float32)
     y = np.concatenate([annotations[annotations != UNLABELED] for _, annotations in scenes])
@@ -48,8 +48,8 @@ def smooth(logs, nats):
         return jobs.label(folder, "--threads", 1, "--max-rounds", 10).labels
 
 
-def tuned_potts(train, test, labels, strengths=(0.5, 0.75, 1, 1.5, 2, 3, 5, 8, 12)):
+def tuned_potts(train, test, labels, strengths=(0.5, 0.75, 1, 1.5, 2, 3, 5, 8, 12), pixels=60_000):
     """The best accuracy that any of the strengths gets on the test scenes, and that strength."""
-    classify = logistic_regression(train, labels)
+    classify = logistic_regression(train, labels, pixels)
     logs = [classify(features) for features, _ in test]
     return max((accuracy(test, [smooth(scene, nats) for scene in logs]), nats) for nats in strengths)

@@ -32,6 +32,11 @@ def events_of(stdout):
     return [json.loads(line) for line in stdout.splitlines()]
 
 
+def load(output):
+    """An array, or the bytes of a weights file as one."""
+    return np.fromfile(output, np.uint8) if Path(output).suffix == ".json" else np.load(output)
+
+
 @dataclass
 class Job:
     """What a finished job gave its client."""
@@ -44,7 +49,7 @@ class Job:
     def read(cls, process, output, proof=None):
         """From a finished `--json` process, which must have succeeded, and the files that it wrote."""
         check.require(process.returncode == 0, f"exit {process.returncode} from {' '.join(process.args)}\n{process.stderr}")
-        job = cls(events_of(process.stdout), np.load(output), proof and dict(np.load(proof)))
+        job = cls(events_of(process.stdout), load(output), proof and dict(np.load(proof)))
         check.check_reports(job.events)
         return job
 
@@ -83,6 +88,13 @@ def marginals(model, *options, env=None, timeout=900):
     with tempfile.TemporaryDirectory(prefix="seamline-") as scratch:
         output = Path(scratch, "beliefs.npy")
         return Job.read(run("marginals", model, "-o", output, "--json", *options, env=env, timeout=timeout), output)
+
+
+def learn(scenes, *options, env=None, timeout=900):
+    """Learns from `scenes`, which must succeed. The job's `labels` are the bytes of its weights file."""
+    with tempfile.TemporaryDirectory(prefix="seamline-") as scratch:
+        output = Path(scratch, "weights.json")
+        return Job.read(run("learn", scenes, "-o", output, "--json", *options, env=env, timeout=timeout), output)
 
 
 def write_mosaic(folder, height, width, seed, noise=None):

@@ -61,7 +61,9 @@ class LearnOptions(Options, total=False):
     max_margin: Union[bool, float]
     class_weights: Sequence[float]
     learn_penalty: bool
+    trust_annotations: bool
     windows: int
+    max_strength: float
     regularisation: float
     lag: int
     sweeps: int

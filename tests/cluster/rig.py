@@ -194,7 +194,7 @@ class Cluster:
 
     def follow(self, *arguments, output=True, goal="label"):
         """Starts `seamline label`, or another goal, on this cluster."""
-        path = self.folder / f"labels-{len(self.clients)}.npy" if output else None
+        path = self.folder / f"result-{len(self.clients)}.{'json' if goal == 'learn' else 'npy'}" if output else None
         self.clients.append(Client(path, *arguments, "--cluster", self.folder, goal=goal))
         return self.clients[-1]
 
@@ -266,4 +266,4 @@ class Client:
         code, message = self.end()
         assert code == 0, message
         check.check_reports(self.events)
-        return jobs.Job(self.events, np.load(self.output))
+        return jobs.Job(self.events, jobs.load(self.output))

@@ -18,6 +18,9 @@ pub fn of_ending(done: &Value) -> String {
     let mut add = |name: &str, value: String| lines.push(format!("  {name:<11} {value}"));
     if let Some(bound) = done.get("log_z_bound") {
         add("log Z", format!("at most {bound}"));
+    } else if let Some(objective) = done["objective"].as_f64() {
+        add("objective", format!("{objective:.6} nats for each annotation, in round {}", done["best_round"]));
+        add("gradient", format!("{:.1e}", done["gradient"].as_f64().unwrap_or(f64::NAN)));
     } else {
         add("score", number(&done["score"]));
         add("bound", number(&done["bound"]) + ", which no labeling can exceed");
@@ -32,7 +35,33 @@ pub fn of_ending(done: &Value) -> String {
         add("time", format!("{seconds:.2} s"));
     }
     add("digest", text(&done["digest"]));
+    lines.extend(done.get("validation").into_iter().flat_map(of_validation));
     lines.join("\n")
+}
+
+/// How held-out annotations were labeled: in all, and for each class that occurs or was predicted.
+fn of_validation(scores: &Value) -> Vec<String> {
+    let share = |value: &Value| value.as_f64().map_or_else(|| "-".to_owned(), |share| format!("{share:.3}"));
+    let line =
+        |name: &str, [count, accuracy, iou]: [String; 3]| format!("  {name:<11} {count:>13} {accuracy:>9} {iou:>6}");
+    let row =
+        |name: &str, [count, accuracy, iou]: [&Value; 3]| line(name, [number(count), share(accuracy), share(iou)]);
+    let mut lines = vec![line("held out", ["annotated", "accuracy", "IoU"].map(str::to_owned))];
+    let classes =
+        (0..scores["class_iou"].as_array().map_or(0, Vec::len)).filter(|&i| !scores["class_iou"][i].is_null());
+    let by_class = |i: usize| ["class_pixels", "class_accuracy", "class_iou"].map(|key| &scores[key][i]);
+    lines.extend(classes.map(|i| row(&format!("class {i}"), by_class(i))));
+    lines.push(row("all", ["pixels", "accuracy", "mean_iou"].map(|key| &scores[key])));
+    lines
+}
+
+/// Where a job stands after a round, in a few words.
+pub fn of_round(event: &Value) -> String {
+    match (event["objective"].as_f64(), event["disagreement"].as_f64()) {
+        (Some(objective), _) => format!("objective {objective:.5}"),
+        (None, Some(disagreement)) => format!("beliefs agree within {disagreement:.1e}"),
+        (None, None) => format!("gap {}", percent(&event["gap"])),
+    }
 }
 
 /// What to tell a person of an event before the last, if anything. Rounds show in the progress bar, and a bad

@@ -4,7 +4,7 @@ use seamline_model::InputError;
 use seamline_model::graph::{Header, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::training::Digest;
+use crate::training::digest;
 use crate::weights::{Class, Layout};
 
 const FORMAT: &str = "seamline graph weights 1";
@@ -102,7 +102,7 @@ impl GraphWeights {
 
     /// What the reports of the job that learned them call them.
     pub fn digest(&self) -> String {
-        Digest::of(&self.vector()).to_string()
+        digest(&self.vector()).to_string()
     }
 
     /// Refuses a graph with other features or labels.

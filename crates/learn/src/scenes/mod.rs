@@ -5,6 +5,8 @@ mod plan;
 mod sample;
 mod screen;
 mod shape;
+#[cfg(test)]
+mod tests;
 mod tile;
 
 use std::sync::Arc;

@@ -242,7 +242,7 @@ impl<'a> Errors<'a> {
 
 /// The annotations to learn from, of a rectangle and of one more pixel on every side, with unlabeled pixels for what lies
 /// outside the scene. Empty if there are none.
-fn framed_annotations(job: &Learning, scene: &dyn Scene, rect: Rect) -> Result<Vec<Label>, InputError> {
+pub fn framed_annotations(job: &Learning, scene: &dyn Scene, rect: Rect) -> Result<Vec<Label>, InputError> {
     let around = rect.grown(1, scene.extent());
     let mut read = annotations(scene, around, job.layout.labels)?;
     if read.iter().all(|&label| label == UNLABELED) {

@@ -56,15 +56,18 @@ impl Trainer {
             digest: memo::digest(&point.weights),
         };
         let (head, status) = self.review(&window, now, sums.border_bytes);
-        let sane = -1.0..DIVERGED * (1.0 + head.best.objective.min(DIVERGED));
-        let has_diverged = !sane.contains(&now.objective) || !now.gradient.is_finite();
 
         let mut step = newton(&slope, self.secants(&window, &point), solve);
         self.metric.restrain(&mut step);
         // The loss cannot fall below 0, so a step that promises more than that is too long.
         let (possible, promised) = (point.objective.max(0.0) * self.examples as f64, dot(&slope, &step));
         let length = head.trust * if promised > possible { possible / promised } else { 1.0 };
-        let directive = encode_weights(&self.follow(&window, &point, length, &step));
+        let next = self.follow(&window, &point, length, &step);
+
+        let sane = -1.0..DIVERGED * (1.0 + head.best.objective.min(DIVERGED));
+        let has_diverged = !sane.contains(&now.objective) || !next.iter().all(|weight| weight.is_finite());
+        // Tiles that run ahead of the ending must still get weights that they can compute with.
+        let directive = encode_weights(if has_diverged { &point.weights } else { &next });
         let ending =
             if has_diverged { Some(failure(now, head)) } else { status.map(|status| self.done(status, round, head)) };
         Verdict {

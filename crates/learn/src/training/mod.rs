@@ -15,6 +15,7 @@
 
 mod judge;
 mod memo;
+mod nested;
 mod step;
 mod sums;
 
@@ -23,6 +24,7 @@ use seamline_model::{InputError, Needs, Round, TileId};
 
 use memo::encode_weights;
 pub use memo::{decode_weights, digest};
+pub use nested::Nested;
 pub use sums::{Exact, Sums};
 
 /// The longest lag.

@@ -99,13 +99,19 @@ pub type TakeRow<'a> = &'a mut dyn FnMut(usize, &[f32]);
 #[derive(Clone, Debug)]
 pub struct Inference {
     plan: Plan,
+    stride: f64,
     isa: Isa,
 }
 
 impl Inference {
     /// The instruction set changes no bit of any outcome.
     pub fn new(settings: Settings, isa: Isa) -> Inference {
-        Inference { plan: Plan::new(settings), isa }
+        Inference { plan: Plan::new(settings), stride: STRIDE, isa }
+    }
+
+    /// The same with borders that go only this part of the way. The fewer passes a round has, the less is stable.
+    pub fn with_stride(self, stride: f64) -> Inference {
+        Inference { stride, ..self }
     }
 
     /// The most that a tile of this size needs, apart from its output and its caller's own memory.
@@ -115,7 +121,7 @@ impl Inference {
 
     /// Runs a round of a tile.
     pub fn run(&self, tile: Tile<'_>, visit: Visit<'_>, scores: ReadRow<'_>, beliefs: TakeRow<'_>) -> Outcome {
-        let call = Call { plan: &self.plan, tile, visit, scores, beliefs };
+        let call = Call { plan: &self.plan, stride: self.stride, tile, visit, scores, beliefs };
         match self.isa.level() {
             #[cfg(target_arch = "x86_64")]
             Level::Avx512 => call.on::<vector::x86::Avx512>(),
@@ -162,6 +168,7 @@ impl<'a> Tile<'a> {
 
 struct Call<'a> {
     plan: &'a Plan,
+    stride: f64,
     tile: Tile<'a>,
     visit: Visit<'a>,
     scores: ReadRow<'a>,
@@ -178,7 +185,7 @@ impl Call<'_> {
     }
 
     fn run<D: Domain>(self) -> Outcome {
-        let Call { plan, tile, visit, scores, beliefs } = self;
+        let Call { plan, stride, tile, visit, scores, beliefs } = self;
         let reach = tile.reach(plan);
         assert!(!plan.is_fast || reach <= 2.02 * FAST_NATS_MAX, "an edge costs more than the settings allow");
         // Its four edges cannot make up for a score further down than this.
@@ -210,7 +217,7 @@ impl Call<'_> {
             }
         }
 
-        let stride = if plan.is_chain || visit.passes == 0 { 1.0 } else { STRIDE };
+        let stride = if plan.is_chain || visit.passes == 0 { 1.0 } else { stride };
         let mut outcome = Outcome::default();
         for (seam, border) in seams.iter_mut().zip(&mut outcome.borders) {
             let Some(seam) = seam else { continue };

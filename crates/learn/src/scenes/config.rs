@@ -21,7 +21,7 @@ pub struct LearnConfig {
     pub tile: Option<u64>,
     /// The rounds from a gradient to the weights that follow from it.
     pub lag: u32,
-    /// The passes over a tile's multipliers in each round.
+    /// The sweeps of inference in each round. A sweep is a pass forward and one back.
     pub sweeps: u32,
     /// How many windows features are taken over, if not as many as suit the bands and the classes.
     pub windows: Option<usize>,

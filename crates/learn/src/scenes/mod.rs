@@ -26,6 +26,9 @@ pub(crate) use plan::{class_unknowns, start_warm};
 pub(crate) use sample::Sample;
 pub(crate) use shape::{Run, Shape as LossShape};
 
+/// How far borders go in a round. With one sweep a round and strong edges, small tiles swing for ever at 0.85.
+const STRIDE: f64 = 0.5;
+
 /// Scenes, and the config to learn from them with.
 pub struct Learning {
     /// In the order of their tiles.
@@ -90,7 +93,7 @@ impl Learning {
             margins: config.margins(),
             screen: (!config.trust_annotations).then(|| plan.shape.clone()),
             sweeps: config.sweeps,
-            inference: Inference::new(settings, isa),
+            inference: Inference::new(settings, isa).with_stride(STRIDE),
             trainer,
             isa,
         })

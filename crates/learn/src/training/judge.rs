@@ -1,5 +1,7 @@
 //! One round's verdict: the report, whether the job ends, and the weights for `lag` rounds later.
 
+use std::ops::RangeInclusive;
+
 use seamline_model::report::Status;
 use seamline_model::{Round, Verdict};
 use serde_json::{Value, json};
@@ -97,18 +99,25 @@ impl Trainer {
     /// The head of this round's memo, and the status with which the job ends now, if it does.
     fn review(&self, window: &Window, now: Standing, border_bytes: u64) -> (Head, Option<Status>) {
         let (schedule, last) = (self.schedule, window.head(1).unwrap_or(Head { trust: 1.0, ..Head::default() }));
-        let has_converged = now.round > 0 && now.gradient.max(now.disagreement) <= schedule.tolerance;
+        let residual = now.gradient.max(now.disagreement);
+        let has_converged = now.round > 0 && residual <= schedule.tolerance;
         let is_best = now.round <= 1 || now.objective < last.best.objective || has_converged;
         // These weights came of a step from those of `lag` rounds ago. One bad step shows in that many rounds.
         let has_risen = window.head(schedule.lag).is_some_and(|then| now.objective > then.objective * (1.0 + RISE));
         let factor = if has_risen { 1.0 - 0.5 / f64::from(schedule.lag).sqrt() } else { 1.2 };
         let head = Head {
             objective: now.objective,
+            residual,
             trust: (last.trust * factor).clamp(0.01, 1.0),
             best: if is_best { now } else { last.best },
             border_bytes: last.border_bytes + border_bytes,
         };
-        (head, Status::of(has_converged, now.round >= head.best.round + WINDOW, now.round >= schedule.max_rounds))
+        // Near the end the objective is lost in the seams' rounding, but the residual still shows progress.
+        let least = |rounds: RangeInclusive<Round>| {
+            rounds.filter_map(|ago| window.head(ago)).fold(f64::MAX, |least, head| least.min(head.residual))
+        };
+        let has_stalled = now.round >= head.best.round + WINDOW && least(1..=WINDOW / 2) >= least(WINDOW / 2..=WINDOW);
+        (head, Status::of(has_converged, has_stalled, now.round >= schedule.max_rounds))
     }
 
     /// Secants over half a lag each, end to end, from this round back.

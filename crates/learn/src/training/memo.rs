@@ -4,13 +4,15 @@ use bytes::Bytes;
 use seamline_model::Round;
 use seamline_model::report::Digest;
 
-const HEAD_BYTES: usize = 7 * 8 + 32;
+const HEAD_BYTES: usize = 8 * 8 + 32;
 
 /// The few numbers in a memo.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Head {
     /// This round's objective.
     pub objective: f64,
+    /// The greater of its gradient and its disagreement.
+    pub residual: f64,
     /// The part of a full step that may be taken.
     pub trust: f64,
     /// The round with the least objective so far, and what was reported of it.
@@ -41,7 +43,8 @@ pub fn bytes(weights: usize) -> usize {
 /// A round's memo: its head, its gradient, and the weights that it sent out.
 pub fn encode(head: Head, gradient: &[f64], sent: &[u8]) -> Bytes {
     let best = head.best;
-    let floats = [head.objective, head.trust, best.objective, best.gradient, best.disagreement].map(f64::to_bits);
+    let floats =
+        [head.objective, head.residual, head.trust, best.objective, best.gradient, best.disagreement].map(f64::to_bits);
     let numbers = floats.into_iter().chain([best.round.into(), head.border_bytes]).flat_map(u64::to_le_bytes);
     let gradient = gradient.iter().flat_map(|&entry| (entry as f32).to_le_bytes());
     numbers
@@ -72,15 +75,16 @@ impl Window<'_> {
     pub fn head(&self, ago: Round) -> Option<Head> {
         let (numbers, digest) = self.memo(ago)?[..HEAD_BYTES].split_last_chunk::<32>()?;
         let number = |i: usize| u64::from_le_bytes(numbers.as_chunks().0[i]);
-        let [objective, trust, least, gradient, disagreement] = std::array::from_fn(|i| f64::from_bits(number(i)));
+        let [objective, residual, trust, least, gradient, disagreement] =
+            std::array::from_fn(|i| f64::from_bits(number(i)));
         let best = Standing {
-            round: number(5) as Round,
+            round: number(6) as Round,
             objective: least,
             gradient,
             disagreement,
             digest: Digest([0, 1].map(|i| u128::from_le_bytes(digest.as_chunks().0[i]))),
         };
-        Some(Head { objective, trust, best, border_bytes: number(6) })
+        Some(Head { objective, residual, trust, best, border_bytes: number(7) })
     }
 
     pub fn gradient(&self, ago: Round) -> Option<Vec<f32>> {

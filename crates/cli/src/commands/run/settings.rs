@@ -100,7 +100,7 @@ pub struct Learn {
     #[arg(long, value_name = "ROUNDS")]
     lag: Option<u32>,
 
-    /// Passes of inference in each round [default: 1]
+    /// Sweeps of inference in each round [default: 1]
     #[arg(long, value_name = "N")]
     sweeps: Option<u32>,
 

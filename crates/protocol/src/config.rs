@@ -82,7 +82,7 @@ impl Config {
             failure_timeout: Duration::from_secs(4),
             shards_per_thread: 32,
             replay_rounds: 32,
-            loan_bytes_per_second: 50 << 20,
+            loan_bytes_per_second: 12 << 20,
             segment_bytes: 8 << 20,
             ended_jobs_kept: 1000,
             resident_bytes: u64::MAX,

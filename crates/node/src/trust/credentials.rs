@@ -26,6 +26,9 @@ const KEY_FILE: &str = "cluster.key";
 const CERTIFICATE_FILE: &str = "ca.pem";
 const CERTIFICATE_START: &str = "-----BEGIN CERTIFICATE-----";
 
+/// A handshake with P-384, the library's default, costs over ten times as much. Browsers refuse Ed25519.
+const ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+
 /// The secret that makes a process a node of its cluster.
 pub struct Credentials {
     authority: Issuer<'static, KeyPair>,
@@ -46,8 +49,7 @@ impl Credentials {
 
     /// A new cluster's.
     pub fn generate() -> Credentials {
-        // The default is P-256. Ed25519 would be faster, but browsers refuse it.
-        let key = KeyPair::generate().expect("the system has random numbers");
+        let key = KeyPair::generate_for(ALGORITHM).expect("the system has random numbers");
         let certificate = authority_params().self_signed(&key).expect("the parameters are valid");
         Credentials::parse(&(key.serialize_pem() + &certificate.pem())).expect("it has just been written")
     }
@@ -99,7 +101,7 @@ impl Credentials {
             params.use_authority_key_identifier_extension = true;
             params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
             params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-            let key = KeyPair::generate()?;
+            let key = KeyPair::generate_for(ALGORITHM)?;
             let certificate = params.signed_by(&key, &self.authority)?;
             Identity::new(
                 key.serialize_pem() + &certificate.pem() + &self.certificate_pem,

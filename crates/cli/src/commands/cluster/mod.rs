@@ -20,6 +20,7 @@ use crate::failure::Failure;
 use crate::terminal::{note, print};
 
 /// How long nodes may take to start, or to end once killed. It is only ever reached when something is wrong.
+const CROWD: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Subcommand)]
@@ -197,7 +198,12 @@ fn is_running(folder: &Folder, node: &Member) -> bool {
 /// Waits until these nodes lack nothing.
 fn wait(folder: &Folder, nodes: &[Member], lack: impl Fn(&[Status]) -> Option<String>) -> Result<(), Failure> {
     let (surveyor, start) = (Surveyor::new(folder)?, Instant::now());
-    while let Some(lack) = lack(&surveyor.survey(folder, nodes)) {
+    // Each question costs a handshake, so a crowd is left in peace until its first node is ready.
+    let first_trouble = || surveyor.survey(folder, &nodes[..1]).pop().and_then(|first| first.trouble);
+    let early_lack = || first_trouble().map(|trouble| format!("{}: {trouble}", nodes[0].name));
+    while let Some(lack) =
+        (nodes.len() > CROWD).then(early_lack).flatten().or_else(|| lack(&surveyor.survey(folder, nodes)))
+    {
         if let Some(node) = nodes.iter().find(|node| !is_running(folder, node)) {
             let log = std::fs::read_to_string(folder.log(node)).unwrap_or_default();
             return Err(Failure::Failed(format!(

@@ -22,6 +22,8 @@ pub struct Context {
     pub wire_bytes: BTreeMap<JobId, u64>,
     /// Whether the node has computing to get on with.
     pub is_busy: bool,
+    /// How long the node takes over a round of its quickest job, if it knows.
+    pub pace: Duration,
     pub bug: Option<Bug>,
     /// Files that are to go, each with the operation that is out for it. One that fails is tried again.
     deleting: BTreeMap<String, Option<u64>>,
@@ -39,6 +41,7 @@ impl Context {
             local: VecDeque::new(),
             wire_bytes: BTreeMap::new(),
             is_busy: false,
+            pace: Duration::ZERO,
             bug: None,
             deleting: BTreeMap::new(),
             last_id: 0,
@@ -56,10 +59,11 @@ impl Context {
         self.now.saturating_sub(then)
     }
 
-    /// How long to let writes, or news for the leader, gather. A busy node has better uses for its processor than a
-    /// sync and a report for every shard; an idle one is probably being waited for.
+    /// How long to let writes, records for peers, or news for the leader gather. A busy node has better uses for its
+    /// processor than a sync, a packet and a report for every shard; an idle one is probably being waited for.
     pub fn linger(&self) -> Duration {
-        if self.is_busy && !self.config.is_alone() { self.config.heartbeat / 20 } else { Duration::ZERO }
+        let linger = (self.pace / 8).clamp(self.config.heartbeat / 20, self.config.heartbeat / 4);
+        if self.is_busy && !self.config.is_alone() { linger } else { Duration::ZERO }
     }
 
     pub fn address(&self) -> &Address {

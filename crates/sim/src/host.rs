@@ -63,6 +63,8 @@ pub struct Load {
     pub control_packets: u64,
     /// Bytes sent and received on the control lane.
     pub control_bytes: u64,
+    /// Packets sent on either lane.
+    pub sent_packets: u64,
     /// Bytes sent on either lane.
     pub sent_bytes: u64,
     /// Time spent in tasks.

@@ -369,13 +369,16 @@ impl fmt::Display for Timing {
         write!(f, "{}% of the work; longest silence {silence:.1} s; ", self.work_percent)?;
         writeln!(f, "{} nodes taken for dead; {:?}", self.burials, self.reached)?;
         for (role, load) in [("leader", self.leader), ("worker", self.worker)] {
-            let [packets, control, sent, syncs] =
-                [load.control_packets, load.control_bytes / 1000, load.sent_bytes / 1000, load.syncs]
-                    .map(|n| n as f64 / time);
-            write!(
-                f,
-                "{role}, a second: {packets:.0} control packets in, {control:.0} kB of control, {sent:.0} kB sent, "
-            )?;
+            let [packets, control, out, sent, syncs] = [
+                load.control_packets,
+                load.control_bytes / 1000,
+                load.sent_packets,
+                load.sent_bytes / 1000,
+                load.syncs,
+            ]
+            .map(|n| n as f64 / time);
+            write!(f, "{role}, a second: {packets:.0} control packets in, {control:.0} kB of control, ")?;
+            write!(f, "{out:.0} packets and {sent:.0} kB sent, ")?;
             writeln!(f, "{syncs:.1} syncs, {:.1} real ms in the protocol", load.thinking.as_secs_f64() * 1e3 / time)?;
         }
         let [operations, bytes] = [self.store_operations, self.store_bytes].map(|count| count as f64 / time);

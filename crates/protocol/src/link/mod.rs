@@ -104,6 +104,8 @@ pub struct Links {
     links: BTreeMap<(Address, Lane), Link>,
     /// The links that may have something to send.
     stirred: BTreeSet<(Address, Lane)>,
+    /// Those with records that may wait for company, and when such were last sent.
+    gathering: (BTreeSet<(Address, Lane)>, Duration),
     queued_bytes: usize,
 }
 
@@ -149,6 +151,7 @@ impl Links {
             last_number: 0,
             links: BTreeMap::new(),
             stirred: BTreeSet::new(),
+            gathering: Default::default(),
             queued_bytes: 0,
         }
     }
@@ -156,6 +159,7 @@ impl Links {
     /// Queues a message, unless it is on its way already or the queues are full. Gives the bytes queued.
     pub fn send(&mut self, now: Duration, to: &Address, message: Message) -> usize {
         let (key, bytes) = ((to.clone(), message.lane()), encoded_len(&message));
+        let may_wait = matches!(message, Message::Entry(..) | Message::Borders(..)) && bytes < FRAGMENT_BYTES;
         let link = self.links.entry(key.clone()).or_default();
         if link.is_idle() {
             link.last_heard = now;
@@ -172,7 +176,7 @@ impl Links {
             link.large_bytes += bytes;
             self.queued_bytes += bytes;
         }
-        self.stirred.insert(key);
+        if may_wait { &mut self.gathering.0 } else { &mut self.stirred }.insert(key);
         bytes
     }
 
@@ -250,8 +254,17 @@ impl Links {
         });
     }
 
-    /// Sends all that may be sent.
-    pub fn flush(&mut self, now: Duration, outputs: &mut VecDeque<Output>) {
+    /// When the records that are gathering are to be sent.
+    pub fn due(&self, linger: Duration) -> Option<Duration> {
+        (!self.gathering.0.is_empty()).then(|| self.gathering.1 + linger)
+    }
+
+    /// Sends all that may be sent, but records no more often than they are to `linger`.
+    pub fn flush(&mut self, now: Duration, linger: Duration, outputs: &mut VecDeque<Output>) {
+        if self.due(linger).is_some_and(|due| due <= now) {
+            self.stirred.append(&mut self.gathering.0);
+            self.gathering.1 = now;
+        }
         for key in std::mem::take(&mut self.stirred) {
             let Some(link) = self.links.get_mut(&key) else { continue };
             self.queued_bytes -= link.large_bytes;

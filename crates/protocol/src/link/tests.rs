@@ -17,7 +17,7 @@ fn blob(seed: u8, length: usize) -> (BlobId, Message) {
 
 fn packets(links: &mut Links) -> Vec<Bytes> {
     let mut outputs = VecDeque::new();
-    links.flush(NOW, &mut outputs);
+    links.flush(NOW, Duration::ZERO, &mut outputs);
     let packet = |output| if let Output::Send { packet, .. } = output { packet } else { unreachable!() };
     outputs.into_iter().map(packet).collect()
 }

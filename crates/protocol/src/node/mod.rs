@@ -113,7 +113,7 @@ impl Node {
     /// How long after its last input the node wants a tick, if no other input comes first.
     pub fn wake_after(&self) -> Duration {
         let news = self.leader.as_ref().and_then(|leader| leader.due(&self.cx));
-        let due = [self.report_due(), self.storage.due(&self.cx), news]
+        let due = [self.report_due(), self.storage.due(&self.cx), self.cx.links.due(self.cx.linger()), news]
             .into_iter()
             .flatten()
             .fold(self.last_tick + self.tick_period(), Duration::min);
@@ -163,7 +163,8 @@ impl Node {
             }
             self.flush();
             if self.cx.local.is_empty() && self.storage.events.is_empty() {
-                return self.cx.links.flush(self.cx.now, &mut self.cx.outputs);
+                let linger = self.cx.linger();
+                return self.cx.links.flush(self.cx.now, linger, &mut self.cx.outputs);
             }
             self.take_storage_events();
         }
@@ -276,6 +277,7 @@ impl Node {
             wire_bytes: std::mem::take(&mut self.cx.wire_bytes).into_iter().collect(),
             ..Report::default()
         };
+        self.cx.pace = report.loads.iter().map(|(_, load)| load.pace).min().unwrap_or_default();
         self.follower.report(&mut self.cx, &mut self.world, &mut self.holder, report);
     }
 }

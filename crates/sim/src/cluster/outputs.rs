@@ -64,7 +64,7 @@ impl<A> Cluster<A> {
             return self.breach(from, format_args!("a packet of {bytes} bytes for {to}"));
         };
         let load = &mut self.hosts[from].load;
-        load.sent_bytes += bytes;
+        (load.sent_packets, load.sent_bytes) = (load.sent_packets + 1, load.sent_bytes + bytes);
         match lane {
             Lane::Control => load.control_bytes += bytes,
             Lane::Bulk => self.notices.push_back(Notice::Did(from, Deed::Sent)),

@@ -19,8 +19,10 @@ use super::node::Settings;
 use crate::failure::Failure;
 use crate::terminal::{note, print};
 
-/// How long nodes may take to start, or to end once killed. It is only ever reached when something is wrong.
+/// So many nodes are too many to be asked all the time.
 const CROWD: usize = 32;
+
+/// How long nodes may take to start, or to end once killed. It is only ever reached when something is wrong.
 const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Subcommand)]

@@ -110,7 +110,7 @@ def test_a_class_weight_buys_recall(folder, trained):
 
 
 def test_wrong_polygons_are_set_aside(tmp_path):
-    labels, train, test = annotated.synthetic(seed=5, labels=40, bands=8, size=64, noise=0.8, wrong=0.25)
+    labels, train, test = annotated.synthetic(seed=5, labels=8, bands=6, size=128, cell=40, noise=1.5, wrong=0.2)
     job = (write(train, tmp_path / "train"), "--labels", labels, "--validate", write(test, tmp_path / "test"))
     assert accuracy_of(jobs.learn(*job)) > accuracy_of(jobs.learn(*job, "--trust-annotations")) + 0.01
 

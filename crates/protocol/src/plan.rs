@@ -1,6 +1,7 @@
 //! How a job is cut into shards, and what those need. Admission and every node's allocator use these same figures.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use seamline_model::{Round, TileId};
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,10 @@ const TILE_OVERHEAD_BYTES: u64 = 256;
 const SHARD_OVERHEAD_BYTES: u64 = 4096;
 /// Shards take turns to save their states. Even when all logs are long, only one in so many does in a round.
 pub const STAGGER: u32 = 4;
+/// A job is long if it would keep the whole cluster busy for more than this.
+const BRIEF_MAX: Duration = Duration::from_secs(2);
+/// Of the memory that a long job claims for its shards, one part in so many is left for brief jobs.
+pub const SPARED_PART: u64 = 8;
 
 /// What is fixed about a job when it is submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +57,8 @@ pub struct Plan {
     /// Whether tiles' states are ever logged. Without them the log serves results, but cannot restore a shard.
     pub resumable: bool,
     pub alone: bool,
+    /// Whether it has to leave room for brief jobs, which could otherwise wait for hours.
+    pub is_long: bool,
 }
 
 impl Plan {
@@ -65,6 +72,7 @@ impl Plan {
             replay_rounds: config.replay_rounds,
             resumable: config.mode != Mode::Scratch,
             alone: config.is_alone(),
+            is_long: !config.is_alone() && usual_time(&outline, nodes) > BRIEF_MAX,
         };
         let threads: u64 = nodes.iter().map(|node| u64::from(node.threads)).sum();
         let default = (threads * u64::from(config.shards_per_thread)).min(SHARDS_DEFAULT_MAX);
@@ -159,6 +167,20 @@ impl Plan {
         tile.saturating_mul(self.tiles_max()).saturating_add(shard).saturating_add(self.seam_bytes().saturating_mul(2))
     }
 
+    pub fn spared_memory(&self) -> u64 {
+        if self.is_long { self.shard_memory() / (SPARED_PART - 1) } else { 0 }
+    }
+
+    /// The memory that admission counts for a shard.
+    pub fn shard_claim(&self) -> u64 {
+        self.shard_memory().saturating_add(self.spared_memory())
+    }
+
+    /// The plan by which to find runners. A job that has started, and lost a machine, uses what it spared before it pauses.
+    pub fn as_placed(self, has_started: bool) -> Plan {
+        Plan { is_long: self.is_long && !has_started, ..self }
+    }
+
     /// Memory for each task that runs: the program's workspace, and the shard that it works on.
     pub fn task_memory(&self) -> u64 {
         self.outline.needs.workspace_bytes.saturating_add(self.tile_bytes().saturating_mul(self.tiles_max()))
@@ -172,14 +194,14 @@ impl Plan {
 
     /// How many shards fit in some memory, beside what a node needs to run any.
     pub fn shards_in(&self, memory: u64) -> u64 {
-        memory.saturating_sub(self.node_memory()).saturating_sub(self.task_memory()) / self.shard_memory()
+        memory.saturating_sub(self.node_memory()).saturating_sub(self.task_memory()) / self.shard_claim()
     }
 
     /// The memory that the job needs on so many nodes together.
     pub fn memory_needed(&self, nodes: usize) -> u64 {
         let each = self.node_memory().saturating_add(self.task_memory());
         let nodes = (nodes as u64).clamp(1, self.shards.into());
-        self.shard_memory().saturating_mul(self.shards.into()).saturating_add(each.saturating_mul(nodes))
+        self.shard_claim().saturating_mul(self.shards.into()).saturating_add(each.saturating_mul(nodes))
     }
 
     /// Disk for one copy of a shard: a base with the best outputs, the log since, the snapshots that cannot be folded
@@ -198,6 +220,12 @@ impl Plan {
     pub fn spill_disk(&self) -> u64 {
         self.tile_bytes().saturating_mul(self.tiles_max())
     }
+}
+
+/// A guess at an ordinary job's time, if it has these nodes to itself.
+pub fn usual_time(outline: &Outline, nodes: &[&Profile]) -> Duration {
+    let threads = nodes.iter().map(|node| u64::from(node.threads)).sum::<u64>().max(1);
+    Duration::from_micros(outline.needs.tile_micros.saturating_mul(u64::from(outline.tiles).div_ceil(threads)))
 }
 
 /// The part of a node's memory for each of its queues: to the network, to the disk and from the disk.
@@ -230,8 +258,16 @@ mod tests {
     fn shards_divide_the_tiles_evenly_and_each_tile_knows_its_shard() {
         for (tiles, shards) in [(1, 1), (7, 7), (97, 10), (611_524, 12_800), (u32::MAX, 1 << 20)] {
             let outline = Outline { tiles, lag: 1, needs: Default::default() };
-            let plan =
-                Plan { outline, shards, window: 1, replicas: 3, replay_rounds: 32, resumable: true, alone: false };
+            let plan = Plan {
+                outline,
+                shards,
+                window: 1,
+                replicas: 3,
+                replay_rounds: 32,
+                resumable: true,
+                alone: false,
+                is_long: false,
+            };
             let mut next = 0;
             for shard in 0..shards {
                 let range = plan.tiles(shard);

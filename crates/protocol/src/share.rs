@@ -1,4 +1,4 @@
-//! Who is owed how much of a cluster.
+//! Who is owed how much of a cluster. `worker::turns` shares out the threads, and `leader::line` the memory and disk.
 
 use std::fmt;
 use std::str::FromStr;

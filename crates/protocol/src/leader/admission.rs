@@ -1,8 +1,6 @@
 //! Whether a job fits a cluster.
 
-use std::time::Duration;
-
-use crate::plan::{Plan, job_memory, show_bytes};
+use crate::plan::{Plan, job_memory, show_bytes, usual_time};
 use crate::{Estimate, Profile};
 
 pub fn sum(amounts: impl Iterator<Item = u64>) -> u64 {
@@ -34,17 +32,14 @@ pub fn estimate(plan: &Plan, nodes: &[&Profile]) -> Estimate {
         short.push(shortage("memory", memory_needed, memory_available));
     } else if room < plan.shards.into() {
         let shards = u64::from(plan.shards).div_ceil(nodes.len().max(1) as u64);
-        let each =
-            sum([plan.node_memory(), plan.task_memory(), plan.shard_memory().saturating_mul(shards)].into_iter());
+        let each = sum([plan.node_memory(), plan.task_memory(), plan.shard_claim().saturating_mul(shards)].into_iter());
         short.push(shortage("memory on each node", each, memories().min().unwrap_or(0)));
     }
     if disk_needed > disk_available {
         short.push(shortage("disk", disk_needed, disk_available));
     }
 
-    let threads = sum(nodes.iter().map(|node| node.threads.into())).clamp(1, plan.outline.tiles.into());
-    let micros = plan.outline.needs.tile_micros.saturating_mul(u64::from(plan.outline.tiles).div_ceil(threads));
     let refusal = (!short.is_empty()).then(|| short.join("; "));
-    let (shards, time) = (plan.shards, Duration::from_micros(micros));
+    let (shards, time) = (plan.shards, usual_time(&plan.outline, nodes));
     Estimate { shards, memory_needed, memory_available, disk_needed, disk_available, time, refusal }
 }

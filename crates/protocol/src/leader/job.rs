@@ -11,6 +11,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, Round};
 
 use super::copies::Copies;
+use super::line::Hold;
 use super::sums::Totals;
 use crate::context::Context;
 use crate::ledger::{Delta, Ledger, Version};
@@ -43,6 +44,11 @@ pub struct Job {
     pub retired: bool,
     /// When it last ran, or was being fetched.
     pub last_active: Duration,
+    /// When it was last given runners, having had none.
+    pub running_since: Duration,
+    pub hold: Hold,
+    /// The job for which it was paused.
+    pub yielded_to: Option<JobId>,
     pub progress: u16,
     pub wire_bytes: u64,
     /// Its slots have to be looked at: now, or some time soon.
@@ -68,6 +74,9 @@ impl Job {
             pins: BTreeMap::new(),
             retired: false,
             last_active: cx.now,
+            running_since: cx.now,
+            hold: Hold::None,
+            yielded_to: None,
             progress: 0,
             wire_bytes: 0,
             unsettled: true,

@@ -9,6 +9,7 @@ mod commit;
 mod copies;
 mod job;
 mod judging;
+mod line;
 mod peers;
 mod placement;
 mod pool;

@@ -13,7 +13,7 @@ use super::{Leader, Phase, is_at_work};
 use crate::codec::mix;
 use crate::context::Context;
 use crate::follower::{CROWD, gap};
-use crate::plan::{Plan, Shard};
+use crate::plan::{Plan, SPARED_PART, Shard};
 use crate::view::{Change, Place, Slot, View, slot_changes};
 use crate::{JobId, JobState};
 
@@ -24,10 +24,14 @@ const GROUP: Shard = 8;
 impl Leader {
     /// The nodes with all that the jobs have of them.
     pub(super) fn pool(&self) -> Pool {
+        self.pool_without(|_| false)
+    }
+
+    pub(super) fn pool_without(&self, is_gone: impl Fn(&Job) -> bool) -> Pool {
         let mut pool = Pool::new(&self.board.view, &self.peers);
         for (id, view) in &self.board.view.jobs {
             let Some((job, plan)) = self.jobs.get(id).and_then(|job| Some((job, job.plan()?))) else { continue };
-            for slot in view.slots.iter().filter(|_| !job.retired) {
+            for slot in view.slots.iter().filter(|_| !job.retired && !is_gone(job)) {
                 slot.holders.iter().for_each(|&place| pool.add_holder(&plan, place));
                 slot.runner.filter(|_| is_at_work(job, slot)).inspect(|&place| pool.add_runner(&plan, place));
             }
@@ -42,31 +46,17 @@ impl Leader {
         is_wanted.then(|| self.last_placed + gap(cx, self.peers.up.len()))
     }
 
-    /// Looks at every job that asks for it, oldest first, if it is time.
-    pub(super) fn place(&mut self, cx: &mut Context) {
-        if self.placement_due(cx).is_none_or(|due| cx.now < due && cx.now != self.last_placed) {
-            return;
-        }
-        self.last_placed = cx.now;
-        let unsettled = self.jobs.iter().filter(|(_, job)| job.unsettled);
-        let mut order: Vec<_> =
-            unsettled.filter_map(|(&id, job)| Some((job.committed.header.as_ref()?.submitted, id))).collect();
-        order.sort_unstable();
-        let mut pool = self.pool();
-        for (_, id) in order {
-            self.place_job(cx, &mut pool, id);
-        }
-    }
-
     /// The leader of a crowd may have no time to compute, and every round would wait for its shards.
     pub(super) fn spared(&self, cx: &Context) -> Option<Place> {
         self.peers.places.get(cx.address()).copied().filter(|_| self.peers.up.len() > CROWD)
     }
 
-    fn place_job(&mut self, cx: &mut Context, pool: &mut Pool, id: JobId) {
-        let (no_disk, spared) = (self.lack_of_disk(id), self.spared(cx));
-        let Some(job) = self.jobs.get_mut(&id) else { return };
-        let Some(plan) = job.plan() else { return };
+    /// Says whether the job is left waiting for room. One that is [held](super::line) by another is not even tried.
+    pub(super) fn place_job(&mut self, cx: &mut Context, pool: &mut Pool, id: JobId, held_by: Option<JobId>) -> bool {
+        let no_disk = held_by.is_none().then(|| self.lack_of_disk(id, |_| false)).flatten();
+        let spared = self.spared(cx);
+        let Some(job) = self.jobs.get_mut(&id) else { return false };
+        let Some(plan) = job.plan() else { return false };
         (job.unsettled, job.stirred) = (false, false);
         let (run, view) = (job.committed.run(), &self.board.view);
         let old = view.run(run).map_or(Vec::new(), |view| view.slots.clone());
@@ -80,18 +70,27 @@ impl Leader {
             mark_lost(cx, job, copies, &mut slots, self.last_turnover, self.peers.up.len() * 2 > view.members.len());
         }
         let is_failing = job.draft.fate.failure.is_some() && job.committed.fate.failure.is_none();
-        let wait = |reason| match (started, is_failing) {
+        let wait = |reason| match job.yielded_to {
             // Bad input has taken its runners away. That is about to be its end, and must not show as a pause first.
-            (true, true) => JobState::Running,
-            (true, false) => JobState::Paused(reason),
-            (false, _) => JobState::Queued(reason),
+            _ if started && is_failing => JobState::Running,
+            Some(other) => JobState::Paused(format!("it gave way to job {other}, of a higher priority: {reason}")),
+            None if started => JobState::Paused(reason),
+            None => JobState::Queued(reason),
         };
-        let state = match (too_few, no_disk.filter(|_| !started)) {
-            (Some(reason), _) => JobState::Paused(reason),
-            (None, Some(reason)) => JobState::Queued(reason),
-            (None, None) => assign_runners(view, &self.peers, spared, pool, job, &plan, &mut slots)
-                .map_or_else(wait, |()| JobState::Running),
+        let is_tried = too_few.is_none() && held_by.is_none();
+        let state = match (too_few, held_by, no_disk.filter(|_| !started)) {
+            (Some(reason), ..) => JobState::Paused(reason),
+            (None, Some(ahead), _) => wait(format!("job {ahead} is before it in line, and waits for memory or disk")),
+            (None, None, Some(reason)) => JobState::Queued(reason),
+            (None, None, None) => {
+                assign_runners(view, &self.peers, spared, pool, job, &plan.as_placed(started), &mut slots)
+                    .map_or_else(wait, |()| JobState::Running)
+            }
         };
+        let lacks_room = is_tried && state != JobState::Running && !job.committed.has_ended();
+        if old.iter().all(|slot| slot.runner.is_none()) {
+            job.running_since = cx.now;
+        }
         if job.committed.has_ended() && job.committed.len() == 0 {
             slots.fill(Slot::default());
         } else if started || state == JobState::Running {
@@ -104,10 +103,12 @@ impl Leader {
         if state != job.state && !job.committed.has_ended() {
             cx.log(format!("job {id} is {state:?}"));
         }
+        job.yielded_to.take_if(|_| state == JobState::Running);
         job.state = state;
         self.drafted.extend((job.draft.run() != run).then_some(id));
         self.publish(id);
         self.post_slots(id, &old, &slots);
+        lacks_room
     }
 
     pub(super) fn post_slots(&mut self, job: JobId, old: &[Slot], new: &[Slot]) {
@@ -119,15 +120,19 @@ impl Leader {
         self.has_news = true;
     }
 
-    /// Why a job that has not started cannot have its disk yet. Jobs that run are allowed their worst.
-    fn lack_of_disk(&self, id: JobId) -> Option<String> {
+    /// Why a job that has not started cannot have its disk yet, even with some others gone. Jobs that run are allowed
+    /// their worst, except that a brief job may borrow a part of a long one's.
+    pub(super) fn lack_of_disk(&self, id: JobId, is_gone: impl Fn(&Job) -> bool) -> Option<String> {
         let has_started = |id: &JobId| self.board.view.jobs.get(id).is_some_and(|view| !view.slots.is_empty());
         let plan = self.jobs.get(&id).filter(|job| !job.committed.has_ended() && !has_started(&id))?.plan()?;
         let profiles = self.profiles();
         let memory = sum(profiles.iter().map(|profile| crate::plan::job_memory(profile.memory)));
-        let running = self.jobs.iter().filter(|(id, job)| !job.committed.has_ended() && has_started(id));
-        let reserved =
-            sum(running.filter_map(|(_, job)| job.plan()).map(|plan| disk_needed(&plan, profiles.len(), memory)));
+        let running =
+            self.jobs.iter().filter(|(id, job)| !job.committed.has_ended() && has_started(id) && !is_gone(job));
+        let reserved = sum(running.filter_map(|(_, job)| job.plan()).map(|other| {
+            let worst = disk_needed(&other, profiles.len(), memory);
+            if other.is_long && !plan.is_long { worst - worst / SPARED_PART } else { worst }
+        }));
         let used = sum(self.peers.up.values().map(|peer| peer.disk_used));
         let free = sum(profiles.iter().map(|profile| profile.disk)).saturating_sub(reserved).saturating_sub(used);
         let needed = disk_needed(&plan, profiles.len(), memory);

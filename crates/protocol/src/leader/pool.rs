@@ -23,6 +23,8 @@ struct Node {
     disk: u64,
     shards: u64,
     shard_memory: u64,
+    /// What its long jobs leave for brief ones.
+    spared_memory: u64,
     /// The most that any of its jobs needs beside its shards. They share it, by running fewer tasks at once.
     node_memory: u64,
     task_memory: u64,
@@ -63,6 +65,7 @@ impl Pool {
         let node = &mut self.nodes[place as usize];
         node.shards += 1;
         node.shard_memory += plan.shard_memory();
+        node.spared_memory += plan.spared_memory();
         node.node_memory = node.node_memory.max(plan.node_memory());
         node.task_memory = node.task_memory.max(plan.task_memory());
     }
@@ -77,7 +80,7 @@ impl Pool {
         let node = self.node(place);
         let beyond =
             node.node_memory.saturating_sub(plan.node_memory()) + node.task_memory.saturating_sub(plan.task_memory());
-        node.memory.saturating_sub(node.shard_memory + beyond)
+        node.memory.saturating_sub(node.shard_memory + beyond + if plan.is_long { node.spared_memory } else { 0 })
     }
 
     pub fn free_memory_of(&self, plan: &Plan, places: &[Place]) -> u64 {
@@ -88,9 +91,13 @@ impl Pool {
         plan.shards_in(self.free_memory(plan, place))
     }
 
+    pub fn has_room(&self, plan: &Plan, places: &[Place], shards: usize) -> bool {
+        sum(places.iter().map(|&place| self.room(plan, place))) >= shards as u64
+    }
+
     /// Runners for so many shards, if there is room for all: the least busy nodes, each with a stretch of neighbours.
     pub fn choose_runners(&mut self, plan: &Plan, candidates: &[Place], shards: usize) -> Option<Vec<Place>> {
-        (sum(candidates.iter().map(|&place| self.room(plan, place))) >= shards as u64).then_some(())?;
+        self.has_room(plan, candidates, shards).then_some(())?;
         let busyness = |pool: &Pool, at: usize| {
             let node = pool.node(candidates[at]);
             (pool.room(plan, candidates[at]) > 0).then_some(Reverse(((node.shards * 1024 + 512) / node.threads, at)))

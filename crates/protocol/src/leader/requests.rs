@@ -20,6 +20,8 @@ use crate::{Address, Best, JobId, JobStatus, Profile, Refusal, Reply, Request, S
 
 const WAITING_MAX: usize = 4096;
 const UNFINISHED_JOBS_MAX: usize = 1000;
+/// Each user may have so many even then, so that nobody can fill the queue against the others.
+const UNFINISHED_JOBS_EACH: usize = 8;
 /// No node has this much memory, and below it a plan's sums cannot overflow.
 const TILE_BYTES_MAX: u64 = 1 << 44;
 
@@ -172,7 +174,9 @@ impl Leader {
         if let Some(reason) = estimate.refusal {
             return Err(Refusal::TooLarge(reason));
         }
-        if self.jobs.values().filter(|job| !job.draft.has_ended()).count() >= UNFINISHED_JOBS_MAX {
+        let unfinished = || self.jobs.values().filter(|job| !job.draft.has_ended()).filter_map(Job::claim);
+        let own = unfinished().filter(|claim| claim.user == submission.claim.user).count();
+        if unfinished().count() >= UNFINISHED_JOBS_MAX && own >= UNFINISHED_JOBS_EACH {
             return Err(Refusal::Unavailable(format!("{UNFINISHED_JOBS_MAX} jobs are waiting already")));
         }
         let nonce = cx.new_nonce() as u32;

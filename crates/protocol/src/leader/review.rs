@@ -1,9 +1,13 @@
 //! What changes about a job merely with time: its progress, the fetches that pin it, its retirement, its forgetting.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use seamline_model::Round;
 
 use super::Leader;
 use crate::context::Context;
+use crate::ledger::Header;
 use crate::plan::Shard;
 use crate::{JobId, JobState};
 
@@ -48,10 +52,14 @@ impl Leader {
         self.publish(id);
     }
 
+    /// When too many jobs are remembered, the user who has the most loses one.
     fn forget_oldest(&mut self, cx: &Context) {
         let ended = || self.jobs.iter().filter(|(_, job)| job.draft.has_ended() && job.draft.header.is_some());
+        let mut kept: BTreeMap<&str, usize> = BTreeMap::new();
+        ended().filter_map(|(_, job)| job.claim()).for_each(|claim| *kept.entry(&claim.user).or_default() += 1);
+        let rank = |header: &Header| (Reverse(kept[header.submission.claim.user.as_str()]), header.submitted);
         let idle = ended().filter(|(_, job)| job.retired && job.pins.is_empty());
-        let oldest = idle.min_by_key(|(_, job)| job.draft.header.as_ref().map(|header| header.submitted));
+        let oldest = idle.min_by_key(|(_, job)| job.draft.header.as_deref().map(rank));
         if let Some((&id, _)) = oldest.filter(|_| ended().count() > cx.config.ended_jobs_kept) {
             self.jobs.entry(id).and_modify(|job| job.draft.forget());
             self.drafted.insert(id);

@@ -10,6 +10,7 @@ mod seams;
 mod shard;
 mod sums;
 mod task;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use run::Run;
 use runner::Runner;
 use task::Outcome;
 pub use task::{Finished, Task};
+use turns::Turns;
 
 use crate::context::Context;
 use crate::entry::Border;
@@ -48,6 +50,7 @@ pub struct Worker {
     runs: BTreeMap<JobId, Run>,
     tasks: BTreeMap<u64, Out>,
     helper: Helper,
+    turns: Turns,
     /// Spills and recalls that are with the disk, and whether each is a spill.
     moving: BTreeMap<u64, (ShardId, bool)>,
     /// Why the last spill failed, and when.
@@ -109,9 +112,8 @@ impl Worker {
         }
         self.runs.retain(|_, run| !run.rounds.is_empty());
         let (Some(id), Some(header)) = (id, ledger.and_then(|ledger| ledger.header.as_ref())) else { return };
-        let served = self.runs.values().map(|run| run.served).min().unwrap_or_default();
         for shard in (0..header.plan.shards).filter(|&shard| is_mine(shard)) {
-            let run = self.runs.entry(job).or_insert_with(|| Run::new(id, header.clone(), served));
+            let run = self.runs.entry(job).or_insert_with(|| Run::new(id, header.clone()));
             if run.runner(shard).is_none() {
                 run.start(cx, world, shard);
             }
@@ -152,8 +154,8 @@ impl Worker {
             (Owner::Lender(_), Ok(_)) => return,
             (Owner::Runner(life), outcome) => (life, outcome),
         };
-        let Some(run) = self.run(of.run) else { return };
-        run.served += took;
+        let Some(run) = self.runs.get_mut(&of.run.job).filter(|run| run.id == of.run) else { return };
+        self.turns.charge(&run.header.submission.claim, of.run.job, took);
         if let Ok(Outcome::Advanced(paid, _)) = &outcome {
             run.note_speed(took, paid);
         }
@@ -169,6 +171,7 @@ impl Worker {
 
     pub fn tick(&mut self, cx: &mut Context, world: &World) {
         self.helper.tick(cx);
+        self.turns.keep(|job| self.runs.contains_key(job));
         self.spill_error.take_if(|(_, when)| cx.since(*when) > cx.config.failure_timeout);
         for run in self.runs.values_mut() {
             for shard in run.shards() {

@@ -1,7 +1,6 @@
 //! Sharing a node's threads and memory among its shards.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use seamline_model::{Program, Round};
@@ -15,6 +14,9 @@ use crate::plan::{Shard, job_memory};
 use crate::programs::Programs;
 use crate::world::World;
 use crate::{DiskReply, JobId, JobState, Output};
+
+/// Most jobs end within so many rounds, and then work done ahead is wasted.
+const ROUNDS_FEW: Round = 2;
 
 /// How a node's memory is divided.
 pub(super) struct Budget {
@@ -41,17 +43,21 @@ impl Worker {
     }
 
     /// Starts as many tasks as there are threads and memory for: for frontier rounds, then for other nodes' frontier
-    /// rounds, then ahead. Among jobs, the one that has had the least goes first.
+    /// rounds, then ahead. Jobs go in the order of their [turns](super::turns).
     pub fn schedule(&mut self, cx: &mut Context, world: &World, programs: &mut Programs) {
         let budget = self.budget(cx);
         if self.bytes() > budget.room && self.spill(cx, &budget) {
             return;
         }
-        let mut jobs: Vec<(Duration, JobId)> = self.runs.iter().map(|(&job, run)| (run.served, job)).collect();
+        let place = |(&job, run): (&JobId, &Run)| (self.turns.place(&run.header.submission.claim, job), job);
+        let mut jobs: Vec<_> = self.runs.iter().map(place).collect();
         jobs.sort_unstable();
         let has_lane = |worker: &Worker| worker.tasks.len() + worker.moving.len() < budget.lanes;
         for ahead in [false, true] {
-            for &(_, job) in &jobs {
+            for (place, &(_, job)) in jobs.iter().enumerate() {
+                // A job of many short rounds would otherwise lose its turn whenever it waited for a round to be saved.
+                let standing = world.view.jobs.get(&job).map(|view| &view.standing);
+                let ahead = ahead || (place + 1 < jobs.len() && standing.is_some_and(|it| it.frontier > ROUNDS_FEW));
                 while has_lane(self) && self.grant(cx, world, programs, job, &budget, ahead).is_some() {}
             }
             while has_lane(self) && self.work_off_loan(cx, programs).is_some() {}
@@ -95,6 +101,7 @@ impl Worker {
         let rivals = run.wishes.iter().take(budget.lanes).take_while(|wish| wish.0 == round).count();
         let (share, limits) = ((budget.lanes - self.tasks.len()).div_ceil(rivals.max(1)), run.limits(round));
         let (work, life) = run.with(shard, |runner| Some((runner.work(cx, world, share, limits)?, runner.life)))??;
+        self.turns.grant(&run.header.submission.claim, job, budget.lanes as u32);
         self.start(cx, Out { of, owner: Owner::Runner(life), started: cx.now }, program, work);
         Some(())
     }
@@ -110,7 +117,9 @@ impl Worker {
         if self.spill_error.is_some() || self.moving.values().any(|&(_, is_spill)| is_spill) {
             return true;
         }
-        for run in self.runs.values_mut() {
+        let mut largest_first: Vec<&mut Run> = self.runs.values_mut().collect();
+        largest_first.sort_by_key(|run| std::cmp::Reverse(run.cargo_bytes));
+        for run in largest_first {
             let soon: Vec<Shard> = run.wishes.iter().take(budget.lanes).map(|&(.., shard)| shard).collect();
             let idle =
                 |&shard: &Shard| !soon.contains(&shard) && run.runner(shard).is_some_and(|runner| !runner.is_busy());

@@ -1,0 +1,112 @@
+//! Whose turn it is for a thread: fair queueing among users, and among each user's jobs.
+//!
+//! Each contender has a clock that runs while its tasks do, the slower the higher its priority, and the earliest clock
+//! goes first. So those who always have work get time in proportion to their weights, however many jobs they have. The
+//! clock of one who has no work is dragged along, a *credit* behind the others: a user who comes back with a small job
+//! goes first for that long, and nobody can save up more.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::{Claim, JobId, Priority};
+
+/// For each thread of the node.
+const USER_CREDIT: Duration = Duration::from_millis(500);
+const JOB_CREDIT: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct Turns {
+    claims: Clocks<Claim>,
+    jobs: BTreeMap<Claim, Clocks<JobId>>,
+}
+
+struct Clocks<K> {
+    /// No clock is behind this, and those that are not listed are at it.
+    floor: Duration,
+    ahead: BTreeMap<K, Duration>,
+}
+
+impl Turns {
+    /// A job's place in line. The least goes first.
+    pub fn place(&self, claim: &Claim, job: JobId) -> (Duration, Duration) {
+        (self.claims.of(claim), self.jobs.get(claim).map_or(Duration::ZERO, |jobs| jobs.of(&job)))
+    }
+
+    /// Notes that a job is given a thread, so that all before it in line had no use for one.
+    pub fn grant(&mut self, claim: &Claim, job: JobId, threads: u32) {
+        self.claims.drag(claim, USER_CREDIT * threads);
+        if let Some(jobs) = self.jobs.get_mut(claim) {
+            jobs.drag(&job, JOB_CREDIT * threads);
+        }
+    }
+
+    pub fn charge(&mut self, claim: &Claim, job: JobId, took: Duration) {
+        let weighted = match claim.priority {
+            Priority::Low => took * 4,
+            Priority::Normal => took,
+            Priority::High => took / 4,
+        };
+        self.claims.advance(claim.clone(), weighted);
+        self.jobs.entry(claim.clone()).or_default().advance(job, took);
+    }
+
+    /// Forgets the jobs that are no longer here. What their users have had is remembered.
+    pub fn keep(&mut self, is_here: impl Fn(&JobId) -> bool) {
+        self.jobs.values_mut().for_each(|jobs| jobs.ahead.retain(|job, _| is_here(job)));
+    }
+}
+
+impl<K: Ord> Clocks<K> {
+    fn of(&self, who: &K) -> Duration {
+        self.ahead.get(who).map_or(self.floor, |&clock| clock.max(self.floor))
+    }
+
+    fn drag(&mut self, served: &K, credit: Duration) {
+        self.floor = self.floor.max(self.of(served).saturating_sub(credit));
+    }
+
+    fn advance(&mut self, who: K, by: Duration) {
+        let clock = self.of(&who) + by;
+        self.ahead.insert(who, clock);
+    }
+}
+
+impl<K> Default for Clocks<K> {
+    fn default() -> Self {
+        Clocks { floor: Duration::ZERO, ahead: BTreeMap::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TASK: Duration = Duration::from_millis(10);
+
+    /// How many of so many tasks on one thread each job gets. Jobs are numbered as they are listed.
+    fn share<const N: usize>(turns: &mut Turns, jobs: [(&str, Priority); N], tasks: u32) -> [u32; N] {
+        let (claims, mut got) = (jobs.map(|(user, priority)| Claim { user: user.into(), priority }), [0u32; N]);
+        for _ in 0..tasks {
+            let first = (0..N).min_by_key(|&at| turns.place(&claims[at], JobId(at as u64))).unwrap();
+            turns.grant(&claims[first], JobId(first as u64), 1);
+            turns.charge(&claims[first], JobId(first as u64), TASK);
+            got[first] += 1;
+        }
+        got
+    }
+
+    #[test]
+    fn more_jobs_get_a_user_no_more_and_a_priority_does() {
+        let (ann, bob) = (("ann", Priority::Normal), ("bob", Priority::Normal));
+        let jobs = [ann, bob, bob, bob, bob, ("nightly", Priority::High), ("idle", Priority::Low)];
+        assert_eq!(share(&mut Turns::default(), jobs, 2500), [400, 100, 100, 100, 100, 1600, 100]);
+    }
+
+    #[test]
+    fn a_newcomer_goes_first_but_only_for_its_credit() {
+        let (mut turns, ann, bob) = (Turns::default(), ("ann", Priority::Normal), ("bob", Priority::Normal));
+        share(&mut turns, [ann], 10_000);
+        assert_eq!(share(&mut turns, [ann, bob], 51), [0, 51]);
+        assert_eq!(share(&mut turns, [ann, bob], 100), [50, 50]);
+    }
+}

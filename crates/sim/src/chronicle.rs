@@ -10,12 +10,14 @@ use crate::agenda::{Micros, SECOND};
 const LINE_MAX: usize = 600;
 
 /// What only a node's log shows: a phrase in it, and the name under which it is counted.
-const RECOVERIES: [(&str, &str); 7] = [
+const RECOVERIES: [(&str, &str); 9] = [
     ("every copy of", "shards are taken for lost"),
     ("is damaged at byte", "a damaged record is found"),
     ("the disk takes writes again", "a disk recovers"),
     ("restoring the store", "the store is restored from a witness"),
     ("rewinding", "a job is rewound"),
+    ("gives way to job", "a job is paused for one of a higher priority"),
+    ("before it in line", "a job that waits holds back another"),
     ("steps down", "a leader steps down"),
     ("gave different records", "a recomputation exposes a changed input"),
 ];

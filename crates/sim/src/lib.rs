@@ -40,5 +40,5 @@ pub use cluster::Tamper;
 pub use faults::Fault;
 pub use referee::{Promise, Violation};
 pub use run::{Passed, run};
-pub use scenario::LATER_SEEDS;
+pub use scenario::{CROWDED_SEEDS, LATER_SEEDS};
 pub use sweep::Sweep;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seamline_model::{Program, Round, TileId};
-use seamline_protocol::{BlobId, Config, JobId, Mode, Outline, Profile, Submission};
+use seamline_protocol::{BlobId, Claim, Config, JobId, Mode, Outline, Priority, Profile, Submission};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::dice::{Dice, mix};
@@ -28,6 +28,9 @@ const CRAMPED_BYTES: u64 = 8 << 20;
 /// Seeds from this one on have jobs of the later kinds: learning, marginals and region graphs. The earlier seeds keep
 /// the meaning that they have always had.
 pub const LATER_SEEDS: u64 = 1_000_000_000;
+
+/// Seeds from this one on have a cramped cluster, and more jobs than it has room for, of several users and priorities.
+pub const CROWDED_SEEDS: u64 = 4_000_000_000;
 
 /// One run.
 pub struct Scenario {
@@ -87,7 +90,8 @@ impl Scenario {
             2 => Mode::Cluster { replicas: dice.one_of(&[1, 2, 5]) },
             _ => Mode::Cluster { replicas: 3 },
         };
-        let cramped = dice.percent(10);
+        let is_crowded = seed >= CROWDED_SEEDS;
+        let cramped = dice.percent(10) || is_crowded;
         let profile = Profile {
             name: String::new(),
             machine: String::new(),
@@ -105,9 +109,8 @@ impl Scenario {
         };
         let hosts = if let Mode::Cluster { replicas } = mode { replicas as usize + dice.below(5) } else { 1 };
         let storm = dice.scale(4 * SECOND..=120 * SECOND);
-        let jobs =
-            (0..dice.one_of(&[1, 1, 1, 2, 3])).map(|number| Job::draw(seed, dice, number, &config, hosts, storm));
-        let jobs = jobs.collect();
+        let jobs = dice.one_of(if is_crowded { &[3, 4, 6, 8, 10] } else { &[1, 1, 1, 2, 3] });
+        let jobs = (0..jobs).map(|number| Job::draw(seed, dice, number, &config, hosts, storm)).collect();
         let share = dice.one_of(&[15, 30, 60]);
         // A cramped cluster that shrinks for good may rightly pause for good.
         let is_fair =
@@ -160,10 +163,19 @@ fn later_kind(dice: &mut Dice, heavy: bool) -> (&'static str, Arc<dyn Program>) 
     ("learning toy", Arc::new(Toy::draw_learning(dice, heavy)))
 }
 
+fn claim(dice: &mut Dice) -> Claim {
+    let priority = dice.one_of(&[Priority::Low, Priority::Normal, Priority::Normal, Priority::High]);
+    Claim { user: dice.one_of(&["ann", "bob"]).into(), priority }
+}
+
 impl Job {
     fn draw(seed: u64, dice: &mut Dice, number: usize, config: &Config, hosts: usize, storm: Micros) -> Job {
         let heavy = config.profile.memory <= CRAMPED_BYTES;
-        let (title, program) = if seed < LATER_SEEDS { labeling(dice, heavy) } else { later_kind(dice, heavy) };
+        let (title, program) = match seed {
+            ..LATER_SEEDS => labeling(dice, heavy),
+            LATER_SEEDS..CROWDED_SEEDS => later_kind(dice, heavy),
+            CROWDED_SEEDS.. => ("contender", Arc::new(Toy::draw_contender(dice)) as _),
+        };
         let (truth, mut outline) = (Truth::of(&*program), Outline::of(&*program));
         let too_large = dice.percent(4);
         if too_large {
@@ -179,7 +191,7 @@ impl Job {
         let blobs: Vec<Bytes> = (0..dice.one_of(&[0, 0, 1, 3])).map(|_| noise(dice, 8, 3_000)).collect();
         let submission = Submission {
             key: format!("{salt:x}"),
-            claim: Default::default(),
+            claim: if seed < CROWDED_SEEDS { Claim::default() } else { claim(dice) },
             title: title.into(),
             spec: format!("job {number}").into(),
             outline,

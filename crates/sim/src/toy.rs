@@ -89,6 +89,12 @@ impl Toy {
         }
     }
 
+    /// A heavy job that says of itself that it is brief, or that it is long.
+    pub fn draw_contender(dice: &mut Dice) -> Toy {
+        let toy = Toy::draw(dice, true);
+        Toy { claims: Some(Needs { tile_micros: dice.one_of(&[1_000, 60_000_000]), ..toy.needs() }), ..toy }
+    }
+
     /// A job in the shape of learning: a short lag, a new directive in every round, dense states, and sums and verdicts
     /// that outweigh the records. A third are on a graph with hubs.
     pub fn draw_learning(dice: &mut Dice, heavy: bool) -> Toy {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use seamline_protocol::Bug;
-use seamline_sim::{Detail, Fault, Promise, Sweep, Tamper, Violation, run};
+use seamline_sim::{CROWDED_SEEDS, Detail, Fault, Promise, Sweep, Tamper, Violation, run};
 
 const SEEDS: u64 = 2_000;
 
@@ -48,6 +48,16 @@ fn every_seed_keeps_every_promise_and_every_path_is_reached() {
     let wanted = faults.chain(PATHS.iter().map(|path| path.to_string()));
     let missed: Vec<_> = wanted.filter(|path| !sweep.reached.contains_key(path)).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn in_a_crowded_cluster_every_job_gets_its_turn_and_keeps_every_promise() {
+    let sweep = Sweep::of(CROWDED_SEEDS..CROWDED_SEEDS + 100, 10, None);
+    println!("{sweep}");
+    assert!(sweep.failures.is_empty(), "some seeds failed: see above");
+    for path in ["a job is paused for one of a higher priority", "a job that waits holds back another"] {
+        assert!(sweep.reached.contains_key(path), "no seed reached {path:?}");
+    }
 }
 
 #[test]

@@ -25,7 +25,7 @@ import jobs
 USERS, BUSY_USERS, JOBS_OF_A_BUSY_USER, THINKING_SECONDS = 30, 3, 4, 15
 SIDES = (128, 256, 384, 512, 768, 1024)
 
-Timed = collections.namedtuple("Timed", "is_busy seconds idle_seconds")
+Timed = collections.namedtuple("Timed", "is_busy seconds idle_seconds was_queued")
 
 
 class Cluster:
@@ -44,10 +44,10 @@ class Cluster:
         return self.ask("user", "add", name, *options)[0]["token"]
 
     def label(self, model, token):
-        """The seconds and the digest."""
+        """The seconds, the digest, and whether it had to wait for room."""
         output, start = self.folder / f"{threading.get_ident()}.npy", time.monotonic()
-        digest = self.ask("label", model, "-o", output, token=token)[-1]["digest"]
-        return time.monotonic() - start, digest
+        events = self.ask("label", model, "-o", output, token=token)
+        return time.monotonic() - start, events[-1]["digest"], any(event["event"] == "queued" for event in events)
 
     def largest_side(self):
         fits, too_large = 1024, 1 << 20
@@ -78,9 +78,9 @@ def crowd(cluster, tokens, idle, seconds, seed):
         while (pause := 0 if user < BUSY_USERS else draw.expovariate(1 / THINKING_SECONDS)) < end - time.monotonic():
             time.sleep(pause)
             model = draw.choice(list(idle))
-            took, digest = cluster.label(model, tokens[user])
+            took, digest, was_queued = cluster.label(model, tokens[user])
             check.require(digest == idle[model][1], f"{model} gave another answer")
-            timed.append(Timed(user < BUSY_USERS, took, idle[model][0]))
+            timed.append(Timed(user < BUSY_USERS, took, idle[model][0], was_queued))
         return timed
 
     places = [(user, n) for user in range(USERS) for n in range(JOBS_OF_A_BUSY_USER if user < BUSY_USERS else 1)]
@@ -108,7 +108,7 @@ def run(cluster, seed, a):
         seconds = [job.seconds for job in some]
         times = (statistics.median(job.idle_seconds for job in some), statistics.median(seconds), slowest_percent(seconds), max(seconds))
         about_huge = (f"{side}x{side}", f"{100 * shared / alone:.0f}%") if name == "all" else ("", "")
-        bench.row(seed, name, len(some), *(f"{time:.2f}" for time in times), f"{slowest_percent(list(map(used, some))):.2f}", *about_huge)
+        bench.row(seed, name, len(some), sum(job.was_queued for job in some), *(f"{time:.2f}" for time in times), f"{slowest_percent(list(map(used, some))):.2f}", *about_huge)
     return slowest_percent(list(map(used, timed)))
 
 
@@ -121,7 +121,7 @@ if __name__ == "__main__":
     cli.add_argument("--seconds", type=float, default=60)
     a = cli.parse_args()
     seeds, shares = bench.seeds(a), []
-    bench.header("seed", "users", "jobs", "idle median, s", "median, s", "slowest 1%, s", "slowest, s", "of allowance", "huge job", "its pace")
+    bench.header("seed", "users", "jobs", "queued", "idle median, s", "median, s", "slowest 1%, s", "slowest, s", "of allowance", "huge job", "its pace")
     for seed in seeds:
         with bench.scratch() as scratch:
             folder = Path(scratch, "cluster")

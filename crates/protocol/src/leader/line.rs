@@ -97,13 +97,15 @@ impl Leader {
     fn make_way(&mut self, cx: &mut Context, pool: &mut Pool, id: JobId) -> Hold {
         let (now, priority) = (cx.now, |job: &Job| job.claim().map(|claim| claim.priority));
         let is_passing = |job: &Job| !job.is_long() && now < job.running_since + PASSING_MAX;
-        if self.has_memory(id, is_passing) && self.lack_of_disk(id, is_passing).is_none() {
+        if self.has_memory(id, is_passing) && self.lack_of_disk(cx, id, is_passing).is_none() {
             return Hold::All;
         }
         let own = priority(&self.jobs[&id]);
         let is_lower = |job: &Job| priority(job) < own && !job.committed.has_ended();
         // A paused job keeps its disk.
-        if self.lack_of_disk(id, is_passing).is_none() && self.has_memory(id, |job| is_passing(job) || is_lower(job)) {
+        if self.lack_of_disk(cx, id, is_passing).is_none()
+            && self.has_memory(id, |job| is_passing(job) || is_lower(job))
+        {
             let lower = self.line().into_iter().rev().filter(|other| is_lower(&self.jobs[other]) && self.runs(*other));
             for other in lower.collect::<Vec<_>>() {
                 if !self.has_memory(id, is_passing) && !is_passing(&self.jobs[&other]) {
@@ -113,7 +115,11 @@ impl Leader {
             *pool = self.pool();
             return if self.place_job(cx, pool, id, None) { Hold::All } else { Hold::None };
         }
-        if self.has_memory(id, |_| true) && self.lack_of_disk(id, |_| true).is_none() { Hold::Long } else { Hold::None }
+        if self.has_memory(id, |_| true) && self.lack_of_disk(cx, id, |_| true).is_none() {
+            Hold::Long
+        } else {
+            Hold::None
+        }
     }
 
     /// Whether a job that has no runners could have them, if some others were gone.

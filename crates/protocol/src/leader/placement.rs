@@ -53,7 +53,7 @@ impl Leader {
 
     /// Says whether the job is left waiting for room. One that is [held](super::line) by another is not even tried.
     pub(super) fn place_job(&mut self, cx: &mut Context, pool: &mut Pool, id: JobId, held_by: Option<JobId>) -> bool {
-        let no_disk = held_by.is_none().then(|| self.lack_of_disk(id, |_| false)).flatten();
+        let no_disk = held_by.is_none().then(|| self.lack_of_disk(cx, id, |_| false)).flatten();
         let spared = self.spared(cx);
         let Some(job) = self.jobs.get_mut(&id) else { return false };
         let Some(plan) = job.plan() else { return false };
@@ -121,17 +121,17 @@ impl Leader {
     }
 
     /// Why a job that has not started cannot have its disk yet, even with some others gone. Jobs that run are allowed
-    /// their worst, except that a brief job may borrow a part of a long one's.
-    pub(super) fn lack_of_disk(&self, id: JobId, is_gone: impl Fn(&Job) -> bool) -> Option<String> {
+    /// their worst, and so are those that have only just ended, whose files the nodes have yet to report.
+    pub(super) fn lack_of_disk(&self, cx: &Context, id: JobId, is_gone: impl Fn(&Job) -> bool) -> Option<String> {
         let has_started = |id: &JobId| self.board.view.jobs.get(id).is_some_and(|view| !view.slots.is_empty());
         let plan = self.jobs.get(&id).filter(|job| !job.committed.has_ended() && !has_started(&id))?.plan()?;
         let profiles = self.profiles();
         let memory = sum(profiles.iter().map(|profile| crate::plan::job_memory(profile.memory)));
-        let running =
-            self.jobs.iter().filter(|(id, job)| !job.committed.has_ended() && has_started(id) && !is_gone(job));
+        let is_writing = |job: &Job| !job.committed.has_ended() || cx.since(job.last_active) < cx.config.heartbeat;
+        let running = self.jobs.iter().filter(|(id, job)| is_writing(job) && has_started(id) && !is_gone(job));
         let reserved = sum(running.filter_map(|(_, job)| job.plan()).map(|other| {
-            let worst = disk_needed(&other, profiles.len(), memory);
-            if other.is_long && !plan.is_long { worst - worst / SPARED_PART } else { worst }
+            let claimed = disk_needed(&other, profiles.len(), memory);
+            if other.is_long && !plan.is_long { claimed - claimed / SPARED_PART } else { claimed }
         }));
         let used = sum(self.peers.up.values().map(|peer| peer.disk_used));
         let free = sum(profiles.iter().map(|profile| profile.disk)).saturating_sub(reserved).saturating_sub(used);

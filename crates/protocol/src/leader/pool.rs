@@ -47,6 +47,8 @@ impl Pool {
                 threads: profile.threads.max(1).into(),
                 memory: job_memory(profile.memory),
                 disk: profile.disk.max(1),
+                // What is there now and the worst that may come overlap, which errs on the safe side.
+                held: peer.map_or(0, |peer| peer.disk_used),
                 ..Node::default()
             }
         });
@@ -65,7 +67,7 @@ impl Pool {
         let node = &mut self.nodes[place as usize];
         node.shards += 1;
         node.shard_memory += plan.shard_memory();
-        node.spared_memory += plan.spared_memory();
+        node.spared_memory += plan.spared(plan.shard_memory());
         node.node_memory = node.node_memory.max(plan.node_memory());
         node.task_memory = node.task_memory.max(plan.task_memory());
     }

@@ -104,6 +104,8 @@ impl Leader {
             cx.log(format!("job {id} is {state:?}"));
         }
         job.yielded_to.take_if(|_| state == JobState::Running);
+        // A round may have become durable while the job could not be judged, and then no report is to come.
+        self.reported.extend((state != job.state).then_some(id));
         job.state = state;
         self.drafted.extend((job.draft.run() != run).then_some(id));
         self.publish(id);

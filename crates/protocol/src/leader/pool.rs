@@ -66,6 +66,7 @@ impl Pool {
     pub fn add_runner(&mut self, plan: &Plan, place: Place) {
         let node = &mut self.nodes[place as usize];
         node.shards += 1;
+        node.held = node.held.saturating_add(plan.spill_disk());
         node.shard_memory += plan.shard_memory();
         node.spared_memory += plan.spared(plan.shard_memory());
         node.node_memory = node.node_memory.max(plan.node_memory());

@@ -49,7 +49,7 @@ impl Worker {
         if self.bytes() > budget.room && self.spill(cx, &budget) {
             return;
         }
-        let place = |(&job, run): (&JobId, &Run)| (self.turns.place(run.contender(cx.config.profile.threads)), job);
+        let place = |(&job, run): (&JobId, &Run)| (self.turns.place(&run.header.submission.claim, job), job);
         let mut jobs: Vec<_> = self.runs.iter().map(place).collect();
         jobs.sort_unstable();
         let has_lane = |worker: &Worker| worker.tasks.len() + worker.moving.len() < budget.lanes;
@@ -101,7 +101,7 @@ impl Worker {
         let rivals = run.wishes.iter().take(budget.lanes).take_while(|wish| wish.0 == round).count();
         let (share, limits) = ((budget.lanes - self.tasks.len()).div_ceil(rivals.max(1)), run.limits(round));
         let (work, life) = run.with(shard, |runner| Some((runner.work(cx, world, share, limits)?, runner.life)))??;
-        self.turns.grant(run.contender(cx.config.profile.threads), budget.lanes as u32);
+        self.turns.grant(&run.header.submission.claim, job, budget.lanes as u32);
         self.start(cx, Out { of, owner: Owner::Runner(life), started: cx.now }, program, work);
         Some(())
     }

@@ -43,8 +43,8 @@ const SHARD_OVERHEAD_BYTES: u64 = 4096;
 pub const STAGGER: u32 = 4;
 /// A job is long if it would keep the whole cluster busy for more than this.
 const BRIEF_MAX: Duration = Duration::from_secs(2);
-/// Of the memory and disk that a long job claims for its shards, one part in so many is left for brief jobs.
-pub const SPARED_PART: u64 = 8;
+/// Of the memory that a long job claims for its shards, one part in so many is left for brief jobs.
+const SPARED_PART: u64 = 8;
 
 /// What is fixed about a job when it is submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,14 +167,14 @@ impl Plan {
         tile.saturating_mul(self.tiles_max()).saturating_add(shard).saturating_add(self.seam_bytes().saturating_mul(2))
     }
 
-    /// What it leaves for brief jobs, beside so many bytes of its own.
-    pub fn spared(&self, bytes: u64) -> u64 {
-        if self.is_long { bytes / (SPARED_PART - 1) } else { 0 }
+    /// The memory that it leaves for brief jobs beside each shard.
+    pub fn spared_memory(&self) -> u64 {
+        if self.is_long { self.shard_memory() / (SPARED_PART - 1) } else { 0 }
     }
 
     /// The memory that admission counts for a shard.
     pub fn shard_claim(&self) -> u64 {
-        self.shard_memory().saturating_add(self.spared(self.shard_memory()))
+        self.shard_memory().saturating_add(self.spared_memory())
     }
 
     /// The plan by which to find runners. A job that has started, and lost a machine, uses what it spared before it pauses.

@@ -7,13 +7,12 @@ pub fn sum(amounts: impl Iterator<Item = u64>) -> u64 {
     amounts.fold(0, u64::saturating_add)
 }
 
-/// The disk for a job's copies and ledgers, and for the tiles that `memory` has no room for, with what it spares.
+/// The disk for a job's copies and ledgers, and for the tiles that `memory` has no room for.
 pub fn disk_needed(plan: &Plan, nodes: usize, memory: u64) -> u64 {
     let spare = memory.saturating_sub(plan.memory_needed(nodes));
     let spilled = plan.spill_disk().saturating_mul(plan.shards.into()).saturating_sub(spare);
     let copies = plan.copy_disk().saturating_mul(u64::from(plan.shards) * u64::from(plan.replicas));
-    let own = sum([copies, spilled, plan.ledger_bytes().saturating_mul(nodes as u64)].into_iter());
-    own.saturating_add(plan.spared(own))
+    sum([copies, spilled, plan.ledger_bytes().saturating_mul(nodes as u64)].into_iter())
 }
 
 pub fn shortage(resource: &str, needed: u64, available: u64) -> String {

@@ -13,7 +13,7 @@ use super::{Leader, Phase, is_at_work};
 use crate::codec::mix;
 use crate::context::Context;
 use crate::follower::{CROWD, gap};
-use crate::plan::{Plan, SPARED_PART, Shard};
+use crate::plan::{Plan, Shard};
 use crate::view::{Change, Place, Slot, View, slot_changes};
 use crate::{JobId, JobState};
 
@@ -131,10 +131,8 @@ impl Leader {
         let memory = sum(profiles.iter().map(|profile| crate::plan::job_memory(profile.memory)));
         let is_writing = |job: &Job| !job.committed.has_ended() || cx.since(job.last_active) < cx.config.heartbeat;
         let running = self.jobs.iter().filter(|(id, job)| is_writing(job) && has_started(id) && !is_gone(job));
-        let reserved = sum(running.filter_map(|(_, job)| job.plan()).map(|other| {
-            let claimed = disk_needed(&other, profiles.len(), memory);
-            if other.is_long && !plan.is_long { claimed - claimed / SPARED_PART } else { claimed }
-        }));
+        let reserved =
+            sum(running.filter_map(|(_, job)| job.plan()).map(|plan| disk_needed(&plan, profiles.len(), memory)));
         let used = sum(self.peers.up.values().map(|peer| peer.disk_used));
         let free = sum(profiles.iter().map(|profile| profile.disk)).saturating_sub(reserved).saturating_sub(used);
         let needed = disk_needed(&plan, profiles.len(), memory);

@@ -68,7 +68,7 @@ impl Pool {
         node.shards += 1;
         node.held = node.held.saturating_add(plan.spill_disk());
         node.shard_memory += plan.shard_memory();
-        node.spared_memory += plan.spared(plan.shard_memory());
+        node.spared_memory += plan.spared_memory();
         node.node_memory = node.node_memory.max(plan.node_memory());
         node.task_memory = node.task_memory.max(plan.task_memory());
     }

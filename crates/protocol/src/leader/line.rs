@@ -51,7 +51,9 @@ impl Leader {
         for id in self.line() {
             let job = &self.jobs[&id];
             let least = if job.is_long() { Hold::Long } else { Hold::All };
-            let is_held = |&(hold, _): &(Hold, JobId)| hold >= least && !job.committed.has_ended() && !self.runs(id);
+            // A job that has started is never held, since it may have the very disk that the other waits for.
+            let is_held =
+                |&(hold, _): &(Hold, JobId)| hold >= least && !job.committed.has_ended() && !self.has_started(id);
             let held_by = strongest.filter(is_held).map(|(_, ahead)| ahead);
             if job.unsettled {
                 let lacks_room = self.place_job(cx, &mut pool, id, held_by);
@@ -97,23 +99,27 @@ impl Leader {
     fn make_way(&mut self, cx: &mut Context, pool: &mut Pool, id: JobId) -> Hold {
         let (now, priority) = (cx.now, |job: &Job| job.claim().map(|claim| claim.priority));
         let is_passing = |job: &Job| !job.is_long() && now < job.running_since + PASSING_MAX;
-        if self.has_memory(id, is_passing) && self.lack_of_disk(cx, id, is_passing).is_none() {
+        let has_disk_soon = self.lack_of_disk(cx, id, is_passing).is_none();
+        if has_disk_soon && self.has_memory(id, is_passing) {
             return Hold::All;
         }
         let own = priority(&self.jobs[&id]);
-        let is_lower = |job: &Job| priority(job) < own && !job.committed.has_ended();
-        // A paused job keeps its disk.
-        if self.lack_of_disk(cx, id, is_passing).is_none()
-            && self.has_memory(id, |job| is_passing(job) || is_lower(job))
-        {
+        let can_resume = |job: &Job| job.plan().is_some_and(|plan| plan.resumable) && !job.committed.has_ended();
+        let is_lower = |job: &Job| priority(job) < own && can_resume(job);
+        // A paused job keeps its disk, and would take back any memory that is not used at once.
+        if self.lack_of_disk(cx, id, |_| false).is_none() && self.has_memory(id, is_lower) {
             let lower = self.line().into_iter().rev().filter(|other| is_lower(&self.jobs[other]) && self.runs(*other));
             for other in lower.collect::<Vec<_>>() {
-                if !self.has_memory(id, is_passing) && !is_passing(&self.jobs[&other]) {
+                if !self.has_memory(id, |_| false) {
                     self.pause(cx, other, id);
                 }
             }
             *pool = self.pool();
-            return if self.place_job(cx, pool, id, None) { Hold::All } else { Hold::None };
+            self.place_job(cx, pool, id, None);
+            return Hold::None;
+        }
+        if has_disk_soon && self.has_memory(id, |job| is_passing(job) || is_lower(job)) {
+            return Hold::All;
         }
         if self.has_memory(id, |_| true) && self.lack_of_disk(cx, id, |_| true).is_none() {
             Hold::Long

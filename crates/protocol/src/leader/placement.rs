@@ -88,7 +88,7 @@ impl Leader {
             }
         };
         let lacks_room = is_tried && state != JobState::Running && !job.committed.has_ended();
-        if old.iter().all(|slot| slot.runner.is_none()) {
+        if state == JobState::Running && old.iter().all(|slot| slot.runner.is_none()) {
             job.running_since = cx.now;
         }
         if job.committed.has_ended() && job.committed.len() == 0 {
@@ -135,7 +135,8 @@ impl Leader {
             sum(running.filter_map(|(_, job)| job.plan()).map(|plan| disk_needed(&plan, profiles.len(), memory)));
         let used = sum(self.peers.up.values().map(|peer| peer.disk_used));
         let free = sum(profiles.iter().map(|profile| profile.disk)).saturating_sub(reserved).saturating_sub(used);
-        let needed = disk_needed(&plan, profiles.len(), memory);
+        // These are sums over all nodes, and jobs that share them never lie evenly.
+        let needed = disk_needed(&plan, profiles.len(), memory).saturating_mul(if reserved > 0 { 2 } else { 1 });
         let others = self.jobs.iter().any(|(other, job)| *other != id && job.plan().is_some());
         (needed > free && others).then(|| shortage("disk", needed, free) + " until other jobs end or are forgotten")
     }

@@ -22,7 +22,7 @@ SMALL = {"model": "mosaic:64x64"}
 JOB = "jobs/0123456789abcdef"
 LOOKING = [("GET", path) for path in ("node", "nodes", "store", "session", "jobs", JOB, f"{JOB}/events", f"{JOB}/best", f"{JOB}/labels")]
 LOOKING += [("POST", f"{JOB}/rounds/1/tiles")]
-RUNNING = [("POST", path) for path in ("jobs", "estimate", "check", "blobs", f"{JOB}/cancel")] + [("DELETE", JOB)]
+RUNNING = [("POST", path) for path in ("jobs", "estimate", "check", "blobs", f"{JOB}/cancel", f"{JOB}/rounds/1/pieces")] + [("DELETE", JOB)]
 RULING = [("GET", "users"), ("POST", "users"), ("DELETE", "users/nobody")]
 
 
@@ -137,6 +137,13 @@ def test_only_nodes_reach_nodes_and_etcd(locked, foreign):
     deliver(peer_channel(address, authority, own))
     with pytest.raises(grpc.RpcError, match="PERMISSION_DENIED"):
         deliver(peer_channel(address, authority))
+
+
+def test_the_users_own_etcd_may_demand_certificates(locked, up):
+    """Another cluster's member is such an etcd, and keys are kept apart by the cluster's id."""
+    (authority, own), (host, port) = locked.identity(), locked.addresses()[0].split(":")
+    options = ("--etcd", f"https://{host}:{int(port) + 1}", "--etcd-ca", authority, "--etcd-cert", own, "--etcd-key", own)
+    assert up(1, *options).follow(SMALL["model"]).job().answer == jobs.label(SMALL["model"]).answer
 
 
 def test_it_listens_on_loopback_only(locked):

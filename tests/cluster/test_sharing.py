@@ -53,3 +53,25 @@ def test_a_job_that_fits_only_later_waits_says_why_and_keeps_its_place_through_a
     cluster.start(leader)
     cluster.finish(first, work.expected)
     cluster.finish(second, work.expected)
+
+
+def test_a_huge_job_lets_small_ones_in_and_gives_way_to_the_nightly_run(up):
+    cluster = up(3, "--memory", "1GiB", "--disk", "1TiB")
+    fits, too_large = 1024, 65536
+    while too_large - fits > 256:
+        side = (fits + too_large) // 2
+        is_admitted = jobs.run("label", f"mosaic:{side}x{side}", "--dry-run", "--cluster", cluster.folder).returncode == 0
+        fits, too_large = (side, too_large) if is_admitted else (fits, side)
+    endless = (f"mosaic:{fits}x{fits}", "--tolerance", 0, "--patience", 1000)
+    huge, twin = (cluster.ask("label", *endless, "--detach")[0]["job"] for _ in range(2))
+    states = lambda *wanted: rig.until(lambda: all(cluster.status(job)["state"] == state for job, state in wanted), wanted)
+    states((huge, "running"), (twin, "queued"))
+
+    small = cluster.follow("mosaic:512x512,seed=3")
+    assert small.job().answer == jobs.label("mosaic:512x512,seed=3").answer and not small.seen("queued")
+
+    nightly = cluster.ask("label", *endless, "--detach", "--priority", "high")[0]["job"]
+    states((nightly, "running"), (huge, "paused"), (twin, "queued"))
+    assert nightly in cluster.status(huge)["reason"]
+    cluster.ask("cancel", nightly)
+    states((huge, "running"), (twin, "queued"))

@@ -122,7 +122,8 @@ impl SceneSet {
 
 fn full_path(folder: &str, fix: &str) -> Result<String, InputError> {
     let invalid = |why: &dyn std::fmt::Display| InputError::Invalid(format!("{folder}: {why}; {fix}"));
-    let path = access::to_read(folder).and_then(|path| path.canonicalize()).map_err(|error| invalid(&error))?;
+    let path = access::to_read(folder).and_then(|path| path.canonicalize());
+    let path = path.map_err(|error| access::or_refusal(folder, error, |why| invalid(&why)))?;
     if !path.is_dir() {
         return Err(invalid(&"this is a file, not a folder"));
     }

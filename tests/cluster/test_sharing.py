@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import jobs
+import rig
 
 
 @pytest.mark.parametrize("at_once, job", [(3, "work"), (1, "long_work")], ids=["together", "in turn"])

@@ -44,7 +44,7 @@ pub const STAGGER: u32 = 4;
 /// A job is long if it would keep the whole cluster busy for more than this.
 const BRIEF_MAX: Duration = Duration::from_secs(2);
 /// Of the memory that a long job claims for its shards, one part in so many is left for brief jobs.
-const SPARED_PART: u64 = 8;
+const RESERVE_PART: u64 = 8;
 
 /// What is fixed about a job when it is submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,16 +168,16 @@ impl Plan {
     }
 
     /// The memory that it leaves for brief jobs beside each shard.
-    pub fn spared_memory(&self) -> u64 {
-        if self.is_long { self.shard_memory() / (SPARED_PART - 1) } else { 0 }
+    pub fn reserve_memory(&self) -> u64 {
+        if self.is_long { self.shard_memory() / (RESERVE_PART - 1) } else { 0 }
     }
 
     /// The memory that admission counts for a shard.
     pub fn shard_claim(&self) -> u64 {
-        self.shard_memory().saturating_add(self.spared_memory())
+        self.shard_memory().saturating_add(self.reserve_memory())
     }
 
-    /// The plan by which to find runners. A job that has started, and lost a machine, uses what it spared before it pauses.
+    /// The plan by which to find runners. A job that has lost a machine takes its reserve before it pauses.
     pub fn as_placed(self, has_started: bool) -> Plan {
         Plan { is_long: self.is_long && !has_started, ..self }
     }

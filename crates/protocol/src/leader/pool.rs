@@ -24,7 +24,7 @@ struct Node {
     shards: u64,
     shard_memory: u64,
     /// What its long jobs leave for brief ones.
-    spared_memory: u64,
+    reserve_memory: u64,
     /// The most that any of its jobs needs beside its shards. They share it, by running fewer tasks at once.
     node_memory: u64,
     task_memory: u64,
@@ -68,7 +68,7 @@ impl Pool {
         node.shards += 1;
         node.held = node.held.saturating_add(plan.spill_disk());
         node.shard_memory += plan.shard_memory();
-        node.spared_memory += plan.spared_memory();
+        node.reserve_memory += plan.reserve_memory();
         node.node_memory = node.node_memory.max(plan.node_memory());
         node.task_memory = node.task_memory.max(plan.task_memory());
     }
@@ -83,7 +83,7 @@ impl Pool {
         let node = self.node(place);
         let beyond =
             node.node_memory.saturating_sub(plan.node_memory()) + node.task_memory.saturating_sub(plan.task_memory());
-        node.memory.saturating_sub(node.shard_memory + beyond + if plan.is_long { node.spared_memory } else { 0 })
+        node.memory.saturating_sub(node.shard_memory + beyond + if plan.is_long { node.reserve_memory } else { 0 })
     }
 
     pub fn free_memory_of(&self, plan: &Plan, places: &[Place]) -> u64 {

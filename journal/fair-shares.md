@@ -1,0 +1,46 @@
+# Fair shares
+
+Issue 7 wants the slowest 1% of small jobs, beside a huge one, within 3 times their idle time plus 5 s. Nodes already took
+turns between *jobs*, so a user with ten got ten shares. The benchmark, `benches/fair_shares.py`, showed something worse.
+
+## It was memory, not threads
+
+With the largest job that the cluster admits, small ones were not admitted at all: they ran when it ended. On 4 nodes of
+one thread and 2 GiB, on a loaded machine, with a development build:
+
+| | Slowest 1% | Of their allowance | The same, without the busy users |
+|---|---|---|---|
+| Before | 15.7 s | 2.53 | 2.47 |
+| Turns between users, a reserve, and a line | 6.7 s | 1.07 | 0.35 |
+
+The 15 s were merely what that huge job had left to do. What remains is the busy users waiting for their own jobs.
+[docs/sharing.md](../docs/sharing.md) has the figures of a quiet machine with twice the threads: 0.21, 0.34 and 0.93.
+
+For the reserve we weighed a fixed part of each node, which would refuse ordinary models on nodes of 256 MiB, and letting
+small jobs overdraw, which gives up the promise that admitted jobs fit. Instead a long job pays a seventh on top of what
+its *shards* take, so only jobs near the cluster's limit notice: the largest fell from 29,923 to 28,133 pixels square. A
+job that has lost a machine takes the reserve back before it pauses.
+
+## What lost
+
+- **One user's small jobs in the order of submission**, not side by side (FIFOCOMMIT, removed in FIFOGONE). On paper it
+  halves the time of a user's largest small job. On the quiet machine it gave 0.34, 0.34 and 0.64 against 0.21, 0.34 and
+  0.93, with fresh seeds each: the seed decided more than the order. The simpler stayed.
+- **Letting brief jobs borrow an eighth of a long one's disk.** The simulator's data is the worst, and a disk overflowed.
+- **A reserve of disk** like that of memory (DISKCOMMIT). It refused the 40-gigapixel job: 2.8 TiB of 2.6.
+
+## What the simulator found
+
+Its seeds had at most three jobs, seldom on a cramped cluster. From 4,000,000,000 on they now have up to ten, of two users
+and three priorities, always on one. The first 2,000 or so found:
+
+- A job that was paused just as its round became durable was never judged, since no further report was to come.
+- A deadlock: a job waited for the disk of a paused one, and held that one back. A job that has started is now never held.
+- A job was paused in the one mode whose logs cannot restore it.
+
+**One thing is not mended.** In 4 of the last 600 crowded seeds a node's disk grows past its `--disk`
+(`cargo run -p seamline-sim -- replay 4000002377`, at the commit that added this page). It is older than fair shares: with the reserve, the holds and the pauses switched
+off, 3 of 400 seeds did the same. Admission compares sums over all nodes, and a job near that sum does not lie evenly on
+them. Choosing holders by what their disks really hold, and asking twice the room of a job that starts beside others, made
+no difference that these counts can show. It takes admission node by node. One early seed also left a node with 487 KB of
+memory a second after its last job was forgotten; it has not come back, and its cause was not found.

@@ -47,8 +47,6 @@ impl Pool {
                 threads: profile.threads.max(1).into(),
                 memory: job_memory(profile.memory),
                 disk: profile.disk.max(1),
-                // What is there now and the worst that may come overlap, which errs on the safe side.
-                held: peer.map_or(0, |peer| peer.disk_used),
                 ..Node::default()
             }
         });
@@ -66,7 +64,6 @@ impl Pool {
     pub fn add_runner(&mut self, plan: &Plan, place: Place) {
         let node = &mut self.nodes[place as usize];
         node.shards += 1;
-        node.held = node.held.saturating_add(plan.spill_disk());
         node.shard_memory += plan.shard_memory();
         node.reserve_memory += plan.reserve_memory();
         node.node_memory = node.node_memory.max(plan.node_memory());

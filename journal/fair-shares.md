@@ -38,9 +38,9 @@ and three priorities, always on one. The first 2,000 or so found:
 - A deadlock: a job waited for the disk of a paused one, and held that one back. A job that has started is now never held.
 - A job was paused in the one mode whose logs cannot restore it.
 
-**One thing is not mended.** In 4 of the last 600 crowded seeds a node's disk grows past its `--disk`
-(`cargo run -p seamline-sim -- replay 4000002377`, at the commit that added this page). It is older than fair shares: with the reserve, the holds and the pauses switched
-off, 3 of 400 seeds did the same. Admission compares sums over all nodes, and a job near that sum does not lie evenly on
-them. Choosing holders by what their disks really hold, and asking twice the room of a job that starts beside others, made
-no difference that these counts can show. It takes admission node by node. One early seed also left a node with 487 KB of
+**One thing is not mended.** In about 1% of crowded seeds a node's disk grows past its `--disk`: 4 of the last 400, such as
+`cargo run -p seamline-sim -- replay 4000002377`. The hundred that `make test` runs have no such case. It is older than
+fair shares: with the reserve, the holds and the pauses switched off, 3 of 400 seeds did the same. Admission compares sums over all nodes, and a job near that sum does not lie evenly on
+them. Asking twice the room of a job that starts beside others made no difference that these counts can show. Nor did
+choosing holders by what their disks really hold, which also broke the limit of the test with dead links, and went. It takes admission node by node. One early seed also left a node with 487 KB of
 memory a second after its last job was forgotten; it has not come back, and its cause was not found.

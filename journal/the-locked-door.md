@@ -43,3 +43,15 @@ called the refusal "invalid" rather than "unreadable". Now one answer is waited 
 
 ## What TLS costs
 
+`cargo bench -p seamline-node --bench transport` gives the time of both ends together, for one packet at a time. The
+figures without TLS are those of [the transport](the-transport-between-nodes.md); plain TCP took the same in both runs,
+to within 4%.
+
+| Packet | gRPC | gRPC over TLS |
+|---|---|---|
+| 100 bytes | 6.8 us | 7.6 us |
+| 14 KB, a usual tile's record | 9.9 us | 16.0 us |
+| 1 MiB | 545 us | 966 us |
+
+That is 0.4 ns a byte. A record that crosses three times costs 18 us more, beside the tens of milliseconds that its tile
+takes. A whole job was not timed with and without.

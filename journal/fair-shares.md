@@ -23,11 +23,11 @@ job that has lost a machine takes the reserve back before it pauses.
 
 ## What lost
 
-- **One user's small jobs in the order of submission**, not side by side (FIFOCOMMIT, removed in FIFOGONE). On paper it
+- **One user's small jobs in the order of submission**, not side by side (6a1f644, removed in 8aa30e9). On paper it
   halves the time of a user's largest small job. On the quiet machine it gave 0.34, 0.34 and 0.64 against 0.21, 0.34 and
   0.93, with fresh seeds each: the seed decided more than the order. The simpler stayed.
 - **Letting brief jobs borrow an eighth of a long one's disk.** The simulator's data is the worst, and a disk overflowed.
-- **A reserve of disk** like that of memory (DISKCOMMIT). It refused the 40-gigapixel job: 2.8 TiB of 2.6.
+- **A reserve of disk** like that of memory (16e7327). It refused the 40-gigapixel job: 2.8 TiB of 2.6.
 
 ## What the simulator found
 

@@ -31,15 +31,20 @@ pub fn copy<T: Copy>((from, source): (&[T], Rect), (to, target): (&mut [T], Rect
 /// Turns `[height][width][bands]`, whose three indices advance by `steps` values, into an array of that order.
 pub(crate) fn interleave(values: &[u8], size: usize, shape: [usize; 3], steps: [usize; 3]) -> Vec<u8> {
     fn gather<const SIZE: usize>(values: &[u8], [height, width, bands]: [usize; 3], steps: [usize; 3]) -> Vec<u8> {
-        /// So many pixels are filled band by band while they stay in the cache.
-        const RUN: usize = 32;
         let (values, mut pixels) = (values.as_chunks::<SIZE>().0, vec![0; height * width * bands * SIZE]);
+        // From planes, which is the usual case, four bands at a time go twice as fast.
+        let in_fours = if steps[1] == 1 { bands / 4 * 4 } else { 0 };
         for (y, row) in pixels.as_chunks_mut::<SIZE>().0.chunks_exact_mut(width * bands).enumerate() {
-            for (x, run) in (0..).step_by(RUN).zip(row.chunks_mut(RUN * bands)) {
-                for band in 0..bands {
-                    let from = &values[y * steps[0] + x * steps[1] + band * steps[2]..];
-                    run.chunks_exact_mut(bands).enumerate().for_each(|(i, pixel)| pixel[band] = from[i * steps[1]]);
+            let from = |band: usize| &values[y * steps[0] + band * steps[2]..];
+            for band in (0..in_fours).step_by(4) {
+                let [a, b, c, d] = [0, 1, 2, 3].map(|i| &from(band + i)[..width]);
+                for (pixel, (((a, b), c), d)) in row.chunks_exact_mut(bands).zip(a.iter().zip(b).zip(c).zip(d)) {
+                    pixel[band..band + 4].copy_from_slice(&[*a, *b, *c, *d]);
                 }
+            }
+            for band in in_fours..bands {
+                let from = from(band);
+                row.chunks_exact_mut(bands).enumerate().for_each(|(x, pixel)| pixel[band] = from[x * steps[1]]);
             }
         }
         pixels

@@ -37,16 +37,22 @@ pub(super) fn above_floor(edge_cost_max: u32) -> i32 {
 impl Quantiser {
     /// Fills the scores of some pixels, or says which pixel holds what value that is no probability.
     pub fn row(&self, values: &[f32], valid: &[bool], scores: &mut [i16]) -> Result<(), (usize, f32)> {
-        let labels = values.len() / valid.len();
-        if !self.isa.run(
+        self.isa.run(
             #[inline(always)]
-            || self.try_all(values, scores),
-        ) {
-            let pixels = values.chunks_exact(labels).zip(scores.chunks_exact_mut(labels)).enumerate();
-            for (x, (values, scores)) in pixels.filter(|&(x, _)| valid[x]) {
-                if let Some(&wrong) = values.iter().find(|&&value| !self.allows(value)) {
-                    return Err((x, wrong));
-                }
+            || if self.clamp_all(values, scores) { Ok(()) } else { self.mend(values, valid, scores) },
+        )
+    }
+
+    /// To clamp a class that is ruled out was right, so long as the pixel's best class is well within the range.
+    #[inline(always)]
+    fn mend(&self, values: &[f32], valid: &[bool], scores: &mut [i16]) -> Result<(), (usize, f32)> {
+        let (labels, well_within) = (values.len() / valid.len(), above_floor(self.edge_cost_max) + 1..i16::MAX.into());
+        let pixels = values.chunks_exact(labels).zip(scores.chunks_exact_mut(labels)).enumerate();
+        for (x, (values, scores)) in pixels.filter(|&(x, _)| valid[x]) {
+            if let Some(&wrong) = values.iter().find(|&&value| !self.allows(value)) {
+                return Err((x, wrong));
+            }
+            if !well_within.contains(&scores.iter().fold(i16::MIN, |best, &score| best.max(score)).into()) {
                 self.fit(values, scores);
             }
         }
@@ -68,13 +74,14 @@ impl Quantiser {
         if self.has_holes { FLOOR } else { i16::MIN }.into()
     }
 
-    /// The fast way. It says whether every value fits; the scores of those that do are right either way.
+    /// The fast way, which clamps each value by itself. It says whether all of them were allowed and fitted.
     #[inline(always)]
-    fn try_all(&self, values: &[f32], scores: &mut [i16]) -> bool {
+    fn clamp_all(&self, values: &[f32], scores: &mut [i16]) -> bool {
         let (floor, mut fits) = (self.floor(), true);
         let mut store = |score: &mut i16, steps: f32| {
             fits &= (steps >= floor) & (steps <= i16::MAX.into());
-            *score = round(steps);
+            let steps = if steps > floor { steps } else { floor };
+            *score = round(if steps < i16::MAX.into() { steps } else { i16::MAX.into() });
         };
         let pairs = scores.iter_mut().zip(values);
         match self.kind {
@@ -112,11 +119,13 @@ fn round(value: f32) -> i16 {
 mod tests {
     use super::*;
 
+    fn quantiser(kind: ScoreKind) -> Quantiser {
+        Quantiser { kind, is_whole: false, has_holes: true, steps: 256.0, edge_cost_max: 512, isa: Isa::best() }
+    }
+
     fn scores(kind: ScoreKind, values: &[f32]) -> Result<Vec<i16>, (usize, f32)> {
-        let quantiser =
-            Quantiser { kind, is_whole: false, has_holes: true, steps: 256.0, edge_cost_max: 512, isa: Isa::best() };
         let mut scores = vec![0; values.len()];
-        quantiser.row(values, &vec![true; values.len() / 2], &mut scores).map(|()| scores)
+        quantiser(kind).row(values, &vec![true; values.len() / 2], &mut scores).map(|()| scores)
     }
 
     #[test]
@@ -126,6 +135,19 @@ mod tests {
             .unwrap();
         assert_eq!(all[..4], scores(ScoreKind::Logits, &fitting).unwrap());
         assert_eq!(all, [384, 0, -32742, -32512, 32767, 32511, -22527, -22783, 512, FLOOR]);
+    }
+
+    #[test]
+    fn the_fast_way_keeps_to_the_rule() {
+        let edges =
+            [f32::MIN, -500.0, -128.0, -127.997, -88.001, -87.997, -87.99, -3.3, 0.0, 127.99, 127.997, 128.0, f32::MAX];
+        let values: Vec<_> = edges.iter().flat_map(|&a| edges.map(|b| [a, b])).flatten().collect();
+        let mut expected = vec![0; values.len()];
+        values
+            .chunks(2)
+            .zip(expected.chunks_mut(2))
+            .for_each(|(values, scores)| quantiser(ScoreKind::Logits).fit(values, scores));
+        assert_eq!(scores(ScoreKind::Logits, &values), Ok(expected));
     }
 
     #[test]

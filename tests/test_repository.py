@@ -23,7 +23,7 @@ MAY_USE = {
     "node": {"model", "solve", "protocol", "io", "job"},
     "cli": {"learn", "model", "solve", "protocol", "io", "job", "node"},
     "python": {"io", "raster", "cli"},
-    "sim": {"model", "solve", "protocol", "io"},
+    "sim": {"model", "solve", "protocol", "io", "job"},
 }
 
 # These know nothing of files, sockets, threads or time, and so take only libraries that do not either.

@@ -211,6 +211,22 @@ impl World {
         Ok(true)
     }
 
+    /// May cut the power while some shards have new weights and the others have not: of this host, another or all.
+    pub(crate) fn cut_power_halfway(&mut self, host: usize) -> Result<(), Violation> {
+        let is_truce = !self.storming || self.cluster.now() < self.plots.truce_until;
+        if !is_truce && self.scenario.halfway_percent > 0 && self.dice.percent(self.scenario.halfway_percent) {
+            self.cluster.tell(format_args!("FAULT halfway through new weights"));
+            self.cluster.chronicle.reach("fault: a crash when half the shards have the new weights");
+            let (other, length) = (self.victim(), self.dice.scale(10 * MILLI..=5 * SECOND));
+            match self.dice.below(5) {
+                0 => self.black_out(0, length)?,
+                1 | 2 => self.cut_power(other, length)?,
+                _ => self.cut_power(host, length)?,
+            };
+        }
+        Ok(())
+    }
+
     /// The leader often, since most can go wrong there.
     fn victim(&mut self) -> usize {
         let hosts = &self.cluster.hosts;

@@ -1,13 +1,17 @@
 //! A job's input as each machine sees it: costly to compute on, at times unreadable, and able to change.
 
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
 
 use crate::agenda::Micros;
+
+/// What a program may put in a verdict without saying so.
+const SMALL_VERDICT_BYTES: u64 = 1_000;
 
 /// What a round of a waking tile costs on an ordinary machine.
 pub type Cost = Box<dyn Fn(TileId, Round) -> Micros + Send + Sync>;
@@ -16,19 +20,23 @@ pub type Cost = Box<dyn Fn(TileId, Round) -> Micros + Send + Sync>;
 pub struct Source {
     /// The program on the input that the job started with.
     pub program: Arc<dyn Program>,
+    needs: Needs,
     cost: Cost,
     changed: AtomicBool,
     /// Rounds below this one now come out differently, and the program does not notice.
     altered_below: AtomicU32,
     /// The latest round that any node has judged.
     judged: AtomicU32,
+    /// The tiles that have run each round with a directive, and whether one such round has just got halfway.
+    directed: Mutex<BTreeMap<Round, BTreeSet<TileId>>>,
+    is_halfway: AtomicBool,
 }
 
 impl Source {
     /// An input that has not changed yet.
     pub fn new(program: Arc<dyn Program>, cost: Cost) -> Arc<Source> {
-        let (changed, altered_below, judged) = Default::default();
-        Arc::new(Source { program, cost, changed, altered_below, judged })
+        let (changed, altered_below, judged, directed, is_halfway) = Default::default();
+        Arc::new(Source { needs: program.needs(), program, cost, changed, altered_below, judged, directed, is_halfway })
     }
 
     /// Changes the input in a way that the program notices.
@@ -44,6 +52,22 @@ impl Source {
     /// The latest round that any node has judged.
     pub fn judged(&self) -> Round {
         self.judged.load(Relaxed)
+    }
+
+    /// Whether, since the last call, half of the tiles have come to use a round's directive while the others have not.
+    pub fn take_halfway(&self) -> bool {
+        self.is_halfway.swap(false, Relaxed)
+    }
+
+    fn note(&self, turn: Turn<'_>, step: &Step) {
+        let Needs { state_bytes, sums_bytes, .. } = self.needs;
+        let (state, sums) = (step.state.len() as u64, step.sums.len() as u64);
+        assert!(state <= state_bytes && sums <= sums_bytes, "a state of {state} and sums of {sums}: {:?}", self.needs);
+        let mut directed = self.directed.lock().expect("one thread runs a seed");
+        let tiles = directed.entry(turn.round).or_default();
+        if self.needs.verdict_bytes > 0 && !turn.directive.is_empty() && tiles.insert(turn.tile) {
+            self.is_halfway.fetch_or(tiles.len() as u32 == self.program.tiles() / 2, Relaxed);
+        }
     }
 
     /// Whether the job has an excuse to fail.
@@ -99,6 +123,7 @@ impl Program for Opened {
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         let Some(mut step) = self.source.program.advance(turn)? else { return Ok(None) };
         self.read()?;
+        self.source.note(turn, &step);
         self.mount.spent.fetch_add((self.source.cost)(turn.tile, turn.round), Relaxed);
         if turn.round < self.source.altered_below.load(Relaxed) {
             step.record.output = step.record.output.iter().map(|byte| !byte).collect();
@@ -132,6 +157,9 @@ impl Program for Opened {
 
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
         self.source.judged.fetch_max(round, Relaxed);
-        self.source.program.judge(round, memo, tally)
+        let verdict = self.source.program.judge(round, memo, tally);
+        let (bytes, most) = ((verdict.memo.len() + verdict.directive.len()) as u64, self.source.needs.verdict_bytes);
+        assert!(bytes <= most.max(SMALL_VERDICT_BYTES), "a verdict of {bytes} bytes, where {most} were announced");
+        verdict
     }
 }

@@ -13,9 +13,9 @@ use seamline_protocol::{BlobId, Claim, Config, JobId, Mode, Outline, Priority, P
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::dice::{Dice, mix};
 use crate::faults::Fault;
-use crate::grids;
 use crate::host::{Hardware, Host};
 use crate::input::Source;
+use crate::real;
 use crate::toy::{Toy, noise};
 use crate::truth::Truth;
 
@@ -25,9 +25,11 @@ pub const HOSTS_MAX: usize = 12;
 /// A node with no more memory than this is cramped: its jobs are heavy, and may have to wait or be refused.
 const CRAMPED_BYTES: u64 = 8 << 20;
 
-/// Seeds from this one on have jobs of the later kinds: learning, marginals and region graphs. The earlier seeds keep
-/// the meaning that they have always had.
-pub const LATER_SEEDS: u64 = 1_000_000_000;
+/// Seeds from this one on have toys in the shape of learning. Each range of seeds keeps the meaning that it has had.
+pub const LEARNING_SEEDS: u64 = 1_000_000_000;
+
+/// Those from this one on also have the real programs of every kind, and crashes in the midst of new weights.
+pub const MIXED_SEEDS: u64 = 2_000_000_000;
 
 /// Seeds from this one on have a cramped cluster, and more jobs than it has room for, of several users and priorities.
 pub const CROWDED_SEEDS: u64 = 4_000_000_000;
@@ -46,6 +48,8 @@ pub struct Scenario {
     pub gap: Micros,
     /// Their kinds.
     pub faults: Vec<Fault>,
+    /// How often power is cut at the moment when half of a job's tiles have taken a new directive.
+    pub halfway_percent: u64,
     /// What may be lost for good.
     pub peril: Peril,
 }
@@ -117,7 +121,12 @@ impl Scenario {
             |&fault: &Fault| fault.can_strike(mode) && !(cramped && matches!(fault, Fault::Leave | Fault::Scrap));
         let faults = Fault::ALL.into_iter().filter(is_fair).filter(|_| dice.percent(share)).collect();
         let (gap, peril) = (storm / dice.scale(2..=60), dice.one_of(&[Peril::Disks, Peril::Disks, Peril::Store]));
-        Scenario { config, hosts, jobs, storm, gap, faults, peril }
+        let halfway_percent = if (MIXED_SEEDS..CROWDED_SEEDS).contains(&seed) && Fault::PowerCut.can_strike(mode) {
+            dice.one_of(&[0, 0, 10, 40])
+        } else {
+            0
+        };
+        Scenario { config, hosts, jobs, storm, gap, faults, halfway_percent, peril }
     }
 
     /// Draws the host with this number. Once there are enough machines, some hosts share one.
@@ -152,15 +161,15 @@ impl fmt::Display for Scenario {
     }
 }
 
-fn labeling(dice: &mut Dice, heavy: bool) -> (&'static str, Arc<dyn Program>) {
-    match !heavy && dice.percent(15) {
-        true => ("labeling", Arc::new(grids::draw(dice))),
-        false => ("toy", Arc::new(Toy::draw(dice, heavy))),
+/// A job's title and program.
+fn program(seed: u64, dice: &mut Dice, heavy: bool) -> (&'static str, Arc<dyn Program>) {
+    match seed {
+        ..LEARNING_SEEDS if !heavy && dice.percent(15) => ("labeling", Arc::new(real::labeling(dice))),
+        ..LEARNING_SEEDS => ("toy", Arc::new(Toy::draw(dice, heavy))),
+        CROWDED_SEEDS.. => ("contender", Arc::new(Toy::draw_contender(dice))),
+        MIXED_SEEDS.. if !heavy && dice.percent(50) => real::other(dice),
+        _ => ("learning toy", Arc::new(Toy::draw_learning(dice, heavy))),
     }
-}
-
-fn later_kind(dice: &mut Dice, heavy: bool) -> (&'static str, Arc<dyn Program>) {
-    ("learning toy", Arc::new(Toy::draw_learning(dice, heavy)))
 }
 
 fn claim(dice: &mut Dice) -> Claim {
@@ -171,11 +180,7 @@ fn claim(dice: &mut Dice) -> Claim {
 impl Job {
     fn draw(seed: u64, dice: &mut Dice, number: usize, config: &Config, hosts: usize, storm: Micros) -> Job {
         let heavy = config.profile.memory <= CRAMPED_BYTES;
-        let (title, program) = match seed {
-            ..LATER_SEEDS => labeling(dice, heavy),
-            LATER_SEEDS..CROWDED_SEEDS => later_kind(dice, heavy),
-            CROWDED_SEEDS.. => ("contender", Arc::new(Toy::draw_contender(dice)) as _),
-        };
+        let (title, program) = program(seed, dice, heavy);
         let (truth, mut outline) = (Truth::of(&*program), Outline::of(&*program));
         let too_large = dice.percent(4);
         if too_large {

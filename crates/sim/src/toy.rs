@@ -118,7 +118,7 @@ impl Toy {
     /// The same, with verdicts as large as it claims, and sums a hundredth the size.
     pub fn with_weights(self, lag: Round) -> Toy {
         let Needs { sums_bytes, verdict_bytes, older_memos, .. } = self.needs();
-        let (sums_words, ballast_bytes) = (sums_bytes / 800, verdict_bytes / 2);
+        let (sums_words, ballast_bytes) = (sums_bytes / 800, verdict_bytes / 2 - 32);
         Toy { lag, new_directive_percent: 100, sums_words, ballast_bytes, older_memos, ..self.with_states() }
     }
 

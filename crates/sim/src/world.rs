@@ -224,6 +224,7 @@ impl World {
                 self.copies.touch(host);
                 (0..self.known.len()).try_for_each(|job| self.check_durable(job))?;
             }
+            Deed::Halfway => self.cut_power_halfway(host)?,
             Deed::Sent | Deed::Proposed | Deed::Answered => {}
         }
         Ok(())
@@ -313,6 +314,9 @@ impl World {
                 _ => return,
             },
             Reply::Status(status) if !status.confirmed => "a node answers without the store",
+            Reply::Best(best) if ["grid ", "graph "].iter().any(|kind| best.status.title.starts_with(kind)) => {
+                return self.cluster.chronicle.reach(format!("the result of {} is fetched", best.status.title));
+            }
             Reply::Best(best) if best.round < best.status.saved_round => "the best round is not the last",
             Reply::Best(best) if best.status.title == "labeling" => "the real solver's labels are fetched",
             Reply::Outputs(_) if self.storming => "outputs are fetched in the storm",

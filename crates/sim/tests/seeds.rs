@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use seamline_protocol::Bug;
-use seamline_sim::{CROWDED_SEEDS, Detail, Fault, Promise, Sweep, Tamper, Violation, run};
+use seamline_sim::{CROWDED_SEEDS, Detail, Fault, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep, Tamper, Violation, run};
 
 const SEEDS: u64 = 2_000;
 
@@ -58,6 +58,31 @@ fn in_a_crowded_cluster_every_job_gets_its_turn_and_keeps_every_promise() {
     for path in ["a job is paused for one of a higher priority", "a job that waits holds back another"] {
         assert!(sweep.reached.contains_key(path), "no seed reached {path:?}");
     }
+}
+
+#[test]
+fn so_do_toys_with_large_sums_and_dense_states() {
+    let sweep = Sweep::of(LEARNING_SEEDS..LEARNING_SEEDS + 150, 10, None);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
+fn so_do_learning_marginals_and_region_graphs() {
+    let sweep = Sweep::of(MIXED_SEEDS..MIXED_SEEDS + 350, 10, None);
+    println!("{sweep}");
+    assert!(sweep.failures.is_empty(), "some seeds failed: see above");
+
+    let kinds = ["grid learning", "grid marginals", "graph labeling", "graph marginals", "graph learning"];
+    let paths = [
+        "fault: a crash when half the shards have the new weights",
+        "a job is rewound",
+        "the store is restored from a witness",
+        "tiles are spilled",
+    ];
+    let wanted =
+        kinds.map(|kind| format!("the result of {kind} is fetched")).into_iter().chain(paths.map(String::from));
+    let missed: Vec<_> = wanted.filter(|path| !sweep.reached.contains_key(path)).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:?}");
 }
 
 #[test]

@@ -78,6 +78,8 @@ pub enum Deed {
     Proposed,
     /// It has answered a client.
     Answered,
+    /// With its last task, half of a job's tiles have used new weights.
+    Halfway,
 }
 
 enum Event<A> {

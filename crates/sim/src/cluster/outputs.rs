@@ -28,6 +28,9 @@ impl<A> Cluster<A> {
             }
             Output::Run(task) => {
                 let finished = task.run();
+                if self.sources.values().any(|source| source.take_halfway()) {
+                    self.notices.push_back(Notice::Did(host, Deed::Halfway));
+                }
                 let Host { mount, hardware, load, config, .. } = &mut self.hosts[host];
                 let (length, threads) = (
                     self.dice.scale(1..=hardware.task) + mount.take_spent() * hardware.slowness_percent / 100,

@@ -1,0 +1,70 @@
+//! Tiny models for the real programs, so that their own records, sleep, state and sums go through the faults too.
+
+use std::sync::Arc;
+
+use seamline_job::{Blobs, Goal, Model, Reading, Source, Spec};
+use seamline_model::{DenseGrid, Program, Shape};
+use seamline_solve::{LabelConfig, Labeling};
+use serde_json::{Value, json};
+
+use crate::dice::Dice;
+
+/// A labeling job on a few dozen pixels of noise, coupled strongly enough to take several rounds.
+pub fn labeling(dice: &mut Dice) -> Labeling {
+    let shape = Shape { height: dice.among(1..=12), width: dice.among(2..=12), labels: dice.among(2..=5) as usize };
+    let (Shape { height, width, labels }, range) = (shape, dice.one_of(&[1, 20, 20]));
+    let is_potts = dice.percent(70);
+    let mut numbers = |count: u64, most: u64| (0..count).map(|_| dice.among(0..=most) as u32).collect::<Vec<_>>();
+    let grid = DenseGrid {
+        shape,
+        scores: numbers(shape.pixels() * labels as u64, range).into_iter().map(|score| score as i16).collect(),
+        right: numbers(height * (width - 1), range),
+        down: numbers((height - 1) * width, range),
+        penalty: (!is_potts).then(|| numbers((labels * labels) as u64, 3)),
+    };
+    let (max_rounds, tile) = (dice.among(1..=20) as u32, dice.among(3..=5));
+    let config = LabelConfig { tolerance: 0.0, max_rounds, tile, ..LabelConfig::default() };
+    Labeling::new(Arc::new(grid), config).expect("the model keeps the contract")
+}
+
+/// A job of one of the other kinds, made as the program would make it, and its title.
+pub fn other(dice: &mut Dice) -> (&'static str, Arc<dyn Program>) {
+    let (seed, max_rounds, lag) = (dice.among(0..=1 << 30), dice.scale(3..=40), dice.among(1..=4));
+    let (height, width, labels) = (dice.among(4..=14), dice.among(6..=14), dice.among(2..=5));
+    let regions = format!("regions:{},seed={seed},labels={labels}", dice.scale(30..=200));
+    let (tile, variables) = (dice.among(4..=6), dice.scale(8..=40));
+    let (title, goal, model, settings) = match dice.below(6) {
+        0 | 1 => {
+            let scenes = format!("scenes:{}x{height}x{width},seed={seed},labels={labels},bands=2", dice.among(1..=3));
+            let settings = json!({"labels": labels, "tile": tile, "lag": lag, "learn_penalty": dice.percent(30)});
+            ("grid learning", Goal::Learn, scenes, settings)
+        }
+        2 => ("grid marginals", Goal::Marginals, format!("mosaic:6x{width},seed={seed}"), json!({"tile": tile})),
+        3 => ("graph labeling", Goal::Label, regions, json!({"tile": variables, "tolerance": 0})),
+        4 => ("graph marginals", Goal::Marginals, regions, json!({"tile": variables})),
+        _ => ("graph learning", Goal::Learn, regions, json!({"labels": labels, "tile": variables, "lag": lag})),
+    };
+    let Value::Object(mut settings) = settings else { unreachable!("they are written as one") };
+    settings.insert("max_rounds".into(), max_rounds.into());
+    let program = Model::describe(&model, &Reading::default(), goal, &settings)
+        .and_then(|model| Spec::new(Source::Shared(model.into()), goal, &settings))
+        .and_then(|spec| spec.program(Arc::new(NoBlobs)));
+    match program {
+        Ok(program) => (title, program),
+        // A scene so small may fall wholly within an unlabeled parcel.
+        Err(error) if error.to_string().contains("nothing is annotated") => other(dice),
+        Err(error) => panic!("{title} of {model} with {settings:?}: {error}"),
+    }
+}
+
+struct NoBlobs;
+
+impl Blobs for NoBlobs {
+    fn get(&self, name: &str) -> Result<bytes::Bytes, String> {
+        Err(format!("a formula has no blob {name}"))
+    }
+
+    fn readers(&self) -> usize {
+        1
+    }
+}

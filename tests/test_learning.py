@@ -101,6 +101,26 @@ def test_a_class_that_never_occurs_is_never_predicted(folder, tmp_path):
     assert max(labels.max() for labels in labelings(tmp_path / "w.json", folder / "test")) < LABELS
 
 
+def test_one_small_polygon_in_a_large_scene_teaches_its_class(tmp_path):
+    features, annotations = np.random.default_rng(0).normal(size=(1500, 1500, 2)), np.zeros((1500, 1500), np.uint8)
+    features[:, 750:, 0] += 6
+    features[710:730, 55:75, 1] += 12
+    annotations[:, 750:], annotations[710:730, 55:75] = 1, 2
+    annotations[np.arange(1500) % 48 > 39] = UNLABELED
+    crop = np.s_[690:750, 30:100]
+    job = (write([(features, annotations)], tmp_path / "a"), "--validate", write([(features[crop], annotations[crop])], tmp_path / "b"))
+    assert jobs.learn(*job, "--labels", 3, "--windows", 0, "--max-rounds", 1).done["validation"]["class_iou"][2] > 0.9
+
+
+@pytest.mark.parametrize(
+    "shape, spread, classes", [((1, 1, 1), 1, 1), ((1, 40, 2), 1, 3), ((40, 1, 2), 1, 3), ((9, 9, 3), 0, 2), ((9, 9, 3), 1e30, 1)]
+)
+def test_degenerate_scenes_still_give_weights(tmp_path, shape, spread, classes):
+    draw = np.random.default_rng(1)
+    scenes = write([(spread * draw.normal(size=shape), draw.integers(classes, size=shape[:2]))], tmp_path)
+    assert jobs.learn(scenes, "--labels", 256, "--tile", 7, "--validate", scenes).done["validation"]["pixels"] == shape[0] * shape[1]
+
+
 def test_a_class_weight_buys_recall(folder, trained):
     recall = trained.done["validation"]["class_accuracy"]
     worst = int(np.argmin(recall))

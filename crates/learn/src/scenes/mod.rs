@@ -84,7 +84,8 @@ impl Learning {
             examples: plan.examples(),
             cut_edges: parts.iter().map(|part| part.tiling.cut_edges()).sum(),
         };
-        let (labels, tolerance) = (config.labels, config.tolerance / 2.0);
+        // A tolerance of 0 asks for every round, and not for the slow kernel that the very smallest ones need.
+        let (labels, tolerance) = (config.labels, if config.tolerance > 0.0 { config.tolerance / 2.0 } else { 1e-5 });
         let settings = Settings { labels, temperature: 1.0, cost_max: EDGE_NATS_MAX.into(), tolerance, row_share: 0.5 };
         Ok(Learning {
             parts,
@@ -130,7 +131,7 @@ impl Program for Learning {
         self.trainer.needs(Needs {
             workspace_bytes: inference.workspace_bytes + inference.state_bytes + self.recipe.bytes(height, width),
             state_bytes: inference.state_bytes + height * width,
-            tile_micros: entries * (self.layout.features as u64 + 100) / 100,
+            tile_micros: entries * (self.layout.features as u64 + 100) / 250,
             ..inference
         })
     }

@@ -1,12 +1,13 @@
 //! One pass over the annotations, which checks and counts them and finds where they are.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use seamline_model::{InputError, Label, Rect, Scene, UNLABELED};
 
 /// The height and width of a window.
 const EDGE: usize = 48;
-/// The most windows that are looked at.
+/// How many windows are picked evenly.
 const WINDOWS_MAX: usize = 512;
 
 /// Windows spread evenly over the annotated parts of some scenes.
@@ -40,19 +41,27 @@ impl<'a> Sample<'a> {
     /// Refuses scenes that do not go together, a class beyond `labels`, and a set with nothing annotated.
     pub fn take(scenes: &'a [Arc<dyn Scene>], labels: usize) -> Result<Sample<'a>, InputError> {
         let mut sample = Sample { scenes, windows: Vec::new(), counts: vec![0; labels], annotated: Vec::new() };
-        let mut places = Vec::new();
+        let (mut places, mut richest) = (Vec::new(), vec![(0, 0); labels]);
         for (index, scene) in scenes.iter().enumerate() {
             if scene.bands() != scenes[0].bands() {
                 let [(first, wanted), (name, found)] = [&scenes[0], scene].map(|scene| (scene.name(), scene.bands()));
                 let fix = "give every scene the same features";
                 return Err(InputError::Invalid(format!("{name} has {found} bands, but {first} has {wanted}; {fix}")));
             }
-            let before: u64 = sample.counts.iter().sum();
-            places.extend(count(&**scene, &mut sample.counts)?.into_iter().map(|rect| (index, rect)));
-            sample.annotated.push(sample.counts.iter().sum::<u64>() - before);
+            sample.annotated.push(0);
+            count(&**scene, labels, |rect, counts| {
+                for ((total, richest), &count) in sample.counts.iter_mut().zip(&mut richest).zip(counts) {
+                    (*total, *richest) = (*total + count, (count, places.len()).max(*richest));
+                    sample.annotated[index] += count;
+                }
+                places.push((index, rect));
+            })?;
         }
-        let taken = places.len().min(WINDOWS_MAX);
-        for (index, rect) in (0..taken).map(|i| places[i * places.len() / taken]) {
+        // However rare a class is, the window that has most of it is looked at.
+        let evenly = (0..WINDOWS_MAX).map(|i| i * places.len() / WINDOWS_MAX);
+        let taken: BTreeSet<usize> =
+            evenly.chain(richest.iter().filter(|(count, _)| *count > 0).map(|(_, place)| *place)).collect();
+        for &(index, rect) in taken.into_iter().filter_map(|place| places.get(place)) {
             let (mut labels, mut pixels) = (annotations(&*scenes[index], rect, labels)?, Default::default());
             scenes[index].read(rect, &mut pixels)?;
             labels.iter_mut().zip(pixels.valid).filter(|(_, valid)| !valid).for_each(|(label, _)| *label = UNLABELED);
@@ -83,22 +92,22 @@ impl<'a> Sample<'a> {
     }
 }
 
-/// Adds a scene's pixels to the counts of their classes, and gives the windows that have any.
-fn count(scene: &dyn Scene, counts: &mut [u64]) -> Result<Vec<Rect>, InputError> {
-    let (extent, mut places) = (scene.extent(), Vec::new());
+/// Gives `take` each window of a scene that has annotations, with its pixels of each class.
+fn count(scene: &dyn Scene, labels: usize, mut take: impl FnMut(Rect, &[u64])) -> Result<(), InputError> {
+    let extent = scene.extent();
     for top in (0..extent.height).step_by(EDGE) {
         let strip = Rect { top: top as u64, height: EDGE.min(extent.height - top), ..extent };
-        let mut is_annotated = vec![false; extent.width.div_ceil(EDGE)];
-        for row in annotations(scene, strip, counts.len())?.chunks_exact(extent.width) {
-            for (x, &label) in row.iter().enumerate().filter(|(_, label)| **label != UNLABELED) {
-                counts[usize::from(label)] += 1;
-                is_annotated[x / EDGE] = true;
+        let read = annotations(scene, strip, labels)?;
+        for left in (0..extent.width).step_by(EDGE) {
+            let (width, mut counts) = (EDGE.min(extent.width - left), vec![0; labels]);
+            let window = read.chunks_exact(extent.width).flat_map(|row| &row[left..][..width]);
+            window.filter(|&&label| label != UNLABELED).for_each(|&label| counts[usize::from(label)] += 1);
+            if counts.iter().any(|&count| count > 0) {
+                take(Rect { left: left as u64, width, ..strip }, &counts);
             }
         }
-        let lefts = (0..extent.width).step_by(EDGE).filter(|left| is_annotated[left / EDGE]);
-        places.extend(lefts.map(|left| Rect { left: left as u64, width: EDGE.min(extent.width - left), ..strip }));
     }
-    Ok(places)
+    Ok(())
 }
 
 /// Reads the annotations of a rectangle, and refuses any that is no class.

@@ -140,6 +140,10 @@ impl Shape {
             let mut scores = vec![0.0; batch.len() * lanes];
             multiply(isa, Strided { values: &values, steps: (features, 1) }, &matrix, lanes, &mut scores);
             credits.extend(batch.iter().zip(scores.chunks_exact(lanes)).map(|(run, scores)| {
+                // The sample says nothing against a class that it missed.
+                if self.means[run.label].iter().all(|&mean| mean == 0.0) {
+                    return 1.0;
+                }
                 let lead = scores[..labels].iter().copied().fold(f32::MIN, f32::max) - scores[run.label];
                 1.0 / (1.0 + math::exp_f32((lead - LEAD).min(LEAD)))
             }));

@@ -121,6 +121,8 @@ pub enum Request {
     Status(JobId),
     /// Every job that is remembered, oldest first: [`Reply::Jobs`].
     Jobs,
+    /// What each node that is up is doing: [`Reply::Usage`].
+    Usage,
     /// Stop a job, unless it has ended: [`Reply::Status`]. Its saved rounds can still be fetched.
     Cancel(JobId),
     /// Remove an ended job, with its results and its input: [`Reply::Forgotten`].
@@ -146,6 +148,7 @@ pub enum Reply {
     Status(JobStatus),
     Estimate(Estimate),
     Jobs(Vec<JobStatus>),
+    Usage(Vec<Usage>),
     Forgotten,
     Update(Update),
     Best(Best),
@@ -306,6 +309,25 @@ pub struct Roster {
     pub leader: Option<usize>,
     /// Whether there is a leader that takes jobs.
     pub ready: bool,
+}
+
+/// What a node is doing, as the leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// The node.
+    pub node: crate::Address,
+    /// The shards that it runs.
+    pub shards: u64,
+    /// The shards of which it holds a copy.
+    pub copies: u64,
+    /// The memory that is set aside for those that it runs.
+    pub memory: u64,
+    /// The disk space that it has filled.
+    pub disk: u64,
+    /// Its time for one round of each of its jobs.
+    pub pace: Duration,
+    /// Whether it has fallen silent, or is much slower than most.
+    pub is_straggling: bool,
 }
 
 /// A node of the cluster.

@@ -14,6 +14,7 @@ impl fmt::Display for Exchange<'_> {
             Request::DryRun(submission) => write!(f, "dry run {:?}", submission.spec),
             Request::Status(job) => write!(f, "status {job}"),
             Request::Jobs => write!(f, "jobs"),
+            Request::Usage => write!(f, "usage"),
             Request::Cancel(job) => write!(f, "cancel {job}"),
             Request::Forget(job) => write!(f, "forget {job}"),
             Request::Watch(job, cursor) => write!(f, "watch {job} after round {}", cursor.round),

@@ -18,6 +18,7 @@ mod review;
 mod sessions;
 mod sums;
 mod takeover;
+mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

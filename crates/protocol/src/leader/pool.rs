@@ -61,6 +61,12 @@ impl Pool {
         self.node(place).fit
     }
 
+    /// The shards that a node runs, and the memory that is set aside for them.
+    pub fn running(&self, place: Place) -> (u64, u64) {
+        let node = self.node(place);
+        (node.shards, node.shard_memory + node.node_memory + node.task_memory)
+    }
+
     pub fn add_runner(&mut self, plan: &Plan, place: Place) {
         let node = &mut self.nodes[place as usize];
         node.shards += 1;

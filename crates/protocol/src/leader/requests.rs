@@ -207,6 +207,7 @@ impl Leader {
             Request::Status(id) | Request::Cancel(id) => self.status(*id).map(Reply::Status),
             Request::Forget(id) => self.jobs.get(id).map(|_| Reply::Forgotten).ok_or(Refusal::NoSuchJob(*id)),
             Request::Fetch(id) => self.best(cx, *id).map(Reply::Best),
+            Request::Usage => Ok(Reply::Usage(self.usage(cx))),
             Request::Jobs => {
                 let mut jobs: Vec<JobStatus> = self.jobs.keys().filter_map(|&id| self.status(id).ok()).collect();
                 jobs.sort_by_key(|status| status.submitted);

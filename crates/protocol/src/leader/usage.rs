@@ -1,0 +1,40 @@
+//! What each node is doing, for people to look at. Nothing is decided by it.
+
+use std::time::Duration;
+
+use super::Leader;
+use crate::Usage;
+use crate::context::Context;
+
+/// A node straggles if its work takes this many times as long as the median node's, and a heartbeat more.
+const STRAGGLING: f64 = 1.5;
+
+impl Leader {
+    pub(super) fn usage(&self, cx: &Context) -> Vec<Usage> {
+        let (pool, view) = (self.pool(), &self.board.view);
+        let mut copies = vec![0; view.members.len()];
+        let slots = view.jobs.values().flat_map(|job| &job.slots);
+        slots.flat_map(|slot| &slot.holders).for_each(|&holder| copies[holder as usize] += 1);
+
+        let usage = self.peers.up.iter().map(|(&place, peer)| {
+            let (shards, memory) = pool.running(place);
+            Usage {
+                node: view.members[place as usize].profile.address.clone(),
+                shards,
+                copies: copies[place as usize],
+                memory,
+                disk: peer.disk_used,
+                // Until a round has been timed, what is left of it is the best guess.
+                pace: peer.loads.values().map(|load| load.pace.max(load.backlog)).sum(),
+                is_straggling: cx.since(peer.last_heard) > 2 * cx.config.heartbeat,
+            }
+        });
+        let mut usage: Vec<Usage> = usage.collect();
+        let mut paces: Vec<Duration> = usage.iter().filter(|node| node.shards > 0).map(|node| node.pace).collect();
+        paces.sort_unstable();
+        let median = paces.get(paces.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let limit = median.mul_f64(STRAGGLING) + cx.config.heartbeat;
+        usage.iter_mut().for_each(|node| node.is_straggling |= node.pace > limit);
+        usage
+    }
+}

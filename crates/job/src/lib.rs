@@ -18,6 +18,7 @@
 //! | `sourced` | Reports in the user's own units |
 //! | `masked` | Outputs that say which pixels have no data |
 //! | `output` | From the tiles' outputs to a file |
+//! | `sketch` | From some of them to a small picture |
 
 mod graphs;
 mod learned;
@@ -27,6 +28,7 @@ mod model;
 mod output;
 mod packed;
 mod scene_source;
+mod sketch;
 mod sourced;
 mod spec;
 mod task;
@@ -38,6 +40,7 @@ pub use map::{Map, MapModel, MapReading};
 pub use model::{About, Form, Model, Opened, Reading};
 pub use output::{Destination, Sink};
 pub use scene_source::SceneSource;
+pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
 pub use task::{Goal, Settings, Task};
 pub use upload::{BLOB_BYTES_MAX, Blobs, Upload};

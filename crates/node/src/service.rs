@@ -10,7 +10,7 @@ use seamline_protocol::{BlobId, Claim, JobId, Outline, Reply, Request, Roster, S
 use serde_json::Value;
 use tokio::sync::Semaphore;
 
-use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position};
+use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position, UsageView};
 use crate::driver::Driver;
 use crate::trust::{Role, User};
 
@@ -56,7 +56,10 @@ impl Service {
     }
 
     pub async fn submit(&self, request: JobRequest) -> Result<JobView, Error> {
-        ask!(self, Request::Submit(self.prepare(request).await?), Reply::Status(status) => status.into())
+        let submitted =
+            ask!(self, Request::Submit(self.prepare(request).await?), Reply::Status(status) => status.into());
+        submitted
+            .inspect(|job: &JobView| tracing::info!(job = job.job, user = job.user, model = job.model, "submitted"))
     }
 
     pub async fn estimate(&self, request: JobRequest) -> Result<EstimateView, Error> {
@@ -84,17 +87,23 @@ impl Service {
         ask!(self, Request::Jobs, Reply::Jobs(jobs) => jobs.into_iter().map(JobView::from).collect())
     }
 
+    pub async fn usage(&self) -> Result<Vec<UsageView>, Error> {
+        ask!(self, Request::Usage, Reply::Usage(nodes) => nodes.into_iter().map(UsageView::from).collect())
+    }
+
     pub async fn status(&self, job: JobId) -> Result<JobView, Error> {
         ask!(self, Request::Status(job), Reply::Status(status) => status.into())
     }
 
     pub async fn cancel(&self, job: JobId) -> Result<JobView, Error> {
         self.check_owner(job).await?;
+        tracing::info!(%job, user = self.user.name, "asked to cancel");
         ask!(self, Request::Cancel(job), Reply::Status(status) => status.into())
     }
 
     pub async fn forget(&self, job: JobId) -> Result<(), Error> {
         self.check_owner(job).await?;
+        tracing::info!(%job, user = self.user.name, "asked to forget");
         ask!(self, Request::Forget(job), Reply::Forgotten => ())
     }
 

@@ -137,7 +137,8 @@ mod tests {
             let labels = crate::decode_labels(output, labeling.tiling().rect(*other)).unwrap();
             let mut doctored = saved.clone();
             let round = output::round(output).unwrap();
-            doctored[i].1 = output::record(round, borders, note.slice(1..), &labels).output;
+            doctored[i].1 =
+                output::record(round, borders, note.slice(1..), crate::decode_gap(output).unwrap(), &labels).output;
             assert!(matches!(audit(&labeling, tile, &doctored), Err(AuditError::Differs(found)) if found == *other));
         }
     }

@@ -56,7 +56,7 @@ mod wake;
 pub use audit::{Audit, AuditError, audit};
 pub use certificate::{Certificate, certify};
 pub use labeling::{LabelConfig, Labeling};
-pub use output::decode_labels;
+pub use output::{decode_gap, decode_labels};
 pub use seamline_model::Isa;
 
 #[cfg(test)]

@@ -14,6 +14,8 @@ struct Receipt {
     round: Round,
     /// Of the note and the borders.
     hash: [u8; 16],
+    /// The gap inside the tile, for people to look at.
+    gap: f32,
 }
 
 /// The most bytes in the output of a tile.
@@ -22,15 +24,20 @@ pub(crate) fn bytes_max(pixels: usize) -> usize {
 }
 
 /// The record that a tile leaves in `round`.
-pub(crate) fn record(round: Round, borders: Vec<Bytes>, note: Bytes, labels: &[Label]) -> Record {
+pub(crate) fn record(round: Round, borders: Vec<Bytes>, note: Bytes, gap: f32, labels: &[Label]) -> Record {
     let hash = blake3::hash(&codec::encode(&(&note, &borders)));
-    let receipt = Receipt { round, hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes") };
+    let receipt = Receipt { round, hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"), gap };
     Record { borders, note, output: [codec::encode(&receipt), codec::compress(labels)].concat().into() }
 }
 
 /// The round that made an output.
 pub(crate) fn round(output: &[u8]) -> Option<Round> {
     postcard::take_from_bytes::<Receipt>(output).ok().map(|(receipt, _)| receipt.round)
+}
+
+/// The gap inside a tile, without its seams, from the output of its record.
+pub fn decode_gap(output: &[u8]) -> Option<f32> {
+    postcard::take_from_bytes::<Receipt>(output).ok().map(|(receipt, _)| receipt.gap)
 }
 
 /// A tile's labels, row by row, from the output of its record. `None` if that is not the output of such a tile.

@@ -165,7 +165,8 @@ impl<W: Word> Solver for TileSolver<W> {
         } else {
             Vec::new()
         };
-        let record = output::record(turn.round, borders, codec::encode(&note), &solved.labels);
+        let gap = solved.slack.total() as f32 / (note.energy - solved.slack.total()).max(1) as f32;
+        let record = output::record(turn.round, borders, codec::encode(&note), gap, &solved.labels);
         Ok(Some(Step { record, state: state.into_boxed_slice().into(), ..Step::default() }))
     }
 

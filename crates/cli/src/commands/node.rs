@@ -53,6 +53,10 @@ pub struct Arguments {
     #[arg(long = "deny", value_name = "FOLDER")]
     private: Vec<PathBuf>,
 
+    /// Log one JSON object a line
+    #[arg(long, env = "SEAMLINE_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new())]
+    log_json: bool,
+
     /// Stop when standard input closes, so that a launcher which is killed leaves no node behind
     #[arg(long)]
     until_stdin_closes: bool,
@@ -173,13 +177,7 @@ impl Settings {
 }
 
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
-    let filter = std::env::var("SEAMLINE_LOG").ok().and_then(|level| level.parse().ok());
-    tracing_subscriber::fmt()
-        .with_max_level(filter.unwrap_or(tracing::Level::INFO))
-        .with_target(false)
-        .with_writer(std::io::stderr)
-        .log_internal_errors(false)
-        .init();
+    start_logging(arguments.log_json);
     let node = node_config(&arguments)?;
     let etcd = etcd_config(&arguments, &node)?;
     let credentials = confine(&arguments)?;
@@ -212,6 +210,16 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         }
         Ok(())
     })
+}
+
+fn start_logging(as_json: bool) {
+    let level = std::env::var("SEAMLINE_LOG").ok().and_then(|level| level.parse().ok());
+    let log = tracing_subscriber::fmt()
+        .with_max_level(level.unwrap_or(tracing::Level::INFO))
+        .with_target(false)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
+    if as_json { log.json().flatten_event(true).init() } else { log.init() }
 }
 
 /// Reads the credentials, and keeps jobs from them and from all else that was not allowed.

@@ -9,6 +9,6 @@ mod users;
 pub use error::Error;
 pub(crate) use events::{Narrator, Position};
 pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, State, Window};
-pub use nodes::{MemberView, NodeView};
+pub use nodes::{MemberView, NodeView, UsageView};
 pub use seamline_protocol::{JobId, Priority};
 pub use users::UserRequest;

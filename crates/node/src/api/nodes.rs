@@ -1,6 +1,6 @@
 //! Nodes, as clients see them.
 
-use seamline_protocol::Roster;
+use seamline_protocol::{Roster, Usage};
 use serde::{Deserialize, Serialize};
 
 /// What a node says of itself. It asks nobody, so it answers whenever it is alive.
@@ -53,6 +53,40 @@ pub struct MemberView {
     pub memory_bytes: u64,
     /// The disk space that jobs may use on it.
     pub disk_bytes: u64,
+}
+
+/// What a node that is up is doing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UsageView {
+    /// Its `host:port`.
+    pub address: String,
+    /// The shards that it runs.
+    pub shards: u64,
+    /// The shards of which it holds a copy.
+    pub copies: u64,
+    /// The memory that is set aside for the worst data of those that it runs.
+    pub memory_bytes: u64,
+    /// The disk space that it has filled.
+    pub disk_bytes: u64,
+    /// Its time for one round of each of its jobs.
+    pub round_seconds: f64,
+    /// Whether it has fallen silent, or is much slower than most.
+    pub straggling: bool,
+}
+
+impl From<Usage> for UsageView {
+    fn from(Usage { node, shards, copies, memory, disk, pace, is_straggling }: Usage) -> UsageView {
+        let (address, round_seconds) = (node.to_string(), pace.as_secs_f64());
+        UsageView {
+            address,
+            shards,
+            copies,
+            memory_bytes: memory,
+            disk_bytes: disk,
+            round_seconds,
+            straggling: is_straggling,
+        }
+    }
 }
 
 impl MemberView {

@@ -3,6 +3,8 @@
 mod caller;
 mod gate;
 mod jobs;
+mod metrics;
+mod page;
 mod results;
 mod users;
 
@@ -15,7 +17,7 @@ use axum::{Json, Router, middleware};
 use seamline_protocol::{BlobId, Submission};
 
 use crate::NodeConfig;
-use crate::api::{Error, MemberView, NodeView};
+use crate::api::{Error, MemberView, NodeView, UsageView};
 use crate::etcd::{Etcd, StoreReport};
 use crate::net::{Links, Traffic};
 use crate::service::Service;
@@ -37,8 +39,10 @@ pub(crate) fn routes(host: Host) -> Router {
     let host = Arc::new(host);
     let gate = Arc::new(gate::Gate::new(host.clone()));
     Router::new()
+        .route("/metrics", get(metrics::scrape))
         .route("/v1/node", get(node))
         .route("/v1/nodes", get(nodes))
+        .route("/v1/usage", get(usage))
         .route("/v1/store", get(store))
         .route("/v1/session", get(caller::me).post(caller::log_in).delete(caller::log_out))
         .route("/v1/users", get(users::list).post(users::add))
@@ -52,31 +56,44 @@ pub(crate) fn routes(host: Host) -> Router {
         .route("/v1/jobs/{job}/events", get(jobs::events))
         .route("/v1/jobs/{job}/best", get(results::best))
         .route("/v1/jobs/{job}/labels", get(results::labels))
+        .route("/v1/jobs/{job}/map", get(page::map))
+        .route("/v1/jobs/{job}/rounds/{round}/sketch", get(page::sketch))
         .route("/v1/jobs/{job}/rounds/{round}/tiles", post(results::tiles))
         .route("/v1/jobs/{job}/rounds/{round}/pieces", post(results::piece))
         .fallback(async || Error::NotFound("there is no such path; the API is under /v1".into()))
         .layer(DefaultBodyLimit::max(Submission::BYTES_MAX))
         .layer(middleware::from_fn_with_state(gate, gate::pass))
         .with_state(host)
+        .merge(page::files())
+}
+
+impl Host {
+    async fn describe(&self) -> NodeView {
+        let (config, roster) = (&self.config, self.service.roster().await);
+        NodeView {
+            name: config.name.clone(),
+            machine: config.machine.clone(),
+            cluster: config.cluster.clone(),
+            pid: std::process::id(),
+            leader: roster.leader.is_some_and(|place| *roster.members[place].profile.address == config.address),
+            has_leader: roster.leader.is_some(),
+            ready: roster.ready,
+            nodes_up: roster.members.iter().filter(|member| member.up).count(),
+            sent_bytes: self.traffic.sent_bytes.load(Relaxed),
+            received_bytes: self.traffic.received_bytes.load(Relaxed),
+            queued_bytes: self.links.queued_bytes() as u64,
+            dropped_packets: self.traffic.dropped_packets.load(Relaxed),
+            peak_memory_bytes: crate::machine::peak_memory_bytes(),
+        }
+    }
 }
 
 async fn node(State(host): Hosted) -> Json<NodeView> {
-    let (config, roster) = (&host.config, host.service.roster().await);
-    Json(NodeView {
-        name: config.name.clone(),
-        machine: config.machine.clone(),
-        cluster: config.cluster.clone(),
-        pid: std::process::id(),
-        leader: roster.leader.is_some_and(|place| *roster.members[place].profile.address == config.address),
-        has_leader: roster.leader.is_some(),
-        ready: roster.ready,
-        nodes_up: roster.members.iter().filter(|member| member.up).count(),
-        sent_bytes: host.traffic.sent_bytes.load(Relaxed),
-        received_bytes: host.traffic.received_bytes.load(Relaxed),
-        queued_bytes: host.links.queued_bytes() as u64,
-        dropped_packets: host.traffic.dropped_packets.load(Relaxed),
-        peak_memory_bytes: crate::machine::peak_memory_bytes(),
-    })
+    Json(host.describe().await)
+}
+
+async fn usage(State(host): Hosted) -> Result<Json<Vec<UsageView>>, Error> {
+    host.service.usage().await.map(Json)
 }
 
 async fn store(State(host): Hosted) -> Result<Json<StoreReport>, Error> {

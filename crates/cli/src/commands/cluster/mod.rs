@@ -82,6 +82,8 @@ fn up(dir: &Path, nodes: Option<usize>, settings: Settings) -> Result<(), Failur
         return stop(&folder, &stopped).and(Err(failure));
     }
     note(format!("{} nodes are up. Give jobs `--cluster {}`.", folder.nodes().len(), dir.display()));
+    let (address, token) = (&folder.nodes()[0].address, dir.join("credentials/operator.token"));
+    note(format!("Watch them at http://{address}, and log in with the token in {}.", token.display()));
     Ok(())
 }
 

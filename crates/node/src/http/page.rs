@@ -1,0 +1,98 @@
+//! The live page: its files, which hold nothing of the cluster's and so need no token, and the map that it shows.
+
+use std::num::NonZero;
+
+use axum::extract::{Path, Query, State};
+use axum::http::header;
+use axum::routing::get;
+use axum::{Json, Router};
+use seamline_job::{Layer, Sketch};
+use seamline_model::Round;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::runtime::Handle;
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+
+use super::Hosted;
+use super::jobs::Job;
+use crate::api::Error;
+use crate::tiles;
+
+/// The page shows names that users chose, so nothing may run but its own files.
+const POLICY: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; form-action 'none'";
+
+macro_rules! files {
+    ($($name:literal),*) => { [$(($name, include_str!(concat!("../../../../web/", $name)))),*] };
+}
+
+const FILES: [(&str, &str); 11] = files![
+    "index.html",
+    "page.css",
+    "page.js",
+    "api.js",
+    "charts.js",
+    "map.js",
+    "tables.js",
+    "vendor/leaflet.css",
+    "vendor/leaflet.js",
+    "vendor/uPlot.min.css",
+    "vendor/uPlot.iife.min.js"
+];
+
+pub(super) fn files() -> Router {
+    FILES.into_iter().fold(Router::new(), |router, (name, content)| {
+        let kind = match name.rsplit('.').next() {
+            Some("html") => "text/html; charset=utf-8",
+            Some("css") => "text/css",
+            _ => "text/javascript",
+        };
+        let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)];
+        router.route(&format!("/{}", name.trim_end_matches("index.html")), get((headers, content)))
+    })
+}
+
+/// The size and the classes of the best result so far, and the round that it belongs to.
+pub(super) async fn map(State(host): Hosted, Job(job): Job) -> Result<Json<Value>, Error> {
+    let best = host.service.best(job).await?;
+    let shape = best.model.shape().ok_or_else(|| Error::Invalid(format!("the result of job {job} is not a grid")))?;
+    let legend = &best.model.map.legend;
+    let names = legend.names().map(str::to_owned).chain((legend.names().len()..).map(|class| format!("class {class}")));
+    let classes = (0..=u8::MAX).zip(names).take(shape.labels);
+    let classes: Vec<_> = classes.map(|(class, name)| json!({"name": name, "colour": legend.colour(class)})).collect();
+    let (height, width, goal) = (shape.height, shape.width, best.task.goal());
+    Ok(Json(json!({"round": best.round, "goal": goal, "height": height, "width": width, "classes": classes})))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Wanted {
+    layer: Layer,
+    top: u64,
+    left: u64,
+    step: NonZero<u32>,
+}
+
+pub(super) async fn sketch(
+    State(host): Hosted,
+    Job(job): Job,
+    Path((_, round)): Path<(String, Round)>,
+    Query(Wanted { layer, top, left, step }): Query<Wanted>,
+) -> Result<Vec<u8>, Error> {
+    // One at a time, so that onlookers cost a node no more than one thread and a few batches of tiles.
+    static PAINTER: Mutex<()> = Mutex::const_new(());
+    let best = host.service.best(job).await?;
+    let sketch = Sketch::new(&best.task, best.model, layer, [top, left], step.get());
+    let mut sketch = sketch.ok_or_else(|| Error::Invalid(format!("the result of job {job} has no such layer")))?;
+    let (turn, runtime) = (PAINTER.lock().await, Handle::current());
+    let paint = move || {
+        let (_turn, wanted, bytes) = (turn, sketch.tiles(), sketch.tile_values());
+        let outputs = |wanted| host.service.outputs(job, round, wanted);
+        let garbled = || Error::Unavailable("an output is garbled".into());
+        runtime.block_on(tiles::read(&wanted, bytes, outputs, |tile, output| {
+            sketch.paint(tile, output).ok_or_else(garbled)
+        }))??;
+        Ok(sketch.finish())
+    };
+    spawn_blocking(paint).await.map_err(|why| Error::Unavailable(why.to_string()))?
+}

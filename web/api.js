@@ -1,0 +1,45 @@
+// The node's HTTP API, as docs/http-api.md gives it. The session's cookie goes with every request.
+
+export class Refusal extends Error {
+  constructor({ error, message }) {
+    super(message);
+    this.kind = error;
+  }
+}
+
+export const sleep = (milliseconds) => new Promise((wake) => setTimeout(wake, milliseconds));
+
+export async function request(path, options = {}) {
+  const response = await fetch(`v1/${path}`, { signal: AbortSignal.timeout(30_000), ...options });
+  if (!response.ok) throw new Refusal(await response.json());
+  return response;
+}
+
+export const get = async (path, options) => (await request(path, options)).json();
+
+// Gives each of a job's rounds to `take`, once and in order, until the job ends or `signal` aborts.
+export async function followRounds(job, take, signal) {
+  let from = 1;
+  while (!signal.aborted) {
+    try {
+      for await (const event of lines(await request(`jobs/${job}/events?from=${from}`, { signal }))) {
+        if (["done", "failed", "cancelled"].includes(event.event)) return;
+        if (event.event !== "round") continue;
+        from = event.round + 1;
+        take(event);
+      }
+    } catch {
+      // The stream is resumed where it broke off. The alarm is the polling's business.
+    }
+    await sleep(1000);
+  }
+}
+
+async function* lines(response) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let rest = "", piece; !(piece = await reader.read()).done; ) {
+    const parts = (rest + piece.value).split("\n");
+    rest = parts.pop();
+    yield* parts.map((line) => JSON.parse(line));
+  }
+}

@@ -157,6 +157,24 @@ fn any_round_limit_gives_beliefs_and_states_are_within_their_needs() {
     }
 }
 
+#[test]
+fn evidence_crosses_a_long_blank_chain_a_tile_a_round() {
+    let shape = Shape { height: 1, width: 3000, labels: 40 };
+    let mut grid = DenseGrid { shape, scores: vec![0; 120_000], right: vec![60; 2999], down: vec![], penalty: None };
+    (grid.scores[7], grid.scores[119_999]) = (30, 31);
+    let answer = solve(&grid, config(1.0, 20), Isa::best());
+    assert!(answer.done["status"] == "converged" && answer.done["round"].as_u64().unwrap() < 170);
+    let odds = 1f32.exp();
+    assert!(answer.beliefs.chunks(40).all(|pixel| (pixel[39] - odds / (1.0 + odds)).abs() < 1e-6));
+}
+
+#[test]
+fn a_tolerance_that_rounding_forbids_ends_as_stalled() {
+    let grid = grid(&mut Rng::with_seed(2), [6, 6, 3], 100, 100);
+    let done = solve(&grid, MarginalsConfig { tolerance: 0.0, ..config(50.0, 3) }, Isa::best()).done;
+    assert!(done["status"] == "stalled" && done["disagreement"].as_f64().unwrap() < 1e-11, "{done}");
+}
+
 /// A model in floats, as a learner has it: scores, strengths across and along, and perhaps a table.
 type Parameters = [Vec<f32>; 4];
 

@@ -44,6 +44,9 @@ pub(crate) trait Domain: 'static {
     /// What a pixel's row and its column see of its unary.
     fn split(unary: Self::Weights, multiplier: Self::Weights, row_share: Self::Weights) -> [Self::Weights; 2];
 
+    /// About how many nats a multiplier has moved, and the multiplier about so many nats on. For up to a nat.
+    fn moved(from: Self::Float, to: Self::Float) -> f32;
+    fn push(multiplier: Self::Float, nats: f32) -> Self::Float;
     /// For multipliers within `reach` nats of 1.
     fn halve(multiplier: Self::Float, reach: f32) -> Self::Half;
     fn restore(half: Self::Half, reach: f32) -> Self::Float;
@@ -128,6 +131,8 @@ impl<T: Target, V: Vector<Float = f32>> Domain for Odds<T, V> {
         fn balance(row: V, column: V) -> V { (column / row).root() }
         fn split(unary: V, multiplier: V, _: V) -> [V; 2] { [unary * multiplier, unary / multiplier] }
 
+        fn moved(from: f32, to: f32) -> f32 { 2.0 * (to - from) / (to + from) }
+        fn push(multiplier: f32, nats: f32) -> f32 { multiplier * ((2.0 + nats) / (2.0 - nats)) }
         fn halve(multiplier: f32, reach: f32) -> i16 {
             let dropped = dropped_bits(reach);
             let steps = (multiplier.to_bits() as i32).wrapping_sub(ONE_BITS - (1 << dropped >> 1)) >> dropped;
@@ -191,6 +196,8 @@ impl<T: Target, V: Vector<Float = f64>> Domain for Logs<T, V> {
             [unary + multiplier * (V::all(1.0) - row_share), unary - multiplier * row_share]
         }
 
+        fn moved(from: f64, to: f64) -> f32 { (to - from) as f32 }
+        fn push(multiplier: f64, nats: f32) -> f64 { multiplier + f64::from(nats) }
         fn halve(multiplier: f64, _: f32) -> f32 { multiplier as f32 }
         fn restore(half: f32, _: f32) -> f64 { half.into() }
         fn error(operations: f64, range: f64) -> f64 { operations * (math::ERROR + f64::EPSILON * range) }

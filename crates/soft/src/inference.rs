@@ -114,6 +114,13 @@ impl Inference {
         Inference { stride, ..self }
     }
 
+    /// The same with momentum, which takes two more bytes of state for each score. It is for a model that stays as it
+    /// is, and rounds of enough passes to correct an overshoot.
+    pub fn with_momentum(mut self) -> Inference {
+        self.plan.has_momentum = !self.plan.is_chain;
+        self
+    }
+
     /// The most that a tile of this size needs, apart from its output and its caller's own memory.
     pub fn needs(&self, height: usize, width: usize) -> Needs {
         self.plan.needs(height, width)

@@ -123,7 +123,7 @@ impl Marginals {
             },
         };
         let judge = Judge { config, tiling, is_exact: is_chain(shape), temperature };
-        Ok(Marginals { inference: Inference::new(settings, isa), grid, penalty, judge })
+        Ok(Marginals { inference: Inference::new(settings, isa).with_momentum(), grid, penalty, judge })
     }
 
     /// Its tiles.

@@ -26,7 +26,7 @@ pub(crate) struct Plan {
     pub is_chain: bool,
     /// Whether states hold half floats.
     pub is_halved: bool,
-    /// Whether they hold speeds, which takes multipliers in nats.
+    /// Whether they hold speeds.
     pub has_momentum: bool,
     /// The nats from 1 down to the knee of the seams' levels.
     pub knee_depth: f64,
@@ -49,7 +49,7 @@ impl Plan {
             is_fast,
             is_chain,
             is_halved: tolerance >= half_precision && !is_chain,
-            has_momentum: !is_fast && !is_chain,
+            has_momentum: false,
             knee_depth: reach.max(math::ln(labels as f64)),
             finest: border::exponent(if is_chain { 1e-9 } else { tolerance.max(1e-12) / 16.0 }),
         }

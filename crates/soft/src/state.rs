@@ -3,8 +3,9 @@
 //! Messages are not kept: one pass makes them again. Any multipliers give a true bound, so rounding them costs only a
 //! little agreement, and they are kept as half floats unless the tolerance is too tight for that.
 //!
-//! In a cold model the multipliers have many nats to go, at a speed that falls as the disagreement does. There a state
-//! also has each one's *speed*, how far it went in the last round, and a round starts most of that further on.
+//! Where edges are strong, multipliers have many nats to go, at a speed that falls as the disagreement does. With
+//! momentum a state also has each one's *speed*, how far it went in the last round, and a round starts most of that
+//! further on.
 //!
 //! The bytes are the reach, each seam's two sets of levels, the multipliers, and the speeds.
 
@@ -18,11 +19,8 @@ use crate::sheet::Sheet;
 use crate::vector::{Real, flat, flat_mut};
 
 /// The part of its speed by which a multiplier goes on, and the most nats that a speed can be.
-const MOMENTUM: f64 = 0.85;
-const SPEED_MAX: f64 = 1.0;
-
-/// A round with fewer passes could not correct an overshoot, and has no momentum.
-const MOMENTUM_PASSES_MIN: u32 = 4;
+const MOMENTUM: f32 = 0.85;
+const SPEED_MAX: f32 = 1.0;
 
 /// The upper half of an `f32`.
 type Speed = [u8; 2];
@@ -74,10 +72,10 @@ impl<'a> Kept<'a> {
             multipliers[multipliers.len() - 1] = D::all(D::ONE);
             let multipliers = &mut flat_mut(multipliers)[..labels];
             kept.read::<D>(plan, pixel, multipliers);
-            if plan.has_momentum && passes >= MOMENTUM_PASSES_MIN {
-                for (nats, &speed) in multipliers.iter_mut().zip(&kept.speeds[pixel * labels..]) {
+            if plan.has_momentum && passes > 0 {
+                for (multiplier, &speed) in multipliers.iter_mut().zip(&kept.speeds[pixel * labels..]) {
                     let speed = f32::from_bits(u32::from(u16::from_le_bytes(speed)) << 16);
-                    *nats = Real::of(nats.wide() + MOMENTUM * f64::from(speed));
+                    *multiplier = D::push(*multiplier, MOMENTUM * speed);
                 }
             }
         }
@@ -108,8 +106,8 @@ impl<'a> Kept<'a> {
             if !self.multipliers.is_empty() {
                 self.read::<D>(plan, pixel, &mut before);
             }
-            for ((speed, nats), before) in speeds.iter_mut().zip(flat(multipliers)).zip(&before) {
-                let moved = (nats.wide() - before.wide()).clamp(-SPEED_MAX, SPEED_MAX) as f32;
+            for ((speed, &now), &before) in speeds.iter_mut().zip(flat(multipliers)).zip(&before) {
+                let moved = D::moved(before, now).clamp(-SPEED_MAX, SPEED_MAX);
                 *speed = ((moved.to_bits() >> 16) as u16).to_le_bytes();
             }
             bytes.extend_from_slice(speeds.as_flattened());

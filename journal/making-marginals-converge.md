@@ -40,8 +40,18 @@ sign. Without it, small tiles gain little, and we nearly dropped the idea. The c
 (`mosaic:128x128,seed=3,noise=24`, T = 1) was at 0.003 after 400 rounds without momentum, and converges in 189 with 0.85. Restarting
 a multiplier that overshoots made no clear difference, and is not in.
 
-It costs two bytes a score of state, and the mosaic at T = 50 took 28 rounds with or without it, so only the wide kernel has it. That leaves
-out `weak` at T = 10, which would have gained.
+It costs two bytes a score of state, and that hot spot at T = 50 took 28 rounds with or without it, so at first only the wide kernel had
+it. That was wrong: we had tried no warm model with strong edges in large tiles. Since 1d8bc02 both have it.
+
+| Model, T, tile | Without | With |
+|---|---|---|
+| weak, 20, unsplit | 0.002 after 1,000 | 149 |
+| weak, 20, 32 | 954 | 99 |
+| weak, 30, 32 | 884 | 95 |
+| mosaic of 256 x 256, 20, 64 | 335 | 123 |
+| mosaic of 256 x 256, 50, 64 | 64 | 61 |
+
+Learning does without: its model moves, and it makes one balancing pass a round. We did not try it there.
 
 ## Passes in a round
 Six that balance, between one that rebuilds the messages and one that reads. With one, the 96 x 96 mosaic took 79 rounds and 238 passes in all; with six,

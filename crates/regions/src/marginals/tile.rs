@@ -18,6 +18,8 @@ use crate::relaxation::GRAIN;
 use crate::scores::{Heat, add, distance, is_forbidden, max};
 use crate::vectors::Vectors;
 
+const LATE_ROUND: u32 = 64;
+
 #[derive(Default, Serialize, Deserialize)]
 struct Border {
     /// For each link: what this side believes besides what it was told; and the clusters that eliminate the variable,
@@ -49,8 +51,8 @@ pub(super) struct Round<'a> {
     own: Vec<Border>,
     others: Vec<Border>,
     scale: Scale,
-    /// A damped vector moves by one part in 2^this of the way. The longer a job runs, the more.
-    damping: u32,
+    /// Whether the job has run so long that it may be swinging, and is damped more.
+    is_late: bool,
     /// For each node, the clusters that eliminate it: in this tile, and in all tiles as far as this one has heard.
     clusters: Vec<[u32; 2]>,
 }
@@ -63,9 +65,9 @@ impl<'a> Round<'a> {
         order.retain(|&node| !frame.is_idle(node));
         let [own, others] =
             [&turn.record.borders[..], turn.inbox].map(|all| all.iter().map(|bytes| codec::decode(bytes)).collect());
-        let damping = 1 + (turn.round / 64).min(2);
+        let is_late = turn.round >= LATE_ROUND;
         let mut round =
-            Round { clusters: vec![[0; 2]; frame.net.nodes.len()], frame, terms, order, own, others, scale, damping };
+            Round { clusters: vec![[0; 2]; frame.net.nodes.len()], frame, terms, order, own, others, scale, is_late };
         round.weigh();
 
         let Round { frame, others, .. } = &mut round;
@@ -116,7 +118,7 @@ impl<'a> Round<'a> {
 
     pub fn run(mut self, sweeps: u32, keeps_state: bool) -> Step {
         let temperature = self.scale.temperature;
-        self.frame.net.sweep_warm(&self.order, sweeps, temperature);
+        (0..sweeps).for_each(|_| self.sweep());
         let (frame, net, heat) = (&self.frame, &self.frame.net, Heat::new(temperature));
         let (mut note, mut probabilities) = (Note::default(), Vec::new());
         let (mut residuals, mut beliefs) = (self.residuals(), vec![Vec::new(); net.nodes.len()]);
@@ -154,6 +156,13 @@ impl<'a> Round<'a> {
         let record =
             Record { borders, note: codec::encode(&note), output: encode_marginals(frame.piece, &probabilities) };
         Step { record, state: if keeps_state { codec::encode(&net.messages) } else { Bytes::new() }, ..Step::default() }
+    }
+
+    fn sweep(&mut self) {
+        let net = &mut self.frame.net;
+        let before = if self.is_late { net.messages.clone() } else { Vec::new() };
+        net.sweep_warm(&self.order, 1, self.scale.temperature);
+        damp(&mut net.messages, &before, 2);
     }
 
     fn vectors(&self) -> Vectors {
@@ -196,8 +205,7 @@ impl<'a> Round<'a> {
             }
             // Where a variable's weight is split there are loops, around which tiles that all move at once overshoot.
             if let Some(own) = self.own.get(seam).filter(|_| self.clusters[node][1] > 1) {
-                let before = belief.iter_mut().zip(own.beliefs.get(i).1).filter(|(belief, _)| !is_forbidden(**belief));
-                before.for_each(|(belief, &before)| *belief = before + ((*belief - before) >> self.damping));
+                damp(&mut belief, own.beliefs.get(i).1, if self.is_late { 4 } else { 2 });
             }
             border.beliefs.push(&net.lanes[node], &mut belief, usize::MAX);
             border.clusters.push(self.clusters[node][usize::from(link.is_home)]);
@@ -207,6 +215,12 @@ impl<'a> Round<'a> {
         }
         border
     }
+}
+
+/// Moves from `before` only one part in so many of the way.
+fn damp(now: &mut [Score], before: &[Score], parts: Score) {
+    let pairs = now.iter_mut().zip(before).filter(|(now, _)| !is_forbidden(**now));
+    pairs.for_each(|(now, before)| *now = before + (*now - before) / parts);
 }
 
 fn accumulate(sums: &mut [Score], terms: &[Score]) {

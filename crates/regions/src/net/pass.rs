@@ -13,6 +13,10 @@ use crate::scores::{Heat, argmax, is_forbidden, max};
 /// No message needs to be further from 0, and so no factor's sum overflows.
 pub(crate) const MESSAGE_MAX: Score = 1 << 48;
 
+/// What a linked node keeps for its links, against each share that it pushes. One share for each link, as if that were
+/// an edge ahead, would let a hub's copy tell its home next to nothing in a round.
+const KEPT_SHARES: usize = 3;
+
 #[derive(Default)]
 struct Buffers {
     scratch: Scratch,
@@ -20,7 +24,7 @@ struct Buffers {
 }
 
 impl Net<'_> {
-    /// Sweeps of TRW-S, each a pass over these rising nodes and one back. The last pass keeps back a share for each link.
+    /// Sweeps of TRW-S, each a pass over these rising nodes and one back. In the last, linked nodes keep most of their beliefs.
     pub fn sweep_cold(&mut self, nodes: &[usize], sweeps: u32) {
         let mut buffers = Buffers::default();
         for sweep in 1..=sweeps {
@@ -45,7 +49,8 @@ impl Net<'_> {
             ahead += usize::from(is_ahead);
         }
         self.believe(node, &mut buffers.belief);
-        let kept = if keeps { self.nodes[node].links as usize } else { 0 };
+        let links = self.nodes[node].links as usize;
+        let kept = if keeps && links > 0 { links.max(KEPT_SHARES * ahead) } else { 0 };
         let share = 1.0 / (ahead + kept).max(ports.len() - ahead) as f64;
         for at in ports {
             let port = self.ports_of.items[at] as usize;

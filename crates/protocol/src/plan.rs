@@ -205,14 +205,11 @@ impl Plan {
         self.shard_claim().saturating_mul(self.shards.into()).saturating_add(each.saturating_mul(nodes))
     }
 
-    /// Disk for one copy of a shard: a base with the best outputs, the log since, the snapshots that cannot be folded
-    /// yet, and an eighth for what is being replaced.
+    /// Disk for one copy of a shard: a base with the best outputs, the log since, the snapshots of two rounds that
+    /// are not folded yet, and an eighth for what is being replaced.
     pub fn copy_disk(&self) -> u64 {
         let base = self.record_bytes() + self.logged_state_bytes() + self.outline.needs.output_bytes;
-        // Only learning is sure to renew every state in every round of its window.
-        let rounds = if self.sheds() { u64::from(self.window) + 1 } else { 0 };
-        let unfolded = self.logged_state_bytes().saturating_mul(rounds);
-        let tile = base.saturating_add(unfolded / u64::from(self.replay_rounds.max(1)));
+        let tile = base.saturating_add(2 * self.logged_state_bytes() / u64::from(self.replay_rounds.max(1)));
         let bytes = tile.saturating_mul(self.tiles_max()).saturating_add(self.log_bytes());
         bytes.saturating_add(bytes / 8)
     }

@@ -88,6 +88,9 @@ impl Holder {
         if world.end(of.run.job).is_some_and(|end| self.copies.get(&of).map_or(0, |copy| copy.next) >= end) {
             return drop(self.duties.remove(&of));
         }
+        if !has_room(cx, world, storage, of, from) {
+            return;
+        }
         let unsaved = from >= view.standing.frontier;
         let runner = world.view.runner(of).map(|runner| &runner.profile.address).filter(|_| unsaved || slot.lost);
         let others = world.view.holders(of, cx.address()).into_iter().filter(|&other| other != cx.address());
@@ -101,6 +104,7 @@ impl Holder {
     pub fn take(
         &mut self,
         cx: &Context,
+        world: &World,
         storage: &mut Storage,
         from: &Address,
         of: ShardId,
@@ -112,6 +116,10 @@ impl Holder {
         let (wanted, mut helped) = (self.wanted(storage, of), false);
         for entry in entries.into_iter().filter(|entry| entry.head.round >= wanted) {
             let key = key(of, &entry.head);
+            if !has_room(cx, world, storage, of, entry.head.round) {
+                self.duties.entry(of).or_default().hurry();
+                return false;
+            }
             if !storage.is_known(&key) {
                 helped |= entry::follows(&entry.head, wanted);
                 storage.put(key, entry.bytes);
@@ -123,10 +131,17 @@ impl Holder {
         helped
     }
 
-    pub fn take_log(&mut self, cx: &mut Context, storage: &mut Storage, from: &Address, answer: LogAnswer) {
+    pub fn take_log(
+        &mut self,
+        cx: &mut Context,
+        world: &World,
+        storage: &mut Storage,
+        from: &Address,
+        answer: LogAnswer,
+    ) {
         let LogAnswer { request, entries, more } = answer;
         let next = entries.last().map_or(0, |last| last.head.round.saturating_add(1));
-        if self.take(cx, storage, from, request.of, entries) && more {
+        if self.take(cx, world, storage, from, request.of, entries) && more {
             cx.send(from, Message::WantLog(LogRequest { from: next, ..request }));
         }
     }
@@ -190,6 +205,13 @@ impl Holder {
             copy.reported = next.filter(|&next| next <= copy.next);
         }
     }
+}
+
+/// Entries from beyond the frontier cannot be folded, and admission leaves no room for them. On a tight disk they stay
+/// with their runner, and are asked for when their turn comes.
+fn has_room(cx: &Context, world: &World, storage: &Storage, of: ShardId, round: Round) -> bool {
+    let is_ahead = world.view.run(of.run).is_some_and(|view| round > view.standing.frontier);
+    !is_ahead || cx.config.is_alone() || !storage.is_tight(cx)
 }
 
 fn remove_entries(storage: &mut Storage, first: ShardId, last: ShardId) {

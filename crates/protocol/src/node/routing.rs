@@ -43,10 +43,10 @@ impl Node {
                     holder.want_borders(cx, storage, from, seam);
                 }
             }
-            (Message::Entry(of, entry), _) => _ = holder.take(cx, storage, &from, of, vec![entry]),
+            (Message::Entry(of, entry), _) => _ = holder.take(cx, world, storage, &from, of, vec![entry]),
             (Message::WantLog(request), _) => self.want_log(from, request),
             (Message::Log(answer), _) if answer.request.asker == Role::Holder => {
-                holder.take_log(cx, storage, &from, answer)
+                holder.take_log(cx, world, storage, &from, answer)
             }
             (Message::Log(answer), _) => worker.take_log(cx, world, from, answer),
             (Message::WantOutputs(request), _) => holder.want_outputs(cx, world, storage, from, request),

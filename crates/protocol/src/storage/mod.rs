@@ -151,6 +151,11 @@ impl Storage {
         self.pending_bytes > queue_bytes(cx.config.profile.memory)
     }
 
+    /// Whether so little of the node's disk is left that it should go only to what is needed now.
+    pub fn is_tight(&self, cx: &Context) -> bool {
+        self.bytes() + self.pending_bytes > cx.config.profile.disk / 8 * 5
+    }
+
     pub fn error(&self) -> Option<&String> {
         self.failure.as_ref().map(|(error, _)| error)
     }

@@ -81,7 +81,6 @@ impl Storage {
 
     fn is_sparse(&self, cx: &Context, segment: u64) -> bool {
         let Segment { bytes, wanted_bytes, .. } = self.segments[&segment];
-        let disk_is_tight = self.bytes() > cx.config.profile.disk / 4 * 3;
-        bytes - wanted_bytes.min(bytes) > if disk_is_tight { bytes / 8 } else { bytes / 2 }
+        bytes - wanted_bytes.min(bytes) > if self.is_tight(cx) { bytes / 8 } else { bytes / 2 }
     }
 }

@@ -40,27 +40,31 @@ export class Atlas {
   #layers = [];
   #shown = {};
   #isBusy = false;
+  #mapless = null;
 
   constructor(parts) {
     this.parts = parts;
-    this.map = L.map(parts.map, { crs: L.CRS.Simple, maxZoom: 4, zoomSnap: 0.25, attributionControl: false });
+    this.map = L.map(parts.map, { crs: L.CRS.Simple, maxZoom: 4, zoomSnap: 0, attributionControl: false });
     parts.gap.onchange = () => this.#show(this.#shown);
   }
 
   // Brings the map up to date, unless it is still loading: a fast job must not starve it.
   async follow(job) {
     const isSameJob = job.job === this.#shown.job;
-    if (this.#isBusy || (isSameJob && (job.saved_round === this.#shown.saved || this.#isLoading()))) return;
+    const isCurrent = isSameJob ? job.saved_round === this.#shown.saved || this.#isLoading() : job.job === this.#mapless;
+    if (this.#isBusy || isCurrent) return;
     this.#isBusy = true;
     try {
       const best = await get(`jobs/${job.job}/map`);
       const isNew = !isSameJob || best.round !== this.#shown.round;
+      this.#mapless = null;
       this.#shown = { ...best, job: job.job, saved: job.saved_round };
       if (!isSameJob) this.#open(best);
       if (isNew) this.#show(this.#shown);
-    } catch {
-      // It has no result yet, or none that is a grid.
+    } catch (error) {
+      // It has no result yet, or will never have one that is a grid.
       if (!isSameJob) [this.parts.atlas.hidden, this.#shown] = [true, {}];
+      if (error.kind === "invalid") this.#mapless = job.job;
     } finally {
       this.#isBusy = false;
     }

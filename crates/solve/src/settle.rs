@@ -12,7 +12,7 @@ use crate::simd::Word;
 use crate::wake::Orders;
 
 /// The part of the tolerance that a tile aims at. The rest is left for its seams.
-const OWN_PART: f64 = 0.7;
+const OWN_PART: f64 = 0.8;
 
 /// A round's work, in sweeps of the whole tile. The first has more, since an ordinary tile has no other.
 const FIRST_BUDGET: u64 = 24;

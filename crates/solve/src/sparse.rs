@@ -1,13 +1,14 @@
 //! A lossless code for kept messages, in which most labels share one value.
 //!
 //! That value is the cap where a few labels stand out, and something lower in a blank area where most of them tie. A
-//! vector is written as a common value, a count, and that many (lane, value) exceptions.
+//! vector is written as a common value, a count, and that many (lane, value) exceptions. Where the data
+//! are smooth most repeat the one before them, which takes a bit.
 
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, ones};
 
-/// The most bytes that a vector of `lanes` words can take.
+/// The most bytes that a vector of `lanes` words can take, with its bit.
 pub(crate) fn bytes_max<W>(lanes: usize) -> usize {
-    (size_of::<W>() + 1) * lanes
+    (size_of::<W>() + 1) * lanes + 1
 }
 
 /// A value that many of the first `lanes` words have, and the number that differ from it.
@@ -50,9 +51,41 @@ fn exceptions<S: Simd, W: Word>(vectors: &[Lanes<W>], i: usize, lanes: usize, co
     !W::In::<S>::load(&vectors[i]).equal(Vector::splat(common)) & in_use
 }
 
+/// Appends messages of `n` vectors each: a bit for each that says whether it repeats, and then those that do not.
+#[inline(always)]
+pub(crate) fn write_all<S: Simd, W: Word>(messages: &[Lanes<W>], n: usize, out: &mut Vec<u8>) {
+    let (start, mut last): (_, &[Lanes<W>]) = (out.len(), &[]);
+    out.resize(start + (messages.len() / n).div_ceil(8), 0);
+    for (i, message) in messages.chunks_exact(n).enumerate() {
+        let mut same = if i == 0 { 0 } else { u16::MAX };
+        for (lanes, last) in message.iter().zip(last) {
+            same &= W::In::<S>::load(lanes).equal(Vector::load(last));
+        }
+        if same == u16::MAX {
+            out[start + i / 8] |= 1 << (i % 8);
+        } else {
+            write::<S, W>(message, n * LANES, out);
+        }
+        last = message;
+    }
+}
+
+/// Reads what [`write_all`] wrote off the front of `bytes`.
+#[inline(always)]
+pub(crate) fn read_all<W: Word>(bytes: &mut &[u8], messages: &mut [Lanes<W>], n: usize) {
+    let repeats = bytes.split_off(..(messages.len() / n).div_ceil(8)).expect("a state of this version");
+    for i in 0..messages.len() / n {
+        if repeats[i / 8] >> (i % 8) & 1 == 1 {
+            (i * n..(i + 1) * n).for_each(|vector| messages[vector] = messages[vector - n]);
+        } else {
+            read(bytes, &mut messages[i * n..][..n]);
+        }
+    }
+}
+
 /// Appends the first `lanes` words of `vectors`.
 #[inline(always)]
-pub(crate) fn write<S: Simd, W: Word>(vectors: &[Lanes<W>], lanes: usize, out: &mut Vec<u8>) {
+fn write<S: Simd, W: Word>(vectors: &[Lanes<W>], lanes: usize, out: &mut Vec<u8>) {
     let (common, count) = common::<S, W>(vectors, lanes);
     out.extend_from_slice(&common.get().to_le_bytes()[..size_of::<W>()]);
     out.push(count as u8);
@@ -70,7 +103,7 @@ pub(crate) fn write<S: Simd, W: Word>(vectors: &[Lanes<W>], lanes: usize, out: &
 
 /// Reads one vector off the front of `bytes`. Lanes that were not written get the common value.
 #[inline(always)]
-pub(crate) fn read<W: Word>(bytes: &mut &[u8], vectors: &mut [Lanes<W>]) {
+fn read<W: Word>(bytes: &mut &[u8], vectors: &mut [Lanes<W>]) {
     let size = size_of::<W>();
     let word = |bytes: &[u8]| W::of(bytes[..size].iter().rev().fold(0, |word, &byte| word << 8 | u32::from(byte)));
     vectors.fill([word(bytes); LANES]);
@@ -90,14 +123,15 @@ mod tests {
 
     proptest! {
         #[test]
-        fn what_is_written_is_read(words in prop::collection::vec(prop_oneof![Just(7), any::<u32>()], 256), lanes in 1..=256usize) {
-            let vectors = &words.as_chunks().0[..lanes.div_ceil(LANES)];
-            let (mut bytes, mut back) = (Vec::new(), vec![[0u32; LANES]; vectors.len()]);
-            write::<Portable, u32>(vectors, lanes, &mut bytes);
-            prop_assert!(bytes.len() <= bytes_max::<u32>(lanes));
+        fn what_is_written_is_read(words in prop::collection::vec(prop_oneof![Just(7), any::<u32>()], 256), n in 1..=16usize, order in prop::collection::vec(0..2usize, 1..20)) {
+            let kinds = [&words.as_chunks().0[..n], &words.as_chunks().0[16 - n..]];
+            let messages: Vec<Lanes<u32>> = order.iter().flat_map(|&kind| kinds[kind]).copied().collect();
+            let (mut bytes, mut back) = (Vec::new(), vec![[0; LANES]; messages.len()]);
+            write_all::<Portable, u32>(&messages, n, &mut bytes);
+            prop_assert!(bytes.len() <= order.len() * bytes_max::<u32>(n * LANES));
             let mut rest = &bytes[..];
-            read(&mut rest, &mut back);
-            prop_assert_eq!((&back.as_flattened()[..lanes], rest.len()), (&words[..lanes], 0));
+            read_all(&mut rest, &mut back, n);
+            prop_assert_eq!((back, rest.len()), (messages, 0));
         }
     }
 }

@@ -56,6 +56,8 @@ pub(crate) struct Block<W> {
     pub rims: [Option<Rim<W>>; 4],
     /// This block's term of the lower bound, after a sweep.
     pub bound: i64,
+    /// By [`Way`]: whether no edge ahead of a pixel has strength 0.
+    pub is_even: [bool; 2],
     pub is_blank: bool,
     pub is_awake: bool,
 }
@@ -88,6 +90,15 @@ impl<W: Word> Block<W> {
     #[inline(always)]
     pub fn prefetch(&self) -> Prefetch {
         Prefetch::new(&self.costs, &self.edges[0].messages, &self.edges[1].messages, EDGE * EDGE)
+    }
+
+    /// Whether every pixel has two edges ahead whose strength is above 0.
+    #[inline(always)]
+    pub fn has_all_edges(&self, way: Way) -> bool {
+        let ([across, down], skipped) = (&self.edges, usize::from(way == Way::Forward));
+        let is_whole = |strengths: &[W]| strengths.iter().fold(true, |all, &strength| all & (strength != W::ZERO));
+        across.strengths.chunks_exact(self.width + 1).all(|row| is_whole(&row[skipped..][..self.width]))
+            && is_whole(&down.strengths[skipped * self.width..][..self.height * self.width])
     }
 
     /// The number of edges that cross a side.
@@ -126,7 +137,7 @@ impl<W: Word> Block<W> {
 
     /// The edges that cross a side.
     #[inline(always)]
-    pub fn edges_along(&self, side: Side) -> impl Iterator<Item = usize> + use<W> {
+    pub fn edges_along(&self, side: Side) -> impl Iterator<Item = usize> + Clone + use<W> {
         let (first, step) =
             (self.edge(self.pixel_along(side, 0), side), if side.is_upright() { self.width + 1 } else { 1 });
         (0..self.length(side)).map(move |i| first + i * step)

@@ -75,9 +75,7 @@ impl<W: Word> Block<W> {
     fn exact<S: Simd>(&self) -> Vec<u8> {
         let mut bytes = self.heading(EXACT);
         for edges in &self.edges {
-            for message in edges.messages.chunks_exact(self.vectors()) {
-                sparse::write::<S, W>(message, self.vectors() * LANES, &mut bytes);
-            }
+            sparse::write_all::<S, W>(&edges.messages, self.vectors(), &mut bytes);
         }
         bytes
     }
@@ -144,9 +142,8 @@ impl<'a> KeptBlock<'a> {
     pub fn restore<S: Simd, W: Word>(mut self, block: &mut Block<W>, units: &Units<W>) {
         let n = block.vectors();
         if self.named.is_empty() {
-            let messages = block.edges.iter_mut().flat_map(|edges| edges.messages.chunks_exact_mut(n));
-            for message in messages {
-                sparse::read(&mut self.messages, message);
+            for edges in &mut block.edges {
+                sparse::read_all(&mut self.messages, &mut edges.messages, n);
             }
             return;
         }

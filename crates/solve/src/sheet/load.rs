@@ -7,9 +7,10 @@ use twox_hash::XxHash3_64;
 
 use super::block::{Block, Edges, Rim, axis};
 use super::keep::KeptBlock;
-use super::palette::{Palette, Projection, Translation};
+use super::palette::{Palette, Translation};
 use super::survey::{OVERRUN, Scores, Survey};
 use super::{Beyond, EDGE, Sheet};
+use crate::penalty::Way;
 use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
 use crate::units::Units;
 
@@ -85,12 +86,12 @@ impl<'a, W: Word> Loader<'a, W> {
         vectorised!(self.units.isa, S => {
             let old = &sheet.blocks[index];
             let (mut block, _) = self.block::<S>(place, Wish::Wider(&old.palette), Some(labels));
-            let (translation, n) = (Translation::new(&old.palette, &block.palette), block.vectors());
+            let translation = Translation::new(&old.palette, &block.palette);
             for (new, edges) in block.edges.iter_mut().zip(&old.edges) {
-                for (new, old) in new.messages.chunks_exact_mut(n).zip(edges.messages.chunks_exact(old.vectors())) {
-                    // Lanes beyond the last label start as the rest too: with a table, the cap may be more than is due.
-                    translation.apply::<S>(old, old[old.len() - 1][LANES - 1], new);
-                }
+                // Lanes beyond the last label start as the rest too: with a table, the cap may be more than is due.
+                let messages = edges.messages.chunks_exact(old.vectors()).enumerate();
+                let messages = messages.map(|(edge, old)| (old, old[old.len() - 1][LANES - 1], edge));
+                translation.apply_all::<S>(messages, &mut new.messages);
             }
             sheet.blocks[index] = block;
         });
@@ -153,12 +154,17 @@ impl<'a, W: Word> Loader<'a, W> {
             table,
             rims: Default::default(),
             bound: 0,
+            is_even: [false; 2],
             is_blank,
             is_awake: true,
         };
         for side in Side::ALL.into_iter().filter(|&side| self.is_outer(place, side)) {
             self.attach::<S>(&mut block, side);
         }
+        block.is_even = [Way::Forward, Way::Backward].map(
+            #[inline(always)]
+            |way| block.has_all_edges(way),
+        );
         (block, ceiling)
     }
 
@@ -199,12 +205,11 @@ impl<'a, W: Word> Loader<'a, W> {
             return;
         };
         let (n, all) = (block.vectors(), self.units.vectors());
-        let projection = Projection::new(&block.palette, self.units.labels);
+        let translation = Translation::from_labels(self.units.labels, &block.palette);
         let mut own: [Vec<Lanes<W>>; 3] = std::array::from_fn(|_| vec![[W::ZERO; LANES]; block.length(side) * n]);
         for (own, theirs) in own.iter_mut().zip([&beyond.multipliers, &beyond.steering]) {
-            for (own, theirs) in own.chunks_exact_mut(n).zip(theirs[block.offset(side) * all..].chunks_exact(all)) {
-                projection.apply::<S>(theirs, own);
-            }
+            let theirs = theirs[block.offset(side) * all..].chunks_exact(all).take(block.length(side));
+            translation.apply_all::<S>(theirs.enumerate().map(|(edge, lanes)| (lanes, W::ZERO, edge)), own);
         }
         let [multipliers, steering, offers] = own;
         block.rims[side as usize] = Some(Rim { multipliers, steering, offers });

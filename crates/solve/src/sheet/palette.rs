@@ -91,54 +91,22 @@ impl Palette {
                 *least = W::In::<S>::load(least).min(Vector::load(row)).lanes();
             }
         }
-        let (projection, mut table) = (Projection::new(self, labels), vec![[W::ZERO; LANES]; n * LANES * n]);
-        for (row, merged) in rows.chunks_exact(all).zip(table.chunks_exact_mut(n)) {
-            projection.apply::<S>(row, merged);
-        }
+        let mut table = vec![[W::ZERO; LANES]; n * LANES * n];
+        let rows = rows.chunks_exact(all).enumerate().map(|(lane, row)| (row, W::ZERO, lane));
+        Translation::from_labels(labels, self).apply_all::<S>(rows, &mut table);
         Some(penalty.with_table::<S>(table.as_flattened(), n * LANES))
     }
 }
 
-/// Carries vectors over all labels into a palette's lanes: each lane gets the least of its members.
-pub(crate) struct Projection<'a, W> {
-    palette: &'a Palette,
-    /// All ones for the labels that are not in the rest.
-    outside_rest: [Lanes<W>; VECTORS_MAX],
-}
-
-impl<'a, W: Word> Projection<'a, W> {
-    #[inline(always)]
-    pub fn new(palette: &'a Palette, labels: usize) -> Self {
-        let mut outside_rest = [[W::ZERO; LANES]; VECTORS_MAX];
-        outside_rest.as_flattened_mut()[labels..].fill(W::MAX);
-        palette.singles.iter().for_each(|&label| outside_rest.as_flattened_mut()[label as usize] = W::MAX);
-        Projection { palette, outside_rest }
-    }
-
-    #[inline(always)]
-    pub fn apply<S: Simd>(&self, all: &[Lanes<W>], lanes: &mut [Lanes<W>]) {
-        if self.palette.is_whole() {
-            return lanes.copy_from_slice(all);
-        }
-        let (rest, singles) = lanes.as_flattened_mut().split_last_mut().expect("a lane");
-        for (word, &label) in singles.iter_mut().zip(&self.palette.singles) {
-            *word = all.as_flattened()[label as usize];
-        }
-        let mut least = W::In::<S>::splat(W::MAX);
-        for (all, mask) in all.iter().zip(&self.outside_rest) {
-            least = least.min(W::In::<S>::load(all).or(Vector::load(mask)));
-        }
-        *rest = least.least();
-    }
-}
-
-/// Carries messages from one palette's lanes to another's: each new lane gets the least of those that it overlaps.
+/// Carries vectors from one palette's lanes to another's: each new lane gets the least of those that it overlaps.
 pub(crate) struct Translation<W> {
     /// For each single label of the new palette, its old lane.
-    sources: [u8; LABELS_MAX],
+    sources: [Lanes<u8>; VECTORS_MAX],
     singles: usize,
     /// All ones in the old lanes that do not overlap the new rest lane.
     outside_rest: [Lanes<W>; VECTORS_MAX],
+    /// Of the old palette and the new.
+    vectors: [usize; 2],
     is_identity: bool,
     is_whole: bool,
 }
@@ -146,36 +114,103 @@ pub(crate) struct Translation<W> {
 impl<W: Word> Translation<W> {
     #[inline(always)]
     pub fn new(old: &Palette, new: &Palette) -> Self {
-        let (mut sources, mut outside_rest) = ([0; LABELS_MAX], [[W::ZERO; LANES]; VECTORS_MAX]);
-        let mask = outside_rest.as_flattened_mut();
-        for (source, &label) in sources.iter_mut().zip(&new.singles) {
-            *source = old.lane(label) as u8;
-            mask[old.lane(label)] = W::MAX;
+        let mut translation = Self::by(|label| old.lane(label), old.singles.len(), new);
+        if !old.is_whole {
+            // The old rest overlaps the new one, whatever has left it.
+            translation.outside_rest.as_flattened_mut()[old.singles.len()] = W::ZERO;
         }
-        // The old rest overlaps the new one, whatever has left it. Lanes beyond the last label overlap nothing.
-        mask[old.singles.len()..old.vectors() * LANES].fill(if old.is_whole { W::MAX } else { W::ZERO });
-        let (is_identity, is_whole) = (old.singles == new.singles, new.is_whole);
-        Translation { sources, singles: new.singles.len(), outside_rest, is_identity, is_whole }
+        translation.is_identity = old.singles == new.singles;
+        translation
     }
 
-    /// Lanes beyond the last label get `cap`, unless the palettes are the same.
+    /// From the lanes of all labels.
     #[inline(always)]
-    pub fn apply<S: Simd>(&self, old: &[Lanes<W>], cap: W, new: &mut [Lanes<W>]) {
+    pub fn from_labels(labels: usize, new: &Palette) -> Self {
+        Self::by(usize::from, labels, new)
+    }
+
+    #[inline(always)]
+    fn by(old_lane: impl Fn(Label) -> usize, old_singles: usize, new: &Palette) -> Self {
+        let (mut sources, mut outside_rest) = ([[0; LANES]; VECTORS_MAX], [[W::ZERO; LANES]; VECTORS_MAX]);
+        let (mask, vectors) = (outside_rest.as_flattened_mut(), [old_singles.div_ceil(LANES), new.vectors()]);
+        for (source, &label) in sources.as_flattened_mut().iter_mut().zip(&new.singles) {
+            *source = old_lane(label) as u8;
+            mask[old_lane(label)] = W::MAX;
+        }
+        // Lanes beyond the last label overlap nothing.
+        mask[old_singles..vectors[0] * LANES].fill(W::MAX);
+        // The rest lane is gathered with the others, from wherever that is cheap, and then overwritten.
+        sources[vectors[1] - 1][LANES - 1] = sources.as_flattened()[new.singles.len() - 1];
+        let (singles, is_whole) = (new.singles.len(), new.is_whole);
+        Translation {
+            sources,
+            singles,
+            outside_rest,
+            vectors,
+            is_identity: is_whole && old_singles == singles,
+            is_whole,
+        }
+    }
+
+    /// Lanes beyond the last label get `padding`, unless the palettes are the same.
+    #[inline(always)]
+    pub fn apply<S: Simd>(&self, old: &[Lanes<W>], padding: W, new: &mut [Lanes<W>]) {
         if self.is_identity {
             return new.copy_from_slice(old);
         }
         let (singles, rest) = new.as_flattened_mut().split_at_mut(self.singles);
-        for (word, &source) in singles.iter_mut().zip(&self.sources) {
+        for (word, &source) in singles.iter_mut().zip(self.sources.as_flattened()) {
             *word = old.as_flattened()[source as usize];
         }
-        if self.is_whole {
-            return rest.fill(cap);
+        rest.fill(if self.is_whole { padding } else { self.rest::<S>(old) });
+    }
+
+    /// The same for many: each of `places` is an old one, its padding, and where in `new` it goes.
+    #[inline(always)]
+    pub fn apply_all<'a, S: Simd>(
+        &self,
+        places: impl Iterator<Item = (&'a [Lanes<W>], W, usize)> + Clone,
+        new: &mut [Lanes<W>],
+    ) {
+        // Most palettes are of the smallest size, and get a copy of the loops in which that is known.
+        match self.vectors {
+            [1, 1] => self.apply_sized::<S>(places, new, [1, 1]),
+            vectors => self.apply_sized::<S>(places, new, vectors),
         }
+    }
+
+    #[inline(always)]
+    fn apply_sized<'a, S: Simd>(
+        &self,
+        places: impl Iterator<Item = (&'a [Lanes<W>], W, usize)> + Clone,
+        new: &mut [Lanes<W>],
+        [m, n]: [usize; 2],
+    ) {
+        if self.is_whole || S::PLAIN {
+            for (old, padding, place) in places {
+                self.apply::<S>(old, padding, &mut new[place * n..][..n]);
+            }
+            return;
+        }
+        for (i, sources) in self.sources[..n].iter().enumerate() {
+            let gather = W::In::<S>::gatherer(sources);
+            for (old, _, place) in places.clone() {
+                let (old, lanes) = (&old[..m], &mut new[place * n + i]);
+                *lanes = gather(old);
+                if i + 1 == n {
+                    lanes[LANES - 1] = self.rest::<S>(old);
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn rest<S: Simd>(&self, old: &[Lanes<W>]) -> W {
         let mut least = W::In::<S>::splat(W::MAX);
         for (lanes, mask) in old.iter().zip(&self.outside_rest) {
             least = least.min(W::In::<S>::load(lanes).or(Vector::load(mask)));
         }
-        rest[0] = least.least();
+        least.least()
     }
 }
 
@@ -183,44 +218,34 @@ impl<W: Word> Translation<W> {
 pub(crate) struct Crossing<'a, W> {
     units: &'a Units<W>,
     sender: &'a Palette,
-    route: Route<'a, W>,
-}
-
-#[expect(clippy::large_enum_variant, reason = "one lives on the stack while a side is sent")]
-enum Route<'a, W> {
-    /// A Potts message is the offer itself.
-    Direct(Translation<W>),
-    /// Neither block's table has the other's lanes, so the message goes by way of all labels.
-    ByLabels(Projection<'a, W>),
+    /// A Potts message is the offer itself. Under a table, neither block's own has the other's lanes, so the message
+    /// goes by way of all labels, and this is from those.
+    pub translation: Translation<W>,
 }
 
 impl<'a, W: Word> Crossing<'a, W> {
     #[inline(always)]
     pub fn new(sender: &'a Palette, receiver: &'a Palette, units: &'a Units<W>) -> Self {
-        let route = match units.penalty.is_potts() {
-            true => Route::Direct(Translation::new(sender, receiver)),
-            false => Route::ByLabels(Projection::new(receiver, units.labels)),
+        let translation = match units.penalty.is_potts() {
+            true => Translation::new(sender, receiver),
+            false => Translation::from_labels(units.labels, receiver),
         };
-        Crossing { units, sender, route }
+        Crossing { units, sender, translation }
     }
 
     /// As [`Penalty::send`], from the sender's lanes to the receiver's.
     #[inline(always)]
     pub fn send<S: Simd>(&self, way: Way, strength: W, offer: &[Lanes<W>], message: &mut [Lanes<W>]) -> W {
         let Units { penalty, labels, .. } = self.units;
-        match &self.route {
-            Route::Direct(translation) => {
-                translation.apply::<S>(offer, strength, message);
-                W::ZERO
-            }
-            Route::ByLabels(projection) => {
-                let all = &mut [[W::ZERO; LANES]; VECTORS_MAX][..self.units.vectors()];
-                self.sender.expand(offer, *labels, penalty.cap(strength), all);
-                let constant = penalty.send::<S>(way, strength, all);
-                projection.apply::<S>(all, message);
-                constant
-            }
+        if penalty.is_potts() {
+            self.translation.apply::<S>(offer, strength, message);
+            return W::ZERO;
         }
+        let all = &mut [[W::ZERO; LANES]; VECTORS_MAX][..self.units.vectors()];
+        self.sender.expand(offer, *labels, penalty.cap(strength), all);
+        let constant = penalty.send::<S>(way, strength, all);
+        self.translation.apply::<S>(all, W::ZERO, message);
+        constant
     }
 }
 

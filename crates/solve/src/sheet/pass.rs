@@ -17,11 +17,12 @@ use seamline_model::Side;
 
 use super::EDGE;
 use super::block::{Block, axis};
-use crate::penalty::{VECTORS_MAX, Way};
+use crate::penalty::Way;
 use crate::simd::{Lanes, Prefetch, Simd, Vector, Word};
 use crate::units::Units;
 
 /// How a pixel shares its belief between the two edges ahead.
+#[derive(Clone, Copy, PartialEq)]
 enum Split {
     Even,
     Across,
@@ -56,15 +57,28 @@ pub(super) fn pass<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way
         return pass_plain::<S, W>(block, units, way);
     }
     // Each arm is a copy of the kernel with its loops unrolled, its branches decided and its indices proven.
-    match (block.shape(), units.penalty.is_potts()) {
-        ([EDGE, EDGE, 1], true) => pass_fast::<S, W>(block, units, way, next, [EDGE, EDGE, 1], true),
-        ([EDGE, EDGE, 2], true) => pass_fast::<S, W>(block, units, way, next, [EDGE, EDGE, 2], true),
-        ([EDGE, EDGE, 3], true) => pass_fast::<S, W>(block, units, way, next, [EDGE, EDGE, 3], true),
-        ([EDGE, EDGE, 4], true) => pass_fast::<S, W>(block, units, way, next, [EDGE, EDGE, 4], true),
-        ([height, width, 1], false) => pass_fast::<S, W>(block, units, way, next, [height, width, 1], false),
-        ([height, width, 2], false) => pass_fast::<S, W>(block, units, way, next, [height, width, 2], false),
-        ([height, width, 3], false) => pass_fast::<S, W>(block, units, way, next, [height, width, 3], false),
-        (shape, is_potts) => pass_fast::<S, W>(block, units, way, next, shape, is_potts),
+    let (shape, is_potts, is_even) = (block.shape(), units.penalty.is_potts(), block.is_even[way as usize]);
+    macro_rules! kernels {
+        ($($shape:pat, $is_potts:pat, $is_even:pat => $known:expr;)*) => {
+            match (shape, is_potts, is_even) {
+                $(($shape, $is_potts, $is_even) => pass_fast::<S, W>(block, units, way, next, $known),)*
+            }
+        };
+    }
+    kernels! {
+        [EDGE, EDGE, 1], true, true => ([EDGE, EDGE, 1], true, true);
+        [EDGE, EDGE, 2], true, true => ([EDGE, EDGE, 2], true, true);
+        [EDGE, EDGE, 3], true, true => ([EDGE, EDGE, 3], true, true);
+        [EDGE, EDGE, 4], true, true => ([EDGE, EDGE, 4], true, true);
+        [EDGE, EDGE, 5], true, true => ([EDGE, EDGE, 5], true, true);
+        [EDGE, EDGE, 6], true, true => ([EDGE, EDGE, 6], true, true);
+        [EDGE, EDGE, 1], true, _ => ([EDGE, EDGE, 1], true, false);
+        [EDGE, EDGE, 2], true, _ => ([EDGE, EDGE, 2], true, false);
+        [EDGE, EDGE, n], true, _ => ([EDGE, EDGE, n], true, false);
+        [height, width, 1], false, _ => ([height, width, 1], false, false);
+        [height, width, 2], false, _ => ([height, width, 2], false, false);
+        [height, width, 3], false, _ => ([height, width, 3], false, false);
+        _, _, _ => (shape, is_potts, false);
     }
 }
 
@@ -100,8 +114,7 @@ fn pass_fast<S: Simd, W: Word>(
     units: &Units<W>,
     way: Way,
     mut next: Prefetch,
-    [height, width, n]: [usize; 3],
-    is_potts: bool,
+    ([height, width, n], is_potts, is_even): ([usize; 3], bool, bool),
 ) -> i64 {
     let penalty = block.table.as_ref().unwrap_or(&units.penalty);
     let (costs, [across, down]) = (&block.costs[..height * width * n], &mut block.edges);
@@ -110,7 +123,7 @@ fn pass_fast<S: Simd, W: Word>(
     let (down_strengths, down) = (&down.strengths[..edges[1]], &mut down.messages[..edges[1] * n]);
     let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.shift))];
     let largest = if is_potts { W::of(1) } else { units.penalty.largest };
-    let (mut constants, mut scratch) = (0, [scale; VECTORS_MAX]);
+    let mut constants = 0;
     by_diagonals(
         height,
         width,
@@ -137,7 +150,10 @@ fn pass_fast<S: Simd, W: Word>(
                 ),
             };
             let (costs, caps) = (&costs[pixel * n..][..n], [strengths[0] * largest, strengths[1] * largest]);
-            constants += offer::<S, W>(costs, scale, behind, [first, second], caps, &mut scratch[..n]);
+            constants += match if is_even { Split::Even } else { Split::of(caps) } {
+                Split::Even => offer::<S, W>(costs, scale, behind, [first, second], caps, Split::Even),
+                split => offer::<S, W>(costs, scale, behind, [first, second], caps, split),
+            };
             if !is_potts && is_inner[0] {
                 constants += penalty.send::<S>(way, strengths[0], first).wide();
             }
@@ -149,7 +165,8 @@ fn pass_fast<S: Simd, W: Word>(
     constants
 }
 
-/// Replaces the two messages ahead of a pixel by its offers. Each has its cap added on the way, to stay unsigned.
+/// Replaces the two messages ahead of a pixel by its offers. On the way, one that may be below 0 lies half a word's
+/// range too high. The two add up to what the pixel has without them, so one mean and one difference make both.
 #[inline(always)]
 fn offer<S: Simd, W: Word>(
     costs: &[Lanes<u16>],
@@ -157,30 +174,30 @@ fn offer<S: Simd, W: Word>(
     behind: [&[Lanes<W>]; 2],
     [across, down]: [&mut [Lanes<W>]; 2],
     caps: [W; 2],
-    offers: &mut [[W::In<S>; 2]],
+    split: Split,
 ) -> i64 {
-    let (load, splat) = (W::In::<S>::load, W::In::<S>::splat);
+    let (load, splat, middle) = (W::In::<S>::load, W::In::<S>::splat, W::of(W::MAX.get() / 2 + 1));
     let (mut least_across, mut least_down) = (splat(W::MAX), splat(W::MAX));
     for i in 0..costs.len() {
+        let own = W::In::<S>::widen(&costs[i]).min(clip).mul(unit).add(load(&behind[0][i])).add(load(&behind[1][i]));
         let (from_across, from_down) = (load(&across[i]), load(&down[i]));
-        let own = W::In::<S>::widen(&costs[i]).min(clip).mul(unit).add(from_across).add(from_down);
-        let belief = own.add(load(&behind[0][i])).add(load(&behind[1][i]));
-        let share = match Split::of(caps) {
-            Split::Even => belief.half(),
-            Split::Across => belief,
-            Split::Down => splat(W::ZERO),
+        let (to_across, to_down) = match split {
+            Split::Even => {
+                let to_across = own.add(from_down).mean(from_across.xor(splat(W::MAX)));
+                (to_across, own.sub(to_across))
+            }
+            Split::Across => (own.add(from_down), splat(middle).sub(from_down)),
+            Split::Down => (splat(middle).sub(from_across), own.add(from_across)),
         };
-        let to_across = share.add(splat(caps[0]).sub(from_across));
-        let to_down = belief.sub(share).add(splat(caps[1]).sub(from_down));
         (least_across, least_down) = (least_across.min(to_across), least_down.min(to_down));
-        offers[i] = [to_across, to_down];
+        (across[i], down[i]) = (to_across.lanes(), to_down.lanes());
     }
     let (least_across, least_down) = (least_across.least(), least_down.least());
     for i in 0..costs.len() {
-        across[i] = offers[i][0].sub(splat(least_across)).min(splat(caps[0])).lanes();
-        down[i] = offers[i][1].sub(splat(least_down)).min(splat(caps[1])).lanes();
+        across[i] = load(&across[i]).sub(splat(least_across)).min(splat(caps[0])).lanes();
+        down[i] = load(&down[i]).sub(splat(least_down)).min(splat(caps[1])).lanes();
     }
-    least_across.wide() + least_down.wide() - caps[0].wide() - caps[1].wide()
+    least_across.wide() + least_down.wide() - middle.wide() * if split == Split::Even { 2 } else { 1 }
 }
 
 /// The plain twin of [`pass_fast`]: row by row, one label at a time, in signed 64-bit integers.

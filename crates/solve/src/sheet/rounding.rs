@@ -27,12 +27,16 @@ impl<W: Word> Sheet<'_, W> {
             let block = &self.blocks[index];
             let rounding = Rounding { block, units, unlike: &unlike, stride };
             // As in a pass, each arm is a copy of the kernel.
-            regrets[index] = match block.shape() {
-                [EDGE, EDGE, 1] => rounding.run::<S>(labels, next, [EDGE, EDGE, 1]),
-                [EDGE, EDGE, 2] => rounding.run::<S>(labels, next, [EDGE, EDGE, 2]),
-                [EDGE, EDGE, 3] => rounding.run::<S>(labels, next, [EDGE, EDGE, 3]),
-                [EDGE, EDGE, 4] => rounding.run::<S>(labels, next, [EDGE, EDGE, 4]),
-                shape => rounding.run::<S>(labels, next, shape),
+            let is_plain = units.penalty.is_potts() && block.rims.iter().all(Option::is_none);
+            regrets[index] = match (block.shape(), is_plain) {
+                ([EDGE, EDGE, 1], true) => rounding.run::<S>(labels, next, [EDGE, EDGE, 1], true),
+                ([EDGE, EDGE, 2], true) => rounding.run::<S>(labels, next, [EDGE, EDGE, 2], true),
+                ([EDGE, EDGE, 3], true) => rounding.run::<S>(labels, next, [EDGE, EDGE, 3], true),
+                ([EDGE, EDGE, 4], true) => rounding.run::<S>(labels, next, [EDGE, EDGE, 4], true),
+                ([EDGE, EDGE, n], true) => rounding.run::<S>(labels, next, [EDGE, EDGE, n], true),
+                ([EDGE, EDGE, 1], _) => rounding.run::<S>(labels, next, [EDGE, EDGE, 1], false),
+                ([EDGE, EDGE, 2], _) => rounding.run::<S>(labels, next, [EDGE, EDGE, 2], false),
+                (shape, _) => rounding.run::<S>(labels, next, shape, false),
             };
         });
         regrets
@@ -49,8 +53,15 @@ struct Rounding<'a, W> {
 }
 
 impl<W: Word> Rounding<'_, W> {
+    /// A block that `is_plain` has no table and no seam.
     #[inline(always)]
-    fn run<S: Simd>(&self, labels: &mut [Label], mut next: Prefetch, [height, width, n]: [usize; 3]) -> i64 {
+    fn run<S: Simd>(
+        &self,
+        labels: &mut [Label],
+        mut next: Prefetch,
+        [height, width, n]: [usize; 3],
+        is_plain: bool,
+    ) -> i64 {
         let (Rounding { block, units, stride, .. }, load, splat) = (*self, W::In::<S>::load, W::In::<S>::splat);
         let (costs, singles) = (&block.costs[..height * width * n], block.palette.singles());
         let (across_strengths, across) = block.edges[0].first(height * (width + 1), n);
@@ -68,16 +79,18 @@ impl<W: Word> Rounding<'_, W> {
                 next.step();
                 let (pixel, here) = (y * width + x, (block.top + y) * stride + block.left + x);
                 let seam = |side: Side, is_outer: bool, along: usize| {
-                    steering[side as usize].filter(|_| is_outer).map(|steering| &steering[along * n..][..n])
+                    steering[side as usize]
+                        .filter(|_| is_outer && !is_plain)
+                        .map(|steering| &steering[along * n..][..n])
                 };
                 // Beyond a side without a seam the strength is 0, and any label will do.
                 let (left, left_weight) = match seam(Side::Left, x == 0, y) {
                     Some(steering) => (steering, one),
-                    None => (self.row(labels[here.saturating_sub(1)], n), across_strengths[pixel + y]),
+                    None => (self.row(labels[here.saturating_sub(1)], n, is_plain), across_strengths[pixel + y]),
                 };
                 let (above, above_weight) = match seam(Side::Top, y == 0, x) {
                     Some(steering) => (steering, one),
-                    None => (self.row(labels[here.saturating_sub(stride)], n), down_strengths[pixel]),
+                    None => (self.row(labels[here.saturating_sub(stride)], n, is_plain), down_strengths[pixel]),
                 };
                 let right = seam(Side::Right, x + 1 == width, y).unwrap_or(&across[(pixel + y + 1) * n..][..n]);
                 let below = seam(Side::Bottom, y + 1 == height, x).unwrap_or(&down[(pixel + width) * n..][..n]);
@@ -101,9 +114,10 @@ impl<W: Word> Rounding<'_, W> {
 
     /// The penalties between a label to the left or above and each lane.
     #[inline(always)]
-    fn row(&self, chosen: Label, n: usize) -> &[Lanes<W>] {
+    fn row(&self, chosen: Label, n: usize, is_plain: bool) -> &[Lanes<W>] {
         let (penalty, lane) =
             (self.block.table.as_ref().unwrap_or(&self.units.penalty), self.block.palette.lane(chosen));
-        &penalty.row(Way::Forward, lane as Label).unwrap_or(self.unlike[LABELS_MAX - lane..].as_chunks().0)[..n]
+        let row = if is_plain { None } else { penalty.row(Way::Forward, lane as Label) };
+        &row.unwrap_or(self.unlike[LABELS_MAX - lane..].as_chunks().0)[..n]
     }
 }

@@ -10,7 +10,7 @@ use std::array::from_fn;
 use seamline_model::{LABELS_MAX, Label};
 
 use super::EDGE;
-use super::palette::{Palette, Projection};
+use super::palette::{Palette, Translation};
 use crate::simd::{LANES, Lanes, Simd, Vector};
 
 /// The height and width of a cell. Until a block has labels, each cell's best label stands in for them.
@@ -241,16 +241,24 @@ impl<'a> Survey<'a> {
     #[inline(always)]
     pub fn costs<S: Simd>(&self, palette: &Palette) -> Vec<Lanes<u16>> {
         let (&Scores { height, width, labels, .. }, n) = (&self.scores, palette.vectors());
-        let (projection, mut costs) = (Projection::new(palette, labels), vec![[0; LANES]; height * width * n]);
-        let padding = S::Narrow::load(&if palette.is_whole() { self.padding } else { [0; LANES] });
+        let mut costs = vec![[0; LANES]; height * width * n];
+        let (translation, padding) =
+            (Translation::from_labels(labels, palette), if palette.is_whole() { self.padding } else { [0; LANES] });
+        // Row by row, so that the scores stay in the nearest cache.
         for (y, row) in costs.chunks_exact_mut(width * n).enumerate() {
-            for (x, costs) in row.chunks_exact_mut(n).enumerate() {
-                projection.apply::<S>(self.pixel(y, x), costs);
-            }
-            // A second loop, so that no vector is read while its words are still on their way to memory.
-            for (costs, &best) in row.chunks_exact_mut(n).zip(&self.best[y]) {
+            translation.apply_all::<S>(
+                (0..width).map(
+                    #[inline(always)]
+                    |x| (self.pixel(y, x), 0, x),
+                ),
+                row,
+            );
+        }
+        // A second loop, so that no vector is read while its words are still on their way to memory.
+        for (row, best) in costs.chunks_exact_mut(width * n).zip(&self.best) {
+            for (costs, &best) in row.chunks_exact_mut(n).zip(best) {
                 costs.iter_mut().for_each(|lanes| *lanes = S::Narrow::load(lanes).sub(Vector::splat(best)).lanes());
-                costs[n - 1] = S::Narrow::load(&costs[n - 1]).or(padding).lanes();
+                costs[n - 1] = S::Narrow::load(&costs[n - 1]).or(Vector::load(&padding)).lanes();
             }
         }
         costs

@@ -166,6 +166,15 @@ impl<W: Word> Block<W> {
         let (facing, n) = (receiver.edges_along(side.opposite()), receiver.vectors());
         let crossing = Crossing::new(&self.palette, &receiver.palette, units);
         let (own, theirs) = (&self.edges[axis(side)], &mut receiver.edges[axis(side)].messages);
+        if units.penalty.is_potts() {
+            let (edges, m) = (self.edges_along(side).zip(facing), self.vectors());
+            let offers = edges.map(
+                #[inline(always)]
+                |(edge, other)| (own.message(edge, m), own.strengths[edge], other),
+            );
+            crossing.translation.apply_all::<S>(offers, theirs);
+            return 0;
+        }
         let mut constants = 0;
         for (edge, other) in self.edges_along(side).zip(facing) {
             let (offer, message) = (own.message(edge, self.vectors()), &mut theirs[other * n..][..n]);

@@ -87,7 +87,7 @@ pub(crate) trait Simd {
 }
 
 /// [`LANES`] words in registers. Sums, differences and products wrap.
-pub(crate) trait Vector<W>: Copy {
+pub(crate) trait Vector<W: Copy>: Copy {
     fn load(lanes: &Lanes<W>) -> Self;
     fn widen(lanes: &Lanes<u16>) -> Self;
     fn lanes(self) -> Lanes<W>;
@@ -97,6 +97,12 @@ pub(crate) trait Vector<W>: Copy {
     fn mul(self, other: Self) -> Self;
     fn min(self, other: Self) -> Self;
     fn or(self, other: Self) -> Self;
+    fn xor(self, other: Self) -> Self;
+    /// Half of each sum, rounding up. The sum does not wrap.
+    #[inline(always)]
+    fn mean(self, other: Self) -> Self {
+        self.or(other).sub(self.xor(other).half())
+    }
     /// Each lane halved, rounding down.
     fn half(self) -> Self;
     /// Each lane halved so many times.
@@ -105,6 +111,13 @@ pub(crate) trait Vector<W>: Copy {
     fn least(self) -> W;
     /// Bit `i` says whether lane `i` equals that of `other`.
     fn equal(self, other: Self) -> u16;
+
+    /// A function that gives lane `i` the word `sources[i]` of some vectors. It pays if it is called many times.
+    #[inline(always)]
+    fn gatherer(sources: &Lanes<u8>) -> impl Fn(&[Lanes<W>]) -> Lanes<W> {
+        #[inline(always)]
+        |vectors| std::array::from_fn(|i| vectors.as_flattened()[usize::from(sources[i])])
+    }
 }
 
 /// The positions of the ones in a mask, lowest first.
@@ -205,8 +218,10 @@ mod tests {
 
     fn everything<S: Simd, W: Word>(a: Lanes<W>, b: Lanes<W>, c: Lanes<u16>) -> (Vec<Lanes<W>>, W, u16) {
         let (x, y) = (W::In::<S>::load(&a), W::In::<S>::load(&b));
-        let vectors = [x.add(y), x.sub(y), x.mul(y), x.min(y), x.or(y), x.half(), x.halved(5), Vector::widen(&c)];
-        (vectors.map(Vector::lanes).to_vec(), x.least(), x.min(y).equal(x))
+        let vectors =
+            [x.add(y), x.sub(y), x.mul(y), x.min(y), x.or(y), x.xor(y), x.mean(y), x.halved(5), Vector::widen(&c)];
+        let gathered = W::In::<S>::gatherer(&c.map(|word| word as u8 % 48))(&[a, b, x.half().lanes()]);
+        (vectors.map(Vector::lanes).into_iter().chain([gathered]).collect(), x.least(), x.min(y).equal(x))
     }
 
     proptest! {

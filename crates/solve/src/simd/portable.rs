@@ -25,7 +25,7 @@ macro_rules! array_vector {
     ($word:ident) => {
         impl Vector<$word> for Lanes<$word> {
             lanewise!(add = $word::wrapping_add, sub = $word::wrapping_sub, mul = $word::wrapping_mul);
-            lanewise!(min = Ord::min, or = std::ops::BitOr::bitor);
+            lanewise!(min = Ord::min, or = std::ops::BitOr::bitor, xor = std::ops::BitXor::bitxor);
 
             #[inline(always)]
             fn load(lanes: &Self) -> Self {

@@ -8,29 +8,26 @@ const LINE_BYTES: usize = 64;
 #[derive(Clone, Copy)]
 pub(crate) struct Prefetch {
     places: [*const u8; 3],
-    strides: [usize; 2],
+    /// The bytes of each that have been asked for, that are due, and that a step adds.
+    done: usize,
+    due: usize,
+    stride: usize,
 }
 
 impl Prefetch {
-    /// Covers the arrays in `steps` steps. The last two are equally long, or nearly.
+    /// Covers the arrays in `steps` steps. They are equally long, or nearly, but the first may be narrower.
     #[inline(always)]
     pub fn new<A, B>(first: &[A], second: &[B], third: &[B], steps: usize) -> Prefetch {
         let places = [first.as_ptr().cast(), second.as_ptr().cast(), third.as_ptr().cast()];
-        Prefetch { places, strides: [size_of_val(first) / steps, size_of_val(second) / steps] }
+        Prefetch { places, done: 0, due: 0, stride: size_of_val(second) / steps }
     }
 
     #[inline(always)]
     pub fn step(&mut self) {
-        let mut offset = 0;
-        loop {
-            self.places.iter().for_each(|place| hint(place.wrapping_add(offset)));
-            offset += LINE_BYTES;
-            if offset >= self.strides[0] {
-                break;
-            }
-        }
-        for (i, place) in self.places.iter_mut().enumerate() {
-            *place = place.wrapping_add(self.strides[i.min(1)]);
+        self.due += self.stride;
+        while self.done < self.due {
+            self.places.iter().for_each(|place| hint(place.wrapping_add(self.done)));
+            self.done += LINE_BYTES;
         }
     }
 }

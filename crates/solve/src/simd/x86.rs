@@ -6,7 +6,7 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{Isa, Lanes, Level, Simd, Vector};
+use super::{Isa, LANES, Lanes, Level, Simd, Vector, ones};
 
 macro_rules! compiled_for {
     ($name:ident, $level:ident, $features:literal) => {
@@ -66,6 +66,8 @@ impl Vector<u16> for Narrow {
         fn mul(self, other: Self) -> Self { Self(_mm256_mullo_epi16(self.0, other.0)) }
         fn min(self, other: Self) -> Self { Self(_mm256_min_epu16(self.0, other.0)) }
         fn or(self, other: Self) -> Self { Self(_mm256_or_si256(self.0, other.0)) }
+        fn xor(self, other: Self) -> Self { Self(_mm256_xor_si256(self.0, other.0)) }
+        fn mean(self, other: Self) -> Self { Self(_mm256_avg_epu16(self.0, other.0)) }
         fn half(self) -> Self { Self(_mm256_srli_epi16::<1>(self.0)) }
         fn halved(self, times: u32) -> Self { Self(_mm256_srl_epi16(self.0, _mm_cvtsi32_si128(times as i32))) }
         fn least(self) -> u16 {
@@ -75,6 +77,35 @@ impl Vector<u16> for Narrow {
         fn equal(self, other: Self) -> u16 {
             let same = _mm256_cmpeq_epi16(self.0, other.0);
             _mm_movemask_epi8(_mm_packs_epi16(_mm256_castsi256_si128(same), _mm256_extracti128_si256::<1>(same))) as u16
+        }
+    }
+
+    /// A shuffle picks bytes from eight words, so there is one for each eight that a source lies in.
+    #[inline(always)]
+    fn gatherer(sources: &Lanes<u8>) -> impl Fn(&[Lanes<u16>]) -> Lanes<u16> {
+        let (mut shuffles, mut count) = ([(0, Self::splat(0)); LANES], 0);
+        let places = Self::load(&sources.map(u16::from));
+        for eight in ones(sources.iter().fold(0u32, |eights, source| eights | 1 << (source / 8))) {
+            // The two bytes of each place among these eight. Any other place gets bytes that give 0.
+            let place = places.sub(Self::splat(8 * eight as u16)).min(Self::splat(8));
+            let bytes = place.mul(Self::splat(0x0202)).add(Self::splat(0x7170));
+            (shuffles[count], count) = ((eight, bytes), count + 1);
+        }
+        #[inline(always)]
+        move |vectors| {
+            let (eights, mut all) = (vectors.as_flattened().as_chunks().0, Self::splat(0));
+            for &(eight, bytes) in &shuffles[..count] {
+                all = all.or(bytes.shuffle(&eights[eight]));
+            }
+            all.lanes()
+        }
+    }
+}
+
+impl Narrow {
+    intrinsic! {
+        fn shuffle(self, eight: &[u16; 8]) -> Self {
+            Self(_mm256_shuffle_epi8(_mm256_broadcastsi128_si256(_mm_loadu_si128(eight.as_ptr().cast())), self.0))
         }
     }
 }
@@ -100,6 +131,7 @@ impl Vector<u32> for WidePair {
         }
         fn min(self, other: Self) -> Self { Self(_mm256_min_epu32(self.0, other.0), _mm256_min_epu32(self.1, other.1)) }
         fn or(self, other: Self) -> Self { Self(_mm256_or_si256(self.0, other.0), _mm256_or_si256(self.1, other.1)) }
+        fn xor(self, other: Self) -> Self { Self(_mm256_xor_si256(self.0, other.0), _mm256_xor_si256(self.1, other.1)) }
         fn half(self) -> Self { Self(_mm256_srli_epi32::<1>(self.0), _mm256_srli_epi32::<1>(self.1)) }
         fn halved(self, times: u32) -> Self {
             let times = _mm_cvtsi32_si128(times as i32);
@@ -133,6 +165,7 @@ impl Vector<u32> for Wide {
         fn mul(self, other: Self) -> Self { Self(_mm512_mullo_epi32(self.0, other.0)) }
         fn min(self, other: Self) -> Self { Self(_mm512_min_epu32(self.0, other.0)) }
         fn or(self, other: Self) -> Self { Self(_mm512_or_si512(self.0, other.0)) }
+        fn xor(self, other: Self) -> Self { Self(_mm512_xor_si512(self.0, other.0)) }
         fn half(self) -> Self { Self(_mm512_srli_epi32::<1>(self.0)) }
         fn halved(self, times: u32) -> Self { Self(_mm512_srl_epi32(self.0, _mm_cvtsi32_si128(times as i32))) }
         fn least(self) -> u32 { _mm512_reduce_min_epu32(self.0) }

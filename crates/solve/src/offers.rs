@@ -3,12 +3,13 @@
 //! An offer is told by its *depths*: how far below the edge's cap each label lies. Most labels share one depth, nearly
 //! always 0, and the others are listed. Like numbers are kept together, so that they compress.
 //!
-//! The code may lower an offer. That leaves more with the pixel, so the tile's bound still holds.
+//! The code may lower an offer. That leaves more with the pixel, so the tile's bound still holds. Where it is told
+//! that a label may lie anywhere in a range, it lists as few labels as it can, and those in round numbers.
 
 use serde::{Deserialize, Serialize};
 
 use crate::penalty::{VECTORS_MAX, level};
-use crate::simd::{LANES, Lanes, Vector, Word, vectorised};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word, ones, vectorised};
 use crate::sparse;
 use crate::units::Units;
 
@@ -18,14 +19,19 @@ pub(crate) const COARSE_BITS: u32 = 7;
 /// From kept state the bound must not fall, so nothing is rounded.
 pub(crate) const EXACT_BITS: u32 = u32::BITS;
 
+/// The common depth is a multiple of this part of the cap, if labels have a choice.
+const COMMONS: u64 = 8;
+
 /// How much of each offer is told.
 #[derive(Clone, Copy)]
-pub(crate) struct Detail {
+pub(crate) struct Detail<'a, W> {
     /// The most labels that are listed. The others are those that lie closest together, since in a blank a label may
     /// stand out either way. They sink to the depth of the deepest among them.
     pub listed_max: usize,
     /// Depths are rounded up to about this many bits of the side's largest cap.
     pub bits: u32,
+    /// Laid out as the offers: how low each word may go at no cost. Empty if every word matters.
+    pub lows: &'a [Lanes<W>],
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -49,18 +55,28 @@ impl Offers {
     }
 
     /// From `[edge][vector]` over all labels.
-    pub fn new<W: Word>(units: &Units<W>, offers: &[Lanes<W>], strengths: &[u32], detail: Detail) -> Offers {
+    pub fn new<W: Word>(units: &Units<W>, offers: &[Lanes<W>], strengths: &[u32], detail: Detail<'_, W>) -> Offers {
         let cap = |strength: u32| units.penalty.cap(W::of(strength));
         let cap_max = cap(strengths.iter().copied().max().unwrap_or(0)).get();
         let grain = (u32::BITS - cap_max.leading_zeros()).saturating_sub(detail.bits);
         let mut code = Offers { grain, ..Offers::default() };
-        let depths = &mut [[W::ZERO; LANES]; VECTORS_MAX][..units.vectors()];
-        vectorised!(units.isa, S => for (offer, &strength) in offers.chunks_exact(units.vectors()).zip(strengths) {
+        let (n, mut buffers) = (units.vectors(), [[[W::ZERO; LANES]; VECTORS_MAX]; 2]);
+        let [depths, deepest] = buffers.each_mut().map(|buffer| &mut buffer[..n]);
+        vectorised!(units.isa, S => for (edge, (offer, &strength)) in offers.chunks_exact(n).zip(strengths).enumerate() {
             depths.copy_from_slice(offer);
-            code.floor += level::<S, W>(depths, W::MAX).wide();
-            let top = cap(strength) + W::of((1 << grain) - 1);
+            let floor = level::<S, W>(depths, W::MAX);
+            code.floor += floor.wide();
+            let (top, splat) = (cap(strength) + W::of((1 << grain) - 1), W::In::<S>::splat);
             for lanes in &mut *depths {
-                *lanes = W::In::<S>::splat(top).sub(Vector::load(lanes)).halved(grain).lanes();
+                *lanes = splat(top).sub(splat(cap(strength)).min(Vector::load(lanes))).halved(grain).lanes();
+            }
+            if let Some(lows) = detail.lows.get(edge * n..(edge + 1) * n) {
+                for (deepest, low) in deepest.iter_mut().zip(lows) {
+                    let low = W::In::<S>::load(low);
+                    let low = low.sub(low.min(splat(floor))).min(splat(cap(strength)));
+                    *deepest = splat(cap(strength)).sub(low).halved(grain).lanes();
+                }
+                simplify::<S, W>(depths, deepest, units.labels, cap(strength).get() >> grain);
             }
             let (mut common, count) = sparse::common::<S, W>(depths, units.labels);
             if count > detail.listed_max {
@@ -106,6 +122,33 @@ impl Offers {
     }
 }
 
+/// Gives one depth to as many labels as can have it, and to each of the others the roundest that it can have.
+#[inline(always)]
+fn simplify<S: Simd, W: Word>(depths: &mut [Lanes<W>], deepest: &[Lanes<W>], labels: usize, depth_max: u32) {
+    let (mut common, mut misfits) = (W::ZERO, (u32::MAX, [0; VECTORS_MAX]));
+    for guess in (0..=COMMONS).map(|step| W::of((u64::from(depth_max) * step / COMMONS) as u32)) {
+        let (depth, mut count, mut masks) = (W::In::<S>::splat(guess), 0, [0; VECTORS_MAX]);
+        for (i, (least, most)) in depths.iter().zip(deepest).enumerate() {
+            let least = W::In::<S>::load(least);
+            masks[i] = !(least.min(depth).equal(least) & depth.min(Vector::load(most)).equal(depth))
+                & sparse::in_use(i, labels);
+            count += masks[i].count_ones();
+        }
+        if count < misfits.0 {
+            (common, misfits) = (guess, (count, masks));
+        }
+    }
+    for ((lanes, deepest), mask) in depths.iter_mut().zip(deepest).zip(misfits.1) {
+        let least = std::mem::replace(lanes, [common; LANES]);
+        for lane in ones(mask) {
+            let (least, most) = (least[lane].get(), deepest[lane].get());
+            // The highest bit in which the range's ends differ is the last that is needed.
+            let spare = || ((least - 1) ^ most).ilog2();
+            lanes[lane] = W::of(if least == 0 || most <= least { least } else { most >> spare() << spare() });
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::collection::vec;
@@ -123,19 +166,21 @@ mod tests {
         fn an_offer_is_only_ever_lowered(
             offer in vec(prop_oneof![Just(CAP), 0..=CAP], LABELS),
             listed_max in prop_oneof![Just(LABELS - 1), 0..LABELS],
+            leeway in prop_oneof![Just(0), 0..CAP],
             bits in prop_oneof![Just(EXACT_BITS), 1..16u32],
         ) {
             let shape = Shape { height: 1, width: 1, labels: LABELS };
             let grid = DenseGrid { shape, scores: vec![0; LABELS], right: vec![], down: vec![], penalty: None };
             let mut lanes = vec![[CAP; 16]; 3];
             lanes.as_flattened_mut()[..LABELS].copy_from_slice(&offer);
-            let code = Offers::new(&Units::new(&grid, Isa::best()), &lanes, &[CAP.into()], Detail { listed_max, bits });
+            let lows: Vec<_> = lanes.iter().map(|lanes| lanes.map(|word| word.saturating_sub(leeway))).collect();
+            let code = Offers::new(&Units::new(&grid, Isa::best()), &lanes, &[CAP.into()], Detail { listed_max, bits, lows: &lows });
             prop_assert!(codec::encode(&code).len() <= Offers::bytes_max::<u16>(listed_max) + 8);
             code.reader(LABELS)(CAP, &mut lanes);
             let is_exact = listed_max == LABELS - 1 && bits == EXACT_BITS;
             for (&told, &word) in lanes.as_flattened().iter().zip(&offer) {
                 let told = told + code.floor as u16;
-                prop_assert!(told == word || (told < word && !is_exact));
+                prop_assert!(told <= word && (word - told <= leeway || !is_exact));
             }
         }
     }

@@ -1,16 +1,16 @@
 //! Round 0: a first guess at each seam's multipliers, from a narrow strip that lies over it.
 //!
 //! The influence of noise reaches a few pixels, so the strip's middle edges see nearly what they would in the whole
-//! model. Of the multipliers that their two last messages allow, the guess is the one half-way.
+//! model. Of the multipliers that their two last messages allow, the guess is any in the middle half.
 //!
 //! Good multipliers leave ties, which two tiles would break differently. So the strip's labels go with them, as hints.
 
 use seamline_model::{Grid, InputError, Rect, Side};
 
-use crate::penalty::{Way, level};
+use crate::penalty::{VECTORS_MAX, Way, level};
 use crate::seam::Border;
 use crate::sheet::{EDGE, Loader, Prior, Seams};
-use crate::simd::{Lanes, Vector, Word, vectorised};
+use crate::simd::{LANES, Lanes, Vector, Word, vectorised};
 use crate::units::Units;
 
 /// How far a strip reaches to each side: it is one block wide.
@@ -19,13 +19,13 @@ const REACH: usize = EDGE / 2;
 /// More sweeps of the strips save about as many in the tiles as they cost.
 const SWEEPS: usize = 6;
 
-/// The first side's border and offers for the seam to the right of a tile or below it.
+/// The first side's border, and the highest and the lowest offers that will do, for the seam to the right of a tile or below it.
 pub(crate) fn guess<W: Word>(
     grid: &dyn Grid,
     units: &Units<W>,
     tile: Rect,
     side: Side,
-) -> Result<(Border, Vec<Lanes<W>>), InputError> {
+) -> Result<(Border, [Vec<Lanes<W>>; 2]), InputError> {
     let reach = REACH.min(if side.is_upright() { tile.width } else { tile.height });
     let strip = match side.is_upright() {
         true => Rect { left: tile.right() - reach as u64, width: 2 * reach, ..tile },
@@ -55,16 +55,23 @@ pub(crate) fn guess<W: Word>(
 
     let strengths = sheet.strengths(middle.into_iter(), side);
     let n = units.vectors();
-    vectorised!(units.isa, S => for ((offer, backward), &strength) in
-        offers.chunks_exact_mut(n).zip(backward.chunks_exact(n)).zip(&strengths)
+    let mut lows = backward;
+    vectorised!(units.isa, S => for ((high, low), &strength) in
+        offers.chunks_exact_mut(n).zip(lows.chunks_exact_mut(n)).zip(&strengths)
     {
-        let cap = units.penalty.cap(W::of(strength));
-        units.penalty.complement::<S>(Way::Backward, W::of(strength), offer);
-        for (offer, backward) in offer.iter_mut().zip(backward) {
-            *offer = W::In::<S>::splat(cap).sub(W::In::<S>::load(offer).add(Vector::load(backward)).half()).lanes();
+        // The forward message allows no multiplier below its complement, and the backward one none above itself.
+        let (cap, load, room) = (units.penalty.cap(W::of(strength)), W::In::<S>::load, &mut [[W::ZERO; LANES]; VECTORS_MAX][..n]);
+        let top = W::In::<S>::splat(cap + cap);
+        units.penalty.complement::<S>(Way::Backward, W::of(strength), high);
+        for ((room, least), most) in room.iter_mut().zip(&*high).zip(&*low) {
+            *room = top.add(load(most)).sub(load(least)).lanes();
         }
-        offer.as_flattened_mut()[units.labels..].fill(cap);
-        level::<S, W>(offer, cap);
+        level::<S, W>(room, W::MAX);
+        for ((high, low), room) in high.iter_mut().zip(low).zip(&*room) {
+            let (middle, leeway) = (top.sub(load(high).add(load(low)).half()), load(room).halved(2));
+            (*high, *low) = (middle.add(leeway).lanes(), middle.sub(leeway).lanes());
+        }
+        high.as_flattened_mut()[units.labels..].fill(W::MAX);
     });
-    Ok((Border { strengths, hints, ..Border::default() }, offers))
+    Ok((Border { strengths, hints, ..Border::default() }, [offers, lows]))
 }

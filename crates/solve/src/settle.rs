@@ -12,7 +12,11 @@ use crate::simd::Word;
 use crate::wake::Orders;
 
 /// The part of the tolerance that a tile aims at. The rest is left for its seams.
-const OWN_PART: f64 = 0.8;
+const OWN_PART: f64 = 0.7;
+
+/// The same in round 1 for a tile of more pixels than this, whose seams have less of the gap.
+const LARGE_PART: f64 = 0.8;
+const LARGE_PIXELS: usize = 128 * 128;
 
 /// A round's work, in sweeps of the whole tile. The first has more, since an ordinary tile has no other.
 const FIRST_BUDGET: u64 = 24;
@@ -58,8 +62,9 @@ pub(crate) fn settle<W: Word>(
     let carries = orders.unrest > 0 && (!blanks.is_empty() || is_called);
     let (mut labels, mut slack) = (labels.unwrap_or_default(), Slack::new(blocks));
     let (mut pixel_sweeps, mut cuts_paid, mut routes) = (0, false, Default::default());
-    let target = |slack: &Slack| share(OWN_PART * orders.tolerance, slack.energy());
-    let is_doubtful = |slack: &Slack| blanks.slack(slack) > blanks.allowance(slack, OWN_PART * orders.tolerance);
+    let aim = orders.tolerance * if orders.round == 1 && pixels > LARGE_PIXELS { LARGE_PART } else { OWN_PART };
+    let target = |slack: &Slack| share(aim, slack.energy());
+    let is_doubtful = |slack: &Slack| blanks.slack(slack) > blanks.allowance(slack, aim);
     let is_settled = |slack: &Slack| slack.total() <= target(slack) && !is_doubtful(slack);
 
     for (look, mut sweeps) in SWEEPS.into_iter().enumerate() {

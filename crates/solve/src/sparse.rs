@@ -47,8 +47,13 @@ pub(crate) fn each_exception<S: Simd, W: Word>(
 
 #[inline(always)]
 fn exceptions<S: Simd, W: Word>(vectors: &[Lanes<W>], i: usize, lanes: usize, common: W) -> u16 {
-    let in_use = ((1u32 << lanes.saturating_sub(i * LANES).min(LANES)) - 1) as u16;
-    !W::In::<S>::load(&vectors[i]).equal(Vector::splat(common)) & in_use
+    !W::In::<S>::load(&vectors[i]).equal(Vector::splat(common)) & in_use(i, lanes)
+}
+
+/// Those of the first `lanes` words that lie in vector `i`, as a mask.
+#[inline(always)]
+pub(crate) fn in_use(i: usize, lanes: usize) -> u16 {
+    ((1u32 << lanes.saturating_sub(i * LANES).min(LANES)) - 1) as u16
 }
 
 /// Appends messages of `n` vectors each: a bit for each that says whether it repeats, and then those that do not.

@@ -73,7 +73,8 @@ fn check_handshake<W: Word>(grid: &DenseGrid, words: &[u32], first_takes: bool) 
         offer
     });
     let borders = offers.each_ref().map(|offer| {
-        let (strengths, detail) = (vec![strength.get()], Detail { listed_max: labels - 1, bits: EXACT_BITS });
+        let (strengths, detail) =
+            (vec![strength.get()], Detail { listed_max: labels - 1, bits: EXACT_BITS, lows: &[] });
         let offers = Offers::new(&units, offer, &strengths, detail);
         Border { strengths, offers, labels: vec![0], watched: vec![false], ..Border::default() }.encode()
     });

@@ -245,9 +245,10 @@ impl<W: Word> TileSolver<W> {
         for (side, _) in self.tiling.neighbours(tile) {
             borders.push(match side.is_first() {
                 true => {
-                    let (border, offers) = opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
+                    let (border, [offers, lows]) =
+                        opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
                     let strengths = border.strengths.clone();
-                    self.seal(border, offers, &strengths, GUESS_BITS)
+                    self.seal(border, offers, &strengths, GUESS_BITS, &lows)
                 }
                 false => Bytes::new(),
             });
@@ -269,7 +270,10 @@ impl<W: Word> TileSolver<W> {
             let strengths = sheet.strengths(sheet.along(side), side);
             let watched: Vec<bool> =
                 sheet.along(side).map(|(y, x)| blanks.watched[y / EDGE * sheet.columns() + x / EDGE]).collect();
-            let bits = if is_hard || watched.contains(&true) { EXACT_BITS } else { COARSE_BITS };
+            let (bits, lows) = match is_hard || watched.contains(&true) {
+                true => (EXACT_BITS, Vec::new()),
+                false => (COARSE_BITS, sheet.least_offers(side)),
+            };
             let border = Border {
                 strengths: if side.is_first() { strengths.clone() } else { Vec::new() },
                 labels: sheet.along(side).map(|(y, x)| solved.labels[y * sheet.rect.width + x]).collect(),
@@ -279,18 +283,25 @@ impl<W: Word> TileSolver<W> {
                 round: turn.round,
                 ..Border::default()
             };
-            self.seal(border, sheet.offers(side), &strengths, bits)
+            self.seal(border, sheet.offers(side), &strengths, bits, &lows)
         };
         self.tiling.neighbours(turn.tile).map(border).collect()
     }
 
     /// A border with its offers. They list every label that stands out, unless that takes too many bytes.
-    fn seal(&self, mut border: Border, mut offers: Vec<[W; LANES]>, strengths: &[u32], bits: u32) -> Bytes {
+    fn seal(
+        &self,
+        mut border: Border,
+        mut offers: Vec<[W; LANES]>,
+        strengths: &[u32],
+        bits: u32,
+        lows: &[[W; LANES]],
+    ) -> Bytes {
         if !self.config.multipliers {
             offers.fill([W::ZERO; LANES]);
         }
         let mut encode = |listed_max| {
-            border.offers = Offers::new(&self.units, &offers, strengths, Detail { listed_max, bits });
+            border.offers = Offers::new(&self.units, &offers, strengths, Detail { listed_max, bits, lows });
             border.encode()
         };
         let (bytes, bytes_max) = (encode(self.units.labels - 1), self.border_bytes_max());

@@ -7,6 +7,7 @@ use seamline_model::{Label, Side};
 
 use super::Sheet;
 use super::block::Block;
+use crate::penalty::{VECTORS_MAX, level};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, vectorised};
 
 /// A labeling's energy and slack, by block. A block's energy includes the edges to its left and above, but no seam.
@@ -118,5 +119,27 @@ impl<W: Word> Sheet<'_, W> {
             offer.as_flattened_mut()[self.units.labels..].fill(cap);
         }
         offers
+    }
+
+    /// The same for the lowest offers that lose nothing against the multipliers that the round began with. What lies
+    /// between the two is the belief that the seam is given, which counts only if the other side disagrees.
+    pub fn least_offers(&self, side: Side) -> Vec<[W; LANES]> {
+        let (mut all, mut buffer) = (Vec::new(), [[W::ZERO; LANES]; VECTORS_MAX]);
+        vectorised!(self.units.isa, S => for (block, (y, x)) in self.along(side).map(|pixel| self.locate(pixel)) {
+            let (Some(rim), n) = (&block.rims[side as usize], block.vectors()) else { continue };
+            let (edge, lows) = (if side.is_upright() { y } else { x }, &mut buffer[..n]);
+            let (offer, load) = (&rim.offers[edge * n..][..n], W::In::<S>::load);
+            for ((belief, offer), multiplier) in lows.iter_mut().zip(offer).zip(&rim.multipliers[edge * n..]) {
+                *belief = load(offer).add(load(multiplier)).lanes();
+            }
+            level::<S, W>(lows, W::MAX);
+            for (low, offer) in lows.iter_mut().zip(offer) {
+                *low = load(offer).sub(load(offer).min(load(low))).lanes();
+            }
+            let start = all.len();
+            all.resize(start + self.units.vectors(), [W::ZERO; LANES]);
+            block.palette.expand(lows, self.units.labels, W::ZERO, &mut all[start..]);
+        });
+        all
     }
 }

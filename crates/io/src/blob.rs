@@ -4,8 +4,9 @@ use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, LazyLock};
 
 use seamline_model::InputError;
 
@@ -73,13 +74,13 @@ impl Files for Directory {
         let file = access::open(&path).map_err(|error| unreadable(&name, &error))?;
         let opened = file.metadata().map_err(|error| unreadable(&name, &error))?;
         cache::forbid_readahead(&file);
-        Ok(Some(Arc::new(OpenFile { name, file, opened, is_cold: false.into() })))
+        Ok(Some(Arc::new(OpenFile { name, file: file.into(), opened, is_cold: false.into() })))
     }
 }
 
 struct OpenFile {
     name: String,
-    file: File,
+    file: Arc<File>,
     opened: Metadata,
     /// Whether a read has had to wait for the disk. Until then, hints would only cost time.
     is_cold: AtomicBool,
@@ -110,14 +111,14 @@ impl Blob for OpenFile {
         let hits = chunks.position(|(i, into)| !cache::read(&self.file, start(i), into)).unwrap_or(runs);
         if hits < runs {
             self.is_cold.store(true, Ordering::Relaxed);
-            self.expect_runs(start(hits), stride, run, runs - hits);
+            Runs { file: self.file.clone(), offset: start(hits), stride, run, runs: runs - hits }.request();
         }
         into.chunks_exact_mut(run).enumerate().skip(hits).try_for_each(|(i, into)| self.read_at(start(i), into))
     }
 
     fn expect_runs(&self, offset: u64, stride: u64, run: usize, runs: usize) {
         if self.is_cold.load(Ordering::Relaxed) {
-            (0..runs as u64).for_each(|i| cache::request(&self.file, offset + i * stride, run));
+            Runs { file: self.file.clone(), offset, stride, run, runs }.request_soon();
         }
     }
 
@@ -139,6 +140,38 @@ pub fn allow_many_files() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Parts of a file that the page cache should fetch.
+struct Runs {
+    file: Arc<File>,
+    offset: u64,
+    stride: u64,
+    run: usize,
+    runs: usize,
+}
+
+/// The requests that may wait for the thread that makes them. More are dropped: they would come too late.
+const REQUESTS_MAX: usize = 16;
+
+impl Runs {
+    /// Returns once the disk has taken the last run, which for a whole tile is when it has read nearly all.
+    fn request(self) {
+        (0..self.runs as u64).for_each(|i| cache::request(&self.file, self.offset + i * self.stride, self.run));
+    }
+
+    /// Leaves that wait to another thread, so that reading overlaps with solving even on one core.
+    fn request_soon(self) {
+        static WAITING: LazyLock<SyncSender<Runs>> = LazyLock::new(|| {
+            let (sender, waiting) = sync_channel(REQUESTS_MAX);
+            // Without the thread, every read fetches for itself.
+            let _ = std::thread::Builder::new()
+                .name("read-ahead".into())
+                .spawn(|| waiting.into_iter().for_each(Runs::request));
+            sender
+        });
+        let _ = WAITING.try_send(self);
+    }
 }
 
 fn unreadable(name: &str, error: &io::Error) -> InputError {

@@ -86,6 +86,10 @@ impl Program for Masked {
         Ok(step)
     }
 
+    fn expect(&self, tile: TileId, round: Round) {
+        self.program.expect(tile, round);
+    }
+
     fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
         self.program.tally(tile, &unmasked(record), inbox)
     }

@@ -56,6 +56,10 @@ impl Program for Sourced {
         self.program.advance(turn)
     }
 
+    fn expect(&self, tile: TileId, round: Round) {
+        self.program.expect(tile, round);
+    }
+
     fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
         self.program.tally(tile, record, inbox)
     }

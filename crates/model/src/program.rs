@@ -132,6 +132,9 @@ pub trait Program: Send + Sync {
     /// A sleeping tile goes on sleeping until its inbox or the directive changes, so it need not be asked till then.
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError>;
 
+    /// Says that a tile will probably be asked next, so that a disk can start on its input. It changes no result.
+    fn expect(&self, _tile: TileId, _round: Round) {}
+
     /// A tile's part of a round's sums, a few hundred bytes. It does not read the model, and it need not be made again
     /// while record and inbox stay the same.
     fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes;

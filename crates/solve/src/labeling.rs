@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::judge::{self, Judge, Tally};
 use crate::tile::{Solver, TileSolver};
-use crate::{codec, decode_labels, units};
+use crate::{codec, decode_labels, opening, units};
 
 /// The most pixels in one tile.
 const TILE_PIXELS_MAX: u64 = 1 << 31;
@@ -121,6 +121,19 @@ impl Program for Labeling {
             return Err(InputError::Invalid(format!("a tile of {pixels} pixels is too large; choose smaller tiles")));
         }
         self.solver.advance(turn, None)
+    }
+
+    /// After round 1 most tiles sleep.
+    fn expect(&self, tile: TileId, round: Round) {
+        let rect = self.tiling().rect(tile);
+        match round {
+            0 => {
+                let sides = self.tiling().neighbours(tile).map(|(side, _)| side).filter(|side| side.is_first());
+                sides.for_each(|side| self.grid.expect(opening::strip(self.grid.shape(), rect, side)));
+            }
+            1 => self.grid.expect(rect),
+            _ => {}
+        }
     }
 
     fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {

@@ -5,7 +5,7 @@
 //!
 //! Good multipliers leave ties, which two tiles would break differently. So the strip's labels go with them, as hints.
 
-use seamline_model::{Grid, InputError, Rect, Side};
+use seamline_model::{Grid, InputError, Rect, Shape, Side};
 
 use crate::penalty::{VECTORS_MAX, Way, level};
 use crate::seam::Border;
@@ -19,6 +19,20 @@ const REACH: usize = EDGE / 2;
 /// More sweeps of the strips save about as many in the tiles as they cost.
 const SWEEPS: usize = 6;
 
+fn reach(tile: Rect, side: Side) -> usize {
+    REACH.min(if side.is_upright() { tile.width } else { tile.height })
+}
+
+/// The strip over the seam to the right of a tile or below it.
+pub(crate) fn strip(shape: Shape, tile: Rect, side: Side) -> Rect {
+    let reach = reach(tile, side);
+    let strip = match side.is_upright() {
+        true => Rect { left: tile.right() - reach as u64, width: 2 * reach, ..tile },
+        false => Rect { top: tile.bottom() - reach as u64, height: 2 * reach, ..tile },
+    };
+    strip.intersection(shape.rect()).expect("the strip overlaps its tile")
+}
+
 /// The first side's border, and the highest and the lowest offers that will do, for the seam to the right of a tile or below it.
 pub(crate) fn guess<W: Word>(
     grid: &dyn Grid,
@@ -26,12 +40,7 @@ pub(crate) fn guess<W: Word>(
     tile: Rect,
     side: Side,
 ) -> Result<(Border, [Vec<Lanes<W>>; 2]), InputError> {
-    let reach = REACH.min(if side.is_upright() { tile.width } else { tile.height });
-    let strip = match side.is_upright() {
-        true => Rect { left: tile.right() - reach as u64, width: 2 * reach, ..tile },
-        false => Rect { top: tile.bottom() - reach as u64, height: 2 * reach, ..tile },
-    };
-    let strip = strip.intersection(grid.shape().rect()).expect("the strip overlaps its tile");
+    let (reach, strip) = (reach(tile, side), strip(grid.shape(), tile, side));
     let (mut sheet, _) = Loader::new(grid, units, strip, &[const { None }; 4]).load(Prior::default())?;
     let middle: Vec<_> =
         sheet.along(side).map(|(y, x)| if side.is_upright() { (y, reach - 1) } else { (reach - 1, x) }).collect();

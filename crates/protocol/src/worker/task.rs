@@ -84,6 +84,9 @@ impl Work {
                 while awake_max > 0
                     && let Some((index, tile)) = rest.next()
                 {
+                    if let Some((next, _)) = rest.as_slice().first() {
+                        program.expect(TileId(first + next), round);
+                    }
                     let step = tile.step(program, TileId(first + index), round, &directive)?;
                     awake_max -= usize::from(step.is_some());
                     steps.push((index, step));

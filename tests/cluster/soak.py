@@ -91,7 +91,8 @@ FAULTS = {
 
 def soak(cluster, record, faults, seconds, seed):
     nodes, draw = [node["address"] for node in cluster.nodes().values()], random.Random(seed)
-    recorder, saboteur = Recorder(record, nodes, cluster.credentials, jobs.binary(), seed, side=64).start(), Saboteur(cluster, draw)
+    recorder = Recorder(record, nodes, cluster.credentials, jobs.binary(), seed, side=64, shared=record.with_name("models")).start()
+    saboteur = Saboteur(cluster, draw)
     try:
         while recorder.wire.now() < seconds:
             wanted, limit = recorder.finished + 2, recorder.wire.now() + 60
@@ -121,4 +122,5 @@ if __name__ == "__main__":
     finally:
         shutil.copytree(cluster.folder / "logs", a.folder / "logs")
         cluster.close(quietly=True)
-    sys.exit(subprocess.run([sys.executable, TOOLS / "history", "check", a.folder / "record.jsonl", "--program", jobs.binary()]).returncode)
+    check = [sys.executable, TOOLS / "history", "check", a.folder / "record.jsonl", "--program", jobs.binary()]
+    sys.exit(subprocess.run([*check, "--logs", *(a.folder / "logs").iterdir()]).returncode)

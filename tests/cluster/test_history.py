@@ -2,16 +2,17 @@
 
 Then the checker is checked: each forgery changes the true record in one place, and must be caught by its promise.
 """
-import copy
+import itertools
+import json
 import random
 import shutil
 import time
 
 import jobs
 import rig
-from history import promises
+from history import access, promises
 from history.clients import Recorder
-from history.record import Record
+from history.record import Record, earliest
 from history.work import Reference
 
 
@@ -44,7 +45,8 @@ def do_harm(cluster, go_on, spare):
 def test_the_record_keeps_every_promise_and_no_forgery_of_it_does(up, tmp_path):
     cluster, reference = up(4), Reference(jobs.binary())
     nodes = [node["address"] for node in cluster.nodes().values()]
-    recorder = Recorder(tmp_path / "record", nodes, cluster.credentials, jobs.binary(), random.randrange(10**9), side=40, owners=3, works=3).start()
+    load = {"side": 40, "clients": 21, "works": 3, "shared": tmp_path / "models"}
+    recorder = Recorder(tmp_path / "record", nodes, cluster.credentials, jobs.binary(), random.randrange(10**9), **load).start()
 
     def go_on():
         wanted = recorder.finished + 3
@@ -53,14 +55,15 @@ def test_the_record_keeps_every_promise_and_no_forgery_of_it_does(up, tmp_path):
     try:
         go_on()
         do_harm(cluster, go_on, tmp_path / "old disk")
+        rig.until(lambda: not recorder.unfinished, "a job of every kind to finish")
         recorder.finish(rig.HANG_SECONDS)
     finally:
         recorder.stop()
-    true = Record.read(tmp_path / "record")
+    true = Record.read(tmp_path / "record").with_logs(cluster.folder.glob("logs/*.log"))
     assert not promises.breaches(true, reference), f"see: python3 tools/history check {tmp_path / 'record'}"
 
     for promise, forge in FORGERIES:
-        record = Record(copy.deepcopy(true.entries))
+        record = Record(json.loads(json.dumps(true.entries)))
         forge(record)
         assert promises.breaches(Record(record.entries), reference, [promise]), f"{forge.__name__} went unnoticed"
 
@@ -77,6 +80,13 @@ def last_status(record):
     return next(entry for entry in reversed(record.answered("status")) if entry["reply"]["state"] == "done" and entry["reply"]["confirmed"])
 
 
+def last_fetch(record, goal, form):
+    """Of a job that was seen to finish before it was asked for."""
+    wanted = lambda job: (record.works[job].goal, record.works[job].form()) == (goal, form)
+    ended = earliest((entry["job"], entry["ended"]) for entry in record.events("done"))
+    return next(entry for entry in reversed(record.answered("fetch")) if wanted(entry["job"]) and entry["began"] > ended[entry["job"]])
+
+
 def add(record, op, time, **fields):
     record.entries.append({"op": op, "began": time, "ended": time, "status": 200, **fields})
 
@@ -90,29 +100,51 @@ def add_shortage(record):
     return start + 40
 
 
+def forge_every_kind(goal, form):
+    @caught_by(promises.same_bits)
+    def another_answer(record):
+        last_fetch(record, goal, form)["reply"]["answer"] = "0" * 24
+
+    @caught_by(promises.no_going_back)
+    def a_result_that_is_not_there(record):
+        last_fetch(record, goal, form)["status"] = 409
+
+    @caught_by(promises.no_going_back)
+    def the_answer_of_an_earlier_round(record):
+        last_fetch(record, goal, form)["reply"]["round"] -= 1
+
+    @caught_by(promises.something_happened)
+    def no_upload_of_this_kind_finishes(record):
+        uploads = {job for job, order in record.admissions if record.works[job].kind(order["way"]) == f"{goal} {form} uploaded"}
+        record.entries[:] = [entry for entry in record.entries if entry["op"] != "event" or entry["job"] not in uploads]
+
+
+for kind in itertools.product(("label", "marginals", "learn"), ("grid", "graph")):
+    forge_every_kind(*kind)
+
+
+def last_round_with(record, key):
+    return next(entry["event"] for entry in reversed(record.events("round")) if entry["event"].get(key) is not None)
+
+
 @caught_by(promises.same_bits)
-def another_label(record):
-    record.answered("fetch")[-1]["reply"]["labels"] = "0" * 24
+def other_weights(record):
+    last_round_with(record, "weights_digest")["weights_digest"] = "0" * 64
 
 
 @caught_by(promises.same_bits)
 def a_bound_that_is_off_by_one(record):
-    record.events("round")[-1]["event"]["bound"] += 1
+    last_round_with(record, "bound")["bound"] += 1
 
 
 @caught_by(promises.same_bits)
 def another_output_file(record):
-    record.of("exit")[-1]["labels"] = "0" * 24
+    record.of("exit")[-1]["file"] = "0" * 24
 
 
 @caught_by(promises.no_going_back)
 def a_true_but_stale_status(record):
     last_status(record)["reply"]["saved_round"] -= 1
-
-
-@caught_by(promises.no_going_back)
-def a_result_that_is_not_there(record):
-    record.answered("fetch")[-1]["status"] = 409
 
 
 @caught_by(promises.an_end_is_final)
@@ -149,8 +181,13 @@ def a_last_round_is_skipped(record):
 
 @caught_by(promises.bounds_are_bounds)
 def a_score_above_its_bound(record):
-    event = record.events("round")[0]["event"]
+    event = last_round_with(record, "score")
     event["score"] = event["bound"] + 1
+
+
+@caught_by(promises.bounds_are_bounds)
+def a_bound_on_log_z_rises(record):
+    next(entry for entry in record.events("done") if "log_z_bound" in entry["event"])["event"]["log_z_bound"] += 10**9
 
 
 @caught_by(promises.a_shortage_pauses)
@@ -183,6 +220,57 @@ def the_program_gives_up(record):
 @caught_by(promises.something_happened)
 def no_job_finishes(record):
     record.entries[:] = [entry for entry in record.entries if entry.get("event", {}).get("event") != "done"]
+
+
+@caught_by(access.nobody_trespasses)
+def a_user_cancels_the_job_of_another(record):
+    next(entry for entry in record.of("trespass") if entry["asked"][1].endswith("/cancel"))["status"] = 200
+
+
+@caught_by(promises.an_end_is_final)
+def a_refused_cancel_takes_effect(record):
+    job = next(entry["job"] for entry in record.events("done") if entry["job"] not in {cancel["job"] for cancel in record.of("cancel")})
+    record.entries.insert(1, {"op": "event", "began": 0, "ended": 0, "job": job, "stream": -1, "event": {"event": "cancelled"}})
+
+
+@caught_by(access.a_job_is_its_submitters)
+def a_job_changes_hands(record):
+    last_status(record)["reply"]["user"] = "mallory"
+
+
+def add_visit(record, user, status):
+    """After the end, at a node that has been well for 20 s."""
+    start = record.entries[-1]["ended"] + 1
+    for second in range(22):
+        add(record, "probe", start + second, node="well", reply={"ready": True})
+    add(record, "visit", start + 20, node="well", user=user, status=status, reply={"name": user})
+
+
+@caught_by(access.tokens_hold_until_revoked)
+def a_revoked_token_works(record):
+    add_visit(record, record.of("revoke")[-1]["name"], 200)
+
+
+@caught_by(access.tokens_hold_until_revoked)
+def a_user_is_lost(record):
+    add(record, "enrol", 0, name="lost", reply={})
+    record.entries.insert(1, record.entries.pop())
+    add_visit(record, "lost", 401)
+
+
+@caught_by(access.no_token_is_shown)
+def a_token_in_a_log(record):
+    record.of("log")[-1]["line"] += f" Bearer {record.answered('enrol')[0]['reply']['tail']}"
+
+
+@caught_by(access.no_token_is_shown)
+def a_token_in_a_reply(record):
+    last_status(record)["reply"]["reason"] = record.entries[0]["tail"]
+
+
+@caught_by(promises.no_node_panics)
+def a_panic(record):
+    record.of("log")[-1]["line"] = "thread 'main' panicked"
 
 
 @caught_by(promises.nothing_is_recomputed)

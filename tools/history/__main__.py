@@ -5,6 +5,7 @@
 
 Give `record` every node of a cluster that has no other jobs, from a machine that no fault touches, and undo the faults
 before its seconds are over. Give `check` the same build. It exits with 1 if a promise is broken.
+If the machines share no disk, `models` with the same seed and side fills the folder of `--shared` on each of them.
 """
 import argparse
 import collections
@@ -20,22 +21,28 @@ sys.path[0] = str(Path(__file__).resolve().parent.parent)
 from history import promises
 from history.clients import Recorder
 from history.record import Record
-from history.work import Reference
+from history.work import Reference, catalogue
 
 
 def record(options):
-    recorder = Recorder(options.record, options.nodes.split(","), options.credentials, options.program, options.seed, options.side, options.owners)
+    nodes, load = options.nodes.split(","), {"side": options.side, "clients": options.clients, "shared": options.shared}
+    recorder = Recorder(options.record, nodes, options.credentials, options.program, options.seed, **load)
     recorder.start()
     time.sleep(options.seconds)
     recorder.finish(options.patience)
 
 
+def models(options):
+    for work in catalogue(options.seed, options.side):
+        work.model(options.shared, options.program)
+
+
 def check(options):
-    record, reference = Record.read(options.record), Reference(options.program)
+    record, reference = Record.read(options.record).with_logs(options.logs), Reference(options.program)
     if not record.of("end"):
         return "the record is cut short: its recorder has died, or is still at work"
     with ThreadPoolExecutor(options.threads) as pool:
-        list(pool.map(reference.done, set(record.works.values())))
+        list(pool.map(reference.whole, set(record.works.values())))
         list(pool.map(lambda run: reference.run(*run), {(record.works[e["job"]], e["reply"]["round"]) for e in record.answered("fetch")}))
     summarise(record)
     chosen = promises.ALWAYS + (promises.nothing_is_recomputed,) * options.no_recomputation
@@ -51,6 +58,7 @@ def summarise(record):
     count = lambda items: ", ".join(f"{number} {item}" for item, number in collections.Counter(items).most_common())
     requests = [entry for entry in record.entries if "status" in entry]
     print(f"seed {record.entries[0]['seed']}, {record.entries[-1]['ended']:.0f} s, {len(record.works)} jobs, {len(requests)} requests")
+    print(f"{record.entries[0]['clients']} clients finished:", count(sorted(record.finished().elements())))
     print("requests:", count(entry["op"] for entry in requests))
     print("faults noted:", count(entry["fault"] for entry in record.of("fault") if "fault" in entry) or "none")
     print("answers:", count(f"x {entry['status'] or 'none'}" for entry in requests))
@@ -64,19 +72,22 @@ def summarise(record):
 
 cli = argparse.ArgumentParser(prog="history", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 commands = cli.add_subparsers(required=True)
-recording, checking = commands.add_parser("record"), commands.add_parser("check")
-for command, run in ((recording, record), (checking, check)):
+recording, checking, writing = (commands.add_parser(name) for name in ("record", "check", "models"))
+for command, run, subject in ((recording, record, "record"), (checking, check, "record"), (writing, models, "shared")):
     command.set_defaults(run=run)
-    command.add_argument("record", type=Path)
+    command.add_argument(subject, type=Path)
     command.add_argument("--program", required=True, help="the seamline program")
+for command in (recording, writing):
+    command.add_argument("--seed", type=int, required=command is writing, default=random.randrange(10**9))
+    command.add_argument("--side", type=int, default=192, help="the largest model's, in pixels")
 recording.add_argument("--nodes", required=True, help="HOST:PORT of every node, with commas")
 recording.add_argument("--credentials", required=True, help="the cluster's folder of that name, for ca.pem and operator.token")
 recording.add_argument("--seconds", type=float, required=True)
-recording.add_argument("--seed", type=int, default=random.randrange(10**9))
-recording.add_argument("--side", type=int, default=192, help="the largest model's, in pixels")
-recording.add_argument("--owners", type=int, default=4, help="clients that each submit one job after another")
+recording.add_argument("--clients", type=int, default=30)
+recording.add_argument("--shared", type=Path, help="a folder that every node may read under this same path")
 recording.add_argument("--patience", type=float, default=120, help="seconds that jobs get to end after the faults")
 checking.add_argument("--no-recomputation", action="store_true", help="no disk was lost, and machines failed singly or all at once")
+checking.add_argument("--logs", type=Path, nargs="*", default=[], help="the nodes' logs, to be searched for tokens and panics")
 checking.add_argument("--threads", type=int, default=4)
 checking.add_argument("--show", type=int, default=3, help="how many breaches of each promise")
 options = cli.parse_args()

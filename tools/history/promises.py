@@ -3,14 +3,16 @@ import collections
 import itertools
 import math
 
+from . import access
 from .record import ENDS, Frontier, earliest
+from .work import SOURCES
 
 PAUSE_SECONDS = 30
 REPLICAS = 3
 
 
 def same_bits(record, reference):
-    """Every report and every label, whoever gave it and whenever, is the single process's."""
+    """Every report, label, belief and weight, whoever gave it and whenever, is the single process's."""
     for sight in record.sights:
         if (work := record.works.get(sight.job)) is None:
             continue
@@ -21,15 +23,16 @@ def same_bits(record, reference):
             yield "a status has another report than one process", entry
         elif entry["op"] == "event" and entry["event"]["event"] == "round" and entry["event"] != rounds.get(sight.round):
             yield "a round differs from one process's", entry
-        elif entry["op"] == "fetch" and entry["reply"]["labels"] != reference.window(work, sight.round, entry["window"]):
-            yield "labels differ from one process's", entry
+        elif entry["op"] in ("fetch", "best") and entry["reply"].get("report", rounds[sight.round]) != rounds[sight.round]:
+            yield "an answer comes with another report than one process's", entry
+        elif entry["op"] == "fetch" and entry["reply"]["answer"] != reference.answer(work, sight.round, entry["window"]):
+            yield f"an answer to {work.goal} differs from one process's", entry
         elif sight.state == "done" and entry["op"] != "list":
-            if essence(status.get("done") or entry.get("event")) != essence(reference.done(work)):
+            if essence(status.get("done") or entry.get("event")) != essence(reference.whole(work).done):
                 yield "the result differs from one process's", entry
     for entry in record.of("exit"):
-        if entry["labels"] and (work := record.works[entry["job"]]):
-            if entry["labels"] != reference.window(work, reference.done(work)["best_round"], (0, 0, work.height, work.width)):
-                yield "the output file differs from one process's", entry
+        if entry["file"] and entry["file"] != reference.whole(record.works[entry["job"]]).file:
+            yield "the output file differs from one process's", entry
 
 
 def essence(done):
@@ -42,14 +45,15 @@ def no_going_back(record, reference):
     for sight in record.sights:
         if sight.current and (seen := frontier.before(sight.job, sight.entry["began"])) and sight.round < seen.round:
             yield f"job {sight.job} went back from round {seen.round} to {sight.round}", seen.entry, sight.entry
-    for entry in record.of("fetch"):
-        seen = frontier.before(entry["job"], entry["began"])
-        if not seen or not seen.round or entry["status"] not in (200, 409):
+    answers = Frontier(sight for sight in record.sights if sight.entry["op"] in ("fetch", "best"))
+    for entry in record.of("fetch", "best"):
+        if entry["status"] not in (200, 409):
             continue
-        scores = {number: report["score"] for number, report in reference.rounds(record.works[entry["job"]]).items()}
-        best = max(score for number, score in scores.items() if number <= seen.round)
-        if entry["status"] == 409 or scores.get(entry["reply"]["round"], best) < best:
-            yield "a fetch gave less than the best labeling that had been reported", seen.entry, entry
+        job, given = entry["job"], entry["reply"]["round"] if entry["status"] == 200 else 0
+        if (seen := frontier.before(job, entry["began"])) and given not in reference.fetchable(record.works[job], seen.round):
+            yield "a fetch gave less than the best answer that had been reported", seen.entry, entry
+        elif (seen := answers.before(job, entry["began"])) and given < seen.round:
+            yield f"the answer of job {job} went back from round {seen.round} to {given}", seen.entry, entry
 
 
 def an_end_is_final(record, _):
@@ -74,11 +78,11 @@ def an_end_is_final(record, _):
             yield "a cancelled job has not ended", entry
 
 
-def nothing_is_lost(record, _):
+def nothing_is_lost(record, reference):
     """A confirmed job is known until it is forgotten, and not after. In the end each has ended and can be fetched."""
     forgetting, forgotten = record.first_asked("forget"), earliest((e["job"], e["ended"]) for e in record.of("forget") if is_gone(e))
     is_owed = lambda job, entry: record.admitted[job] < entry["began"] and entry["ended"] < forgetting[job]
-    for entry in record.of("status", "fetch", "watch", "cancel"):
+    for entry in record.of("status", "fetch", "best", "watch", "cancel"):
         if entry["status"] == 404 and is_owed(entry["job"], entry):
             yield "a confirmed job is unknown", entry
     for entry in record.answered("list"):
@@ -92,6 +96,9 @@ def nothing_is_lost(record, _):
     audit = min((entry["ended"] for entry in record.of("audit")), default=math.inf)
     ended = {entry["job"] for entry in record.events(*ENDS) if entry["began"] > audit}
     fetched = {entry["job"] for entry in record.answered("fetch") if entry["began"] > audit}
+    frontier = Frontier(record.sights)
+    has_none = lambda job: 0 in reference.fetchable(record.works[job], frontier.round_before(job, math.inf))
+    fetched |= {entry["job"] for entry in record.of("fetch") if entry["began"] > audit and entry["status"] == 409 and has_none(entry["job"])}
     for job, entry in dict(record.admissions).items():
         if forgetting[job] == math.inf and not (job in ended and job in fetched):
             yield f"job {job} {'cannot be fetched' if job in ended else 'has not ended'} after the faults", entry
@@ -102,9 +109,11 @@ def is_gone(forget):
 
 
 def one_key_is_one_job(record, _):
+    """One user's key, that is: all users use the same ones."""
     jobs, keys = {}, {}
     for job, entry in record.admissions:
-        if jobs.setdefault(entry["key"], job) != job or keys.setdefault(job, entry["key"]) != entry["key"]:
+        key = entry["user"], entry["key"]
+        if jobs.setdefault(key, job) != job or keys.setdefault(job, key) != key:
             yield "keys and jobs do not pair off", entry
     for job, entry in {sight.job: sight.entry for sight in record.sights if sight.job not in record.works}.items():
         yield f"no client was given job {job}", entry
@@ -128,10 +137,12 @@ def rounds_come_in_order(record, _):
 
 
 def bounds_are_bounds(record, _):
-    """No bound of a job is below any of its scores, and none rises. This needs no reference."""
+    """No bound of a job is below any of its scores, and none rises, be it on the score or on log Z. This needs no reference."""
     reports = collections.defaultdict(dict)
     for entry in record.events("round", "done"):
-        reports[entry["job"]][entry["event"]["round"], entry["event"]["bound"], entry["event"]["score"]] = entry
+        event = entry["event"]
+        if (bound := event.get("bound", event.get("log_z_bound"))) is not None and "objective" not in event:
+            reports[entry["job"]][event["round"], bound, -math.inf if event.get("score") is None else event["score"]] = entry
     for seen in reports.values():
         best, bounds = max(score for _, _, score in seen), [bound for _, bound, _ in sorted(seen)]
         if min(bounds) < best or bounds != sorted(bounds, reverse=True):
@@ -183,23 +194,30 @@ def too_much_is_refused(record, _):
 def good_requests_are_served(record, _):
     """A request that is right gets an answer or "not now". The program, once it has a job, sees it through."""
     allowed = {"submit": (), "list": (), "probe": (), "cancel": (404,), "status": (404,), "watch": (404,)}
-    allowed |= {"fetch": (404, 409, 410), "forget": (204, 404)}
+    allowed |= {"fetch": (404, 409, 410), "best": (404, 409), "forget": (204, 404), "enrol": (), "revoke": (204,), "browse": ()}
     for entry in record.of(*allowed):
         if entry["status"] not in (None, 200, 503, *allowed[entry["op"]]):
             yield f"{entry['op']} was answered with {entry['status']}", entry
     for entry in record.of("exit"):
-        if (entry["code"], bool(entry["labels"])) != ((0, True) if entry["job"] else (1, False)):
+        if (entry["code"], bool(entry["file"])) != ((0, True) if entry["job"] else (1, False)):
             yield f"the program exited with {entry['code']}", entry
+
+
+def no_node_panics(record, _):
+    yield from (("a log shows a panic", entry) for entry in record.of("log") if "panicked" in entry["line"])
 
 
 def something_happened(record, _):
     """A cluster that does nothing breaks no promise above."""
     calm = min((entry["ended"] for entry in record.of("calm")), default=0)
+    finished, fetched = record.finished(), {record.works[entry["job"]].goal for entry in record.answered("fetch")}
     needed = {
-        "no job finished before the faults ended": [entry for entry in record.events("done") if entry["ended"] < calm],
-        "no labels were fetched": record.answered("fetch"),
+        **{f"no job of the kind '{kind}' finished before the faults ended": finished[kind] for kind in record.entries[0]["kinds"]},
+        **{f"no answer to {goal} was fetched": goal in fetched for goal in SOURCES},
+        "no trespass was refused": [entry for entry in record.of("trespass") if entry["status"] == 403],
+        "no revoked token was refused": [entry for entry in record.of("visit") if entry["status"] == 401],
         "no status was confirmed": [sight for sight in record.sights if sight.current and sight.entry["op"] == "status"],
-        "no upload was labeled": [entry for entry in record.of("exit") if entry["code"] == 0],
+        "the program saw no job through": [entry for entry in record.of("exit") if entry["code"] == 0],
         "no job was refused": [entry for entry in record.of("overreach") if entry["status"] == 507],
         "some node never came back": len({e["node"] for e in record.answered("list") if e["began"] > calm}) == len(record.entries[0]["nodes"]),
     }
@@ -223,6 +241,11 @@ ALWAYS = (
     no_silent_standstill,
     too_much_is_refused,
     good_requests_are_served,
+    access.nobody_trespasses,
+    access.a_job_is_its_submitters,
+    access.tokens_hold_until_revoked,
+    access.no_token_is_shown,
+    no_node_panics,
     something_happened,
 )
 

@@ -39,6 +39,18 @@ class Record:
         with (gzip.open if str(path).endswith(".gz") else open)(path, "rt") as lines:
             return cls([json.loads(line) for line in lines])
 
+    def with_logs(self, files):
+        """The same, with each line of the nodes' logs as an entry."""
+        lines = [(file, line) for file in files for line in file.read_text(errors="replace").splitlines()]
+        end = self.entries[-1]["ended"]
+        return Record(self.entries + [{"op": "log", "began": end, "ended": end, "file": str(file), "line": line} for file, line in lines])
+
+    def finished(self):
+        """How many jobs of each kind ended with a result before the faults were over."""
+        calm, orders = min((entry["ended"] for entry in self.of("calm")), default=0), dict(self.admissions)
+        jobs = {entry["job"] for entry in self.events("done") if entry["ended"] < calm}
+        return collections.Counter(self.works[job].kind(orders[job]["way"]) for job in jobs if job in orders)
+
     def of(self, *ops):
         return [entry for op in ops for entry in self.by_op[op]]
 
@@ -89,7 +101,7 @@ def sights_of(entry):
             yield Sight(entry, entry["job"], event.get("round", event.get("saved_round")), "done" if event["event"] == "done" else None, False)
         elif event["event"] in ENDS:
             yield Sight(entry, entry["job"], 0, event["event"], False)
-    elif entry.get("status") == 200 and op == "fetch":
+    elif entry.get("status") == 200 and op in ("fetch", "best"):
         yield Sight(entry, entry["job"], reply["round"], None, False)
     elif entry.get("status") == 200 and op in ("submit", "status", "cancel", "list"):
         for status in reply if op == "list" else [reply]:

@@ -2,6 +2,7 @@
 
 The record has one JSON object a line. Times are seconds on the recorder's monotonic clock, so no node's clock matters.
 `status` is HTTP's, or null if no whole answer came: such a request may still take effect, at any later time.
+Of each token the record keeps the last few characters, which let nobody in, but by which it can be recognised.
 """
 import contextlib
 import http.client
@@ -16,12 +17,13 @@ from .work import fingerprint
 
 SILENCE_SECONDS = 6
 BROKEN_OFF = (OSError, http.client.HTTPException)
+TAIL = 12
 
 
 class Wire:
     def __init__(self, path, credentials):
-        self.token_file, self.tls = Path(credentials, "operator.token"), ssl.create_default_context(cafile=Path(credentials, "ca.pem"))
-        self.tls.check_hostname, self.headers = False, {"Authorization": f"Bearer {self.token_file.read_text().strip()}"}
+        self.tls = ssl.create_default_context(cafile=Path(credentials, "ca.pem"))
+        self.tls.check_hostname, self.tokens = False, {"operator": Path(credentials, "operator.token").read_text().strip()}
         self.file, self.lock = open(path, "w"), threading.Lock()
         self.origin, self.streams = time.monotonic(), itertools.count()
 
@@ -35,44 +37,52 @@ class Wire:
             print(json.dumps(entry), file=self.file, flush=True)
         return entry
 
-    def call(self, op, node, method, path, body=None, **fields):
+    def call(self, op, user, node, method, path, body=None, **fields):
         began = self.now()
         try:
-            with self.request(node, method, path, body) as response:
-                outcome = {"status": response.status, "reply": reply_of(response)}
+            with self.request(user, node, method, path, body) as response:
+                outcome = {"status": response.status, "reply": self.reply_of(response, op, fields)}
         except BROKEN_OFF as error:
             outcome = {"status": None, "reply": repr(error)}
-        return self.write(op, began, node=node, **fields, **outcome)
+        return self.write(op, began, user=user, node=node, **fields, **outcome)
 
-    def events(self, node, job, first, paused, recomputed):
+    def events(self, user, node, job, first, paused, recomputed):
         """Yields the events of one stream. Each counts as having begun when the stream was asked for."""
         began, about = self.now(), {"node": node, "job": job, "stream": next(self.streams)}
         query = f"from={first}&paused={json.dumps(paused)}&recomputed={recomputed}"
         try:
-            with self.request(node, "GET", f"jobs/{job}/events?{query}") as response:
-                reply = None if response.status == 200 else reply_of(response)
-                self.write("watch", began, **about, first=first, paused=paused, status=response.status, reply=reply)
+            with self.request(user, node, "GET", f"jobs/{job}/events?{query}") as response:
+                reply = None if response.status == 200 else self.reply_of(response, "watch", about)
+                self.write("watch", began, **about, user=user, first=first, paused=paused, status=response.status, reply=reply)
                 while reply is None and (line := response.readline()).endswith(b"\n"):
                     yield self.write("event", began, **about, event=json.loads(line))["event"]
         except BROKEN_OFF as error:
             self.write("broken", began, **about, reply=repr(error))
 
     @contextlib.contextmanager
-    def request(self, node, method, path, body=None):
+    def request(self, user, node, method, path, body=None):
+        headers = {"Authorization": f"Bearer {self.tokens[user]}"} if user in self.tokens else {}
         with contextlib.closing(http.client.HTTPSConnection(node, timeout=SILENCE_SECONDS, context=self.tls)) as connection:
-            connection.request(method, f"/v1/{path}", None if body is None else json.dumps(body), self.headers)
+            connection.request(method, f"/v1/{path}", None if body is None else json.dumps(body), headers)
             yield connection.getresponse()
 
-
-def reply_of(response):
-    """The body, with labels cut down to a fingerprint, and each job of a list to its state."""
-    body = response.read()
-    if number := response.headers["Seamline-Round"]:
-        return {"round": int(number), "labels": fingerprint(body)}
-    try:
-        reply = json.loads(body)
-    except ValueError:
-        return body.decode(errors="replace")
-    if isinstance(reply, list):
-        return [{key: status[key] for key in ("job", "state", "reason", "saved_round", "confirmed")} for status in reply]
-    return reply
+    def reply_of(self, response, op, fields):
+        """The body, cut down to what is checked. One that shows a token which was not asked for is kept whole."""
+        body = response.read()
+        text = str(response.headers) + body.decode(errors="replace")
+        if op == "enrol" and response.status == 200:
+            self.tokens[fields["name"]] = json.loads(body)["token"]
+            return {"tail": self.tokens[fields["name"]][-TAIL:]}
+        if any(token[-TAIL:] in text for token in list(self.tokens.values())):
+            self.write("whole reply", reply=text)
+        if number := response.headers["Seamline-Round"]:
+            return {"round": int(number), "answer": fingerprint(body)}
+        try:
+            reply = json.loads(body)
+        except ValueError:
+            return body.decode(errors="replace")[:1000]
+        if response.status == 200 and op == "best":
+            return {key: reply[key] for key in ("round", "report")}
+        if response.status == 200 and op == "list":
+            return [{key: status[key] for key in ("job", "user", "priority", "state", "reason", "saved_round", "confirmed")} for status in reply]
+        return None if response.status == 200 and op == "browse" else reply

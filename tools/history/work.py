@@ -1,8 +1,8 @@
 """The jobs that clients submit, and what one undisturbed process answers for each."""
-import ast
 import functools
 import hashlib
 import json
+import os
 import random
 import struct
 import subprocess
@@ -10,61 +10,104 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
-LABELS = 4
+from . import models
+
+# For each goal its sources, and by how much each is narrower than a mosaic that is labeled, so that all cost about the same.
+SOURCES = {
+    "label": {"mosaic": 1, "arrays": 1, "zarr": 1, "parcels": 3, "uai": 5, "chunks": 3},
+    "marginals": {"mosaic": 6, "arrays": 3, "parcels": 7, "uai": 8, "chunks": 7},
+    "learn": {"scenes": 2, "annotated": 2, "parcels": 4, "chunks": 4},
+}
 
 
 class Work(NamedTuple):
-    """A "mosaic", which nodes make themselves, or a "folder", which is uploaded and in which no tile ever settles."""
+    """A graph has `height` x `width` variables, in tiles of `tile` squared."""
 
-    kind: str
+    goal: str
+    source: str
     seed: int
     height: int
     width: int
     tile: int
     rounds: int
 
+    def form(self):
+        return "graph" if self.source in models.GRAPHS else "grid"
+
+    def has_windows(self):
+        return (self.goal, self.form()) == ("label", "grid")
+
+    def ways(self):
+        """How it can reach the nodes. A UAI file is cut by its client, which uploads the pieces."""
+        return ("named",) if self.source in models.NAMED else ("uploaded",) if self.source == "uai" else ("uploaded", "shared")
+
+    def kind(self, way):
+        return f"{self.goal} {self.form()} {way}"
+
+    def reading(self):
+        return {"scores": "logits"} if self.source == "zarr" else {}
+
     def config(self):
-        return {"tile": self.tile, "tolerance": 0, "max_rounds": self.rounds, "patience": self.rounds}
+        tile = {} if self.source == "chunks" else {"tile": self.tile ** (2 if self.form() == "graph" else 1)}
+        temperature = {"mosaic": 50, "uai": 1}.get(self.source, 20)
+        own = {"label": {"patience": self.rounds}, "marginals": {"temperature": temperature}, "learn": {"labels": models.LABELS}}
+        return {"tolerance": 0, "max_rounds": self.rounds, **tile, **own[self.goal]}
 
     def options(self, through=None):
-        config = self.config() | {"max_rounds": through or self.rounds}
-        return [f"--{key.replace('_', '-')}={value}" for key, value in config.items()]
+        flags = self.reading() | self.config() | {"max_rounds": through or self.rounds}
+        return [f"--{key.replace('_', '-')}={value}" for key, value in flags.items()]
 
-    def model(self, scratch=None):
-        """Its name for the program. A folder is first written into `scratch`."""
-        if self.kind == "mosaic":
-            return f"mosaic:{self.height}x{self.width},seed={self.seed},noise=200"
-        draw, height, width = random.Random(self.seed).randrange, self.height, self.width
-        folder = Path(scratch, "model")
-        folder.mkdir()
-        write_npy(folder / "scores.npy", (height, width, LABELS), [draw(100) for _ in range(height * width * LABELS)])
-        write_npy(folder / "right.npy", (height, width - 1), [draw(4) for _ in range(height * (width - 1))])
-        write_npy(folder / "down.npy", (height - 1, width), [draw(4) for _ in range((height - 1) * width)])
-        write_npy(folder / "penalty.npy", (LABELS, LABELS), [draw(60) + 60 * (a == b) for a in range(LABELS) for b in range(LABELS)])
-        return str(folder)
+    def output(self, folder):
+        return Path(folder, "answer.json" if self.goal == "learn" else "answer.npy")
 
-
-def catalogue(seed, side, kind, count):
-    """Jobs of up to `side` pixels each way, from the shortest to the longest."""
-    draw = random.Random(f"{seed} {kind}").randint
-    length = lambda: draw(side // 2, side)
-    return [Work(kind, draw(1, 10**6), length(), length(), draw(side // 8, side // 4), 2 + 30 * (i + 1) // count) for i in range(count)]
+    def model(self, folder, program):
+        """Its name for the program. Files are written into `folder` unless they are there, alike to the date on any machine."""
+        if self.source in models.NAMED:
+            return models.NAMED[self.source](self)
+        path = Path(folder, "-".join(map(str, self)) + f".{self.source}").absolute()
+        if not path.exists():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            models.WRITTEN[self.source](self, path, program)
+            for file in (path, *path.rglob("*")):
+                os.utime(file, (10**9, 10**9))
+        return str(path)
 
 
-def write_npy(path, shape, values):
-    header = str({"descr": "<i2", "fortran_order": False, "shape": shape}).ljust(117).encode() + b"\n"
-    path.write_bytes(b"\x93NUMPY\x01\x00" + struct.pack("<H", len(header)) + header + struct.pack(f"<{len(values)}h", *values))
+def catalogue(seed, side, count=6):
+    """For each goal and source, jobs of up to `side` pixels each way. `count` mosaics are labeled, and fewer of the rest."""
+    works = []
+    for goal, sources in SOURCES.items():
+        for source, narrower in sources.items():
+            draw, most = random.Random(f"{seed} {goal} {source}").randint, max(side // narrower, 12)
+            variants = {("label", "mosaic"): count, ("label", "arrays"): (count + 1) // 2}.get((goal, source), (count + 2) // 3)
+            for variant in range(1, variants + 1):
+                extent = draw(most // 2, most), draw(most // 2, most), max(draw(most // 8, most // 4), 4)
+                works.append(Work(goal, source, draw(1, 10**6), *extent, 2 + 30 * variant // variants))
+    return works
 
 
-def read_labels(path):
+def read_answer(path):
+    """The labels, beliefs or weights in a file, without what says where they came from."""
     data = Path(path).read_bytes()
-    start = 10 + struct.unpack_from("<H", data, 8)[0]
-    assert ast.literal_eval(data[10:start].decode())["descr"].endswith("u1")
-    return data[start:]
+    if Path(path).suffix == ".json":
+        return json.dumps({key: value for key, value in json.loads(data).items() if key != "made_from"}).encode()
+    return data[10 + struct.unpack_from("<H", data, 8)[0] :]
 
 
-def fingerprint(labels):
-    return hashlib.sha256(labels).hexdigest()[:24]
+def read_file(path, model):
+    """The whole file, but for the path of the model, which weights name."""
+    return Path(path).read_bytes().replace(model.encode(), b"")
+
+
+def fingerprint(data):
+    return hashlib.sha256(data).hexdigest()[:24]
+
+
+class Run(NamedTuple):
+    rounds: dict
+    done: dict
+    answer: bytes
+    file: str
 
 
 class Reference:
@@ -76,22 +119,40 @@ class Reference:
 
     def run(self, work, through):
         with tempfile.TemporaryDirectory() as scratch:
-            output = Path(scratch, "labels.npy")
-            command = [self.program, "label", work.model(scratch), *work.options(through), "--threads=1", "--json", "-o", output]
+            model, output = work.model(scratch, self.program), work.output(scratch)
+            command = [self.program, work.goal, model, *work.options(through), "--threads=1", "--json", "-o", output]
             events = [json.loads(line) for line in subprocess.run(command, capture_output=True, check=True).stdout.splitlines()]
-            return {event["round"]: event for event in events if event["event"] == "round"}, events[-1], read_labels(output)
+            rounds = {event["round"]: event for event in events if event["event"] == "round"}
+            return Run(rounds, events[-1], read_answer(output), fingerprint(read_file(output, model)))
+
+    def whole(self, work):
+        return self.run(work, work.rounds)
 
     def rounds(self, work):
-        return self.run(work, work.rounds)[0]
+        return self.whole(work).rounds
 
-    def done(self, work):
-        return self.run(work, work.rounds)[1]
+    def result_round(self, work):
+        done = self.whole(work).done
+        return done.get("best_round", done["round"])
 
-    def window(self, work, number, window):
-        """The fingerprint of a window of a round's labels, or None if that round was never the best so far."""
-        is_result = number == self.done(work)["best_round"]
-        _, done, labels = self.run(work, work.rounds if is_result else number)
-        if done["digest"] != self.rounds(work).get(number, {}).get("digest"):
+    def answer(self, work, number, window=None):
+        """The fingerprint of a round's answer, or of a window of it. None if one process that stops there gives another round's."""
+        run = self.run(work, work.rounds if number == self.result_round(work) else number)
+        if run.done["digest"] != self.rounds(work).get(number, {}).get("digest"):
             return None
+        if window is None:
+            return fingerprint(run.answer)
         top, left, height, width = window
-        return fingerprint(b"".join(labels[y * work.width + left :][:width] for y in range(top, top + height)))
+        return fingerprint(b"".join(run.answer[y * work.width + left :][:width] for y in range(top, top + height)))
+
+    def fetchable(self, work, saved):
+        """The rounds that a fetch may give once round `saved` has been seen. 0 stands for "nothing yet"."""
+        rounds = self.rounds(work)
+        past = [report for number, report in rounds.items() if number <= saved]
+        if saved >= len(rounds):
+            return {self.result_round(work)}
+        if work.goal == "label" and (scores := [report["score"] for report in past if report["score"] is not None]):
+            return {number for number, report in rounds.items() if report["score"] is not None and report["score"] >= max(scores)}
+        if work.goal == "marginals" and (kept := [report["round"] for report in past if "digest" in report]):
+            return {number for number in rounds if number >= kept[-1]}
+        return {0, *rounds}

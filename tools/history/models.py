@@ -1,0 +1,70 @@
+"""Small models in each form that a job can be given, made from a seed. Most are frustrated, so that no tile settles."""
+import json
+import math
+import random
+import struct
+import subprocess
+
+LABELS = 4
+CODES = {"<i2": "h", "<f4": "f", "|u1": "B"}
+
+
+def write_npy(path, shape, values, kind="<i2"):
+    header = str({"descr": kind, "fortran_order": False, "shape": shape}).ljust(117).encode() + b"\n"
+    path.write_bytes(b"\x93NUMPY\x01\x00" + struct.pack("<H", len(header)) + header + struct.pack(f"<{len(values)}{CODES[kind]}", *values))
+
+
+def mosaic(work):
+    return f"mosaic:{work.height}x{work.width},seed={work.seed},noise=200"
+
+
+def scenes(work):
+    return f"scenes:2x{work.height}x{work.width},seed={work.seed},labels={LABELS},bands=3"
+
+
+def parcels(work):
+    return f"regions:{work.height * work.width},seed={work.seed},labels={LABELS},noise=500" + ",features" * (work.goal == "learn")
+
+
+def arrays(work, path, _):
+    draw, height, width = random.Random(work.seed).randrange, work.height, work.width
+    path.mkdir()
+    write_npy(path / "scores.npy", (height, width, LABELS), [draw(100) for _ in range(height * width * LABELS)])
+    write_npy(path / "right.npy", (height, width - 1), [draw(4) for _ in range(height * (width - 1))])
+    write_npy(path / "down.npy", (height - 1, width), [draw(4) for _ in range((height - 1) * width)])
+    write_npy(path / "penalty.npy", (LABELS, LABELS), [draw(60) + 60 * (a == b) for a in range(LABELS) for b in range(LABELS)])
+
+
+def zarr(work, path, _):
+    draw, shape = random.Random(work.seed).gauss, [LABELS, work.height, work.width]
+    path.mkdir()
+    about = {"zarr_format": 2, "shape": shape, "chunks": shape, "dtype": "<f4", "order": "C"}
+    (path / ".zarray").write_text(json.dumps(about | dict.fromkeys(("compressor", "filters", "fill_value"))))
+    (path / "0.0.0").write_bytes(struct.pack(f"<{math.prod(shape)}f", *(draw(0, 1) for _ in range(math.prod(shape)))))
+
+
+def annotated(work, path, _):
+    draw, shape = random.Random(work.seed), (work.height, work.width)
+    for scene in (path / "a", path / "b"):
+        scene.mkdir(parents=True)
+        truth = [(y // 7 + 2 * (x // 9)) % LABELS for y in range(work.height) for x in range(work.width)]
+        write_npy(scene / "features.npy", (*shape, 3), [draw.gauss(label == band, 1) for label in truth for band in range(3)], "<f4")
+        write_npy(scene / "annotations.npy", shape, [label if draw.random() < 0.8 else 255 for label in truth], "|u1")
+
+
+def uai(work, path, _):
+    draw, width, count = random.Random(work.seed).gauss, work.width, work.height * work.width
+    pairs = [(at, at + 1) for at in range(count - 1) if (at + 1) % width] + [(at, at + width) for at in range(count - width)]
+    scopes = pairs + [(at, at + 1, at + width) for at in range(0, count - width, 11)]
+    tables = [[round(math.exp(draw(0, 2)), 6) for _ in range(LABELS ** len(scope))] for scope in scopes]
+    lines = [["MARKOV", count], [LABELS] * count, [len(scopes)], *([len(row), *row] for row in (*scopes, *tables))]
+    path.write_text("\n".join(" ".join(map(str, line)) for line in lines))
+
+
+def chunks(work, path, program):
+    subprocess.run([program, "export", parcels(work), f"--tile={work.tile**2}", "-o", path], check=True, capture_output=True)
+
+
+NAMED = {"mosaic": mosaic, "scenes": scenes, "parcels": parcels}
+WRITTEN = {"arrays": arrays, "zarr": zarr, "annotated": annotated, "uai": uai, "chunks": chunks}
+GRAPHS = ("parcels", "uai", "chunks")

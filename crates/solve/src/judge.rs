@@ -20,6 +20,9 @@ const PATIENCE: Round = LAG + 24;
 /// Within the tolerance, a bad patch has less time to mend: a whole large job may be waiting for it.
 const PATCH_PATIENCE: Round = 12;
 
+/// A blank has more: its label may have to wait for a stale scent to fade, which shows as no progress.
+const BLANK_PATIENCE: Round = 64;
+
 /// A labeling that costs twice the bound has a whole blank wrong, and shows no progress while its label is on the way.
 const WRONG_BLANK_PATIENCE: Round = 5 * PATIENCE;
 
@@ -155,6 +158,7 @@ impl Judge {
         let patience = match (is_within, tally.doubts_blank) {
             (true, false) => PATCH_PATIENCE,
             (false, true) if excess > memo.bound => WRONG_BLANK_PATIENCE,
+            (_, true) => BLANK_PATIENCE,
             _ => PATIENCE,
         };
         let has_stalled = waited >= self.config.patience.unwrap_or(patience);

@@ -14,6 +14,12 @@ const CUT_OFF: u32 = u32::MAX;
 const RAISES_PART: usize = 2;
 const MEASURES_MAX: usize = 64;
 
+/// Whether a scent passes an arc, given its room and that of the arc back. Sweeps and sketches keep opening cracks in a
+/// cut that is full, and a scent that came through them would hide the cut.
+pub(crate) fn is_open(room: i32, back: i32) -> bool {
+    room > back / 32
+}
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Node {
     pub surplus: i32,
@@ -101,7 +107,7 @@ impl Network {
         scents[start] = scent;
         while let Some(&node) = reached.get(next) {
             for (side, other) in self.beside(node).into_iter().enumerate() {
-                if scents[other] < scent && self.nodes[other].rooms[side ^ 2] > 0 {
+                if scents[other] < scent && is_open(self.nodes[other].rooms[side ^ 2], self.nodes[node].rooms[side]) {
                     scents[other] = scent;
                     reached.push(other);
                 }

@@ -19,6 +19,9 @@ const REACH: usize = EDGE / 2;
 /// More sweeps of the strips save about as many in the tiles as they cost.
 const SWEEPS: usize = 6;
 
+/// The first side's border, and the highest and the lowest offers that will do.
+pub(crate) type Guess<W> = (Border, [Vec<Lanes<W>>; 2]);
+
 fn reach(tile: Rect, side: Side) -> usize {
     REACH.min(if side.is_upright() { tile.width } else { tile.height })
 }
@@ -33,13 +36,13 @@ pub(crate) fn strip(shape: Shape, tile: Rect, side: Side) -> Rect {
     strip.intersection(shape.rect()).expect("the strip overlaps its tile")
 }
 
-/// The first side's border, and the highest and the lowest offers that will do, for the seam to the right of a tile or below it.
+/// For the seam to the right of a tile or below it.
 pub(crate) fn guess<W: Word>(
     grid: &dyn Grid,
     units: &Units<W>,
     tile: Rect,
     side: Side,
-) -> Result<(Border, [Vec<Lanes<W>>; 2]), InputError> {
+) -> Result<Guess<W>, InputError> {
     let (reach, strip) = (reach(tile, side), strip(grid.shape(), tile, side));
     let (mut sheet, _) = Loader::new(grid, units, strip, &[const { None }; 4]).load(Prior::default())?;
     let middle: Vec<_> =

@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use seamline_model::{Label, Side};
 use serde::{Deserialize, Serialize};
 
-use crate::network::Network;
+use crate::network::{Network, is_open};
 use crate::sheet::{AlongSeams, Sheet};
 use crate::simd::Word;
 
@@ -134,7 +134,9 @@ fn discharge<W: Word>(sheet: &mut Sheet<'_, W>, label: Label, news: &News) -> Ve
     let mut left: AlongSeams = rooms.each_ref().map(|rooms| vec![0; rooms.len()]);
     exits.iter().for_each(|exit| left[exit.side][exit.edge] = rooms[exit.side][exit.edge] - exit.room);
     sheet.carry(label, [&before, &network], &left);
-    network.scents(scent, exits.iter().filter(|exit| exit.room > 0).map(|exit| (exit.pixel, exit.scent)))
+    let cap = |exit: &Exit| sheet.strengths([exit.pixel].into_iter(), Side::ALL[exit.side])[0] as i32;
+    network
+        .scents(scent, exits.iter().filter(|exit| is_open(exit.room, cap(exit))).map(|exit| (exit.pixel, exit.scent)))
 }
 
 /// For a while, each exit is a deficit as large as its room.

@@ -62,8 +62,7 @@ The last two columns were cut off after 40 to 60 rounds. An offer that is too lo
 decoy that loses stands out as the *worst* label, and its flow was wiped out at every seam. Now the labels that lie closest together are the ones merged.
 
 ## What still misses
-- **A flow that needs every row.** `strait-t64` ends at 1.5% and `bay-wins-t64` at 0.14%, with optimal labels, where TRW-S is within 0.1%. In `strait` the
-  unused room lay mostly in the last row of tiles, which is 8 pixels high: belief that moves diagonally cannot cross a flat tile, except along one row. Shares
-  that follow a tile's shape, or mirrored sweeps, should help. Both scenes are marked in the tests as known misses.
+- **A flow that needs every row.** `strait-t64` ended at 1.5% and `bay-wins-t64` at 0.14%, where TRW-S is within 0.1%. We guessed that shares which follow a tile's
+  shape, or mirrored sweeps, would help. What did was [to solve the flow as a flow](flows-through-blanks.md).
 - **Noise in which all labels compete, in a huge model.** There is nothing to sketch. With the smallest budget forced on, `hot-spot-faint-t64` stalled at 1%
   and `cloud-decoy-t64` at 5%, measured before the offers were mended. Only those tiles suffer, and the bound stays true.

@@ -18,8 +18,8 @@ A tile that is ten times over the tolerance is in doubt too, and so are seams th
 | State | Progress is | Rounds without it |
 |---|---|---|
 | Gap within, a bad patch | Doubt down by a quarter | 12 |
-| Gap within, a blank in doubt | The same | 40 |
-| Gap not within | That, or the gap down by 4%, or 1% of it closed by the bound | 40 |
+| Gap within, a blank in doubt | The same | 64, since [a stale scent](flows-through-blanks.md) may need 45 to fade; at first 40 |
+| Gap not within | That, or the gap down by 4%, or 1% of it closed by the bound | 40, or 64 with a blank in doubt |
 | Gap over 100%, a blank in doubt | The same | 200 |
 
 **Wrong guesses.**

@@ -85,15 +85,7 @@ pub(crate) fn settle<W: Word>(
         let awake = sheet.blocks.iter().filter(|block| block.is_awake).map(|block| block.height * block.width);
         pixel_sweeps += (sweeps * awake.sum::<usize>()) as u64;
 
-        let mut proposal = if labels.is_empty() { vec![0; pixels] } else { labels.clone() };
-        let regrets = sheet.round(&mut proposal);
-        // The very first labeling is either good enough or about to be replaced.
-        if labels.is_empty() {
-            labels.clone_from(&proposal);
-        } else {
-            sheet.polish(&mut proposal);
-        }
-        sheet.fuse(&mut labels, &proposal);
+        let (proposal, regrets) = relabel(sheet, &mut labels);
         sheet.measure(&labels, &mut slack);
         if is_settled(&slack) && !goes_on {
             break;
@@ -124,6 +116,20 @@ pub(crate) fn settle<W: Word>(
     }
     let cut_above = if cuts_paid { 0 } else { slack.total() + slack.total() / 4 };
     Ok(Solved { is_settled: is_settled(&slack), labels, slack, routes, pixel_sweeps, cut_above })
+}
+
+/// Rounds the blocks that are awake, and takes what is better. Returns that rounding, and each block's regret.
+fn relabel<W: Word>(sheet: &Sheet<'_, W>, labels: &mut Vec<Label>) -> (Vec<Label>, Vec<i64>) {
+    let mut proposal = if labels.is_empty() { vec![0; sheet.rect.area()] } else { labels.clone() };
+    let regrets = sheet.round(&mut proposal);
+    // The very first labeling is either good enough or about to be replaced.
+    if labels.is_empty() {
+        labels.clone_from(&proposal);
+    } else {
+        sheet.polish(&mut proposal);
+        sheet.fuse(labels, &proposal);
+    }
+    (proposal, regrets)
 }
 
 /// Over a large area, cuts are dear.

@@ -1,0 +1,66 @@
+# Flows through blanks
+
+**The problem.** [Sweeps alone](blank-areas.md) left three channels unsolved, and one of them with wrong labels after 1,000 rounds. In a blank the dual is
+a flow that must fill nearly every edge over hundreds of pixels. Sweeps move it by diffusion, inside a tile and between tiles, and four ways of tuning
+them had changed little. So we stopped tuning: one label against all the others *is* a maximum flow (`sheet/flow.rs`), and we solve it as one.
+
+Figures are single runs on seed 1 of `tools/scenes` (5 for scenes that are new), as rounds to the end. Times are CPU seconds on a busy host.
+
+## The options
+| Option | Why not, or why |
+|---|---|
+| Momentum on the messages | Turns n² rounds into about n, but a step may lower the bound, and it doubles the state. Not built |
+| The labels alone, by moves over whole blanks through the tallies | Leaves the gap, which two of the three missed. A directive also takes 16 rounds. Not built |
+| A coarse level | Blocks cannot see a cut that is one column wide. Not built |
+| **Push-relabel in each tile, steered across seams by its neighbours** | An exact ascent step, so every guarantee stays. Five bytes an edge before compression |
+
+We did not reuse the search trees of `labels/cut.rs`: a decoy is 100,000 deficits of one unit, each of which would need a path of its own.
+
+## Four tries
+| `strait-t64` | Bound above the optimum | |
+|---|---|---|
+| Sweeps alone | 1.5% after 1,000 rounds | |
+| Flows, with messages averaged between the two passes | 4,757 after 60 rounds | Nothing crossed a seam |
+| And losers may be taken back out through a seam | 786 after 60 | 1,266 after 20, and then a crawl |
+| Losers handed forward exactly, in place of the average | 164 after 60 | |
+| **Scents in place of distances** | 0 after 39 | |
+
+- **The losers were in the way.** A pass drives the surplus of every losing label as far as it can, so that label fills each edge one way. The flow then
+  has no room the other way. At a seam it is worse, since a tile has just taken all that the seam believes.
+- **An average rounds.** It left a unit of deficit here and there, 15 of the model's units in each tile and round, and every tile took itself for a sink.
+- **Distances were the textbook, and our wrong guess.** Sweeps leave crumbs of deficit everywhere. A flood of 3,000 turned south for a crumb of 37, and wandered.
+  A scent is a distance with a head start for large deficits.
+
+## Labels from scents
+With a nearly exact bound, `bay-just-loses` then ended as converged with 309,900 pixels wrong. An exact flow leaves ties nearly everywhere, and no tile
+gains by changing alone. But a pixel that can reach a deficit must have its label, so seams are now steered by the leading scent. Two things lie about that.
+
+- **Echoes.** A scent outlives its deficit by up to 45 rounds. Asking for a large lead made `twins-just-loses` stall with the wrong labels, and a small one
+  took `lake-just-wins` from 9 rounds to 30. An echo fades in every round and a true scent does not, so only one that has not faded may lead.
+- **Cracks.** We ran a huge model with a blank for the first time: 4800 x 4800, a noisy lake 1,500 pixels wide, and a decoy that wins by 2%. It *converged*
+  with the decoy missing. There a tile keeps 12 bytes a pixel, and the sketch's rounding opens a full cut a little in every round. The shore's scent came
+  through, and held the wrong label in place. Now a scent needs a 32nd of the room that the way back has. With 12 bytes forced on, two of four small noisy lakes were
+  wrong before, and none with any limit from a 16th to a 128th. Muting a label whose surplus is still moving did not help, nor did making echoes fade faster.
+
+## What it gave
+| Scene | Sweeps alone | With flows |
+|---|---|---|
+| `strait` | wrong or 1.9% off after 1,000 rounds, 170 s | 29 rounds, 11 s |
+| `bay-wins-t64` | stalled at 0.14% | 159 rounds |
+| `bay-just-loses` | 726 rounds, 84 s | 53 rounds, 10 s |
+| `maze` | stalled at 5.3% | 24 rounds |
+| `lake-noisy-just-wins` | 200 rounds, 103 s | 30 rounds, 33 s |
+| `pond` | 134 rounds, 17 s | 15 rounds, 5 s |
+| `scribbles` | 69 rounds, 5 s | 76 rounds, **19 s** |
+
+These were taken as the work went on, before the cracks were closed. A round in a blank costs two to three times what it did.
+
+Also tried, on channels: routing the weakest scent first or one label at a time (several stalled), sending surplus only to the best exit (the same), and two
+sweeps a round in place of nine (no clear change).
+
+## What still misses
+- **Channels under a table.** There a label cannot flow without the labels near it. Moving it alone did harm: `lake-table-just-wins-t64` took 164 rounds for 64. So
+  tables still have sweeps alone. Their lakes are right, but `strait-table-t64` ended at 1.8% and `bay-table-just-wins-t64` at 0.2%, both with the right labels.
+  One flow for each set of labels within some penalty of the wanted one should do it.
+- **A channel that is full along its whole length**, as `bay-wins` is, has a tail of 100 to 300 rounds. The last room zigzags across a seam, a round for each turn.
+- A scent carries about 40 tiles, and unrest 32. Nothing wider than 6 tiles of 256 pixels, or 8 of 64, has been run.

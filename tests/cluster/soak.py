@@ -1,10 +1,11 @@
 """Records clients of a local cluster under random faults for as long as you like, and then checks the record.
 
-    python3 tests/cluster/soak.py FOLDER crashes|cuts|seats [--nodes 5] [--seconds 150]
+    python3 tests/cluster/soak.py FOLDER crashes|cuts|seats|rot [--nodes 5] [--seconds 150]
 
 The record, with each fault in it, and the nodes' logs are left in FOLDER.
 """
 import argparse
+import os
 import random
 import shutil
 import subprocess
@@ -62,6 +63,22 @@ class Saboteur:
         time.sleep(seconds)
         return self.wipe(0, copy)
 
+    def rot(self, seconds, in_store=False):
+        """Flips a bit in each of a few files of one node, and restarts it so that it reads them."""
+        name = self.draw.choice(self.cluster.seats()) if in_store else self.unlucky
+        self.cluster.kill(name)
+        files = [path for path in self.cluster.disk(name).rglob("*") if path.is_file() and ("etcd" in path.parts) == in_store]
+        for path in self.draw.sample(files, min(len(files), 2 if in_store else 40)):
+            with open(path, "r+b") as file:
+                if written := [at for at, byte in enumerate(file.read().rstrip(b"\0")) if byte]:
+                    file.seek(at := self.draw.choice(written))
+                    os.pwrite(file.fileno(), bytes([file.read(1)[0] ^ 1 << self.draw.randrange(8)]), at)
+        self.cluster.start(name)
+        return [name]
+
+    def rot_in_store(self, seconds):
+        return self.rot(seconds, in_store=True)
+
     def partition(self, seconds, sending=True, hearing=True):
         side = self.victims(self.draw.randint(1, len(self.cluster.pids) // 2))
         others = [name for name in self.cluster.pids if name not in side]
@@ -86,6 +103,7 @@ FAULTS = {
     "crashes": ["kill", "kill", "kill", "freeze", "wipe", "old_disk"],
     "cuts": ["partition", "partition", "mute", "deafen", "freeze"],
     "seats": ["unseat"],
+    "rot": ["rot", "rot_in_store", "rot_in_store", "kill"],
 }
 
 

@@ -80,9 +80,11 @@ def catalogue(seed, side, count=6):
         for source, narrower in sources.items():
             draw, most = random.Random(f"{seed} {goal} {source}").randint, max(side // narrower, 12)
             variants = {("label", "mosaic"): count, ("label", "arrays"): (count + 1) // 2}.get((goal, source), (count + 2) // 3)
+            # A round of a graph's marginals takes a tenth of a second however small it is.
+            longest = 8 if goal == "marginals" and source in models.GRAPHS else 30
             for variant in range(1, variants + 1):
                 extent = draw(most // 2, most), draw(most // 2, most), max(draw(most // 8, most // 4), 4)
-                works.append(Work(goal, source, draw(1, 10**6), *extent, 2 + 30 * variant // variants))
+                works.append(Work(goal, source, draw(1, 10**6), *extent, 2 + longest * variant // variants))
     return works
 
 

@@ -8,6 +8,7 @@
 
 mod example;
 mod plan;
+mod sample;
 #[cfg(test)]
 mod tests;
 mod tile;

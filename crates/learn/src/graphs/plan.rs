@@ -1,17 +1,16 @@
 //! What is found out about a graph once, before training, and given to every machine.
 
-use seamline_model::graph::{FORBIDDEN, Graph, Header, Piece, Table, UNLABELED};
+use seamline_model::graph::{FORBIDDEN, Graph, Header, Piece, Table};
 use seamline_model::{InputError, Isa, TileId};
 use serde::{Deserialize, Serialize};
 
+use super::sample::Sample;
 use super::weights::{GraphWeights, Kind, Ramp, Term};
 use crate::LearnConfig;
-use crate::scenes::{LossShape, Run, class_unknowns, start_warm};
+use crate::scenes::{LossShape, class_unknowns, start_warm};
 use crate::training::{Unknown, decode_weights};
 use crate::weights::{Class, EDGE_NATS_MAX};
 
-/// The most features that are held as a sample.
-const SAMPLE_MAX: u64 = 1 << 22;
 /// Dense tables get a strength of their own for each region only if a tile can hold so many entries.
 const ENTRIES_MAX: u64 = 1 << 22;
 
@@ -49,27 +48,18 @@ impl GraphPlan {
         let (name, header, labels) = (graph.name(), graph.header(), config.labels);
         check(name, header, config)?;
         let width = header.variable_features as usize;
-        let stride = (header.variables * width.max(16) as u64).div_ceil(SAMPLE_MAX);
-        let (mut class_variables, mut sample, mut cut_regions) = (vec![0u64; labels], Vec::new(), 0);
+        let (mut sample, mut cut_regions) = (Sample::new(header, labels), 0);
         let mut kinds: [Census; 3] = Default::default();
         for tile in (0..header.tiles).map(TileId) {
             let piece = graph.read(tile)?;
-            for (variable, &label) in piece.features.annotations.iter().take(piece.own).enumerate() {
-                let Some(count) = class_variables.get_mut(label as usize).filter(|_| label != UNLABELED) else {
-                    continue;
-                };
-                if count.is_multiple_of(stride) {
-                    let sum = piece.features.variables[variable * width..][..width].to_vec();
-                    sample.push(Run { label: label as usize, length: 1.0, sum });
-                }
-                *count += 1;
-            }
+            sample.add(&piece);
             for (place, region) in piece.regions.iter().enumerate().filter(|(_, region)| region.owner == tile) {
                 kinds[Kind::of(region.table) as usize].add(&piece, place, header);
                 cut_regions += u64::from(piece.is_cut(region));
             }
         }
-        if sample.is_empty() {
+        let class_variables = sample.class_variables.clone();
+        if class_variables.iter().all(|&count| count == 0) {
             return Err(InputError::Invalid(format!(
                 "{name} has no annotated variable; give its chunks `annotations`"
             )));
@@ -79,19 +69,13 @@ impl GraphPlan {
                 warm.check(name, &Header { labels_max: labels as u32, ..header.clone() }).map(|()| warm.clone())?
             }
             None => GraphWeights {
-                standardise: (0..width).map(|feature| standardise(sample.iter().map(|run| run.sum[feature]))).collect(),
+                standardise: sample.standardise(),
                 classes: vec![Class { bias: 0.0, weights: vec![0.0; width] }; labels],
                 region_features: header.region_features,
                 terms: Kind::ALL.into_iter().zip(kinds).flat_map(|(kind, census)| census.terms(kind, header)).collect(),
             },
         };
-        for run in &mut sample {
-            run.sum
-                .iter_mut()
-                .zip(&form.standardise)
-                .for_each(|(value, [offset, scale])| *value = (*value - offset) * scale);
-        }
-        let shape = LossShape::of_runs(&sample, labels, width, isa);
+        let shape = LossShape::of_runs(&sample.into_runs(&form.standardise), labels, width, isa);
         Ok(GraphPlan { form, is_warm: warm.is_some(), shape, class_variables, cut_regions })
     }
 
@@ -139,14 +123,6 @@ fn check(name: &str, header: &Header, config: &LearnConfig) -> Result<(), InputE
         return Ok(());
     };
     Err(InputError::Invalid(why))
-}
-
-/// The mean, and the inverse of the deviation or 0 if there is none.
-fn standardise(values: impl ExactSizeIterator<Item = f32> + Clone) -> [f32; 2] {
-    let count = values.len() as f64;
-    let mean = values.clone().map(f64::from).sum::<f64>() / count;
-    let variance = values.map(|value| (f64::from(value) - mean) * (f64::from(value) - mean)).sum::<f64>() / count;
-    [mean as f32, Some((1.0 / variance.sqrt()) as f32).filter(|scale| scale.is_finite()).unwrap_or(0.0)]
 }
 
 impl Census {

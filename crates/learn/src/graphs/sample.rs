@@ -1,0 +1,90 @@
+//! The annotated variables, as the optimiser wants to know them before it starts.
+//!
+//! Neighbours change their labels together, so the loss curves with the summed features of a *run*: a few connected
+//! variables of one class. On a grid that is a part of a row.
+
+use seamline_model::graph::{Header, Piece};
+
+use crate::scenes::Run;
+
+/// The most features that are held.
+const VALUES_MAX: u64 = 1 << 23;
+
+pub struct Sample {
+    /// One run in this many is kept, of each class.
+    stride: u64,
+    runs: Vec<Run>,
+    class_runs: Vec<u64>,
+    /// The annotated variables of each class.
+    pub class_variables: Vec<u64>,
+    /// Each feature's mean, and the sum of its squared distances from that, by Welford's rule.
+    moments: Vec<[f64; 2]>,
+}
+
+impl Sample {
+    pub fn new(header: &Header, labels: usize) -> Sample {
+        Sample {
+            stride: (header.variables * u64::from(header.variable_features.max(16))).div_ceil(VALUES_MAX),
+            runs: Vec::new(),
+            class_runs: vec![0; labels],
+            class_variables: vec![0; labels],
+            moments: vec![[0.0; 2]; header.variable_features as usize],
+        }
+    }
+
+    pub fn add(&mut self, piece: &Piece) {
+        let (width, annotations) = (self.moments.len(), &piece.features.annotations);
+        let mut seen = self.class_variables.iter().sum::<u64>() as f64;
+        for members in runs(piece) {
+            let Some(label) = members.first().map(|&first| annotations[first] as usize) else { continue };
+            let Some(count) = self.class_variables.get_mut(label) else { continue };
+            let mut sum = vec![0.0; width];
+            for features in members.iter().map(|&member| &piece.features.variables[member * width..]) {
+                seen += 1.0;
+                for ((sum, [mean, squares]), &value) in sum.iter_mut().zip(&mut self.moments).zip(features) {
+                    let distance = f64::from(value) - *mean;
+                    *mean += distance / seen;
+                    *squares += distance * (f64::from(value) - *mean);
+                    *sum += value;
+                }
+            }
+            *count += members.len() as u64;
+            if self.class_runs[label].is_multiple_of(self.stride) {
+                self.runs.push(Run { label, length: members.len() as f32, sum });
+            }
+            self.class_runs[label] += 1;
+        }
+    }
+
+    /// Each feature's mean, and the inverse of its deviation or 0 if it has none.
+    pub fn standardise(&self) -> Vec<[f32; 2]> {
+        let count = self.class_variables.iter().sum::<u64>() as f64;
+        let scale = |squares: f64| Some((count / squares).sqrt() as f32).filter(|scale| scale.is_finite());
+        self.moments.iter().map(|&[mean, squares]| [mean as f32, scale(squares).unwrap_or(0.0)]).collect()
+    }
+
+    /// The runs, with their features standardised.
+    pub fn into_runs(mut self, standardise: &[[f32; 2]]) -> Vec<Run> {
+        for Run { length, sum, .. } in &mut self.runs {
+            sum.iter_mut().zip(standardise).for_each(|(sum, [offset, scale])| *sum = (*sum - *length * offset) * scale);
+        }
+        self.runs
+    }
+}
+
+/// Joins own variables that follow each other in a scope and have one annotation. Some of the lists are empty.
+fn runs(piece: &Piece) -> Vec<Vec<usize>> {
+    let annotations = &piece.features.annotations[..piece.own.min(piece.features.annotations.len())];
+    let mut run_of: Vec<usize> = (0..annotations.len()).collect();
+    let mut members: Vec<Vec<usize>> = run_of.iter().map(|&variable| vec![variable]).collect();
+    for pair in piece.regions.iter().flat_map(|region| region.scope.windows(2)) {
+        let (Some(&one), Some(&other)) = (run_of.get(pair[0] as usize), run_of.get(pair[1] as usize)) else { continue };
+        let is_short = members[one].len() + members[other].len() <= crate::training::knob("GRUN", 16.0) as usize;
+        if one != other && annotations[one] == annotations[other] && is_short {
+            let moved = std::mem::take(&mut members[other]);
+            moved.iter().for_each(|&variable| run_of[variable] = one);
+            members[one].extend(moved);
+        }
+    }
+    members
+}

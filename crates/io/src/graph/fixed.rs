@@ -23,7 +23,7 @@ pub fn magnitude(scores: &[f64]) -> f64 {
     scores.iter().filter(|score| score.is_finite()).fold(0.0, |most, score| score.abs().max(most))
 }
 
-/// The natural logarithm of a potential that is written in decimal, or up to 2^-48 of itself and of 1 more.
+/// The natural logarithm of a potential that is written in decimal, raised by a few of its last bits.
 ///
 /// It is exact for 0 and 1. A potential that no `f64` can hold, such as `1e-400`, is neither forbidden nor infinite.
 pub fn log_of(text: &str) -> Result<f64, &'static str> {

@@ -5,7 +5,7 @@
 
 use seamline_model::graph::{Header, Piece};
 
-use crate::scenes::Run;
+use crate::scenes::{RUN_MAX, Run};
 
 /// The most features that are held.
 const VALUES_MAX: u64 = 1 << 23;
@@ -79,7 +79,7 @@ fn runs(piece: &Piece) -> Vec<Vec<usize>> {
     let mut members: Vec<Vec<usize>> = run_of.iter().map(|&variable| vec![variable]).collect();
     for pair in piece.regions.iter().flat_map(|region| region.scope.windows(2)) {
         let (Some(&one), Some(&other)) = (run_of.get(pair[0] as usize), run_of.get(pair[1] as usize)) else { continue };
-        let is_short = members[one].len() + members[other].len() <= crate::training::knob("GRUN", 16.0) as usize;
+        let is_short = members[one].len() + members[other].len() <= RUN_MAX;
         if one != other && annotations[one] == annotations[other] && is_short {
             let moved = std::mem::take(&mut members[other]);
             moved.iter().for_each(|&variable| run_of[variable] = one);

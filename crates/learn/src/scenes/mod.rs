@@ -24,7 +24,7 @@ pub use config::LearnConfig;
 pub use plan::Plan;
 pub(crate) use plan::{class_unknowns, start_warm};
 pub(crate) use sample::Sample;
-pub(crate) use shape::{Run, Shape as LossShape};
+pub(crate) use shape::{RUN_MAX, Run, Shape as LossShape};
 
 /// How far borders go in a round. With one sweep a round and strong edges, small tiles swing for ever at 0.85.
 const STRIDE: f64 = 0.5;

@@ -186,7 +186,7 @@ def test_learning_beats_its_own_unaries_and_unaries_learned_alone_on_held_out_da
     events = learn(scenes, tmp_path / "w.json", "--max-rounds", 60, "--validate", tmp_path / "held-out")
     alone = learn(bare, tmp_path / "bare.json", "--validate", tmp_path / "bare-held-out")[-1]["validation"]
     joint = events[-1]["validation"]
-    job = label(tmp_path / "held-out", tmp_path / "labels.npy", "--weights", tmp_path / "w.json")
+    job = label(tmp_path / "held-out", tmp_path / "labels.npy", "--weights", tmp_path / "w.json", "--max-rounds", 20)
     assert (job.labels == held_out["annotations"]).mean() == joint["accuracy"]
     assert joint["accuracy"] > max(joint["accuracy_without_regions"], alone["accuracy"]) + 0.15
 

@@ -13,6 +13,9 @@ use serde_json::Value;
 
 use crate::failure::Failure;
 
+/// Learned graphs with many labels can anneal for hundreds of rounds, which mostly improves the bound.
+const ROUNDS: u32 = 20;
+
 pub fn check(scenes: &str, survey: &GraphSurvey) -> Result<GraphSource, InputError> {
     let source = GraphSource::describe_all(scenes, Options { needs_features: true, ..Options::default() })?;
     survey.plan().check_held_out(&*source.open()?).map(|()| source)
@@ -24,7 +27,8 @@ pub fn run(source: GraphSource, weights: &Path, client: &Client) -> Result<Value
     let [mut joint, mut alone] = [(); 2].map(|()| Confusion::new(weights.classes.len()));
     let weighted = GraphModel::weighted(source, weights)?;
     let (graph, model) = (weighted.open()?, Model::Graph(weighted.into()));
-    let request = JobRequest::new(Goal::Label, Input::Described(model.clone().into()), Settings::new());
+    let settings = Settings::from_iter([("max_rounds".into(), ROUNDS.into())]);
+    let request = JobRequest::new(Goal::Label, Input::Described(model.clone().into()), settings);
     let job = client.order(request, &model, false)?.submit(|_| ())?;
     client.follow(job, 1, |_| Ok::<_, Failure>(()))?;
 

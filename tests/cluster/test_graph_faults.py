@@ -36,7 +36,8 @@ def graph_work(request, tmp_path):
     goal, source = request.param.split()
     model, options = "regions:2500,seed=4,labels=6,noise=300", ["--tile", 100]
     if goal == "label":
-        model = "regions:3600,seed=4,labels=16,noise=500" if source == "map" else write_frustrated_uai(tmp_path / "model.uai")
+        # This map's relaxation is loose, so that even a faster solver does not close its gap.
+        model = "regions:3600,seed=4,labels=16,noise=250" if source == "map" else write_frustrated_uai(tmp_path / "model.uai")
         options += ["--patience", ROUNDS]
     if source == "chunks":
         rig.succeed("export", f"{model},features" if goal == "learn" else model, "--tile", 100, "-o", tmp_path / "chunks")

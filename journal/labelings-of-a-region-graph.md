@@ -1,0 +1,42 @@
+# From beliefs to a labeling, across tiles
+
+**The problem.** Where the LP is tight the job must find the optimum itself, and where entries are forbidden it must find *something*. A tile
+that rounds its own beliefs does neither reliably: ties fall differently on the two sides of a seam, and a pedigree's constraints run through
+every tile.
+
+We built both ways, and both are still there, for graphs of different sizes. Scores below the optimum, with tiles of 32:
+
+| Model | Descent (2eee88d) | With leaders (e9f55d1) | With the scout |
+|---|---|---|---|
+| Segmentation_11 (tight) | 13.2 | 0 | 0 |
+| Segmentation21_11, _15 (tight) | 0.6, 11.6 | 0, 0 | 0, 0 |
+| A tree of ties (tight) | 50.4 | 31.2 | 0 |
+| Grids_11, _12, _15 | 15, 40, 53 | 17, 34, 46 | 0, 0, 0 |
+| Pedigree_11 | none found | 17.0 | 0 |
+| A planted 3-colouring | none found | none found | 0 |
+
+## Tiles alone
+**Descent:** a tile rounds, then climbs and fuses with its last labeling, given its neighbours' last labels. On the parcel map that is all
+but optimal after one round, and we took it for done. Run on Segmentation_11 it was 13 nats short *with the dual at its optimum*: each tile's
+rounding was right, and each undid it to agree with a neighbour that was doing the same.
+
+**Leaders:** in three rounds of four, the lower tile of each link chooses freely and the other follows. Without any climbing that solved the
+tight models but cost the map 0.2% of gap; with climbing, Segmentation21_11 stuck again. So a few rounds in each 16 leave the messages' labels
+alone, and the judge keeps the best round. Ties remain unsolved: two leaders can hand one follower different ends of a tie.
+
+## The scout
+For a graph that is small anyway, the first tile also holds the whole graph. Tiles send it their labels and get its best back. It repairs by
+backtracking search with arc consistency (which also proves infeasibility), and improves by exact elimination over random neighbourhoods of up to
+512 variables. This is a retreat from "no tile knows the whole", and we made it deliberately: distributed backtracking would have been the largest
+part of the crate, for graphs that every node can hold. We did not let the scout pass messages. It would then solve the model by itself, and the
+bound would say nothing about the tiles.
+
+It finds the proven optimum of all 15 competition models, the five loose ones too. On our own pedigrees of 1,000 variables it ends 1 to 15 nats
+short, depending on luck. About eight times the moves once the bound is at rest doubled the time and gained nothing that we could tell from
+luck, so that was dropped. A property test found a graph of four variables with about 15 labels each whose optimum it missed; moves now
+also offer one common label to everyone, as an expansion does.
+
+## Scoring
+A tally may not read the model, and a cut region's entry needs labels that two tiles choose in the same round. Scoring a round late would
+have woken, and made read its piece again, every tile whose neighbour changed a label. Instead a tile notes each cut region with its own labels
+filled in: a label and a cost for Potts, one row for a dense table. The note is saved but crosses no seam.

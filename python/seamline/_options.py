@@ -17,21 +17,12 @@ Size = Union[int, str]
 
 class Options(TypedDict, total=False):
     # How to read the model
-    scores: Literal["logits", "probabilities"]
-    smoothing: float
-    guide: Union[Place, ArrayLike]
-    pins: Union[Place, ArrayLike]
-    legend: Place
     weights: Union[Place, Weights]
-    evidence: Place
-    validate: Scenes
     # What decides the answer
     tolerance: float
     max_rounds: int
     tile: int
     # What changes no bit of it
-    certificate: Place
-    confidence: Place
     threads: int
     shards: int
     memory: Size
@@ -46,18 +37,30 @@ class Options(TypedDict, total=False):
     key: str
 
 
-class LabelOptions(Options, total=False):
+class InferenceOptions(Options, total=False):
+    scores: Literal["logits", "probabilities"]
+    smoothing: float
+    guide: Union[Place, ArrayLike]
+    pins: Union[Place, ArrayLike]
+    legend: Place
+    evidence: Place
+    confidence: Place
+
+
+class LabelOptions(InferenceOptions, total=False):
+    certificate: Place
     patience: int
     tighten: bool
 
 
-class MarginalsOptions(Options, total=False):
+class MarginalsOptions(InferenceOptions, total=False):
     temperature: float
     row_share: float
 
 
 class LearnOptions(Options, total=False):
     labels: int
+    validate: Scenes
     max_margin: Union[bool, float]
     class_weights: Sequence[float]
     learn_penalty: bool

@@ -19,7 +19,7 @@ pub struct Reading {
     #[serde(flatten)]
     pub map: MapReading,
 
-    /// Weights that `learn` wrote. MODEL then holds features for them to score; `learn` starts from them
+    /// Weights that `learn` wrote. MODEL then holds features for them to score
     #[arg(long, value_name = "W.json", alias = "warm-start")]
     pub weights: Option<PathBuf>,
 

@@ -13,7 +13,7 @@ use crate::terminal;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A model folder, or mosaic:HxW,seed=S[,noise=N][,top=Y][,left=X]; or a region graph, which is written in chunks
+    /// Any model that `label` takes. A window of the mosaic is mosaic:HxW,seed=S,top=Y,left=X
     model: String,
 
     /// The folder to write, which holds no model yet

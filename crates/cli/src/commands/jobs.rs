@@ -61,7 +61,7 @@ pub struct Cluster {
 
 #[derive(clap::Args)]
 pub struct Job {
-    /// The job, as `label` and `jobs` name it
+    /// The job, as its submission and `seamline jobs` name it
     job: JobId,
 
     #[command(flatten)]

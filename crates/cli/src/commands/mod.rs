@@ -17,22 +17,29 @@ use seamline_node::Client;
 use std::sync::Arc;
 
 use crate::failure::Failure;
+use run::{files, settings};
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Find the best labeling of a model, and prove how good it is
-    Label(run::Arguments<run::settings::Label>),
+    #[command(after_help = files::MODELS)]
+    Label(run::Arguments<files::Label, settings::Label>),
     /// Find each variable's probabilities, and a bound on log Z
-    Marginals(run::Arguments<run::settings::Marginals>),
+    #[command(after_help = files::MODELS)]
+    Marginals(run::Arguments<files::Marginals, settings::Marginals>),
     /// Learn a model's weights from annotated scenes
-    Learn(run::Arguments<run::settings::Learn>),
+    #[command(after_help = files::SCENES, mut_args = files::for_scenes)]
+    Learn(run::Arguments<files::Learn, settings::Learn>),
     /// Start, inspect and stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Run one node of a cluster
     Node(node::Arguments),
     /// Make the credentials of a cluster whose nodes you start yourself, unless FOLDER has some already
-    Credentials { folder: std::path::PathBuf },
+    Credentials {
+        /// Where they go
+        folder: std::path::PathBuf,
+    },
     /// Add, list and revoke a cluster's users
     #[command(subcommand)]
     User(users::Command),
@@ -40,16 +47,16 @@ pub enum Command {
     Jobs(jobs::Command),
     /// Replay one tile of a job, and write multipliers that prove its part of the bound to tools/audit.py
     Audit(audit::Arguments),
-    /// Write a model as a folder of int16 arrays
+    /// Write a grid as a folder of int16 arrays, or a region graph as chunks
     Export(export::Arguments),
 }
 
 impl Command {
     pub fn run(self) -> Result<(), Failure> {
         match self {
-            Command::Label(arguments) => run::run(Goal::Label, arguments),
-            Command::Marginals(arguments) => run::run(Goal::Marginals, arguments),
-            Command::Learn(arguments) => run::run(Goal::Learn, arguments),
+            Command::Label(arguments) => arguments.run(Goal::Label),
+            Command::Marginals(arguments) => arguments.run(Goal::Marginals),
+            Command::Learn(arguments) => arguments.run(Goal::Learn),
             Command::Cluster(command) => cluster::run(command),
             Command::Node(arguments) => node::run(arguments),
             Command::Credentials { folder } => users::make_credentials(&folder),

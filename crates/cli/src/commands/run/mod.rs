@@ -1,6 +1,7 @@
 //! `label`, `marginals` and `learn`: checks all that can be checked, runs the job, and only then touches the outputs.
 
 mod certificate;
+pub mod files;
 mod graph_validation;
 pub mod settings;
 mod validation;
@@ -10,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use seamline_io::Size;
-use seamline_job::{Destination, Goal, Model, Reading, Sink, Task};
+use seamline_job::{Destination, Goal, Model, Reading, Settings, Sink, Task};
 use seamline_node::api::{BestView, Input, JobId, JobRequest, Priority};
 use seamline_node::{Alone, Client, Order};
 use serde::Serialize;
@@ -22,41 +23,23 @@ use crate::failure::Failure;
 use crate::report::{Reporter, listing};
 use crate::terminal;
 use certificate::Certificate;
+use files::Files;
 use validation::Validation;
 
 #[derive(clap::Args)]
-pub struct Arguments<Answer: clap::Args> {
+pub struct Arguments<Named: clap::Args, Answer: clap::Args> {
     #[command(flatten)]
-    job: Job,
+    files: Named,
 
     #[command(flatten, next_help_heading = "What decides the answer")]
     answer: Answer,
+
+    #[command(flatten, next_help_heading = None)]
+    job: Job,
 }
 
 #[derive(clap::Args)]
 struct Job {
-    /// A grid: a folder with scores.npy, right.npy, down.npy and perhaps penalty.npy; a .tif, .vrt or .zarr, or its
-    /// https:// or s3:// URL; or mosaic:HxW,seed=S[,noise=N]. Or a region graph: NAME.uai, a folder of chunks, or
-    /// regions:N,seed=S
-    model: String,
-
-    /// Where the result goes. The ending picks the format: .npy for an array, .png for a picture, .MAP or .MAR for UAI,
-    /// and for a map .tif, or if it is huge .vrt or .zarr. A map may go to s3://
-    #[arg(short, long, value_name = "OUT", required_unless_present_any = ["detach", "dry_run"])]
-    output: Option<PathBuf>,
-
-    /// Also write multipliers that prove the bound to tools/check.py. They must fit in memory
-    #[arg(long, value_name = "CERT.npz")]
-    certificate: Option<PathBuf>,
-
-    /// After `learn`, label these held-out scenes, and report accuracy and IoU by class
-    #[arg(long, value_name = "SCENES", conflicts_with = "detach")]
-    validate: Option<String>,
-
-    /// Also write a map of how sure the result is of each pixel, from 0 to 1
-    #[arg(long, value_name = "MAP.tif")]
-    confidence: Option<PathBuf>,
-
     /// Print one JSON event a line, and no summary
     #[arg(long)]
     json: bool,
@@ -81,7 +64,7 @@ struct Resources {
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
 
-    /// Groups of tiles that are placed and saved together
+    /// Groups of tiles that are placed and saved together [default: by the job and the machines]
     #[arg(long, value_name = "N")]
     shards: Option<NonZero<u32>>,
 
@@ -116,7 +99,7 @@ struct OnCluster {
     priority: Option<Priority>,
 
     /// Leave once the job is safely submitted. `seamline watch` follows it, and `seamline fetch` writes its result
-    #[arg(long, requires = "cluster", conflicts_with_all = ["certificate", "confidence"])]
+    #[arg(long, requires = "cluster")]
     detach: bool,
 
     /// Send the model's files to the cluster [default: only if some node cannot read them]
@@ -134,17 +117,24 @@ impl Resources {
     }
 }
 
-pub fn run<Answer: clap::Args + Serialize>(goal: Goal, arguments: Arguments<Answer>) -> Result<(), Failure> {
-    let (start, settings, arguments) = (Instant::now(), settings::given(&arguments.answer), arguments.job);
+impl<Named: clap::Args + Into<Files>, Answer: clap::Args + Serialize> Arguments<Named, Answer> {
+    pub fn run(self, goal: Goal) -> Result<(), Failure> {
+        run(goal, self.files.into(), settings::given(&self.answer), self.job)
+    }
+}
+
+fn run(goal: Goal, files: Files, settings: Settings, arguments: Job) -> Result<(), Failure> {
+    let start = Instant::now();
     let reading = Reading { memory_bytes: Some(arguments.resources.memory().0), ..arguments.reading.clone() };
-    let model = describe(&arguments.model, &reading, goal, &settings)?;
+    let model = describe(&files.model, &reading, goal, &settings)?;
     let task = Task::checked(goal, &settings, &model)?;
-    let validation = arguments.validate.as_ref().map(|scenes| Validation::check(scenes, &model.about())).transpose()?;
-    let output = arguments.output.as_ref().filter(|_| !arguments.on.detach && !arguments.dry_run);
-    let outputs = match output.map(|output| claim(output, &arguments, &model, &task)).transpose() {
-        Err(Failure::BadInput(why)) => return Err(Failure::BadInput(why)),
-        outputs => outputs,
-    };
+    let validation = files.validate.as_ref().map(|scenes| Validation::check(scenes, &model.about())).transpose()?;
+    let output = files.output.as_ref().filter(|_| !arguments.on.detach && !arguments.dry_run);
+    let outputs =
+        match output.map(|output| claim(output, &files, arguments.resources.memory(), &model, &task)).transpose() {
+            Err(Failure::BadInput(why)) => return Err(Failure::BadInput(why)),
+            outputs => outputs,
+        };
 
     let (client, mut reporter) = start_client(&arguments)?;
     let mut request = JobRequest::new(goal, Input::Described(model.clone().into()), settings);
@@ -188,21 +178,21 @@ pub fn run<Answer: clap::Args + Serialize>(goal: Goal, arguments: Arguments<Answ
 
 type Outputs = (Vec<Box<dyn Sink>>, Option<Certificate>);
 
-fn claim(output: &Path, arguments: &Job, model: &Model, task: &Task) -> Result<Outputs, Failure> {
+fn claim(output: &Path, files: &Files, memory: Size, model: &Model, task: &Task) -> Result<Outputs, Failure> {
     let real = |path: &Path| path.canonicalize().unwrap_or(path.into());
     let mut taken: Vec<_> = model.files().iter().map(|input| real(input)).collect();
-    for output in std::iter::once(output).chain(arguments.confidence.as_deref()) {
+    for output in std::iter::once(output).chain(files.confidence.as_deref()) {
         if taken.iter().any(|other| other.starts_with(real(output))) {
             let why = "is part of the model, or another output";
             return Err(Failure::BadInput(format!("{} {why}; name another output", output.display())));
         }
         taken.push(real(output));
     }
-    let confidence = arguments.confidence.iter().map(|path| Destination::whole(path).claim_confidence(task, model));
+    let confidence = files.confidence.iter().map(|path| Destination::whole(path).claim_confidence(task, model));
     let sinks = std::iter::once(Destination::whole(output).claim(task, &model.about())).chain(confidence);
     let sinks = sinks.collect::<Result<_, _>>().map_err(Failure::from);
-    let certify = |path: &PathBuf| Certificate::claim(path, model, task, arguments.resources.memory());
-    Failure::both(sinks, arguments.certificate.as_ref().map(certify).transpose())
+    let certify = |path: &PathBuf| Certificate::claim(path, model, task, memory);
+    Failure::both(sinks, files.certificate.as_ref().map(certify).transpose())
 }
 
 /// Puts the files in place, and returns a line that says so.

@@ -7,18 +7,19 @@ use serde_json::Value;
 /// What every job takes.
 #[derive(clap::Args, Serialize)]
 struct Common {
-    /// Stop after this many rounds at the latest
+    /// Stop after this many rounds at the latest [default: 1000; 3000 to label a region graph; 200 to learn]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     max_rounds: Option<u32>,
 
-    /// A tile's height and width in pixels, or its variables. One larger than the model gives the unsplit solver
+    /// A tile's height and width in pixels, or a region graph's variables in it. One larger than the model gives
+    /// the unsplit solver [default: by the model]
     #[arg(long, value_name = "SIZE", value_parser = clap::value_parser!(u64).range(1..))]
     tile: Option<u64>,
 }
 
 #[derive(clap::Args, Serialize)]
 pub struct Label {
-    /// The gap to prove [default: 0.001]
+    /// The gap to prove, between the labeling and the best that there can be [default: 0.001, which is 0.1%]
     #[arg(long, value_name = "T", value_parser = tolerance)]
     tolerance: Option<f64>,
 
@@ -45,7 +46,8 @@ pub struct Marginals {
     #[arg(long, value_name = "T", value_parser = positive, allow_negative_numbers = true)]
     temperature: Option<f64>,
 
-    /// How far two beliefs in one label of one variable may differ at the end [default: 0.001]
+    /// How far two beliefs in one label of one variable may differ at the end [default: 0.001; 0.0001 on a region
+    /// graph]
     #[arg(long, value_name = "T", value_parser = tolerance)]
     tolerance: Option<f64>,
 

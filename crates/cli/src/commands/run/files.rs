@@ -1,0 +1,115 @@
+//! What each job reads and writes. Each has its own arguments, so that its help shows only what applies to it.
+
+use std::path::PathBuf;
+
+use clap::Arg;
+
+/// What any of them comes to.
+#[derive(Default)]
+pub struct Files {
+    pub model: String,
+    pub output: Option<PathBuf>,
+    pub certificate: Option<PathBuf>,
+    pub confidence: Option<PathBuf>,
+    pub validate: Option<String>,
+}
+
+/// The flags with which a job writes nothing.
+const NO_OUTPUT: [&str; 2] = ["detach", "dry_run"];
+
+pub const MODELS: &str = "\
+MODEL is one of:
+  NAME.tif, .vrt, .zarr  A raster, at a path, https:// or s3://. Its bands are
+                         classes, with --scores, or features, with --weights
+  a folder               A grid: scores.npy, right.npy, down.npy and perhaps
+                         penalty.npy; or features.npy, with --weights
+  a folder of chunks     A region graph: graph.json and its chunks
+  NAME.uai               A region graph in the UAI competitions' format
+  mosaic:HxW,seed=S      A made-up grid of 180 classes, of any size
+  regions:N,seed=S       A made-up region graph of N parcels";
+
+pub const SCENES: &str = "\
+SCENES is one of:
+  a folder, or s3://...  A folder in it for each scene, with features.tif and
+                         annotations.tif (or .vrt, .zarr, or on disk .npy)
+  a folder of chunks     An annotated region graph, or a folder of those
+  scenes:NxHxW,seed=S    N made-up scenes
+  regions:N,seed=S       A made-up region graph of N parcels";
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Label {
+    /// What to label: see below
+    model: String,
+
+    /// Where the labels go. The ending picks the format: .tif for a COG, .vrt or .zarr for a huge map (all three also on
+    /// s3://), .npy, .png, or .MAP for a region graph
+    #[arg(short, long, value_name = "OUT", required_unless_present_any = NO_OUTPUT)]
+    output: Option<PathBuf>,
+
+    /// For a grid, also write a map of how sure each label is, from 0 to 1
+    #[arg(long, value_name = "MAP.tif", conflicts_with = "detach")]
+    confidence: Option<PathBuf>,
+
+    /// For a grid that fits in memory, also write the multipliers that prove the bound to tools/check.py
+    #[arg(long, value_name = "CERT.npz", conflicts_with = "detach")]
+    certificate: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Marginals {
+    /// Whose marginals to find: see below
+    model: String,
+
+    /// Where the probabilities go. The ending picks the format: .tif for a COG, .vrt or .zarr for a huge map (all three
+    /// also on s3://), .npy, or .MAR for a region graph
+    #[arg(short, long, value_name = "OUT", required_unless_present_any = NO_OUTPUT)]
+    output: Option<PathBuf>,
+
+    /// For a grid, also write a map of each pixel's greatest probability
+    #[arg(long, value_name = "MAP.tif", conflicts_with = "detach")]
+    confidence: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Learn {
+    /// What to learn from: see below
+    scenes: String,
+
+    /// Where the weights go, for `label --weights` and `marginals --weights`
+    #[arg(short, long, value_name = "W.json", required_unless_present_any = NO_OUTPUT)]
+    output: Option<PathBuf>,
+
+    /// Then label these held-out scenes, and report accuracy and IoU by class
+    #[arg(long, value_name = "SCENES", conflicts_with = "detach")]
+    validate: Option<String>,
+}
+
+/// Fits the help on how to read a model to `learn`, which has a use for only one of those flags.
+pub fn for_scenes(flag: Arg) -> Arg {
+    match flag.get_id().as_str() {
+        "weights" => flag.help("Start from these weights"),
+        "scores" | "smoothing" | "guide" | "legend" | "pins" | "evidence" => flag.hide(true),
+        _ => flag,
+    }
+}
+
+impl From<Label> for Files {
+    fn from(Label { model, output, confidence, certificate }: Label) -> Files {
+        Files { model, output, confidence, certificate, validate: None }
+    }
+}
+
+impl From<Marginals> for Files {
+    fn from(Marginals { model, output, confidence }: Marginals) -> Files {
+        Files { model, output, confidence, ..Files::default() }
+    }
+}
+
+impl From<Learn> for Files {
+    fn from(Learn { scenes, output, validate }: Learn) -> Files {
+        Files { model: scenes, output, validate, ..Files::default() }
+    }
+}

@@ -38,7 +38,7 @@ test-rust: .venv/requirements.txt
 	cargo test --workspace --locked
 
 test-python: all wheel
-	@$(NEED) chromium
+	@$(NEED) curl chromium
 	"$(PYTHON)" -m pytest -n auto --maxprocesses 8 --dist worksteal -rs tests
 
 wheel: .venv/requirements.txt

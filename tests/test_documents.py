@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+import commands
 import jobs
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -35,7 +36,7 @@ def test_the_examples_run(page, tmp_path):
     try:
         subprocess.run([sys.executable, "page.py"], cwd=tmp_path, env=os.environ | {"PATH": path}, check=True, timeout=900)
     finally:
-        for cluster in tmp_path.glob("*/cluster.json"):
+        for cluster in [*tmp_path.glob("*/cluster.json"), *tmp_path.glob("out/*/cluster.json")]:
             jobs.run("cluster", "down", cluster.parent)
 
 
@@ -43,3 +44,20 @@ def test_the_examples_run(page, tmp_path):
 def test_links_lead_somewhere(page):
     targets = re.findall(r"\]\((?!https?://)([^)#\s]+)[^)\s]*\)", page.read_text())
     assert not [target for target in targets if not (page.parent / target).exists()]
+
+
+def test_the_reference_of_the_commands_is_their_help():
+    fix = "run `python tools/commands.py > docs/commands.md`"
+    assert (ROOT / "docs/commands.md").read_text() == commands.reference(), fix
+
+
+def test_the_index_has_every_page():
+    index = (ROOT / "docs/README.md").read_text()
+    assert not [page.name for page in ROOT.glob("docs/*.md") if page.name != "README.md" and f"({page.name})" not in index]
+
+
+def test_the_http_api_has_every_route():
+    routes = re.findall(r'\.route\("([^"]+)"', (ROOT / "crates/node/src/http/mod.rs").read_text())
+    paths = [re.sub(r"\{(\w+)\}", lambda name: name[1].upper(), route) for route in routes]
+    page = (ROOT / "docs/http-api.md").read_text()
+    assert paths and not [path for path in paths if not re.search(f" {path}[`?]", page)]

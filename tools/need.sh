@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs those of the named things that are missing: compiler, linters, venv, etcd, chromium. For Debian and Ubuntu.
+# Installs those of the named things that are missing: compiler, linters, venv, etcd, curl, chromium. For Debian and Ubuntu.
 set -euo pipefail
 
 have() { command -v "$1" >/dev/null; }
@@ -33,7 +33,8 @@ for thing in "$@"; do
     linters) { cargo fmt --version && cargo clippy --version; } &>/dev/null || rustup component add rustfmt clippy ;;
     venv) python3 -c 'import ensurepip' 2>/dev/null || apt_install python3-venv ;;
     chromium) have chromium || apt_install chromium fonts-dejavu-core || echo "no chromium: the page will not be tested" ;;
+    curl) have curl || apt_install curl ;;
     etcd) have etcd || install_etcd ;;
-    *) echo "error: $thing is none of compiler, linters, venv, etcd, chromium" >&2; exit 2 ;;
+    *) echo "error: $thing is none of compiler, linters, venv, etcd, curl, chromium" >&2; exit 2 ;;
     esac
 done

@@ -29,6 +29,7 @@ impl Login {
 pub enum Command {
     /// Add a user, and print the token. It is not stored, and cannot be shown again
     Add {
+        /// What to call the user
         name: String,
         /// A viewer only looks; a user runs jobs; an operator may also stop anybody's, and manage users
         #[arg(long, default_value_t)]

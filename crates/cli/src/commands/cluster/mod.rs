@@ -29,6 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 pub enum Command {
     /// Start a cluster in DIR, or the one that is there again, and return once it takes jobs
     Up {
+        /// The folder for the nodes' disks, their logs and the credentials
         dir: PathBuf,
         /// The number of nodes [default: as before, or 3]
         #[arg(long, value_name = "N")]

@@ -1,0 +1,58 @@
+# The journal
+
+One page for each decision: the problem, the options with their numbers, why one won, and what we got wrong. A page tells what was true
+when it was written. [The documents](../docs/README.md) tell what is true now.
+
+For a first taste, read [palettes](palettes.md), [what a saved round consists of](what-a-saved-round-consists-of.md) and
+[the full job](the-full-job.md).
+
+| Labeling a grid | The question |
+|---|---|
+| [Palettes](palettes.md) | How to work on a few labels of 180, and keep the bound true for all |
+| [The seam update](seam-update.md) | How two tiles agree, when either may be asleep |
+| [Rounding](rounding.md) | How to get from messages to a labeling |
+| [What a tile keeps](what-a-tile-keeps.md) | How 1,000 bytes a pixel fit into 43 |
+| [Tile size and sweeps](tile-size-and-sweeps.md) | How to end in round 1 |
+| [Blank areas](blank-areas.md), [flows through blanks](flows-through-blanks.md) | How the right label crosses a cloud |
+| [When a job ends](when-a-job-ends.md) | Why a small gap is not enough |
+| [The solver's speed](solver-speed.md) | Where one thread's time goes |
+
+| Marginals, learning and region graphs | |
+|---|---|
+| [Counting numbers on grids](counting-numbers-on-grids.md) | Which entropy is exact on chains, bounds log Z, and ignores the tiles |
+| [Soft seams](soft-seams.md) | How 180 dense numbers cross a seam in 120 bytes |
+| [Numbers at a temperature](numbers-at-a-temperature.md) | How floats can be fast, true, and the same on every processor |
+| [Making marginals converge](making-marginals-converge.md) | What goes wrong when all tiles step at once |
+
+| Data in and out | |
+|---|---|
+| [Reading model folders](reading-model-folders.md) | How to read a tile of a file that is larger than memory |
+| [Reading rasters](reading-rasters.md) | What to do when a file's blocks are not our tiles |
+| [Scores and nodata](scores-and-nodata.md) | How to round logits without a survey, and drop a pixel from the graph |
+| [Writing rasters](writing-rasters.md) | How to write a COG that is larger than memory |
+| [Making the mosaic](making-the-mosaic.md) | How to make 7 trillion scores on the clock |
+
+| The cluster | |
+|---|---|
+| [What a saved round consists of](what-a-saved-round-consists-of.md) | What must be on disk before a client may see a round |
+| [The leader](the-leader.md), [and etcd under it](the-leader-and-etcd.md) | Who commits, and what happens when it or its store is lost |
+| [Placement](placement.md) | Who runs and who holds each shard |
+| [Stragglers](stragglers.md) | How not to wait for the slowest machine |
+| [The transport](the-transport-between-nodes.md) | How a frozen peer delays nobody else |
+| [One process and its disk](one-process-and-its-disk.md) | Why a laptop runs the cluster's code |
+
+| For its users | |
+|---|---|
+| [Python runs the commands](python-runs-the-commands.md) | How a library gives the same bits as the program |
+| [The locked door](the-locked-door.md) | How to be secure with no step for each machine |
+| [Fair shares](fair-shares.md) | Why small jobs waited behind a huge one |
+| [The live page](the-live-page.md) | How to pan over 40 gigapixels that lie on other machines |
+
+| Checking and measuring | |
+|---|---|
+| [Testing the solver from outside](testing-the-solver-from-outside.md) | How to know the right answer to a hard scene |
+| [The simulator](the-simulator.md) | How to meet rare faults, and replay them |
+| [The independent check](the-independent-check.md) | What somebody found who did not read the code |
+| [Auditing a huge answer](auditing-a-huge-answer.md) | How to check a proof of 115 TB |
+| [The baseline](baseline.md), [the full job](the-full-job.md) | What real machines showed |
+| [The time of `make test`](the-time-of-make-test.md) | Where it goes |

@@ -61,6 +61,11 @@ pub fn of_node(node: &MemberView) -> String {
 }
 
 pub fn of_round(event: &Value) -> String {
+    if let Some(objective) = event["objective"].as_f64() {
+        let gradient =
+            event["gradient"].as_f64().map_or_else(String::new, |gradient| format!(", gradient {gradient:.1e}"));
+        return format!("round {}: objective {objective:.6}{gradient}", event["round"]);
+    }
     if let (Some(bound), Some(disagreement)) = (event["log_z_bound"].as_f64(), event["disagreement"].as_f64()) {
         return format!("round {}: log Z at most {bound:.3}, beliefs agree within {disagreement:.1e}", event["round"]);
     }
@@ -94,4 +99,21 @@ fn state(job: &JobView) -> &str {
 
 fn latest(job: &JobView) -> Option<&Value> {
     job.done.as_ref().or(job.report.as_ref())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::of_round;
+
+    #[test]
+    fn a_round_is_told_in_the_terms_of_its_goal() {
+        let labeled = json!({"round": 3, "score": 1000, "bound": 1001, "gap": 0.01});
+        assert_eq!(of_round(&labeled), "round 3: score 1,000, bound 1,001, gap 1.00%");
+        let believed = json!({"round": 3, "log_z_bound": 2.5, "disagreement": 0.01});
+        assert_eq!(of_round(&believed), "round 3: log Z at most 2.500, beliefs agree within 1.0e-2");
+        let learned = json!({"round": 3, "objective": 0.5, "gradient": 0.02, "disagreement": 0.01});
+        assert_eq!(of_round(&learned), "round 3: objective 0.500000, gradient 2.0e-2");
+    }
 }

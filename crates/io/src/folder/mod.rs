@@ -40,7 +40,7 @@ impl Folder {
         let path = access::to_read(model).map_err(|error| access::or_refusal(model, error, |why| invalid(&why)))?;
         let path = path.canonicalize().map_err(|error| invalid(&error))?;
         if !path.is_dir() {
-            return Err(invalid(&"this is a file, not a model folder"));
+            return Err(invalid(&"this is a file, not a model folder, and does not end in .tif, .vrt or .uai"));
         }
         let path = path.to_str().ok_or_else(|| invalid(&"its full path is not UTF-8"))?;
         Folder::describe(path, &Directory::new(path))

@@ -19,7 +19,8 @@ impl BeliefFile {
     /// Claims `path`, which ends in `.npy`. Nothing shows there until the file is published.
     pub fn create(path: &Path, window: Rect, labels: usize) -> Result<BeliefFile, OutputError> {
         if !path.extension().is_some_and(|ending| ending.eq_ignore_ascii_case("npy")) {
-            return Err(OutputError::Unusable(format!("{} has no format for beliefs; end it in .npy", path.display())));
+            let fix = "end it in .npy for an array, or in .tif, .vrt or .zarr for a map";
+            return Err(OutputError::Unusable(format!("{} has no format for beliefs; {fix}", path.display())));
         }
         let file = ArrayFile::create(path, &[window.height as u64, window.width as u64, labels as u64])?;
         Ok(BeliefFile { file, window, labels, written: 0 })

@@ -46,7 +46,7 @@ impl LabelFile {
             }
             Some(ending) if ending == "png" => Format::Picture(Picture::create(path, window.height, window.width)?),
             _ => {
-                let fix = "end it in .npy for the labels, or in .png for a picture of them";
+                let fix = "end it in .tif, .vrt or .zarr for a map, .npy for an array, or .png for a picture";
                 return Err(OutputError::Unusable(format!("{} has no known format; {fix}", path.display())));
             }
         };

@@ -31,7 +31,7 @@ pub struct ImageFolder {
 impl ImageFolder {
     /// Checks the folder that a user named. Reads every feature, unless they are integers.
     pub fn describe(folder: &str) -> Result<ImageFolder, InputError> {
-        let fix = "with --weights, give a folder with features.npy [H,W,F]";
+        let fix = "with --weights, give a raster of features, or a folder with features.npy [H,W,F]";
         let path = full_path(folder, fix)?;
         let features = Features::open(required(&path, FEATURES, fix)?)?;
         let files = vec![Fingerprint::take(FEATURES, features.array().blob())?];
@@ -66,7 +66,8 @@ impl SceneSet {
         if scenes.starts_with("scenes:") {
             return scenes.parse().map(SceneSet::Parcels);
         }
-        let fix = "give a folder of scenes, each a folder with features.npy [H,W,F] and annotations.npy [H,W]";
+        let fix = "give a folder of scenes, each a folder with features.tif and annotations.tif, \
+                   or with features.npy [H,W,F] and annotations.npy [H,W]";
         let path = full_path(scenes, fix)?;
         let mut files = Vec::new();
         for scene in scene_names(&path)? {

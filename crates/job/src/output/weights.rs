@@ -43,6 +43,12 @@ pub(super) fn claim_for_graph(
 
 impl Learned {
     fn claim(to: &Destination, config: LearnConfig, data: &Value, text: Text) -> Result<Box<dyn Sink>, OutputError> {
+        if to.is_raster() {
+            return Err(OutputError::Unusable(format!(
+                "{} names a raster; end the weights' file in .json",
+                to.path.display()
+            )));
+        }
         let file = Staged::create(&to.path, TEXT_BYTES)?;
         Ok(Box::new(Learned { to: to.clone(), config, data: data.clone(), text, file, output: Vec::new() }))
     }

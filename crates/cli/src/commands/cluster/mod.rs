@@ -82,7 +82,9 @@ fn up(dir: &Path, nodes: Option<usize>, settings: Settings) -> Result<(), Failur
     if let Err(failure) = spawned.and_then(|()| wait(&folder, folder.nodes(), survey::lack)) {
         return stop(&folder, &stopped).and(Err(failure));
     }
-    note(format!("{} nodes are up. Give jobs `--cluster {}`.", folder.nodes().len(), dir.display()));
+    let nodes =
+        if let [_] = folder.nodes() { "1 node is".into() } else { format!("{} nodes are", folder.nodes().len()) };
+    note(format!("{nodes} up. Give jobs `--cluster {}`.", dir.display()));
     let (address, token) = (&folder.nodes()[0].address, dir.join("credentials/operator.token"));
     note(format!("Watch them at http://{address}, and log in with the token in {}.", token.display()));
     Ok(())

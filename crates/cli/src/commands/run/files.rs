@@ -33,8 +33,8 @@ SCENES is one of:
   a folder, or s3://...  A folder in it for each scene, with features.tif and
                          annotations.tif (or .vrt, .zarr, or on disk .npy)
   a folder of chunks     An annotated region graph, or a folder of those
-  scenes:NxHxW,seed=S    N made-up scenes
-  regions:N,seed=S       A made-up region graph of N parcels";
+  scenes:NxHxW,seed=S    N made-up scenes, of 180 classes or ,labels=L
+  regions:N,seed=S       A made-up region graph of N parcels, likewise";
 
 #[derive(clap::Args)]
 #[group(skip)]

@@ -195,7 +195,7 @@ fn claim(output: &Path, files: &Files, memory: Size, model: &Model, task: &Task)
     Failure::both(sinks, files.certificate.as_ref().map(certify).transpose())
 }
 
-/// Puts the files in place, and returns a line that says so.
+/// Puts the files in place, and returns lines that say so.
 fn publish(
     sinks: Vec<Box<dyn Sink>>,
     certificate: Option<Certificate>,
@@ -203,10 +203,10 @@ fn publish(
     reporter: &mut Reporter,
 ) -> Result<String, Failure> {
     let publish_all = || sinks.into_iter().map(|sink| sink.publish(done)).collect::<Result<Vec<_>, _>>();
-    let Some(certificate) = certificate else { return Ok(publish_all()?.join(", ")) };
+    let Some(certificate) = certificate else { return Ok(publish_all()?.join("\n")) };
     reporter.step("certifying", 0.0);
     let (path, proof) = (certificate.path.clone(), certificate.finish(done)?);
-    let written = publish_all()?.join(", ");
+    let written = publish_all()?.join("\n");
     proof.publish()?;
     Ok(format!("{written} and {}", path.display()))
 }

@@ -97,3 +97,8 @@ The usual way is a temporary name, with a signal handler to remove it. A kill wo
 write to a file that has no name (`O_TMPFILE`), sync it, link it and rename it, so there is nothing to clean up. The
 file is made before the job starts, which is also the test that the output can be written. Where a file system cannot
 link such a file, as NFS cannot, it is copied at the end, and only a kill during that copy leaves a file behind.
+
+## The next tile after all
+On machines of one core a cold job took 2.9 times the larger of reading and solving. As we read the code, the hint could not overlap much: `fadvise` returns when the
+disk's queue has taken the last row, which for a tile is when nearly all have been read, and the disk then idles through the sweeps. Round 0's strips, 256 small reads
+each, were not announced ahead at all. Now the runtime, which knows the next tile, names it (`Program::expect`), and a thread of its own makes the requests (8b1f5cd).

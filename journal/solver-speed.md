@@ -82,3 +82,42 @@ the bound cannot fall.
 
 Not tried: 32 lanes with AVX-512, shuffles for the sides of blocks (at most 7%), and keeping the table between two blocks,
 whose messages are about a quarter of a table's time.
+
+## The second day
+The host was again at a load of 30 to 70, and a core ran at one of two speeds, as its twin was busy or not. Times here are the least of seven alternating runs.
+
+**We guessed that the pass waits for memory**, since a sheet is 6 to 25 MB. But sweeping 16 blocks over and over was hardly quicker than sweeping 256. It was
+instructions: about 65 a pixel, of which 22 were arithmetic. Only after the changes below do wide palettes wait for memory, about 30% of their time.
+
+| Change (7a004b4) | Gain |
+|---|---|
+| Both offers from one `pavgw` and one difference; no test for edges of strength 0 in a block that has none; one counter for the prefetch; kernels of 5 and 6 vectors after all | A sweep 27% faster, with the next |
+| Shuffles between palettes, in place of a word at a time | The whole job 8 to 13%, with the last. Same bits |
+| Large tiles aim at 0.8 of the tolerance in round 1, and rounding has a kernel for plain blocks | 5% more. Tile 64 then ended at 0.092%, too near a second round, so small tiles stay at 0.7 |
+| A kept message that repeats the one before takes a bit | Keeping was 8% of the time on logits |
+
+**Borders** (64c1810). An offer need not be told exactly. Any value between the multiplier that the round began with and the offer itself loses nothing unless the
+two sides disagree, and round 0's guess may lie anywhere in the middle half of what its two messages allow. So as many labels as possible get one value, and the
+others the roundest in their range. We expected to pay in gap, and hardly did. Bytes a cut edge on 768 x 768, and the gap in %:
+
+| | A mixed window | With a hot spot | All hot |
+|---|---|---|---|
+| Before | 19.4, 0.072 | 30.7, 0.073 | 44.5, 0.074 |
+| Ranges for the tiles' offers | 13.7, 0.072 | 22.4, 0.073 | 32.9, 0.074 |
+| Ranges for the guess | 12.6, 0.073 | 22.2, 0.073 | 33.0, 0.074 |
+| Both, and round numbers | 8.8, 0.073 | 15.9, 0.074 | 24.1, 0.075 |
+
+One more choice for the common value brought hot scenes to 22 or 23. Over 17 scenes of logits, rounds went from 72 to 77 in all.
+
+**Logits are still slower.** Seven scenes took 190 to 2,600 ns a pixel where the mosaic took 330 to 700. Each of their 2 to 6 rounds reads the tile again and sweeps all of it
+three times, and the profile of that is flat. What is left after round 1 lies partly at seams, where a strip of 16 pixels cannot see a region of 60, and partly
+in rest lanes and labelings inside. Nothing that we tried paid for itself:
+
+| Tried on six scenes | Result |
+|---|---|
+| Strips of 80 pixels, with 24 sweeps and cuts, and more widening | Three ended in round 1, but the time was about the same |
+| Cuts, or widening, as soon as sweeps stall | The same rounds, and up to a fifth more time |
+| Ending a round when they stall | More rounds |
+| One sweep instead of three after a reload | More rounds |
+
+What should help is a round that reads only the blocks in trouble. A sleeping block needs no scores, only its term of the bound.

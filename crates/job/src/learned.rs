@@ -55,9 +55,15 @@ pub fn read_weights(path: &Path) -> Result<Weights, InputError> {
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, InputError> {
-    seamline_io::access::open(path).and_then(std::io::read_to_string).map_err(|error| {
-        InputError::Unreadable(format!("{} cannot be read: {error}; give weights that `learn` wrote", path.display()))
-    })
+    const BYTES_MAX: u64 = 64 << 20;
+    seamline_io::access::open(path)
+        .and_then(|file| std::io::read_to_string(std::io::Read::take(file, BYTES_MAX)))
+        .map_err(|error| {
+            InputError::Unreadable(format!(
+                "{} cannot be read: {error}; give weights that `learn` wrote",
+                path.display()
+            ))
+        })
 }
 
 impl About {

@@ -16,10 +16,12 @@
 //! | `spec` | Both together, as every node gets them |
 //! | `upload` | A model in pieces, for nodes that cannot read its files |
 //! | `sourced` | Reports in the user's own units |
+//! | `contained` | A panic that ends its job and not the node |
 //! | `masked` | Outputs that say which pixels have no data |
 //! | `output` | From the tiles' outputs to a file |
 //! | `sketch` | From some of them to a small picture |
 
+mod contained;
 mod graphs;
 mod learned;
 mod map;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, Program};
 use serde::{Deserialize, Serialize};
 
+use crate::contained::{Contained, attempt};
 use crate::masked::Masked;
 use crate::sourced::Sourced;
 use crate::{About, Blobs, Goal, Model, Opened, Settings, Task, Upload};
@@ -67,16 +68,24 @@ impl Spec {
 
     /// Opens the model, from `blobs` if it was uploaded, and makes the program.
     pub fn program(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
+        attempt(|| self.assemble(blobs)).map_err(InputError::Invalid)?
+    }
+
+    fn assemble(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
         let (opened, reading_bytes): (Opened, u64) = match &self.source {
             Source::Shared(model) => (model.open()?, model.reading_bytes()),
             Source::Uploaded(upload) => upload.open(blobs)?,
         };
         let about = self.source.about();
+        // Results are cut up by what the description says, and that may come over the network.
+        if opened.grid().is_some_and(|grid| Some(grid.shape()) != about.shape()) {
+            return Err(InputError::Invalid(format!("{} is not of the size that its description says", about.name)));
+        }
         let holed = opened.grid().cloned().filter(|_| about.map.has_holes);
         let mut program = self.task.program(opened, &about)?;
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {
             program = Box::new(Masked { program, grid, tiling });
         }
-        Ok(Arc::new(Sourced { program, fraction_bits: about.fraction_bits, reading_bytes }))
+        Ok(Arc::new(Contained(Sourced { program, fraction_bits: about.fraction_bits, reading_bytes })))
     }
 }

@@ -1,0 +1,97 @@
+//! Ends the job, rather than the node, when its program panics.
+//!
+//! A program is a pure function of its job. So a panic that ended one node would end whichever took over, then the
+//! next, and again each time that they were started: one bad job would take the cluster from everybody.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use bytes::Bytes;
+use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+use serde_json::json;
+
+/// Stands for a tally that could not be made, and for any sum that it is part of.
+const SPOILT: &[u8] = b"\xff\xffa spoilt tally";
+
+pub(crate) struct Contained<P>(pub P);
+
+/// What `work` gives, or the reason for the user.
+pub(crate) fn attempt<T>(work: impl FnOnce() -> T) -> Result<T, String> {
+    catch_unwind(AssertUnwindSafe(work)).map_err(|panic| {
+        let why = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        reason(why.unwrap_or("it panicked"))
+    })
+}
+
+fn reason(why: &str) -> String {
+    let fix = "unless its description was written by hand, that is a bug in Seamline: please report it";
+    format!("the solver could not go on with this job ({why:.200}); {fix}")
+}
+
+impl<P: Program> Program for Contained<P> {
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        attempt(|| self.0.advance(turn)).map_err(InputError::Invalid)?
+    }
+
+    fn expect(&self, tile: TileId, round: Round) {
+        let _ = attempt(|| self.0.expect(tile, round));
+    }
+
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        attempt(|| self.0.tally(tile, record, inbox)).unwrap_or(SPOILT.into())
+    }
+
+    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
+        let is_sound = ![left, right].contains(&SPOILT);
+        is_sound.then(|| attempt(|| self.0.merge(left, right)).ok()).flatten().unwrap_or(SPOILT.into())
+    }
+
+    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
+        let verdict = match tally {
+            SPOILT => Err(reason("a round could not be added up")),
+            _ => attempt(|| self.0.judge(round, memo, tally)),
+        };
+        verdict.unwrap_or_else(|reason| Verdict {
+            report: (round > 0).then(|| json!({"event": "round", "round": round}).to_string()),
+            ending: Some(json!({"event": "failed", "status": "broken", "round": round, "reason": reason}).to_string()),
+            ..Verdict::default()
+        })
+    }
+
+    fn tiles(&self) -> u32 {
+        self.0.tiles()
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.0.neighbours(tile)
+    }
+
+    fn lag(&self) -> Round {
+        self.0.lag()
+    }
+
+    fn needs(&self) -> Needs {
+        self.0.needs()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_solve::{LabelConfig, Labeling};
+
+    use super::*;
+
+    #[test]
+    fn nonsense_fails_the_job_at_every_step() {
+        let grid = "mosaic:9x9".parse::<seamline_io::Mosaic>().unwrap().open().unwrap();
+        let (program, record) = (Contained(Labeling::new(grid, LabelConfig::default()).unwrap()), &Record::default());
+        let turn = Turn { tile: TileId(7), round: 3, directive: b"?", record, state: b"?", inbox: &[], tally: b"?" };
+        assert!(matches!(program.advance(turn), Err(InputError::Invalid(why)) if why.contains("could not go on")));
+        let garbled = &Record { note: b"\xff"[..].into(), ..Record::default() };
+        let spoilt =
+            [program.tally(TileId(0), garbled, &[]), program.merge(b"\xff", b"\xff"), program.merge(b"", SPOILT)];
+        assert_eq!(spoilt, [SPOILT; 3]);
+        for tally in [SPOILT, b"\xff"] {
+            assert!(program.judge(3, b"", tally).ending.unwrap().starts_with(r#"{"event":"failed""#));
+        }
+    }
+}

@@ -178,8 +178,29 @@ class Stage:
             array = np.where(np.ma.getmaskarray(value), np.float32("nan"), array)
         known = getattr(value, "attrs", {})
         nodata = known.get("_FillValue", known.get("nodata"))
-        self._loans.append(_native.Loan(array[None] if array.ndim == 2 else array, nodata))
+        self._loans.append(_native.Loan(array[None] if array.ndim == 2 else array, nodata, *georeference(value)))
         return self._loans[-1].name
+
+
+def georeference(value: Any) -> tuple[str | None, list[float] | None]:
+    """The CRS and the transform of an xarray that has a grid mapping, as rioxarray and CF attach one."""
+    if not hasattr(value, "coords"):
+        return None, None
+    name = value.encoding.get("grid_mapping", value.attrs.get("grid_mapping", "spatial_ref"))
+    mapping = value.coords[name].attrs if name in value.coords else {}
+    crs = mapping.get("crs_wkt", mapping.get("spatial_ref"))
+    stated = [float(number) for number in mapping.get("GeoTransform", "").split()] or None
+    axes = [np.asarray(value.coords[dim]) if dim in value.coords else np.empty(0) for dim in value.dims[-2:]]
+    if not mapping or any(axis.size < 2 or axis.dtype.kind not in "fiu" for axis in axes):
+        return crs, stated
+    y, x = (axis.astype(float) for axis in axes)
+    down, across = ((axis[-1] - axis[0]) / (axis.size - 1) for axis in (y, x))
+    if any(abs(np.diff(axis) - step).max() >= abs(step) / 2 for axis, step in ((y, down), (x, across))):
+        return crs, None
+    measured = [x[0] - across / 2, across, 0.0, y[0] - down / 2, 0.0, down]
+    # The stated transform is exact, but it goes stale when an array is sliced.
+    reach = np.array([1, x.size, y.size] * 2) / min(abs(across), abs(down))
+    return crs, stated if stated and (abs(np.subtract(stated, measured)) * reach).max() < 0.01 else measured
 
 
 def numbers(value: Any, name: str) -> np.ndarray[Any, Any]:
@@ -203,6 +224,8 @@ def first_bands(value: Any) -> Any:
 
 
 def last_bands(value: Any, name: str) -> np.ndarray[Any, Any]:
+    if np.ma.is_masked(value):
+        raise BadInput(f"{name} has masked values; fill them, and in a Scene mark those pixels as unlabeled")
     array = numbers(first_bands(value), name)
     if array.ndim != 3:
         raise BadInput(f"{name} has shape {array.shape}; give it the axes (classes or bands, y, x)")

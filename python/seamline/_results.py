@@ -54,7 +54,7 @@ class Labeling(Result):
         labels = np.load(file)
         if like is None:
             return labels
-        return like.isel({like.dims[0]: 0}, drop=True).copy(data=labels).drop_attrs().drop_encoding().rename("labels")
+        return type(like)(labels, like.isel({like.dims[0]: 0}, drop=True).coords, like.dims[1:], "labels")
 
     @property
     def labels(self) -> Any:

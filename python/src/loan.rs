@@ -3,7 +3,7 @@
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use seamline_io::Element;
-use seamline_raster::Array;
+use seamline_raster::{Array, Georef};
 
 /// While this lives, its `name` stands for the array wherever a raster is named.
 #[pyclass(frozen)]
@@ -11,9 +11,14 @@ pub struct Loan(seamline_raster::Loan);
 
 #[pymethods]
 impl Loan {
-    /// `array` is an `ndarray` with the axes (bands, y, x), in this machine's byte order.
+    /// `array` is an `ndarray` with the axes (bands, y, x), in this machine's byte order. `transform` is GDAL's.
     #[new]
-    fn new(array: &Bound<'_, PyAny>, nodata: Option<f64>) -> PyResult<Loan> {
+    fn new(
+        array: &Bound<'_, PyAny>,
+        nodata: Option<f64>,
+        crs: Option<String>,
+        transform: Option<[f64; 6]>,
+    ) -> PyResult<Loan> {
         // A view of our own, of the plain class: nobody else can change its shape, or lie about it.
         let ndarray = array.py().import("numpy")?.getattr("ndarray")?;
         let array = ndarray.call_method1("view", (array, &ndarray))?;
@@ -27,7 +32,8 @@ impl Loan {
         let span = reaches.iter().map(|reach| reach.unsigned_abs()).sum::<usize>() + element.size();
         let length = if shape.contains(&0) { 0 } else { span };
         let memory = Box::new(Memory { _owner: array.unbind(), address: first - start, length });
-        Ok(Loan(seamline_raster::Loan::new(Array { memory, start, shape, strides, element, nodata })))
+        let georef = Georef { transform, crs, keys: None };
+        Ok(Loan(seamline_raster::Loan::new(Array { memory, start, shape, strides, element, nodata, georef })))
     }
 
     #[getter]

@@ -261,6 +261,36 @@ def test_a_job_reads_only_under_the_roots_and_the_client_uploads_the_rest(locked
         assert jobs.Job.read(process, top / "x.npy").answer == expected and ("uploaded" in process.stderr) == (path != inside)
 
 
+def test_no_root_opens_the_keys_to_the_stores(folders, tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    (tmp_path / ".aws").mkdir()
+    (tmp_path / ".aws/credentials").write_text("hush")
+    cluster = folders().up("--nodes", 1)
+    for name, secret in [("a.uai", "/proc/self/environ"), ("b.uai", tmp_path / ".aws/credentials")]:
+        (tmp_path / name).symlink_to(secret)
+        assert b"not allowed" in cluster.call(cluster.addresses()[0], "POST", "jobs", {"key": name, "model": str(tmp_path / name)})[1]
+
+
+def test_a_model_that_would_fill_a_node_is_not_read(folders, tmp_path):
+    cluster = folders().up("--nodes", 1, "--memory", "256MiB")
+    (tmp_path / "wide.uai").write_text("MARKOV 1000 " + "60000 " * 1000 + "0")
+    with open(tmp_path / "huge.vrt", "wb") as sparse:
+        sparse.truncate(1 << 30)
+    one_tile = {"goal": "learn", "model": "regions:1e7", "config": {"labels": 180, "tile": 10**7}}
+    for request, why in [({"model": f"{tmp_path}/wide.uai"}, b"memory"), ({"model": f"{tmp_path}/huge.vrt"}, b"larger"), (one_tile, b"memory")]:
+        assert why in cluster.call(cluster.addresses()[0], "POST", "jobs", {"key": "k"} | request)[1]
+    assert json.loads(cluster.call(cluster.addresses()[0], "GET", "node")[1])["peak_memory_bytes"] < 256 << 20
+
+
+def test_one_users_endless_checks_leave_the_others_a_turn(folders):
+    cluster = folders().up("--nodes", 1)
+    hog, endless = bearer(add(cluster, "hog")), {"key": "k", "goal": "learn", "model": "regions:1e9", "config": {"labels": 180}}
+    with contextlib.ExitStack() as held:
+        for _ in range(6):
+            held.enter_context(contextlib.closing(http.client.HTTPConnection(cluster.addresses()[0]))).request("POST", "/v1/check", json.dumps(endless), hog)
+        assert cluster.follow(SMALL["model"]).job().answer == jobs.label(SMALL["model"]).answer
+
+
 def test_by_default_a_job_reads_nothing(folders, tmp_path):
     cluster = folders().up("--nodes", 1, roots=())
     mosaic.write(tmp_path / "model", 4, 0, 0, 40, 50)

@@ -91,3 +91,17 @@ def test_learning_on_rasters_and_labeling_a_mosaic(tmp_path):
 
     rasters.write(tmp_path / "rasters/2/annotations.tif", np.zeros((60, 70), np.uint8), crs="EPSG:32634")
     assert "different grid" in rasters.refusal("learn", tmp_path / "rasters", *LEARN, "-o", tmp_path / "w.json")
+
+
+def test_north_carolina_as_it_is_published(tmp_path, test_data):
+    """The bands differ in type and nodata, and spell out the CRS that the annotations give by its code."""
+    folder = test_data / "nc-landsat"
+    (tmp_path / "scenes/nc").mkdir(parents=True)
+    features = rasters.build_vrt(tmp_path / "scenes/nc/features.vrt", sorted(folder.glob("lsat*.tif")), "-separate")
+    (tmp_path / "scenes/nc/annotations.tif").symlink_to(folder / "strata.tif")
+    rasters.run("learn", tmp_path / "scenes", "--labels", 8, "--max-rounds", 5, "-o", tmp_path / "w.json")
+    for out in ("b.tif", "b.vrt"):
+        rasters.run("label", features, "--weights", tmp_path / "w.json", "--max-rounds", 1, "-o", tmp_path / out)
+        with rasterio.open(features) as theirs, rasterio.open(tmp_path / out) as ours:
+            assert (ours.crs, ours.transform) == (theirs.crs, theirs.transform)
+            assert ((ours.read(1) == 255) == (theirs.read_masks() == 0).any(0)).all()

@@ -125,6 +125,35 @@ def test_a_vrt_that_stacks_a_file_for_each_class(tmp_path):
     assert (grid(tmp_path, rasters.build_vrt(tmp_path / "a.vrt", files, "-separate"))[0] == steps(SCORES)).all()
 
 
+@pytest.mark.parametrize("kind, scale", [(np.uint8, 255), (np.float32, 1)])
+def test_in_a_stack_of_files_a_probability_of_0_is_no_hole(tmp_path, kind, scale):
+    values = kind(rasters.softmax(SCORES).round(1) * scale * (TRUTH != 2))
+    files = [rasters.write(tmp_path / f"{i}.tif", band, nodata=0) for i, band in enumerate(values)]
+    models = rasters.build_vrt(tmp_path / "a.vrt", files, "-separate"), rasters.write(tmp_path / "a.tif", values, nodata=0)
+    stacked, single = (grid(tmp_path, model, "--scores", "probabilities")[0] for model in models)
+    assert (stacked == single).all() and ((stacked[1] == HOLE[1]) == (TRUTH == 2)).all()
+
+
+@pytest.mark.parametrize("name, bands, kind", [("a.png", 3, np.uint8), ("a.png", 1, np.uint16), ("a.jpg", 3, np.uint8)])
+def test_a_photograph_guides_as_its_geotiff_does(tmp_path, name, bands, kind):
+    values = kind(np.stack([TRUTH * (np.iinfo(kind).max / (5 + band)) for band in range(bands)]))
+    picture = rasters.write(tmp_path / name, values, "PNG" if name == "a.png" else "JPEG")
+    model, twin = rasters.write(tmp_path / "a.tif", SCORES), rasters.write(tmp_path / "b.tif", rasters.read(picture))
+    found, expected = (grid(tmp_path, model, *LOGITS, "--guide", guide)[1] for guide in (picture, twin))
+    # No two decoders of JPEG agree to the last bit.
+    assert expected.min() < 50 and abs(found - expected).mean() <= (2 if name == "a.jpg" else 0)
+    picture.write_bytes(picture.read_bytes()[:20])
+    assert name in rasters.refusal("label", model, *LOGITS, "--guide", picture, "--dry-run")
+
+
+@pytest.mark.parametrize("names", [("northing", "easting", "k"), ("i", "j", "band")])
+def test_zarr_with_other_names_and_attributes_that_are_not_json(tmp_path, names):
+    data = rasters.as_xarray(SCORES).transpose("y", "x", "class").rename(dict(zip(("y", "x", "class"), names)))
+    data.logits.attrs |= {"range": [float("nan"), float("-inf")], "note": 'a "quoted: NaN" \\'}
+    data.to_zarr(tmp_path / "a.zarr")
+    assert (grid(tmp_path, tmp_path / "a.zarr")[0] == steps(SCORES)).all()
+
+
 def test_where_files_overlap_the_last_with_data_counts(tmp_path):
     upper = np.where(TRUTH == 1, np.float32(-9999), SCORES + 1)[:, :, 50:]
     files = [rasters.write(tmp_path / "1.tif", SCORES[:, :, :120], nodata=-9999)]

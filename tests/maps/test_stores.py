@@ -114,3 +114,29 @@ def test_a_far_mosaic_cannot_name_a_file_of_this_machine(files, tmp_path):
     (tmp_path / "a.vrt").write_text((files / "a.vrt").read_text().replace("parts/", f"{files}/parts/"))
     with stores.web(tmp_path) as port:
         assert "not a URL" in rasters.refusal("label", f"http://127.0.0.1:{port}/a.vrt", *LOGITS, "--dry-run")
+
+
+def test_a_zarr_outlives_a_rewrite_that_fails_and_leaves_nothing_after_one_that_works(s3, tmp_path):
+    out, copies = f"{s3.url}/b.zarr", (tmp_path / str(i) for i in itertools.count())
+    there = lambda: xarray.open_zarr(s3.download(next(copies)) / "b.zarr", chunks=None)
+    last_chunk = lambda method, path: "deny" if method == "PUT" and path.endswith(("labels/0.4", "labels/0/4")) else None
+    for seed, width in [(1, 2100), (2, 2100), (3, 2600), (4, 2100)]:
+        model, before = rasters.write(tmp_path / "a.tif", rasters.speckled(seed, 9, width)[1]), s3.keys()
+        with stores.serving(stores.Proxy(s3.port, last_chunk)) as port:
+            rasters.refusal("label", model, *LOGITS, "-o", out, env=s3.env(port), code=1)
+        assert s3.keys() == before and (seed == 1 or (there().labels == labels).all())
+        rasters.run("label", model, *LOGITS, "-o", out, env=s3.env())
+        labels = jobs.label(model, *LOGITS).labels
+        assert (there().labels == labels).all() and there().labels.rio.transform().almost_equals(rasters.TRANSFORM)
+        assert (rasters.read(f'ZARR:"{s3.download(next(copies))}/b.zarr":/labels') == labels).all()
+        assert sum("b.zarr/labels/0" in key for key in s3.keys()) == width // 512 + 1
+    rasters.run("marginals", model, *LOGITS, "--max-rounds", 1, "-o", out, env=s3.env())
+    assert list(there()) == ["marginals"] and not any("b.zarr/labels" in key for key in s3.keys())
+
+
+def test_keys_from_a_profile(files, s3, tmp_path):
+    (tmp_path / ".aws").mkdir()
+    (tmp_path / ".aws/credentials").write_text(f"[maps]\naws_access_key_id = {stores.KEY}\naws_secret_access_key = {stores.SECRET}\n")
+    (tmp_path / ".aws/config").write_text(f"[profile maps]\nregion = eu-west-1\nendpoint_url = http://127.0.0.1:{s3.port}\n")
+    found = jobs.label(f"{s3.url}/cog.tif", *LOGITS, env={"HOME": str(tmp_path), "AWS_PROFILE": "maps"})
+    assert found.answer == jobs.label(files / "cog.tif", *LOGITS).answer

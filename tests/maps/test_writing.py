@@ -137,13 +137,55 @@ def test_any_georeference_is_kept(tmp_path, place):
             raster.update_tags(AREA_OR_POINT="Point")
     rasterio.shutil.copy(model, tmp_path / "a.vrt", driver="VRT")
     for source, out in [("a.tif", "b.tif"), ("a.vrt", "c.tif"), ("a.vrt", "d.vrt"), ("a.tif", "e.vrt")]:
-        arguments = ("label", tmp_path / source, *LOGITS, "-o", tmp_path / out)
-        if (place, out) == ("custom", "e.vrt"):
-            assert "no EPSG code" in rasters.refusal(*arguments)
-            continue
-        rasters.run(*arguments)
+        rasters.run("label", tmp_path / source, *LOGITS, "-o", tmp_path / out)
         with rasterio.open(model) as theirs, rasterio.open(tmp_path / out) as ours:
             assert ours.crs == theirs.crs and ours.transform.almost_equals(theirs.transform, 1e-9), out
+
+
+WITHOUT_A_CODE = [
+    "ESRI:54009",
+    "ESRI:102008",
+    "+proj=sinu +R=6371007.181",
+    "+proj=tmerc +lon_0=9.5 +k=0.9996 +x_0=500000 +ellps=bessel +units=us-ft +towgs84=1,2,3,4,5,6,7",
+    "+proj=utm +zone=33 +south +ellps=WGS66",
+    "+proj=stere +lat_0=90 +lat_ts=71.5 +lon_0=-44 +datum=WGS84",
+    "+proj=stere +lat_0=-90 +k=0.99 +lon_0=-44 +datum=WGS84",
+    "+proj=stere +lat_0=40 +k=0.99 +lon_0=-44 +datum=WGS84",
+    "+proj=sterea +lat_0=52 +lon_0=5 +k=0.99 +ellps=bessel",
+    "+proj=laea +lat_0=52 +lon_0=11 +datum=NAD83",
+    "+proj=aeqd +lat_0=53 +lon_0=24 +x_0=5837287.8 +datum=WGS84",
+    "+proj=eqdc +lat_0=30 +lon_0=10 +lat_1=43 +lat_2=62 +datum=NAD27",
+    "+proj=merc +lat_ts=10 +datum=WGS84",
+    "+proj=merc +k=0.9 +datum=WGS84",
+    "+proj=lcc +lat_0=30 +lat_1=30 +k_0=0.99 +lon_0=3 +datum=WGS84",
+    "+proj=lcc +lat_0=33 +lat_1=36 +lat_2=34 +lon_0=-79 +x_0=609601 +y_0=7 +ellps=GRS80 +units=ft",
+    "+proj=eqc +lat_ts=3 +datum=WGS84",
+    "+proj=cea +lat_ts=31 +datum=WGS84",
+    "+proj=ortho +lat_0=31 +lon_0=4 +datum=WGS84",
+    "+proj=robin +lon_0=3 +datum=WGS84",
+    "+proj=longlat +ellps=intl +pm=paris",
+    "+proj=longlat +R=3396190",
+]
+
+
+@pytest.mark.parametrize("crs", WITHOUT_A_CODE)
+def test_a_crs_without_a_code_is_spelt_out_and_recognised(tmp_path, crs):
+    scores = rasters.speckled(6, 8, 9)[1]
+    model, other = (rasters.write(tmp_path / name, scores, crs=it) for name, it in [("a.tif", crs), ("b.tif", ALBERS)])
+    for out in ("c.vrt", "c.zarr"):
+        rasters.run("label", model, *LOGITS, "-o", tmp_path / out)
+    with rasterio.open(model) as theirs, rasterio.open(tmp_path / "c.vrt") as ours:
+        assert ours.crs == theirs.crs == xarray.open_zarr(tmp_path / "c.zarr", chunks=None).labels.rio.crs
+    mosaic = rasters.build_vrt(tmp_path / "a.vrt", [model])
+    for source in (model, mosaic):
+        rasters.run("label", source, *LOGITS, "--pins", tmp_path / "c.zarr", "-o", tmp_path / "d.tif")
+    if crs.startswith("+") and "longlat" not in crs:
+        assert "different grid" in rasters.refusal("label", other, *LOGITS, "--pins", tmp_path / "c.zarr", "--dry-run")
+
+
+def test_a_crs_that_we_cannot_spell_is_refused_before_any_work(tmp_path):
+    model = rasters.write(tmp_path / "a.tif", rasters.speckled(6, 8, 9)[1], crs="+proj=poly +lon_0=7 +datum=WGS84")
+    assert "no EPSG code" in rasters.refusal("label", model, *LOGITS, "-o", tmp_path / "b.zarr")
 
 
 @pytest.mark.parametrize("crs", [rasters.UTM, CRS.from_epsg(4326), ALBERS], ids=["UTM", "degrees", "custom"])

@@ -7,6 +7,7 @@ import rasterio
 import xarray
 
 import jobs
+import rasters
 import seamline
 
 READ = dict(scores="logits", smoothing=1.5, tile=48)
@@ -69,6 +70,22 @@ def test_an_xarray_keeps_its_coordinates_in_any_order(logits, expected):
         assert result.labels.dims == ("y", "x") and result.labels.coords.equals(array.coords)
     beliefs = seamline.marginals(array, **READ).probabilities
     assert beliefs.dims == ("class", "y", "x") and np.allclose(beliefs.sum("class"), 1, atol=1e-2)
+
+
+def test_an_xarray_keeps_its_place_on_earth(logits, tmp_path):
+    whole = rasters.as_xarray(logits).logits
+    for array, transform in [(whole, rasters.TRANSFORM), (whole[:, 4:], rasters.TRANSFORM @ rasterio.Affine.translation(0, 4))]:
+        assert seamline.label(array, **READ).labels.rio.crs == rasters.UTM
+        seamline.label(array, tmp_path / "labels.tif", **READ)
+        with rasterio.open(tmp_path / "labels.tif") as labels:
+            assert labels.crs == rasters.UTM and labels.transform.almost_equals(transform, 1e-8)
+    with pytest.raises(seamline.BadInput, match="different grid"):
+        seamline.label(whole[:, 4:], guide=whole[:, :-4], **READ)
+
+
+def test_what_lies_under_a_mask_is_never_learned_from(logits):
+    with pytest.raises(seamline.BadInput, match="masked"):
+        seamline.learn([seamline.Scene(np.ma.masked_greater(logits, 3), logits.argmax(0))], labels=6)
 
 
 def test_pixels_without_data_stay_so(logits):

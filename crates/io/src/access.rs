@@ -8,10 +8,13 @@
 use std::fmt;
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::ops::Deref;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Component, Path, PathBuf};
 use std::str::FromStr;
 use std::sync::OnceLock;
 
+use rustix::fs::{Mode, OFlags};
 use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -37,6 +40,15 @@ pub struct Fence {
     pub write: Vec<Root>,
     /// The node's own files, which no root opens.
     pub private: Vec<PathBuf>,
+    /// The node's memory.
+    pub memory_bytes: u64,
+}
+
+/// The path of something to write. For as long as this is held, no link that is swapped in can lead it to another folder.
+#[derive(Debug)]
+pub struct Pinned {
+    path: PathBuf,
+    _folder: Option<OwnedFd>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,6 +62,11 @@ pub fn confine(fence: Fence) {
     FENCE.get_or_init(|| fence);
 }
 
+/// The memory of a confined process. A model may be read before any job has been admitted, and must not take it all.
+pub fn memory_bytes() -> Option<u64> {
+    FENCE.get().map(|fence| fence.memory_bytes)
+}
+
 /// Opens a file for reading.
 pub fn open(path: impl AsRef<Path>) -> io::Result<File> {
     FENCE.get().map_or_else(|| File::open(&path), |fence| fence.open(path.as_ref()))
@@ -60,9 +77,18 @@ pub fn to_read(path: impl AsRef<Path>) -> io::Result<PathBuf> {
     FENCE.get().map_or_else(|| Ok(path.as_ref().into()), |fence| fence.path(path.as_ref(), Use::Read))
 }
 
-/// The path by which to make or replace a file or a folder.
-pub fn to_write(path: impl AsRef<Path>) -> io::Result<PathBuf> {
-    FENCE.get().map_or_else(|| Ok(path.as_ref().into()), |fence| fence.path(path.as_ref(), Use::Write))
+/// The path by which to rename or remove a file or a folder, or to make a nameless file beside it. Never open it.
+pub fn to_write(path: impl AsRef<Path>) -> io::Result<Pinned> {
+    let as_it_is = || Ok(Pinned { path: path.as_ref().into(), _folder: None });
+    FENCE.get().map_or_else(as_it_is, |fence| pin(&fence.path(path.as_ref(), Use::Write)?, false))
+}
+
+/// Makes the folders that a file needs before it can be written.
+pub fn make_folders_for(file: &Path) -> io::Result<()> {
+    match FENCE.get() {
+        Some(fence) => pin(&fence.path(file, Use::Write)?, true).map(drop),
+        None => std::fs::create_dir_all(file.parent().unwrap_or(file)),
+    }
 }
 
 /// Whether a URL may be read. A redirect is a new URL.
@@ -89,15 +115,12 @@ impl Fence {
     }
 
     fn open(&self, path: &Path) -> io::Result<File> {
-        use rustix::fs::{Mode, OFlags};
         // A named pipe would make a blocking `open` wait for ever. To plain files the flag means nothing.
         let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
         let file = File::from(rustix::fs::open(self.path(path, Use::Read)?, flags, Mode::empty())?);
         // A link may have been swapped in since the check, so the kernel is asked what it really opened.
-        #[cfg(target_os = "linux")]
-        {
-            use std::os::fd::AsRawFd;
-            self.admit(&std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?, Use::Read)?;
+        if let Some(opened) = path_of(&file) {
+            self.admit(&std::fs::read_link(opened)?, Use::Read)?;
         }
         Ok(file)
     }
@@ -146,6 +169,41 @@ fn resolve(path: &Path) -> Option<PathBuf> {
         real.push(name);
     }
     Some(real)
+}
+
+/// Goes down to the folder of a resolved path a step at a time. It has no links, so one that is met was swapped in.
+fn pin(real: &Path, makes_folders: bool) -> io::Result<Pinned> {
+    #[cfg(target_os = "linux")]
+    const ONLY_TO_PASS: OFlags = OFlags::PATH;
+    #[cfg(not(target_os = "linux"))]
+    const ONLY_TO_PASS: OFlags = OFlags::RDONLY;
+    let flags = ONLY_TO_PASS | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let (parent, name) = real.parent().zip(real.file_name()).ok_or_else(|| refusal(Use::Write))?;
+    let folder = parent.iter().skip(1).try_fold(rustix::fs::open("/", flags, Mode::empty())?, |folder, step| {
+        let enter = || rustix::fs::openat(&folder, step, flags, Mode::empty());
+        match enter() {
+            // Another node may make it first.
+            Err(rustix::io::Errno::NOENT) if makes_folders => {
+                let made = rustix::fs::mkdirat(&folder, step, Mode::from(0o777));
+                enter().map_err(|error| made.err().unwrap_or(error))
+            }
+            entered => entered,
+        }
+    })?;
+    Ok(Pinned { path: path_of(&folder).map_or(real.into(), |folder| folder.join(name)), _folder: Some(folder) })
+}
+
+/// A path that leads to what is open, wherever that is by now. Only Linux has one.
+fn path_of(open: &impl AsRawFd) -> Option<PathBuf> {
+    cfg!(target_os = "linux").then(|| format!("/proc/self/fd/{}", open.as_raw_fd()).into())
+}
+
+impl Deref for Pinned {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        &self.path
+    }
 }
 
 fn refusal(wanted: Use) -> io::Error {
@@ -213,7 +271,7 @@ mod tests {
             symlink(at(target), at(link)).unwrap();
         }
         let (read, write) = (vec![Root::Folder(at("alias"))], vec![Root::Folder(at("out"))]);
-        let fence = Fence { read, write, private: vec![at("in/node"), at("out/deep/keys")] };
+        let fence = Fence { read, write, private: vec![at("in/node"), at("out/deep/keys")], ..Fence::default() };
         for allowed in ["out/file", "in/across/file", "alias/across/../out/file"] {
             fence.open(&at(allowed)).unwrap();
         }
@@ -228,12 +286,26 @@ mod tests {
     }
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn a_link_that_is_swapped_in_after_the_check_leads_no_write_astray() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |name: &str| top.path().canonicalize().unwrap().join(name);
+        fs::create_dir(at("away")).unwrap();
+        let pinned = pin(&at("out/deep/file"), true).unwrap();
+        fs::rename(at("out/deep"), at("out/moved")).unwrap();
+        symlink(at("away"), at("out/deep")).unwrap();
+        fs::write(&*pinned, "").unwrap();
+        assert!(pin(&at("out/deep/file"), false).is_err() && pin(&at("out/deep/new/file"), true).is_err());
+        assert!(at("out/moved/file").exists() && at("away").read_dir().unwrap().next().is_none());
+    }
+
+    #[test]
     fn no_url_leads_out_of_a_root() {
         let roots = |texts: &[&str]| texts.iter().map(|text| text.parse().unwrap()).collect();
         let fence = Fence {
             read: roots(&["https://maps.example/open", "s3://in"]),
             write: roots(&["s3://out/a/"]),
-            private: vec![],
+            ..Fence::default()
         };
         for url in ["https://MAPS.example:443/open/a.tif?x=1", "s3://in/a.tif", "s3://out/a/b.tif"] {
             fence.url(url, Use::Read).unwrap();

@@ -1,6 +1,7 @@
 //! What a node does for a client, whether that calls over HTTP or from the same process.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::{Stream, stream};
@@ -18,6 +19,9 @@ const KEY_BYTES_MAX: usize = 256;
 
 /// The most requests whose models are being checked at once, each on a thread of its own.
 const PREPARING_MAX: usize = 4;
+
+/// And of one user's. To check a huge model takes hours, during which the others must still get a turn.
+const PREPARING_FOR_ONE_MAX: usize = 2;
 
 /// The most tiles whose outputs one request may ask for.
 pub(crate) const TILES_PER_REQUEST_MAX: usize = 1024;
@@ -38,13 +42,14 @@ pub(crate) struct Service {
     driver: Driver,
     user: User,
     preparing: Arc<Semaphore>,
+    preparing_for: Arc<Mutex<HashMap<String, Arc<Semaphore>>>>,
 }
 
 impl Service {
     /// One that acts for nobody yet.
     pub fn new(driver: Driver) -> Service {
         let user = User { name: String::new(), role: Role::Viewer, ..User::first_operator() };
-        Service { driver, user, preparing: Arc::new(Semaphore::new(PREPARING_MAX)) }
+        Service { driver, user, preparing: Arc::new(Semaphore::new(PREPARING_MAX)), preparing_for: Arc::default() }
     }
 
     pub fn acting_for(&self, user: User) -> Service {
@@ -74,7 +79,10 @@ impl Service {
             return Err(Error::Invalid(format!("a job's key must have 1 to {KEY_BYTES_MAX} bytes")));
         }
         let claim = self.user.claim(request.priority)?;
-        let (driver, turn) = (self.driver.clone(), self.preparing.clone().acquire_owned().await);
+        let fresh = || Arc::new(Semaphore::new(PREPARING_FOR_ONE_MAX));
+        let own = self.preparing_for.lock().unwrap().entry(self.user.name.clone()).or_insert_with(fresh).clone();
+        let (driver, turn) =
+            (self.driver.clone(), [own.acquire_owned().await, self.preparing.clone().acquire_owned().await]);
         let prepared = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             submission(request, claim, &driver)

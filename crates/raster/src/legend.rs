@@ -33,7 +33,7 @@ impl Legend {
     /// Reads the JSON file at a path or a URL, which must have so many classes.
     pub fn read(name: &str, classes: usize) -> Result<Legend, InputError> {
         let place = Place::parse(name).map_err(InputError::Invalid)?;
-        let (text, _) = place.get()?.ok_or_else(|| place.invalid("there is no such legend; check the name"))?;
+        let text = place.text()?.ok_or_else(|| place.invalid("there is no such legend; check the name"))?;
         let fix = r##"write it as {"classes": [{"name": "oak", "color": "#1b7837", "group": "plants/trees"}, ...]}"##;
         let legend: Legend = serde_json::from_slice(&text).map_err(|why| place.invalid(format!("{why}; {fix}")))?;
         if legend.classes.len() != classes {

@@ -116,6 +116,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    fn memory_bytes(&self) -> u64 {
+        self.memory.map_or_else(seamline_node::default_memory_bytes, |size| size.0)
+    }
+
     /// These settings, with `other`'s where none was given.
     pub fn or(self, other: Settings) -> Settings {
         fn either<T>(own: Vec<T>, other: Vec<T>) -> Vec<T> {
@@ -230,10 +234,14 @@ fn confine(arguments: &Arguments) -> Result<Credentials, Failure> {
     let credentials = Credentials::read(&path).map_err(Failure::BadInput)?;
     let private =
         [path, arguments.data.clone()].into_iter().chain(settings.etcd_key.clone()).chain(arguments.private.clone());
+    // The keys to the stores are in the environment, which /proc shows, or in AWS's own files.
+    let named = ["AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE"].into_iter().filter_map(std::env::var_os);
+    let aws = named.map(PathBuf::from).chain(std::env::home_dir().map(|home| home.join(".aws")));
     access::confine(Fence {
         read: settings.allow_read.clone(),
         write: settings.allow_write.clone(),
-        private: private.collect(),
+        private: private.chain(aws).chain(["/proc".into()]).collect(),
+        memory_bytes: settings.memory_bytes(),
     });
     Ok(credentials)
 }
@@ -255,7 +263,7 @@ fn node_config(arguments: &Arguments) -> Result<NodeConfig, Failure> {
         data: arguments.data.clone(),
         replicas: settings.replicas.map_or(3, NonZero::get),
         threads: settings.threads.map_or_else(seamline_node::default_threads, NonZero::get),
-        memory_bytes: settings.memory.map_or_else(seamline_node::default_memory_bytes, |size| size.0),
+        memory_bytes: settings.memory_bytes(),
         disk_bytes: settings.disk.map(|size| size.0),
     })
 }

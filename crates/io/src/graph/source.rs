@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::chunks::{self, Chunks, MANIFEST};
 use super::{ParcelMap, read_uai};
-use crate::access;
+use crate::{Size, access};
 
 /// The variables of a tile, unless the user says otherwise.
 pub const TILE: u64 = 8192;
@@ -23,7 +23,7 @@ pub struct Options<'a> {
     pub tile: Option<u64>,
     /// The size of a tile where neither `tile` nor the chunks decide it, if not [`TILE`].
     pub usual_tile: Option<u64>,
-    /// The most memory for a graph that is read whole; by default, three quarters of this machine's.
+    /// The most memory for a graph that is read whole; by default, three quarters of this machine's, or an eighth of a node's.
     pub memory_bytes: Option<u64>,
     /// Whether the job is to use features. It turns them on for `regions:`.
     pub needs_features: bool,
@@ -83,9 +83,10 @@ fn scenes_in(folder: &Path) -> Vec<PathBuf> {
     scenes
 }
 
+/// A node reads for several users at once, beside its jobs. The program sends it such a graph in pieces instead.
 fn most_of_memory() -> u64 {
     let system = rustix::system::sysinfo();
-    system.totalram * u64::from(system.mem_unit) / 4 * 3
+    access::memory_bytes().map_or(system.totalram * u64::from(system.mem_unit) / 4 * 3, |bytes| bytes / 8)
 }
 
 impl GraphSource {
@@ -178,6 +179,20 @@ fn absolute(path: &Path) -> Result<PathBuf, InputError> {
 
 impl Origin {
     fn open(&self) -> Result<Arc<dyn Graph>, InputError> {
+        let graph = self.open_any()?;
+        let needed = graph.header().piece_bytes();
+        match access::memory_bytes().filter(|&available| needed > available) {
+            Some(available) => Err(InputError::TooLarge(format!(
+                "a tile of {} needs {} of memory, and a node has {}; choose smaller tiles",
+                graph.name(),
+                Size(needed),
+                Size(available)
+            ))),
+            None => Ok(graph),
+        }
+    }
+
+    fn open_any(&self) -> Result<Arc<dyn Graph>, InputError> {
         match self {
             Origin::Parcels { map, tile } => Ok(Arc::new(map.open(*tile)?)),
             Origin::Chunks(chunks) => chunks.open(),

@@ -13,6 +13,7 @@ use tempfile::{Builder, TempPath};
 
 use super::OutputError;
 use crate::Size;
+use crate::access::{Pinned, to_write};
 
 /// What `File::create` asks for. The user's umask takes from it.
 const MODE: u32 = 0o666;
@@ -21,6 +22,7 @@ const MODE: u32 = 0o666;
 pub struct Staged {
     file: File,
     path: PathBuf,
+    target: Pinned,
 }
 
 impl Staged {
@@ -30,7 +32,8 @@ impl Staged {
             let fix = "name a file in a folder that exists and that you may write to";
             OutputError::Unusable(format!("{} cannot be written: {error}; {fix}", path.display()))
         };
-        let target = replaceable(path).map_err(unusable)?;
+        let real = replaceable(path).map_err(unusable)?;
+        let target = to_write(&real).map_err(unusable)?;
         let file = nameless::create(folder_of(&target)).map_err(unusable)?;
         // Some network file systems report no size at all.
         if let Some(disk) = fstatvfs(&file).ok().filter(|disk| disk.f_blocks > 0) {
@@ -39,7 +42,7 @@ impl Staged {
                 return Err(OutputError::NoRoom { path: path.display().to_string(), needed, available });
             }
         }
-        Ok(Staged { file, path: target })
+        Ok(Staged { file, path: real, target })
     }
 
     /// Runs some writes, and names the output if they fail.
@@ -62,11 +65,11 @@ impl Finished {
     /// Puts the file in its place, in one step and durably.
     pub fn publish(self) -> Result<(), OutputError> {
         let Finished(staged) = self;
-        let folder = folder_of(&staged.path);
+        let folder = folder_of(&staged.target);
         staged.write(|file| {
             // A link cannot replace a file, so the rename needs a name to start from.
             let named = nameless::link(file, folder).or_else(|_| copy(file, folder))?;
-            named.persist(&staged.path)?;
+            named.persist(&*staged.target)?;
             // The result is in place. Not every folder can be opened or synced, and that is no reason to call it lost.
             let _ = File::open(folder).and_then(|folder| folder.sync_all());
             Ok(())
@@ -155,7 +158,7 @@ mod tests {
         assert!(nameless::link(&file, folder.path()).is_err());
 
         let path = folder.path().join("out");
-        Staged { file, path: path.clone() }.finish().unwrap().publish().unwrap();
+        Staged { file, path: path.clone(), target: to_write(&path).unwrap() }.finish().unwrap().publish().unwrap();
         assert_eq!(std::fs::read(path).unwrap(), b"whole");
         assert_eq!(folder.path().read_dir().unwrap().count(), 1);
     }

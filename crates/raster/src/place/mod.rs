@@ -11,12 +11,15 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use seamline_io::{Directory, Files, access};
+use seamline_io::{Directory, Files, Size, access};
 use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use object::{Object, ReadAt, Stamp};
 use remote::Remote;
+
+/// A legend, a VRT or a Zarr's metadata is held whole, and anybody can give an image such a name.
+const TEXT_BYTES_MAX: u64 = 256 << 20;
 
 /// Nanoseconds since 1970, by the clock of whoever keeps the file.
 pub(crate) type Moment = i64;
@@ -110,6 +113,16 @@ impl Place {
         }
     }
 
+    /// The whole of a file that describes others.
+    pub fn text(&self) -> Result<Option<Bytes>, InputError> {
+        match self {
+            Place::Path(_) if self.open()?.is_some_and(|file| file.size() > TEXT_BYTES_MAX) => {
+                Err(self.invalid(format!("it is larger than {}; is it what its name says?", Size(TEXT_BYTES_MAX))))
+            }
+            _ => Ok(self.get()?.map(|(text, _)| text)),
+        }
+    }
+
     /// The whole file and when it was written, in one request.
     pub fn get(&self) -> Result<Option<(Bytes, Moment)>, InputError> {
         match self {
@@ -153,9 +166,8 @@ impl Place {
     pub fn put(&self, content: &mut dyn io::Read) -> io::Result<()> {
         match self {
             Place::Path(path) => {
-                let path = access::to_write(path)?;
-                fs::create_dir_all(path.parent().unwrap_or(&path))?;
-                let file = seamline_io::Staged::create(&path, 0).map_err(io::Error::other)?;
+                access::make_folders_for(path)?;
+                let file = seamline_io::Staged::create(path, 0).map_err(io::Error::other)?;
                 let written = file.write(|mut file: &File| io::copy(content, &mut file));
                 written.and_then(|_| file.finish()?.publish()).map_err(io::Error::other)
             }
@@ -166,7 +178,7 @@ impl Place {
     /// Removes the file, if there is one.
     pub fn remove(&self) -> io::Result<()> {
         match self {
-            Place::Path(path) => absent_is_fine(fs::remove_file(access::to_write(path)?)),
+            Place::Path(path) => absent_is_fine(access::to_write(path).and_then(|path| fs::remove_file(&*path))),
             Place::Url(url) => absent_is_fine(Remote::to_write(url)?.remove()),
         }
     }
@@ -174,9 +186,14 @@ impl Place {
     /// Removes the folder, if there is one, with all that is in it.
     pub fn remove_all(&self) -> io::Result<()> {
         match self {
-            Place::Path(path) => absent_is_fine(fs::remove_dir_all(access::to_write(path)?)),
-            Place::Url(url) => Remote::to_write(url)?.remove_all(),
+            Place::Path(path) => absent_is_fine(access::to_write(path).and_then(|path| fs::remove_dir_all(&*path))),
+            Place::Url(url) => Remote::to_write(url)?.remove_where(|_| true),
         }
+    }
+
+    /// Removes those objects under a folder of a store whose relative paths are picked.
+    pub fn remove_where(&self, is_picked: impl Fn(&str) -> bool + Send + 'static) -> io::Result<()> {
+        Remote::to_write(&self.to_string())?.remove_where(is_picked)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Requests to a store, as plain blocking calls. `object_store` signs them, and retries them on time-outs and throttling.
 
 use std::fs::File;
+use std::future::ready;
 use std::io::{self, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, mpsc};
@@ -152,9 +153,11 @@ impl Remote {
         self.run(|it| async move { it.store.delete(&it.key).await })
     }
 
-    pub fn remove_all(&self) -> io::Result<()> {
+    pub fn remove_where(&self, is_picked: impl Fn(&str) -> bool + Send + 'static) -> io::Result<()> {
+        let folder = format!("{}/", self.key);
+        let is_picked = move |key: &Key| ready(key.as_ref().strip_prefix(&folder).is_some_and(&is_picked));
         self.run(|it| {
-            let keys = it.store.list(Some(&it.key)).map_ok(|file| file.location).boxed();
+            let keys = it.store.list(Some(&it.key)).map_ok(|file| file.location).try_filter(is_picked).boxed();
             it.store.delete_stream(keys).try_for_each(|_| async { Ok(()) })
         })
     }

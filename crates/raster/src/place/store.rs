@@ -1,12 +1,14 @@
-//! Clients for S3 and for web servers, set up from the environment of this process and from nothing else.
+//! Clients for S3 and for web servers, set up from the environment of this process and its `~/.aws`, never from a job.
 
 use std::collections::HashMap;
 use std::error::Error;
 use std::io;
+use std::path::PathBuf;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
-use object_store::aws::AmazonS3Builder;
+use ini::Ini;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
@@ -52,12 +54,36 @@ fn variable(name: &str) -> Option<String> {
 /// Takes the variables of AWS's own tools, and the three that GDAL adds.
 fn s3(bucket: &str) -> AmazonS3Builder {
     let is_on = |name| variable(name).map(|value| ["yes", "true", "on", "1"].contains(&&*value.to_ascii_lowercase()));
-    let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
+    let mut builder = with_profile(AmazonS3Builder::from_env()).with_bucket_name(bucket).with_allow_http(true);
     if let Some(host) = variable("AWS_S3_ENDPOINT") {
         let scheme = if is_on("AWS_HTTPS") == Some(false) { "http" } else { "https" };
         builder = builder.with_endpoint(if host.contains("://") { host } else { format!("{scheme}://{host}") });
     }
     if is_on("AWS_NO_SIGN_REQUEST") == Some(true) { builder.with_skip_signature(true) } else { builder }
+}
+
+/// Fills in, from the profile of AWS's own tools, what the environment has left unsaid.
+fn with_profile(mut builder: AmazonS3Builder) -> AmazonS3Builder {
+    use AmazonS3ConfigKey::*;
+    let profile = variable("AWS_PROFILE").unwrap_or("default".into());
+    let file = |variable_name, name| {
+        let path = variable(variable_name).map(PathBuf::from);
+        Ini::load_from_file_noescape(path.or_else(|| Some(std::env::home_dir()?.join(".aws").join(name)))?).ok()
+    };
+    let files = [file("AWS_SHARED_CREDENTIALS_FILE", "credentials"), file("AWS_CONFIG_FILE", "config")];
+    let names = [profile.clone(), format!("profile {profile}")];
+    let sections = || files.iter().flatten().flat_map(|file| names.iter().filter_map(|name| file.section(Some(name))));
+    let keys =
+        [(AccessKeyId, "aws_access_key_id"), (SecretAccessKey, "aws_secret_access_key"), (Token, "aws_session_token")];
+    // The three belong together.
+    let keys = keys.into_iter().filter(|_| variable("AWS_ACCESS_KEY_ID").is_none());
+    for (key, name) in keys.chain([(Region, "region"), (Endpoint, "endpoint_url")]) {
+        if let (None, Some(value)) = (builder.get_config_value(&key), sections().find_map(|section| section.get(name)))
+        {
+            builder = builder.with_config(key, value);
+        }
+    }
+    builder
 }
 
 /// A request that is refused at once is given up after about half a minute, and one that hangs after three minutes.

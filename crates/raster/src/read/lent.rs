@@ -8,9 +8,9 @@ use seamline_io::Element;
 use seamline_model::{InputError, Pixels, Rect};
 
 use super::{Header, Source, Values, Version};
-use crate::Nodata;
 use crate::place::{Place, Stamp};
 use crate::rects::interleave;
+use crate::{Georef, Nodata};
 
 pub(crate) const SCHEME: &str = "array";
 
@@ -30,6 +30,8 @@ pub struct Array {
     pub element: Element,
     /// The value that means no data, besides NaN.
     pub nodata: Option<f64>,
+    /// Where it lies.
+    pub georef: Georef,
 }
 
 /// Keeps an array's name good. A job that has opened the array keeps the memory for as long as it needs it.
@@ -65,7 +67,8 @@ pub(super) fn open(place: &Place, known: Option<&Version>) -> Result<Source, Inp
     let [bands, height, width] = array.shape;
     let is_whole = !matches!(array.element, Element::F16 | Element::F32 | Element::F64);
     let has_holes = !is_whole || array.nodata.is_some();
-    let header = Header { height: height as u64, width: width as u64, bands, is_whole, has_holes, ..Header::default() };
+    let (height, width, georef) = (height as u64, width as u64, array.georef.clone().finite());
+    let header = Header { height, width, bands, is_whole, has_holes, georef, names: Vec::new() };
     header.check(place)?;
     let version = Version::confirm(place, Stamp::of(place), known)?;
     Ok(Source { header, scales: vec![[1.0, 0.0]; bands], version, reading_bytes: 0, values: Box::new(array) })

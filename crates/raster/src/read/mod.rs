@@ -2,6 +2,7 @@
 
 mod blocks;
 pub(crate) mod lent;
+mod picture;
 mod scratch;
 mod tiff;
 mod vrt;
@@ -113,7 +114,7 @@ impl Raster {
         let source = Source::open(&self.place, Some(&self.version), Corner::new())?;
         let is_placed = self.header.georef != Georef::default();
         let georef = if is_placed { source.header.georef.clone() } else { Georef::default() };
-        if (Header { georef, ..source.header.clone() }) != self.header {
+        if (Header { georef, ..source.header.clone() }) != self.header || source.reading_bytes > self.reading_bytes {
             return Err(self.place.changed());
         }
         let is_scaled = source.scales.iter().any(|&scale| scale != [1.0, 0.0]);
@@ -154,6 +155,7 @@ impl Source {
             _ if lent::is_lent(place) => lent::open(place, version),
             Some(Format::Vrt) => vrt::open(place, version, corner),
             Some(Format::Zarr) => zarr::open(place, version, corner),
+            None if picture::is_picture(place) => picture::open(place, version, corner),
             Some(Format::Tiff) | None => tiff::open(place, version, corner),
         });
         let mut source = source?;

@@ -147,3 +147,43 @@ fn georef_tags(georef: &Georef, metadata: String) -> Vec<Tag> {
     tags.push(Tag::new(GDAL_METADATA, TagValue::Ascii(metadata)));
     tags
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Seek;
+
+    use seamline_model::{Pixels, Rect};
+
+    use super::*;
+    use crate::{Legend, Raster};
+
+    /// Each block is padded with zeros, which a decoder passes over and a file system does not store.
+    #[test]
+    fn a_file_of_more_than_4_gib_reads_back() {
+        const PADDED: u64 = 36 << 20;
+        let (folder, side) = (tempfile::tempdir().unwrap(), 5120);
+        let (path, georef, legend) = (folder.path().join("big.tif"), Georef::default(), Legend::default());
+        let product =
+            Product { height: side, width: side, content: Content::Labels(9), has_holes: false, georef, legend };
+        let mut pyramid = Pyramid::new(product.clone(), &Place::Path(path.clone())).unwrap();
+        let labels: Vec<u8> = (0..side * side).map(|i| (i / side / 500 + i % side / 600) as u8 % 9).collect();
+        pyramid.write(0, product.extent(), &labels).unwrap();
+        pyramid.spool.set_len(pyramid.spooled + PADDED).unwrap();
+        let blocks = pyramid.levels.iter_mut().flat_map(|level| &mut level.blocks);
+        pyramid.spooled = PADDED * blocks.map(|block| block.end = block.start + PADDED).count() as u64;
+
+        let (mut whole, mut file) = (assemble(pyramid, &Provenance::new()).unwrap(), File::create(&path).unwrap());
+        let (mut part, zeros) = (vec![0; 1 << 16], vec![0; 1 << 16]);
+        while let read @ 1.. = whole.read(&mut part).unwrap() {
+            match &part[..read] {
+                part if part == zeros => file.seek_relative(read as i64).unwrap(),
+                part => file.write_all(part).unwrap(),
+            }
+        }
+        assert!(file.metadata().unwrap().len() > (1 << 32) + PADDED);
+        let (image, mut last_row) =
+            (Raster::describe(path.to_str().unwrap()).unwrap().open().unwrap(), Pixels::default());
+        image.read(Rect { top: side as u64 - 1, left: 0, height: 1, width: side }, &mut last_row).unwrap();
+        assert!(last_row.values.iter().map(|&label| label as u8).eq(labels[side * (side - 1)..].iter().copied()));
+    }
+}

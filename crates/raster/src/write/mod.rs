@@ -9,10 +9,11 @@ mod quilt;
 mod vrt;
 mod xml;
 mod zarr;
+mod zarr_in_store;
 
 use std::io;
 
-use seamline_io::{OutputError, Staged, access};
+use seamline_io::{OutputError, Staged};
 use seamline_model::Rect;
 
 use crate::place::Place;
@@ -139,16 +140,18 @@ impl Output {
         let unusable = |why: &dyn std::fmt::Display| OutputError::Unusable(format!("{place} cannot be written: {why}"));
         if format != Format::Tiff && product.georef.keys.is_some() && product.georef.to_text().is_none() {
             let fix = "write a .tif, or first wrap the input in a VRT with gdalbuildvrt, which spells the CRS out";
-            return Err(unusable(&format!("the input's CRS has no EPSG code; {fix}")));
+            return Err(unusable(&format!("the input's CRS has no EPSG code, and is of a rare kind; {fix}")));
         }
         if product.height.max(product.width) > i32::MAX as usize {
             return Err(unusable(&"no raster is so large; fetch a window of it"));
         }
         match place {
             Place::Path(path) => {
-                let path = access::to_write(path).map_err(|why| unusable(&why))?;
                 // A Zarr store is a folder, so it is enough that a file can be made beside it.
-                drop(Staged::create(&if format == Format::Zarr { path.with_extension("zarr-new") } else { path }, 0)?);
+                drop(Staged::create(
+                    &if format == Format::Zarr { path.with_extension("zarr-new") } else { path.clone() },
+                    0,
+                )?);
             }
             Place::Url(url) if url.starts_with("s3://") => {
                 let probe = place.with_suffix(&format!(".{attempt:08x}"));
@@ -182,6 +185,11 @@ impl Output {
         rects::parts(self.product.extent(), side, side).collect()
     }
 
+    /// Whether the pieces go straight into OUT, since a store cannot rename a folder.
+    fn is_in_place(&self) -> bool {
+        matches!((self.format, &self.place), (Format::Zarr, Place::Url(_)))
+    }
+
     /// Where the pieces go.
     fn folder(&self) -> Place {
         match (self.format, &self.place) {
@@ -206,25 +214,23 @@ impl Output {
         OutputError::Failed { path: self.name(), cause }
     }
 
-    /// Must come before any piece. A store cannot rename, so a Zarr result that is there already goes now.
-    pub fn begin(&self) -> Result<(), OutputError> {
-        let begin = || {
-            if self.folder() == self.place {
-                zarr::withdraw(&self.place)?;
-            }
-            self.marker().put(&mut io::empty())
-        };
-        if self.is_in_pieces() { begin().map_err(|cause| self.failed(cause)) } else { Ok(()) }
+    /// Must come before any piece. It settles the [attempt](Output::attempt).
+    pub fn begin(&mut self) -> Result<(), OutputError> {
+        if self.is_in_place() {
+            zarr_in_store::begin(self).map_err(|cause| self.failed(cause))?;
+        }
+        if self.is_in_pieces() {
+            self.marker().put(&mut io::empty()).map_err(|cause| self.failed(cause))
+        } else {
+            Ok(())
+        }
     }
 
     /// Starts on one of the [pieces](Output::pieces).
     pub fn canvas(&self, piece: Rect) -> Result<Canvas, OutputError> {
         let (product, content) = (self.product.window(piece), self.product.content);
         let blocks = self.check_marker().and_then(|()| match self.format {
-            Format::Zarr => Ok(Blocks::Zarr(
-                Quilt::new(product.extent(), content),
-                zarr::Chunks::new(&self.folder(), &self.product)?.into(),
-            )),
+            Format::Zarr => Ok(Blocks::Zarr(Quilt::new(product.extent(), content), zarr::Chunks::new(self)?.into())),
             _ => Pyramid::new(product, &self.place).map(Blocks::Cog),
         });
         Ok(Canvas { output: self.clone(), piece, blocks: blocks.map_err(|cause| self.failed(cause))? })
@@ -251,7 +257,7 @@ impl Output {
     /// Removes the pieces of a result that will not be published.
     pub fn abandon(&self) {
         if self.is_in_pieces() && self.check_marker().is_ok() {
-            let _ = self.folder().remove_all();
+            let _ = if self.is_in_place() { zarr_in_store::abandon(self) } else { self.folder().remove_all() };
         }
     }
 }

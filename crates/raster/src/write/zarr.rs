@@ -10,12 +10,12 @@ use zarrs::array::{Array, ArrayBytes, CodecOptions};
 use zarrs::storage::ReadableStorageTraits;
 use zarrs::storage::store::MemoryStore;
 
-use super::{Content, Output, Product, Provenance};
+use super::{Content, Output, Product, Provenance, zarr_in_store};
 use crate::place::Place;
 use crate::rects::interleave;
 
 /// The attribute of the group that says what made it.
-const PROVENANCE: &str = "seamline";
+pub(super) const PROVENANCE: &str = "seamline";
 
 /// Encodes the chunks of one array and puts them in its folder.
 pub(super) struct Chunks {
@@ -24,7 +24,7 @@ pub(super) struct Chunks {
     content: Content,
 }
 
-fn variable(content: Content) -> &'static str {
+pub(super) fn variable(content: Content) -> &'static str {
     match content {
         Content::Labels(_) => "labels",
         Content::Marginals(_) => "marginals",
@@ -38,15 +38,18 @@ fn array(shape: &[usize], chunks: &[usize], kind: &str, fill: Value) -> Value {
 }
 
 /// xarray takes the fill value for nodata.
-fn result_array(product: &Product) -> Value {
+fn result_array(output: &Output) -> Value {
+    let product = &output.product;
     let (&Product { height, width, content, .. }, side) = (product, product.content.block());
-    match content {
+    let mut array = match content {
         Content::Labels(_) => {
             array(&[height, width], &[side, side], "|u1", json!(product.nodata().map(|_| super::NO_CLASS)))
         }
         Content::Marginals(classes) => array(&[classes, height, width], &[classes, side, side], "<f4", json!("NaN")),
         Content::Confidence => array(&[height, width], &[side, side], "<f4", json!("NaN")),
-    }
+    };
+    array["dimension_separator"] = zarr_in_store::separator(output).into();
+    array
 }
 
 fn encoder(metadata: &Value) -> io::Result<Array<MemoryStore>> {
@@ -63,9 +66,9 @@ fn put_chunk(folder: &Place, array: &Array<MemoryStore>, indices: &[u64], values
 }
 
 impl Chunks {
-    pub fn new(group: &Place, product: &Product) -> io::Result<Chunks> {
-        let content = product.content;
-        Ok(Chunks { folder: group.join(variable(content)), array: encoder(&result_array(product))?, content })
+    pub fn new(output: &Output) -> io::Result<Chunks> {
+        let content = output.product.content;
+        Ok(Chunks { folder: output.folder().join(variable(content)), array: encoder(&result_array(output))?, content })
     }
 
     /// Writes the block that begins at this pixel.
@@ -82,8 +85,8 @@ impl Chunks {
 
 /// To replace a store is to remove a whole folder, so it must be one of our own results, or what is left of one.
 pub(super) fn check_replaceable(place: &Place) -> Result<(), String> {
-    let get = |name| place.join(name).get().map_err(|error| error.to_string());
-    let attributes = get(".zattrs")?.and_then(|(text, _)| serde_json::from_slice::<Value>(&text).ok());
+    let attributes = place.join(".zattrs").text().map_err(|error| error.to_string())?;
+    let attributes = attributes.and_then(|text| serde_json::from_slice::<Value>(&text).ok());
     let is_ours = attributes.is_some_and(|attributes| attributes.get(PROVENANCE).is_some());
     let is_taken = match place {
         Place::Path(path) => path.read_dir().map_or(path.exists(), |mut entries| entries.next().is_some()),
@@ -96,37 +99,33 @@ pub(super) fn check_replaceable(place: &Place) -> Result<(), String> {
     }
 }
 
-/// Empties a place in a store. First it ceases to be a group, and it stays recognisable as ours throughout.
-pub(super) fn withdraw(place: &Place) -> io::Result<()> {
-    check_replaceable(place).map_err(io::Error::other)?;
-    [".zmetadata", ".zgroup"].iter().try_for_each(|name| place.join(name).remove())?;
-    place.folders()?.iter().try_for_each(|array| {
-        place.join(array).join(".zarray").remove().and_then(|()| place.join(array).remove_all())
-    })?;
-    place.join(".zattrs").put(&mut json!({PROVENANCE: "unfinished"}).to_string().as_bytes())
-}
-
 pub(super) fn publish(output: &Output, provenance: &Provenance) -> io::Result<()> {
     let (group, product, mut files) = (output.folder(), &output.product, serde_json::Map::new());
+    let mut axes = Vec::new();
     for (name, values, attributes) in coordinates(product) {
         let shape = if name == "spatial_ref" { vec![] } else { vec![values.len()] };
         let metadata = array(&shape, &shape, "<f8", json!("NaN"));
-        put_chunk(&group.join(name), &encoder(&metadata)?, &vec![0; shape.len()], bytemuck::cast_slice(&values))?;
+        axes.push((group.join(name), encoder(&metadata)?, values));
         files.extend([(format!("{name}/.zattrs"), attributes), (format!("{name}/.zarray"), metadata)]);
     }
     let name = variable(product.content);
-    files
-        .extend([(format!("{name}/.zattrs"), attributes(product)), (format!("{name}/.zarray"), result_array(product))]);
+    files.extend([(format!("{name}/.zattrs"), attributes(product)), (format!("{name}/.zarray"), result_array(output))]);
     files.extend([(".zattrs".into(), json!({PROVENANCE: provenance})), (".zgroup".into(), json!({"zarr_format": 2}))]);
     files.insert(".zmetadata".into(), json!({"zarr_consolidated_format": 1, "metadata": files}));
-    files.iter().try_for_each(|(name, content)| group.join(name).put(&mut format!("{content:#}").as_bytes()))?;
+    let write = || {
+        axes.iter().try_for_each(|(folder, array, values)| {
+            put_chunk(folder, array, &vec![0; array.dimensionality()], bytemuck::cast_slice(values))
+        })?;
+        files.iter().try_for_each(|(name, content)| group.join(name).put(&mut format!("{content:#}").as_bytes()))
+    };
     match (&group, &output.place) {
         (Place::Path(new), Place::Path(old)) => {
+            write()?;
             check_replaceable(&output.place).map_err(io::Error::other)?;
             output.marker().remove()?;
             swap(&access::to_write(new)?, &access::to_write(old)?)
         }
-        _ => output.marker().remove().or(Ok(())),
+        _ => zarr_in_store::publish(output, &files, write),
     }
 }
 

@@ -36,7 +36,7 @@ struct Mosaic {
 }
 
 pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
-    let (text, _) = place.get()?.ok_or_else(|| Version::missing(place, known))?;
+    let text = place.text()?.ok_or_else(|| Version::missing(place, known))?;
     let mut version = Version::confirm(place, Stamp::of(blake3::hash(&text).as_bytes()), known)?;
     let fix = "only plain mosaics can be read: warp the files to one grid, and join them with gdalbuildvrt";
     let vrt =
@@ -129,12 +129,22 @@ impl Mosaic {
         }
         file.values.read(window, own)?;
         piece.nodata.mark(own, depth);
+        // A file for each class has its nodata value also where only that class has probability 0.
+        let blank = match piece.nodata {
+            Nodata::InAll(value) if piece.bands.len() < self.bands && piece.nodata == self.nodata => Some(value),
+            _ => None,
+        };
         let is_whole = depth == self.bands && piece.bands.iter().copied().eq((0..depth).zip(0..depth));
         let rows = own.values.chunks_exact(window.width * depth).zip(own.valid.chunks_exact(window.width));
         for (y, (row, valid)) in (part.top..).zip(rows) {
             let onto = pixels.values[rects::index(rect, y, part.left) * self.bands..].chunks_exact_mut(self.bands);
-            for ((onto, pixel), _) in onto.zip(row.chunks_exact(depth)).zip(valid).filter(|(_, valid)| **valid) {
-                if is_whole {
+            for ((onto, pixel), valid) in onto.zip(row.chunks_exact(depth)).zip(valid) {
+                if !valid {
+                    let blanks = piece.bands.iter().filter(|&&(from, _)| Some(pixel[from]) == blank);
+                    for &(from, to) in blanks {
+                        onto[to] = if onto[to].is_nan() { pixel[from] } else { onto[to] };
+                    }
+                } else if is_whole {
                     onto.copy_from_slice(pixel);
                 } else {
                     piece.bands.iter().for_each(|&(from, to)| onto[to] = pixel[from]);

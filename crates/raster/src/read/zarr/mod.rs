@@ -17,8 +17,9 @@ use crate::place::{Moment, Place, Stamp};
 use crate::{Georef, Nodata};
 use variable::{Variable, metadata, read_json};
 
-const NAMES_OF_Y: [&str; 6] = ["y", "lat", "latitude", "row", "rows", "height"];
-const NAMES_OF_X: [&str; 8] = ["x", "lon", "longitude", "col", "cols", "column", "columns", "width"];
+const NAMES_OF_Y: [&str; 7] = ["y", "northing", "lat", "latitude", "row", "rows", "height"];
+const NAMES_OF_X: [&str; 9] = ["x", "easting", "lon", "longitude", "col", "cols", "column", "columns", "width"];
+const NAMES_OF_BAND: [&str; 8] = ["band", "bands", "class", "classes", "label", "labels", "channel", "channels"];
 
 /// Which dimension is which. All others have one entry.
 #[derive(Clone, Copy)]
@@ -137,7 +138,8 @@ fn members(store: &Place, v3: Option<Value>) -> Result<Vec<String>, InputError> 
 impl Axes {
     fn find(shape: &[u64], names: &[String]) -> Option<Axes> {
         let named = |known: &[&str]| names.iter().position(|name| known.contains(&&*name.to_ascii_lowercase()));
-        let last_two = shape.len().checked_sub(2).map(|y| (y, y + 1));
+        let mut backwards = (0..shape.len()).rev().filter(|&axis| Some(axis) != named(&NAMES_OF_BAND));
+        let last_two = backwards.next().and_then(|x| Some((backwards.next()?, x)));
         let (y, x) = named(&NAMES_OF_Y).zip(named(&NAMES_OF_X)).or(last_two)?;
         let mut others = (0..shape.len()).filter(|&axis| axis != y && axis != x && shape[axis] != 1);
         Some(Axes { y, x, band: others.next() }).filter(|_| others.next().is_none())

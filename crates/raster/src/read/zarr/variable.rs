@@ -20,13 +20,18 @@ pub(super) struct Variable {
 
 /// The JSON in a file. Python writes some numbers that JSON does not have, and those become strings.
 pub(super) fn read_json(place: &Place) -> Result<Option<Value>, InputError> {
-    let Some((bytes, _)) = place.get()? else { return Ok(None) };
-    let quoted = || {
-        let quote = |text: String, word| text.replace(&format!(": {word}"), &format!(": \"{word}\""));
-        ["NaN", "Infinity", "-Infinity"].into_iter().fold(String::from_utf8_lossy(&bytes).into_owned(), quote)
-    };
-    let parsed = serde_json::from_slice(&bytes).or_else(|_| serde_json::from_str(&quoted()));
+    let Some(bytes) = place.text()? else { return Ok(None) };
+    let parsed =
+        serde_json::from_slice(&bytes).or_else(|_| serde_json::from_str(&quoted(&String::from_utf8_lossy(&bytes))));
     parsed.map(Some).map_err(|error| place.invalid(format!("it is not JSON ({error}); write the store again")))
+}
+
+fn quoted(text: &str) -> String {
+    // With the escapes spelt otherwise, every second part between quotation marks is a string.
+    let text = text.replace("\\\\", "\\u005c").replace("\\\"", "\\u0022");
+    let quote = |part: &str| part.replace("NaN", "\"NaN\"").replace("Infinity", "\"Infinity\"").replace("-\"", "\"-");
+    let parts = text.split('"').enumerate().map(|(i, part)| if i % 2 == 0 { quote(part) } else { part.to_owned() });
+    parts.collect::<Vec<_>>().join("\"")
 }
 
 /// The metadata of the array at `place`, with its attributes, or `None` if there is no array.

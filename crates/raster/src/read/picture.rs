@@ -1,0 +1,90 @@
+//! PNG and JPEG, since a guide is often a photograph. Neither can be read in part, so all of it is one block.
+
+use std::error::Error;
+use std::io::Cursor;
+
+use jpeg_decoder::PixelFormat;
+use seamline_io::Element;
+use seamline_model::{InputError, Rect};
+
+use super::blocks::{Blocks, Decoded, Decoder, Layout};
+use super::scratch::Corner;
+use super::{Header, Source, Version};
+use crate::Nodata;
+use crate::place::{Object, Place};
+
+/// The size of the image is said within so many bytes, after any thumbnails and colour profiles.
+const HEAD_BYTES: u64 = 4 << 20;
+
+type Outcome<T> = Result<T, Box<dyn Error>>;
+
+struct Picture {
+    object: Object,
+    layout: Layout,
+}
+
+pub(super) fn is_picture(place: &Place) -> bool {
+    [".png", ".jpg", ".jpeg"].iter().any(|ending| place.file_name().to_ascii_lowercase().ends_with(ending))
+}
+
+pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
+    let object = place.open()?.ok_or_else(|| Version::missing(place, known))?;
+    let version = Version::confirm(place, object.stamp()?, known)?;
+    let layout = layout(&object.read(0..object.size().min(HEAD_BYTES))?).map_err(|why| damaged(place, &*why))?;
+    let (height, width) = (layout.extent.height as u64, layout.extent.width as u64);
+    let header = Header { height, width, bands: layout.bands, is_whole: true, ..Header::default() };
+    header.check(place)?;
+    let (scales, reading_bytes) = (vec![[1.0, 0.0]; layout.bands], object.size() + 4 * layout.block_bytes(place)?);
+    let decoder = Picture { object, layout };
+    let values = Box::new(Blocks { place: place.clone(), layout, nodata: Nodata::Unset, corner, decoder });
+    Ok(Source { header, scales, version, reading_bytes, values })
+}
+
+fn damaged(place: &Place, why: &dyn Error) -> InputError {
+    place.invalid(format!("{why}; convert it with gdal_translate -of COG"))
+}
+
+/// A palette's indices are left as they are, as GDAL leaves them: in a picture of pins they are the classes.
+fn png(file: &[u8]) -> Option<Outcome<png::Reader<Cursor<&[u8]>>>> {
+    file.starts_with(b"\x89PNG").then(|| Ok(png::Decoder::new(Cursor::new(file)).read_info()?))
+}
+
+fn layout(head: &[u8]) -> Outcome<Layout> {
+    let (height, width, bands, bits) = match png(head).transpose()? {
+        Some(png) => {
+            let info = png.info();
+            (info.height as usize, info.width as usize, info.color_type.samples(), info.bit_depth as u8)
+        }
+        None => {
+            let mut jpeg = jpeg_decoder::Decoder::new(head);
+            jpeg.read_info()?;
+            let info = jpeg.info().filter(|info| info.pixel_format != PixelFormat::L16).ok_or("it is not of bytes")?;
+            (info.height.into(), info.width.into(), info.pixel_format.pixel_bytes(), 8)
+        }
+    };
+    let element = Element::named(&format!("uint{bits}")).ok_or("it has less than a byte for each value")?;
+    Ok(Layout { extent: Rect { top: 0, left: 0, height, width }, bands, element, block: (height, width) })
+}
+
+impl Picture {
+    fn values(&self, file: &[u8]) -> Outcome<Vec<u8>> {
+        let mut values = vec![0; self.layout.extent.area() * self.layout.pixel_bytes()];
+        let Some(mut png) = png(file).transpose()? else {
+            let decoded = jpeg_decoder::Decoder::new(file).decode()?;
+            return Ok(Some(decoded).filter(|decoded| decoded.len() == values.len()).ok_or("it is damaged")?);
+        };
+        png.next_frame(&mut values)?;
+        if self.layout.element.size() == 2 {
+            values.as_chunks_mut().0.iter_mut().for_each(|value| *value = u16::from_be_bytes(*value).to_ne_bytes());
+        }
+        Ok(values)
+    }
+}
+
+impl Decoder for Picture {
+    fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {
+        let file = self.object.read(0..self.object.size())?;
+        let values = self.values(&file).map_err(|why| damaged(&self.object.place, &*why))?;
+        Ok(Decoded { values, steps: [rect.width * self.layout.bands, self.layout.bands, 1] })
+    }
+}

@@ -45,6 +45,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 |---|---|
 | [Python runs the commands](python-runs-the-commands.md) | How a library gives the same bits as the program |
 | [The locked door](the-locked-door.md) | How to be secure with no step for each machine |
+| [Trying to break it](trying-to-break-it.md) | What odd files and hostile requests found |
 | [Fair shares](fair-shares.md) | Why small jobs waited behind a huge one |
 | [The live page](the-live-page.md) | How to pan over 40 gigapixels that lie on other machines |
 

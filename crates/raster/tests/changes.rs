@@ -12,7 +12,7 @@ const ALL: Rect = Rect { top: 0, left: 0, height: 3, width: 1500 };
 fn write(path: &Path, label: u8) {
     let (georef, legend) = Default::default();
     let product = Product { height: 3, width: 1500, content: Content::Labels(9), has_holes: false, georef, legend };
-    let (output, mut last) = (Output::claim(path.to_str().unwrap(), product).unwrap(), None);
+    let (mut output, mut last) = (Output::claim(path.to_str().unwrap(), product).unwrap(), None);
     output.begin().unwrap();
     for piece in output.pieces() {
         let mut canvas = output.canvas(piece).unwrap();

@@ -11,7 +11,7 @@ of at least 0. Together they make every linear function that is not negative on 
 after two rounds, split and unsplit, and the loss to enumeration.
 
 ## How much entropy a region has
-We began with the textbook's counting number of 1. It labeled well, so it was easy to miss that two of the seven edge weights sat at their limit of 10,
+We began with the textbook's counting number of 1. It labeled well, so it was easy to miss that two of the seven weights of the regions sat at their limit of 10,
 and that a hub's weak spokes were worth 13 nats. A parcel is in about six regions, so its entropy was counted seven times, and the strengths
 were paying for that. With 5,000 parcels, 8 labels and `noise=200`:
 
@@ -19,16 +19,16 @@ were paying for that. With 5,000 parcels, 8 labels and `noise=200`:
 |---|---|---|---|---|---|
 | 1 (22fd2a0) | 102 | 3.08 | at the limit | 96.2% | 53.1% |
 | 0.3 | 115 | 0.85 | at the limit | 97.1% | 53.5% |
-| **0.1** | 135 | 0.45 | 8.8 | **97.3%** | 53.6% |
-| 0.03 | 184 | 0.34 | 6.4 | 97.2% | 53.7% |
+| **0.1** | 135 | 0.45 | 7.3 | **97.3%** | 53.6% |
+| 0.03 | 184 | 0.34 | 5.9 | 97.2% | 53.7% |
 
 Less entropy is nearer to the labeling that the weights are for, and slower. Counting numbers that the user gives are kept.
 
 ## Runs
 At 180 labels the first version's objective went from 3.7 to 32 in seven rounds. Our guess was the curvature: a field of 36 parcels
 changes its label as one, and we had told the optimiser that each variable stands alone. So connected variables of one class are now
-joined into runs of up to 16, as pixels in a row are. The guess was mostly wrong. What cured it was the cap on a step that grids got
-in the same hour. With that cap:
+joined into runs of up to 16, as pixels in a row are. The guess was mostly wrong. What cured it was the work on the optimiser
+that grids got in the same hour (a better start, and a cap on a step). With that:
 
 | Labels, parcels | Single variables: rounds, accuracy | Runs |
 |---|---|---|
@@ -36,7 +36,7 @@ in the same hour. With that cap:
 | 40, 6,000 | 78, 90.4% | 84, **90.6%** |
 | 180, 16,000 | 105, 81.6% | 110, **82.7%** |
 
-The accuracies differ because the prior is centred on the start, which the runs decide. We kept runs, for the larger label counts, and
+The accuracies differ, we think, because the prior is centred on the start, which the runs decide. We kept runs, for the larger label counts, and
 because the rest of the optimiser was tuned with them. At 180 labels the objective still jumps by up to 30% now and then before it settles.
 
 ## Not done

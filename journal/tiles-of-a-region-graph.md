@@ -57,3 +57,11 @@ Scores are `i64`. With `i32`, logs of doubles (up to 745) leave 21 bits, and rou
 We began with 40 bits and went to 32 for the solver's sake. The logarithm is raised by a few times its last bit before it is rounded up,
 so neither the parsing of the decimal nor libm's error can put the bound too low. On the 15 competition models the proven optima score
 within 3e-7 of their references.
+
+## What only a large run showed
+The first run on 32 machines was meant to go from 12.5 to 100 million variables. The smallest size stalled, in round 42 and after
+480 seconds, at a gap of 0.115%. Every size that we had tried on one machine had converged in round 2, and so did 3 million when we
+tried it afterwards. The same job alone had the same gap, so the cluster was not at fault. That solver (d091163) shared a fixed
+budget for borders among all tiles, so the more tiles there were, the fewer labels an offer could name. We take that to be the cause:
+the budget had just been replaced by a ration for each cut link (e9f55d1), and with the solver after it the job converges in round 2, in 7 seconds.
+A limit that depends on the size of the whole model is not tested by a small one.

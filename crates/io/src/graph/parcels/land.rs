@@ -21,7 +21,7 @@ pub const VARIABLE_FEATURES: usize = 16;
 /// Whether a region is an edge, how alike an edge's ends look, whether it is a block, and whether it is a spoke.
 pub const REGION_FEATURES: usize = 4;
 
-/// What the true label gains. With the usual noise, of deviation 18, it is the best of 180 about 6 times in 10.
+/// What the true label gains. With the usual noise, of deviation 18, it is the best of 180 about 2 times in 3.
 const SIGNAL: Score = 55;
 
 /// A place on the lattice.

@@ -23,6 +23,8 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Soft seams](soft-seams.md) | How 180 dense numbers cross a seam in 120 bytes |
 | [Numbers at a temperature](numbers-at-a-temperature.md) | How floats can be fast, true, and the same on every processor |
 | [Making marginals converge](making-marginals-converge.md) | What goes wrong when all tiles step at once |
+| [What learning learns](what-learning-learns.md) | Why the likelihood alone made the model worse |
+| [The step under a lag](the-step-under-a-lag.md) | How to move the weights on a gradient that is four rounds old |
 | [The tiles of a region graph](tiles-of-a-region-graph.md) | Who cuts a graph, what a tile reads of it, and what only a large run showed |
 | [Learning on region graphs](learning-on-region-graphs.md) | What to learn when a factor is any table, and how much entropy it has |
 

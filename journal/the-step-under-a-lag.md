@@ -40,3 +40,7 @@ hides a freeze of about three rounds. On one machine `--lag 1` takes a third of 
 
   That is evidence and not a proof. If it does swing, the job stalls and writes the best weights that it had.
 - **Trusting the vectoriser.** Plain loops for the matrix product were two thirds of a round. With explicit registers they are an eighth.
+
+## On real machines
+The simulator promised 1.03 times the calm time for rounds of 0.9 s and a lag of 4. Ninety-six machines took 1.29 at 0.8 s, and 1.07 with a lag of 8.
+The default stays 4: 8 takes about 1.7 times the rounds for every user, which is more than the freezes cost.

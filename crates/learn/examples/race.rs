@@ -18,7 +18,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let is_blended = method == "blended";
     let lag = if is_blended { setting.parse()? } else { 1 };
     let config =
-        LearnConfig { labels: labels.parse()?, tolerance: 1e-3, max_rounds: u32::MAX, lag, ..LearnConfig::default() };
+        LearnConfig { labels: labels.parse()?, tolerance: 0.0, max_rounds: u32::MAX, lag, ..LearnConfig::default() };
     let scenes = SceneSet::describe(scenes)?.open()?;
     let plan = Plan::survey(&scenes, &config, None, Isa::best())?;
     let program = Learning::new(scenes, &plan, &config, Isa::best())?;

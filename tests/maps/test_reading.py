@@ -125,6 +125,18 @@ def test_a_vrt_that_stacks_a_file_for_each_class(tmp_path):
     assert (grid(tmp_path, rasters.build_vrt(tmp_path / "a.vrt", files, "-separate"))[0] == steps(SCORES)).all()
 
 
+def test_a_window_of_a_stack_of_mosaics(tmp_path):
+    for i, band in enumerate(SCORES):
+        (tmp_path / str(i)).mkdir()
+        rasters.write_mosaic(tmp_path / f"{i}/a.vrt", band[None], [30 + i], [70 - i], [3] * (i == 1), nodata=-9999)
+    stack = rasters.build_vrt(tmp_path / "stack.vrt", sorted(tmp_path.glob("*/a.vrt")), "-separate")
+    (left, top), (right, bottom) = rasters.TRANSFORM @ (5, 7), rasters.TRANSFORM @ (105, 67)
+    window = rasters.build_vrt(tmp_path / "window.vrt", [stack], "-te", left, bottom, right, top)
+    assert_holes(grid(tmp_path, window), rasters.read(window)[1] == -9999, SCORES[:, 7:67, 5:105])
+    window.write_text(window.read_text().replace("stack.vrt", "window.vrt"))
+    assert "too deep" in rasters.refusal("label", window, *LOGITS, "--dry-run")
+
+
 @pytest.mark.parametrize("kind, scale", [(np.uint8, 255), (np.float32, 1)])
 def test_in_a_stack_of_files_a_probability_of_0_is_no_hole(tmp_path, kind, scale):
     values = kind(rasters.softmax(SCORES).round(1) * scale * (TRUTH != 2))

@@ -1,5 +1,6 @@
 //! A mosaic of GeoTIFFs. Each is checked once, and after that opened only by the machines that read from it.
 
+mod nested;
 mod xml;
 
 use std::collections::{HashMap, VecDeque};
@@ -37,12 +38,12 @@ struct Mosaic {
 
 pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
     let text = place.text()?.ok_or_else(|| Version::missing(place, known))?;
-    let mut version = Version::confirm(place, Stamp::of(blake3::hash(&text).as_bytes()), known)?;
-    let fix = "only plain mosaics can be read: warp the files to one grid, and join them with gdalbuildvrt";
-    let vrt =
-        xml::parse(&String::from_utf8_lossy(&text), place).map_err(|why| place.invalid(format!("{why}; {fix}")))?;
-    let Vrt { mut header, scales, nodata, pieces } = vrt;
-    header.check(place)?;
+    let mut reader = nested::Reader::default();
+    let Vrt { mut header, scales, nodata, pieces } = match reader.read(&text, place, 0) {
+        Err(InputError::Invalid(_)) if known.is_some() => return Err(place.changed()),
+        read => read?,
+    };
+    let mut version = Version::confirm(place, Stamp::of(reader.texts.finalize().as_bytes()), known)?;
 
     let mut reading_bytes = 0;
     if known.is_none() {
@@ -76,7 +77,7 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
 
 fn open_piece(piece: &Piece, stamp: Option<Stamp>, corner: Corner) -> Result<Source, InputError> {
     if Format::of(&piece.place.to_string()).is_some_and(|format| format != Format::Tiff) {
-        return Err(piece.place.invalid("only GeoTIFFs can be part of a mosaic; name them directly in one VRT"));
+        return Err(piece.place.invalid("only GeoTIFFs and VRTs can be part of a mosaic; convert it"));
     }
     let known = stamp.map(|stamp| Version { stamp, parts: Vec::new(), newest: None });
     Source::open(&piece.place, known.as_ref(), corner)

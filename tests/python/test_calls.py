@@ -30,7 +30,9 @@ def test_other_threads_run_meanwhile():
 def test_ctrl_c_ends_the_work_and_writes_nothing(endless, tmp_path):
     model, keywords = endless
     script = f"""
-import os, sys, time, seamline
+import os, signal, time, seamline
+# A shell starts its background commands with Ctrl-C switched off, and children inherit that.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 try:
     seamline.label({str(model)!r}, "out.npy", threads=2, progress=lambda event: print("going", flush=True), **{keywords})
 except KeyboardInterrupt:

@@ -17,7 +17,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [When a job ends](when-a-job-ends.md) | Why a small gap is not enough |
 | [The solver's speed](solver-speed.md) | Where one thread's time goes |
 
-| Marginals, learning and region graphs | |
+| Marginals and learning on grids | |
 |---|---|
 | [Counting numbers on grids](counting-numbers-on-grids.md) | Which entropy is exact on chains, bounds log Z, and ignores the tiles |
 | [Soft seams](soft-seams.md) | How 180 dense numbers cross a seam in 120 bytes |
@@ -27,6 +27,15 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The step under a lag](the-step-under-a-lag.md) | How to move the weights on a gradient that is four rounds old |
 | [The tiles of a region graph](tiles-of-a-region-graph.md) | Who cuts a graph, what a tile reads of it, and what only a large run showed |
 | [Learning on region graphs](learning-on-region-graphs.md) | What to learn when a factor is any table, and how much entropy it has |
+
+| Region graphs | |
+|---|---|
+| [Tiles](tiles-of-a-region-graph.md) | How every machine gets the same tiles without the whole graph |
+| [Annealing](annealing-a-region-graph.md) | How to reach the LP's bound across seams |
+| [Labelings](labelings-of-a-region-graph.md) | How to find one when ties and forbidden entries span tiles |
+| [Labels in play](labels-in-play-on-a-graph.md) | How 9 kB a variable fit into 1.3 |
+| [Marginals](marginals-of-a-region-graph.md) | Which entropy is accurate, and still a bound |
+| [Learning](learning-on-region-graphs.md) | What the weights mean when a factor is any table |
 
 | Data in and out | |
 |---|---|

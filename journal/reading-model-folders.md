@@ -24,7 +24,7 @@ where `dd` takes 57. Narrow patches pay three system calls a row: 118 ns for 16 
 ## A cold cache
 
 What follows a row of a tile in the file belongs to other tiles, so the kernel's read-ahead is waste. Bytes fetched for
-one tile, over its own bytes (`tests/io/cold_cache.rs`):
+one tile, over its own bytes (`crates/io/tests/io/cold_cache.rs`):
 
 | Patches | 16 x 256 | 256 x 16 | 16 x 16 |
 |---|---|---|---|
@@ -87,7 +87,7 @@ and state the `quantum`. If fewer than 16 steps would be left, the model is refu
 
 npyz parses headers. From reading it: it allocates whatever length a header claims, multiplies the dimensions
 unchecked, and hands the text to a recursive parser. We bound the length and the brackets before it sees them, and do
-our own arithmetic. The mutation fuzzer (`tests/io/fuzz.rs`) then found nothing in 10 million folders, of which 954,387
+our own arithmetic. The mutation fuzzer (`crates/io/tests/io/fuzz.rs`) then found nothing in 10 million folders, of which 954,387
 were accepted and read, nor in 10 million names of mosaics. Its own first version was too blunt, and failed its check
 that enough input gets past the parser (1.4% of names did). Swapping numbers for ones near powers of two mended that.
 

@@ -67,7 +67,7 @@ impl JobRequest {
 
 /// Where a job's model is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(untagged, expecting = "a model: the path of a folder, mosaic:HxW,seed=S, or a description")]
+#[serde(untagged, expecting = "a model is a string, as on the command line")]
 pub enum Input {
     /// As on the command line. The node that takes the request checks it and pins it.
     Named(String),

@@ -153,7 +153,12 @@ fn run(goal: Goal, files: Files, settings: Settings, arguments: Job) -> Result<(
     if arguments.on.cluster.is_some() {
         reporter.event(&json!({"event": "submitted", "job": job.to_string()}))?;
     }
-    let Some((sinks, certificate)) = outputs else { return reporter.remark(job) };
+    let Some((sinks, certificate)) = outputs else {
+        let unwritten =
+            |out: &PathBuf| format!("--detach writes nothing; `seamline fetch {job} -o {}` will", out.display());
+        files.output.iter().map(unwritten).for_each(terminal::note);
+        return reporter.remark(job);
+    };
 
     let mut done = follow(&client, job, &mut reporter)?;
     let removed = || Failure::Failed(format!("the result of job {job} was removed while it was being fetched"));

@@ -69,4 +69,5 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
 | [Auditing a huge answer](auditing-a-huge-answer.md) | How to check a proof of 115 TB |
 | [The baseline](baseline.md), [the full job](the-full-job.md) | What real machines showed |
+| [A newcomer's hour](a-newcomers-hour.md) | Which real image to show, and what following our own guides turned up |
 | [The time of `make test`](the-time-of-make-test.md) | Where it goes |

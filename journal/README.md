@@ -25,17 +25,15 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Making marginals converge](making-marginals-converge.md) | What goes wrong when all tiles step at once |
 | [What learning learns](what-learning-learns.md) | Why the likelihood alone made the model worse |
 | [The step under a lag](the-step-under-a-lag.md) | How to move the weights on a gradient that is four rounds old |
-| [The tiles of a region graph](tiles-of-a-region-graph.md) | Who cuts a graph, what a tile reads of it, and what only a large run showed |
-| [Learning on region graphs](learning-on-region-graphs.md) | What to learn when a factor is any table, and how much entropy it has |
 
 | Region graphs | |
 |---|---|
-| [Tiles](tiles-of-a-region-graph.md) | How every machine gets the same tiles without the whole graph |
+| [Tiles](tiles-of-a-region-graph.md) | Who cuts a graph, what a tile reads of it, and what only a large run showed |
 | [Annealing](annealing-a-region-graph.md) | How to reach the LP's bound across seams |
 | [Labelings](labelings-of-a-region-graph.md) | How to find one when ties and forbidden entries span tiles |
 | [Labels in play](labels-in-play-on-a-graph.md) | How 9 kB a variable fit into 1.3 |
 | [Marginals](marginals-of-a-region-graph.md) | Which entropy is accurate, and still a bound |
-| [Learning](learning-on-region-graphs.md) | What the weights mean when a factor is any table |
+| [Learning](learning-on-region-graphs.md) | What to learn when a factor is any table, and how much entropy it has |
 
 | Data in and out | |
 |---|---|

@@ -40,10 +40,17 @@ def test_the_examples_run(page, tmp_path):
             jobs.run("cluster", "down", cluster.parent)
 
 
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
 @pytest.mark.parametrize("page", sorted({*ROOT.glob("*.md"), *ROOT.glob("[dj]*/*.md")}), ids=lambda page: page.name)
 def test_links_lead_somewhere(page):
-    targets = re.findall(r"\]\((?!https?://)([^)#\s]+)[^)\s]*\)", page.read_text())
-    assert not [target for target in targets if not (page.parent / target).exists()]
+    for name, heading in re.findall(r"\]\((?!https?://)([^)#\s]*)#?([^)\s]*)\)", page.read_text()):
+        target = page.parent / name if name else page
+        assert target.exists(), name
+        assert not heading or heading in anchors(target), f"{name}#{heading}"
 
 
 def test_the_reference_of_the_commands_is_their_help():

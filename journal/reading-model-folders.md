@@ -102,3 +102,4 @@ link such a file, as NFS cannot, it is copied at the end, and only a kill during
 On machines of one core a cold job took 2.9 times the larger of reading and solving. As we read the code, the hint could not overlap much: `fadvise` returns when the
 disk's queue has taken the last row, which for a tile is when nearly all have been read, and the disk then idles through the sweeps. Round 0's strips, 256 small reads
 each, were not announced ahead at all. Now the runtime, which knows the next tile, names it (`Program::expect`), and a thread of its own makes the requests (8b1f5cd).
+On one core of a server with a quicker disk that gave 1.49 to 1.71 times for 1.58 to 1.81. It was not run on the machines that missed, so the diagnosis is unconfirmed.

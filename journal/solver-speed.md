@@ -96,6 +96,9 @@ instructions: about 65 a pixel, of which 22 were arithmetic. Only after the chan
 | Large tiles aim at 0.8 of the tolerance in round 1, and rounding has a kernel for plain blocks | 5% more. Tile 64 then ended at 0.092%, too near a second round, so small tiles stay at 0.7 |
 | A kept message that repeats the one before takes a bit | Keeping was 8% of the time on logits |
 
+**On the quiet EPYC we could not see that gain:** medians of 671 ns before and 659 after, among runs from 612 to 821. Against alpha-expansion it gave 92, 102 and 102 times,
+so the bar is still not safely met. We had tuned on a Xeon whose cores were shared, where instructions are what is scarce. We have no profile from the EPYC.
+
 **Borders** (64c1810). An offer need not be told exactly. Any value between the multiplier that the round began with and the offer itself loses nothing unless the
 two sides disagree, and round 0's guess may lie anywhere in the middle half of what its two messages allow. So as many labels as possible get one value, and the
 others the roundest in their range. We expected to pay in gap, and hardly did. Bytes a cut edge on 768 x 768, and the gap in %:

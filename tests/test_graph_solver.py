@@ -54,6 +54,11 @@ def test_a_made_up_model_gets_the_lps_bound(tmp_path, kind):
         assert job.done["status"] == "converged"
 
 
+def test_tightening_is_refused_where_it_would_do_nothing(tmp_path):
+    process = jobs.run("label", "regions:20000000,seed=1", "--tighten", "--dry-run", "-o", tmp_path / "out.npy")
+    assert process.returncode == 2 and "leave out --tighten" in process.stderr
+
+
 def test_a_contradiction_that_no_single_table_shows_is_proven(tmp_path):
     """Five variables, all different, with four labels."""
     model = uai.Model([4] * 5, [([a, b], 1 - np.eye(4)) for a in range(5) for b in range(a)])

@@ -8,8 +8,10 @@
 //! ```
 //!
 //! A Bayesian network's conditional tables are factors like any other. Scores are the potentials' natural logs.
+//!
+//! Factors over the same variables become one region. Apart they would be a cycle, and a tree would not be exact.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
 use std::path::Path;
 
@@ -80,37 +82,57 @@ impl Network {
         Ok(Network { sizes, scopes, tables })
     }
 
-    /// No entry will be further from 0, once the factors over one variable or none have been merged.
-    fn magnitude(&self) -> f64 {
-        let mut magnitudes = vec![0.0; self.sizes.len()];
-        for (scope, table) in self.scopes.iter().zip(&self.tables) {
-            match scope[..] {
-                [] => magnitudes[0] += fixed::magnitude(table),
-                [variable] => magnitudes[variable as usize] += fixed::magnitude(table),
-                _ => magnitudes.push(fixed::magnitude(table)),
-            }
+    /// The factors over each set of variables, in the order of the file. A constant joins the first variable.
+    fn groups(&self) -> Vec<Vec<usize>> {
+        let mut groups: BTreeMap<Vec<u32>, Vec<usize>> = BTreeMap::new();
+        for (factor, scope) in self.scopes.iter().enumerate() {
+            let mut set = if scope.is_empty() { vec![0] } else { scope.clone() };
+            set.sort_unstable();
+            groups.entry(set).or_default().push(factor);
         }
-        // Each term of a sum is rounded up on its own.
-        fixed::magnitude(&magnitudes) * 1.001
+        let mut groups: Vec<_> = groups.into_values().collect();
+        groups.sort_unstable();
+        groups
     }
 
-    fn into_graph(self, observed: &[Option<u32>], bits: u32) -> Piece {
+    /// No entry will be further from 0, once each group has been merged.
+    fn magnitude(&self) -> f64 {
+        let sum = |group: &Vec<usize>| group.iter().map(|&factor| fixed::magnitude(&self.tables[factor])).sum();
+        // Each term of a sum is rounded up on its own.
+        fixed::magnitude(&self.groups().iter().map(sum).collect::<Vec<f64>>()) * 1.001
+    }
+
+    /// Where an entry of a table over `scope` is in one over `other`, which has the same variables or none.
+    fn transposed(&self, entry: usize, scope: &[u32], other: &[u32]) -> usize {
+        let label = |variable: u32| {
+            let later = scope.rsplit(|&each| each == variable).next().unwrap_or_default();
+            entry / entries(later, &self.sizes) as usize % self.sizes[variable as usize] as usize
+        };
+        other.iter().fold(0, |at, &variable| at * self.sizes[variable as usize] as usize + label(variable))
+    }
+
+    fn into_graph(mut self, observed: &[Option<u32>], bits: u32) -> Piece {
         let mut graph = Piece::default();
         let mut singles: Vec<Vec<Score>> = self.sizes.iter().map(|&size| vec![0; size as usize]).collect();
         let (mut ceiling, mut shared) = (0, HashMap::new());
-        for (scope, logs) in self.scopes.iter().zip(self.tables) {
-            let entries: Vec<Score> = logs.into_iter().map(|log| fixed::round_up(log, bits)).collect();
-            ceiling += entries.iter().filter(|&&entry| entry != FORBIDDEN).max().map_or(0, |&top| i128::from(top));
-            if scope.len() > 1 {
-                let digest = blake3::hash(bytemuck::cast_slice(&entries));
-                let table = *shared.entry(digest).or_insert_with(|| graph.add_table(entries));
-                graph.add_region(scope, table);
-                continue;
+        for group in self.groups() {
+            let scope = Some(&self.scopes[group[0]][..]).filter(|scope| !scope.is_empty()).unwrap_or(&[0]);
+            let mut sums = vec![0; entries(scope, &self.sizes) as usize];
+            for factor in group {
+                let (own, logs) = (&self.scopes[factor], std::mem::take(&mut self.tables[factor]));
+                let terms: Vec<Score> = logs.into_iter().map(|log| fixed::round_up(log, bits)).collect();
+                ceiling += terms.iter().filter(|&&term| term != FORBIDDEN).max().map_or(0, |&top| i128::from(top));
+                for (entry, sum) in sums.iter_mut().enumerate() {
+                    let term = terms[if own == scope { entry } else { self.transposed(entry, scope, own) }];
+                    *sum = if term.min(*sum) == FORBIDDEN { FORBIDDEN } else { *sum + term };
+                }
             }
-            // A constant joins every label of the first variable.
-            let scores = &mut singles[scope.first().map_or(0, |&variable| variable as usize)];
-            for (score, &entry) in scores.iter_mut().zip(entries.iter().cycle()) {
-                *score = if entry.min(*score) == FORBIDDEN { FORBIDDEN } else { *score + entry };
+            if let &[variable] = scope {
+                singles[variable as usize] = sums;
+            } else {
+                let digest = blake3::hash(bytemuck::cast_slice(&sums));
+                let table = *shared.entry(digest).or_insert_with(|| graph.add_table(sums));
+                graph.add_region(scope, table);
             }
         }
         for (mut scores, observed) in singles.into_iter().zip(observed) {

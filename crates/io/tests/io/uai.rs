@@ -44,6 +44,17 @@ fn scores_are_logs_rounded_up() {
 }
 
 #[test]
+fn factors_over_the_same_variables_are_one_region() {
+    let whole = read("MARKOV 2 2 3 2 2 0 1 2 1 0 6 1 2 3 4 5 0 6 7 11 13 17 19 23", None).unwrap();
+    assert_eq!(whole.graph.regions.len(), 1);
+    for (labels, product) in [([0, 0], 7.0), ([0, 1], 26.0), ([0, 2], 57.0), ([1, 0], 44.0), ([1, 1], 85.0f64)] {
+        assert!((nats(&whole, whole.graph.score(&labels).unwrap()) - product.ln()).abs() < 1e-9, "{labels:?}");
+    }
+    assert_eq!(whole.graph.score(&[1, 2]), None);
+    assert!((nats(&whole, whole.graph.ceiling) - (5.0 * 23.0f64).ln()).abs() < 1e-9, "each factor's own maximum");
+}
+
+#[test]
 fn both_dialects_of_evidence_forbid_the_other_labels() {
     let observed = read(MODEL, Some("2 1 2 2 0")).unwrap().graph;
     assert_eq!(observed.scores[2..], [FORBIDDEN, FORBIDDEN, 0, 0, FORBIDDEN]);

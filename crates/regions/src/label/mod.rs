@@ -61,7 +61,12 @@ impl Labeling {
     pub fn new(graph: Arc<dyn Graph>, config: LabelConfig) -> Result<Labeling, InputError> {
         crate::check_stopping(config.tolerance, config.max_rounds)?;
         let whole = Whole::read(&*graph)?;
-        Ok(Labeling::with(graph, config, whole))
+        let labeling = Labeling::with(graph, config, whole);
+        if config.tighten && !labeling.limits.keeps_state() {
+            let (name, fix) = (labeling.graph.name(), "leave out --tighten, or label a part of the graph");
+            return Err(InputError::Invalid(format!("{name} is too large to keep the messages of cycles; {fix}")));
+        }
+        Ok(labeling)
     }
 
     /// The same job as it would be run on a graph that is not small, and perhaps too large to keep its messages.

@@ -40,3 +40,18 @@ home's tally makes the variable's term from whichever records meet. It doubles t
   and took 89 with none.
 - **Beliefs that agree do not mean a bound at rest.** Labels that nobody believes in held Segmentation_12's bound at 0.079 over log Z instead of 0.010.
   The job now waits for both.
+
+## A lone tile that swung for ever
+The 15 models all converge in one tile, which is the default, so we believed that swinging was a matter of seams. Models of the competitions' other
+families showed otherwise. Bound and disagreement, in one tile:
+
+| | Two layers of 20 spins, all joined | 20 x 20 spins, couplings up to 10 | A pedigree of 725 variables |
+|---|---|---|---|
+| Half steps from round 64, as it was | 146.9, 0.70: stalled | 3163.3, 0.43: stalled | -80.598, 7e-4 in round 487 |
+| Shorter or clipped steps only at the variables that are split | 148 to 202, 0.9 or more | 3144 to 3179, 0.7 or more | |
+| Quarter steps from round 8, in round 130 | 138.05, 9e-4 | 3139.13, 1e-3 | -80.548, 5e-3 |
+| **Quarter steps from round 16, and momentum up to 0.97** | 138.03, converged in 88 | 3139.04, converged in 150 | -80.604, converged in 217 |
+
+Of 16 further models none swung. We had guessed that the trouble lay in matching the clusters of a split variable; the second row says that every
+message must be slowed. Momentum on the vectors of seams (0.7 to 0.9) made all five tiled models diverge, and inside the tiles alone it bought
+little, so tiled jobs are as they were, and strongly coupled ones still end at the round limit. Only a tree in tiles is no longer damped.

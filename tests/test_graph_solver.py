@@ -54,6 +54,15 @@ def test_a_made_up_model_gets_the_lps_bound(tmp_path, kind):
         assert job.done["status"] == "converged"
 
 
+def test_marginals_of_a_dense_frustrated_model_stop_swinging(tmp_path):
+    """Two layers of spins, each joined to all of the other, like the competitions' DBN models."""
+    rng, spin = np.random.default_rng(1), np.array([1.0, -1.0])
+    factors = [([a], np.exp(rng.normal(size=2))) for a in range(40)]
+    factors += [([a, b], np.exp(rng.normal() * np.outer(spin, spin))) for a in range(20) for b in range(20, 40)]
+    job = jobs.marginals(uai.Model([2] * 40, factors).write(tmp_path / "m.uai"), "--max-rounds", 200)
+    assert job.done["status"] == "converged"
+
+
 def test_tightening_is_refused_where_it_would_do_nothing(tmp_path):
     process = jobs.run("label", "regions:20000000,seed=1", "--tighten", "--dry-run", "-o", tmp_path / "out.npy")
     assert process.returncode == 2 and "leave out --tighten" in process.stderr

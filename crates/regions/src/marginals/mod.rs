@@ -14,6 +14,7 @@
 mod buckets;
 mod judge;
 mod order;
+mod pace;
 mod tile;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use self::buckets::Buckets;
 use self::judge::Tally;
+use self::pace::Pace;
 use crate::relaxation::{Visit, relax_finely, relax_needs};
 use crate::scores::{extra_bits, is_forbidden};
 use crate::ties::TABULATED_MAX;
@@ -119,6 +121,10 @@ impl Marginals {
     /// Whether one sweep gives the exact answer.
     fn is_exact(&self) -> bool {
         self.tiles() == 1 && self.packing.outcome.is_some_and(|[splits, ..]| splits == 0)
+    }
+
+    fn pace(&self, round: Round) -> Pace {
+        Pace::of(round, self.tiles(), self.packing.outcome.map(|[splits, ..]| splits))
     }
 
     /// A round under the graph's own counting numbers.
@@ -246,7 +252,8 @@ impl Program for Marginals {
         let guess = 2 * piece.regions * piece.table_max.max(self.packing.tabulated_max);
         let entries = self.packing.outcome.map_or(guess, |[.., most]| most);
         let lanes = piece.link_labels + piece.links * (labels + 1) + entries;
-        let state_bytes = if self.is_exact() { 0 } else { LANE_BYTES * lanes + 16 };
+        let earlier_bytes = self.pace(Round::MAX).momentum.map_or(0, |_| LANE_BYTES * lanes);
+        let state_bytes = if self.is_exact() { 0 } else { LANE_BYTES * lanes + earlier_bytes + 32 };
         let border_bytes = 2 * LANE_BYTES * piece.cut_link_labels + 32 * piece.cut_links + 1024;
         let output_bytes = OUTPUT_BYTES_PER_VARIABLE * piece.own + 4 * piece.labels + border_bytes;
         Needs {
@@ -256,6 +263,7 @@ impl Program for Marginals {
                 + 16 * (lanes + piece.labels)
                 + 400 * piece.links
                 + state_bytes
+                + 2 * earlier_bytes
                 + 4 * output_bytes,
             state_bytes,
             border_bytes,
@@ -280,8 +288,15 @@ impl Program for Marginals {
             } else {
                 2
             };
-            tile::Round::new(turn, &piece, &neighbours, &self.packing.buckets(&piece), self.scale)
-                .run(sweeps, !self.is_exact())
+            tile::Round::new(
+                turn,
+                &piece,
+                &neighbours,
+                &self.packing.buckets(&piece),
+                self.scale,
+                self.pace(turn.round),
+            )
+            .run(sweeps, !self.is_exact())
         };
         let (record, before) = (&mut step.record, codec::decode::<Tally>(turn.tally));
         let facts = Tally {

@@ -12,13 +12,12 @@ use serde::{Deserialize, Serialize};
 use super::Scale;
 use super::buckets::{Buckets, Term};
 use super::judge::Tally;
+use super::pace::{Pace, damp};
 use crate::frame::{Frame, Link, Source};
 use crate::net::Scratch;
 use crate::relaxation::GRAIN;
 use crate::scores::{Heat, add, distance, is_forbidden, max};
 use crate::vectors::Vectors;
-
-const LATE_ROUND: u32 = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Border {
@@ -51,23 +50,41 @@ pub(super) struct Round<'a> {
     own: Vec<Border>,
     others: Vec<Border>,
     scale: Scale,
-    /// Whether the job has run so long that it may be swinging, and is damped more.
-    is_late: bool,
+    pace: Pace,
+    /// The messages after the last round, if momentum needs them.
+    last: Vec<Score>,
     /// For each node, the clusters that eliminate it: in this tile, and in all tiles as far as this one has heard.
     clusters: Vec<[u32; 2]>,
 }
 
 impl<'a> Round<'a> {
-    pub fn new(turn: Turn<'_>, piece: &'a Piece, neighbours: &[TileId], buckets: &Buckets, scale: Scale) -> Round<'a> {
+    pub fn new(
+        turn: Turn<'_>,
+        piece: &'a Piece,
+        neighbours: &[TileId],
+        buckets: &Buckets,
+        scale: Scale,
+        pace: Pace,
+    ) -> Round<'a> {
         let mut frame = Frame::bare(piece, neighbours, scale.extra_bits);
         let (terms, mut order) = buckets.build(&mut frame);
         frame.net.connect();
         order.retain(|&node| !frame.is_idle(node));
         let [own, others] =
             [&turn.record.borders[..], turn.inbox].map(|all| all.iter().map(|bytes| codec::decode(bytes)).collect());
-        let is_late = turn.round >= LATE_ROUND;
-        let mut round =
-            Round { clusters: vec![[0; 2]; frame.net.nodes.len()], frame, terms, order, own, others, scale, is_late };
+        let (earlier, last): (Vec<Score>, _) = codec::decode(turn.state);
+        let (messages, last) = pace.start(&earlier, last);
+        let mut round = Round {
+            clusters: vec![[0; 2]; frame.net.nodes.len()],
+            frame,
+            terms,
+            order,
+            own,
+            others,
+            scale,
+            pace,
+            last,
+        };
         round.weigh();
 
         let Round { frame, others, .. } = &mut round;
@@ -79,7 +96,7 @@ impl<'a> Round<'a> {
             }
         }
         frame.net.lay(lanes, scores);
-        frame.net.resume(codec::decode(turn.state));
+        frame.net.resume(messages);
         round
     }
 
@@ -155,14 +172,15 @@ impl<'a> Round<'a> {
             + net.scores.len()) as u64;
         let record =
             Record { borders, note: codec::encode(&note), output: encode_marginals(frame.piece, &probabilities) };
-        Step { record, state: if keeps_state { codec::encode(&net.messages) } else { Bytes::new() }, ..Step::default() }
+        let state = if keeps_state { codec::encode(&(&self.last, &net.messages)) } else { Bytes::new() };
+        Step { record, state, ..Step::default() }
     }
 
     fn sweep(&mut self) {
         let net = &mut self.frame.net;
-        let before = if self.is_late { net.messages.clone() } else { Vec::new() };
+        let before = if self.pace.sweep_parts > 1 { net.messages.clone() } else { Vec::new() };
         net.sweep_warm(&self.order, 1, self.scale.temperature);
-        damp(&mut net.messages, &before, 2);
+        damp(&mut net.messages, &before, self.pace.sweep_parts);
     }
 
     fn vectors(&self) -> Vectors {
@@ -205,7 +223,7 @@ impl<'a> Round<'a> {
             }
             // Where a variable's weight is split there are loops, around which tiles that all move at once overshoot.
             if let Some(own) = self.own.get(seam).filter(|_| self.clusters[node][1] > 1) {
-                damp(&mut belief, own.beliefs.get(i).1, if self.is_late { 4 } else { 2 });
+                damp(&mut belief, own.beliefs.get(i).1, self.pace.seam_parts);
             }
             border.beliefs.push(&net.lanes[node], &mut belief, usize::MAX);
             border.clusters.push(self.clusters[node][usize::from(link.is_home)]);
@@ -215,12 +233,6 @@ impl<'a> Round<'a> {
         }
         border
     }
-}
-
-/// Moves from `before` only one part in so many of the way.
-fn damp(now: &mut [Score], before: &[Score], parts: Score) {
-    let pairs = now.iter_mut().zip(before).filter(|(now, _)| !is_forbidden(**now));
-    pairs.for_each(|(now, before)| *now = before + (*now - before) / parts);
 }
 
 fn accumulate(sums: &mut [Score], terms: &[Score]) {

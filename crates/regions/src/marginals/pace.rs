@@ -1,0 +1,58 @@
+//! How far a round moves the messages. The bound is true for any messages, so this decides only when they agree.
+//!
+//! Where a variable's weight is split there are loops. With strong couplings, full steps swing around them for ever,
+//! and steps that are short enough to be safe crawl. So a job that has not ended soon takes short steps, and a lone tile
+//! starts each round further along the way that the last one took (Nesterov). Across seams, which are a round late,
+//! that would swing again.
+
+use seamline_model::Round;
+use seamline_model::graph::Score;
+
+use crate::net::MESSAGE_MAX;
+use crate::scores::is_forbidden;
+
+/// The round from which steps are short, with momentum to make up for it and without.
+const MOMENTUM_ROUND: Round = 16;
+const LATE_ROUND: Round = 64;
+const MOMENTUM_MAX: f64 = 0.97;
+
+#[derive(Clone, Copy)]
+pub(super) struct Pace {
+    /// A sweep, and a vector on a seam, goes one part in so many of its way.
+    pub sweep_parts: Score,
+    pub seam_parts: Score,
+    /// The share of the last round's move that is made again. `None` if that move is not kept.
+    pub momentum: Option<f64>,
+}
+
+impl Pace {
+    /// `splits` is known for a small graph. Only that can afford momentum, which doubles the state.
+    pub fn of(round: Round, tiles: u32, splits: Option<u64>) -> Pace {
+        let full = Pace { sweep_parts: 1, seam_parts: 2, momentum: None };
+        match splits {
+            Some(0) => full,
+            Some(_) if tiles == 1 && round >= MOMENTUM_ROUND => {
+                let since = f64::from(round - MOMENTUM_ROUND);
+                Pace { sweep_parts: 4, momentum: Some((since / (since + 3.0)).min(MOMENTUM_MAX)), ..full }
+            }
+            _ if round >= LATE_ROUND => Pace { sweep_parts: 2, seam_parts: 4, momentum: None },
+            _ => full,
+        }
+    }
+
+    /// The messages that a round starts from, given those after the last two, and what to keep of the last.
+    pub fn start(self, earlier: &[Score], mut last: Vec<Score>) -> (Vec<Score>, Vec<Score>) {
+        let Some(share) = self.momentum else { return (last, Vec::new()) };
+        let kept = last.clone();
+        for (message, &earlier) in last.iter_mut().zip(earlier).filter(|(message, _)| !is_forbidden(**message)) {
+            *message = (*message + (share * (*message - earlier) as f64) as Score).clamp(-MESSAGE_MAX, MESSAGE_MAX);
+        }
+        (last, kept)
+    }
+}
+
+/// Moves from `before` only one part in so many of the way.
+pub(super) fn damp(now: &mut [Score], before: &[Score], parts: Score) {
+    let pairs = now.iter_mut().zip(before).filter(|(now, _)| !is_forbidden(**now));
+    pairs.for_each(|(now, before)| *now = before + (*now - before) / parts);
+}

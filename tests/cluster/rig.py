@@ -53,13 +53,13 @@ def write_frustrated(folder, side, seed):
     return folder
 
 
-def processes_in(group):
-    """The pid and state of each process of a group that has not exited."""
+def processes_in(*groups):
+    """The pid and state of each process of some groups that has not exited."""
     found = {}
     for path in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError, IndexError):
             fields = (path / "stat").read_text().rpartition(")")[2].split()
-            if int(fields[2]) == group and (fields[0] != "Z" or int(fields[17]) > 1):
+            if int(fields[2]) in groups and (fields[0] != "Z" or int(fields[17]) > 1):
                 found[int(path.name)] = fields[0]
     return found
 
@@ -133,7 +133,7 @@ class Cluster:
 
     def kill(self, *names):
         self.signal(signal.SIGKILL, names)
-        until(lambda: not any(processes_in(self.pids[name]) for name in names), f"{names} to die")
+        until(lambda: not processes_in(*(self.pids[name] for name in names)), f"{names} to die")
         self.last_fault = time.time()
 
     def freeze(self, *names):

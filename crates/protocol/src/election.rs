@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::follower::CROWD;
 use crate::{Address, StoreOp, StoreReply};
 
+/// The key of the store that names the leader. Any node may read it.
 pub const SEAT_KEY: &str = "leader";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -60,6 +60,7 @@ pub use audit::{Holding, audit};
 pub use client::*;
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use driver::{DiskOp, DiskReply, Input, Lane, MemoryStore, Output, StoreOp, StoreReply};
+pub use election::SEAT_KEY;
 pub use link::Packet;
 pub use node::Node;
 pub use share::{Claim, Priority};

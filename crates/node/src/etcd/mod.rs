@@ -29,7 +29,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_protocol::{StoreOp, StoreReply};
+use seamline_protocol::{SEAT_KEY, StoreOp, StoreReply};
 use tokio::task::JoinSet;
 
 pub use self::charter::{Charter, ROSTER_MAX as SEEDS_MAX, SEATS};
@@ -123,7 +123,11 @@ impl Etcd {
             Members::Ours(steward) => steward,
         };
         let (store, urls) = steward.open().await?;
-        let reply = self.client.apply(&urls, op).await;
+        let is_bystander = matches!(op, StoreOp::Read(key) if key == SEAT_KEY) && !steward.view().is_insider();
+        let reply = match is_bystander {
+            true => self.client.read_at_leisure(&urls, op).await,
+            false => self.client.apply(&urls, op).await,
+        };
         // The fence. A lease that holds now shows that no later store had been used when this one answered.
         if steward.leased()?.0 != store {
             return Err("the store has been replaced".into());

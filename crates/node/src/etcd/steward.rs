@@ -168,15 +168,20 @@ impl Steward {
                 draw = random() as usize;
             }
             let due = self.view().due(draw, Instant::now());
-            for address in due.into_iter().filter(|address| out.insert(address.clone())) {
-                calls.spawn(self.clone().call(address));
+            for address in due.iter().filter(|&address| out.insert(address.clone())) {
+                calls.spawn(self.clone().call(address.clone()));
             }
+            let _ = timeout(GREET_EVERY, self.hurry.notified()).await;
             // Each call in vain may cost a handshake, and a thousand callers would keep the store from ever starting.
-            if self.view().is_insider() || !self.view().lease_left(Instant::now()).is_zero() {
-                last_leased = Instant::now();
+            let (is_insider, is_leased, respite) = {
+                let view = self.view();
+                (view.is_insider(), !view.lease_left(Instant::now()).is_zero(), view.respite(&due))
+            };
+            last_leased = if is_insider || is_leased { Instant::now() } else { last_leased };
+            if !is_insider {
+                let pause = respite.max(last_leased.elapsed() / 2).min(GREET_EVERY_MAX);
+                sleep(pause.mul_f64((random() % 1024) as f64 / 1024.0)).await;
             }
-            let back_off = (last_leased.elapsed() / 2).min(GREET_EVERY_MAX).mul_f64((draw % 1024) as f64 / 1024.0);
-            let _ = timeout(GREET_EVERY + back_off, self.hurry.notified()).await;
             sleep(GREET_EVERY / 25).await;
         }
     }

@@ -25,6 +25,9 @@ pub const SILENCE: Duration = Duration::from_secs(3);
 /// The most nodes from outside the roster that a member keeps in touch with, to fill vacancies.
 const SPARES_MAX: usize = 8;
 
+/// A node that is greeted more often than this in a second asks for a respite, of so long for each further greeting.
+const GREETINGS_MAX: (u32, Duration) = (100, Duration::from_millis(20));
+
 /// What a node says of its own part in the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
@@ -60,6 +63,8 @@ pub struct Answer {
     pub lease_left: Duration,
     /// See [`View::waited`].
     pub waited: Duration,
+    /// How long a node outside the roster should leave it in peace, having so many callers.
+    pub respite: Duration,
 }
 
 /// What came of greeting one address.
@@ -88,6 +93,8 @@ pub struct View {
     borrowed_lease: Option<Instant>,
     /// The last pledge given. A node that starts assumes that it gave one just before it stopped.
     pledge: Option<(Generation, Instant)>,
+    /// When the latest second began, and the greetings in it and in the one before.
+    greetings: (Instant, [u32; 2]),
 }
 
 impl View {
@@ -95,7 +102,8 @@ impl View {
     pub fn new(me: Standing, seeds: Vec<String>, charter: Option<Charter>, now: Instant) -> View {
         let pledge = charter.as_ref().map(|charter| (charter.generation, now));
         let (contacts, spares) = Default::default();
-        View { me, seeds, charter, contacts, spares, since: now, quorum_at: None, borrowed_lease: None, pledge }
+        let (quorum_at, borrowed_lease, greetings) = (None, None, (now, [0; 2]));
+        View { me, seeds, charter, contacts, spares, since: now, quorum_at, borrowed_lease, pledge, greetings }
     }
 
     /// The greatest charter seen.
@@ -176,8 +184,23 @@ impl View {
         if let Some(store) = store {
             self.pledge = Some((store, now));
         }
-        let (lease_left, waited) = (self.lease_left(now), self.waited(now));
-        Answer { greeting: self.greeting(now), pledged: store.is_some(), lease_left, waited }
+        let (lease_left, waited, respite) = (self.lease_left(now), self.waited(now), self.count_greeting(now));
+        Answer { greeting: self.greeting(now), pledged: store.is_some(), lease_left, waited, respite }
+    }
+
+    /// Counts a greeting, and gives the respite to ask for.
+    fn count_greeting(&mut self, now: Instant) -> Duration {
+        let (began, counts) = &mut self.greetings;
+        if now >= *began + Duration::from_secs(1) {
+            (*began, *counts) = (now, [0, counts[0]]);
+        }
+        counts[0] += 1;
+        GREETINGS_MAX.1 * counts[0].max(counts[1]).saturating_sub(GREETINGS_MAX.0)
+    }
+
+    /// The longest respite that any of these nodes has asked for.
+    pub fn respite(&self, addresses: &[String]) -> Duration {
+        addresses.iter().filter_map(|address| Some(self.heard(address)?.respite)).max().unwrap_or_default()
     }
 
     fn note_quiet(&mut self, greeting: &Greeting, said: Instant) {

@@ -85,6 +85,14 @@ fn so_do_learning_marginals_and_region_graphs() {
     assert!(missed.is_empty(), "no seed reached {missed:?}");
 }
 
+/// Three that overflowed a disk with snapshots from beyond the frontier, and one that kept part of a lost message.
+#[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [4_000_002_377, 4_000_002_570, 4_000_002_582, 2_000_002_639] {
+        run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
 #[test]
 fn a_seed_takes_the_same_course_each_time() {
     for seed in 0..20 {

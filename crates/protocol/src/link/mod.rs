@@ -129,8 +129,8 @@ struct Link {
     last_large: Option<Duration>,
     unanswered_bytes: usize,
     answer: bool,
-    /// The fragments that have come of the latest few messages, by message and offset.
-    pieces: BTreeMap<u64, BTreeMap<usize, Bytes>>,
+    /// The fragments that have come of the latest few messages, by message and offset, and when the last did.
+    pieces: BTreeMap<u64, (BTreeMap<usize, Bytes>, Duration)>,
 }
 
 struct Flight {
@@ -225,7 +225,7 @@ impl Links {
             link.last_large = if bytes > SMALL_BYTES { Some(now) } else { link.last_large };
         }
         let mut messages = packet.messages;
-        messages.extend(packet.fragment.and_then(|fragment| link.assemble(fragment)));
+        messages.extend(packet.fragment.and_then(|fragment| link.assemble(now, fragment)));
         self.stirred.insert(key);
         messages
     }
@@ -238,9 +238,7 @@ impl Links {
                 self.queued_bytes -= link.large_bytes;
                 return false;
             }
-            if link.last_large.is_none_or(|last| now > last + 2 * self.timeout) {
-                link.pieces.clear();
-            }
+            link.pieces.retain(|_, (_, last)| now <= *last + 2 * self.timeout);
             link.answer |= link.unanswered_bytes > 0;
             link.route.review(now, self.timeout, || relay(&key.0));
             let is_waiting = !link.flights.is_empty() || link.route.is_in_doubt();
@@ -363,14 +361,15 @@ impl Link {
         }
     }
 
-    fn assemble(&mut self, fragment: Fragment) -> Option<Message> {
+    fn assemble(&mut self, now: Duration, fragment: Fragment) -> Option<Message> {
         if fragment.length > MESSAGE_BYTES_MAX || fragment.offset >= fragment.length {
             return None;
         }
-        let pieces = self.pieces.entry(fragment.message).or_default();
+        let (pieces, last) = self.pieces.entry(fragment.message).or_default();
+        *last = now;
         pieces.insert(fragment.offset, fragment.bytes);
         if pieces.len() >= fragment.length.div_ceil(FRAGMENT_BYTES) {
-            let pieces: Vec<Bytes> = self.pieces.remove(&fragment.message)?.into_values().collect();
+            let pieces: Vec<Bytes> = self.pieces.remove(&fragment.message)?.0.into_values().collect();
             return decode(&pieces.concat());
         }
         if self.pieces.len() > 2 {

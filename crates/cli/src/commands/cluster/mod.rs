@@ -19,9 +19,6 @@ use super::node::Settings;
 use crate::failure::Failure;
 use crate::terminal::{note, print};
 
-/// So many nodes are too many to be asked all the time.
-const CROWD: usize = 32;
-
 /// How long nodes may take to start, or to end once killed. It is only ever reached when something is wrong.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -205,12 +202,8 @@ fn is_running(folder: &Folder, node: &Member) -> bool {
 /// Waits until these nodes lack nothing.
 fn wait(folder: &Folder, nodes: &[Member], lack: impl Fn(&[Status]) -> Option<String>) -> Result<(), Failure> {
     let (surveyor, start) = (Surveyor::new(folder)?, Instant::now());
-    // Each question costs a handshake, so a crowd is left in peace until its first node is ready.
-    let first_trouble = || surveyor.survey(folder, &nodes[..1]).pop().and_then(|first| first.trouble);
-    let early_lack = || first_trouble().map(|trouble| format!("{}: {trouble}", nodes[0].name));
-    while let Some(lack) =
-        (nodes.len() > CROWD).then(early_lack).flatten().or_else(|| lack(&surveyor.survey(folder, nodes)))
-    {
+    let mut statuses = surveyor.survey(folder, nodes);
+    while let Some(lack) = lack(&statuses) {
         if let Some(node) = nodes.iter().find(|node| !is_running(folder, node)) {
             let log = std::fs::read_to_string(folder.log(node)).unwrap_or_default();
             return Err(Failure::Failed(format!(
@@ -223,7 +216,12 @@ fn wait(folder: &Folder, nodes: &[Member], lack: impl Fn(&[Status]) -> Option<St
             let log = folder.log(&nodes[0]);
             return Err(Failure::Failed(format!("not ready after {PATIENCE:?}: {lack}; see {}", log.display())));
         }
-        std::thread::sleep(Duration::from_millis(20 + 2 * nodes.len() as u64));
+        // Each question costs a handshake, so while some nodes are in trouble only those are asked again.
+        let all_are_well = statuses.iter().all(|status| status.trouble.is_none());
+        let asked = (0..nodes.len()).filter(|&at| all_are_well || statuses[at].trouble.is_some());
+        let (places, asked): (Vec<usize>, Vec<Member>) = asked.map(|at| (at, nodes[at].clone())).unzip();
+        std::thread::sleep(Duration::from_millis(20 + 4 * asked.len() as u64));
+        places.into_iter().zip(surveyor.survey(folder, &asked)).for_each(|(at, status)| statuses[at] = status);
     }
     Ok(())
 }

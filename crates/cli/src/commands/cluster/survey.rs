@@ -15,8 +15,8 @@ use crate::failure::Failure;
 
 const ANSWER_LIMIT: Duration = Duration::from_millis(1500);
 
-/// Well within the usual limit of 1,024 open files.
-const CONNECTIONS_MAX: usize = 400;
+/// One thread makes all the handshakes, and the last must be over well within the limit.
+const CONNECTIONS_MAX: usize = 64;
 
 /// A node, as `cluster status` shows it.
 #[derive(Serialize)]
@@ -61,7 +61,12 @@ impl Surveyor {
     }
 
     async fn status(&self, folder: &Folder, node: &Member) -> Status {
-        let view = self.get::<NodeView>(node, "node").await.filter(|view| view.cluster == folder.plan.cluster.id);
+        let mut view = self.get::<NodeView>(node, "node").await;
+        // Among many on one host, some node is always waiting for a core.
+        if view.is_none() && folder.nodes().len() > CONNECTIONS_MAX {
+            view = self.get(node, "node").await;
+        }
+        let view = view.filter(|view| view.cluster == folder.plan.cluster.id);
         let store = if view.is_some() { self.get::<StoreReport>(node, "store").await } else { None };
         let charter = store.as_ref().and_then(|store| store.charter.as_ref());
         let sitting = store.as_ref().and_then(|store| store.standing.sitting);

@@ -44,3 +44,6 @@ fair shares: with the reserve, the holds and the pauses switched off, 3 of 400 s
 them. Asking twice the room of a job that starts beside others made no difference that these counts can show. Nor did
 choosing holders by what their disks really hold, which also broke the limit of the test with dead links, and went. It takes admission node by node. One early seed also left a node with 487 KB of
 memory a second after its last job was forgotten; it has not come back, and its cause was not found.
+
+Both were [taken up later](gradients-and-weights.md#disk). The overflow came from snapshots beyond the frontier. A like leak was put down to the
+pieces of a lost message, which a link kept for as long as other messages came.

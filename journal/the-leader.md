@@ -58,8 +58,7 @@ only one holder sends in full.
 
 ## What is still weak
 
-- With 1,000 nodes on one host, killing the leader and 20 more sets off a collapse: an overloaded leader takes live nodes for
-  dead, which makes more work. See [docs/performance.md](../docs/performance.md#1000-nodes).
-- Two nodes that both reach the leader but not each other hold up their job until the link heals, and it says *running*.
+- With 1,000 nodes on one host, kills set off a collapse, and a dead link between two workers held up their job.
+  [A later page](a-crowd-of-nodes.md) takes up both.
 - A forgotten job leaves a tombstone of some 60 bytes on every node for good.
 - A node reads its whole log before it joins, so one with a full disk is slow to come back.

@@ -1,0 +1,37 @@
+# A crowd of nodes, and links that stay dead
+
+**The problem.** With 1,000 nodes on one host, killing the leader and 20 more ended in a collapse, three times of three. The logs showed a leader that took live nodes
+for dead, so the plan was to make it more patient. That was the smallest part. We gave the simulator a price for each packet (`seamline-sim time --crowding`),
+raised it until the old code failed, and followed what still went wrong after each change.
+
+| What fed the overload | What it is now |
+|---|---|
+| The whole view was built again for every answer to every node, until that node confirmed it | Encoded once, sent once, and only so much at a time |
+| Every join went through all shards, and so did placement after every report | A join touches its own copies; placement is paced like the news |
+| A link probed an unanswered peer four times a second, so a slow leader got more packets the slower it was | Probes and heartbeats back off. **This is what ended the simulated collapse** |
+| A saturated leader had no time for its own shards, and the round waited for ever | The leader of more than 32 nodes runs none |
+| All nodes watched the seat, and all tried to take it | 32 watch closely, and a new leader gets time to settle in |
+| Many late nodes were buried, and finished jobs recomputed | When many are late the leader waits three times as long; a finished job waits 12 s more |
+
+On 64 simulated nodes whose heartbeats alone take all the leader's time, with 3 killed, four seeds: before (3d87b7a), 5 or 6 were buried and the leader was
+deposed each time; now 3 are, and it stays. **The job is no faster there** (116 to 131 s against 98 to 129), and half of the changes without the rest made it
+worse: it never ended. On 200 nodes at `--crowding 45` the old code never ended, and the new took 58 s.
+
+## Then TLS came
+With certificates, 500 nodes on 8 cores never founded a store. We blamed the greetings and made them back off, which changed little. A profile showed P-384, the
+library's default where we had meant P-256, at about 9 ms a connection. With that mended, 1,000 nodes on 32 cores came up, but in 120 s and after five stores.
+Seeds now ask a crowd for a respite, and bystanders read the seat without pestering etcd about its health: one store and one leader within 7 s, in both of two runs.
+In both, `cluster up` then gave up, because it wanted one survey in which all 1,000 answered within 1.5 s, 400 at a time. It now asks 64 at a time, and again only
+those that were not ready. **That last change has not been run on 1,000 nodes**, and so neither has a job through kills: see [performance](../docs/performance.md#1000-nodes).
+
+## A link that stays dead
+Two workers that heard the leader but not each other held up their job in silence. We could have paused it with a reason, or moved shards apart, which takes a search
+and may have no solution. Instead packets go by way of a third node. Only requests are watched, since whoever lacks data asks for it, so a healthy cluster pays
+nothing. On 16 simulated nodes a job of 31 s takes 40 s with a tenth of the links dead, and 44 s with all of them but the leader's.
+
+## A store that never started
+A founding that failed on a full disk was given the 30 s meant for a slow start, and then repeated by the same machine. It now gets 10 s, and the next machine has its turn.
+
+## Not mended: losing most of the roster at once
+Three survivors of seven cannot tell four dead machines from four that are cut off, and those four may found a new store. Only one side may go on. To let the three
+go on we would have to stop replacing a lost store without an operator, and two given machines are likelier to die than most of the roster.

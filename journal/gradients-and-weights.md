@@ -40,7 +40,7 @@ states. The same model took 7.0 times as long on 12 machines. The simulator leav
 - **Moving shards stalled the job.** A taker could be given four rounds of replay, which suits a window of 16 and is all of a window of 4. Worse, a shard that
   had just saved its states looked cheapest to move, though a new runner loads nothing beyond the frontier and so replays the most. With `--hard` on 24
   simulated machines the job went from 2.48 to 1.26 times the ideal, and its longest silence from 16 to 1.9 s.
-- **Dense tiles were lent,** at 14 MB/s a node. Without loans it is 2 MB/s and 8% idle, but the round was no shorter.
+- **Dense tiles were lent,** at 14 MB/s a node. Without loans the round was no shorter, but a run with lag 12 showed 2 MB/s and 8% idle.
 - **A fifth of each core went to small packets.** Reports, syncs and records now gather for an eighth of a round. In the simulator that cut a worker's
   reports and syncs to a third. We did not measure it alone on machines.
 

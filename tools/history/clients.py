@@ -27,7 +27,7 @@ PRIORITIES = ("low", "normal", "high")
 # Each user's role, and the most priority that they may ask for.
 USERS = {"ada": ("user", "high"), "ben": ("user", "normal"), "cleo": ("user", "normal"), "dov": ("user", "low"), "vera": ("viewer", "normal")}
 # A cluster drops ended jobs of its own accord when it has 1,000.
-KEPT_MAX = 400
+KEPT_MAX = 600
 
 
 class Order(NamedTuple):
@@ -55,7 +55,7 @@ class Recorder:
         self.unfinished = {work.kind(way) for work, way in self.menu}
         self.suffix, self.keys = os.urandom(3).hex(), collections.defaultdict(itertools.count)
         self.users = {f"{name}-{self.suffix}": rights for name, rights in USERS.items()}
-        self.jobs, self.forgotten, self.finished, self.guests = {}, set(), 0, []
+        self.jobs, self.forgettable, self.forgotten, self.finished, self.guests = {}, collections.deque(), set(), 0, []
         self.stopping, self.deadline = threading.Event(), float("inf")
         self.loops = [functools.partial(loop, node) for node in nodes for loop in (self.read, self.probe)]
         self.loops += [self.overreach, self.look_on, self.look_on, self.download, self.trespass, self.host, self.visit]
@@ -183,9 +183,14 @@ class Recorder:
                 self.perhaps_forget(outcome["job"])
 
     def perhaps_forget(self, job):
-        if self.draw.random() < 0.2 or len(self.jobs) - len(self.forgotten) > KEPT_MAX:
-            self.forgotten.add(job)
-            self.insist("forget", self.jobs[job].user, "DELETE", f"jobs/{job}", job=job)
+        """This one, or else the oldest if there are too many, so that each result has faults to outlast."""
+        if self.draw.random() < 0.8:
+            self.forgettable.append(job)
+            if len(self.forgettable) <= KEPT_MAX:
+                return
+            job = self.forgettable.popleft()
+        self.forgotten.add(job)
+        self.insist("forget", self.jobs[job].user, "DELETE", f"jobs/{job}", job=job)
 
     def follow(self, job, first=1, cancel_at=None):
         """Watches to the end, changing nodes when a stream breaks and now and then for no reason."""

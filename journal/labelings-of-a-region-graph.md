@@ -36,6 +36,11 @@ short, depending on luck. About eight times the moves once the bound is at rest 
 luck, so that was dropped. A property test found a graph of four variables with about 15 labels each whose optimum it missed; moves now
 also offer one common label to everyone, as an expansion does.
 
+A second line of search was tried too, with the same budget: a challenger that lives for 4 to 48 rounds, starts from the tiles' proposal or from the best
+labeling with an area shaken, and is fused with the best in every round. On 11 models with loose LPs (five pedigrees, and 3-SAT, constraint, side-chain and
+spin models), the best variant, 16 rounds from the proposal, won three times (by 1.5 to 8.8 nats), lost twice (by 0.005 and 4.0) and tied six times. Both losses
+were pedigrees, which it was meant for, so it was not kept.
+
 ## Scoring
 A tally may not read the model, and a cut region's entry needs labels that two tiles choose in the same round. Scoring a round late would
 have woken, and made read its piece again, every tile whose neighbour changed a label. Instead a tile notes each cut region with its own labels

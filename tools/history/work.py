@@ -85,7 +85,8 @@ def catalogue(seed, side, count=6):
             for variant in range(1, variants + 1):
                 extent = draw(most // 2, most), draw(most // 2, most), max(draw(most // 8, most // 4), 4)
                 works.append(Work(goal, source, draw(1, 10**6), *extent, 2 + longest * variant // variants))
-    return works
+    # A graph of one tile that is too wide to be solved exactly, whose marginals gain momentum from round 16.
+    return works + [Work("marginals", "uai", seed, 14, 14, 14, 24)] * (count >= 6)
 
 
 def read_answer(path):

@@ -22,7 +22,8 @@ With certificates, 500 nodes on 8 cores never founded a store. We blamed the gre
 library's default where we had meant P-256, at about 9 ms a connection. With that mended, 1,000 nodes on 32 cores came up, but in 120 s and after five stores.
 Seeds now ask a crowd for a respite, and bystanders read the seat without pestering etcd about its health: one store and one leader within 7 s, in both of two runs.
 In both, `cluster up` then gave up, because it wanted one survey in which all 1,000 answered within 1.5 s, 400 at a time. It now asks 64 at a time, and again only
-those that were not ready. **That last change has not been run on 1,000 nodes**, and so neither has a job through kills: see [performance](../docs/performance.md#1000-nodes).
+those that were not ready. With that, 1,000 nodes came up in 23 s and [finished both jobs through kills](../docs/performance.md#1000-nodes), in the one run that we made.
+The store was still replaced twice while the host was saturated, and the lead changed hands ten times after the first kills. We have not found out why.
 
 ## A link that stays dead
 Two workers that heard the leader but not each other held up their job in silence. We could have paused it with a reason, or moved shards apart, which takes a search

@@ -53,3 +53,6 @@ with their runner. Disk is still admitted as a sum over nodes.
 - The leader takes one total from every node and sends every node the verdict, some 20 bytes a weight a node a round. Beyond a few hundred nodes both want a tree.
 - Folding a log reads and writes each snapshot once more, on the protocol's thread.
 - Snapshots and sums are most of the traffic, and nothing makes them smaller on a slow link.
+  At 10 Mbit/s they fill it, and live machines have been taken for dead.
+
+At 5fed92e, 20,000 seeds kept every promise: 9,000 from 0, 4,000 each from 1 and 2 billion, and 3,000 from 4 billion.

@@ -14,7 +14,7 @@ use seamline_model::{Label, Side};
 use serde::{Deserialize, Serialize};
 
 use crate::network::{Network, is_open};
-use crate::sheet::{AlongSeams, Sheet};
+use crate::sheet::{AlongSeams, Sheet, level_sets};
 use crate::simd::Word;
 
 /// The labels that a tile routes in a round.
@@ -23,11 +23,18 @@ pub(crate) const ROUTES_MAX: usize = 3;
 /// A scent tells a label if it is this much stronger than any other that lasts.
 const CLEAR_LEAD: u8 = 8;
 
+/// What flows: a label, with those near it in one of its [`level_sets`]. Under Potts it has one, of itself alone.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Cargo {
+    label: Label,
+    level: u8,
+}
+
 /// What a border tells of the flows behind it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Routes {
-    /// For some labels, the scent at this side's pixel of each edge. 0 if it reaches no deficit.
-    scents: Vec<(Label, Vec<u8>)>,
+    /// For some cargoes, the scent at this side's pixel of each edge. 0 if it reaches no deficit.
+    scents: Vec<(Cargo, Vec<u8>)>,
     /// For each edge, the label that they tell for that pixel.
     pub leaders: Vec<Option<Label>>,
 }
@@ -44,23 +51,24 @@ impl News {
         self.scents().next().is_none()
     }
 
-    fn scents(&self) -> impl Iterator<Item = (Side, Label, &[u8])> {
+    fn scents(&self) -> impl Iterator<Item = (Side, Cargo, &[u8])> {
         let sides = Side::ALL.into_iter().zip(&self.heard);
-        sides.flat_map(|(side, routes)| routes.scents.iter().map(move |(label, scents)| (side, *label, &scents[..])))
+        sides.flat_map(|(side, routes)| routes.scents.iter().map(move |(cargo, scents)| (side, *cargo, &scents[..])))
     }
 }
 
 impl Routes {
     /// When a deficit is filled or cut off, its scent echoes between tiles for a while, and fades by one a round.
     /// Only a scent that has not faded since it was last `told` tells a label.
-    fn new(mut scents: Vec<(Label, Vec<u8>)>, told: &Routes) -> Routes {
+    fn new(mut scents: Vec<(Cargo, Vec<u8>)>, told: &Routes) -> Routes {
         scents.retain(|(_, scents)| scents.iter().any(|&scent| scent > 1));
         let leader = |edge: usize| {
             let (mut best, mut second) = ((0, 0), 0);
-            for (label, scent) in scents.iter().map(|(label, scents)| (*label, scents[edge])) {
-                if !told.scents.iter().any(|(other, before)| *other == label && before[edge] > scent + 1) {
+            for (cargo, scent) in scents.iter().map(|(cargo, scents)| (*cargo, scents[edge])) {
+                let has_faded = |(other, before): &(Cargo, Vec<u8>)| *other == cargo && before[edge] > scent + 1;
+                if cargo.level == 0 && !told.scents.iter().any(has_faded) {
                     second = second.max(scent.min(best.1));
-                    best = if scent > best.1 { (label, scent) } else { best };
+                    best = if scent > best.1 { (cargo.label, scent) } else { best };
                 }
             }
             (best.1 >= second + CLEAR_LEAD).then_some(best.0)
@@ -83,8 +91,9 @@ pub(crate) fn route<W: Word>(sheet: &mut Sheet<'_, W>, news: &News, labels: &mut
             block.is_awake |= scents[block.offset(side)..][..block.length(side)].iter().any(|&scent| scent > 1);
         }
     }
-    let mut strongest = sheet.make_way().map(scent);
-    for (_, label, scents) in news.scents() {
+    let deficits = if sheet.units.penalty.is_potts() { sheet.make_way() } else { sheet.make_way_for_sets() };
+    let mut strongest = deficits.map(scent);
+    for (_, Cargo { label, .. }, scents) in news.scents() {
         let beyond = scents.iter().max().map_or(0, |scent| scent - 1);
         strongest[label as usize] = strongest[label as usize].max(beyond);
     }
@@ -94,12 +103,18 @@ pub(crate) fn route<W: Word>(sheet: &mut Sheet<'_, W>, news: &News, labels: &mut
 
     let mut along = Side::ALL.map(|_| Vec::new());
     for label in wanted {
-        let scents = discharge(sheet, label, news);
-        let proposal: Vec<_> =
-            labels.iter().zip(&scents).map(|(&old, &scent)| if scent > 1 { label } else { old }).collect();
-        sheet.fuse(labels, &proposal);
-        for (side, along) in Side::ALL.into_iter().zip(&mut along) {
-            along.push((label, sheet.along(side).map(|(y, x)| scents[y * sheet.rect.width + x]).collect()));
+        for (level, set) in (0..).zip(level_sets(sheet.units, label)) {
+            let cargo = Cargo { label, level };
+            let scents = discharge(sheet, cargo, &set, news);
+            let proposal: Vec<_> = labels
+                .iter()
+                .zip(&scents)
+                .map(|(&old, &scent)| if scent > 1 && !set.contains(&old) { label } else { old })
+                .collect();
+            sheet.fuse(labels, &proposal);
+            for (side, along) in Side::ALL.into_iter().zip(&mut along) {
+                along.push((cargo, sheet.along(side).map(|(y, x)| scents[y * sheet.rect.width + x]).collect()));
+            }
         }
     }
     Side::ALL.map(|side| Routes::new(std::mem::take(&mut along[side as usize]), &news.told[side as usize]))
@@ -115,11 +130,13 @@ struct Exit {
     room: i32,
 }
 
-/// Moves one label's surplus, and returns its scent at each pixel.
-fn discharge<W: Word>(sheet: &mut Sheet<'_, W>, label: Label, news: &News) -> Vec<u8> {
-    let (before, rooms) = sheet.network(label);
+/// Moves one cargo's surplus, and returns its scent at each pixel.
+fn discharge<W: Word>(sheet: &mut Sheet<'_, W>, cargo: Cargo, set: &[Label], news: &News) -> Vec<u8> {
+    let is_potts = sheet.units.penalty.is_potts();
+    let ((before, rooms), floors) =
+        if is_potts { (sheet.network(cargo.label), Default::default()) } else { sheet.network_of_set(set) };
     let mut exits = Vec::new();
-    for (side, _, scents) in news.scents().filter(|&(_, other, _)| other == label) {
+    for (side, _, scents) in news.scents().filter(|&(_, other, _)| other == cargo) {
         for (edge, (pixel, &scent)) in sheet.along(side).zip(scents).enumerate() {
             let (side, scent) = (side as usize, scent.saturating_sub(1));
             exits.push(Exit { scent, pixel, side, edge, room: rooms[side][edge] });
@@ -133,7 +150,11 @@ fn discharge<W: Word>(sheet: &mut Sheet<'_, W>, label: Label, news: &News) -> Ve
     exits.chunk_by_mut(|a, b| a.scent == b.scent).for_each(|exits| drain_through(&mut network, exits));
     let mut left: AlongSeams = rooms.each_ref().map(|rooms| vec![0; rooms.len()]);
     exits.iter().for_each(|exit| left[exit.side][exit.edge] = rooms[exit.side][exit.edge] - exit.room);
-    sheet.carry(label, [&before, &network], &left);
+    if is_potts {
+        sheet.carry(cargo.label, [&before, &network], &left);
+    } else {
+        sheet.carry_set(set, [&before, &network], &left, &floors);
+    }
     let cap = |exit: &Exit| sheet.strengths([exit.pixel].into_iter(), Side::ALL[exit.side])[0] as i32;
     network
         .scents(scent, exits.iter().filter(|exit| is_open(exit.room, cap(exit))).map(|exit| (exit.pixel, exit.scent)))

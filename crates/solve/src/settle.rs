@@ -70,7 +70,7 @@ pub(crate) fn settle<W: Word>(
     for (look, mut sweeps) in SWEEPS.into_iter().enumerate() {
         if carries && look == 1 {
             sweeps = BUDGET as usize - SWEEPS[0];
-            if (blanks.is_wide || is_called) && sheet.units.penalty.is_potts() {
+            if blanks.is_wide || is_called {
                 routes = route(sheet, news, &mut labels);
             }
         }

@@ -109,9 +109,18 @@ fn blanks() -> impl Strategy<Value = (DenseGrid, LabelConfig)> {
             (_, _, label) => rng.random_range(0..=noise) + i16::from(label == 1 && rng.random()),
         };
         let scores = (0..side * side * labels).map(score).collect();
+        // Potts, truncated steps, or a table that is neither symmetric nor a metric, nor 0 on its diagonal.
+        let kind = rng.random_range(0..4usize).saturating_sub(1);
+        let entry = |i: usize| match (kind, (i / labels).abs_diff(i % labels) as u32) {
+            (1, steps) => steps.min(4),
+            (_, 0) => rng.random_range(0..=1),
+            _ => rng.random_range(1..=4),
+        };
+        let penalty: Option<Vec<u32>> = (kind > 0).then(|| (0..labels * labels).map(entry).collect());
+        let strength = if kind > 0 { strength / 4 } else { strength };
         let mut draw = || (0..side * (side - 1)).map(|_| rng.random_range(strength / 2..=strength)).collect();
         let shape = Shape { height: side as u64, width: side as u64, labels };
-        let grid = DenseGrid { shape, scores, right: draw(), down: draw(), penalty: None };
+        let grid = DenseGrid { shape, scores, right: draw(), down: draw(), penalty };
         (grid, LabelConfig { tile, tolerance: 0.0, ..Default::default() })
     })
 }

@@ -14,7 +14,7 @@ use crate::offers::{COARSE_BITS, Detail, EXACT_BITS, GUESS_BITS, Offers};
 use crate::routes::{News, ROUTES_MAX};
 use crate::seam::{Border, Seam, UNREST_MAX};
 use crate::settle::{Solved, settle, share};
-use crate::sheet::{BLOCKS_IN_PATCH, Beyond, EDGE, Loader, Prior, Sheet};
+use crate::sheet::{BLOCKS_IN_PATCH, Beyond, EDGE, LEVELS_MAX, Loader, Prior, Sheet};
 use crate::simd::{LANES, Word};
 use crate::units::Units;
 use crate::{LabelConfig, codec, decode_labels, opening, output, sparse, wake};
@@ -38,6 +38,9 @@ const BORDER_BYTES_MAX: usize = 80;
 /// The most bytes of an edge besides its offer, and of a border besides its edges.
 const EDGE_BYTES: usize = 10 + ROUTES_MAX;
 const HEADER_BYTES: usize = 80;
+
+/// Under a table, the further scents of an edge, with their headers in case it is the only one.
+const SETS_BYTES: usize = 4 * ROUTES_MAX * LEVELS_MAX;
 
 /// A tile that mends its seams is in doubt while they have more of the gap than a band of this many pixels is allowed.
 const SEAM_BAND: f64 = 4.0;
@@ -232,7 +235,7 @@ impl<W: Word> TileSolver<W> {
     fn border_bytes_max(&self) -> usize {
         let allowed = self.kept_bytes_max(BORDER_BYTES_MAX) / KEPT_BYTES_MIN as usize;
         let bytes = EDGE_BYTES + Offers::bytes_max::<W>(self.units.labels - 1);
-        if self.units.penalty.is_potts() { bytes.min(allowed) } else { bytes }
+        if self.units.penalty.is_potts() { bytes.min(allowed) } else { bytes + SETS_BYTES }
     }
 
     fn seams(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> impl Iterator<Item = (Side, Seam<'_, W>)> {

@@ -84,14 +84,14 @@ impl<W: Word> Sheet<'_, W> {
 
 /// Each of these needs a block that [faces its neighbours](Sheet::face_neighbours).
 impl<W: Word> Block<W> {
-    fn pixels(&self) -> impl Iterator<Item = (usize, usize)> + use<W> {
+    pub(super) fn pixels(&self) -> impl Iterator<Item = (usize, usize)> + use<W> {
         let width = self.width;
         (0..self.height).flat_map(move |y| (0..width).map(move |x| (y, x)))
     }
 
     /// By [`Side`]: whether a pixel's edge leaves the block.
     #[inline(always)]
-    fn outer_sides(&self, (y, x): (usize, usize)) -> [bool; 4] {
+    pub(super) fn outer_sides(&self, (y, x): (usize, usize)) -> [bool; 4] {
         [x == 0, y == 0, x + 1 == self.width, y + 1 == self.height]
     }
 

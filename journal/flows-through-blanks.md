@@ -58,9 +58,26 @@ These were taken as the work went on, before the cracks were closed. A round in 
 Also tried, on channels: routing the weakest scent first or one label at a time (several stalled), sending surplus only to the best exit (the same), and two
 sweeps a round in place of nine (no clear change).
 
+## Under a table
+There a label cannot flow without the labels near it. Moving it alone did harm: `lake-table-just-wins-t64` took 164 rounds for 64. So the labels within some
+penalty of the wanted one move as a set, in up to four nested sets, each with a flow and a scent of its own (`sheet/levels.rs`). An edge's rooms come from two
+messages, one from inside the set and one from outside, so the table need not be symmetric or a metric.
+
+| Rounds and CPU seconds | Sweeps alone | Sets from the start | **Sets from round 256** |
+|---|---|---|---|
+| `strait-table-t64` | 2.2% off after 1,000, 71 s | 30, 6 s | 310, 26 s |
+| `bay-table-just-wins-t64` | 0.2% off after 1,000, 37 s | 306, 25 s | 579, 33 s |
+| `bay-table-just-loses-t64` | 1,000, 36 s | 148, 13 s | 438, 22 s |
+| `lake-table-wins-t64` | 58, 3 s | 13, 3 s | as sweeps alone |
+| `lake-table-just-wins-t64` | 59, 3 s | 78, **17 s** | as sweeps alone |
+| `hole-linear` | 179, 60 s | 125, **123 s** | as sweeps alone |
+| `hole-square` | 134, 56 s | 192, **243 s** | as sweeps alone |
+
+A round with sets costs about four times as much, and turning their loops into vectors hardly changed that. From the start they made several scenes that sweeps
+can solve much dearer. So they wait until round 256, and a job that ends sooner keeps its answer. We chose that round knowing when the catalogue's scenes end,
+and tried no other. A trigger that watches the gap would serve channels better.
+
 ## What still misses
-- **Channels under a table.** There a label cannot flow without the labels near it. Moving it alone did harm: `lake-table-just-wins-t64` took 164 rounds for 64. So
-  tables still have sweeps alone. Their lakes are right, but `strait-table-t64` ended at 1.8% and `bay-table-just-wins-t64` at 0.2%, both with the right labels.
-  One flow for each set of labels within some penalty of the wanted one should do it.
+- **Under a table of more than 16 labels**, a set flows only between blocks that keep the same labels apart, all of the set among them. No such channel has been measured.
 - **A channel that is full along its whole length**, as `bay-wins` is, has a tail of 100 to 300 rounds. The last room zigzags across a seam, a round for each turn.
 - A scent carries about 40 tiles, and unrest 32. Nothing wider than 6 tiles of 256 pixels, or 8 of 64, has been run.

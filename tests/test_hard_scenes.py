@@ -12,8 +12,8 @@ from scenes import middlebury
 
 LARGE = ["lake-just-wins", "lake-just-loses", "bay-just-loses", "strait", "thin-lines", "row", "blank-row", "column", "primes", "most-labels"]
 
-# These take hundreds of rounds, and the channels under a table still miss their gap. See journal/blank-areas.md.
-SLOW = ("bay-table-", "strait-table", "bay-180-just-wins", "strait-180")
+# These take hundreds of rounds. See journal/flows-through-blanks.md.
+SLOW = ("bay-table-just-loses", "bay-180-just-wins", "strait-180")
 
 
 @pytest.mark.parametrize("name", LARGE + [name for name in scenes.CATALOGUE if scenes.options(name) and not name.startswith(SLOW)])

@@ -35,6 +35,10 @@ const FIRST_CUTS: Round = 4;
 /// From this round on, slack is reason enough to widen a block.
 const STUCK_ROUND: Round = 6;
 
+/// Under a table, flows make a round about four times as dear. So they wait for this round, by which sweeps alone have
+/// settled most blanks. The unit tests run only a few rounds, and must see them.
+const FIRST_SETS: Round = if cfg!(test) { 1 } else { 256 };
+
 pub(crate) struct Solved {
     pub labels: Vec<Label>,
     pub slack: Slack,
@@ -70,7 +74,7 @@ pub(crate) fn settle<W: Word>(
     for (look, mut sweeps) in SWEEPS.into_iter().enumerate() {
         if carries && look == 1 {
             sweeps = BUDGET as usize - SWEEPS[0];
-            if blanks.is_wide || is_called {
+            if (blanks.is_wide || is_called) && (sheet.units.penalty.is_potts() || orders.round >= FIRST_SETS) {
                 routes = route(sheet, news, &mut labels);
             }
         }

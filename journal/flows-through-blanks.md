@@ -75,7 +75,8 @@ messages, one from inside the set and one from outside, so the table need not be
 
 A round with sets costs about four times as much, and turning their loops into vectors hardly changed that. From the start they made several scenes that sweeps
 can solve much dearer. So they wait until round 256, and a job that ends sooner keeps its answer. We chose that round knowing when the catalogue's scenes end,
-and tried no other. A trigger that watches the gap would serve channels better.
+and tried no other. A trigger that watches the gap would serve channels better. On a second seed (770413), the large `bay-table-just-wins`, which sweeps alone
+end in 337 rounds and 75 s at 0.084%, now takes 374 and 107 s and ends at 0.030%.
 
 ## What still misses
 - **Under a table of more than 16 labels**, a set flows only between blocks that keep the same labels apart, all of the set among them. No such channel has been measured.

@@ -19,3 +19,8 @@ admission reserves. A user with 64 machines has to do the same, which is a weakn
 bottleneck. The machines were a different 64, and differ several-fold, but we did not show that this is the cause.
 
 **What it cost.** With the time lost, the full job ran once undisturbed and once with faults, not three times each, and scaling from 25 machines up was not measured.
+
+## Again, a day later
+With TLS, fair shares and a new solver (af310e8) the job took 120 s on 96 machines, and one process gave the same digest. That is 0.29 µs a pixel a
+machine against 0.70, far more than the solver gained, which supports the guess that the first 64 were slow machines. We did not ask for 400 again:
+the refusal had been final for that size.

@@ -44,3 +44,6 @@ hides a freeze of about three rounds. On one machine `--lag 1` takes a third of 
 ## On real machines
 The simulator promised 1.03 times the calm time for rounds of 0.9 s and a lag of 4. Ninety-six machines took 1.29 at 0.8 s, and 1.07 with a lag of 8.
 The default stays 4: 8 takes about 1.7 times the rounds for every user, which is more than the freezes cost.
+
+We weighed a default of 8 once more, and kept 4: rounds grow with the lag, and blending beats nested training by only 3.1 times on Landsat as it is. On the final
+engine a lag of 4 gave 1.13 and 1.10 with rounds of 0.9 s. We chose that size to lie just inside the bar's second; the miss with shorter rounds stands.

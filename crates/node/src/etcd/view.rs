@@ -14,7 +14,11 @@ use serde::{Deserialize, Serialize};
 use super::charter::{Charter, Generation, Host, ROSTER_MAX, Ticket, is_majority};
 
 /// How long a pledge counts, from when it was asked for.
-pub const LEASE: Duration = Duration::from_secs(4);
+///
+/// It must run out before a leader that is cut off can bury the nodes beyond the cut, which takes the failure timeout
+/// less one heartbeat: 3.5 s. Otherwise that leader confirms work of which only its own side knows, and the other side
+/// founds a store without it.
+pub const LEASE: Duration = Duration::from_secs(3);
 
 /// How long a pledge binds, from when it was given. None is given to a store that has been quiet for so long.
 pub const PLEDGE: Duration = Duration::from_secs(5);

@@ -77,6 +77,9 @@ pub struct Leader {
     needy: Needy,
     /// When a node last came or went.
     last_turnover: Duration,
+    /// After a burial, "most nodes" may be only the small side of a cut. So nothing more is shown until the store has
+    /// confirmed this beat, begun after it: on the small side the store's lease has run out by then.
+    beat_after_burial: Option<u64>,
     /// Since when this node has been unable to open a program that others can.
     blind_since: Option<Duration>,
     /// Why it has to step down.
@@ -122,6 +125,7 @@ impl Leader {
             last_placed: Duration::ZERO,
             needy: Needy::default(),
             last_turnover: cx.now,
+            beat_after_burial: None,
             blind_since: None,
             resignation: None,
         }
@@ -186,7 +190,7 @@ impl Leader {
 
     /// Shows the latest committed version that most nodes, on enough machines, have on disk.
     fn show(&mut self, cx: &Context, id: JobId) {
-        let Some(job) = self.jobs.get_mut(&id) else { return };
+        let Some(job) = self.jobs.get_mut(&id).filter(|_| self.beat_after_burial.is_none()) else { return };
         while let Some(version) = job.unshown.front() {
             let has_it = |peer: &Peer| peer.ledgers.get(&id).is_some_and(|report| report.durable.covers(version));
             let able = self.peers.up.values().filter(|peer| peer.disk_error.is_none()).count();
@@ -231,6 +235,9 @@ impl Leader {
     pub fn flush(&mut self, cx: &mut Context, programs: &mut Programs) {
         if self.phase == Phase::Gathering && self.has_gathered(cx) {
             self.begin_leading(cx);
+        }
+        if self.beat_after_burial.take_if(|beat| *beat <= self.committer.confirmed_beat).is_some() {
+            self.reported.extend(self.jobs.iter().filter(|(_, job)| !job.unshown.is_empty()).map(|(&id, _)| id));
         }
         if self.phase == Phase::Leading {
             self.place(cx);

@@ -57,6 +57,7 @@ impl Leader {
         if member.up {
             cx.log(format!("{} is down", member.profile.name));
             self.peers.up.remove(&place);
+            self.beat_after_burial = Some(self.committer.seat.beat + 1);
             self.turn_over(cx, place);
             self.post(Change::Member(place, Member { up: false, ..member }));
         }

@@ -19,7 +19,7 @@ kept its promise. So the checker has to look at *when* things were said.
 Each node has a reader to itself, so that a request is always waiting in the socket of a frozen or deposed leader. When
 too few machines were up is worked out from probes, and not taken from the cluster or from whoever did the harm.
 
-## What was run
+## What was run on the first day
 
 Four clients each submit, follow, cancel, fetch and forget one small job after another, with random shards and windows.
 One runs `seamline label --upload` and deletes its files; one joins streams midway; one asks for too much.
@@ -96,3 +96,37 @@ On 2fe1aa8, with new seeds. `test_history.py` passed on two cores. The run with 
 | The first nodes leave together (cfdad40) | **Lost a case.** They now also leave in turn |
 | A smaller model in `test_alone` | Put back |
 | The tests' job has four times the work, and three tests run 400 rounds (6669acf) | Justified: the test failed its own guard, that the job outlast the fault, after the solver grew faster. Faults and assertions are the same. It will recur with each speed-up, until the job is held back and not sized |
+
+# The second day: three goals, graphs, and users
+
+Again by somebody who had not read the engine, but for the simulator, in order to review its changes.
+
+## What the checker had to learn
+
+| Problem | Options | Choice |
+|---|---|---|
+| Beliefs, weights and a graph's labels can be fetched only through the program | Decode the tiles in Python, which would copy the engine's formats; or run `seamline fetch` | The program, with its exit written down as a status. It may give up only after the documented 10 s. It picks its own node, so each node's reader also asks for `best`, to keep a read waiting at a deposed leader |
+| What is the right answer for round 17 of a running job? | Trust the digest in the report; or stop one process at round 17 | Stop one process. I expected annealing and the lag of learning to depend on `--max-rounds`, and they do not: every fetch of every kind could be compared in full |
+| "The best so far" means something else for each goal | | For labels, the best score reported. For marginals, the last round with a digest. For all three, no earlier round than the fetch before, and after the end the result |
+| A token must be recognised in logs, but a record is passed around | Keep the tokens, their hashes, or their ends | The last 12 of 73 characters |
+| A revoked token may rightly work on a node that is cut off | | It is held against a node only when that node's own probes have been well for 10 s. So the promised 2 s are not checked |
+
+Thirty clients: a reader and a prober for each node, two onlookers, one who fetches, one who asks for too much, one who trespasses, one
+who adds and revokes guests, one who tries their tokens, and the rest own jobs. All users count their retry keys from 0, so that they collide.
+There are 18 kinds of job, and a run fails unless each has finished. `test_history.py` now forges its record in FORGERIES ways.
+
+## What was run
+
+RUNS
+
+## Fault tests that their authors changed
+
+| Change | Verdict |
+|---|---|
+| `tests/cluster` speaks TLS, sends tokens and allows roots | As strict. The stalled uploads carry a token, so they still get past the door, and the noise has a new case |
+| The simulator draws learning, graphs, users and crowds | Only in new ranges of seeds. The old 2,000 keep their meaning, and the referee is untouched |
+| 100 crowded seeds in `make test`, while 1% of such seeds were known to fail | They passed only because the range missed those. Now mended, and four seeds that failed are in the test |
+| The simulator draws again if a scene has no annotation | Accepted: one named input error, in new seeds. Any other still panics |
+| `rig.kill` scans the processes once for all victims | The same condition |
+| The map in `test_graph_faults` has less noise | Accepted. A better solver proved the old one optimal in round 7, and the test failed its own guard before any fault, which I reproduced. The new one runs 80 rounds through the same faults |
+| The Ctrl-C test's child installs Python's usual handler | As strict: a background shell had switched the signal off |

@@ -113,11 +113,49 @@ Again by somebody who had not read the engine, but for the simulator, in order t
 
 Thirty clients: a reader and a prober for each node, two onlookers, one who fetches, one who asks for too much, one who trespasses, one
 who adds and revokes guests, one who tries their tokens, and the rest own jobs. All users count their retry keys from 0, so that they collide.
-There are 18 kinds of job, and a run fails unless each has finished. `test_history.py` now forges its record in FORGERIES ways.
+There are 18 kinds of job, and a run fails unless each has finished. `test_history.py` now forges its record in 51 ways.
 
 ## What was run
 
-RUNS
+On seven separate machines of two cores, with the clients on an eighth. Only faults that really struck are counted.
+
+| Build | Faults | Seconds | Count | Jobs | Requests | Breaches |
+|---|---|---|---|---|---|---|
+| 8f6ada3 | Disks: slow, full, wiped and old, etcd's among them; flipped bits, also in etcd's files; five machines down for 40 s; all seats killed | 437 | 23 | 2,142 | 42,376 | 0 |
+| 8f6ada3 | Network: freezes of 2.7 to 22 s; partitions, both ways and one way; dead links between workers; clocks set by up to a year; loss and delay | 432 | 29 | 1,445 | 30,804 | 0 |
+| 8f6ada3 | Power cuts of one machine and of all, with no recomputation allowed | 186 | 15 | 528 | 12,461 | 0 |
+| 4048202, the last | Disks | 438 | 23 | 2,331 | 45,448 | 0 |
+| 4048202 | Network | 436 | 29 | 1,389 | 30,500 | **4: finding 5** |
+| 4048202 | Power cuts, and then a kill or a freeze about every 7 s, with no recomputation allowed | 395 | 44 | 1,019 | 26,199 | 0 |
+| 4048202 | The same, after a partition of the seeds, and with wiped, old and damaged disks | 395 | 42 | 1,278 | 27,060 | 0 |
+| | | **2,719** | **205** | **10,132** | **214,848** | |
+
+On one machine, with `soak.py` on five or seven nodes, no breach was found:
+
+| Build | Kinds | Seconds | Count | Jobs | Requests |
+|---|---|---|---|---|---|
+| Between 99c80b3 and 6e08579 | `crashes`, `rot`, `cuts`, `seats` | 564 | 66 | 632 | 25,039 |
+| 208813a | `crashes`, `rot`, `cuts` | 655 | 133 | 942 | 30,453 |
+| 4048202 | `crashes` | 224 | 37 | 672 | 14,378 |
+
+No fault test reaches round 256 under a penalty table, where the solver changes its method. So I ran `strait-table-t64` once on 4048202, with kills,
+a wiped disk and a restart of all between rounds 250 and 283. It gave the bits of one process.
+
+## Findings of the second day
+
+5. **Open: a round that clients had seen was taken back.** Three of seven machines were cut off for 16 s, with the leader and two of etcd's three
+   members. After 4 s the leader took the other four for dead and recomputed their shards on its own side. After 7 s it saved and reported a round
+   of two jobs. After 10 s the large side founded a new store from its own witnesses, and gave `confirmed` statuses one round earlier. The fence
+   keeps two stores from working at once, but lets the old one confirm what the new one cannot know.
+   - The bits stayed right, so only `no_going_back` could see it, and only in the fraction of a second before the rounds were made again. The same
+     plan had passed on 8f6ada3, as had the local cuts on seven nodes. `test_store` has this very partition, and looks only at the final answer.
+   - It is easier to show with new jobs. Set up that test's partition and submit to the leader at once. On my one try nine jobs were confirmed
+     after 3.9 s, and the large side answered 404 for all nine until the partition healed. Had the small side died, I expect that they would have been lost.
+   - Five machines cannot show it, since their small side has too few for three replicas. The first day's runs on separate machines used five.
+6. The HTTP API's page did not name `goal` and `reading`; I learned them from error messages. Mended.
+
+Findings 3 and 4 have been mended. Jobs went on, after a pause of 7 s, over links that stayed dead for 35 s. With every disk full for 12 s, no round was saved
+for 8 and 13 s, and the pause named the disks.
 
 ## Fault tests that their authors changed
 

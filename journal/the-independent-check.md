@@ -137,13 +137,16 @@ On one machine, with `soak.py` on five or seven nodes, no breach was found:
 | Between 99c80b3 and 6e08579 | `crashes`, `rot`, `cuts`, `seats` | 564 | 66 | 632 | 25,039 |
 | 208813a | `crashes`, `rot`, `cuts` | 655 | 133 | 942 | 30,453 |
 | 4048202 | `crashes` | 224 | 37 | 672 | 14,378 |
+| 8166446, after the fix below | `cuts`, `crashes` | 238 | 28 | 242 | 11,748 |
+
+Four more runs, on builds that still had finding 5, passed as well. Random cuts do not find it.
 
 No fault test reaches round 256 under a penalty table, where the solver changes its method. So I ran `strait-table-t64` once on 4048202, with kills,
 a wiped disk and a restart of all between rounds 250 and 283. It gave the bits of one process.
 
 ## Findings of the second day
 
-5. **Open: a round that clients had seen was taken back.** Three of seven machines were cut off for 16 s, with the leader and two of etcd's three
+5. **Mended only in part: a round that clients had seen was taken back.** Three of seven machines were cut off for 16 s, with the leader and two of etcd's three
    members. After 4 s the leader took the other four for dead and recomputed their shards on its own side. After 7 s it saved and reported a round
    of two jobs. After 10 s the large side founded a new store from its own witnesses, and gave `confirmed` statuses one round earlier. The fence
    keeps two stores from working at once, but lets the old one confirm what the new one cannot know.
@@ -152,6 +155,11 @@ a wiped disk and a restart of all between rounds 250 and 283. It gave the bits o
    - It is easier to show with new jobs. Set up that test's partition and submit to the leader at once. On my one try nine jobs were confirmed
      after 3.9 s, and the large side answered 404 for all nine until the partition healed. Had the small side died, I expect that they would have been lost.
    - Five machines cannot show it, since their small side has too few for three replicas. The first day's runs on separate machines used five.
+   - A lease of 3 s in place of 4 did not mend it: jobs written under the lease were still confirmed at the burial. With 8166446 the leader also shows
+     nothing after a burial until the store has answered afresh. A clean cut then confirmed nothing, in two tries of two.
+   - **Still open**: cut off three machines, and the fourth 1, 2 or 3 s later. The fourth's pledge outlasts the burial of the others, and in each try seven
+     confirmed jobs were unknown on the large side. It seems to need pledges that are newer than the burial.
+   - The fix was checked only on one machine. The runs on separate machines were not repeated after it.
 6. The HTTP API's page did not name `goal` and `reading`; I learned them from error messages. Mended.
 
 Findings 3 and 4 have been mended. Jobs went on, after a pause of 7 s, over links that stayed dead for 35 s. With every disk full for 12 s, no round was saved

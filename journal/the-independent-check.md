@@ -19,7 +19,7 @@ kept its promise. So the checker has to look at *when* things were said.
 Each node has a reader to itself, so that a request is always waiting in the socket of a frozen or deposed leader. When
 too few machines were up is worked out from probes, and not taken from the cluster or from whoever did the harm.
 
-## What was run
+## What was run on the first day
 
 Four clients each submit, follow, cancel, fetch and forget one small job after another, with random shards and windows.
 One runs `seamline label --upload` and deletes its files; one joins streams midway; one asks for too much.
@@ -96,3 +96,83 @@ On 2fe1aa8, with new seeds. `test_history.py` passed on two cores. The run with 
 | The first nodes leave together (cfdad40) | **Lost a case.** They now also leave in turn |
 | A smaller model in `test_alone` | Put back |
 | The tests' job has four times the work, and three tests run 400 rounds (6669acf) | Justified: the test failed its own guard, that the job outlast the fault, after the solver grew faster. Faults and assertions are the same. It will recur with each speed-up, until the job is held back and not sized |
+
+# The second day: three goals, graphs, and users
+
+Again by somebody who had not read the engine, but for the simulator, in order to review its changes.
+
+## What the checker had to learn
+
+| Problem | Options | Choice |
+|---|---|---|
+| Beliefs, weights and a graph's labels can be fetched only through the program | Decode the tiles in Python, which would copy the engine's formats; or run `seamline fetch` | The program, with its exit written down as a status. It may give up only after the documented 10 s. It picks its own node, so each node's reader also asks for `best`, to keep a read waiting at a deposed leader |
+| What is the right answer for round 17 of a running job? | Trust the digest in the report; or stop one process at round 17 | Stop one process. I expected annealing and the lag of learning to depend on `--max-rounds`, and they do not: every fetch of every kind could be compared in full |
+| "The best so far" means something else for each goal | | For labels, the best score reported. For marginals, the last round with a digest. For all three, no earlier round than the fetch before, and after the end the result |
+| A token must be recognised in logs, but a record is passed around | Keep the tokens, their hashes, or their ends | The last 12 of 73 characters |
+| A revoked token may rightly work on a node that is cut off | | It is held against a node only when that node's own probes have been well for 10 s. So the promised 2 s are not checked |
+
+Thirty clients: a reader and a prober for each node, two onlookers, one who fetches, one who asks for too much, one who trespasses, one
+who adds and revokes guests, one who tries their tokens, and the rest own jobs. All users count their retry keys from 0, so that they collide.
+There are 18 kinds of job, and a run fails unless each has finished. `test_history.py` now forges its record in 51 ways.
+
+## What was run
+
+On seven separate machines of two cores, with the clients on an eighth. Only faults that really struck are counted.
+
+| Build | Faults | Seconds | Count | Jobs | Requests | Breaches |
+|---|---|---|---|---|---|---|
+| 8f6ada3 | Disks: slow, full, wiped and old, etcd's among them; flipped bits, also in etcd's files; five machines down for 40 s; all seats killed | 437 | 23 | 2,142 | 42,376 | 0 |
+| 8f6ada3 | Network: freezes of 2.7 to 22 s; partitions, both ways and one way; dead links between workers; clocks set by up to a year; loss and delay | 432 | 29 | 1,445 | 30,804 | 0 |
+| 8f6ada3 | Power cuts of one machine and of all, with no recomputation allowed | 186 | 15 | 528 | 12,461 | 0 |
+| 4048202, the last | Disks | 438 | 23 | 2,331 | 45,448 | 0 |
+| 4048202 | Network | 436 | 29 | 1,389 | 30,500 | **4: finding 5** |
+| 4048202 | Power cuts, and then a kill or a freeze about every 7 s, with no recomputation allowed | 395 | 44 | 1,019 | 26,199 | 0 |
+| 4048202 | The same, after a partition of the seeds, and with wiped, old and damaged disks | 395 | 42 | 1,278 | 27,060 | 0 |
+| | | **2,719** | **205** | **10,132** | **214,848** | |
+
+On one machine, with `soak.py` on five or seven nodes, no breach was found:
+
+| Build | Kinds | Seconds | Count | Jobs | Requests |
+|---|---|---|---|---|---|
+| Between 99c80b3 and 6e08579 | `crashes`, `rot`, `cuts`, `seats` | 564 | 66 | 632 | 25,039 |
+| 208813a | `crashes`, `rot`, `cuts` | 655 | 133 | 942 | 30,453 |
+| 4048202 | `crashes` | 224 | 37 | 672 | 14,378 |
+| 8166446, after the fix below | `cuts`, `crashes` | 238 | 28 | 242 | 11,748 |
+
+Four more runs, on builds that still had finding 5, passed as well. Random cuts do not find it.
+
+No fault test reaches round 256 under a penalty table, where the solver changes its method. So I ran `strait-table-t64` once on 4048202, with kills,
+a wiped disk and a restart of all between rounds 250 and 283. It gave the bits of one process.
+
+## Findings of the second day
+
+5. **Mended only in part: a round that clients had seen was taken back.** Three of seven machines were cut off for 16 s, with the leader and two of etcd's three
+   members. After 4 s the leader took the other four for dead and recomputed their shards on its own side. After 7 s it saved and reported a round
+   of two jobs. After 10 s the large side founded a new store from its own witnesses, and gave `confirmed` statuses one round earlier. The fence
+   keeps two stores from working at once, but lets the old one confirm what the new one cannot know.
+   - The bits stayed right, so only `no_going_back` could see it, and only in the fraction of a second before the rounds were made again. The same
+     plan had passed on 8f6ada3, as had the local cuts on seven nodes. `test_store` has this very partition, and looks only at the final answer.
+   - It is easier to show with new jobs. Set up that test's partition and submit to the leader at once. On my one try nine jobs were confirmed
+     after 3.9 s, and the large side answered 404 for all nine until the partition healed. Had the small side died, I expect that they would have been lost.
+   - Five machines cannot show it, since their small side has too few for three replicas. The first day's runs on separate machines used five.
+   - A lease of 3 s in place of 4 did not mend it: jobs written under the lease were still confirmed at the burial. With 8166446 the leader also shows
+     nothing after a burial until the store has answered afresh. A clean cut then confirmed nothing, in two tries of two.
+   - **Still open**: cut off three machines, and the fourth 1, 2 or 3 s later. The fourth's pledge outlasts the burial of the others, and in each try seven
+     confirmed jobs were unknown on the large side. It seems to need pledges that are newer than the burial.
+   - The fix was checked only on one machine. The runs on separate machines were not repeated after it.
+6. The HTTP API's page did not name `goal` and `reading`; I learned them from error messages. Mended.
+
+Findings 3 and 4 have been mended. Jobs went on, after a pause of 7 s, over links that stayed dead for 35 s. With every disk full for 12 s, no round was saved
+for 8 and 13 s, and the pause named the disks.
+
+## Fault tests that their authors changed
+
+| Change | Verdict |
+|---|---|
+| `tests/cluster` speaks TLS, sends tokens and allows roots | As strict. The stalled uploads carry a token, so they still get past the door, and the noise has a new case |
+| The simulator draws learning, graphs, users and crowds | Only in new ranges of seeds. The old 2,000 keep their meaning, and the referee is untouched |
+| 100 crowded seeds in `make test`, while 1% of such seeds were known to fail | They passed only because the range missed those. Now mended, and four seeds that failed are in the test |
+| The simulator draws again if a scene has no annotation | Accepted: one named input error, in new seeds. Any other still panics |
+| `rig.kill` scans the processes once for all victims | The same condition |
+| The map in `test_graph_faults` has less noise | Accepted. A better solver proved the old one optimal in round 7, and the test failed its own guard before any fault, which I reproduced. The new one runs 80 rounds through the same faults |
+| The Ctrl-C test's child installs Python's usual handler | As strict: a background shell had switched the signal off |

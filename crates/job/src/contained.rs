@@ -6,7 +6,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
-use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn, Verdict};
 use serde_json::json;
 
 /// Stands for a tally that could not be made, and for any sum that it is part of.
@@ -27,7 +27,11 @@ fn reason(why: &str) -> String {
     format!("the solver could not go on with this job ({why:.200}); {fix}")
 }
 
-impl<P: Program> Program for Contained<P> {
+impl<P: Program> seamline_model::Wrapper for Contained<P> {
+    fn inner(&self) -> &dyn Program {
+        &self.0
+    }
+
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         attempt(|| self.0.advance(turn)).map_err(InputError::Invalid)?
     }
@@ -55,22 +59,6 @@ impl<P: Program> Program for Contained<P> {
             ending: Some(json!({"event": "failed", "status": "broken", "round": round, "reason": reason}).to_string()),
             ..Verdict::default()
         })
-    }
-
-    fn tiles(&self) -> u32 {
-        self.0.tiles()
-    }
-
-    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
-        self.0.neighbours(tile)
-    }
-
-    fn lag(&self) -> Round {
-        self.0.lag()
-    }
-
-    fn needs(&self) -> Needs {
-        self.0.needs()
     }
 }
 

@@ -6,9 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_model::{
-    Grid, InputError, LABELS_MAX, Label, Needs, Program, Record, Rect, Round, Step, TileId, Tiling, Turn, Verdict,
-};
+use seamline_model::{Grid, InputError, LABELS_MAX, Label, Needs, Program, Record, Rect, Step, TileId, Tiling, Turn};
 use seamline_raster::{Holes, NO_CLASS};
 
 use crate::Map;
@@ -74,7 +72,11 @@ impl Masked {
     }
 }
 
-impl Program for Masked {
+impl seamline_model::Wrapper for Masked {
+    fn inner(&self) -> &dyn Program {
+        &*self.program
+    }
+
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         let mut step = self.program.advance(Turn { record: &unmasked(turn.record), ..turn })?;
         if let Some(Record { output, .. }) = step.as_mut().map(|step| &mut step.record)
@@ -86,10 +88,6 @@ impl Program for Masked {
         Ok(step)
     }
 
-    fn expect(&self, tile: TileId, round: Round) {
-        self.program.expect(tile, round);
-    }
-
     fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
         self.program.tally(tile, &unmasked(record), inbox)
     }
@@ -97,25 +95,5 @@ impl Program for Masked {
     fn needs(&self) -> Needs {
         let (needs, holes) = (self.program.needs(), Holes::bytes_max(self.tiling.rect(TileId(0)).area()));
         Needs { output_bytes: needs.output_bytes + (holes + size_of::<u32>()) as u64, ..needs }
-    }
-
-    fn tiles(&self) -> u32 {
-        self.program.tiles()
-    }
-
-    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
-        self.program.neighbours(tile)
-    }
-
-    fn lag(&self) -> Round {
-        self.program.lag()
-    }
-
-    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        self.program.merge(left, right)
-    }
-
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        self.program.judge(round, memo, tally)
     }
 }

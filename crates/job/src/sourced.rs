@@ -1,7 +1,6 @@
 //! The solver's program, with what it cannot know of where its model comes from.
 
-use bytes::Bytes;
-use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+use seamline_model::{Needs, Program, Round, Verdict};
 use serde_json::Value;
 
 pub(crate) struct Sourced {
@@ -28,43 +27,19 @@ impl Sourced {
     }
 }
 
-impl Program for Sourced {
+impl seamline_model::Wrapper for Sourced {
+    fn inner(&self) -> &dyn Program {
+        &*self.program
+    }
+
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
         let verdict = self.program.judge(round, memo, tally);
         let restore = |report| self.restore(report);
         Verdict { report: verdict.report.map(restore), ending: verdict.ending.map(restore), ..verdict }
     }
 
-    fn tiles(&self) -> u32 {
-        self.program.tiles()
-    }
-
-    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
-        self.program.neighbours(tile)
-    }
-
-    fn lag(&self) -> Round {
-        self.program.lag()
-    }
-
     fn needs(&self) -> Needs {
         let needs = self.program.needs();
         Needs { workspace_bytes: needs.workspace_bytes + self.reading_bytes, ..needs }
-    }
-
-    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        self.program.advance(turn)
-    }
-
-    fn expect(&self, tile: TileId, round: Round) {
-        self.program.expect(tile, round);
-    }
-
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        self.program.tally(tile, record, inbox)
-    }
-
-    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        self.program.merge(left, right)
     }
 }

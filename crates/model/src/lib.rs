@@ -16,6 +16,7 @@ mod lockstep;
 pub mod math;
 mod program;
 mod tiling;
+mod wrapper;
 
 pub use dense::DenseGrid;
 pub use grid::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, Shape};
@@ -24,3 +25,4 @@ pub use isa::{Isa, Level};
 pub use lockstep::Lockstep;
 pub use program::{Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
 pub use tiling::{Side, Tiling};
+pub use wrapper::Wrapper;

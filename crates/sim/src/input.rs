@@ -5,8 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 
-use bytes::Bytes;
-use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+use seamline_model::{InputError, Needs, Program, Round, Step, TileId, Turn, Verdict};
 
 use crate::agenda::Micros;
 
@@ -119,7 +118,11 @@ impl Opened {
     }
 }
 
-impl Program for Opened {
+impl seamline_model::Wrapper for Opened {
+    fn inner(&self) -> &dyn Program {
+        &*self.source.program
+    }
+
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         let Some(mut step) = self.source.program.advance(turn)? else { return Ok(None) };
         self.read()?;
@@ -129,30 +132,6 @@ impl Program for Opened {
             step.record.output = step.record.output.iter().map(|byte| !byte).collect();
         }
         Ok(Some(step))
-    }
-
-    fn tiles(&self) -> u32 {
-        self.source.program.tiles()
-    }
-
-    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
-        self.source.program.neighbours(tile)
-    }
-
-    fn lag(&self) -> Round {
-        self.source.program.lag()
-    }
-
-    fn needs(&self) -> Needs {
-        self.source.program.needs()
-    }
-
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        self.source.program.tally(tile, record, inbox)
-    }
-
-    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        self.source.program.merge(left, right)
     }
 
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {

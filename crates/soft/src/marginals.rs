@@ -258,6 +258,13 @@ impl Program for Marginals {
         Ok(Some(Step { record: Record { borders, note, output }, state: outcome.state, ..Step::default() }))
     }
 
+    /// Until the first directive no tile rests.
+    fn expect(&self, tile: TileId, round: Round) {
+        if round <= LAG {
+            self.grid.expect(self.tiling().rect(tile));
+        }
+    }
+
     fn tally(&self, _: TileId, record: &Record, _: &[Bytes]) -> Bytes {
         record.note.clone()
     }

@@ -4,8 +4,7 @@
 //! gives its first pixel the last backward message, and its second the complement of that. A cut edge gives each end
 //! that end's offer, so that each tile's terms of the bound are those that it committed.
 
-use bytes::Bytes;
-use seamline_model::{InputError, Lockstep, Needs, Program, Record, Rect, Round, Side, Step, TileId, Turn, Verdict};
+use seamline_model::{InputError, Lockstep, Program, Rect, Round, Side, Step, Turn};
 
 use crate::Labeling;
 use crate::penalty::Way;
@@ -41,30 +40,13 @@ struct Recorder<'a> {
     certificate: std::sync::Mutex<Certificate>,
 }
 
-impl Program for Recorder<'_> {
-    fn tiles(&self) -> u32 {
-        self.labeling.tiles()
+impl seamline_model::Wrapper for Recorder<'_> {
+    fn inner(&self) -> &dyn Program {
+        self.labeling
     }
-    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
-        self.labeling.neighbours(tile)
-    }
-    fn lag(&self) -> Round {
-        self.labeling.lag()
-    }
-    fn needs(&self) -> Needs {
-        self.labeling.needs()
-    }
+
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         self.labeling.solver.advance(turn, Some(&mut self.certificate.lock().expect("no round panicked")))
-    }
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        self.labeling.tally(tile, record, inbox)
-    }
-    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        self.labeling.merge(left, right)
-    }
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        self.labeling.judge(round, memo, tally)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The plain twin of blending: no step is taken until inference has converged.
 
 use bytes::Bytes;
-use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict, codec};
+use seamline_model::{InputError, Needs, Program, Round, Step, Turn, Verdict, codec};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -23,7 +23,11 @@ struct Memo {
     weights: Bytes,
 }
 
-impl Program for Nested<'_> {
+impl seamline_model::Wrapper for Nested<'_> {
+    fn inner(&self) -> &dyn Program {
+        self.program
+    }
+
     /// A directive is the weights, and then one byte that says whether they are new.
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         let (&is_new, directive) = turn.directive.split_last().unwrap_or((&0, &[]));
@@ -52,25 +56,5 @@ impl Program for Nested<'_> {
 
     fn needs(&self) -> Needs {
         Needs { older_memos: 0, ..self.program.needs() }
-    }
-
-    fn tiles(&self) -> u32 {
-        self.program.tiles()
-    }
-
-    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
-        self.program.neighbours(tile)
-    }
-
-    fn lag(&self) -> Round {
-        self.program.lag()
-    }
-
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        self.program.tally(tile, record, inbox)
-    }
-
-    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        self.program.merge(left, right)
     }
 }

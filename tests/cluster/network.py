@@ -27,7 +27,46 @@ def loopback_address():
     return f"127.{draw(1, 254)}.{draw(0, 255)}.{draw(1, 254)}"
 
 
-class Relayed(rig.Cluster):
+class ByHand(rig.Cluster):
+    """A cluster whose nodes are started one by one, and which can then be treated like one from `cluster up`."""
+
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.children = []
+
+    def describe(self, addresses):
+        """Writes what clients and `cluster status` read."""
+        for name in ("logs", "pids"):
+            (self.folder / name).mkdir(parents=True)
+        rig.succeed("credentials", self.credentials)
+        nodes = [{"name": name, "address": address} for name, address in addresses.items()]
+        plan = {"id": "seamline", "nodes": nodes, "settings": {"etcd": []}, "next_address": "127.0.0.1:1", "next_number": 0}
+        (self.folder / "cluster.json").write_text(json.dumps(plan))
+
+    def launch(self, name, options, prefix=()):
+        options = dict(data=self.disk(name), name=name, threads=1, memory="1GiB", credentials=self.credentials) | options
+        command = [*prefix, jobs.binary(), "node", "--allow-read=/", *(f"--{key}={value}" for key, value in options.items())]
+        with open(self.folder / "logs" / f"{name}.log", "a") as log:
+            self.children.append(subprocess.Popen(command, stderr=log, start_new_session=True))
+        self.pids[name] = self.children[-1].pid
+        (self.folder / "pids" / name).write_text(str(self.pids[name]))
+
+    def ready(self):
+        is_ready = lambda node: node["trouble"] is None and node["nodes_up"] == len(self.children)
+        rig.until(lambda: all(map(is_ready, self.nodes().values())), "every node to be ready")
+        self.seats()
+        return self
+
+    def close(self, quietly=False):
+        try:
+            super().close(quietly)
+        finally:
+            for child in self.children:
+                child.kill()
+                child.wait()
+
+
+class Relayed(ByHand):
     """A cluster with partitions. Clients reach every node directly, whichever side it is on."""
 
     def __init__(self, folder):
@@ -35,7 +74,7 @@ class Relayed(rig.Cluster):
         self.inner, self.outer = loopback_address(), loopback_address()
         self.cuts = set()
         self.passed, self.lost = collections.Counter(), collections.Counter()
-        self.children, self.servers = [], []
+        self.servers = []
         self.loop = asyncio.new_event_loop()
         threading.Thread(target=self.loop.run_forever, daemon=True).start()
 
@@ -44,29 +83,11 @@ class Relayed(rig.Cluster):
         ports = {f"n{i + 1}": FIRST_PORT + PORTS_PER_NODE * i for i in range(len(machines))}
         for name, port in ports.items():
             asyncio.run_coroutine_threadsafe(self.listen(name, port), self.loop).result()
-        self.describe(ports)
+        self.describe({name: f"{self.inner}:{port}" for name, port in ports.items()})
         seeds = ",".join(f"{self.outer}:{port}" for port in list(ports.values())[:3])
         for (name, port), machine in zip(ports.items(), machines):
-            options = dict(data=self.disk(name), listen=f"{self.inner}:{port}", advertise=self.outer, join=seeds, name=name)
-            options |= dict(machine=machine, threads=1, memory="1GiB", credentials=self.credentials) | {"allow-read": "/"}
-            command = [jobs.binary(), "node", *(f"--{key}={value}" for key, value in options.items())]
-            with open(self.folder / "logs" / f"{name}.log", "a") as log:
-                self.children.append(subprocess.Popen(command, stderr=log, start_new_session=True))
-            self.pids[name] = self.children[-1].pid
-            (self.folder / "pids" / name).write_text(str(self.pids[name]))
-        is_ready = lambda node: node["trouble"] is None and node["nodes_up"] == len(ports)
-        rig.until(lambda: all(map(is_ready, self.nodes().values())), "every node to be ready")
-        self.seats()
-        return self
-
-    def describe(self, ports):
-        """Writes what clients and `cluster status` read."""
-        for name in ("logs", "pids"):
-            (self.folder / name).mkdir(parents=True)
-        rig.succeed("credentials", self.credentials)
-        nodes = [{"name": name, "address": f"{self.inner}:{port}"} for name, port in ports.items()]
-        plan = {"id": "seamline", "nodes": nodes, "settings": {"etcd": []}, "next_address": "127.0.0.1:1", "next_number": 0}
-        (self.folder / "cluster.json").write_text(json.dumps(plan))
+            self.launch(name, dict(listen=f"{self.inner}:{port}", advertise=self.outer, join=seeds, machine=machine))
+        return self.ready()
 
     def cut(self, senders, receivers):
         """From now on, whatever these send to those is lost without a word."""
@@ -115,9 +136,6 @@ class Relayed(rig.Cluster):
         try:
             super().close(quietly)
         finally:
-            for child in self.children:
-                child.kill()
-                child.wait()
             for server in self.servers:
                 self.loop.call_soon_threadsafe(server.close)
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use seamline_model::{InputError, Program};
 use seamline_protocol::{
-    Address, Config, Input, Lane, Mode, Node, Output, Packet, Refusal, Reply, Request, Roster, StoreOp, StoreReply,
+    Address, Config, Input, Lane, Membership, Mode, Node, Output, Packet, Refusal, Reply, Request, StoreOp, StoreReply,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -37,7 +37,7 @@ enum Event {
     Input(Input),
     Packet(Packet, OwnedSemaphorePermit),
     Request(Request, oneshot::Sender<Reply>),
-    Roster(oneshot::Sender<Roster>),
+    Membership(oneshot::Sender<Membership>),
     /// The sender is dropped once the node has left.
     Leave(oneshot::Sender<()>),
     Stop,
@@ -108,10 +108,10 @@ impl Driver {
         self.request(request).blocking_recv().unwrap_or_else(|_| stopped())
     }
 
-    pub async fn roster(&self) -> Roster {
-        let (answer, roster) = oneshot::channel();
-        self.post(Event::Roster(answer));
-        roster.await.unwrap_or_default()
+    pub async fn membership(&self) -> Membership {
+        let (answer, membership) = oneshot::channel();
+        self.post(Event::Membership(answer));
+        membership.await.unwrap_or_default()
     }
 
     /// Has the node hand over its work and its copies, and waits until it has.
@@ -187,9 +187,9 @@ impl<S: Surroundings> Loop<S> {
                         self.asked.insert(self.requests, answer);
                         Input::Request(self.requests, request)
                     }
-                    Event::Roster(answer) => {
+                    Event::Membership(answer) => {
                         self.node.handle(self.clock.now(), Input::Tick);
-                        let _ = answer.send(self.node.roster());
+                        let _ = answer.send(self.node.membership());
                         continue;
                     }
                     Event::Leave(leaving) => {

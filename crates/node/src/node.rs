@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_protocol::{Address, Config, Lane, Mode, Profile, Roster, StoreOp, StoreReply};
+use seamline_protocol::{Address, Config, Lane, Membership, Mode, Profile, StoreOp, StoreReply};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -71,8 +71,8 @@ impl Node {
     }
 
     /// The cluster, as this node last heard of it.
-    pub async fn roster(&self) -> Roster {
-        self.driver.roster().await
+    pub async fn membership(&self) -> Membership {
+        self.driver.membership().await
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::{Stream, stream};
 use seamline_job::Spec;
 use seamline_model::{Round, TileId};
-use seamline_protocol::{BlobId, Claim, JobId, Outline, Reply, Request, Roster, Submission};
+use seamline_protocol::{BlobId, Claim, JobId, Membership, Outline, Reply, Request, Submission};
 use serde_json::Value;
 use tokio::sync::Semaphore;
 
@@ -56,8 +56,8 @@ impl Service {
         Service { user, ..self.clone() }
     }
 
-    pub async fn roster(&self) -> Roster {
-        self.driver.roster().await
+    pub async fn membership(&self) -> Membership {
+        self.driver.membership().await
     }
 
     pub async fn submit(&self, request: JobRequest) -> Result<JobView, Error> {

@@ -302,7 +302,7 @@ pub struct Estimate {
 
 /// The cluster as one node last heard of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roster {
+pub struct Membership {
     /// Every node that the leader has known.
     pub members: Vec<Member>,
     /// The leader's place among them, unless this node has not heard from it for a failure timeout.

@@ -134,15 +134,18 @@ impl Host {
 
     /// Whether its node has been told that the leader knows this life of it.
     pub fn is_admitted(&self) -> bool {
-        let is_in = |process: &Process| process.node.roster().members.iter().any(|one| one.incarnation == process.life);
+        let is_in =
+            |process: &Process| process.node.membership().members.iter().any(|one| one.incarnation == process.life);
         self.process.as_ref().is_some_and(is_in)
     }
 
     /// Whether its node believes that it leads. Faults aim by this; no check rests on it.
     pub fn leads(&self) -> bool {
         self.process.as_ref().is_some_and(|process| {
-            let roster = process.node.roster();
-            roster.leader.is_some_and(|leader| roster.members[leader].profile.address == self.config.profile.address)
+            let membership = process.node.membership();
+            membership
+                .leader
+                .is_some_and(|leader| membership.members[leader].profile.address == self.config.profile.address)
         })
     }
 }

@@ -1,6 +1,6 @@
 //! Nodes, as clients see them.
 
-use seamline_protocol::{Roster, Usage};
+use seamline_protocol::{Membership, Usage};
 use serde::{Deserialize, Serialize};
 
 /// What a node says of itself. It asks nobody, so it answers whenever it is alive.
@@ -90,17 +90,17 @@ impl From<Usage> for UsageView {
 }
 
 impl MemberView {
-    pub(crate) fn all(roster: Roster) -> Vec<MemberView> {
+    pub(crate) fn all(membership: Membership) -> Vec<MemberView> {
         let view = |(place, member): (usize, seamline_protocol::Member)| MemberView {
             name: member.profile.name,
             machine: member.profile.machine,
             address: member.profile.address.to_string(),
             up: member.up,
-            leader: roster.leader == Some(place),
+            leader: membership.leader == Some(place),
             threads: member.profile.threads,
             memory_bytes: member.profile.memory,
             disk_bytes: member.profile.disk,
         };
-        roster.members.into_iter().enumerate().map(view).collect()
+        membership.members.into_iter().enumerate().map(view).collect()
     }
 }

@@ -120,7 +120,7 @@ impl Client {
     /// The nodes, as the leader last described them.
     pub fn nodes(&self) -> Result<Vec<MemberView>, Error> {
         match &self.place {
-            Place::Alone(_, service, _) => Ok(MemberView::all(self.runtime.block_on(service.roster()))),
+            Place::Alone(_, service, _) => Ok(MemberView::all(self.runtime.block_on(service.membership()))),
             Place::Cluster(remote) => self.wait(remote.call(Method::GET, "nodes")),
         }
     }

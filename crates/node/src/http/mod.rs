@@ -69,16 +69,16 @@ pub(crate) fn routes(host: Host) -> Router {
 
 impl Host {
     async fn describe(&self) -> NodeView {
-        let (config, roster) = (&self.config, self.service.roster().await);
+        let (config, membership) = (&self.config, self.service.membership().await);
         NodeView {
             name: config.name.clone(),
             machine: config.machine.clone(),
             cluster: config.cluster.clone(),
             pid: std::process::id(),
-            leader: roster.leader.is_some_and(|place| *roster.members[place].profile.address == config.address),
-            has_leader: roster.leader.is_some(),
-            ready: roster.ready,
-            nodes_up: roster.members.iter().filter(|member| member.up).count(),
+            leader: membership.leader.is_some_and(|place| *membership.members[place].profile.address == config.address),
+            has_leader: membership.leader.is_some(),
+            ready: membership.ready,
+            nodes_up: membership.members.iter().filter(|member| member.up).count(),
             sent_bytes: self.traffic.sent_bytes.load(Relaxed),
             received_bytes: self.traffic.received_bytes.load(Relaxed),
             queued_bytes: self.links.queued_bytes() as u64,
@@ -101,5 +101,5 @@ async fn store(State(host): Hosted) -> Result<Json<StoreReport>, Error> {
 }
 
 async fn nodes(State(host): Hosted) -> Json<Vec<MemberView>> {
-    Json(MemberView::all(host.service.roster().await))
+    Json(MemberView::all(host.service.membership().await))
 }

@@ -14,7 +14,7 @@ use axum::Router;
 use axum::extract::State;
 use axum::routing::post;
 use futures_util::{StreamExt, stream};
-use seamline_protocol::{Roster, StoreOp, StoreReply};
+use seamline_protocol::{Membership, StoreOp, StoreReply};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -107,20 +107,20 @@ impl Registry {
     }
 
     /// To repeat it with the same `key` gives the same token.
-    pub async fn add(self: &Arc<Self>, user: &User, key: &str, roster: Roster) -> Result<Token, Error> {
+    pub async fn add(self: &Arc<Self>, user: &User, key: &str, membership: Membership) -> Result<Token, Error> {
         let token = self.credentials.token(&format!("{}/{key}", user.name));
         let table = self.exchange(|table| table.add(&TokenHash::of(&token), user)).await?;
-        self.announce(&table, roster).await.map(|()| token)
+        self.announce(&table, membership).await.map(|()| token)
     }
 
-    pub async fn revoke(self: &Arc<Self>, name: &str, roster: Roster) -> Result<(), Error> {
-        self.announce(&self.exchange(|table| table.revoke(name)).await?, roster).await
+    pub async fn revoke(self: &Arc<Self>, name: &str, membership: Membership) -> Result<(), Error> {
+        self.announce(&self.exchange(|table| table.revoke(name)).await?, membership).await
     }
 
     /// Looks at the store now and then, for ever.
     pub async fn tend(self: Arc<Self>, driver: Driver) {
         loop {
-            sleep(FRESH.max(LOOK_EVERY * driver.roster().await.members.len() as u32).mul_f64(0.5 + chance())).await;
+            sleep(FRESH.max(LOOK_EVERY * driver.membership().await.members.len() as u32).mul_f64(0.5 + chance())).await;
             if !self.table.lock().unwrap().0.is_empty() {
                 let _ = self.exchange(|_| Ok(())).await;
             }
@@ -193,9 +193,9 @@ impl Registry {
     }
 
     /// Gives the table to every node that is up, and insists that most have it on disk.
-    async fn announce(&self, table: &Table, roster: Roster) -> Result<(), Error> {
+    async fn announce(&self, table: &Table, membership: Membership) -> Result<(), Error> {
         let sealed = bytes::Bytes::from(seal(&self.credentials, table));
-        let up = roster.members.into_iter().filter(|member| member.up);
+        let up = membership.members.into_iter().filter(|member| member.up);
         let requests: Vec<_> =
             up.map(|it| self.http.post(format!("https://{}{NEWS_PATH}", it.profile.address))).collect();
         let nodes = requests.len();

@@ -17,7 +17,7 @@ use crate::programs::Programs;
 use crate::storage::Storage;
 use crate::worker::Worker;
 use crate::world::World;
-use crate::{Config, DiskOp, Input, Output, Roster};
+use crate::{Config, DiskOp, Input, Membership, Output};
 
 /// One process's part in the protocol.
 pub struct Node {
@@ -121,10 +121,10 @@ impl Node {
     }
 
     /// The cluster, as this node last heard of it.
-    pub fn roster(&self) -> Roster {
+    pub fn membership(&self) -> Membership {
         let leader = self.follower.leader().and_then(|leader| self.world.view.place_of(leader));
         let members = self.world.view.members.clone();
-        Roster { members, leader: leader.map(|place| place as usize), ready: self.follower.is_current }
+        Membership { members, leader: leader.map(|place| place as usize), ready: self.follower.is_current }
     }
 
     /// Whether, after [`Input::Leave`], the node runs and holds nothing. With nobody to hand over to, it never does.

@@ -99,8 +99,8 @@ impl Context {
     pub fn disk(&mut self, op: DiskOp) -> u64 {
         let id = self.new_id();
         match &op {
-            DiskOp::Delete(file) => drop(self.deleting.insert(file.clone(), Some(id))),
-            DiskOp::Append(file, _) => drop(self.deleting.remove(file)),
+            DiskOp::Delete(file) => _ = self.deleting.insert(file.clone(), Some(id)),
+            DiskOp::Append(file, _) => _ = self.deleting.remove(file),
             _ => {}
         }
         self.outputs.push_back(Output::Disk(id, op));
@@ -108,13 +108,19 @@ impl Context {
     }
 
     pub fn disk_done(&mut self, id: u64, succeeded: bool) {
-        self.deleting.retain(|_, op| op.take_if(|op| *op == id).is_none() || !succeeded);
+        if succeeded {
+            self.deleting.retain(|_, op| *op != Some(id));
+        } else if let Some(op) = self.deleting.values_mut().find(|op| **op == Some(id)) {
+            *op = None;
+        }
     }
 
     pub fn repeat_deletions(&mut self) {
         let failed: Vec<String> =
             self.deleting.iter().filter(|(_, op)| op.is_none()).map(|(file, _)| file.clone()).collect();
-        failed.into_iter().for_each(|file| _ = self.disk(DiskOp::Delete(file)));
+        for file in failed {
+            self.disk(DiskOp::Delete(file));
+        }
     }
 
     pub fn store(&mut self, op: StoreOp) -> u64 {

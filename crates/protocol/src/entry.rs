@@ -90,7 +90,8 @@ pub struct Body {
     /// In a snapshot, the states that have changed since the last one and are not empty.
     pub states: Vec<(TileId, Bytes)>,
     /// In a folded entry, the best round as of it, and that round's outputs where `written` has others.
-    pub best: (Round, Vec<(TileId, Bytes)>),
+    pub best_round: Round,
+    pub best_outputs: Vec<(TileId, Bytes)>,
 }
 
 /// An encoded entry, as it is sent and stored.
@@ -147,7 +148,10 @@ pub fn outputs(log: &[Sealed], round: Round) -> Option<BTreeMap<TileId, Bytes>> 
         let body = entry.body()?;
         outputs.extend(body.written.into_iter().map(|written| (written.tile, written.record.output)));
         if entry.head.round > round || entry.head.kind == Kind::Results {
-            (body.best.0 == round).then(|| outputs.extend(body.best.1))?;
+            if body.best_round != round {
+                return None;
+            }
+            outputs.extend(body.best_outputs);
         }
     }
     Some(outputs)
@@ -171,7 +175,8 @@ pub fn fold(log: &[Sealed], best: Round, kind: Kind) -> Option<Sealed> {
         written: written.into_values().collect(),
         heard: heard.into_values().collect(),
         states: states.into_iter().collect(),
-        best: (best, best_outputs.into_iter().collect()),
+        best_round: best,
+        best_outputs: best_outputs.into_iter().collect(),
     };
     Some(Sealed::new(Head { kind, ..log.last()?.head.clone() }, &body))
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::codec::{encode, hash64};
 use crate::context::Context;
+use crate::ledger::Version;
 use crate::message::Message;
 use crate::world::World;
 use crate::{Address, Cursor, JobId, JobState, JobStatus, Output, Refusal, Reply, Request, Update};
@@ -26,10 +27,17 @@ struct Question {
     asked: Option<(Address, Duration)>,
 }
 
+struct Watch {
+    client: u64,
+    job: JobId,
+    cursor: Cursor,
+    since: Duration,
+}
+
 #[derive(Default)]
 pub struct Front {
     questions: BTreeMap<u64, Question>,
-    watches: Vec<(u64, JobId, Cursor, Duration)>,
+    watches: Vec<Watch>,
 }
 
 pub fn reply(cx: &mut Context, client: u64, reply: Result<Reply, Refusal>) {
@@ -44,10 +52,10 @@ impl Front {
     pub fn ask(&mut self, cx: &mut Context, world: &World, client: u64, request: Request) {
         match request {
             Request::Watch(job, cursor) if world.plan(job).is_some() => {
-                self.watches.push((client, job, cursor, cx.now))
+                self.watches.push(Watch { client, job, cursor, since: cx.now })
             }
             // The number is random because an answer to an earlier life of this node may still be on its way.
-            _ => drop(self.questions.insert(cx.new_nonce(), Question { client, request, since: cx.now, asked: None })),
+            _ => _ = self.questions.insert(cx.new_nonce(), Question { client, request, since: cx.now, asked: None }),
         }
     }
 
@@ -55,46 +63,58 @@ impl Front {
         let Some(Question { client, request, .. }) = self.questions.remove(&id) else { return };
         match (request, answer) {
             // The job exists, though this node has not heard of it yet.
-            (Request::Watch(job, cursor), Reply::Status(_)) => self.watches.push((client, job, cursor, cx.now)),
+            (Request::Watch(job, cursor), Reply::Status(_)) => {
+                self.watches.push(Watch { client, job, cursor, since: cx.now })
+            }
             (_, answer) => reply(cx, client, Ok(answer)),
         }
     }
 
     pub fn flush(&mut self, cx: &mut Context, world: &World, situation: &Situation) {
-        self.questions.retain(|&id, question| {
-            let stranded = situation.stranded.is_some() && cx.since(question.since) >= cx.config.heartbeat;
-            if stranded || (cx.since(question.since) > 3 * cx.config.failure_timeout && !cx.config.is_alone()) {
-                reply(cx, question.client, unconfirmed(world, situation, &question.request));
-                return false;
-            }
-            let is_fresh = |(asked, when): &(Address, Duration)| {
-                Some(asked) == situation.leader && cx.since(*when) < 2 * cx.config.heartbeat
-            };
-            if let Some(leader) = situation.leader.filter(|_| !question.asked.as_ref().is_some_and(is_fresh)) {
-                let request = if let Request::Watch(job, _) = question.request {
-                    Request::Status(job)
-                } else {
-                    question.request.clone()
-                };
-                cx.send(leader, Message::Ask(id, Box::new(request)));
-                question.asked = Some((leader.clone(), cx.now));
-            }
-            true
-        });
-        self.watches.retain(|&(client, job, cursor, since)| {
-            let (update, timed_out) =
-                (update(world, situation, job, cursor), cx.since(since) >= 2 * cx.config.heartbeat);
-            let is_news = |update: &Update| update.cursor != cursor || update.status.state.has_ended();
-            let gone = world.ledger(job).is_some_and(|ledger| ledger.fate.forgotten);
-            let answer = match update {
-                Some(update) if timed_out || is_news(&update) => Ok(Reply::Update(update)),
-                None if gone => Err(Refusal::NoSuchJob(job)),
-                None if timed_out => Err(Refusal::Unavailable("this node has not caught up yet".into())),
-                _ => return true,
-            };
-            reply(cx, client, answer);
+        self.questions.retain(|&id, question| question.pursue(cx, world, situation, id));
+        self.watches.retain(|watch| {
+            let Some(answer) = watch.answer(cx, world, situation) else { return true };
+            reply(cx, watch.client, answer);
             false
         });
+    }
+}
+
+impl Question {
+    /// Asks the leader, if it is time, or gives up. Says whether the question is still open.
+    fn pursue(&mut self, cx: &mut Context, world: &World, situation: &Situation, id: u64) -> bool {
+        let waited = cx.since(self.since);
+        let is_stranded = situation.stranded.is_some() && waited >= cx.config.heartbeat;
+        if is_stranded || (waited > 3 * cx.config.failure_timeout && !cx.config.is_alone()) {
+            reply(cx, self.client, unconfirmed(world, situation, &self.request));
+            return false;
+        }
+        let Some(leader) = situation.leader else { return true };
+        if self.asked.as_ref().is_none_or(|(asked, when)| asked != leader || cx.since(*when) >= 2 * cx.config.heartbeat)
+        {
+            let request = match self.request {
+                Request::Watch(job, _) => Request::Status(job),
+                _ => self.request.clone(),
+            };
+            cx.send(leader, Message::Ask(id, Box::new(request)));
+            self.asked = Some((leader.clone(), cx.now));
+        }
+        true
+    }
+}
+
+impl Watch {
+    /// `None` while it is worth waiting for news.
+    fn answer(&self, cx: &Context, world: &World, situation: &Situation) -> Option<Result<Reply, Refusal>> {
+        let is_due = cx.since(self.since) >= 2 * cx.config.heartbeat;
+        let is_news = |update: &Update| update.cursor != self.cursor || update.status.state.has_ended();
+        let is_forgotten = world.ledger(self.job).is_some_and(|ledger| ledger.fate.forgotten);
+        match update(world, situation, self.job, self.cursor) {
+            Some(update) if is_due || is_news(&update) => Some(Ok(Reply::Update(update))),
+            None if is_forgotten => Some(Err(Refusal::NoSuchJob(self.job))),
+            None if is_due => Some(Err(Refusal::Unavailable("this node has not caught up yet".into()))),
+            _ => None,
+        }
     }
 }
 
@@ -130,7 +150,7 @@ fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> O
     let last = known.min(cursor.round.saturating_add(REPORTS_MAX));
     if last < status.saved_round || !shown.header {
         let state = situation.stranded.clone().map_or(JobState::Running, JobState::Paused);
-        status = ledger.status(&crate::ledger::Version { rounds: last + 1, ..Default::default() }, state, 0.0)?;
+        status = ledger.status(&Version { rounds: last + 1, ..Default::default() }, state, 0.0)?;
     }
     // A node that is behind the watcher has nothing to say, unless that is a pause or an end.
     if last < cursor.round && status.state == JobState::Running {
@@ -138,10 +158,9 @@ fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> O
     }
     let rounds = ledger.rounds.iter().take(last as usize + 1).skip(cursor.round as usize + 1);
     let reports = rounds.filter_map(|round| round.verdict.report.clone()).collect();
-    let notes = ledger.fate.recomputed.iter().take(shown.fate[5] as usize);
+    let notes = ledger.fate.recomputed.iter().take(shown.fate.recomputed as usize);
     let recomputed: Vec<_> = notes.skip(cursor.recomputed as usize).copied().collect();
     let state = hash64(&[&encode(&(&status.state, status.progress))]) as u32;
-
     let cursor =
         Cursor { round: last.max(cursor.round), recomputed: cursor.recomputed + recomputed.len() as u32, state };
     Some(Update { reports, recomputed, status, cursor })

@@ -56,10 +56,43 @@ pub struct Fate {
     pub recomputed: Vec<Recomputed>,
 }
 
+/// How much of a [`Fate`] there is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FateVersion {
+    cancelled: bool,
+    failed: bool,
+    forgotten: bool,
+    rewinds: u32,
+    caught_up: u32,
+    pub recomputed: u32,
+}
+
+impl FateVersion {
+    /// It sorts after all others.
+    pub const MAX: FateVersion = FateVersion {
+        cancelled: true,
+        failed: true,
+        forgotten: true,
+        rewinds: u32::MAX,
+        caught_up: u32::MAX,
+        recomputed: u32::MAX,
+    };
+
+    fn covers(&self, other: &FateVersion) -> bool {
+        self.cancelled >= other.cancelled
+            && self.failed >= other.failed
+            && self.forgotten >= other.forgotten
+            && self.rewinds >= other.rewinds
+            && self.caught_up >= other.caught_up
+            && self.recomputed >= other.recomputed
+    }
+}
+
 impl Fate {
-    fn version(&self) -> [u32; 6] {
-        let (cancelled, failed, forgotten) = (self.cancelled, self.failure.is_some(), self.forgotten);
-        [cancelled.into(), failed.into(), forgotten.into(), self.rewinds, self.caught_up, self.recomputed.len() as u32]
+    fn version(&self) -> FateVersion {
+        let Fate { cancelled, forgotten, rewinds, caught_up, .. } = *self;
+        let (failed, recomputed) = (self.failure.is_some(), self.recomputed.len() as u32);
+        FateVersion { cancelled, failed, forgotten, rewinds, caught_up, recomputed }
     }
 
     fn merge(&mut self, other: &Fate) {
@@ -85,7 +118,7 @@ pub enum PartName {
     Header,
     /// And whether it is shed.
     Round(Round, bool),
-    Fate([u32; 6]),
+    Fate(FateVersion),
 }
 
 impl Part {
@@ -113,7 +146,11 @@ impl Delta {
     /// Drops the parts that begin beyond so many bytes, and gives the length of the others.
     pub fn truncate(&mut self, most: usize) -> usize {
         let mut bytes = 0;
-        self.parts.retain(|part| (bytes < most).then(|| bytes += encoded_len(part)).is_some());
+        self.parts.retain(|part| {
+            let fits = bytes < most;
+            bytes += if fits { encoded_len(part) } else { 0 };
+            fits
+        });
         bytes
     }
 }
@@ -125,20 +162,20 @@ pub struct Version {
     pub nonce: u32,
     pub header: bool,
     pub rounds: Round,
-    pub fate: [u32; 6],
+    pub fate: FateVersion,
 }
 
 impl Version {
     pub fn is_forgotten(&self) -> bool {
-        self.fate[2] > 0
+        self.fate.forgotten
     }
 
     pub fn covers(&self, other: &Version) -> bool {
         if self.is_forgotten() || other.is_forgotten() {
             return self.is_forgotten();
         }
-        let fate = self.fate.iter().zip(other.fate).all(|(&own, other)| own >= other);
-        !other.header || (self.header && self.nonce == other.nonce && self.rounds >= other.rounds && fate)
+        let is_same_job = self.header && self.nonce == other.nonce;
+        !other.header || (is_same_job && self.rounds >= other.rounds && self.fate.covers(&other.fate))
     }
 
     /// Whether a ledger of this version has something that the leader's should take.
@@ -244,8 +281,8 @@ impl Ledger {
 
     fn ending(&self, shown: &Version) -> Option<JobState> {
         let last = self.rounds[..shown.rounds.min(self.len()) as usize].last();
-        let failed = self.fate.failure.clone().filter(|_| shown.fate[1] > 0).map(JobState::Failed);
-        let cancelled = (shown.fate[0] > 0).then_some(JobState::Cancelled);
+        let failed = self.fate.failure.clone().filter(|_| shown.fate.failed).map(JobState::Failed);
+        let cancelled = shown.fate.cancelled.then_some(JobState::Cancelled);
         // A failure after the end only means that lost results cannot be made again.
         last.and_then(|last| last.verdict.ending.clone()).map(JobState::Done).or(cancelled).or(failed)
     }

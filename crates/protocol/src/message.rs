@@ -94,7 +94,17 @@ pub struct LogAnswer {
 
 impl LogAnswer {
     /// It takes no further entry once it has this many bytes.
-    pub const BYTES: u64 = 2 << 20;
+    const BYTES: u64 = 2 << 20;
+
+    /// The first entries of a log, as many as make one answer, and whether there are more.
+    pub fn portion<T>(log: impl Iterator<Item = T>, length: impl Fn(&T) -> u64) -> (Vec<T>, bool) {
+        let (mut log, mut entries, mut bytes) = (log.peekable(), Vec::new(), 0);
+        while let Some(entry) = log.next_if(|_| bytes < LogAnswer::BYTES) {
+            bytes += length(&entry);
+            entries.push(entry);
+        }
+        (entries, log.peek().is_some())
+    }
 }
 
 /// Asks for the outputs of some of a shard's tiles as of a round.

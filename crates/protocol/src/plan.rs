@@ -35,7 +35,7 @@ impl RunId {
 const SHARD_BYTES_MAX: u64 = 64 << 20;
 /// Beyond this many shards the leader's work for a round would begin to show.
 const SHARDS_DEFAULT_MAX: u64 = 1 << 14;
-const SHARDS_MAX: u64 = 1 << 20;
+pub const SHARDS_MAX: u32 = 1 << 20;
 /// What is kept in memory of a tile that is spilled, and of a shard, beside borders.
 const TILE_OVERHEAD_BYTES: u64 = 256;
 const SHARD_OVERHEAD_BYTES: u64 = 4096;
@@ -80,7 +80,7 @@ impl Plan {
         let tiles_max = ((memory / 32).min(SHARD_BYTES_MAX) / plan.tile_bytes().max(1)).max(1);
         let tiles = u64::from(outline.tiles);
         let shards = submission.shards.map_or(default, u64::from).max(tiles.div_ceil(tiles_max));
-        plan.shards = shards.clamp(1, tiles.min(SHARDS_MAX)) as u32;
+        plan.shards = shards.clamp(1, tiles.min(SHARDS_MAX.into())) as u32;
         plan.fitted(nodes)
     }
 
@@ -234,18 +234,6 @@ pub fn queue_bytes(memory: u64) -> u64 {
 /// The part of a node's memory that is left for shards and tasks.
 pub fn job_memory(memory: u64) -> u64 {
     memory - 3 * queue_bytes(memory)
-}
-
-/// An amount for people, and exactly.
-pub fn show_bytes(bytes: u64) -> String {
-    let power = (bytes.max(1).ilog2() / 10).min(5);
-    match power {
-        0 => format!("{bytes} bytes"),
-        _ => {
-            let unit = ["KiB", "MiB", "GiB", "TiB", "PiB"][power as usize - 1];
-            format!("{:.1} {unit} ({bytes} bytes)", bytes as f64 / (1u64 << (10 * power)) as f64)
-        }
-    }
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Version;
-use crate::plan::{RunId, Shard, ShardId};
+use crate::plan::{RunId, SHARDS_MAX, Shard, ShardId};
 use crate::{Address, JobId, JobState, Member};
 
 /// A node's place in [`View::members`].
@@ -50,6 +50,10 @@ pub struct Standing {
 const OPENING_SHARE: f32 = 0.1;
 
 impl Standing {
+    pub fn is_running(&self) -> bool {
+        self.state == JobState::Running
+    }
+
     /// How near the next report is, from 0 to 1.
     pub fn progress_to_report(&self) -> f32 {
         let done = f32::from(self.progress) / 1000.0;
@@ -119,7 +123,7 @@ impl View {
             },
             Change::Slots { job, first, count, slot } => {
                 let end = *first as usize + *count as usize;
-                let Some(job) = self.jobs.get_mut(job).filter(|_| end <= 1 << 20) else { return };
+                let Some(job) = self.jobs.get_mut(job).filter(|_| end <= SHARDS_MAX as usize) else { return };
                 job.slots.resize(job.slots.len().max(end), Slot::default());
                 job.slots[*first as usize..end].fill(slot.clone());
             }
@@ -128,7 +132,7 @@ impl View {
                 job.directives = job.directives.split_off(first);
                 job.directives.insert(*round, directive.clone());
             }
-            Change::Remove(job) => drop(self.jobs.remove(job)),
+            Change::Remove(job) => _ = self.jobs.remove(job),
         }
     }
 
@@ -161,8 +165,21 @@ impl View {
         self.jobs.get(&run.job).filter(|job| job.standing.run == run)
     }
 
+    pub fn standing(&self, run: RunId) -> Option<&Standing> {
+        Some(&self.run(run)?.standing)
+    }
+
+    pub fn frontier(&self, run: RunId) -> Round {
+        self.standing(run).map_or(0, |standing| standing.frontier)
+    }
+
+    /// None until the run starts.
+    pub fn slots(&self, run: RunId) -> &[Slot] {
+        self.run(run).map_or(&[], |view| &view.slots)
+    }
+
     pub fn slot(&self, id: ShardId) -> Option<&Slot> {
-        self.run(id.run)?.slots.get(id.shard as usize)
+        self.slots(id.run).get(id.shard as usize)
     }
 
     pub fn runner(&self, id: ShardId) -> Option<&Member> {

@@ -7,7 +7,7 @@ use seamline_model::Round;
 
 use crate::JobId;
 use crate::codec::{decode, encode};
-use crate::ledger::{Delta, Ledger, Part, PartName, Version};
+use crate::ledger::{Delta, FateVersion, Ledger, Part, PartName, Version};
 use crate::message::LedgerReport;
 use crate::storage::{Key, Storage};
 
@@ -52,7 +52,7 @@ impl Witness {
         let after = ledger.version();
         if after.nonce != before.nonce || after.is_forgotten() != before.is_forgotten() {
             let key = |part| Key::Ledger { job, nonce: before.nonce, part };
-            storage.remove_all(key(PartName::Header), key(PartName::Fate([u32::MAX; 6])));
+            storage.remove_all(key(PartName::Header), key(PartName::Fate(FateVersion::MAX)));
             self.durable.remove(&job);
         }
         // Even with nothing new, the leader evidently does not know what we have.

@@ -39,7 +39,7 @@ impl World {
     }
 
     pub fn is_verified(&self, run: RunId) -> bool {
-        self.view.run(run).is_some_and(|view| view.standing.verified)
+        self.view.standing(run).is_some_and(|standing| standing.verified)
     }
 
     pub fn is_holder(&self, slot: &Slot) -> bool {

@@ -36,8 +36,9 @@ impl Holder {
         self.copies.keys().copied()
     }
 
-    pub fn has(&self, of: ShardId, round: Round) -> bool {
-        self.copies.get(&of).is_some_and(|copy| copy.next > round)
+    /// The first round that is not on disk.
+    pub fn reach(&self, of: ShardId) -> Round {
+        self.copies.get(&of).map_or(0, |copy| copy.next)
     }
 
     /// Follows a change in a job's slots or ledger.
@@ -59,7 +60,7 @@ impl Holder {
         }
         let is_mine = |id: ShardId| !forgotten && world.view.slot(id).is_some_and(|slot| world.is_holder(slot));
         self.duties.retain(|&id, _| id.run.job != job || is_mine(id));
-        let slots = world.view.run(run).filter(|_| !forgotten).map_or(&[][..], |view| &view.slots);
+        let slots = if forgotten { &[] } else { world.view.slots(run) };
         for id in (0..).zip(slots).filter(|(_, slot)| world.is_holder(slot)).map(|(shard, _)| run.shard(shard)) {
             self.duties.entry(id).or_default();
             self.ask(cx, world, storage, id);
@@ -74,7 +75,7 @@ impl Holder {
 
     /// The first round that is neither on disk nor on its way there.
     pub fn wanted(&self, storage: &Storage, of: ShardId) -> Round {
-        let next = self.copies.get(&of).map_or(0, |copy| copy.next);
+        let next = self.reach(of);
         (next..).find(|&round| !storage.is_known(&Key::Entry { of, round, form: Form::Single })).unwrap_or(next)
     }
 
@@ -84,14 +85,15 @@ impl Holder {
             return;
         }
         let from = self.wanted(storage, of);
-        let (Some(view), Some(slot)) = (world.view.run(of.run), world.view.slot(of)) else { return };
-        if world.end(of.run.job).is_some_and(|end| self.copies.get(&of).map_or(0, |copy| copy.next) >= end) {
-            return drop(self.duties.remove(&of));
+        let Some(slot) = world.view.slot(of) else { return };
+        if world.end(of.run.job).is_some_and(|end| self.reach(of) >= end) {
+            self.duties.remove(&of);
+            return;
         }
         if !has_room(cx, world, storage, of, from) {
             return;
         }
-        let unsaved = from >= view.standing.frontier;
+        let unsaved = from >= world.view.frontier(of.run);
         let runner = world.view.runner(of).map(|runner| &runner.profile.address).filter(|_| unsaved || slot.lost);
         let others = world.view.holders(of, cx.address()).into_iter().filter(|&other| other != cx.address());
         let sources: Vec<&Address> = runner.into_iter().chain(others.filter(|_| !unsaved)).collect();
@@ -170,16 +172,19 @@ impl Holder {
     /// Starts to fold one log, if any is worth it.
     fn fold_next(&mut self, cx: &mut Context, world: &World, storage: &mut Storage) {
         let folding = self.reads.values().any(|purpose| matches!(purpose, Purpose::Fold { .. }));
-        if !folding && !storage.is_congested(cx) && storage.error().is_none() {
-            while let Some(of) = self.grown.pop_first()
-                && self.fold(cx, world, storage, of).is_none()
-            {}
+        if folding || storage.is_congested(cx) || storage.error().is_some() {
+            return;
+        }
+        while let Some(of) = self.grown.pop_first() {
+            if self.fold(cx, world, storage, of).is_some() {
+                return;
+            }
         }
     }
 
     fn fold(&mut self, cx: &mut Context, world: &World, storage: &mut Storage, of: ShardId) -> Option<()> {
         let copy = self.copies.get_mut(&of)?;
-        let standing = &world.view.run(of.run)?.standing;
+        let standing = world.view.standing(of.run)?;
         let (round, kind) = copy.fold_point(world.plan(of.run.job)?, standing, world.end(of.run.job))?;
         let best = world.ledger(of.run.job)?.best_at(round)?;
         if kind == Kind::Results {
@@ -193,7 +198,7 @@ impl Holder {
     pub fn report(&self, world: &World, of: ShardId) -> CopyReport {
         let saved = match world.ledger(of.run.job) {
             // Its rounds may have to be judged again.
-            Some(ledger) if ledger.is_rewound() => world.view.run(of.run).map_or(0, |view| view.standing.frontier),
+            Some(ledger) if ledger.is_rewound() => world.view.frontier(of.run),
             ledger => ledger.map_or(0, |ledger| ledger.len()),
         };
         self.copies.get(&of).unwrap_or(&Copy::default()).report(of, saved)
@@ -210,7 +215,7 @@ impl Holder {
 /// Entries from beyond the frontier cannot be folded, and admission leaves no room for them. On a tight disk they stay
 /// with their runner, and are asked for when their turn comes.
 fn has_room(cx: &Context, world: &World, storage: &Storage, of: ShardId, round: Round) -> bool {
-    let is_ahead = world.view.run(of.run).is_some_and(|view| round > view.standing.frontier);
+    let is_ahead = world.view.standing(of.run).is_some_and(|standing| round > standing.frontier);
     !is_ahead || cx.config.is_alone() || !storage.is_tight(cx)
 }
 

@@ -32,13 +32,9 @@ pub enum Purpose {
 impl Holder {
     /// A runner is answered even with nothing, so that it knows to try the next holder.
     pub fn want_log(&mut self, cx: &mut Context, storage: &mut Storage, to: Address, request: LogRequest) {
-        let (mut keys, mut bytes) = (Vec::new(), 0);
-        let mut log = self.copies.get(&request.of).into_iter().flat_map(|copy| copy.log(request.from)).peekable();
-        while let Some((head, length)) = log.next_if(|_| bytes < LogAnswer::BYTES) {
-            keys.push(key(request.of, head));
-            bytes += length;
-        }
-        let more = { log }.next().is_some();
+        let log = self.copies.get(&request.of).into_iter().flat_map(|copy| copy.log(request.from));
+        let (entries, more) = LogAnswer::portion(log, |(_, length)| *length);
+        let keys: Vec<Key> = entries.iter().map(|(head, _)| key(request.of, head)).collect();
         if request.asker == Role::Runner || !keys.is_empty() {
             self.read(cx, storage, keys, Purpose::Log(to, request, more));
         }
@@ -61,7 +57,7 @@ impl Holder {
         request: OutputsRequest,
     ) {
         let OutputsRequest { id, of, round, .. } = request;
-        let needed = world.view.run(of.run).map_or(0, |view| view.standing.frontier).max(round.saturating_add(1));
+        let needed = world.view.frontier(of.run).max(round.saturating_add(1));
         let is_checked = |copy: &&Copy| world.is_verified(of.run) && copy.reported >= Some(needed);
         match self.copies.get(&of).filter(is_checked) {
             Some(copy) => self.read(cx, storage, copy.keys_through(of, round), Purpose::Outputs(to, request)),
@@ -85,8 +81,9 @@ impl Holder {
         id: u64,
         values: Option<Vec<Bytes>>,
     ) {
-        let log = values.and_then(|values| values.into_iter().map(|value| Sealed::try_from(value).ok()).collect());
-        let (Some(purpose), Some::<Vec<Sealed>>(log)) = (self.reads.remove(&id), log) else { return };
+        let log: Option<Vec<Sealed>> =
+            values.and_then(|values| values.into_iter().map(|value| Sealed::try_from(value).ok()).collect());
+        let (Some(purpose), Some(log)) = (self.reads.remove(&id), log) else { return };
         match purpose {
             Purpose::Log(to, request, more) => cx.send(&to, Message::Log(LogAnswer { request, entries: log, more })),
             Purpose::Borders(to, seam) => {

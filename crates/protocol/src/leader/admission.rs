@@ -1,6 +1,6 @@
 //! Whether a job fits a cluster.
 
-use crate::plan::{Plan, job_memory, show_bytes, usual_time};
+use crate::plan::{Plan, job_memory, usual_time};
 use crate::{Estimate, Profile};
 
 pub fn sum(amounts: impl Iterator<Item = u64>) -> u64 {
@@ -17,6 +17,18 @@ pub fn disk_needed(plan: &Plan, nodes: usize, memory: u64) -> u64 {
 
 pub fn shortage(resource: &str, needed: u64, available: u64) -> String {
     format!("the job needs {} of {resource}, and {} are available", show_bytes(needed), show_bytes(available))
+}
+
+/// An amount for people, and exactly.
+fn show_bytes(bytes: u64) -> String {
+    let power = (bytes.max(1).ilog2() / 10).min(5);
+    match power {
+        0 => format!("{bytes} bytes"),
+        _ => {
+            let unit = ["KiB", "MiB", "GiB", "TiB", "PiB"][power as usize - 1];
+            format!("{:.1} {unit} ({bytes} bytes)", bytes as f64 / (1u64 << (10 * power)) as f64)
+        }
+    }
 }
 
 /// What a job needs of these nodes if it has them to itself.

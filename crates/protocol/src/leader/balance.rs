@@ -90,13 +90,8 @@ impl Leader {
         for draw in [&mut needy.for_idle, &mut needy.for_ahead] {
             draw.range = draw.range.max(helpers * BACKLOG_PER_HELPER.as_micros() as u64);
         }
-        self.unanswered.extend(
-            self.peers
-                .up
-                .iter()
-                .filter(|(_, peer)| !peer.has_lender && needy.lender_for(peer).is_some())
-                .map(|(&place, _)| place),
-        );
+        let untold = self.peers.up.iter().filter(|(_, peer)| !peer.has_lender && needy.lender_for(peer).is_some());
+        self.unanswered.extend(untold.map(|(&place, _)| place));
         self.needy = needy;
     }
 
@@ -144,7 +139,7 @@ impl Leader {
 
     /// The loads of the nodes that could give or take a shard and know of all moves so far, slowest first.
     fn settled_loads(&self, cx: &Context, run: RunId) -> Vec<(Place, Load)> {
-        let is_able = |peer: &Peer| is_prompt(cx, peer) && peer.is_fit() && peer.input_error(run.job).is_none();
+        let is_able = |peer: &Peer| is_prompt(cx, peer) && peer.can_run(run.job);
         let settled = self.peers.up.iter().filter(|(_, peer)| peer.view >= Some(peer.reassigned) && is_able(peer));
         let settled = settled.filter(|(place, _)| Some(**place) != self.spared(cx));
         let load = |(&place, peer): (&Place, &Peer)| (place, peer.loads.get(&run).cloned().unwrap_or_default());

@@ -48,8 +48,9 @@ pub struct Copies {
     shown: BTreeMap<Place, BTreeSet<Shard>>,
     /// The first round for which two holders have shown different marks.
     dispute: Option<Round>,
-    /// The sums of the blocks' tallies, and their round.
-    blocks: (Vec<Bytes>, Option<Round>),
+    /// The sum of each block's tallies, in the round that was last `tallied`.
+    blocks: Vec<Bytes>,
+    tallied: Option<Round>,
 }
 
 impl Copies {
@@ -108,10 +109,9 @@ impl Copies {
 
     /// The sum of a round's tallies. Marks that no later round needs are dropped.
     pub fn tally(&mut self, program: &dyn Program, round: Round) -> Bytes {
-        let (sums, summed) = &mut self.blocks;
-        let follows = summed.replace(round).is_some_and(|summed| summed + 1 == round);
-        sums.resize(self.shards.len().div_ceil(BLOCK), Bytes::new());
-        for (block, sum) in self.shards.chunks_mut(BLOCK).zip(sums.iter_mut()) {
+        let follows = self.tallied.replace(round).is_some_and(|tallied| tallied + 1 == round);
+        self.blocks.resize(self.shards.len().div_ceil(BLOCK), Bytes::new());
+        for (block, sum) in self.shards.chunks_mut(BLOCK).zip(&mut self.blocks) {
             if !follows || block.iter().any(|known| known.marks.contains_key(&round)) {
                 let marks = block.iter().filter_map(|known| known.mark(round));
                 *sum = marks.fold(Bytes::new(), |sum, (_, mark)| program.merge(&sum, &mark.tally));
@@ -121,6 +121,6 @@ impl Copies {
                 }
             }
         }
-        sums.iter().fold(Bytes::new(), |total, sum| program.merge(&total, sum))
+        self.blocks.iter().fold(Bytes::new(), |total, sum| program.merge(&total, sum))
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_model::{InputError, Round};
 
-use super::copies::Copies;
+use super::copies::{Copies, Copy};
 use super::line::Hold;
 use super::sums::Totals;
 use crate::context::Context;
@@ -51,8 +51,9 @@ pub struct Job {
     pub yielded_to: Option<JobId>,
     pub progress: u16,
     pub wire_bytes: u64,
-    /// Its slots have to be looked at: now, or some time soon.
+    /// Its slots have to be looked at now.
     pub unsettled: bool,
+    /// They have to be looked at within a heartbeat.
     pub stirred: bool,
 }
 
@@ -150,17 +151,11 @@ impl Job {
         self.unsettled |= slots.iter().any(|slot| slot.lost);
     }
 
-    pub fn is_durable(
-        &mut self,
-        quorum: usize,
-        copies: &Copies,
-        slots: &[Slot],
-        round: Round,
-        with_marks: bool,
-    ) -> bool {
+    /// Whether a quorum of every shard's holders have a copy that passes a test.
+    pub fn is_durable(&mut self, quorum: usize, copies: &Copies, slots: &[Slot], test: impl Fn(&Copy) -> bool) -> bool {
         self.all(slots.len() as Shard, |shard| {
             let held = copies.of(shard).iter().filter(|copy| slots[shard as usize].holders.contains(&copy.place));
-            held.filter(|copy| if with_marks { copy.vouches_for(round) } else { copy.next > round }).count() >= quorum
+            held.filter(|copy| test(copy)).count() >= quorum
         })
     }
 

@@ -14,11 +14,7 @@ use super::job::Job;
 use super::peers::Board;
 use crate::context::Context;
 use crate::ledger::SavedRound;
-use crate::view::{Change, Slot, View};
-
-fn slots<'a>(view: &'a View, job: &Job) -> &'a [Slot] {
-    view.run(job.committed.run()).map_or(&[], |view| &view.slots)
-}
+use crate::view::{Change, View};
 
 impl Job {
     /// Moves the frontier of a rewound run through the rounds that are saved already.
@@ -42,7 +38,7 @@ impl Job {
                 self.memos = self.memos.split_off(&plan.outline.needs.memos(round + 1).start);
                 let first = round.saturating_sub(plan.verdicts_kept());
                 board.post(Change::Directive { run, round, directive, first });
-            } else if !self.is_durable(cx.config.quorum(), copies, slots(&board.view, self), round, false) {
+            } else if !self.is_durable(cx.config.quorum(), copies, board.view.slots(run), |copy| copy.next > round) {
                 return;
             }
             (self.frontier, self.progress) = (round + 1, 0);
@@ -72,7 +68,9 @@ impl Job {
         round: Round,
     ) -> Option<(Verdict, u64)> {
         let (plan, run) = (self.plan()?, self.committed.run());
-        self.is_durable(cx.config.quorum(), copies, slots(view, self), round, true).then_some(())?;
+        if !self.is_durable(cx.config.quorum(), copies, view.slots(run), |copy| copy.vouches_for(round)) {
+            return None;
+        }
         // Only a ledger that is still being restored from its witnesses can lack one.
         let memos: Vec<Bytes> = plan.outline.needs.memos(round).map(|round| self.memo(round)).collect::<Option<_>>()?;
         let sums = if plan.has_sums() { Some(self.totals.take(cx, view, run, round, plan.shards)?) } else { None };

@@ -131,7 +131,7 @@ impl Leader {
     /// Whether a job that has no runners could have them, if some others were gone.
     fn has_memory(&self, id: JobId, is_gone: impl Fn(&Job) -> bool) -> bool {
         let Some(plan) = self.jobs[&id].plan().map(|plan| plan.as_placed(self.has_started(id))) else { return false };
-        let able = self.peers.up.iter().filter(|(_, peer)| peer.is_fit() && peer.input_error(id).is_none());
+        let able = self.peers.up.iter().filter(|(_, peer)| peer.can_run(id));
         let able: Vec<Place> = able.map(|(&place, _)| place).collect();
         self.pool_without(is_gone).has_room(&plan, &able, plan.shards as usize)
     }
@@ -146,7 +146,7 @@ impl Leader {
     }
 
     fn slots(&self, id: JobId) -> &[Slot] {
-        self.board.view.run(self.jobs[&id].committed.run()).map_or(&[], |view| &view.slots)
+        self.board.view.slots(self.jobs[&id].committed.run())
     }
 
     fn has_started(&self, id: JobId) -> bool {

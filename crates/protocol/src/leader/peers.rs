@@ -99,6 +99,11 @@ impl Peer {
         self.disk_error.is_none() && !self.leaving
     }
 
+    /// Whether it may be given a job's shards.
+    pub fn can_run(&self, job: JobId) -> bool {
+        self.is_fit() && self.input_error(job).is_none()
+    }
+
     pub fn input_error(&self, job: JobId) -> Option<&InputError> {
         self.input_errors.iter().find(|(of, _)| *of == job).map(|(_, error)| error)
     }
@@ -116,10 +121,14 @@ impl Peer {
     /// The changes of the view that it lacks. A large update is not repeated while it may be on its way, and is put off
     /// if it takes more than the `room` that other nodes' have left.
     pub fn view_news(&mut self, cx: &Context, board: &mut Board, room: &mut usize) -> Option<ViewNews> {
-        self.update.is_none().then_some(())?;
+        if self.update.is_some() {
+            return None;
+        }
         let update = board.since(self.view)?;
         if update.is_large() {
-            (*room > 0).then_some(())?;
+            if *room == 0 {
+                return None;
+            }
             (*room, self.update) = (room.saturating_sub(update.changes.len()), Some((update.changes.len(), cx.now)));
         }
         Some(update)

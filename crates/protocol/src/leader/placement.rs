@@ -13,7 +13,7 @@ use super::{Leader, Phase, is_at_work};
 use crate::codec::mix;
 use crate::context::Context;
 use crate::follower::{CROWD, gap};
-use crate::plan::{Plan, Shard};
+use crate::plan::{Plan, Shard, job_memory};
 use crate::view::{Change, Place, Slot, View, slot_changes};
 use crate::{JobId, JobState};
 
@@ -33,7 +33,9 @@ impl Leader {
             let Some((job, plan)) = self.jobs.get(id).and_then(|job| Some((job, job.plan()?))) else { continue };
             for slot in view.slots.iter().filter(|_| !job.retired && !is_gone(job)) {
                 slot.holders.iter().for_each(|&place| pool.add_holder(&plan, place));
-                slot.runner.filter(|_| is_at_work(job, slot)).inspect(|&place| pool.add_runner(&plan, place));
+                if let Some(place) = slot.runner.filter(|_| is_at_work(job, slot)) {
+                    pool.add_runner(&plan, place);
+                }
             }
         }
         pool
@@ -59,7 +61,7 @@ impl Leader {
         let Some(plan) = job.plan() else { return false };
         (job.unsettled, job.stirred) = (false, false);
         let (run, view) = (job.committed.run(), &self.board.view);
-        let old = view.run(run).map_or(Vec::new(), |view| view.slots.clone());
+        let old = view.slots(run).to_vec();
         let copies = self.copies.entry(run).or_default();
         let started = !old.is_empty() || job.committed.len() > 0;
         let mut slots = old.clone();
@@ -128,7 +130,7 @@ impl Leader {
         let has_started = |id: &JobId| self.board.view.jobs.get(id).is_some_and(|view| !view.slots.is_empty());
         let plan = self.jobs.get(&id).filter(|job| !job.committed.has_ended() && !has_started(&id))?.plan()?;
         let profiles = self.profiles();
-        let memory = sum(profiles.iter().map(|profile| crate::plan::job_memory(profile.memory)));
+        let memory = sum(profiles.iter().map(|profile| job_memory(profile.memory)));
         let is_writing = |job: &Job| !job.committed.has_ended() || cx.since(job.last_active) < cx.config.heartbeat;
         let running = self.jobs.iter().filter(|(id, job)| is_writing(job) && has_started(id) && !is_gone(job));
         let reserved =
@@ -216,8 +218,7 @@ fn assign_runners(
     slots: &mut [Slot],
 ) -> Result<(), String> {
     let id = job.committed.job;
-    let can_run =
-        |place: Place| peers.up.get(&place).is_some_and(|peer| peer.is_fit() && peer.input_error(id).is_none());
+    let can_run = |place: Place| peers.up.get(&place).is_some_and(|peer| peer.can_run(id));
     // By name, so that after a power cut a shard is likely to run where it did, beside a copy of its log.
     let mut candidates: Vec<Place> = peers.up.keys().copied().filter(|&place| can_run(place)).collect();
     candidates.sort_by_key(|&place| &view.members[place as usize].profile.name);
@@ -240,17 +241,18 @@ fn assign_runners(
 }
 
 fn assign_holders(pool: &mut Pool, job: &Job, plan: &Plan, copies: &Copies, slots: &mut [Slot]) {
-    let mut chosen: Vec<Place> = Vec::new();
-    let mut group = (0, None);
+    // The holders last chosen, and the first shard and the runner of the group that shares them.
+    let (mut chosen, mut first, mut runner): (Vec<Place>, Shard, _) = (Vec::new(), 0, None);
     for (shard, slot) in (0..).zip(slots) {
         slot.holders = pool.keep_holders(plan, slot, copies, shard, job.frontier);
         let kept = slot.holders.len();
         if kept == plan.replicas as usize {
             continue;
         }
-        if shard >= group.0 + GROUP || slot.runner != group.1 {
+        if shard >= first + GROUP || slot.runner != runner {
+            (first, runner) = (shard, slot.runner);
             // A runner that holds its own shard saves a third of the traffic.
-            (group, chosen) = ((shard, slot.runner), slot.runner.filter(|_| kept == 0).into_iter().collect());
+            chosen = runner.filter(|_| kept == 0).into_iter().collect();
         }
         pool.fill_holders(plan, &mut slot.holders, &chosen, mix(job.committed.job.0, shard.into()));
         chosen = slot.holders[kept..].to_vec();

@@ -103,7 +103,9 @@ impl Pool {
 
     /// Runners for so many shards, if there is room for all: the least busy nodes, each with a stretch of neighbours.
     pub fn choose_runners(&mut self, plan: &Plan, candidates: &[Place], shards: usize) -> Option<Vec<Place>> {
-        self.has_room(plan, candidates, shards).then_some(())?;
+        if !self.has_room(plan, candidates, shards) {
+            return None;
+        }
         let busyness = |pool: &Pool, at: usize| {
             let node = pool.node(candidates[at]);
             (pool.room(plan, candidates[at]) > 0).then_some(Reverse(((node.shards * 1024 + 512) / node.threads, at)))

@@ -7,10 +7,10 @@ use super::peers::Peer;
 use super::{Leader, Phase};
 use crate::context::Context;
 use crate::message::{CopyReport, Join, Message, Report, Subject};
+use crate::plan::SHARDS_MAX;
 use crate::view::{Change, Place};
 use crate::{Address, Bug, JobState, Lane, Member, Profile};
 
-const SHARDS_MAX: u32 = 1 << 20;
 /// The bytes of large views that may be on their way to all nodes together. Only a small part of that
 /// is sent at a time, so that the leader is never deaf for long.
 const UPDATE_BYTES_MAX: usize = 16 << 20;

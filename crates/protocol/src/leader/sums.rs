@@ -52,8 +52,9 @@ impl Totals {
             self.due = Some(cx.now + cx.config.heartbeat);
             let mut missing: BTreeMap<_, Vec<Shard>> = BTreeMap::new();
             for shard in (0..shards).filter(|shard| !total.shards.contains(shard)) {
-                let runner = view.runner(run.shard(shard)).map(|runner| &runner.profile.address);
-                runner.inspect(|&runner| missing.entry(runner).or_default().push(shard));
+                if let Some(runner) = view.runner(run.shard(shard)) {
+                    missing.entry(&runner.profile.address).or_default().push(shard);
+                }
             }
             for (runner, shards) in missing {
                 cx.send(runner, Message::WantSums(SumsRequest { run, round, shards }));

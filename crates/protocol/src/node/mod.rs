@@ -15,6 +15,7 @@ use crate::leader::Leader;
 use crate::message::Report;
 use crate::programs::Programs;
 use crate::storage::Storage;
+use crate::view::Place;
 use crate::worker::Worker;
 use crate::world::World;
 use crate::{Config, DiskOp, Input, Membership, Output};
@@ -38,7 +39,6 @@ pub struct Node {
     /// Whether the disk has been read. Until then the node takes no part.
     started: bool,
     leaving: bool,
-
     /// Whether anything has happened since the consequences were last drawn.
     stirred: bool,
     last_tick: Duration,
@@ -67,7 +67,6 @@ impl Node {
             leader: None,
             started: false,
             leaving: false,
-
             stirred: false,
             last_tick: Duration::ZERO,
             last_led: Duration::ZERO,
@@ -232,14 +231,9 @@ impl Node {
             return;
         }
         self.follower.tick(cx, world);
-        // The first few nodes watch the seat closely. The others look later and less often, to spare the store.
-        // One that has yet to join cannot know how many it is among, and takes a long wait for a sign of many.
-        let (heartbeat, waited) = (cx.config.heartbeat, self.follower.silence(cx));
-        let pause = world.me.map_or((waited / 16).min(8 * heartbeat), |me| heartbeat * (1 + me / CROWD as u32));
-        let pause = pause.clamp(heartbeat, 16 * heartbeat);
-        if self.leader.is_none()
-            && (self.follower.leader().is_none() || self.follower.silence(cx) > cx.config.heartbeat + pause)
-        {
+        let (silence, has_leader) = (self.follower.silence(cx), self.follower.leader().is_some());
+        let pause = pause_between_looks(cx.config.heartbeat, world.me, silence);
+        if self.leader.is_none() && (!has_leader || silence > cx.config.heartbeat + pause) {
             self.election.look(cx, pause);
         }
         self.leader.iter_mut().for_each(|leader| leader.tick(cx));
@@ -280,4 +274,15 @@ impl Node {
         self.cx.pace = report.loads.iter().map(|(_, load)| load.pace).min().unwrap_or_default();
         self.follower.report(&mut self.cx, &mut self.world, &mut self.holder, report);
     }
+}
+
+/// How often a node that has not heard the leader for so long reads the seat. The first few nodes watch it closely. The
+/// others look later and less often, to spare the store.
+fn pause_between_looks(heartbeat: Duration, me: Option<Place>, silence: Duration) -> Duration {
+    let pause = match me {
+        Some(place) => heartbeat * (1 + place / CROWD as u32),
+        // It cannot know how many it is among, and takes a long wait for a sign of many.
+        None => (silence / 16).min(8 * heartbeat),
+    };
+    pause.clamp(heartbeat, 16 * heartbeat)
 }

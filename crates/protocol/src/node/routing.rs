@@ -64,7 +64,7 @@ impl Node {
     fn want_log(&mut self, from: Address, request: LogRequest) {
         let Node { cx, world, storage, worker, holder, .. } = self;
         let is_own = from == *cx.address();
-        if request.asker == Role::Runner || (!is_own && holder.has(request.of, request.from)) {
+        if request.asker == Role::Runner || (!is_own && holder.reach(request.of) > request.from) {
             holder.want_log(cx, storage, from, request);
         } else if !is_own || request.from >= holder.wanted(storage, request.of) {
             // Otherwise the entry was ahead of our own request in our own queue.
@@ -96,8 +96,8 @@ impl Node {
     /// Follows a change in a job's ledger, standing or slots.
     fn reconcile(&mut self, job: JobId) {
         let Node { cx, world, storage, worker, holder, .. } = self;
-        let view = world.ledger(job).and_then(|ledger| world.view.run(ledger.run()));
-        world.witness.shed(storage, job, view.map_or(0, |view| view.standing.sheddable));
+        let standing = world.ledger(job).and_then(|ledger| world.view.standing(ledger.run()));
+        world.witness.shed(storage, job, standing.map_or(0, |standing| standing.sheddable));
         holder.reconcile(cx, world, storage, job);
         worker.reconcile(cx, world, job);
     }
@@ -144,7 +144,7 @@ impl Node {
                 Event::Durable(Key::Ledger { job, nonce, .. }, value) if !self.started => {
                     world.witness.found(job, nonce, &value)
                 }
-                Event::Durable(Key::Ledger { job, .. }, _) => drop(ledgers.insert(job)),
+                Event::Durable(Key::Ledger { job, .. }, _) => _ = ledgers.insert(job),
                 Event::Lost(key @ Key::Entry { of, .. }) => holder.lost(of, key),
                 Event::Lost(Key::Ledger { job, .. }) => world.witness.lost(job),
                 Event::Read(id, values) => holder.was_read(cx, world, storage, id, values),

@@ -36,7 +36,9 @@ pub fn at(file: &Bytes, offset: usize) -> Option<Frame> {
     let word = |at: usize| Some(u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
     let value_start = PREFIX_BYTES + word(8)? as usize;
     let end = value_start + word(12)? as usize;
-    (crc32fast::hash(bytes.get(8..end)?) == word(4)?).then_some(())?;
+    if crc32fast::hash(bytes.get(8..end)?) != word(4)? {
+        return None;
+    }
     let (key, value) = (decode(&bytes[PREFIX_BYTES..value_start])?, file.slice(offset + value_start..offset + end));
     Some(Frame { key, value, offset: offset as u64, length: end as u64 })
 }

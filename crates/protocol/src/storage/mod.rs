@@ -94,6 +94,7 @@ pub struct Storage {
     sweeping: bool,
     /// The next sweep waits for a tick.
     sweep_failed: bool,
+    /// When a segment was last checked for damage, and which.
     last_scrub: (Duration, u64),
 
     last_segment: u64,
@@ -310,12 +311,11 @@ impl Storage {
     fn unless_passing(&mut self, cx: &Context, segment: u64, outcome: &Result<DiskReply, String>) -> Option<Bytes> {
         let Some(segment) = self.segments.get_mut(&segment) else { return Some(Bytes::new()) };
         segment.failing_since = outcome.is_err().then(|| segment.failing_since.unwrap_or(cx.now));
+        let is_passing = segment.failing_since.is_some_and(|since| cx.since(since) <= 5 * cx.config.failure_timeout);
         match outcome {
             Ok(DiskReply::Data(data)) => Some(data.clone()),
-            _ => segment
-                .failing_since
-                .is_none_or(|since| cx.since(since) > 5 * cx.config.failure_timeout)
-                .then(Bytes::new),
+            _ if is_passing => None,
+            _ => Some(Bytes::new()),
         }
     }
 

@@ -1,11 +1,9 @@
 //! A shard's tiles, in memory or spilled to a file.
 
-use bytes::Bytes;
-
 use super::shard::Tile;
-use crate::DiskOp;
 use crate::codec::{decode, encode};
 use crate::context::Context;
+use crate::{DiskOp, DiskReply};
 
 pub const SPILL_PREFIX: &str = "spill-";
 
@@ -65,15 +63,19 @@ impl Cargo {
     }
 
     /// Takes what the disk gave, or `None` for an error, and says whether the tiles still exist.
-    pub fn disk_done(&mut self, cx: &mut Context, op: u64, data: Option<Bytes>) -> bool {
+    pub fn disk_done(&mut self, cx: &mut Context, op: u64, reply: Option<&DiskReply>) -> bool {
         let Some(spill) = &mut self.spill else { return true };
-        match (spill.stage, data) {
+        match (spill.stage, reply) {
             (Stage::Writing(write), Some(_)) if write == op => (self.tiles, spill.stage) = (Vec::new(), Stage::Away),
             (Stage::Writing(write), None) if write == op => self.discard_file(cx),
-            (Stage::Reading(read), data) if read == op => {
-                let tiles = data.filter(|data| crc32fast::hash(data) == spill.checksum).and_then(|data| decode(&data));
+            (Stage::Reading(read), _) if read == op => {
+                let tiles = match reply {
+                    Some(DiskReply::Data(data)) if crc32fast::hash(data) == spill.checksum => decode(data),
+                    _ => None,
+                };
                 self.discard_file(cx);
-                return tiles.map(|tiles| self.tiles = tiles).is_some();
+                let Some(tiles) = tiles else { return false };
+                self.tiles = tiles;
             }
             _ => {}
         }

@@ -8,12 +8,12 @@ use super::runner::Wish;
 use super::schedule::directive_if_due;
 use super::task::Work;
 use super::{Out, Owner, Worker};
+use crate::Address;
 use crate::context::Context;
 use crate::message::{Appetite, Message};
 use crate::plan::{RunId, Shard, job_memory};
 use crate::programs::Programs;
 use crate::world::World;
-use crate::{Address, JobState};
 
 /// A loan is as much work as this many tasks, but no more than this part of what a shard has left.
 const LOAN_TASKS: usize = 3;
@@ -27,7 +27,7 @@ impl Worker {
     }
 
     fn make_loan(&mut self, cx: &mut Context, world: &World, id: RunId) -> Option<Loan> {
-        let round = world.view.run(id).filter(|view| view.standing.state == JobState::Running)?.standing.frontier;
+        let round = world.view.standing(id).filter(|standing| standing.is_running())?.frontier;
         let run = self.run(id)?;
         let (wish, shard) = shard_to_lend(run, round)?;
         let directive = directive_if_due(world, run, round, false)?;
@@ -63,9 +63,7 @@ impl Worker {
     }
 
     fn is_behind(&self, world: &World) -> bool {
-        let running = |run: &Run| {
-            world.view.run(run.id).map(|view| &view.standing).filter(|standing| standing.state == JobState::Running)
-        };
+        let running = |run: &Run| world.view.standing(run.id).filter(|standing| standing.is_running());
         self.runs.values().any(|run| running(run).is_some_and(|standing| run.is_behind(standing.frontier)))
     }
 

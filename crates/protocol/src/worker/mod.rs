@@ -8,8 +8,10 @@ mod runner;
 mod schedule;
 mod seams;
 mod shard;
+mod spilling;
 mod sums;
 mod task;
+mod timesheet;
 mod turns;
 
 use std::collections::BTreeMap;
@@ -20,6 +22,7 @@ use helper::Helper;
 pub use helper::{Loan, Repayment};
 use run::Run;
 use runner::Runner;
+use spilling::Move;
 use task::Outcome;
 pub use task::{Finished, Task};
 use turns::Turns;
@@ -51,8 +54,8 @@ pub struct Worker {
     tasks: BTreeMap<u64, Out>,
     helper: Helper,
     turns: Turns,
-    /// Spills and recalls that are with the disk, and whether each is a spill.
-    moving: BTreeMap<u64, (ShardId, bool)>,
+    /// The shards whose tiles are on their way to or from the disk, by operation.
+    moving: BTreeMap<u64, (ShardId, Move)>,
     /// Why the last spill failed, and when.
     spill_error: Option<(String, Duration)>,
     was_behind: bool,
@@ -110,7 +113,7 @@ impl Worker {
                 }
             }
         }
-        self.runs.retain(|_, run| !run.rounds.is_empty());
+        self.runs.retain(|_, run| run.shard_count() > 0);
         let (Some(id), Some(header)) = (id, ledger.and_then(|ledger| ledger.header.as_ref())) else { return };
         for shard in (0..header.plan.shards).filter(|&shard| is_mine(shard)) {
             let run = self.runs.entry(job).or_insert_with(|| Run::new(id, header.clone()));
@@ -184,7 +187,7 @@ impl Worker {
 
     pub fn loads(&self, cx: &Context, world: &World) -> Vec<(RunId, Load)> {
         let threads = self.budget(cx).lanes as u32;
-        let load = |run: &Run| Some((run.id, run.load(cx, world.view.run(run.id)?.standing.frontier, threads)));
+        let load = |run: &Run| Some((run.id, run.load(cx, world.view.standing(run.id)?.frontier, threads)));
         self.runs.values().filter_map(load).collect()
     }
 }

@@ -55,7 +55,8 @@ pub struct Run {
     runners: BTreeMap<Shard, (Runner, Account)>,
     /// Oldest round first, so that work done ahead never holds up the frontier.
     pub wishes: BTreeSet<(Round, Wish, Shard)>,
-    pub rounds: BTreeSet<(Round, Shard)>,
+    /// Every shard, by the round that it is on.
+    rounds: BTreeSet<(Round, Shard)>,
     /// The shards whose tiles are in memory.
     pub resident: BTreeSet<(Round, Shard)>,
     pub cargo_bytes: u64,
@@ -76,6 +77,15 @@ impl Run {
         self.runners.keys().copied().collect()
     }
 
+    pub fn shard_count(&self) -> u64 {
+        self.runners.len() as u64
+    }
+
+    /// The first round that some shard has not sealed.
+    pub fn oldest_round(&self) -> Option<Round> {
+        self.rounds.first().map(|&(round, _)| round)
+    }
+
     pub fn runner(&self, shard: Shard) -> Option<&Runner> {
         self.runners.get(&shard).map(|(runner, _)| runner)
     }
@@ -83,9 +93,10 @@ impl Run {
     /// Does something to a runner, and keeps the indices true.
     pub fn with<T>(&mut self, shard: Shard, action: impl FnOnce(&mut Runner) -> T) -> Option<T> {
         let (runner, old) = self.runners.get_mut(&shard)?;
-        let (tasks, was_here) = (runner.tasks, runner.cargo.tiles.len());
+        let before = (runner.tasks, runner.cargo.tiles.len());
         let result = action(runner);
-        let same_cargo = (tasks, was_here) == (runner.tasks, runner.cargo.tiles.len());
+        // Weighing the tiles takes time, so it is done only when a task or the disk has had them.
+        let same_cargo = before == (runner.tasks, runner.cargo.tiles.len());
         let cargo_bytes = if same_cargo { old.cargo_bytes } else { runner.cargo.bytes() };
         let new = Account { next: runner.next, wish: runner.wish(), cargo_bytes, kept_bytes: runner.kept_bytes() };
         let old = std::mem::take(old);
@@ -172,6 +183,7 @@ impl Run {
             load.spare.extend(runner.pace().map(|pace| Spare { shard, pace: pace / threads, replay: runner.replay() }));
             load.is_settling |= runner.pace().is_none();
         }
+        // A shard is the better to give away, the dearer it is to run and the cheaper to replay.
         let worth = |spare: &Spare| {
             spare.pace.mul_f64(spare.pace.div_duration_f64(spare.pace + spare.replay + Duration::from_nanos(1)))
         };

@@ -7,13 +7,14 @@ use seamline_model::{Program, Round};
 
 use super::run::Run;
 use super::runner::Wish;
+use super::spilling::Move;
 use super::task::{Task, Work};
 use super::{Out, Owner, Worker};
 use crate::context::Context;
-use crate::plan::{Shard, job_memory};
+use crate::plan::{Plan, job_memory};
 use crate::programs::Programs;
 use crate::world::World;
-use crate::{DiskReply, JobId, JobState, Output};
+use crate::{JobId, Output, Profile};
 
 /// Most jobs end within so many rounds, and then work done ahead is wasted.
 const ROUNDS_FEW: Round = 2;
@@ -28,25 +29,26 @@ pub(super) struct Budget {
 
 impl Worker {
     pub(super) fn budget(&self, cx: &Context) -> Budget {
+        let Profile { memory, disk, threads, .. } = cx.config.profile;
         let borrowed = || self.helper.lender.iter().map(|lender| &lender.header);
         let plans = || self.runs.values().map(|run| &run.header).chain(borrowed()).map(|header| &header.plan);
-        let memory = job_memory(cx.config.profile.memory);
-        let memory = memory.saturating_sub(plans().map(|plan| plan.node_memory()).max().unwrap_or(0));
-        let shards: u64 = self.runs.values().map(|run| run.rounds.len() as u64 * run.header.plan.shard_memory()).sum();
-        let task = plans().map(|plan| plan.task_memory()).max().unwrap_or(0).max(1);
-        let lanes = (memory.saturating_sub(shards) / task).clamp(1, cx.config.profile.threads.max(1).into());
-        let workspace = plans().map(|plan| plan.outline.needs.workspace_bytes).max().unwrap_or(0);
+        let most = |need: fn(&Plan) -> u64| plans().map(need).max().unwrap_or(0);
+
+        let memory = job_memory(memory).saturating_sub(most(Plan::node_memory));
+        let shards: u64 = self.runs.values().map(|run| run.shard_count() * run.header.plan.shard_memory()).sum();
+        let lanes = (memory.saturating_sub(shards) / most(Plan::task_memory).max(1)).clamp(1, threads.max(1).into());
+        let room = memory.saturating_sub(lanes * most(|plan| plan.outline.needs.workspace_bytes));
+
         let all_spilled = plans().map(|plan| (plan.copy_disk() + plan.spill_disk()).saturating_mul(plan.shards.into()));
-        let may_spill = all_spilled.fold(0, u64::saturating_add) <= cx.config.profile.disk;
-        let resident = if may_spill { cx.config.resident_bytes } else { u64::MAX };
-        Budget { lanes: lanes as usize, room: memory.saturating_sub(lanes * workspace).min(resident) }
+        let may_spill_all = all_spilled.fold(0, u64::saturating_add) <= disk;
+        Budget { lanes: lanes as usize, room: if may_spill_all { room.min(cx.config.resident_bytes) } else { room } }
     }
 
     /// Starts as many tasks as there are threads and memory for: for frontier rounds, then for other nodes' frontier
     /// rounds, then ahead. Jobs go in the order of their [turns](super::turns).
     pub fn schedule(&mut self, cx: &mut Context, world: &World, programs: &mut Programs) {
         let budget = self.budget(cx);
-        if self.bytes() > budget.room && self.spill(cx, &budget) {
+        if self.bytes() > budget.room && self.spill(cx, budget.lanes) {
             return;
         }
         let place = |(&job, run): (&JobId, &Run)| (self.turns.place(&run.header.submission.claim, job), job);
@@ -77,9 +79,9 @@ impl Worker {
     ) -> Option<()> {
         let kept_bytes: u64 = self.runs.values().map(|run| run.kept_bytes).sum();
         let run = self.runs.get_mut(&job)?;
-        let standing = &world.view.run(run.id)?.standing;
-        let program = programs.get(cx, job, &run.header).filter(|_| standing.state == JobState::Running)?;
-        let recalled = |shard| self.moving.values().any(|&moving| moving == (run.id.shard(shard), false));
+        let standing = world.view.standing(run.id)?;
+        let program = programs.get(cx, job, &run.header).filter(|_| standing.is_running())?;
+        let recalled = |shard| self.moving.values().any(|&moving| moving == (run.id.shard(shard), Move::Recall));
         let &(round, wish, shard) = run
             .wishes
             .iter()
@@ -94,7 +96,7 @@ impl Worker {
             return Some(());
         }
         if !run.runner(shard)?.cargo.is_here() {
-            self.moving.insert(run.with(shard, |runner| runner.cargo.recall(cx))??, (of, false));
+            self.moving.insert(run.with(shard, |runner| runner.cargo.recall(cx))??, (of, Move::Recall));
             return Some(());
         }
         // Threads share a shard only when there are too few shards of this round to go round.
@@ -111,47 +113,13 @@ impl Worker {
         self.tasks.insert(id, out);
         cx.outputs.push_back(Output::Run(Task { id, program, work }));
     }
-
-    /// Spills the shard that will be needed last, and says whether memory is worth waiting for.
-    fn spill(&mut self, cx: &mut Context, budget: &Budget) -> bool {
-        if self.spill_error.is_some() || self.moving.values().any(|&(_, is_spill)| is_spill) {
-            return true;
-        }
-        let mut largest_first: Vec<&mut Run> = self.runs.values_mut().collect();
-        largest_first.sort_by_key(|run| std::cmp::Reverse(run.cargo_bytes));
-        for run in largest_first {
-            let soon: Vec<Shard> = run.wishes.iter().take(budget.lanes).map(|&(.., shard)| shard).collect();
-            let idle =
-                |&shard: &Shard| !soon.contains(&shard) && run.runner(shard).is_some_and(|runner| !runner.is_busy());
-            if let Some(shard) = run.resident.iter().rev().map(|&(_, shard)| shard).find(idle) {
-                let op = run.with(shard, |runner| runner.cargo.spill(cx));
-                self.moving.extend(op.map(|op| (op, (run.id.shard(shard), true))));
-                return true;
-            }
-        }
-        false
-    }
-
-    pub fn disk_done(&mut self, cx: &mut Context, world: &World, op: u64, outcome: &Result<DiskReply, String>) {
-        let Some((of, is_spill)) = self.moving.remove(&op) else { return };
-        let data = outcome
-            .as_ref()
-            .ok()
-            .map(|reply| if let DiskReply::Data(data) = reply { data.clone() } else { Bytes::new() });
-        if is_spill {
-            self.spill_error = outcome.clone().err().map(|error| (error, cx.now));
-        }
-        if self.with(of, |runner| runner.cargo.disk_done(cx, op, data)) == Some(false) {
-            self.restart(cx, world, of);
-        }
-    }
 }
 
 /// The directive for a round, if the round may begin.
 pub(super) fn directive_if_due(world: &World, run: &Run, round: Round, memory_is_short: bool) -> Option<Bytes> {
-    let (plan, frontier) = (&run.header.plan, world.view.run(run.id)?.standing.frontier);
+    let (plan, frontier) = (&run.header.plan, world.view.standing(run.id)?.frontier);
     // Alone, once every shard has done the frontier round its verdict is a moment away, and may end the job.
-    let verdict_is_near = plan.alone && run.rounds.first().is_some_and(|&(oldest, _)| oldest > frontier);
+    let verdict_is_near = plan.alone && run.oldest_round() > Some(frontier);
     let window = if memory_is_short || verdict_is_near { 1 } else { plan.window };
     if round >= frontier.saturating_add(window) || world.end(run.id.job).is_some_and(|end| round >= end) {
         return None;

@@ -44,7 +44,8 @@ pub struct Books {
     /// The tiles with a state that the log does not have.
     unsaved: BTreeSet<Index>,
     /// The entries since the last snapshot, and their length.
-    plain: (u32, u64),
+    plain_entries: u32,
+    plain_bytes: u64,
 }
 
 impl Layout {
@@ -83,8 +84,8 @@ impl Layout {
         tile.changed.iter().filter_map(|&side| Some((side, *neighbours.get(side as usize)?)))
     }
 
-    /// The borders that an awake tile has for other shards.
-    pub fn told(&self, index: Index, tile: &Tile) -> Written {
+    /// What the log is to have of a tile that was awake.
+    pub fn written(&self, index: Index, tile: &Tile) -> Written {
         let told = self.changed(index, tile).filter(|&(_, to)| self.index(to).is_none()).collect();
         Written { tile: self.id(index), record: tile.record.clone(), has_state: !tile.state.is_empty(), told }
     }
@@ -157,8 +158,8 @@ impl Books {
         let plan = &layout.plan;
         let has_turn = |period: Round| round % period.max(1) == layout.shard % period.max(1);
         // Most jobs are over in a few rounds, and should not pay for any.
-        let is_old = self.plain.0 + 1 >= plan.replay_rounds / 4 && has_turn(plan.replay_rounds);
-        self.unsaved.is_empty() || is_old || (self.plain.1 >= plan.log_bytes() && has_turn(STAGGER))
+        let is_old = self.plain_entries + 1 >= plan.replay_rounds / 4 && has_turn(plan.replay_rounds);
+        self.unsaved.is_empty() || is_old || (self.plain_bytes >= plan.log_bytes() && has_turn(STAGGER))
     }
 
     /// Whether a round in which nothing was written or heard still needs the tiles.
@@ -169,24 +170,26 @@ impl Books {
     fn note_written(&mut self, layout: &Layout, written: &[Written]) {
         for (index, has_state) in written.iter().filter_map(|step| Some((layout.index(step.tile)?, step.has_state))) {
             if has_state && layout.plan.resumable {
-                self.unsaved.insert(index)
+                self.unsaved.insert(index);
             } else {
-                self.unsaved.remove(&index)
-            };
+                self.unsaved.remove(&index);
+            }
         }
     }
 
     fn note_entry(&mut self, entry: &Sealed) {
         self.mark = entry.head.mark.clone();
-        self.plain = (self.plain.0 + 1, self.plain.1 + entry.bytes.len() as u64);
-        if entry.head.kind != Kind::Plain {
-            (self.plain, self.unsaved) = Default::default();
+        if entry.head.kind == Kind::Plain {
+            self.plain_entries += 1;
+            self.plain_bytes += entry.bytes.len() as u64;
+        } else {
+            (self.plain_entries, self.plain_bytes) = (0, 0);
+            self.unsaved.clear();
         }
     }
 }
 
 /// What a shard's round consisted of.
-#[derive(Default)]
 pub struct Happened {
     pub round: Round,
     /// In order.
@@ -209,7 +212,7 @@ pub fn seal(
     for &index in &stirred {
         tiles[index as usize].retally(program, layout.id(index));
     }
-    let written: Vec<Written> = awake.iter().map(|&index| layout.told(index, &tiles[index as usize])).collect();
+    let written: Vec<Written> = awake.iter().map(|&index| layout.written(index, &tiles[index as usize])).collect();
     let sums = awake.iter().map(|&index| std::mem::take(&mut tiles[index as usize].sums));
     let sums = sums.filter(|sums| !sums.is_empty()).reduce(|total, sums| program.merge(&total, &sums));
     let mut body = Body { written, heard, ..Body::default() };
@@ -242,7 +245,7 @@ pub struct Restored {
 }
 
 /// A shard as it was after the last entry of an unbroken log. Only the steps that lead to a state which the log does
-/// not have are run again, and each must give the record that was logged.
+/// not have are run again, and each must give the record that was logged. `stale` plants [a bug](crate::Bug).
 pub fn restore(
     program: &dyn Program,
     layout: &Layout,
@@ -254,13 +257,7 @@ pub fn restore(
     // Results end a log and hold no records, so there is nothing to restore, and nothing left to run.
     let log = if log.iter().any(|entry| entry.head.kind == Kind::Results) { &[] } else { log };
     let bodies: Vec<Body> = log.iter().map(Sealed::body).collect::<Option<_>>().ok_or_else(unreadable)?;
-    let mut replay_from = vec![0; layout.neighbours.len()];
-    for (at, body) in bodies.iter().enumerate() {
-        let stateless = body.written.iter().filter(|step| !step.has_state).map(|step| step.tile);
-        for tile in stateless.chain(body.states.iter().map(|(tile, _)| *tile)) {
-            replay_from[layout.index(tile).ok_or_else(unreadable)? as usize] = at + 1;
-        }
-    }
+    let replay_from = replay_starts(layout, &bodies).ok_or_else(unreadable)?;
 
     let empty = |neighbours: &Vec<TileId>| Tile { inbox: vec![Bytes::new(); neighbours.len()], ..Tile::default() };
     let mut tiles: Vec<Tile> = layout.neighbours.iter().map(empty).collect();
@@ -298,6 +295,18 @@ pub fn restore(
         tile.retally(program, layout.id(index));
     }
     Ok(Restored { tiles, books, told })
+}
+
+/// For each tile, the place in a log after the last entry that gives its state.
+fn replay_starts(layout: &Layout, bodies: &[Body]) -> Option<Vec<usize>> {
+    let mut starts = vec![0; layout.neighbours.len()];
+    for (at, body) in bodies.iter().enumerate() {
+        let stateless = body.written.iter().filter(|step| !step.has_state).map(|step| step.tile);
+        for tile in stateless.chain(body.states.iter().map(|(tile, _)| *tile)) {
+            starts[layout.index(tile)? as usize] = at + 1;
+        }
+    }
+    Some(starts)
 }
 
 fn replay(

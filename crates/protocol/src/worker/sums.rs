@@ -20,9 +20,9 @@ impl Worker {
     /// Sends the total of each round that all our shards of a job have newly sealed.
     pub fn offer_sums(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, leader: &Address) {
         for run in self.runs.values_mut().filter(|run| run.header.plan.has_sums()) {
-            let (Some(view), Some(&(unsealed, _))) = (world.view.run(run.id), run.rounds.first()) else { continue };
+            let (Some(standing), Some(unsealed)) = (world.view.standing(run.id), run.oldest_round()) else { continue };
             let Some(program) = programs.get(cx, run.id.job, &run.header) else { continue };
-            for round in run.offered.max(view.standing.frontier)..unsealed {
+            for round in run.offered.max(standing.frontier)..unsealed {
                 send_total(cx, leader, &*program, run, round, run.shards());
             }
             run.offered = run.offered.max(unsealed);
@@ -39,7 +39,7 @@ impl Worker {
         request: SumsRequest,
     ) {
         let SumsRequest { run, round, shards } = request;
-        let is_unsaved = world.view.run(run).is_some_and(|view| round >= view.standing.frontier);
+        let is_unsaved = world.view.standing(run).is_some_and(|standing| round >= standing.frontier);
         let Some(run) = self.run(run).filter(|run| is_unsaved && run.header.plan.has_sums()) else { return };
         for &shard in &shards {
             if run.runner(shard).is_some_and(|runner| runner.next > round && !runner.sums.contains_key(&round)) {

@@ -8,6 +8,8 @@
 //! Neighbours are told a round's borders as soon as its tiles have advanced, before anything is durable: a lost record
 //! is made again bit for bit. The round's entry goes to the holders once the neighbours' borders have come.
 
+mod log;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,13 +23,13 @@ use super::run::TaskLimits;
 use super::seams::Seams;
 use super::shard::{self, Books, Happened, Index, Layout};
 use super::task::{Outcome, Work};
+use super::timesheet::Timesheet;
+use crate::Address;
 use crate::context::{Context, Retry};
-use crate::entry::{self, Sealed};
-
-use crate::message::{LogAnswer, LogRequest, Message, Role};
+use crate::entry::Sealed;
+use crate::message::Message;
 use crate::plan::{Plan, ShardId};
 use crate::world::World;
-use crate::{Address, Bug};
 
 const LOAN_BYTES_MAX: u64 = 2 << 20;
 
@@ -72,14 +74,11 @@ pub struct Runner {
     directive: Bytes,
     awake: Vec<Index>,
     pub seams: Seams,
-    /// Entries that holders may still need from us.
+    /// The log while it is being loaded, and then the entries that holders may still need from us.
     kept: BTreeMap<Round, Sealed>,
     /// The digest and the sums of each round that is sealed and not saved.
     pub sums: BTreeMap<Round, (u64, Bytes)>,
-    /// The time spent on this round and the two before.
-    spent: [Duration; 3],
-    /// For the last saved round and each later one, the time spent since the snapshot before, and in that round alone.
-    replays: BTreeMap<Round, (Duration, Duration)>,
+    timesheet: Timesheet,
 }
 
 impl Runner {
@@ -92,7 +91,6 @@ impl Runner {
             stage: Stage::Loading(Retry::default(), BTreeSet::new()),
             next: 0,
             tasks: 0,
-
             layout: None,
             cargo: Cargo::default(),
             books: Books::default(),
@@ -101,83 +99,18 @@ impl Runner {
             seams: Seams::default(),
             kept: BTreeMap::new(),
             sums: BTreeMap::new(),
-            spent: Default::default(),
-            replays: BTreeMap::new(),
+            timesheet: Timesheet::default(),
         };
         runner.load(cx, world, false);
         runner
     }
 
     fn frontier(&self, world: &World) -> Round {
-        world.view.run(self.id.run).map_or(0, |view| view.standing.frontier)
+        world.view.frontier(self.id.run)
     }
 
     fn is_lost(&self, world: &World) -> bool {
         world.view.slot(self.id).is_some_and(|slot| slot.lost)
-    }
-
-    /// The first round that is to be run rather than loaded. A log has neither sums nor directives.
-    fn horizon(&self, world: &World) -> Round {
-        let directed = world.ledger(self.id.run.job).map_or(0, |ledger| ledger.len().saturating_add(self.plan.window));
-        self.frontier(world).max(if self.plan.sheds() { 0 } else { directed })
-    }
-
-    /// Asks for more of the log, until it reaches the last saved round or it is known that no copy does.
-    fn load(&mut self, cx: &mut Context, world: &World, more: bool) {
-        let (frontier, lost) = (self.frontier(world), self.is_lost(world));
-        let Stage::Loading(retry, exhausted) = &mut self.stage else { return };
-        let holders = world.view.holders(self.id, cx.address());
-        let untried: Vec<&Address> = holders.iter().copied().filter(|&holder| !exhausted.contains(holder)).collect();
-        if !more && (self.next >= frontier || (lost && untried.is_empty())) {
-            self.stage = Stage::Restoring;
-        } else if retry.is_due(cx)
-            && let Some(source) = retry.source(cx, if untried.is_empty() { &holders } else { &untried })
-        {
-            cx.send(&source, Message::WantLog(LogRequest { of: self.id, from: self.next, asker: Role::Runner }));
-        }
-    }
-
-    pub fn take_log(&mut self, cx: &mut Context, world: &World, holder: Address, answer: LogAnswer) {
-        let (LogAnswer { request, entries, more }, horizon) = (answer, self.horizon(world));
-        let Stage::Loading(retry, exhausted) = &mut self.stage else { return };
-        if request.from != self.next {
-            return;
-        }
-        for entry in entries.into_iter().filter(|entry| entry.head.round < horizon || entry.head.kind.is_folded()) {
-            if entry::follows(&entry.head, self.next) {
-                if entry.head.kind.is_folded() {
-                    self.kept.clear();
-                }
-                self.next = entry.head.round.saturating_add(1);
-                self.kept.insert(entry.head.round, entry);
-            }
-        }
-        let more = more && self.next < horizon;
-        if more {
-            retry.hurry();
-        } else if exhausted.insert(holder) {
-            retry.pass();
-        }
-        self.load(cx, world, more);
-    }
-
-    /// Answers a holder that has missed entries, and says whether that was possible.
-    pub fn give_log(&self, cx: &mut Context, world: &World, holder: &Address, request: LogRequest) -> bool {
-        let from = request.from;
-        if self.layout.is_none() || from >= self.next {
-            return true;
-        }
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        let mut rest = self.kept.range(from..).map(|(_, entry)| entry).peekable();
-        if !rest.peek().is_some_and(|first| entry::follows(&first.head, from)) {
-            return from < self.frontier(world) && !self.is_lost(world);
-        }
-        while let Some(entry) = rest.next_if(|_| bytes < LogAnswer::BYTES) {
-            bytes += entry.bytes.len() as u64;
-            entries.push(entry.clone());
-        }
-        cx.send(holder, Message::Log(LogAnswer { request, entries, more: rest.peek().is_some() }));
-        true
     }
 
     /// Follows a change in the job's slots or frontier.
@@ -187,7 +120,7 @@ impl Runner {
         }
         let frontier = self.frontier(world);
         self.sums = self.sums.split_off(&frontier);
-        self.replays = self.replays.split_off(&frontier.min(self.next).saturating_sub(1));
+        self.timesheet.forget_before(frontier.min(self.next).saturating_sub(1));
         if !self.is_lost(world) {
             self.seams.forget_before(frontier);
             self.kept = self.kept.split_off(&frontier);
@@ -199,10 +132,10 @@ impl Runner {
     pub fn tick(&mut self, cx: &mut Context, world: &World) -> bool {
         match &mut self.stage {
             Stage::Loading(..) => self.load(cx, world, false),
-            Stage::Advancing { queue, out } => {
-                let is_overdue = |due: &Option<Duration>| due.is_some_and(|due| due <= cx.now);
-                out.iter().filter(|(_, due)| is_overdue(due)).for_each(|(&index, _)| queue.push_front(index));
-                out.retain(|_, due| !is_overdue(due));
+            Stage::Advancing { out, .. } => {
+                let overdue = out.iter().rev().filter(|(_, due)| due.is_some_and(|due| due <= cx.now));
+                let overdue: Vec<Index> = overdue.map(|(&index, _)| index).collect();
+                self.put_back(&overdue);
             }
             Stage::Listening => self.seams.ask(cx, world, self.id, self.next, false),
             _ => {}
@@ -240,16 +173,13 @@ impl Runner {
         }
     }
 
-    /// The time that a round takes. The lesser of two, so that a freeze does not pass for slowness.
     pub fn pace(&self) -> Option<Duration> {
-        Some(self.spent[1].min(self.spent[2])).filter(|_| !self.spent[2].is_zero())
+        self.timesheet.pace()
     }
 
-    /// The time that a new runner would take to get as far. It replays up to its [horizon](Runner::horizon).
+    /// The time that a new runner would take to get as far. It loads the log only up to its [horizon](Runner::horizon).
     pub fn replay(&self) -> Duration {
-        let mut rounds = self.replays.values();
-        let loaded = if self.plan.sheds() { rounds.next() } else { rounds.by_ref().last() };
-        loaded.map_or(Duration::ZERO, |(replay, _)| *replay) + rounds.map(|(_, spent)| *spent).sum()
+        self.timesheet.replay(self.plan.sheds())
     }
 
     /// Begins the next round. If no tile has to be asked, that is all there is to it.
@@ -293,16 +223,6 @@ impl Runner {
         Some(Work::Seal { layout, tiles, books, happened: self.happened() })
     }
 
-    /// A restore has to wait until the node has the directives of the rounds that it will replay.
-    fn restore(&mut self, cx: &Context, world: &World) -> Option<Work> {
-        let replayed = self.kept.iter().rev().take_while(|(_, entry)| entry.head.kind == entry::Kind::Plain);
-        let directives = replayed.map(|(&round, _)| Some((round, world.directive(self.id.run, round)?)));
-        let directives = directives.collect::<Option<_>>()?;
-        let (log, stale) = (self.kept.values().cloned().collect(), cx.has_bug(Bug::StaleMultiplier));
-        self.tasks += 1;
-        Some(Work::Restore { plan: self.plan, shard: self.id.shard, log, directives, stale })
-    }
-
     /// Copies of some tiles that are still to be asked: for a task here, or for a helper until they are `due`.
     pub fn lend(&mut self, cx: &mut Context, share: usize, most: usize, due: Option<Duration>) -> Option<Loan> {
         let Stage::Advancing { queue, out } = &mut self.stage else { return None };
@@ -321,6 +241,16 @@ impl Runner {
         (!tiles.is_empty()).then(|| Loan { of: self.id, round: self.next, directive: self.directive.clone(), tiles })
     }
 
+    /// Has some tiles that are out asked again, before any others.
+    fn put_back(&mut self, tiles: &[Index]) {
+        let Stage::Advancing { queue, out } = &mut self.stage else { return };
+        for &index in tiles.iter().rev() {
+            if out.remove(&index).is_some() {
+                queue.push_front(index);
+            }
+        }
+    }
+
     /// Takes the results of tiles that have none yet, whoever computed them. `time` is what each would take here.
     pub fn repay(&mut self, cx: &mut Context, world: &World, paid: Repayment, time: Duration) {
         let Stage::Advancing { queue, out } = &mut self.stage else { return };
@@ -331,7 +261,7 @@ impl Runner {
         for (index, step) in paid.steps {
             let mut unqueue = || queue.remove(queue.iter().position(|&queued| queued == index)?);
             if out.remove(&index).is_some() || unqueue().is_some() {
-                self.spent[0] += time;
+                self.timesheet.spend(time);
                 if let Some(step) = step {
                     self.cargo.tiles[index as usize].take(step);
                     self.awake.push(index);
@@ -356,23 +286,19 @@ impl Runner {
                 }
                 (self.layout, self.cargo.tiles, self.books) = (Some(layout), restored.tiles, restored.books);
                 (self.stage, self.born) = (Stage::Resting, cx.now);
-                self.replays.insert(self.next.saturating_sub(1), (took, Duration::ZERO));
+                self.timesheet.restored(self.next.saturating_sub(1), took);
                 self.reconcile(cx, world);
             }
             Outcome::Advanced(paid, unasked) => {
-                if let (Stage::Advancing { queue, out }, true) = (&mut self.stage, paid.round == self.next) {
-                    unasked
-                        .into_iter()
-                        .rev()
-                        .filter(|index| out.remove(index).is_some())
-                        .for_each(|index| queue.push_front(index));
+                if paid.round == self.next {
+                    self.put_back(&unasked);
                 }
                 let each = took / paid.steps.len().max(1) as u32;
                 self.repay(cx, world, paid, each);
             }
             Outcome::Sealed(tiles, books, sealed) => {
                 (self.cargo.tiles, self.books) = (tiles, books);
-                self.spent[0] += took;
+                self.timesheet.spend(took);
                 self.sealed(cx, world, sealed);
             }
         }
@@ -384,7 +310,7 @@ impl Runner {
             return;
         }
         self.awake.sort_unstable();
-        let written = self.awake.iter().map(|&index| layout.told(index, &self.cargo.tiles[index as usize]));
+        let written = self.awake.iter().map(|&index| layout.written(index, &self.cargo.tiles[index as usize]));
         let borders = written.flat_map(|written| written.told().collect::<Vec<_>>()).collect();
         self.seams.tell(cx, self.id, &self.plan, self.next, borders);
         self.stage = Stage::Listening;
@@ -400,10 +326,7 @@ impl Runner {
         if self.plan.has_sums() && self.next >= self.frontier(world) {
             self.sums.insert(self.next, (entry.head.mark.digest, sums));
         }
-        let before = self.replays.last_key_value().map_or(Duration::ZERO, |(_, &(replay, _))| replay);
-        let replay = if entry.head.kind == entry::Kind::Plain { before + self.spent[0] } else { Duration::ZERO };
-        self.replays.insert(self.next, (replay, self.spent[0]));
-        self.spent = [Duration::ZERO, self.spent[0].max(Duration::from_nanos(1)), self.spent[1]];
+        self.timesheet.sealed(self.next, entry.head.kind);
         // A node that is alone hands the entry to itself, which cannot fail short of the disk's failing.
         if !self.plan.alone {
             self.kept.insert(self.next, entry);

@@ -7,9 +7,6 @@
 //! A *balancing* pass first sets the pixel's multiplier so that its row and column have the same belief. Given the
 //! cavities at the tile's edge the messages from both sides are exact, so that minimises the dual over the multiplier.
 
-use std::any::Any;
-use std::cell::Cell;
-
 use crate::domain::Domain;
 use crate::edge::{Edge, Penalty, Table};
 use crate::inference::{ReadRow, TakeRow, Tile};
@@ -19,14 +16,6 @@ use crate::vector::{Floats, Real, Target, Vector, flat_mut};
 
 /// With few labels a pass takes so many rows at once, each a pixel behind the last, to have independent work.
 pub(crate) const STRIP: usize = 4;
-
-/// The most memory that a thread holds on to between tiles.
-const SPARE_BYTES_MAX: usize = 64 << 20;
-
-thread_local! {
-    /// The memory of this thread's last tile. Fresh pages would cost more than the passes over them.
-    static SPARE: Cell<Option<Box<dyn Any>>> = const { Cell::new(None) };
-}
 
 /// A pixel's rows of weights: its unary, its multiplier, and a message for each axis.
 pub(crate) const PARTS: usize = 4;
@@ -54,14 +43,6 @@ pub(crate) struct Sheet<'a, D: Domain> {
     fresh: [Vec<D::Weights>; 2],
 }
 
-impl<D: Domain> Drop for Sheet<'_, D> {
-    fn drop(&mut self) {
-        if size_of_val(&self.cells[..]) <= SPARE_BYTES_MAX {
-            SPARE.set(Some(Box::new(std::mem::take(&mut self.cells))));
-        }
-    }
-}
-
 impl<'a, D: Domain> Sheet<'a, D> {
     #[inline(always)]
     pub fn new(plan: &'a Plan, tile: Tile<'a>, statistics: bool) -> Self {
@@ -69,12 +50,6 @@ impl<'a, D: Domain> Sheet<'a, D> {
         let vectors = labels.div_ceil(D::LANES);
         let mut live = vec![one; vectors];
         flat_mut(&mut live)[labels..].fill(Real::of(D::ZERO));
-        let mut cells: Vec<_> = SPARE.take().and_then(|spare| spare.downcast().ok()).map_or(Vec::new(), |spare| *spare);
-        let needed = tile.height * tile.width * PARTS * vectors;
-        if cells.len() < needed {
-            drop(cells);
-            cells = vec![one; needed];
-        }
         Sheet {
             plan,
             tile,
@@ -84,7 +59,7 @@ impl<'a, D: Domain> Sheet<'a, D> {
             edges: [Edge::all::<D>(tile.across, plan.scales[0]), Edge::all::<D>(tile.along, plan.scales[1])],
             cavities: [tile.height, tile.width].map(|chains| vec![one; chains * vectors]),
             reading: Reading::new(tile, labels, statistics),
-            cells,
+            cells: vec![one; tile.height * tile.width * PARTS * vectors],
             fresh: [0, 1].map(|_| vec![one; vectors]),
         }
     }

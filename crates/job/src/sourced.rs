@@ -1,6 +1,6 @@
 //! The solver's program, with what it cannot know of where its model comes from.
 
-use seamline_model::{Needs, Program, Round, Verdict};
+use seamline_model::{InputError, Needs, Program, Round, Step, Turn, Verdict};
 use serde_json::Value;
 
 pub(crate) struct Sourced {
@@ -30,6 +30,12 @@ impl Sourced {
 impl seamline_model::Wrapper for Sourced {
     fn inner(&self) -> &dyn Program {
         &*self.program
+    }
+
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        let step = self.program.advance(turn);
+        seamline_learn::forget_blocks();
+        step
     }
 
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {

@@ -28,4 +28,5 @@ pub use confusion::Confusion;
 pub use features::{Band, Recipe};
 pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
 pub use scenes::{LearnConfig, Learning, Plan};
+pub use weighted::forget_blocks;
 pub use weights::{Class, Weights};

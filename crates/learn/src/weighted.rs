@@ -1,7 +1,7 @@
 //! The [`Grid`] that weights make of an image.
 //!
 //! A solver reads a few rows at a time, and a feature looks up to 40 pixels around it. So scores are made in square
-//! blocks, and each thread keeps those of about one tile.
+//! blocks, and a thread keeps those of its tile until it is told to [forget](forget_blocks) them.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -20,6 +20,11 @@ const KEPT_EDGE: u64 = 256;
 thread_local! {
     /// The blocks that this thread made last, oldest first, each with its owner.
     static KEPT: RefCell<VecDeque<(Weak<()>, TileId, Patch)>> = const { RefCell::new(VecDeque::new()) };
+}
+
+/// Frees what this thread keeps of any [grid](Weights::grid). That memory is counted only while a tile is at work.
+pub fn forget_blocks() {
+    KEPT.take();
 }
 
 struct Weighted {

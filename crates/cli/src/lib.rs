@@ -50,9 +50,19 @@ pub fn main(arguments: impl Iterator<Item = OsString>, relaunch: Option<Vec<OsSt
 /// Runs one command on this thread, as a guest of another program, which gets all that it would print.
 pub fn run_hosted(command: Vec<OsString>, host: Host) -> Result<(), Failure> {
     let arguments = Arguments::try_parse_from([OsString::from("seamline")].into_iter().chain(command));
-    let first_paragraph = |text: String| text.split("\n\n").next().unwrap_or_default().replace("error: ", "");
-    let arguments = arguments.map_err(|error| Failure::BadInput(first_paragraph(error.to_string())))?;
+    let arguments = arguments.map_err(|error| Failure::BadInput(without_usage(&error)))?;
     host.around(|| arguments.command.run())
+}
+
+/// What is wrong with a command, on one line, for a host that has no use for the program's usage.
+fn without_usage(error: &clap::Error) -> String {
+    let text = error.to_string();
+    let words: Vec<_> =
+        text.trim_start_matches("error: ").split("\n\n").take(1).flat_map(str::split_whitespace).collect();
+    match error.get(clap::error::ContextKind::SuggestedArg) {
+        Some(similar) => format!("{}; did you mean {similar}?", words.join(" ")),
+        None => words.join(" "),
+    }
 }
 
 /// A command that starts this program.

@@ -47,7 +47,9 @@ impl Sketch {
     /// no such layer.
     pub fn new(task: &Task, model: About, layer: Layer, corner: [u64; 2], step: u32) -> Option<Sketch> {
         let (tiling, is_labeling) = (task.tiling(&model)?, matches!(task, Task::LabelGrid(_)));
-        (is_labeling || layer == Layer::Labels).then_some(())?;
+        if layer == Layer::Gap && !is_labeling {
+            return None;
+        }
         let mut sketch =
             Sketch { model, is_labeling, tiling, layer, places: Default::default(), dots: vec![NO_CLASS; SIDE * SIDE] };
         let along = (VALUES_MAX / sketch.tile_values()).isqrt().clamp(1, TILES_ALONG_MAX);

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use seamline_learn::{GraphLearning, LearnConfig};
+use seamline_learn::{GraphLearning, LearnConfig, Learning};
 use seamline_model::{InputError, Program, Tiling};
 use seamline_regions as regions;
 use seamline_soft::{Marginals, MarginalsConfig};
@@ -81,7 +81,7 @@ impl Task {
     }
 
     /// The pixels along a tile's edge. 0 for a region graph, whose tiles are part of the model.
-    pub fn tile(&self) -> u64 {
+    pub(crate) fn tile(&self) -> u64 {
         match self {
             Task::LabelGrid(config) => config.tile,
             Task::LearnScenes(config) => config.tile(),
@@ -102,7 +102,7 @@ impl Task {
         Ok(match (self, model) {
             (Task::LabelGrid(config), Opened::Grid(grid)) => Box::new(Labeling::new(grid, *config)?.with_isa(isa)),
             (Task::LearnScenes(config), Opened::Scenes(scenes)) => {
-                Box::new(about.survey()?.learning(scenes, config, isa)?)
+                Box::new(Learning::new(scenes, about.survey()?.plan(), config, isa)?)
             }
             (Task::GridMarginals(config), Opened::Grid(grid)) => {
                 Box::new(Marginals::new(grid, config.in_units(about.fraction_bits)?, isa)?)

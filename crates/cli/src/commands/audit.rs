@@ -9,7 +9,7 @@ use seamline_node::api::JobId;
 use seamline_solve::{Audit, AuditError, Certificate, Labeling, audit};
 use serde_json::json;
 
-use super::users::Login;
+use super::jobs::Cluster;
 use super::{describe, open_grid};
 use crate::failure::Failure;
 use crate::terminal;
@@ -19,12 +19,8 @@ pub struct Arguments {
     /// The job, as `label` and `jobs` name it
     job: JobId,
 
-    /// The folder of `seamline cluster up`, or https://HOST:PORT of any node
-    #[arg(long, value_name = "DIR_OR_URL")]
-    cluster: String,
-
     #[command(flatten)]
-    login: Login,
+    on: Cluster,
 
     /// Any pixel of the tile
     #[arg(long, value_name = "ROW,COLUMN", value_parser = pixel)]
@@ -38,10 +34,6 @@ pub struct Arguments {
     #[arg(long)]
     model: Option<String>,
 
-    /// Print one JSON object, with the sums in the certificate's units
-    #[arg(long)]
-    json: bool,
-
     #[command(flatten, next_help_heading = "How the job read its model")]
     reading: Reading,
 }
@@ -53,7 +45,7 @@ fn pixel(text: &str) -> Result<(u64, u64), &'static str> {
 
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let Arguments { job, at: (row, column), output, .. } = arguments;
-    let client = arguments.login.connect(&arguments.cluster)?;
+    let client = arguments.on.connect()?;
     let best = client.best(job)?;
     let (Task::LabelGrid(config), Some(shape @ Shape { height, width, .. })) = (&best.task, best.model.shape()) else {
         return Err(Failure::BadInput(format!("job {job} does not label a grid, so it has no tile to audit")));
@@ -86,7 +78,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     file.finish(shift, &right, &down)?.publish()?;
 
     let (round, rect) = (best.round, tiling.rect(tile));
-    terminal::print(if arguments.json {
+    terminal::print(if arguments.on.json {
         let [ceiling, score, bound] = [ceiling, score, bound].map(|sum| sum as i64);
         let event = json!({"event": "audit", "round": round, "tile": rect, "window": window, "shift": shift,
             "ceiling": ceiling, "score": score, "bound": bound});

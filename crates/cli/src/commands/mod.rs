@@ -9,12 +9,12 @@ mod run;
 mod users;
 
 use std::num::NonZero;
+use std::sync::Arc;
 
 use clap::Subcommand;
 use seamline_job::{Goal, Model, Reading, Settings};
 use seamline_model::{Grid, InputError};
 use seamline_node::Client;
-use std::sync::Arc;
 
 use crate::failure::Failure;
 use run::{files, settings};

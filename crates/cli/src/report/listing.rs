@@ -52,7 +52,11 @@ pub fn of_job(job: &JobView) -> String {
 }
 
 pub fn of_node(node: &MemberView) -> String {
-    let state = [(!node.up, "down"), (node.leader, "leader")].into_iter().find(|it| it.0).map_or("up", |it| it.1);
+    let state = match (node.up, node.leader) {
+        (false, _) => "down",
+        (true, true) => "leader",
+        (true, false) => "up",
+    };
     let (memory, disk) = (Size(node.memory_bytes), Size(node.disk_bytes));
     format!(
         "{:<24}{state:<8}{} threads, {memory} of memory, {disk} of disk, on {}",

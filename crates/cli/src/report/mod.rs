@@ -42,7 +42,7 @@ impl Reporter {
     /// Takes the next event, a JSON object. Give `done` only once the output is in place.
     pub fn event(&mut self, event: &Value) -> Result<(), Failure> {
         match event["event"].as_str() {
-            Some("round") => self.progress.set_standing(summary::of_round(event)),
+            Some("round") => self.progress.set_standing(summary::standing(event)),
             Some("progress") => return self.progress(event),
             Some("done") => self.progress.clear(),
             _ => {}

@@ -56,7 +56,7 @@ fn of_validation(scores: &Value) -> Vec<String> {
 }
 
 /// Where a job stands after a round, in a few words.
-pub fn of_round(event: &Value) -> String {
+pub fn standing(event: &Value) -> String {
     match (event["objective"].as_f64(), event["disagreement"].as_f64()) {
         (Some(objective), _) => format!("objective {objective:.5}"),
         (None, Some(disagreement)) => format!("beliefs agree within {disagreement:.1e}"),

@@ -13,44 +13,39 @@ use seamline_raster::{Canvas, Content, NO_CLASS, rects};
 use serde_json::Value;
 
 use super::painter::Painter;
-use super::{Destination, Sink};
-use crate::{About, Map, Task};
+use super::{Claimed, Destination, Sink, output_bytes};
+use crate::{About, Goal, Map, Task};
 
 /// Labels are gathered for a square of this side, and a pixel more all round.
 const SIDE: usize = 1024;
 
-struct Confidence {
+struct ConfidenceSink {
     to: Destination,
     grid: Arc<dyn Grid>,
     map: Map,
     tiling: Tiling,
     /// The nats in one step of the grid's scores.
     step: f32,
-    /// Those still to come.
+    /// The squares that are still to be written.
     squares: VecDeque<Rect>,
-    /// Around the first of them, and how many tiles of that have come.
+    /// The labels in the first square and its rim, and how many of the tiles that cover those have come.
     labels: Vec<Label>,
     tiles_come: usize,
     painter: Painter,
 }
 
-pub(super) fn claim(
-    to: &Destination,
-    task: &Task,
-    model: &About,
-    grid: Arc<dyn Grid>,
-) -> Result<Box<dyn Sink>, OutputError> {
+pub(super) fn claim(to: &Destination, task: &Task, model: &About, tiling: Tiling, grid: Arc<dyn Grid>) -> Claimed {
     let painter = Painter::new(to, task, model, Content::Confidence)?;
     let of_piece = |&piece: &Rect| {
         let mut squares: Vec<_> = rects::parts(piece, SIDE, SIDE).collect();
         squares.sort_by_key(|square| Canvas::rank(square.top - piece.top, square.left - piece.left));
         squares
     };
-    Ok(Box::new(Confidence {
+    Ok(Box::new(ConfidenceSink {
         to: to.clone(),
         grid,
         map: model.map.clone(),
-        tiling: task.tiling(model).expect("a job on a grid has tiles"),
+        tiling,
         step: 1.0 / (1u64 << model.fraction_bits.unwrap_or(0)) as f32,
         squares: painter.pieces.iter().flat_map(of_piece).map(|square| painter.in_model(square)).collect(),
         labels: Vec::new(),
@@ -59,20 +54,18 @@ pub(super) fn claim(
     }))
 }
 
-impl Confidence {
+impl ConfidenceSink {
     fn rim(&self, square: Rect) -> Rect {
         square.grown(1, self.tiling.shape().rect())
     }
 
-    /// That of each pixel of `part`, whose patch this is. `self.labels` are those of `rim`.
+    /// The confidence in each pixel of `part`, whose patch this is. `self.labels` are those of `rim`.
     fn of_patch(&self, part: Rect, patch: &Patch, rim: Rect) -> Vec<f32> {
         let (count, table) = (self.grid.shape().labels, self.grid.penalty());
         let mut scores = vec![0; count];
         let of_pixel = |i: usize| {
-            let (row, at) = (
-                i / part.width,
-                rects::index(rim, part.top + (i / part.width) as u64, part.left + (i % part.width) as u64),
-            );
+            let (row, column) = (i / part.width, i % part.width);
+            let at = rects::index(rim, part.top + row as u64, part.left + column as u64);
             if self.map.has_holes && self.labels[at] == NO_CLASS && count <= NO_CLASS.into() {
                 return f32::NAN;
             }
@@ -100,13 +93,13 @@ impl Confidence {
     }
 }
 
-impl Sink for Confidence {
+impl Sink for ConfidenceSink {
     fn tiles(&self) -> Vec<TileId> {
         self.squares.iter().flat_map(|&square| self.tiling.covering(self.rim(square))).collect()
     }
 
     fn output_bytes(&self) -> usize {
-        self.tiling.rect(TileId(0)).area()
+        output_bytes(Goal::Label, self.tiling)
     }
 
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {

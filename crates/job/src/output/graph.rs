@@ -5,9 +5,9 @@ use seamline_model::TileId;
 use seamline_model::graph::{Header, decode_labels, decode_marginals};
 use serde_json::Value;
 
-use super::{Destination, Sink};
+use super::{Claimed, Destination, Sink};
 
-struct Answer {
+struct GraphSink {
     to: Destination,
     header: Header,
     file: File,
@@ -18,17 +18,17 @@ enum File {
     Marginals(GraphMarginalFile),
 }
 
-pub(super) fn claim_labels(to: &Destination, header: &Header) -> Result<Box<dyn Sink>, OutputError> {
+pub(super) fn claim_labels(to: &Destination, header: &Header) -> Claimed {
     let file = File::Labels(GraphLabelFile::create(&to.path, header)?);
-    Ok(Box::new(Answer { to: to.clone(), header: header.clone(), file }))
+    Ok(Box::new(GraphSink { to: to.clone(), header: header.clone(), file }))
 }
 
-pub(super) fn claim_marginals(to: &Destination, header: &Header) -> Result<Box<dyn Sink>, OutputError> {
+pub(super) fn claim_marginals(to: &Destination, header: &Header) -> Claimed {
     let file = File::Marginals(GraphMarginalFile::create(&to.path, header)?);
-    Ok(Box::new(Answer { to: to.clone(), header: header.clone(), file }))
+    Ok(Box::new(GraphSink { to: to.clone(), header: header.clone(), file }))
 }
 
-impl Sink for Answer {
+impl Sink for GraphSink {
     fn tiles(&self) -> Vec<TileId> {
         (0..self.header.tiles).map(TileId).collect()
     }

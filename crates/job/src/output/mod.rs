@@ -1,9 +1,8 @@
 //! From the tiles' outputs to a file. The task says what the outputs are, and OUT's ending picks the format.
 
-mod beliefs;
+mod array;
 mod confidence;
 mod graph;
-mod labels;
 mod painter;
 mod raster;
 mod weights;
@@ -11,11 +10,12 @@ mod weights;
 use std::path::PathBuf;
 
 use seamline_io::OutputError;
-use seamline_model::{Rect, TileId};
+use seamline_model::{Rect, TileId, Tiling};
+use seamline_raster::Content;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::{About, Form, Model, Task};
+use crate::{About, Form, Goal, Model, Task};
 
 /// Where a result is to go, and how much of it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,6 +59,8 @@ pub trait Sink: Send {
     fn publish(self: Box<Self>, report: &Value) -> Result<String, OutputError>;
 }
 
+type Claimed = Result<Box<dyn Sink>, OutputError>;
+
 impl Destination {
     /// All of a result.
     pub fn whole(path: impl Into<PathBuf>) -> Destination {
@@ -71,15 +73,10 @@ impl Destination {
     }
 
     /// Makes sure, before any work, that the result of this task can be written here.
-    pub fn claim(&self, task: &Task, model: &About) -> Result<Box<dyn Sink>, OutputError> {
+    pub fn claim(&self, task: &Task, model: &About) -> Claimed {
         match (task, &model.form) {
-            (Task::LabelGrid(_), &Form::Grid(shape)) if self.is_raster() => raster::of_labels(self, task, model, shape),
-            (Task::GridMarginals(_), &Form::Grid(shape)) if self.is_raster() => {
-                raster::of_beliefs(self, task, model, shape)
-            }
-            (Task::LabelGrid(config), &Form::Grid(shape)) => labels::claim(self, shape, config.tile, &model.map),
-            (Task::LearnScenes(config), Form::Scenes(survey)) => weights::claim(self, config, survey),
-            (Task::GridMarginals(_), &Form::Grid(shape)) => beliefs::claim(self, shape, task.tile(), &model.map),
+            (Task::LabelGrid(_) | Task::GridMarginals(_), Form::Grid(_)) => self.claim_for_grid(task, model),
+            (Task::LearnScenes(config), Form::Scenes(survey)) => weights::claim_for_scenes(self, config, survey),
             (Task::LearnGraph(config), Form::AnnotatedGraph(survey)) => weights::claim_for_graph(self, config, survey),
             (Task::LabelGraph(_), Form::Graph(header)) => graph::claim_labels(self, header),
             (Task::GraphMarginals(_), Form::Graph(header)) => graph::claim_marginals(self, header),
@@ -88,12 +85,13 @@ impl Destination {
     }
 
     /// The same for a raster that says how sure the result is of each pixel.
-    pub fn claim_confidence(&self, task: &Task, model: &Model) -> Result<Box<dyn Sink>, OutputError> {
+    pub fn claim_confidence(&self, task: &Task, model: &Model) -> Claimed {
         let opened = model.open().map_err(|why| OutputError::Unusable(why.to_string()))?;
-        match (task, opened.grid()) {
-            (Task::LabelGrid(_), Some(grid)) => confidence::claim(self, task, &model.about(), grid.clone()),
-            (Task::GridMarginals(_), Some(grid)) => {
-                raster::of_greatest_beliefs(self, task, &model.about(), grid.shape())
+        let about = model.about();
+        match (task, opened.grid().zip(task.tiling(&about))) {
+            (Task::LabelGrid(_), Some((grid, tiling))) => confidence::claim(self, task, &about, tiling, grid.clone()),
+            (Task::GridMarginals(_), Some((_, tiling))) => {
+                raster::claim(self, task, &about, tiling, Content::Confidence)
             }
             _ => {
                 Err(OutputError::Unusable("--confidence is for the labels or marginals of a grid; leave it out".into()))
@@ -101,9 +99,25 @@ impl Destination {
         }
     }
 
+    fn claim_for_grid(&self, task: &Task, model: &About) -> Claimed {
+        let tiling = task.tiling(model).expect("a job that has a program has tiles");
+        if !self.is_raster() {
+            return array::claim(self, task, model, tiling);
+        }
+        let labels = tiling.shape().labels;
+        let content = if task.goal() == Goal::Label { Content::Labels(labels) } else { Content::Marginals(labels) };
+        raster::claim(self, task, model, tiling, content)
+    }
+
     /// The error for an output that does not decode.
     fn garbled(&self, tile: TileId) -> OutputError {
         let why = format!("the output of tile {} makes no sense; is the cluster this version?", tile.0);
         OutputError::Failed { path: self.path.display().to_string(), cause: std::io::Error::other(why) }
     }
+}
+
+/// The most bytes in the output of a grid's tile, roughly.
+fn output_bytes(goal: Goal, tiling: Tiling) -> usize {
+    let pixel_bytes = if goal == Goal::Label { 1 } else { tiling.shape().labels * size_of::<f32>() };
+    tiling.rect(TileId(0)).area() * pixel_bytes
 }

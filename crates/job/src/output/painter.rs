@@ -14,9 +14,9 @@ pub(super) struct Painter {
     pub output: Output,
     /// The model's pixels that the result shows.
     pub window: Rect,
-    /// Those that are still to be written here.
+    /// The pieces that are still to be written here.
     pub pieces: VecDeque<Rect>,
-    /// The first of them, and how many of its pixels are still to come.
+    /// The first piece, and how many of its pixels are still to come.
     canvas: Option<(Canvas, usize)>,
     provenance: Provenance,
     stage: Stage,
@@ -48,9 +48,10 @@ impl Painter {
         let pieces = output.pieces().into_iter().filter(is_wanted).collect();
 
         let mut provenance = Provenance::new();
-        let made_by = json!(concat!("seamline ", env!("CARGO_PKG_VERSION")));
-        provenance.extend([("made_by", made_by), ("input", json!(model.name))].map(|(key, value)| (key.into(), value)));
-        provenance.extend(map.reading.clone().into_iter().chain([("config".into(), json!(task))]));
+        provenance.insert("made_by".into(), concat!("seamline ", env!("CARGO_PKG_VERSION")).into());
+        provenance.insert("input".into(), model.name.clone().into());
+        provenance.extend(map.reading.clone());
+        provenance.insert("config".into(), json!(task));
         Ok(Painter { output, window, pieces, canvas: None, provenance, stage, written_elsewhere: 0 })
     }
 

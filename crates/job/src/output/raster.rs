@@ -1,64 +1,29 @@
 //! The labels or the marginals of a grid as a `.tif`, a `.vrt` or a `.zarr`.
 
 use seamline_io::OutputError;
-use seamline_model::{Rect, Shape, TileId, Tiling};
+use seamline_model::{Rect, TileId, Tiling};
 use seamline_raster::{Canvas, Content};
 use serde_json::Value;
 
 use super::painter::Painter;
-use super::{Destination, Piece, Sink};
-use crate::{About, Task};
+use super::{Claimed, Destination, Piece, Sink, output_bytes};
+use crate::{About, Goal, Map, Task};
 
-struct RasterSink<Decode> {
+struct RasterSink {
     to: Destination,
+    goal: Goal,
     tiling: Tiling,
-    output_bytes: usize,
-    decode: Decode,
+    map: Map,
     painter: Painter,
 }
 
-type Claimed = Result<Box<dyn Sink>, OutputError>;
-
-pub(super) fn of_labels(to: &Destination, task: &Task, model: &About, shape: Shape) -> Claimed {
-    let map = model.map.clone();
-    claim(to, (task, model), (Content::Labels(shape.labels), 1), move |output, tile| map.decode_labels(output, tile))
+/// [`Content::Confidence`] is that of marginals here: the probability of each pixel's likeliest class.
+pub(super) fn claim(to: &Destination, task: &Task, model: &About, tiling: Tiling, content: Content) -> Claimed {
+    let painter = Painter::new(to, task, model, content)?;
+    Ok(Box::new(RasterSink { to: to.clone(), goal: task.goal(), tiling, map: model.map.clone(), painter }))
 }
 
-pub(super) fn of_beliefs(to: &Destination, task: &Task, model: &About, Shape { labels, .. }: Shape) -> Claimed {
-    let map = model.map.clone();
-    let decode = move |output: &[u8], tile| map.decode_beliefs(output, tile, labels);
-    claim(to, (task, model), (Content::Marginals(labels), labels * size_of::<f32>()), decode)
-}
-
-/// The confidence of marginals: that of each pixel's likeliest class.
-pub(super) fn of_greatest_beliefs(
-    to: &Destination,
-    task: &Task,
-    model: &About,
-    Shape { labels, .. }: Shape,
-) -> Claimed {
-    let map = model.map.clone();
-    let decode = move |output: &[u8], tile| {
-        let greatest = |beliefs: &[f32]| beliefs.iter().copied().fold(f32::NAN, f32::max);
-        Some(map.decode_beliefs(output, tile, labels)?.chunks_exact(labels).map(greatest).collect())
-    };
-    claim(to, (task, model), (Content::Confidence, labels * size_of::<f32>()), decode)
-}
-
-/// `decode` gives the values of a tile's pixels, from an output of at most `pixel_bytes` for each.
-fn claim<T: bytemuck::Pod>(
-    to: &Destination,
-    (task, model): (&Task, &About),
-    (content, pixel_bytes): (Content, usize),
-    decode: impl Fn(&[u8], Rect) -> Option<Vec<T>> + Send + 'static,
-) -> Claimed {
-    let tiling = task.tiling(model).expect("a job on a grid has tiles");
-    let (painter, output_bytes) =
-        (Painter::new(to, task, model, content)?, tiling.rect(TileId(0)).area() * pixel_bytes);
-    Ok(Box::new(RasterSink { to: to.clone(), tiling, output_bytes, decode, painter }))
-}
-
-impl<T: bytemuck::Pod, Decode: Fn(&[u8], Rect) -> Option<Vec<T>> + Send> Sink for RasterSink<Decode> {
+impl Sink for RasterSink {
     /// A tile that lies in several pieces comes once for each.
     fn tiles(&self) -> Vec<TileId> {
         let of_piece = |piece: Rect| {
@@ -73,12 +38,20 @@ impl<T: bytemuck::Pod, Decode: Fn(&[u8], Rect) -> Option<Vec<T>> + Send> Sink fo
     }
 
     fn output_bytes(&self) -> usize {
-        self.output_bytes
+        output_bytes(self.goal, self.tiling)
     }
 
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {
-        let rect = self.tiling.rect(tile);
-        self.painter.paint(rect, &(self.decode)(output, rect).ok_or_else(|| self.to.garbled(tile))?)
+        let (rect, labels, garbled) = (self.tiling.rect(tile), self.tiling.shape().labels, || self.to.garbled(tile));
+        let beliefs = || self.map.decode_beliefs(output, rect, labels).ok_or_else(garbled);
+        match self.painter.output.product.content {
+            Content::Labels(_) => self.painter.paint(rect, &self.map.decode_labels(output, rect).ok_or_else(garbled)?),
+            Content::Marginals(_) => self.painter.paint(rect, &beliefs()?),
+            Content::Confidence => {
+                let greatest = |beliefs: &[f32]| beliefs.iter().copied().fold(f32::NAN, f32::max);
+                self.painter.paint(rect, &beliefs()?.chunks_exact(labels).map(greatest).collect::<Vec<_>>())
+            }
+        }
     }
 
     fn pieces(&mut self) -> Result<Vec<Destination>, OutputError> {

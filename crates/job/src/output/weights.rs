@@ -7,7 +7,7 @@ use seamline_learn::LearnConfig;
 use seamline_model::TileId;
 use serde_json::{Value, json};
 
-use super::{Destination, Sink};
+use super::{Claimed, Destination, Sink};
 use crate::{GraphSurvey, Survey};
 
 /// More than the text of any weights that a cluster can learn.
@@ -16,7 +16,7 @@ const TEXT_BYTES: u64 = 4 << 20;
 /// Makes a file's text from the first tile's output, and a record of what it was made from.
 type Text = Box<dyn Fn(&[u8], Value) -> Option<String> + Send>;
 
-struct Learned {
+struct WeightsSink {
     to: Destination,
     config: LearnConfig,
     data: Value,
@@ -25,24 +25,21 @@ struct Learned {
     output: Vec<u8>,
 }
 
-pub(super) fn claim(to: &Destination, config: &LearnConfig, survey: &Survey) -> Result<Box<dyn Sink>, OutputError> {
-    let (settled, of) = (LearnConfig { tile: Some(config.tile()), ..config.clone() }, (survey.clone(), config.clone()));
-    let text = move |output: &[u8], made_from| Some(of.0.plan().weights(&of.1, output)?.to_json(made_from));
-    Learned::claim(to, settled, &survey.record, Box::new(text))
+pub(super) fn claim_for_scenes(to: &Destination, config: &LearnConfig, survey: &Survey) -> Claimed {
+    let settled = LearnConfig { tile: Some(config.tile()), ..config.clone() };
+    let (plan, config) = (survey.plan().clone(), config.clone());
+    let text = move |output: &[u8], made_from| Some(plan.weights(&config, output)?.to_json(made_from));
+    WeightsSink::claim(to, settled, &survey.record, Box::new(text))
 }
 
-pub(super) fn claim_for_graph(
-    to: &Destination,
-    config: &LearnConfig,
-    survey: &GraphSurvey,
-) -> Result<Box<dyn Sink>, OutputError> {
-    let plan = survey.plan.clone();
+pub(super) fn claim_for_graph(to: &Destination, config: &LearnConfig, survey: &GraphSurvey) -> Claimed {
+    let plan = survey.plan().clone();
     let text = move |output: &[u8], made_from| Some(plan.weights(output)?.to_json(made_from));
-    Learned::claim(to, config.clone(), &survey.record, Box::new(text))
+    WeightsSink::claim(to, config.clone(), &survey.record, Box::new(text))
 }
 
-impl Learned {
-    fn claim(to: &Destination, config: LearnConfig, data: &Value, text: Text) -> Result<Box<dyn Sink>, OutputError> {
+impl WeightsSink {
+    fn claim(to: &Destination, config: LearnConfig, data: &Value, text: Text) -> Claimed {
         if to.is_raster() {
             return Err(OutputError::Unusable(format!(
                 "{} names a raster; end the weights' file in .json",
@@ -50,11 +47,11 @@ impl Learned {
             )));
         }
         let file = Staged::create(&to.path, TEXT_BYTES)?;
-        Ok(Box::new(Learned { to: to.clone(), config, data: data.clone(), text, file, output: Vec::new() }))
+        Ok(Box::new(WeightsSink { to: to.clone(), config, data: data.clone(), text, file, output: Vec::new() }))
     }
 }
 
-impl Sink for Learned {
+impl Sink for WeightsSink {
     fn tiles(&self) -> Vec<TileId> {
         vec![TileId(0)]
     }

@@ -1,7 +1,7 @@
 //! A local cluster's folder:
 //!
 //! ```text
-//! cluster.json     its id, its nodes and their settings
+//! cluster.json     its id, its nodes and their options
 //! credentials/     its key, and the operator's token
 //! NAME/            a node's whole disk
 //! logs/NAME.log    its messages
@@ -20,7 +20,7 @@ use seamline_node::{ClusterFile, Member};
 use serde::{Deserialize, Serialize};
 
 use super::processes::Group;
-use crate::commands::node::Settings;
+use crate::commands::node::Options;
 use crate::failure::Failure;
 
 /// Above the ports that services usually take, and below those that the system hands out.
@@ -32,7 +32,8 @@ const PORTS_PER_NODE: u16 = 3;
 pub struct Plan {
     #[serde(flatten)]
     pub cluster: ClusterFile,
-    pub settings: Settings,
+    #[serde(rename = "settings")]
+    pub options: Options,
     /// Where the next node may listen. Neither names nor ports are used twice.
     next_address: SocketAddr,
     next_number: usize,
@@ -60,11 +61,11 @@ impl Folder {
     ///
     /// It gets a loopback address of its own, one of 16 million. So it collides with no other, though that be started
     /// at the same moment or have all its nodes down, and no register of ports is needed.
-    pub fn create(path: &Path, settings: Settings) -> Result<Folder, Failure> {
+    pub fn create(path: &Path, options: Options) -> Result<Folder, Failure> {
         let random = || RandomState::new().hash_one(0);
         let ip = Ipv4Addr::new(127, 1 + (random() % 254) as u8, random() as u8, 1 + (random() % 254) as u8);
         let cluster = ClusterFile { id: format!("{:016x}", random()), nodes: Vec::new() };
-        let plan = Plan { cluster, settings, next_address: (ip, PORTS.start).into(), next_number: 1 };
+        let plan = Plan { cluster, options, next_address: (ip, PORTS.start).into(), next_number: 1 };
         Ok(Folder { path: path.canonicalize().map_err(|why| unusable(path, why))?, plan })
     }
 
@@ -133,8 +134,8 @@ impl Folder {
             command.arg("--credentials").arg(self.credentials()).env_remove(Token::VARIABLE);
             // The other nodes' disks are no more a job's business than this one's.
             command.arg("--deny").arg(&self.path);
-            command.args(["--cluster-id", &self.plan.cluster.id]).args(self.plan.settings.as_arguments());
-            if self.plan.settings.etcd.is_empty() {
+            command.args(["--cluster-id", &self.plan.cluster.id]).args(self.plan.options.as_arguments());
+            if self.plan.options.etcd.is_empty() {
                 command.args(self.nodes().iter().take(SEEDS_MAX).map(|seed| format!("--join={}", seed.address)));
             }
             ["logs", "pids"].iter().try_for_each(|name| fs::create_dir_all(self.path.join(name)))?;

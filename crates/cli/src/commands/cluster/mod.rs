@@ -15,7 +15,7 @@ use seamline_node::{ClusterFile, Member};
 
 use self::folder::Folder;
 use self::survey::{Status, Surveyor};
-use super::node::Settings;
+use super::node::Options;
 use crate::failure::Failure;
 use crate::terminal::{note, print};
 
@@ -32,7 +32,7 @@ pub enum Command {
         #[arg(long, value_name = "N")]
         nodes: Option<NonZero<usize>>,
         #[command(flatten, next_help_heading = "For each node (threads and memory default to an equal share)")]
-        settings: Settings,
+        options: Options,
     },
     /// Show the nodes
     Status {
@@ -53,7 +53,7 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<(), Failure> {
     match command {
-        Command::Up { dir, nodes, settings } => up(&dir, nodes.map(NonZero::get), settings),
+        Command::Up { dir, nodes, options } => up(&dir, nodes.map(NonZero::get), options),
         Command::Status { dir, json } => status(&Folder::open(&dir)?, json),
         Command::Start { dir, name } => changing(&dir, |folder| start(folder, folder.node(&name)?)),
         Command::Add { dir } => changing(&dir, add),
@@ -68,10 +68,10 @@ fn changing(dir: &Path, change: impl FnOnce(&mut Folder) -> Result<(), Failure>)
     change(&mut Folder::open(dir)?)
 }
 
-fn up(dir: &Path, nodes: Option<usize>, settings: Settings) -> Result<(), Failure> {
+fn up(dir: &Path, nodes: Option<usize>, options: Options) -> Result<(), Failure> {
     std::fs::create_dir_all(dir).map_err(|why| folder::unusable(dir, why))?;
     let lock = Folder::lock(dir)?;
-    let folder = plan(dir, nodes, settings)?;
+    let folder = plan(dir, nodes, options)?;
     let stopped: Vec<Member> = folder.nodes().iter().filter(|node| !is_running(&folder, node)).cloned().collect();
     stop(&folder, &stopped)?;
     let spawned = stopped.iter().try_for_each(|node| folder.spawn(node));
@@ -88,10 +88,10 @@ fn up(dir: &Path, nodes: Option<usize>, settings: Settings) -> Result<(), Failur
 }
 
 /// Opens or creates the folder, and brings its plan in line with what was asked for.
-fn plan(dir: &Path, nodes: Option<usize>, settings: Settings) -> Result<Folder, Failure> {
+fn plan(dir: &Path, nodes: Option<usize>, options: Options) -> Result<Folder, Failure> {
     let exists = dir.join(ClusterFile::NAME).exists();
     let mut folder = if exists { Folder::open(dir)? } else { Folder::create(dir, equal_shares(nodes.unwrap_or(3)))? };
-    let (before, old) = (folder.nodes().len(), &folder.plan.settings);
+    let (before, old) = (folder.nodes().len(), &folder.plan.options);
     let nodes = nodes.unwrap_or(if exists { before } else { 3 });
     if nodes < before {
         return Err(Failure::BadInput(format!(
@@ -99,31 +99,31 @@ fn plan(dir: &Path, nodes: Option<usize>, settings: Settings) -> Result<Folder, 
             dir.display()
         )));
     }
-    let settings = settings.or(old.clone());
-    if exists && (settings.replicas, &settings.etcd) != (old.replicas, &old.etcd) {
+    let options = options.or(old.clone());
+    if exists && (options.replicas, &options.etcd) != (old.replicas, &old.etcd) {
         return Err(Failure::BadInput(
             "a cluster keeps its --replicas and --etcd; make a new one to change them".into(),
         ));
     }
-    if let Some(replicas) = settings.replicas.filter(|replicas| replicas.get() as usize > nodes) {
+    if let Some(replicas) = options.replicas.filter(|replicas| replicas.get() as usize > nodes) {
         return Err(Failure::BadInput(format!("{replicas} replicas need {replicas} nodes, and --nodes is {nodes}")));
     }
-    let etcd_program = settings.etcd_program.as_ref().map(|_| settings.find_etcd()).transpose()?;
-    if settings.etcd.is_empty() {
-        settings.find_etcd()?;
+    let etcd_program = options.etcd_program.as_ref().map(|_| options.find_etcd()).transpose()?;
+    if options.etcd.is_empty() {
+        options.find_etcd()?;
     }
-    folder.plan.settings = Settings { etcd_program, ..settings };
+    folder.plan.options = Options { etcd_program, ..options };
     (before..nodes).try_for_each(|_| folder.add_node().map(drop))?;
     Credentials::create(&folder.credentials()).map_err(|why| folder::unusable(dir, why))?;
     folder.save().map(|()| folder)
 }
 
-fn equal_shares(nodes: usize) -> Settings {
-    Settings {
+fn equal_shares(nodes: usize) -> Options {
+    Options {
         threads: NonZero::new((seamline_node::default_threads() / nodes).max(1)),
         memory: Some(Size(seamline_node::default_memory_bytes() / nodes as u64)),
         replicas: NonZero::new(nodes.min(3) as u32),
-        ..Settings::default()
+        ..Options::default()
     }
 }
 
@@ -133,11 +133,15 @@ fn status(folder: &Folder, json: bool) -> Result<(), Failure> {
         return print(serde_json::json!({"id": folder.plan.cluster.id, "nodes": nodes}));
     }
     for node in nodes {
-        let state = [(node.up, "up"), (node.running, "silent"), (true, "down")].into_iter().find(|it| it.0);
+        let state = match (node.up, node.running) {
+            (true, _) => "up",
+            (false, true) => "silent",
+            (false, false) => "down",
+        };
         let roles =
             [node.leader.then_some("leader"), node.seat.then_some("etcd"), node.trouble.as_deref().filter(|_| node.up)];
         let pid = node.pid.filter(|_| node.running).map_or(String::new(), |pid| format!("pid {pid}"));
-        let (state, roles) = (state.map_or("", |it| it.1), roles.into_iter().flatten().collect::<Vec<_>>().join(", "));
+        let roles = roles.into_iter().flatten().collect::<Vec<_>>().join(", ");
         print(format!("{:<6}{state:<8}{:<23}{pid:<13}{roles}", node.name, node.address).trim_end())?;
     }
     Ok(())
@@ -167,7 +171,7 @@ fn leave(dir: &Path, name: &str) -> Result<(), Failure> {
     let folder = Folder::open(dir)?;
     let node = folder.node(name)?;
     // The store, too, can move only among three machines.
-    let needed = folder.plan.settings.replicas.map_or(0, |replicas| replicas.get() as usize).max(3);
+    let needed = folder.plan.options.replicas.map_or(0, |replicas| replicas.get() as usize).max(3);
     let others =
         Surveyor::new(&folder)?.survey(&folder, folder.nodes()).iter().filter(|it| it.up && it.name != name).count();
     if others < needed {

@@ -2,17 +2,17 @@
 
 mod certificate;
 pub mod files;
-mod graph_validation;
+mod outputs;
 pub mod settings;
 mod validation;
 
 use std::num::NonZero;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Instant;
 
 use seamline_io::Size;
-use seamline_job::{Destination, Goal, Model, Reading, Settings, Sink, Task};
-use seamline_node::api::{BestView, Input, JobId, JobRequest, Priority};
+use seamline_job::{Goal, Model, Reading, Settings, Task};
+use seamline_node::api::{Input, JobId, JobRequest, Priority};
 use seamline_node::{Alone, Client, Order};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -22,8 +22,8 @@ use super::{describe, heeding, threads_or_all};
 use crate::failure::Failure;
 use crate::report::{Reporter, listing};
 use crate::terminal;
-use certificate::Certificate;
 use files::Files;
+use outputs::Outputs;
 use validation::Validation;
 
 #[derive(clap::Args)]
@@ -35,11 +35,11 @@ pub struct Arguments<Named: clap::Args, Answer: clap::Args> {
     answer: Answer,
 
     #[command(flatten, next_help_heading = None)]
-    job: Job,
+    flags: Flags,
 }
 
 #[derive(clap::Args)]
-struct Job {
+struct Flags {
     /// Print one JSON event a line, and no summary
     #[arg(long)]
     json: bool,
@@ -119,111 +119,71 @@ impl Resources {
 
 impl<Named: clap::Args + Into<Files>, Answer: clap::Args + Serialize> Arguments<Named, Answer> {
     pub fn run(self, goal: Goal) -> Result<(), Failure> {
-        run(goal, self.files.into(), settings::given(&self.answer), self.job)
+        run(goal, self.files.into(), settings::given(&self.answer), self.flags)
     }
 }
 
-fn run(goal: Goal, files: Files, settings: Settings, arguments: Job) -> Result<(), Failure> {
-    let start = Instant::now();
-    let reading = Reading { memory_bytes: Some(arguments.resources.memory().0), ..arguments.reading.clone() };
+fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(), Failure> {
+    let (start, memory) = (Instant::now(), flags.resources.memory());
+    let reading = Reading { memory_bytes: Some(memory.0), ..flags.reading.clone() };
     let model = describe(&files.model, &reading, goal, &settings)?;
     let task = Task::checked(goal, &settings, &model)?;
     let validation = files.validate.as_ref().map(|scenes| Validation::check(scenes, &model.about())).transpose()?;
-    let output = files.output.as_ref().filter(|_| !arguments.on.detach && !arguments.dry_run);
-    let outputs =
-        match output.map(|output| claim(output, &files, arguments.resources.memory(), &model, &task)).transpose() {
-            Err(Failure::BadInput(why)) => return Err(Failure::BadInput(why)),
-            outputs => outputs,
-        };
-
-    let (client, mut reporter) = start_client(&arguments)?;
-    let mut request = JobRequest::new(goal, Input::Described(model.clone().into()), settings);
-    request.key = arguments.on.key.clone().unwrap_or(request.key);
-    (request.shards, request.rounds_ahead) = (arguments.resources.shards, arguments.resources.rounds_ahead);
-    request.priority = arguments.on.priority;
-    let order = client.order(request, &model, arguments.on.upload)?;
-    order.unreadable.iter().for_each(|why| terminal::note(format_args!("the model has to be uploaded: {why}")));
-    if arguments.dry_run {
-        return dry_run(&order, arguments.json);
+    let output = files.output.as_ref().filter(|_| !flags.on.detach && !flags.dry_run);
+    let outputs = output.map(|output| Outputs::claim(output, &files, memory, &model, &task)).transpose();
+    // A refusal waits, to be told together with whatever falls short for the job itself.
+    if let Err(failure @ Failure::BadInput(_)) = outputs {
+        return Err(failure);
     }
-    // A refusal names all that falls short: for the job, and for its output.
+
+    let (client, mut reporter) = start_client(&flags)?;
+    let order = client.order(request(goal, &model, settings, &flags), &model, flags.on.upload)?;
+    order.unreadable.iter().for_each(|why| terminal::note(format_args!("the model has to be uploaded: {why}")));
+    if flags.dry_run {
+        return dry_run(&order, flags.json);
+    }
     let room = if outputs.is_err() { order.check_room().map_err(Failure::from) } else { Ok(()) };
     let ((), outputs) = Failure::both(room, outputs)?;
     let job = order.submit(|done| reporter.step("uploading", done))?;
-    if arguments.on.cluster.is_some() {
+    if flags.on.cluster.is_some() {
         reporter.event(&json!({"event": "submitted", "job": job.to_string()}))?;
     }
-    let Some((sinks, certificate)) = outputs else {
-        let unwritten =
-            |out: &PathBuf| format!("--detach writes nothing; `seamline fetch {job} -o {}` will", out.display());
-        files.output.iter().map(unwritten).for_each(terminal::note);
+    let Some(outputs) = outputs else {
+        if let Some(output) = &files.output {
+            terminal::note(format!("--detach writes nothing; `seamline fetch {job} -o {}` will", output.display()));
+        }
         return reporter.remark(job);
     };
 
     let mut done = follow(&client, job, &mut reporter)?;
-    let removed = || Failure::Failed(format!("the result of job {job} was removed while it was being fetched"));
-    let fill = |sink| {
-        let mut claimed = Some(sink);
-        let only_sink = |_: &BestView| claimed.take().ok_or_else(removed);
-        client.read(job, only_sink, |done| reporter.step("writing", done)).map(|(_, sink)| sink)
-    };
-    let sinks = sinks.into_iter().map(fill).collect::<Result<_, _>>()?;
-    // Unless validation needs the client, this frees the job's memory for the certificate.
+    let outputs = outputs.fill(&client, job, &mut reporter)?;
+    // Unless validation needs the client, it ends here, which frees the job's memory for the certificate.
     let validation = validation.zip(output).zip(Some(client));
-    let written = publish(sinks, certificate, &done, &mut reporter)?;
+    let written = outputs.publish(&done, &mut reporter)?;
     if let Some(((validation, weights), client)) = validation {
         done["validation"] = validation.run(weights, &client, &mut reporter)?;
     }
-    if arguments.on.cluster.is_none() {
+    if flags.on.cluster.is_none() {
         done["stats"]["seconds"] = start.elapsed().as_secs_f64().into();
     }
     reporter.event(&done)?;
     reporter.remark(written)
 }
 
-type Outputs = (Vec<Box<dyn Sink>>, Option<Certificate>);
-
-fn claim(output: &Path, files: &Files, memory: Size, model: &Model, task: &Task) -> Result<Outputs, Failure> {
-    let real = |path: &Path| path.canonicalize().unwrap_or(path.into());
-    let mut taken: Vec<_> = model.files().iter().map(|input| real(input)).collect();
-    for output in std::iter::once(output).chain(files.confidence.as_deref()) {
-        if taken.iter().any(|other| other.starts_with(real(output))) {
-            let why = "is part of the model, or another output";
-            return Err(Failure::BadInput(format!("{} {why}; name another output", output.display())));
-        }
-        taken.push(real(output));
-    }
-    let confidence = files.confidence.iter().map(|path| Destination::whole(path).claim_confidence(task, model));
-    let sinks = std::iter::once(Destination::whole(output).claim(task, &model.about())).chain(confidence);
-    let sinks = sinks.collect::<Result<_, _>>().map_err(Failure::from);
-    let certify = |path: &PathBuf| Certificate::claim(path, model, task, memory);
-    Failure::both(sinks, files.certificate.as_ref().map(certify).transpose())
+fn request(goal: Goal, model: &Model, settings: Settings, Flags { resources, on, .. }: &Flags) -> JobRequest {
+    let usual = JobRequest::new(goal, Input::Described(model.clone().into()), settings);
+    let key = on.key.clone().unwrap_or(usual.key);
+    JobRequest { key, shards: resources.shards, rounds_ahead: resources.rounds_ahead, priority: on.priority, ..usual }
 }
 
-/// Puts the files in place, and returns lines that say so.
-fn publish(
-    sinks: Vec<Box<dyn Sink>>,
-    certificate: Option<Certificate>,
-    done: &Value,
-    reporter: &mut Reporter,
-) -> Result<String, Failure> {
-    let publish_all = || sinks.into_iter().map(|sink| sink.publish(done)).collect::<Result<Vec<_>, _>>();
-    let Some(certificate) = certificate else { return Ok(publish_all()?.join("\n")) };
-    reporter.step("certifying", 0.0);
-    let (path, proof) = (certificate.path.clone(), certificate.finish(done)?);
-    let written = publish_all()?.join("\n");
-    proof.publish()?;
-    Ok(format!("{written} and {}", path.display()))
-}
-
-fn start_client(arguments: &Job) -> Result<(Client, Reporter), Failure> {
-    let (resources, reporter) = (&arguments.resources, Reporter::new(arguments.json));
-    let Some(cluster) = &arguments.on.cluster else {
+fn start_client(flags: &Flags) -> Result<(Client, Reporter), Failure> {
+    let (resources, reporter) = (&flags.resources, Reporter::new(flags.json));
+    let Some(cluster) = &flags.on.cluster else {
         // A host's memory is its own affair.
         if terminal::host().is_none() {
             crate::allocator::keep_within(resources.memory().0);
         }
-        let state = resources.state.clone().filter(|_| !arguments.dry_run);
+        let state = resources.state.clone().filter(|_| !flags.dry_run);
         let alone = Alone {
             threads: threads_or_all(resources.threads),
             memory_bytes: resources.memory.map(|size| size.0),
@@ -232,8 +192,8 @@ fn start_client(arguments: &Job) -> Result<(Client, Reporter), Failure> {
         };
         return Ok((heeding(Client::alone(alone)?), reporter));
     };
-    let client = arguments.on.login.connect(cluster)?;
-    Ok((if arguments.dry_run { client } else { client.patient() }, reporter.with_progress_events()))
+    let client = flags.on.login.connect(cluster)?;
+    Ok((if flags.dry_run { client } else { client.patient() }, reporter.with_progress_events()))
 }
 
 fn dry_run(order: &Order, json: bool) -> Result<(), Failure> {

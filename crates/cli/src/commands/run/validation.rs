@@ -1,20 +1,25 @@
-//! `learn --validate`: held-out scenes, checked before any work, and labeled with the new weights after all of it.
+//! `learn --validate`: held-out data, checked before any work, and labeled with the new weights after all of it.
 //!
-//! Each is an ordinary labeling job, in the same place as the training. So the scores are those that `label` will get.
+//! The labeling is done by ordinary jobs, in the same place as the training. So the scores are those that `label` will get.
 
 use std::path::Path;
 
-use seamline_io::graph::GraphSource;
-use seamline_job::{About, Form, Goal, ImageSource, Model, SceneSource, Settings, Task, Weighted, read_weights};
+use seamline_io::graph::{GraphSource, Options};
+use seamline_job::{
+    About, Form, Goal, GraphModel, ImageSource, Model, SceneSource, Settings, Task, Weighted, read_graph_weights,
+    read_weights,
+};
 use seamline_learn::Confusion;
-use seamline_model::{InputError, TileId, Tiling};
+use seamline_model::{InputError, Label, TileId, UNLABELED, graph};
 use seamline_node::Client;
 use seamline_node::api::{Input, JobRequest};
 use serde_json::Value;
 
-use super::graph_validation;
 use crate::failure::Failure;
 use crate::report::Reporter;
+
+/// Learned graphs with many labels can anneal for hundreds of rounds, which mostly improves the bound.
+const GRAPH_ROUNDS: u32 = 20;
 
 pub enum Validation {
     Scenes(SceneSource),
@@ -25,43 +30,88 @@ impl Validation {
     pub fn check(scenes: &str, model: &About) -> Result<Validation, Failure> {
         let checked = || -> Result<_, InputError> {
             if let Form::AnnotatedGraph(survey) = &model.form {
-                return graph_validation::check(scenes, survey).map(|source| Validation::Graphs(source.into()));
+                let source = GraphSource::describe_all(scenes, Options { needs_features: true, ..Options::default() })?;
+                return survey.plan().check_held_out(&*source.open()?).map(|()| Validation::Graphs(source.into()));
             }
-            let (survey, set) = (model.survey()?, SceneSource::describe(scenes)?);
-            survey.plan().check_held_out(&set.open()?).map(|()| Validation::Scenes(set))
+            let (survey, source) = (model.survey()?, SceneSource::describe(scenes)?);
+            survey.plan().check_held_out(&source.open()?).map(|()| Validation::Scenes(source))
         };
         checked().map_err(|error| Failure::BadInput(format!("--validate: {error}")))
     }
 
     /// Scores the weights in a file.
     pub fn run(self, weights: &Path, client: &Client, reporter: &mut Reporter) -> Result<Value, Failure> {
-        let set = match self {
-            Validation::Scenes(set) => set,
-            Validation::Graphs(source) => return graph_validation::run(*source, weights, client),
-        };
-        let (weights, scenes) = (read_weights(weights)?, set.open()?);
-        let mut confusion = Confusion::new(weights.classes.len());
-        for (index, scene) in scenes.iter().enumerate() {
-            reporter.step("validating", index as f32 / scenes.len() as f32);
-            let model = Model::Weighted(Weighted::new(ImageSource::Scene(set.clone(), index), weights.clone())?);
-            let (about, settings) = (model.about(), Settings::new());
-            let tiling =
-                Tiling::new(about.shape().expect("it is a grid"), Task::new(Goal::Label, &settings, &about)?.tile());
-            let request = JobRequest::new(Goal::Label, Input::Described(model.clone().into()), settings);
-            let job = client.order(request, &model, false)?.submit(|_| ())?;
-            client.follow(job, 1, |_| Ok::<_, Failure>(()))?;
-
-            let (round, tiling) = (client.best(job)?.round, tiling.expect("a job that has run has tiles"));
-            for tile in (0..tiling.tiles()).map(TileId) {
-                let rect = tiling.rect(tile);
-                let labels = seamline_solve::decode_labels(&client.outputs(job, round, vec![tile])?[0], rect);
-                let labels = labels.ok_or_else(|| Failure::Failed(format!("the labels of job {job} make no sense")))?;
-                let mut annotations = vec![0; rect.area()];
-                scene.annotations(rect, &mut annotations)?;
-                confusion.add(&annotations, &labels);
-            }
-            client.forget(job)?;
+        match self {
+            Validation::Scenes(source) => score_on_scenes(source, weights, client, reporter),
+            Validation::Graphs(source) => score_on_graphs(*source, weights, client),
         }
-        Ok(confusion.report())
     }
+}
+
+/// Each scene is a job.
+fn score_on_scenes(
+    source: SceneSource,
+    weights: &Path,
+    client: &Client,
+    reporter: &mut Reporter,
+) -> Result<Value, Failure> {
+    let (weights, scenes) = (read_weights(weights)?, source.open()?);
+    let mut confusion = Confusion::new(weights.classes.len());
+    for (index, scene) in scenes.iter().enumerate() {
+        reporter.step("validating", index as f32 / scenes.len() as f32);
+        let model = Model::Weighted(Weighted::new(ImageSource::Scene(source.clone(), index), weights.clone())?);
+        let about = model.about();
+        let tiling = Task::new(Goal::Label, &Settings::new(), &about)?.tiling(&about).expect("an image has tiles");
+        label(client, &model, Settings::new(), tiling.tiles(), |tile, output| {
+            let rect = tiling.rect(tile);
+            let mut annotations = vec![0; rect.area()];
+            scene.annotations(rect, &mut annotations)?;
+            confusion.add(&annotations, &about.map.decode_labels(output, rect).ok_or_else(garbled)?);
+            Ok(())
+        })?;
+    }
+    Ok(confusion.report())
+}
+
+/// All the graphs are one job. The report also says how well the variables' own scores would have done.
+fn score_on_graphs(source: GraphSource, weights: &Path, client: &Client) -> Result<Value, Failure> {
+    let weights = read_graph_weights(weights)?;
+    let [mut joint, mut alone] = [(); 2].map(|()| Confusion::new(weights.classes.len()));
+    let weighted = GraphModel::weighted(source, weights)?;
+    let (graph, model) = (weighted.open()?, Model::Graph(weighted.into()));
+    let settings = Settings::from_iter([("max_rounds".into(), GRAPH_ROUNDS.into())]);
+    let narrow = |labels: &[u32]| labels.iter().map(|&it| Label::try_from(it).unwrap_or(UNLABELED)).collect::<Vec<_>>();
+    let best = |scores: &[i64]| (0..scores.len()).max_by_key(|&label| scores[label]).unwrap_or(0) as Label;
+    label(client, &model, settings, graph.header().tiles, |tile, output| {
+        let (piece, labels) = (graph.read(tile)?, graph::decode_labels(graph.header(), output).ok_or_else(garbled)?);
+        let annotations = narrow(&piece.features.annotations);
+        joint.add(&annotations, &narrow(&labels.values));
+        alone.add(&annotations, &piece.own_scores().map(best).collect::<Vec<_>>());
+        Ok(())
+    })?;
+    let mut report = joint.report();
+    report["accuracy_without_regions"] = alone.report()["accuracy"].take();
+    Ok(report)
+}
+
+/// Labels a model, gives `take` the output of each of its tiles, and leaves no job behind.
+fn label(
+    client: &Client,
+    model: &Model,
+    settings: Settings,
+    tiles: u32,
+    mut take: impl FnMut(TileId, &[u8]) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    let request = JobRequest::new(Goal::Label, Input::Described(model.clone().into()), settings);
+    let job = client.order(request, model, false)?.submit(|_| ())?;
+    client.follow(job, 1, |_| Ok::<_, Failure>(()))?;
+    let round = client.best(job)?.round;
+    for tile in (0..tiles).map(TileId) {
+        take(tile, &client.outputs(job, round, vec![tile])?[0])?;
+    }
+    Ok(client.forget(job)?)
+}
+
+fn garbled() -> Failure {
+    Failure::Failed("the labels of the held-out data make no sense; is the cluster this version?".into())
 }

@@ -1,32 +1,17 @@
-//! The two kinds of model that have to do with weights: scenes to learn them from, and an image that they score.
+//! A grid that learned weights make of an image.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use seamline_io::{Directory, Fingerprint, ImageFolder};
-use seamline_learn::{LearnConfig, Learning, Plan, Weights};
-use seamline_model::{Image, InputError, Isa, Scene, Shape};
+use seamline_io::{Directory, ImageFolder};
+use seamline_learn::Weights;
+use seamline_model::{Image, InputError, Shape};
 use seamline_raster::{Raster, with_holes};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 
-use crate::packed::Packed;
-use crate::{About, Form, Map, Opened, SceneSource, Settings};
-
-/// Annotated scenes that have been surveyed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Scenes {
-    set: SceneSource,
-    survey: Survey,
-}
-
-/// What is known of some scenes without opening them.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Survey {
-    plan: Packed<Plan>,
-    /// What the weights file says of its data.
-    pub(crate) record: Value,
-}
+use super::packed::Packed;
+use super::paths;
+use crate::{About, Form, Map, Opened, SceneSource};
 
 /// An image, and the weights that score it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,7 +39,7 @@ pub fn read_weights(path: &Path) -> Result<Weights, InputError> {
     Weights::from_json(&path.display().to_string(), read_text(path)?.as_bytes())
 }
 
-pub(crate) fn read_text(path: &Path) -> Result<String, InputError> {
+pub(super) fn read_text(path: &Path) -> Result<String, InputError> {
     const BYTES_MAX: u64 = 64 << 20;
     seamline_io::access::open(path)
         .and_then(|file| std::io::read_to_string(std::io::Read::take(file, BYTES_MAX)))
@@ -64,69 +49,6 @@ pub(crate) fn read_text(path: &Path) -> Result<String, InputError> {
                 path.display()
             ))
         })
-}
-
-impl About {
-    /// What is known of the scenes, if the model is some.
-    pub fn survey(&self) -> Result<&Survey, InputError> {
-        match &self.form {
-            Form::Scenes(survey) => Ok(survey),
-            _ => Err(InputError::Invalid(format!("{} is not a set of scenes", self.name))),
-        }
-    }
-}
-
-impl Survey {
-    /// The features that will be learned from, and how much is annotated.
-    pub fn plan(&self) -> &Plan {
-        &self.plan
-    }
-
-    pub(crate) fn learning(
-        &self,
-        scenes: Vec<Arc<dyn Scene>>,
-        config: &LearnConfig,
-        isa: Isa,
-    ) -> Result<Learning, InputError> {
-        Learning::new(scenes, &self.plan, config, isa)
-    }
-}
-
-impl Scenes {
-    pub(crate) fn describe(scenes: &str, warm: Option<&Path>, settings: &Settings) -> Result<Scenes, InputError> {
-        let config: LearnConfig = crate::task::complete(settings, "learn from scenes")?;
-        let (weights, set) = (warm.map(read_weights).transpose()?, SceneSource::describe(scenes)?);
-        let opened = set.open()?;
-        let plan = Plan::survey(&opened, &config, weights.as_ref(), seamline_io::chosen_isa()?)?;
-        let scene = |(scene, annotated): (&Arc<dyn Scene>, &u64)| {
-            let (name, extent) = (scene.name().rsplit('/').next(), scene.extent());
-            json!({"name": name, "height": extent.height, "width": extent.width, "annotated": annotated})
-        };
-        let record = json!({
-            "source": set.name(),
-            "scenes": opened.iter().zip(&plan.scene_pixels).map(scene).collect::<Vec<_>>(),
-            "files": set.record(),
-            "class_pixels": plan.class_pixels,
-            "warm_start": weights.as_ref().map(Weights::digest),
-        });
-        Ok(Scenes { set, survey: Survey { plan: plan.into(), record } })
-    }
-
-    pub(crate) fn about(&self) -> About {
-        About::new(self.set.name(), Form::Scenes(self.survey.clone()))
-    }
-
-    pub(crate) fn files(&self) -> Vec<PathBuf> {
-        self.set.files()
-    }
-
-    pub(crate) fn reading_bytes(&self) -> u64 {
-        self.set.reading_bytes()
-    }
-
-    pub(crate) fn open(&self) -> Result<Opened, InputError> {
-        self.set.open().map(Opened::Scenes)
-    }
 }
 
 impl Weighted {
@@ -190,8 +112,4 @@ impl ImageSource {
             },
         }
     }
-}
-
-fn paths(folder: &str, files: &[Fingerprint]) -> Vec<PathBuf> {
-    files.iter().map(|file| Path::new(folder).join(&file.name)).collect()
 }

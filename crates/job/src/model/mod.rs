@@ -1,14 +1,26 @@
-//! What a MODEL argument means.
+//! What a MODEL argument means. Each kind of model that takes more than a line has a module.
+
+mod graph;
+mod map;
+mod packed;
+mod scenes;
+mod weighted;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use seamline_io::{Directory, Folder, Mosaic};
+use seamline_io::{Directory, Fingerprint, Folder, Mosaic};
 use seamline_model::graph::{Graph, Header};
 use seamline_model::{Grid, InputError, Scene, Shape};
 use serde::{Deserialize, Serialize};
 
-use crate::{Goal, GraphModel, GraphSurvey, Map, MapModel, MapReading, Scenes, Settings, Survey, Weighted};
+use crate::{Goal, Settings};
+pub use graph::{GraphModel, GraphSurvey, read_graph_weights};
+pub use map::Map;
+use map::{MapModel, MapReading};
+use scenes::Scenes;
+pub use scenes::{SceneSource, Survey};
+pub use weighted::{ImageSource, Weighted, read_weights};
 
 /// How a MODEL argument is to be read. These are flags of the program, keys in a request and keywords in Python.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
@@ -50,7 +62,7 @@ pub enum Model {
     Scenes(Scenes),
 }
 
-/// A model that can be read, a piece at a time.
+/// A model that can be read, a part at a time.
 #[derive(Clone)]
 pub enum Opened {
     /// A pairwise grid.
@@ -131,11 +143,11 @@ impl Model {
     pub fn files(&self) -> Vec<PathBuf> {
         match self {
             Model::Mosaic(_) => Vec::new(),
-            Model::Folder(folder) => folder.files.iter().map(|file| Path::new(&folder.path).join(&file.name)).collect(),
+            Model::Folder(folder) => paths(&folder.path, &folder.files),
             Model::Map(map) => map.files(),
             Model::Graph(graph) => graph.source.files(),
             Model::Weighted(weighted) => weighted.files(),
-            Model::Scenes(scenes) => scenes.files(),
+            Model::Scenes(scenes) => scenes.source.files(),
         }
     }
 
@@ -152,7 +164,7 @@ impl Model {
             Model::Map(map) => map.open(),
             Model::Graph(graph) => graph.open().map(Opened::Graph),
             Model::Weighted(weighted) => weighted.open(),
-            Model::Scenes(scenes) => scenes.open(),
+            Model::Scenes(scenes) => scenes.source.open().map(Opened::Scenes),
         }
     }
 
@@ -162,8 +174,8 @@ impl Model {
             Model::Weighted(weighted) => weighted.reading_bytes(),
             Model::Graph(graph) => graph.reading_bytes(),
             Model::Map(map) => map.reading_bytes(),
-            Model::Scenes(scenes) => scenes.reading_bytes(),
-            _ => 0,
+            Model::Scenes(scenes) => scenes.source.reading_bytes(),
+            Model::Mosaic(_) | Model::Folder(_) => 0,
         }
     }
 }
@@ -195,4 +207,8 @@ impl About {
     pub fn shape(&self) -> Option<Shape> {
         if let Form::Grid(shape) = self.form { Some(shape) } else { None }
     }
+}
+
+fn paths(folder: &str, files: &[Fingerprint]) -> Vec<PathBuf> {
+    files.iter().map(|file| Path::new(folder).join(&file.name)).collect()
 }

@@ -10,7 +10,9 @@ use seamline_model::graph::{Graph, Header};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::packed::Packed;
+use super::packed::Packed;
+use super::weighted::read_text;
+use crate::task::complete;
 use crate::{About, Form, Goal, Reading, Settings};
 
 /// The labels in a tile that is learned from, unless the user says otherwise. Its messages then take a few megabytes.
@@ -19,7 +21,7 @@ const LEARNING_LABELS: u64 = 1 << 17;
 /// A region graph, and what it is to the job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GraphModel {
-    pub(crate) source: GraphSource,
+    pub(super) source: GraphSource,
     role: Role,
 }
 
@@ -34,14 +36,14 @@ enum Role {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GraphSurvey {
     pub(crate) header: Header,
-    pub(crate) plan: Packed<GraphPlan>,
+    plan: Packed<GraphPlan>,
     /// What the weights file says of its data.
     pub(crate) record: Value,
 }
 
 /// Reads a file of weights for region graphs.
 pub fn read_graph_weights(path: &Path) -> Result<GraphWeights, InputError> {
-    GraphWeights::from_json(&path.display().to_string(), crate::learned::read_text(path)?.as_bytes())
+    GraphWeights::from_json(&path.display().to_string(), read_text(path)?.as_bytes())
 }
 
 impl GraphModel {
@@ -67,12 +69,7 @@ impl GraphModel {
             needs_features: goal == Goal::Learn || weights.is_some(),
         };
         if goal == Goal::Learn {
-            return GraphModel::annotated(
-                model,
-                options,
-                &crate::task::complete(settings, "learn from a graph")?,
-                weights,
-            );
+            return GraphModel::annotated(model, options, &complete(settings, "learn from a graph")?, weights);
         }
         let source = GraphSource::describe(model, options)?;
         match weights {

@@ -1,0 +1,61 @@
+//! The labels or the marginals of a grid as a plain array or a picture.
+
+use seamline_io::{BeliefFile, LabelFile, OutputError};
+use seamline_model::{Rect, TileId, Tiling};
+use serde_json::Value;
+
+use super::{Claimed, Destination, Sink, output_bytes};
+use crate::{About, Goal, Map, Task};
+
+struct ArraySink {
+    to: Destination,
+    goal: Goal,
+    tiling: Tiling,
+    window: Rect,
+    map: Map,
+    file: File,
+}
+
+enum File {
+    Labels(LabelFile),
+    Marginals(BeliefFile),
+}
+
+pub(super) fn claim(to: &Destination, task: &Task, model: &About, tiling: Tiling) -> Claimed {
+    let (goal, window) = (task.goal(), to.window.unwrap_or(tiling.shape().rect()));
+    let file = match goal {
+        Goal::Label => File::Labels(LabelFile::create(&to.path, window)?),
+        _ => File::Marginals(BeliefFile::create(&to.path, window, tiling.shape().labels)?),
+    };
+    Ok(Box::new(ArraySink { to: to.clone(), goal, tiling, window, map: model.map.clone(), file }))
+}
+
+impl Sink for ArraySink {
+    fn tiles(&self) -> Vec<TileId> {
+        self.tiling.covering(self.window).collect()
+    }
+
+    fn output_bytes(&self) -> usize {
+        output_bytes(self.goal, self.tiling)
+    }
+
+    fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {
+        let (rect, labels, garbled) = (self.tiling.rect(tile), self.tiling.shape().labels, || self.to.garbled(tile));
+        match &mut self.file {
+            File::Labels(file) => file.write(rect, &self.map.decode_labels(output, rect).ok_or_else(garbled)?),
+            File::Marginals(file) => {
+                file.write(rect, &self.map.decode_beliefs(output, rect, labels).ok_or_else(garbled)?)
+            }
+        }
+    }
+
+    fn publish(self: Box<Self>, _: &Value) -> Result<String, OutputError> {
+        let (step, finished) = match self.file {
+            File::Labels(file) => (file.step(), file.finish()?),
+            File::Marginals(file) => (1, file.finish()?),
+        };
+        finished.publish()?;
+        let path = self.to.path.display();
+        Ok(if step > 1 { format!("wrote {path} (one row and column in {step})") } else { format!("wrote {path}") })
+    }
+}

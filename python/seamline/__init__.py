@@ -6,6 +6,10 @@
 Each call runs the command of the same name in this process, so it gives the same bits as the program, and each of
 that command's flags is a keyword.
 """
+import importlib
+from types import ModuleType
+from typing import TYPE_CHECKING
+
 from ._client import Client, Job
 from ._errors import BadInput, Error, Failed, NotConverged, Refused
 from ._jobs import label, learn, marginals
@@ -17,3 +21,12 @@ __all__ = [
     "BadInput", "Client", "Error", "Failed", "Graph", "Grid", "Job", "Labeling", "Marginals", "NotConverged", "Refused",
     "Result", "Scene", "Weights", "__version__", "label", "learn", "marginals",
 ]
+
+if TYPE_CHECKING:
+    from . import ray as ray
+else:
+    def __getattr__(name: str) -> ModuleType:
+        """`seamline.ray` is imported when it is first used, since only it needs Ray."""
+        if name != "ray":
+            raise AttributeError(f"module 'seamline' has no attribute {name!r}")
+        return importlib.import_module(".ray", __name__)

@@ -29,6 +29,8 @@ class Client:
     def submit(self, model: Model | Scenes, goal: Goal = "label", *, progress: Progress = None, **options: Any) -> Job:
         """Starts a job with the arguments of `seamline.label`, `marginals` or `learn`. Once this returns no crash can
         lose the job, and its arrays may be changed or freed."""
+        if "output" in options:
+            raise BadInput("submit writes nothing; give output= to the job's `result` or `fetch`")
         with Stage() as stage:
             words = stage.words(model, options | self._access())
             *_, submitted = events([known(goal), "--json", "--detach", *words], progress)

@@ -6,6 +6,8 @@ import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
+import numpy as np
+
 from . import _native
 from ._errors import BY_EXIT_CODE
 from ._progress import Display, is_watched
@@ -15,12 +17,15 @@ Progress = bool | Callable[[Event], object] | None
 
 log = logging.getLogger("seamline")
 
+FLAG = re.compile(r'(?P<program>`seamline [^`]*`|rio \w+ --\w+)|(?<![\w/-])--(?P<flag>[a-z][a-z-]*)( <\S+>| (?P<kind>"\w+"))?')
+
 
 def flags(options: Mapping[str, Any]) -> list[str]:
     """`max_rounds=5` is `--max-rounds=5`. True is a flag without a value, and False and None are no flag at all."""
     words = []
     for name, value in options.items():
         flag = "--" + name.replace("_", "-")
+        value = np.asarray(value).item() if getattr(value, "shape", None) == () else value
         if value is True:
             words.append(flag)
         elif value is not None and value is not False:
@@ -55,5 +60,9 @@ def events(words: Sequence[str], progress: Progress = False) -> Iterator[Event]:
 
 
 def as_keywords(message: str) -> str:
-    """Calls each flag in a message by its keyword."""
-    return re.sub(r"(?<![\w/-])--([a-z][a-z-]*)", lambda flag: flag[1].replace("-", "_") + "=", message)
+    """Calls each of our flags in a message by its keyword. Those in advice to run some program stay."""
+    def keyword(found: re.Match[str]) -> str:
+        return found[0] if found["program"] else found["flag"].replace("-", "_") + "=" + (found["kind"] or "")
+
+    message = re.sub(r"(?<=--scores )(logits|probabilities)\b", r'"\1"', message)
+    return FLAG.sub(keyword, message)

@@ -1,10 +1,11 @@
 """Models made of arrays, and their way to a command, which knows models only by name."""
 from __future__ import annotations
 
+import json
 import os
 import shutil
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Union
@@ -14,11 +15,19 @@ from numpy.typing import ArrayLike
 
 from . import _native
 from ._command import flags, text
-from ._errors import BadInput
+from ._errors import BadInput, Error
 from ._results import Weights
 
 # The keywords that take a raster, and so an array too.
 RASTERS = ("guide", "pins")
+
+# The flags that are no keywords, and what to do instead.
+NO_KEYWORDS = {
+    "detach": "use Client.submit",
+    "dry_run": "use Client.estimate",
+    "help": "see help(seamline)",
+    "json": "every result has its events",
+}
 
 
 @dataclass(frozen=True)
@@ -106,7 +115,7 @@ class Graph:
 
 
 Model = Union[str, os.PathLike[str], ArrayLike, Grid, Graph]
-Scenes = Union[str, os.PathLike[str], Sequence[Scene], Sequence[Graph]]
+Scenes = Union[str, os.PathLike[str], Scene, Graph, Iterable[Scene], Iterable[Graph]]
 
 
 class Stage:
@@ -115,17 +124,29 @@ class Stage:
     def __init__(self) -> None:
         self.like: Any = None
         """The model, if it is an xarray whose coordinates the result should have."""
-        self._loans: list[_native.Loan] = []
+        self._loans: dict[str, _native.Loan] = {}
         self._folder: Path | None = None
-        self._is_passing = False
+        self._is_temporary = False
+        """Whether any input goes away with the call."""
 
     def __enter__(self) -> Stage:
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
+        if isinstance(error, Error):
+            error.args = (self._in_callers_words(str(error)),)
         self._loans.clear()
         if self._folder:
             shutil.rmtree(self._folder, ignore_errors=True)
+
+    def _in_callers_words(self, message: str) -> str:
+        """The caller knows its arrays by their arguments' names, and never saw the files that we made of them."""
+        for name, loan in self._loans.items():
+            message = message.replace(loan.name, f"the {name} array")
+        if self._folder:
+            for folder in (self._folder.resolve(), self._folder):
+                message = message.replace(f"{folder}{os.sep}", "")
+        return message
 
     def path(self, ending: str, name: str = "result") -> Path:
         self._folder = self._folder or Path(tempfile.mkdtemp(prefix="seamline-"))
@@ -133,20 +154,25 @@ class Stage:
 
     def words(self, model: Any, options: dict[str, Any]) -> list[str]:
         """The end of a command line."""
+        for key in NO_KEYWORDS.keys() & options:
+            raise BadInput(f"{key}= is not a keyword; {NO_KEYWORDS[key]}")
         name = self._name_model(model, "model")
         named = {key: self._name_option(key, value) for key, value in options.items()}
-        if self._is_passing and options.get("cluster"):
-            # They go with the call, and the job may outlive it.
+        if self._is_temporary and options.get("cluster"):
+            # The job may outlive the call.
             named["upload"] = True
         return [*flags(named), "--", name]
 
     def _name_model(self, model: Any, name: str) -> str:
         if isinstance(model, (str, os.PathLike)):
             return text(model)
-        self._is_passing = True
+        self._is_temporary = True
         if isinstance(model, (Grid, Graph, Scene)):
             model.save(self.path("", name))
             return str(self.path("", name))
+        model = list(model) if isinstance(model, Iterator) else model
+        if isinstance(model, Sequence) and not model:
+            raise BadInput(f"{name} is empty")
         if isinstance(model, Sequence) and all(isinstance(scene, (Scene, Graph)) for scene in model):
             self.path("", name).mkdir()
             for number, scene in enumerate(model):
@@ -160,8 +186,12 @@ class Stage:
         if isinstance(value, Weights):
             if value.output:
                 return value.output
-            self._is_passing = True
+            self._is_temporary = True
             value.save(self.path(".json", key))
+            return self.path(".json", key)
+        if isinstance(value, dict) and key in ("legend", "weights"):
+            self._is_temporary = True
+            self.path(".json", key).write_text(json.dumps(value))
             return self.path(".json", key)
         if value is None or isinstance(value, (str, os.PathLike)):
             return value
@@ -171,15 +201,15 @@ class Stage:
 
     def _lend(self, value: Any, name: str, dimensions: tuple[int, ...]) -> str:
         """The solver reads the array where it lies, whatever its strides."""
-        self._is_passing, array = True, numbers(value, name)
+        self._is_temporary, array = True, numbers(value, name)
         if array.ndim not in dimensions:
             raise BadInput(f"{name} has shape {array.shape}; give it the axes (classes or bands, y, x)")
         if np.ma.is_masked(value):
             array = np.where(np.ma.getmaskarray(value), np.float32("nan"), array)
         known = getattr(value, "attrs", {})
         nodata = known.get("_FillValue", known.get("nodata"))
-        self._loans.append(_native.Loan(array[None] if array.ndim == 2 else array, nodata, *georeference(value)))
-        return self._loans[-1].name
+        self._loans[name] = _native.Loan(array[None] if array.ndim == 2 else array, nodata, *georeference(value))
+        return self._loans[name].name
 
 
 def georeference(value: Any) -> tuple[str | None, list[float] | None]:
@@ -207,7 +237,7 @@ def numbers(value: Any, name: str) -> np.ndarray[Any, Any]:
     """As an array of a type that the solver reads, without a copy where it is one already."""
     try:
         array = np.asarray(value)
-    except ValueError as error:
+    except (TypeError, ValueError) as error:
         raise BadInput(f"{name} is not an array: {error}") from None
     if array.dtype.kind not in "fiub":
         raise BadInput(f"{name} is a {type(value).__name__} of {array.dtype}; give an array of real numbers")
@@ -217,7 +247,11 @@ def numbers(value: Any, name: str) -> np.ndarray[Any, Any]:
 
 
 def first_bands(value: Any) -> Any:
-    """An xarray that names its y and x may have its axes in any order."""
+    """An xarray that names its y and x may have its axes in any order. A Dataset gives its one variable, or has one
+    for each band."""
+    if hasattr(value, "data_vars"):
+        bands = [name for name, band in value.data_vars.items() if band.ndim >= 2]
+        value = value[bands[0]] if len(bands) == 1 else value[bands].to_array("band")
     if {"y", "x"} <= set(getattr(value, "dims", ())):
         return value.transpose(..., "y", "x")
     return value

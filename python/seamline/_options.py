@@ -1,7 +1,7 @@
 """The keywords of each job, for type checkers. `seamline label --help` and its like say what each means."""
 import os
 from collections.abc import Sequence
-from typing import Literal, TypedDict, Union
+from typing import Any, Literal, TypedDict, Union
 
 from numpy.typing import ArrayLike
 
@@ -17,7 +17,7 @@ Size = Union[int, str]
 
 class Options(TypedDict, total=False):
     # How to read the model
-    weights: Union[Place, Weights]
+    weights: Union[Place, Weights, dict[str, Any]]
     # What decides the answer
     tolerance: float
     max_rounds: int
@@ -42,7 +42,7 @@ class InferenceOptions(Options, total=False):
     smoothing: float
     guide: Union[Place, ArrayLike]
     pins: Union[Place, ArrayLike]
-    legend: Place
+    legend: Union[Place, dict[str, Any]]
     evidence: Place
     confidence: Place
 

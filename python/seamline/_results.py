@@ -43,18 +43,25 @@ class Result:
         return self.report.get("digest")
 
     def _held(self) -> Any:
-        if self._content is None:
-            raise AttributeError(f"the result is in {self.output}; leave out output= to get it in memory")
-        return self._content
+        if self._content is not None:
+            return self._content
+        if self.output and self.output.endswith(self.ENDING):
+            return self._load(Path(self.output), None)
+        raise AttributeError(f"the result is in {self.output}; leave out output= to get it in memory")
+
+
+def places(like: Any) -> Any:
+    """The coordinates of an xarray, but for those of its bands."""
+    return like.isel({like.dims[0]: 0}, drop=True).coords
 
 
 class Labeling(Result):
+    """What `label` gives. NumPy takes it for its `labels`."""
+
     @classmethod
     def _load(cls, file: Path, like: Any) -> Any:
         labels = np.load(file)
-        if like is None:
-            return labels
-        return type(like)(labels, like.isel({like.dims[0]: 0}, drop=True).coords, like.dims[1:], "labels")
+        return labels if like is None else type(like)(labels, places(like), like.dims[1:], "labels")
 
     @property
     def labels(self) -> Any:
@@ -79,14 +86,17 @@ class Labeling(Result):
 
 
 class Marginals(Result):
+    """What `marginals` gives. NumPy takes it for its `probabilities`."""
+
     @classmethod
     def _load(cls, file: Path, like: Any) -> Any:
         beliefs = np.load(file)
         beliefs = np.moveaxis(beliefs, 2, 0) if beliefs.ndim == 3 else beliefs
         if like is None:
             return beliefs
-        coordinates = like.isel({like.dims[0]: 0}, drop=True).coords
-        return type(like)(beliefs, coordinates, ("class", *like.dims[1:]), "probabilities")
+        found = type(like)(beliefs, places(like), ("class", *like.dims[1:]), "probabilities")
+        names_classes = like.dims[0] == "class" and "class" in like.coords
+        return found.assign_coords({"class": like["class"].variable}) if names_classes else found
 
     @property
     def probabilities(self) -> Any:

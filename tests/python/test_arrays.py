@@ -72,6 +72,22 @@ def test_an_xarray_keeps_its_coordinates_in_any_order(logits, expected):
     assert beliefs.dims == ("class", "y", "x") and np.allclose(beliefs.sum("class"), 1, atol=1e-2)
 
 
+def test_a_dataset_has_the_scores_in_one_variable_or_one_for_each_class(logits):
+    array = xarray.DataArray(logits, {"class": list("abcdef")}, ("class", "y", "x"))
+    for dataset in (array.to_dataset(name="scores"), array.to_dataset("class")):
+        assert seamline.label(dataset, **READ).digest == seamline.label(logits, **READ).digest
+    assert list(seamline.marginals(array, **READ).probabilities["class"]) == list("abcdef")
+
+
+def test_keywords_may_be_numpy_scalars_and_a_legend_a_dict(logits, tmp_path):
+    legend = {"classes": [{"name": name, "color": "#102030"} for name in "abcdef"]}
+    keywords = dict(scores="logits", smoothing=np.array(1.5), tile=np.int64(48), tighten=np.False_, legend=legend)
+    assert seamline.label(logits, tmp_path / "labels.tif", **keywords).digest == seamline.label(logits, **READ).digest
+    with rasterio.open(tmp_path / "labels.tif") as written:
+        assert written.colormap(1)[5] == (16, 32, 48, 255)
+        assert (seamline.label(logits, tmp_path / "labels.npy", **keywords).labels == written.read(1)).all()
+
+
 def test_an_xarray_keeps_its_place_on_earth(logits, tmp_path):
     whole = rasters.as_xarray(logits).logits
     for array, transform in [(whole, rasters.TRANSFORM), (whole[:, 4:], rasters.TRANSFORM @ rasterio.Affine.translation(0, 4))]:
@@ -147,12 +163,15 @@ def test_weights_learned_from_arrays_label_an_array(logits, expected, tmp_path):
 @pytest.mark.parametrize(
     ("model", "keywords", "said"),
     [
-        (np.zeros((3, 4, 5)), {"smoothing": 1}, "scores="),
+        (np.zeros((3, 4, 5)), {"smoothing": 1}, 'the model array .* scores="logits"'),
         (np.zeros((4, 5)), READ, "classes or bands, y, x"),
         (np.zeros((3, 0, 5)), READ, "0 rows"),
         (np.zeros((3, 4, 5), complex), READ, "real numbers"),
         (np.zeros((3, 4, 5)), READ | {"guide": np.zeros((5, 4))}, "different grid"),
-        (np.zeros((3, 4, 5)), READ | {"smoothness": 1}, "smoothness="),
+        (np.zeros((3, 4, 5)), READ | {"smoothness": 1}, "smoothness=.*did you mean smoothing="),
+        (np.zeros((3, 4, 5)), READ | {"dry_run": True}, "Client.estimate"),
+        (seamline.Graph([[1, 0]]).add_potts([[0, 5]], 1), {}, "^model/.* names variable 5"),
+        ([], READ, "empty"),
         ({"a": 1}, READ, "dict"),
         ("no-such-folder", {}, "no-such-folder"),
     ],
@@ -160,4 +179,4 @@ def test_weights_learned_from_arrays_label_an_array(logits, expected, tmp_path):
 def test_bad_input_is_a_value_error_that_speaks_of_keywords(model, keywords, said):
     with pytest.raises(seamline.BadInput, match=said) as raised:
         seamline.label(model, **keywords)
-    assert isinstance(raised.value, ValueError) and "--" not in str(raised.value)
+    assert isinstance(raised.value, ValueError) and "--" not in str(raised.value).replace("rio warp --like", "")

@@ -109,7 +109,38 @@ impl Place {
                 let blob = Directory::new(path.parent().unwrap_or(path)).open(&self.file_name())?;
                 Ok(blob.map(|blob| Object::local(self.clone(), blob)))
             }
-            Place::Url(url) => Object::remote(self.clone(), url).map_err(|why| self.unreadable(why)),
+            Place::Url(url) => Remote::to_read(url)
+                .and_then(|remote| Object::remote(self.clone(), remote))
+                .map_err(|why| self.unreadable(why)),
+        }
+    }
+
+    /// [Opens](Place::open) a file that is only looked for.
+    pub fn open_sidecar(&self) -> Result<Option<Object>, InputError> {
+        match self {
+            Place::Path(_) => self.open(),
+            Place::Url(url) => self.look_for(url, |remote| Object::remote(self.clone(), remote)),
+        }
+    }
+
+    /// The [text](Place::text) of a file that is only looked for.
+    pub fn sidecar_text(&self) -> Result<Option<String>, InputError> {
+        let text = match self {
+            Place::Path(_) => self.text()?,
+            Place::Url(url) => self.look_for(url, |remote| remote.get())?.map(|(text, _)| text),
+        };
+        Ok(text.map(|text| String::from_utf8_lossy(&text).into_owned()))
+    }
+
+    /// To those who may not list it, a store says "denied" of what it does not have. Our own refusal is still an error.
+    fn look_for<T>(
+        &self,
+        url: &str,
+        ask: impl FnOnce(Remote) -> io::Result<Option<T>>,
+    ) -> Result<Option<T>, InputError> {
+        match ask(Remote::to_read(url).map_err(|why| self.unreadable(why))?) {
+            Err(why) if why.kind() == ErrorKind::PermissionDenied => Ok(None),
+            answer => answer.map_err(|why| self.unreadable(why)),
         }
     }
 

@@ -68,8 +68,7 @@ impl Object {
         Object { place, body: Body::Local(blob) }
     }
 
-    pub(super) fn remote(place: Place, url: &str) -> io::Result<Option<Object>> {
-        let remote = Remote::to_read(url)?;
+    pub(super) fn remote(place: Place, remote: Remote) -> io::Result<Option<Object>> {
         let body = match remote.get_ranges(std::iter::once(0..HEAD_BYTES).collect()) {
             Ok(mut parts) => {
                 let (head, meta) = parts.remove(0);

@@ -181,7 +181,8 @@ fn explain(error: object_store::Error) -> io::Error {
         NotFound { .. } => io::Error::new(ErrorKind::NotFound, text),
         NotSupported { .. } => io::Error::new(ErrorKind::Unsupported, text),
         PermissionDenied { .. } | Unauthenticated { .. } => {
-            io::Error::other(text + "; check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and what they allow")
+            let fix = "check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and what they allow";
+            io::Error::new(ErrorKind::PermissionDenied, format!("{text}; {fix}"))
         }
         _ => io::Error::other(text),
     }

@@ -32,6 +32,11 @@ pub(super) struct Decoded {
 
 /// What a format must be able to do.
 pub(super) trait Decoder: Send + Sync {
+    fn layout(&self) -> Layout;
+
+    /// The memory that it takes to decode a block.
+    fn reading_bytes(&self) -> u64;
+
     /// The block whose pixels are `rect`.
     fn decode(&self, rect: Rect) -> Result<Decoded, InputError>;
 
@@ -47,7 +52,6 @@ pub(super) trait Offsets {
 
 pub(super) struct Blocks<D> {
     pub place: Place,
-    pub layout: Layout,
     pub nodata: Nodata,
     pub corner: Corner,
     pub decoder: D,
@@ -72,7 +76,8 @@ impl<D: Decoder> Blocks<D> {
     /// Decodes a block, and keeps it as `[height][width][bands]`. A little at a time, so that it is never held twice.
     fn keep(&self, block: Rect, kept: &Kept) -> Result<(), InputError> {
         let Decoded { values, steps } = guarded(&self.place, || self.decoder.decode(block))?;
-        let (bands, size) = (self.layout.bands, self.layout.element.size());
+        let Layout { bands, element, .. } = self.decoder.layout();
+        let size = element.size();
         if steps == [block.width * bands, bands, 1] {
             return kept.write_at(0, &values);
         }
@@ -86,8 +91,8 @@ impl<D: Decoder> Blocks<D> {
 
     /// Fills `values` with those of `rect`.
     pub fn read_values(&self, rect: Rect, values: &mut [f32]) -> Result<(), InputError> {
-        let Layout { extent, bands, element, block: (height, width) } = self.layout;
-        let (pixel_bytes, mut buffer) = (self.layout.pixel_bytes(), Vec::new());
+        let layout @ Layout { extent, bands, element, block: (height, width) } = self.decoder.layout();
+        let (pixel_bytes, mut buffer) = (layout.pixel_bytes(), Vec::new());
         for block in rects::cells(rect, height, width) {
             let number = block.top / height as u64 * extent.width.div_ceil(width) as u64 + block.left / width as u64;
             let block = block.intersection(extent).expect("the rectangle lies inside the raster");
@@ -116,10 +121,11 @@ impl<D: Decoder> Blocks<D> {
 
 impl<D: Decoder> Values for Blocks<D> {
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        pixels.resize(rect, self.layout.bands);
+        let bands = self.decoder.layout().bands;
+        pixels.resize(rect, bands);
         pixels.valid.fill(true);
         self.read_values(rect, &mut pixels.values)?;
-        self.nodata.mark(pixels, self.layout.bands);
+        self.nodata.mark(pixels, bands);
         Ok(())
     }
 }

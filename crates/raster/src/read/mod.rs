@@ -1,14 +1,18 @@
 //! Rasters as [`Image`]s. Each format only says how to get at one block: `blocks` does the rest.
 
 mod blocks;
+mod file;
 pub(crate) mod lent;
 mod picture;
 mod scratch;
+mod sidecars;
 mod tiff;
 mod vrt;
+mod xml;
 mod zarr;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::sync::Arc;
 
 use seamline_io::access;
@@ -81,11 +85,7 @@ trait Values: Send + Sync {
 impl Raster {
     /// Checks the raster at a path or a URL. For a mosaic this opens every file, so do it once a job.
     pub fn describe(name: &str) -> Result<Raster, InputError> {
-        let place = match Place::parse(name).map_err(InputError::Invalid)? {
-            // Other machines may not have the link, and a mosaic's files lie beside the real one.
-            Place::Path(path) => Place::Path(access::to_read(&path).and_then(std::fs::canonicalize).unwrap_or(path)),
-            url => url,
-        };
+        let place = without_links(Place::parse(name).map_err(InputError::Invalid)?);
         let Source { header, version, reading_bytes, .. } = Source::open(&place, None, Corner::new())?;
         Ok(Raster { place, header, version, reading_bytes })
     }
@@ -158,7 +158,10 @@ impl Source {
             None if picture::is_picture(place) => picture::open(place, version, corner),
             Some(Format::Tiff) | None => tiff::open(place, version, corner),
         });
-        let mut source = source?;
+        let mut source = match source {
+            Err(InputError::Invalid(_)) if version.is_some() => return Err(place.changed()),
+            source => source?,
+        };
         source.header.is_whole &= source.scales.iter().all(|&scale| scale == [1.0, 0.0]);
         if !source.scales.as_flattened().iter().all(|value| value.is_finite()) {
             return Err(place.invalid("a band's scale or offset is not a number"));
@@ -186,6 +189,16 @@ impl Version {
             Some(_) => place.unreadable("it is not there; every machine must see it, or else it must be uploaded"),
         }
     }
+}
+
+/// Other machines may not have a link, and a mosaic's files lie beside the real one. But a link that has sidecars stays.
+fn without_links(place: Place) -> Place {
+    let Place::Path(path) = &place else { return place };
+    let real = |path: &Path| access::to_read(path).and_then(std::fs::canonicalize).ok();
+    let in_real_folder = || Some(real(path.parent()?)?.join(path.file_name()?));
+    let is_one_file = matches!(Format::of(&place.to_string()), None | Some(Format::Tiff));
+    let path = if is_one_file && path.is_symlink() && sidecars::exist(&place) { in_real_folder() } else { real(path) };
+    path.map_or(place, Place::Path)
 }
 
 /// The decoders are other people's, and a node must outlive any file that it is given.

@@ -2,15 +2,16 @@
 
 use std::error::Error;
 use std::io::Cursor;
+use std::sync::Arc;
 
 use jpeg_decoder::PixelFormat;
 use seamline_io::Element;
 use seamline_model::{InputError, Rect};
 
-use super::blocks::{Blocks, Decoded, Decoder, Layout};
+use super::blocks::{Decoded, Decoder, Layout};
 use super::scratch::Corner;
-use super::{Header, Source, Version};
-use crate::Nodata;
+use super::sidecars::Notes;
+use super::{Source, Version, file};
 use crate::place::{Object, Place};
 
 /// The size of the image is said within so many bytes, after any thumbnails and colour profiles.
@@ -19,8 +20,9 @@ const HEAD_BYTES: u64 = 4 << 20;
 type Outcome<T> = Result<T, Box<dyn Error>>;
 
 struct Picture {
-    object: Object,
+    object: Arc<Object>,
     layout: Layout,
+    reading_bytes: u64,
 }
 
 pub(super) fn is_picture(place: &Place) -> bool {
@@ -28,16 +30,26 @@ pub(super) fn is_picture(place: &Place) -> bool {
 }
 
 pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
-    let object = place.open()?.ok_or_else(|| Version::missing(place, known))?;
-    let version = Version::confirm(place, object.stamp()?, known)?;
-    let layout = layout(&object.read(0..object.size().min(HEAD_BYTES))?).map_err(|why| damaged(place, &*why))?;
-    let (height, width) = (layout.extent.height as u64, layout.extent.width as u64);
-    let header = Header { height, width, bands: layout.bands, is_whole: true, ..Header::default() };
-    header.check(place)?;
-    let (scales, reading_bytes) = (vec![[1.0, 0.0]; layout.bands], object.size() + 4 * layout.block_bytes(place)?);
-    let decoder = Picture { object, layout };
-    let values = Box::new(Blocks { place: place.clone(), layout, nodata: Nodata::Unset, corner, decoder });
-    Ok(Source { header, scales, version, reading_bytes, values })
+    let object = Arc::new(place.open()?.ok_or_else(|| Version::missing(place, known))?);
+    let head = object.read(0..object.size().min(HEAD_BYTES))?;
+    let layout = layout(&head).map_err(|why| damaged(place, &*why))?;
+    let notes = Notes { nodata: transparent(&head), ..Notes::new(layout.bands) }.with_sidecars(place)?;
+    let reading_bytes = object.size() + 4 * layout.block_bytes(place)?;
+    file::open(&object, Picture { object: object.clone(), layout, reading_bytes }, notes, None, known, corner)
+}
+
+/// What GDAL takes for the nodata value of a PNG with one band: its only transparent grey, or entry of its palette.
+fn transparent(head: &[u8]) -> Option<f64> {
+    let png = png(head)?.ok()?;
+    let marks = png.info().trns.as_deref()?;
+    match png.info().color_type {
+        png::ColorType::Grayscale => Some(marks.iter().fold(0.0, |value, &byte| 256.0 * value + f64::from(byte))),
+        png::ColorType::Indexed => {
+            let mut clear = (0..marks.len()).filter(|&entry| marks[entry] == 0);
+            clear.next().filter(|_| clear.next().is_none()).map(|entry| entry as f64)
+        }
+        _ => None,
+    }
 }
 
 fn damaged(place: &Place, why: &dyn Error) -> InputError {
@@ -82,6 +94,14 @@ impl Picture {
 }
 
 impl Decoder for Picture {
+    fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    fn reading_bytes(&self) -> u64 {
+        self.reading_bytes
+    }
+
     fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {
         let file = self.object.read(0..self.object.size())?;
         let values = self.values(&file).map_err(|why| damaged(&self.object.place, &*why))?;

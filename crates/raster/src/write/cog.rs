@@ -32,11 +32,13 @@ pub(super) struct Assembled {
     blocks: std::vec::IntoIter<Range<u64>>,
 }
 
-/// GDAL and QGIS look for the names of classes only in a file beside the TIFF. An old one would show the wrong names
-/// and statistics, so it goes.
+/// GDAL and QGIS look for the names of classes only in a file beside the TIFF. Old sidecars would show the wrong
+/// names, statistics, mask and overviews, so they go.
 pub(super) fn publish(pyramid: Pyramid, provenance: &Provenance, place: &Place) -> io::Result<()> {
     let (sidecar, categories) = (place.with_suffix(".aux.xml"), xml::categories(&pyramid.product));
     place.put(&mut assemble(pyramid, provenance)?)?;
+    // Some users may write but not delete.
+    let _ = [".msk", ".ovr"].map(|suffix| place.with_suffix(suffix).remove());
     if categories.is_empty() {
         let _ = sidecar.remove();
         return Ok(());

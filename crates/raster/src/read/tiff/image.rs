@@ -19,10 +19,10 @@ use crate::read::blocks::{Decoded, Decoder, Layout, Offsets};
 /// Strips are taken together until they make about this much.
 const STRIPS_BYTES: usize = 1 << 20;
 
-pub(super) struct TiffImage {
-    pub layout: Layout,
-    pub reading_bytes: u64,
-    object: Arc<Object>,
+pub(in crate::read) struct TiffImage {
+    layout: Layout,
+    reading_bytes: u64,
+    pub object: Arc<Object>,
     file: Arc<TiffFile>,
     index: usize,
     stored: RasterLayout,
@@ -39,7 +39,13 @@ pub(super) struct TiffImage {
 }
 
 impl TiffImage {
-    pub fn new(object: &Arc<Object>, file: &Arc<TiffFile>, index: usize) -> Result<TiffImage, InputError> {
+    /// What a sparse file leaves out is `nodata`, or else 0.
+    pub fn new(
+        object: &Arc<Object>,
+        file: &Arc<TiffFile>,
+        index: usize,
+        nodata: Option<f64>,
+    ) -> Result<TiffImage, InputError> {
         let (place, ifd) = (&object.place, &file.ifds()[index]);
         let invalid = |why: String| place.invalid(why + "; convert it with gdal_translate -of COG -co COMPRESS=ZSTD");
         let stored = ifd.raster_layout().map_err(|error| explain(place, error))?;
@@ -78,7 +84,7 @@ impl TiffImage {
             chunk,
             planes,
             chunks,
-            blank: element.bytes_of(super::tags::nodata(ifd).unwrap_or(0.0)),
+            blank: element.bytes_of(nodata.unwrap_or(0.0)),
             is_in_place: false,
         };
         image.is_in_place = compression == Compression::None && object.near().is_some() && image.lies_as_it_is_read();
@@ -185,6 +191,14 @@ impl TiffImage {
 }
 
 impl Decoder for TiffImage {
+    fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    fn reading_bytes(&self) -> u64 {
+        self.reading_bytes
+    }
+
     fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {
         if self.is_plain() {
             return self.decode_plain(rect);

@@ -3,12 +3,8 @@
 use tiff_reader::Ifd;
 
 use crate::georef::{GeoKeys, Georef};
+use crate::read::sidecars::Notes;
 use crate::tags::*;
-
-pub(super) struct Bands {
-    pub names: Vec<String>,
-    pub scales: Vec<[f32; 2]>,
-}
 
 fn text(ifd: &Ifd, tag: u16) -> Option<&str> {
     ifd.tag(tag)?.value.as_str().map(|text| text.trim_end_matches('\0'))
@@ -18,11 +14,11 @@ fn doubles(ifd: &Ifd, tag: u16) -> Vec<f64> {
     ifd.tag(tag).and_then(|tag| tag.value.as_f64_vec()).unwrap_or_default()
 }
 
-pub(super) fn nodata(ifd: &Ifd) -> Option<f64> {
-    text(ifd, GDAL_NODATA)?.trim().parse().ok()
+pub(super) fn is_mask_file(ifd: &Ifd) -> bool {
+    text(ifd, GDAL_METADATA).is_some_and(|metadata| metadata.contains("INTERNAL_MASK_FLAGS_"))
 }
 
-pub(super) fn georef(ifd: &Ifd) -> Georef {
+fn georef(ifd: &Ifd) -> Georef {
     let transform = match (&doubles(ifd, PIXEL_SCALE)[..], &doubles(ifd, TIE_POINT)[..], &doubles(ifd, MATRIX)[..]) {
         (&[across, down, ..], &[column, row, _, x, y, ..], _) => {
             Some([x - column * across, across, 0.0, y + row * down, 0.0, -down])
@@ -35,20 +31,22 @@ pub(super) fn georef(ifd: &Ifd) -> Georef {
     Georef::of_geotiff(transform, GeoKeys { directory, doubles: doubles(ifd, KEY_DOUBLES), text })
 }
 
-pub(super) fn bands(ifd: &Ifd, count: usize) -> Bands {
-    let mut bands = Bands { names: vec![String::new(); count], scales: vec![[1.0, 0.0]; count] };
-    let Some(Ok(metadata)) = text(ifd, GDAL_METADATA).map(roxmltree::Document::parse) else { return bands };
+pub(super) fn notes(ifd: &Ifd) -> Notes {
+    let count = usize::from(ifd.samples_per_pixel());
+    let nodata = text(ifd, GDAL_NODATA).and_then(|text| text.trim().parse().ok());
+    let mut notes = Notes { georef: georef(ifd), nodata, ..Notes::new(count) };
+    let Some(Ok(metadata)) = text(ifd, GDAL_METADATA).map(roxmltree::Document::parse) else { return notes };
     for item in metadata.root_element().children() {
         let band = item.attribute("sample").and_then(|band| band.parse::<usize>().ok()).filter(|&band| band < count);
         let value = item.text().unwrap_or_default().trim();
         match band.zip(item.attribute("role")) {
-            Some((band, "description")) => bands.names[band] = unescape(value),
-            Some((band, "scale")) => bands.scales[band][0] = value.parse().unwrap_or(f32::NAN),
-            Some((band, "offset")) => bands.scales[band][1] = value.parse().unwrap_or(f32::NAN),
+            Some((band, "description")) => notes.names[band] = unescape(value),
+            Some((band, "scale")) => notes.scales[band][0] = value.parse().unwrap_or(f32::NAN),
+            Some((band, "offset")) => notes.scales[band][1] = value.parse().unwrap_or(f32::NAN),
             _ => {}
         }
     }
-    bands
+    notes
 }
 
 /// GDAL escapes these values twice.

@@ -39,10 +39,7 @@ struct Mosaic {
 pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
     let text = place.text()?.ok_or_else(|| Version::missing(place, known))?;
     let mut reader = nested::Reader::default();
-    let Vrt { mut header, scales, nodata, pieces } = match reader.read(&text, place, 0) {
-        Err(InputError::Invalid(_)) if known.is_some() => return Err(place.changed()),
-        read => read?,
-    };
+    let Vrt { mut header, scales, nodata, pieces } = reader.read(&text, place, 0)?;
     let mut version = Version::confirm(place, Stamp::of(reader.texts.finalize().as_bytes()), known)?;
 
     let mut reading_bytes = 0;

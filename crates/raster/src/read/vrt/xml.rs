@@ -1,12 +1,12 @@
 //! The plain mosaics among GDAL's VRTs: windows of GeoTIFFs, laid side by side or stacked as bands, pixel for pixel.
 
 use std::collections::HashMap;
-use std::str::FromStr;
 
 use roxmltree::{Document, Node};
 use seamline_model::Rect;
 
 use crate::place::Place;
+use crate::read::xml::{children, number, numbers, text_of};
 use crate::read::{Header, SIDE_MAX};
 use crate::{Georef, Nodata};
 
@@ -37,7 +37,7 @@ pub(super) struct Piece {
 pub(super) fn parse(text: &str, place: &Place) -> Result<Vrt, String> {
     let document = Document::parse(text).map_err(|error| format!("it is not XML ({error})"))?;
     let root = document.root_element();
-    let bands: Vec<_> = root.children().filter(|node| node.has_tag_name("VRTRasterBand")).collect();
+    let bands: Vec<_> = children(root, "VRTRasterBand").collect();
     if let Some(kind) = bands
         .iter()
         .chain([&root])
@@ -47,8 +47,6 @@ pub(super) fn parse(text: &str, place: &Place) -> Result<Vrt, String> {
     }
     let first = *bands.first().ok_or("it has no bands")?;
     let kind = |band: Node<'_, '_>| band.attribute("dataType").unwrap_or("Byte").to_owned();
-    let numbers =
-        |text: &str| text.split(',').map(|it| it.trim().parse().ok()).collect::<Option<Vec<f64>>>()?.try_into().ok();
     let transform =
         text_of(root, "GeoTransform").map(|text| numbers(text).ok_or("its GeoTransform is not six numbers"));
     let header = Header {
@@ -84,12 +82,12 @@ pub(super) fn parse(text: &str, place: &Place) -> Result<Vrt, String> {
 /// One band of a piece, unless it lies outside the mosaic.
 fn piece(source: Node, band: usize, vrt: &Place, extent: Rect, is_byte: bool) -> Result<Option<Piece>, String> {
     let kind = source.tag_name().name();
-    if let Some(what) = ARITHMETIC.into_iter().find(|name| child(source, name).is_some()) {
+    if let Some(what) = ARITHMETIC.into_iter().find(|name| children(source, name).next().is_some()) {
         return Err(format!("a source has a {what}"));
     } else if !["SimpleSource", "ComplexSource"].contains(&kind) {
         return Err(format!("it has a {kind}"));
     }
-    let file = child(source, "SourceFilename").ok_or("a source has no SourceFilename")?;
+    let file = children(source, "SourceFilename").next().ok_or("a source has no SourceFilename")?;
     let name = file.text().unwrap_or_default().trim();
     let is_relative = !name.starts_with('/') && !name.contains("://");
     let place = if is_relative && file.attribute("relativeToVRT") == Some("1") {
@@ -120,7 +118,7 @@ fn piece(source: Node, band: usize, vrt: &Place, extent: Rect, is_byte: bool) ->
 
 /// Top, left, height and width.
 fn window(source: Node, tag: &str, file: &str) -> Result<Option<[i64; 4]>, String> {
-    let Some(node) = child(source, tag) else { return Ok(None) };
+    let Some(node) = children(source, tag).next() else { return Ok(None) };
     let mut window = [0; 4];
     for (whole, name) in window.iter_mut().zip(["yOff", "xOff", "ySize", "xSize"]) {
         let value = number::<f64>(node.attribute(name))?.filter(|value| value.abs() <= SIDE_MAX as f64);
@@ -131,16 +129,4 @@ fn window(source: Node, tag: &str, file: &str) -> Result<Option<[i64; 4]>, Strin
         *whole = value.round() as i64;
     }
     Ok(Some(window))
-}
-
-fn child<'a, 'x>(node: Node<'a, 'x>, tag: &str) -> Option<Node<'a, 'x>> {
-    node.children().find(|child| child.has_tag_name(tag))
-}
-
-fn text_of<'a>(node: Node<'a, '_>, tag: &str) -> Option<&'a str> {
-    child(node, tag)?.text().map(str::trim).filter(|text| !text.is_empty())
-}
-
-fn number<T: FromStr>(text: Option<&str>) -> Result<Option<T>, String> {
-    text.map(|text| text.parse().map_err(|_| format!("it has {text:?} where a number belongs"))).transpose()
 }

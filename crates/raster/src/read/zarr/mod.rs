@@ -32,6 +32,8 @@ struct Axes {
 struct Chunks {
     variable: Variable,
     axes: Axes,
+    layout: Layout,
+    reading_bytes: u64,
     newest: Option<Moment>,
 }
 
@@ -86,14 +88,8 @@ pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Re
     let reading_bytes = layout.block_bytes(&place)? + 2 * one_chunk;
     let number = |name, default| variable.attribute(name).as_f64().map_or(default, |value| value as f32);
     let scales = vec![[number("scale_factor", 1.0), number("add_offset", 0.0)]; bands];
-    let decoder = Chunks { variable, axes, newest: version.newest };
-    Ok(Source {
-        header,
-        scales,
-        version,
-        reading_bytes,
-        values: Box::new(Blocks { place, layout, nodata, corner, decoder }),
-    })
+    let decoder = Chunks { variable, axes, layout, reading_bytes, newest: version.newest };
+    Ok(Source { header, scales, version, reading_bytes, values: Box::new(Blocks { place, nodata, corner, decoder }) })
 }
 
 /// The array that a name means, and its metadata.
@@ -182,6 +178,14 @@ fn georef(
 }
 
 impl Decoder for Chunks {
+    fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    fn reading_bytes(&self) -> u64 {
+        self.reading_bytes
+    }
+
     fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {
         let Axes { y, x, band } = self.axes;
         let mut ranges: Vec<_> = self.variable.array.shape().iter().map(|&side| 0..side).collect();

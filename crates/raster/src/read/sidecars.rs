@@ -1,0 +1,115 @@
+//! The files that GDAL keeps beside a raster, for what that cannot hold or was not open to receive.
+//!
+//! | File | Holds | Counts |
+//! |---|---|---|
+//! | `NAME.tif.aux.xml` | CRS, transform, nodata, and each band's name, scale and offset | before the raster's own |
+//! | `NAME.tfw`, `.tifw` or `.wld` | the transform | if nothing else gives one |
+//! | `NAME.tif.msk` | which pixels have data | if the raster has no mask of its own |
+//!
+//! As in GDAL, a file of such a name that is plainly something else is passed over.
+
+use roxmltree::{Document, Node};
+use seamline_model::InputError;
+use serde::Serialize;
+
+use super::xml::{children, number, numbers, text_of};
+use crate::Georef;
+use crate::place::Place;
+
+/// What gives a file's numbers their meaning.
+///
+/// A job is pinned to these, and not to the sidecars' bytes: QGIS adds statistics to an `.aux.xml` whenever it shows a map.
+#[derive(Serialize)]
+pub(super) struct Notes {
+    pub georef: Georef,
+    pub nodata: Option<f64>,
+    pub names: Vec<String>,
+    pub scales: Vec<[f32; 2]>,
+}
+
+impl Notes {
+    /// Those of a file that says nothing.
+    pub fn new(bands: usize) -> Notes {
+        let (names, scales) = (vec![String::new(); bands], vec![[1.0, 0.0]; bands]);
+        Notes { georef: Georef::default(), nodata: None, names, scales }
+    }
+
+    /// Takes in what lies beside the raster at `place`.
+    pub fn with_sidecars(mut self, place: &Place) -> Result<Notes, InputError> {
+        let auxiliary = place.with_suffix(".aux.xml");
+        if let Some(text) = auxiliary.sidecar_text()?.filter(|text| text.contains("<PAMDataset")) {
+            self.overrule(&text).map_err(|why| auxiliary.invalid(format!("{why}; mend it or remove it")))?;
+        }
+        if self.georef.transform.is_none() {
+            self.georef.transform = transform_beside(place)?;
+        }
+        Ok(Notes { georef: self.georef.finite(), ..self })
+    }
+
+    fn overrule(&mut self, text: &str) -> Result<(), String> {
+        let document = Document::parse(text).map_err(|error| format!("it is not XML ({error})"))?;
+        let root = document.root_element();
+        if let Some(crs) = text_of(root, "SRS").or_else(|| crs_of_arcgis(root)) {
+            (self.georef.crs, self.georef.keys) = (Some(crs.to_owned()), None);
+        }
+        if let Some(text) = text_of(root, "GeoTransform") {
+            self.georef.transform = Some(numbers(text).ok_or("its GeoTransform is not six numbers")?);
+        }
+        let mut nodata = Vec::new();
+        for node in children(root, "PAMRasterBand") {
+            let band = number::<usize>(node.attribute("band"))?.and_then(|band| band.checked_sub(1));
+            let Some(band) = band.filter(|&band| band < self.names.len()) else { continue };
+            if let Some(name) = text_of(node, "Description") {
+                self.names[band] = name.to_owned();
+            }
+            // Either of the two replaces both.
+            let (scale, offset) = (number(text_of(node, "Scale"))?, number(text_of(node, "Offset"))?);
+            if scale.or(offset).is_some() {
+                self.scales[band] = [scale.unwrap_or(1.0), offset.unwrap_or(0.0)];
+            }
+            nodata.extend(number::<f64>(text_of(node, "NoDataValue"))?);
+        }
+        nodata.dedup_by_key(|value| value.to_bits());
+        if nodata.len() > 1 {
+            return Err(format!("its bands have the nodata values {nodata:?}, and must have one"));
+        }
+        self.nodata = nodata.pop().or(self.nodata);
+        Ok(())
+    }
+}
+
+fn crs_of_arcgis<'a>(root: Node<'a, '_>) -> Option<&'a str> {
+    let section = children(root, "Metadata").find(|node| node.attribute("domain") == Some("xml:ESRI"))?;
+    text_of(children(children(section, "GeodataXform").next()?, "SpatialReference").next()?, "WKT")
+}
+
+/// Whether there may be any beside this raster.
+pub(super) fn exist(place: &Place) -> bool {
+    let others = [".aux.xml", ".msk"].map(|suffix| place.with_suffix(suffix));
+    world_files(place).iter().chain(&others).any(|file| !matches!(file.open_sidecar(), Ok(None)))
+}
+
+/// The names that a raster's world file may have, in the order in which GDAL tries them.
+fn world_files(place: &Place) -> Vec<Place> {
+    let name = place.file_name();
+    let (stem, ending) = name.rsplit_once('.').unwrap_or((&name, ""));
+    let short: String = ending.chars().take(1).chain(ending.chars().last()).collect();
+    let endings = [short + "w", format!("{ending}w"), "wld".into()];
+    let endings = endings.iter().flat_map(|ending| [ending.to_lowercase(), ending.to_uppercase()]);
+    endings.map(|ending| place.parent().join(&format!("{stem}.{ending}"))).collect()
+}
+
+/// A world file gives the steps of a column and of a row, and then the centre of the first pixel.
+fn transform_beside(place: &Place) -> Result<Option<[f64; 6]>, InputError> {
+    for file in world_files(place) {
+        let Some(text) = file.sidecar_text()? else { continue };
+        // Some programs write the decimal comma of their country.
+        let values = text.split_whitespace().map_while(|word| word.replace(',', ".").parse().ok());
+        match values.collect::<Vec<f64>>()[..] {
+            [] => continue,
+            [a, d, b, e, x, y, ..] => return Ok(Some([x - 0.5 * a - 0.5 * b, a, b, y - 0.5 * d - 0.5 * e, d, e])),
+            _ => return Err(file.invalid("a world file has six numbers; mend it or remove it")),
+        }
+    }
+    Ok(None)
+}

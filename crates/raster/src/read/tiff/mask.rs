@@ -1,0 +1,73 @@
+//! GDAL's masks: an image that is 0 where a pixel has no data, inside a TIFF or in a TIFF of its own beside any raster.
+
+use std::sync::Arc;
+
+use seamline_model::{InputError, Rect};
+use tiff_reader::{Ifd, TiffFile};
+
+use super::image::TiffImage;
+use super::{parse, tags};
+use crate::Nodata;
+use crate::place::{Object, Place, Stamp};
+use crate::read::blocks::{Blocks, Decoder};
+use crate::read::scratch::Corner;
+
+/// The `NewSubfileType` of a mask at full resolution.
+const MASK: u32 = 4;
+
+pub(in crate::read) struct Mask(Blocks<TiffImage>);
+
+impl Mask {
+    /// That of the first image of a file.
+    pub(super) fn inside(
+        object: &Arc<Object>,
+        file: &Arc<TiffFile>,
+        corner: &Corner,
+    ) -> Result<Option<Mask>, InputError> {
+        let size = |ifd: &Ifd| (ifd.height(), ifd.width());
+        let is_mask = |ifd: &Ifd| {
+            let kind = ifd.tag(tiff_core::TAG_NEW_SUBFILE_TYPE).and_then(|tag| tag.value.as_u32());
+            kind == Some(MASK) && size(ifd) == size(&file.ifds()[0])
+        };
+        file.ifds().iter().position(is_mask).map(|index| Mask::new(object, file, index, corner)).transpose()
+    }
+
+    /// That in the `.msk` of a raster of this extent.
+    pub fn beside(place: &Place, extent: Rect, corner: &Corner) -> Result<Option<Mask>, InputError> {
+        let Some(object) = place.with_suffix(".msk").open_sidecar()?.map(Arc::new) else { return Ok(None) };
+        if !matches!(&object.read(0..object.size().min(2))?[..], b"II" | b"MM") {
+            return Ok(None);
+        }
+        let file = parse(&object)?;
+        if !tags::is_mask_file(&file.ifds()[0]) {
+            return Ok(None);
+        }
+        let mask = Mask::new(&object, &file, 0, corner)?;
+        if mask.0.decoder.layout().extent != extent {
+            return Err(object.place.invalid("it is not of its raster's size; write it again or remove it"));
+        }
+        Ok(Some(mask))
+    }
+
+    fn new(object: &Arc<Object>, file: &Arc<TiffFile>, index: usize, corner: &Corner) -> Result<Mask, InputError> {
+        let decoder = TiffImage::new(object, file, index, None)?;
+        Ok(Mask(Blocks { place: object.place.clone(), nodata: Nodata::Unset, corner: corner.mask(), decoder }))
+    }
+
+    pub fn stamp(&self) -> Result<Stamp, InputError> {
+        self.0.decoder.object.stamp()
+    }
+
+    pub fn reading_bytes(&self) -> u64 {
+        self.0.decoder.reading_bytes()
+    }
+
+    /// Where each band has a mask of its own, a pixel needs them all.
+    pub fn apply(&self, rect: Rect, valid: &mut [bool]) -> Result<(), InputError> {
+        let bands = self.0.decoder.layout().bands;
+        let mut shown = vec![0.0; rect.area() * bands];
+        self.0.read_values(rect, &mut shown)?;
+        valid.iter_mut().zip(shown.chunks_exact(bands)).for_each(|(valid, shown)| *valid &= !shown.contains(&0.0));
+        Ok(())
+    }
+}

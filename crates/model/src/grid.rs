@@ -137,6 +137,14 @@ pub enum InputError {
     TooLarge(String),
 }
 
+impl InputError {
+    /// Two reads of `rect` gave different numbers.
+    pub fn changed_near(grid: &dyn Grid, Rect { top, left, .. }: Rect) -> InputError {
+        let name = grid.name();
+        InputError::Changed(format!("{name} changed under the job, near row {top}, column {left}; submit it again"))
+    }
+}
+
 /// A grid model that can be read, or made, a rectangle at a time.
 pub trait Grid: Send + Sync {
     /// What the user calls this model, for messages.

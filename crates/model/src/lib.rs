@@ -1,5 +1,15 @@
 //! What every other crate agrees on: the [`Grid`] model, its [`Tiling`], and the [`Program`] that a job runs.
 //!
+//! | Module | Purpose |
+//! |---|---|
+//! | `program`, `wrapper` | What the runtime runs, and how one program is made of another |
+//! | `lockstep` | The plainest way to run one |
+//! | `grid`, `dense`, `tiling` | The grid model, one that is held in memory, and its tiles |
+//! | [`graph`] | The region graph, and its pieces |
+//! | `image` | Features and annotations, to learn from |
+//! | [`codec`], [`report`] | The bytes of records, and the words that all judges share |
+//! | `isa`, [`math`] | Instruction sets, and an `exp` and `ln` that give the same bits on all |
+//!
 //! Nothing here knows of files, sockets, threads or time.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -22,7 +32,7 @@ pub use dense::DenseGrid;
 pub use grid::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, Shape};
 pub use image::{Image, Pixels, Scene, UNLABELED};
 pub use isa::{Isa, Level};
-pub use lockstep::Lockstep;
+pub use lockstep::{Lockstep, inbox};
 pub use program::{Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
 pub use tiling::{Side, Tiling};
 pub use wrapper::Wrapper;

@@ -87,10 +87,15 @@ impl<'a> Lockstep<'a> {
     }
 
     fn inbox(&self, tile: TileId) -> Vec<Bytes> {
-        let border_from = |other: TileId| {
-            let place = self.program.neighbours(other).iter().position(|&back| back == tile);
-            self.records[other.0 as usize].borders[place.expect("neighbours are mutual")].clone()
-        };
-        self.program.neighbours(tile).into_iter().map(border_from).collect()
+        inbox(self.program, tile, |other| &self.records[other.0 as usize])
     }
+}
+
+/// Each neighbour's border towards a tile, given the neighbours' records.
+pub fn inbox<'a>(program: &dyn Program, tile: TileId, record_of: impl Fn(TileId) -> &'a Record) -> Vec<Bytes> {
+    let border_from = |other: TileId| {
+        let place = program.neighbours(other).iter().position(|&back| back == tile);
+        record_of(other).borders[place.expect("neighbours are mutual")].clone()
+    };
+    program.neighbours(tile).into_iter().map(border_from).collect()
 }

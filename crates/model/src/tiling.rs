@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Rect, Shape, TileId};
+use crate::{Grid, InputError, LABELS_MAX, Rect, Shape, TileId};
 
 /// A side of a rectangle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +60,19 @@ impl Tiling {
         let tiling = Tiling { shape, edge: edge.min(shape.height.max(shape.width)) };
         let tiles = (tiling.edge > 0).then(|| tiling.rows().checked_mul(tiling.columns()))??;
         (1..=u64::from(u32::MAX)).contains(&tiles).then_some(tiling)
+    }
+
+    /// The tiles of a model that a job is to solve, or why it cannot be.
+    pub fn of(grid: &dyn Grid, edge: u64) -> Result<Tiling, InputError> {
+        let (name, shape) = (grid.name(), grid.shape());
+        let why = match Tiling::new(shape, edge) {
+            _ if !(2..=LABELS_MAX).contains(&shape.labels) => {
+                format!("{name} has {} labels; give it from 2 to {LABELS_MAX}", shape.labels)
+            }
+            Some(tiling) => return Ok(tiling),
+            None => format!("{name} has too many tiles of {edge} pixels to number; choose larger tiles"),
+        };
+        Err(InputError::Invalid(why))
     }
 
     /// The size of the grid.
@@ -125,6 +138,17 @@ impl Tiling {
         let columns = window.left / self.edge..window.right().div_ceil(self.edge);
         let rows = window.top / self.edge..window.bottom().div_ceil(self.edge);
         rows.flat_map(move |row| columns.clone().map(move |column| self.at(row, column)))
+    }
+
+    /// One array, `[height][width][depth]`, from the like array of each tile. For grids that fit in memory.
+    pub fn assemble<T: Copy + Default>(self, depth: usize, part: impl Fn(TileId, Rect) -> Vec<T>) -> Vec<T> {
+        let mut all = vec![T::default(); self.shape.pixels() as usize * depth];
+        for (tile, rect) in (0..self.tiles()).map(|tile| (TileId(tile), self.rect(TileId(tile)))) {
+            for (y, row) in (rect.top..).zip(part(tile, rect).chunks_exact(rect.width * depth)) {
+                all[(y * self.shape.width + rect.left) as usize * depth..][..row.len()].copy_from_slice(row);
+            }
+        }
+        all
     }
 
     /// Halves the array of tiles down to one. `take_second` is given each second half and its first tile.

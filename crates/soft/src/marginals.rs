@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytemuck::cast_slice;
 use bytes::Bytes;
 use seamline_model::{
-    Grid, InputError, Isa, LABELS_MAX, Needs, Patch, Program, Record, Rect, Round, Shape, Step, TileId, Tiling, Turn,
-    Verdict, codec,
+    Grid, InputError, Isa, Needs, Patch, Program, Record, Rect, Round, Shape, Step, TileId, Tiling, Turn, Verdict,
+    codec,
 };
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -97,15 +97,8 @@ pub struct Marginals {
 impl Marginals {
     /// Checks the config against the model, without reading any scores.
     pub fn new(grid: Arc<dyn Grid>, config: MarginalsConfig, isa: Isa) -> Result<Marginals, InputError> {
-        let invalid = |why: String| Err(InputError::Invalid(why));
-        let (name, shape, tile) = (grid.name(), grid.shape(), config.fitted(grid.shape()).tile);
         config.check().map_err(InputError::Invalid)?;
-        if !(2..=LABELS_MAX).contains(&shape.labels) {
-            return invalid(format!("{name} has {} labels; give it from 2 to {LABELS_MAX}", shape.labels));
-        }
-        let Some(tiling) = Tiling::new(shape, tile) else {
-            return invalid(format!("{name} has too many tiles of {tile} pixels to number; choose larger tiles"));
-        };
+        let (shape, tiling) = (grid.shape(), Tiling::of(&*grid, config.fitted(grid.shape()).tile)?);
         // Every product of a strength and a penalty is far below 2^24, and so exact in an `f32`.
         let penalty = grid.penalty().map(|table| table.iter().map(|&penalty| penalty as f32).collect());
         let penalty_max = grid.penalty().map_or(1, |table| table.iter().copied().max().unwrap_or(0));
@@ -133,16 +126,9 @@ impl Marginals {
 
     /// All beliefs, `[height][width][labels]`, from every tile's output. For grids that fit in memory.
     pub fn assemble(&self, outputs: &[Bytes]) -> Vec<f32> {
-        let shape = self.tiling().shape();
-        let mut all = vec![0.0; shape.pixels() as usize * shape.labels];
-        for (tile, output) in outputs.iter().enumerate() {
-            let rect = self.tiling().rect(TileId(tile as u32));
-            let beliefs = output::decode_beliefs(output, rect, shape.labels).expect("an output of this job");
-            for (y, row) in (rect.top..).zip(beliefs.chunks_exact(rect.width * shape.labels)) {
-                all[(y * shape.width + rect.left) as usize * shape.labels..][..row.len()].copy_from_slice(row);
-            }
-        }
-        all
+        let labels = self.tiling().shape().labels;
+        let beliefs = |tile: TileId, rect| output::decode_beliefs(&outputs[tile.0 as usize], rect, labels);
+        self.tiling().assemble(labels, |tile, rect| beliefs(tile, rect).expect("an output of this job"))
     }
 
     /// Reads a tile's part of the model, and gives its hash, which must be that of the round before, if any.
@@ -152,9 +138,7 @@ impl Marginals {
         let parts = [cast_slice(&patch.scores), cast_slice(&patch.across), cast_slice(&patch.along)];
         let hash = if self.grid.can_change() { parts.into_iter().fold(0, XxHash3_64::oneshot_with_seed) } else { 0 };
         if before.is_some_and(|before| before != hash) {
-            let (name, Rect { top, left, .. }) = (self.grid.name(), rect);
-            let why = format!("{name} changed under the job, near row {top}, column {left}; submit it again");
-            return Err(InputError::Changed(why));
+            return Err(InputError::changed_near(&*self.grid, rect));
         }
         Ok((patch, hash))
     }

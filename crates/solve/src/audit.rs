@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use seamline_model::{InputError, Program, Record, Rect, Round, Step, TileId, Turn};
+use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn, inbox};
 
 use crate::{Certificate, Labeling, output};
 
@@ -48,7 +48,7 @@ pub fn audit(labeling: &Labeling, tile: TileId, saved: &[(TileId, Bytes)]) -> Re
         cone.include(*tile, round);
     }
     let (tiling, shift) = (labeling.tiling(), labeling.solver.shift());
-    let mut certificate = Certificate::new(labeling, with_rim(tiling.rect(tile), tiling.shape().rect()));
+    let mut certificate = Certificate::new(labeling, tiling.rect(tile).grown(1, tiling.shape().rect()));
     cone.replay(&mut certificate)?;
     if let Some((tile, _)) = saved.iter().find(|(tile, output)| cone.record(*tile).output != output) {
         return Err(AuditError::Differs(*tile));
@@ -56,12 +56,6 @@ pub fn audit(labeling: &Labeling, tile: TileId, saved: &[(TileId, Bytes)]) -> Re
     let tally = labeling.solver.tally(tile, cone.record(tile), &cone.inbox(tile));
     let ceiling = tally.ceiling << shift;
     Ok(Audit { ceiling, score: ceiling - tally.energy, bound: ceiling - tally.bound, certificate })
-}
-
-fn with_rim(tile: Rect, grid: Rect) -> Rect {
-    let (top, left) = (tile.top.saturating_sub(1), tile.left.saturating_sub(1));
-    let (bottom, right) = (grid.bottom().min(tile.bottom() + 1), grid.right().min(tile.right() + 1));
-    Rect { top, left, height: (bottom - top) as usize, width: (right - left) as usize }
 }
 
 struct Cone<'a> {
@@ -103,11 +97,7 @@ impl Cone<'_> {
     }
 
     fn inbox(&self, tile: TileId) -> Vec<Bytes> {
-        let border_from = |other: TileId| {
-            let place = self.labeling.neighbours(other).iter().position(|&back| back == tile);
-            self.record(other).borders[place.expect("neighbours are mutual")].clone()
-        };
-        self.labeling.neighbours(tile).into_iter().map(border_from).collect()
+        inbox(self.labeling, tile, |other| self.record(other))
     }
 }
 

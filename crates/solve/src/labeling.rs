@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_model::{
-    Grid, InputError, Isa, LABELS_MAX, Label, Needs, Program, Record, Round, Step, TileId, Tiling, Turn, Verdict,
+    Grid, InputError, Isa, Label, Needs, Program, Record, Round, Step, TileId, Tiling, Turn, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,19 +48,13 @@ impl Labeling {
     /// Checks the config against the model, without reading any scores.
     pub fn new(grid: Arc<dyn Grid>, config: LabelConfig) -> Result<Labeling, InputError> {
         let invalid = |why: String| Err(InputError::Invalid(why));
-        let (name, shape, tile) = (grid.name(), grid.shape(), config.tile);
-        if !(2..=LABELS_MAX).contains(&shape.labels) {
-            return invalid(format!("{name} has {} labels; give it from 2 to {LABELS_MAX}", shape.labels));
-        }
         if !(config.tolerance >= 0.0 && config.tolerance.is_finite()) {
             return invalid(format!("the tolerance is {}; give a number from 0 up, such as 0.001", config.tolerance));
         }
-        if config.max_rounds == 0 || tile == 0 {
+        if config.max_rounds == 0 || config.tile == 0 {
             return invalid("the round limit and the tile size must each be at least 1".into());
         }
-        let Some(tiling) = Tiling::new(shape, tile) else {
-            return invalid(format!("{name} has too many tiles of {tile} pixels to number; choose larger tiles"));
-        };
+        let tiling = Tiling::of(&*grid, config.tile)?;
         let solver = solver(&grid, tiling, config, Isa::best());
         Ok(Labeling { judge: Judge { config, tiling, shift: solver.shift() }, grid, solver })
     }
@@ -77,16 +71,9 @@ impl Labeling {
 
     /// All labels, row by row, from every tile's output. For grids that fit in memory.
     pub fn assemble(&self, outputs: &[Bytes]) -> Vec<Label> {
-        let shape = self.tiling().shape();
-        let mut all = vec![0; shape.pixels() as usize];
-        for (tile, output) in outputs.iter().enumerate() {
-            let rect = self.tiling().rect(TileId(tile as u32));
-            let labels = decode_labels(output, rect).expect("an output of this job");
-            for (y, row) in (rect.top..).zip(labels.chunks_exact(rect.width)) {
-                all[(y * shape.width + rect.left) as usize..][..rect.width].copy_from_slice(row);
-            }
-        }
-        all
+        let labels =
+            |tile: TileId, rect| decode_labels(&outputs[tile.0 as usize], rect).expect("an output of this job");
+        self.tiling().assemble(1, labels)
     }
 }
 

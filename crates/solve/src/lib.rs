@@ -5,9 +5,9 @@
 //! | Module | What it decides |
 //! |---|---|
 //! | `labeling`, `judge` | The job: its limits, its reports and when it ends |
-//! | `tile`, `opening` | A tile's round, and the record that it leaves |
+//! | `tile`, `opening`, `limits` | A tile's round, the record that it leaves, and the most that it may hold, keep and send |
 //! | `wake`, `settle`, `blanks` | Whether a tile sleeps, how long it sweeps, and where a small gap is not enough |
-//! | `seam`, `offers` | What crosses a seam, and the multipliers that follow from it |
+//! | `seam`, `offers`, `sparse` | What crosses a seam, and the multipliers that follow from it |
 //! | `routes`, `network` | How a label flows through a blank, across tiles and inside one |
 //! | `output`, `certificate`, `audit` | What a client gets, and how it can check that |
 //! | `sheet`, `labels` | Message passing inside a tile, and the labeling that comes of it |
@@ -38,6 +38,7 @@ mod codec;
 mod judge;
 mod labeling;
 mod labels;
+mod limits;
 mod network;
 mod offers;
 mod opening;
@@ -57,7 +58,6 @@ pub use audit::{Audit, AuditError, audit};
 pub use certificate::{Certificate, certify};
 pub use labeling::{LabelConfig, Labeling};
 pub use output::{decode_gap, decode_labels};
-pub use seamline_model::Isa;
 
 #[cfg(test)]
 mod tests;

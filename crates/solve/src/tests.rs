@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use seamline_model::{DenseGrid, Grid, InputError, Isa, Label, Program, Round, Shape, Side, Step, TileId, Turn};
+use seamline_model::{DenseGrid, Grid, InputError, Isa, Label, Program, Round, Shape, Side, Step, TileId, Turn, inbox};
 
 use crate::blanks::Blanks;
 use crate::judge::Tally;
@@ -147,11 +147,7 @@ fn trace(job: &Labeling, rounds: Round) -> Vec<(Vec<Trace>, i128)> {
             last.0 = step;
         }
         for tile in tiles() {
-            let border_from = |other: TileId| {
-                let place = job.neighbours(other).iter().position(|&back| back == tile).expect("neighbours are mutual");
-                last[other.0 as usize].0.record.borders[place].clone()
-            };
-            let inbox: Vec<Bytes> = job.neighbours(tile).into_iter().map(border_from).collect();
+            let inbox = inbox(job, tile, |other| &last[other.0 as usize].0.record);
             let own = &mut last[tile.0 as usize];
             (own.2, own.1) = (job.tally(tile, &own.0.record, &inbox), inbox);
         }

@@ -4,43 +4,24 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_model::report::Digest;
-use seamline_model::{Grid, InputError, Isa, Needs, Record, Rect, Side, Step, TileId, Tiling, Turn};
+use seamline_model::{Grid, InputError, Isa, Needs, Record, Side, Step, TileId, Tiling, Turn};
 use serde::{Deserialize, Serialize};
 
 use crate::blanks::Blanks;
 use crate::certificate::Certificate;
 use crate::judge::{Tally, TileGap};
+use crate::limits::Limits;
 use crate::offers::{COARSE_BITS, Detail, EXACT_BITS, GUESS_BITS, Offers};
-use crate::routes::{News, ROUTES_MAX};
+use crate::routes::News;
 use crate::seam::{Border, Seam, UNREST_MAX};
 use crate::settle::{Solved, settle, share};
-use crate::sheet::{BLOCKS_IN_PATCH, Beyond, EDGE, LEVELS_MAX, Loader, Prior, Sheet};
+use crate::sheet::{Beyond, EDGE, Loader, Prior, Sheet};
 use crate::simd::{LANES, Word};
 use crate::units::Units;
-use crate::{LabelConfig, codec, decode_labels, opening, output, sparse, wake};
+use crate::{LabelConfig, codec, decode_labels, opening, output, wake};
 
 /// A tile whose gap is this many times the tolerance keeps the job from converging.
 const BAD_PATCH: f64 = 10.0;
-
-/// All tiles together may keep this much, and more only if that is less than [`KEPT_BYTES_MIN`] a pixel.
-const KEPT_BYTES: u64 = 256 << 20;
-const KEPT_BYTES_MIN: u64 = 12;
-
-/// One tile keeps no more than this, or a large one [`KEPT_BYTES_MAX`] a pixel. A node needs room for several copies of
-/// a state, so a small model whose few tiles shared all of [`KEPT_BYTES`] would need more memory than a huge one.
-const TILE_KEPT_BYTES: u64 = 16 << 20;
-const KEPT_BYTES_MAX: u64 = 256;
-
-/// In a Potts model that keeps the least, a border has at most this many bytes an edge, on average. One that keeps
-/// more may send more in proportion.
-const BORDER_BYTES_MAX: usize = 80;
-
-/// The most bytes of an edge besides its offer, and of a border besides its edges.
-const EDGE_BYTES: usize = 10 + ROUTES_MAX;
-const HEADER_BYTES: usize = 80;
-
-/// Under a table, the further scents of an edge, with their headers in case it is the only one.
-const SETS_BYTES: usize = 4 * ROUTES_MAX * LEVELS_MAX;
 
 /// A tile that mends its seams is in doubt while they have more of the gap than a band of this many pixels is allowed.
 const SEAM_BAND: f64 = 4.0;
@@ -88,29 +69,7 @@ impl<W: Word> Solver for TileSolver<W> {
     }
 
     fn needs(&self) -> Needs {
-        let Rect { height, width, .. } = self.tiling.rect(TileId(0));
-        let (word, lanes) = (size_of::<W>(), self.units.vectors() * LANES);
-        let (pixels, blocks, rim) =
-            (height * width, height.div_ceil(EDGE) * width.div_ceil(EDGE), 2 * (height + width));
-        let edges = 2 * pixels + height * width.div_ceil(EDGE) + width * height.div_ceil(EDGE);
-        let state = (edges * sparse::bytes_max::<W>(lanes) + blocks * (lanes + 8)).min(self.kept_bytes_max(pixels));
-        // In a thin model, most of a tile's rim faces no neighbour.
-        let [across, along] = [self.tiling.columns(), self.tiling.rows()].map(|tiles| (tiles - 1).min(2) as usize);
-        let borders = (across * height + along * width) * self.border_bytes_max() + 4 * HEADER_BYTES;
-        let sheet = pixels * lanes * 2 + edges * (lanes + 1) * word + blocks * 1024 + 8 * rim * lanes * word;
-        // A merged table has two ways, and leads for each.
-        let tables = if self.units.penalty.is_potts() { 0 } else { blocks * lanes * lanes * word };
-        let reading = 2 * (BLOCKS_IN_PATCH + 2) * EDGE * EDGE * (lanes * 2 + 8);
-        // The moves need a cut's node for each pixel, and are over before the state is made, in parts and then whole.
-        let (labels, passing) = (16 * pixels, (144 * pixels).max(2 * state));
-        Needs {
-            workspace_bytes: (sheet + tables + reading + labels + passing + 4 * borders + (1 << 20)) as u64,
-            state_bytes: state as u64,
-            border_bytes: (4 * codec::compressed_max(borders.div_ceil(4))) as u64,
-            output_bytes: output::bytes_max(pixels) as u64 + 128,
-            tile_micros: (pixels * if self.units.penalty.is_potts() { 1 } else { 8 }).div_ceil(2) as u64,
-            ..Needs::default()
-        }
+        self.limits().needs()
     }
 
     fn advance(&self, turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError> {
@@ -133,9 +92,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
         let (mut sheet, input_digest) = loader.load(Prior { state: turn.state, labels: labels.as_deref() })?;
         if before.is_labeled && input_digest != before.input_digest {
-            let (name, Rect { top, left, .. }) = (self.grid.name(), rect);
-            let why = format!("{name} changed under the job, near row {top}, column {left}; submit it again");
-            return Err(InputError::Changed(why));
+            return Err(InputError::changed_near(&*self.grid, rect));
         }
         let blanks = Blanks::find(&sheet);
         let solved = settle(&mut sheet, &mut loader, &blanks, labels, &news, orders, before.cut_above)?;
@@ -164,7 +121,7 @@ impl<W: Word> Solver for TileSolver<W> {
             digest: Digest::of(&codec::encode(&rect), &solved.labels),
         };
         let state = if is_hard {
-            sheet.keep(&blanks.watched, &solved.slack, self.kept_bytes_max(rect.area()))
+            sheet.keep(&blanks.watched, &solved.slack, self.limits().state_bytes(rect.area()))
         } else {
             Vec::new()
         };
@@ -226,16 +183,8 @@ impl<W: Word> TileSolver<W> {
         TileSolver { units: Units::new(&*grid, isa), grid, tiling, config }
     }
 
-    fn kept_bytes_max(&self, pixels: usize) -> usize {
-        let most = (TILE_KEPT_BYTES / self.tiling.rect(TileId(0)).area() as u64).max(KEPT_BYTES_MAX);
-        (KEPT_BYTES / self.tiling.shape().pixels()).clamp(KEPT_BYTES_MIN, most) as usize * pixels
-    }
-
-    /// For each edge, before compression's own overhead.
-    fn border_bytes_max(&self) -> usize {
-        let allowed = self.kept_bytes_max(BORDER_BYTES_MAX) / KEPT_BYTES_MIN as usize;
-        let bytes = EDGE_BYTES + Offers::bytes_max::<W>(self.units.labels - 1);
-        if self.units.penalty.is_potts() { bytes.min(allowed) } else { bytes + SETS_BYTES }
+    fn limits(&self) -> Limits<'_, W> {
+        Limits { units: &self.units, tiling: self.tiling }
     }
 
     fn seams(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> impl Iterator<Item = (Side, Seam<'_, W>)> {
@@ -307,11 +256,8 @@ impl<W: Word> TileSolver<W> {
             border.offers = Offers::new(&self.units, &offers, strengths, Detail { listed_max, bits, lows });
             border.encode()
         };
-        let (bytes, bytes_max) = (encode(self.units.labels - 1), self.border_bytes_max());
-        if bytes.len() <= strengths.len() * bytes_max + HEADER_BYTES {
-            return bytes;
-        }
-        encode((bytes_max - EDGE_BYTES) / Offers::bytes_max::<W>(0) - 1)
+        let (bytes, limits) = (encode(self.units.labels - 1), self.limits());
+        if bytes.len() <= limits.border_bytes(strengths.len()) { bytes } else { encode(limits.listed_labels()) }
     }
 }
 

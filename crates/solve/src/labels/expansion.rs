@@ -57,7 +57,7 @@ impl<W: Word> Sheet<'_, W> {
 
     fn pixels_of(&self, index: usize) -> impl Iterator<Item = (usize, usize)> {
         let block = &self.blocks[index];
-        (block.top..block.top + block.height).flat_map(|y| (block.left..block.left + block.width).map(move |x| (y, x)))
+        block.pixels().map(|(y, x)| (block.top + y, block.left + x))
     }
 
     /// For each label, the block's pixels that have it in either labeling, and those that a seam steers to it.
@@ -89,13 +89,13 @@ impl<W: Word> Sheet<'_, W> {
         }
         for node in 0..cut.nodes() {
             let pixel = cut.pixel(node);
-            for (side, link) in self.links(self.place(pixel)).into_iter().enumerate() {
-                let (own, theirs) = (labels[pixel], labels[link.other]);
-                let (a, c) = (self.charge(link, own, theirs), self.charge(link, label, theirs));
-                match cut.node(link.other).filter(|_| link.other != pixel) {
+            for (side, arm) in self.arms(self.place(pixel)).into_iter().enumerate() {
+                let (own, theirs) = (labels[pixel], labels[arm.other]);
+                let (a, c) = (self.charge(arm, own, theirs), self.charge(arm, label, theirs));
+                match cut.node(arm.other).filter(|_| arm.other != pixel) {
                     None => cut.add_cost(node, c - a),
-                    Some(other) if link.is_first => {
-                        let (b, d) = (self.charge(link, own, label), self.charge(link, label, label));
+                    Some(other) if arm.is_first => {
+                        let (b, d) = (self.charge(arm, own, label), self.charge(arm, label, label));
                         let both = (b + c - a - d).max(0);
                         cut.add_cost(node, c - a - both / 2);
                         cut.add_cost(other, d - c + both / 2);

@@ -14,7 +14,7 @@ const RUN: usize = 64;
 
 /// One of a pixel's edges inside the sheet.
 #[derive(Clone, Copy)]
-struct Link<W> {
+struct Arm<W> {
     other: usize,
     strength: W,
     is_first: bool,
@@ -38,28 +38,28 @@ impl<W: Word> Sheet<'_, W> {
         Some(cost)
     }
 
-    /// By [`Side`]. Where the sheet ends, the link leads back to the pixel with strength 0.
+    /// By [`Side`]. Where the sheet ends, the arm leads back to the pixel with strength 0.
     #[inline(always)]
-    fn links(&self, (y, x): (usize, usize)) -> [Link<W>; 4] {
+    fn arms(&self, (y, x): (usize, usize)) -> [Arm<W>; 4] {
         let ((block, pixel), width) = (self.locate((y, x)), self.rect.width);
         let here = y * width + x;
-        let link = |side: Side, is_inner: bool, other: usize| Link {
+        let arm = |side: Side, is_inner: bool, other: usize| Arm {
             other: if is_inner { other } else { here },
             strength: if is_inner { block.strength(pixel, side) } else { W::ZERO },
             is_first: side.is_first(),
         };
         [
-            link(Side::Left, x > 0, here.wrapping_sub(1)),
-            link(Side::Top, y > 0, here.wrapping_sub(width)),
-            link(Side::Right, x + 1 < width, here + 1),
-            link(Side::Bottom, y + 1 < self.rect.height, here + width),
+            arm(Side::Left, x > 0, here.wrapping_sub(1)),
+            arm(Side::Top, y > 0, here.wrapping_sub(width)),
+            arm(Side::Right, x + 1 < width, here + 1),
+            arm(Side::Bottom, y + 1 < self.rect.height, here + width),
         ]
     }
 
     #[inline(always)]
-    fn charge(&self, link: Link<W>, own: Label, other: Label) -> i64 {
-        let (first, second) = if link.is_first { (own, other) } else { (other, own) };
-        self.units.penalty.charge(link.strength, first, second)
+    fn charge(&self, arm: Arm<W>, own: Label, other: Label) -> i64 {
+        let (first, second) = if arm.is_first { (own, other) } else { (other, own) };
+        self.units.penalty.charge(arm.strength, first, second)
     }
 
     #[inline(always)]
@@ -94,29 +94,29 @@ impl<W: Word> Sheet<'_, W> {
             if !self.locate(place).0.is_awake {
                 continue;
             }
-            let links = self.links(place);
-            let near = links.map(|link| labels[link.other]);
+            let arms = self.arms(place);
+            let near = arms.map(|arm| labels[arm.other]);
             let (own, mut best) = (labels[pixel], None);
             for (i, label) in [own, near[0], near[1], near[2], near[3]].into_iter().enumerate() {
                 if (i == 0 || (label != own && !near[..i - 1].contains(&label)))
                     && let Some(mut energy) = self.steered_cost(place, label)
                 {
-                    for (link, other) in links.into_iter().zip(near) {
-                        energy += self.charge(link, label, other);
+                    for (arm, other) in arms.into_iter().zip(near) {
+                        energy += self.charge(arm, label, other);
                     }
                     best = best.filter(|&(least, _)| least <= energy).or(Some((energy, label)));
                 }
             }
             if let Some((_, label)) = best.filter(|&(_, label)| label != own) {
                 labels[pixel] = label;
-                waiting.extend(links.map(|link| link.other));
+                waiting.extend(arms.map(|arm| arm.other));
             }
         }
     }
 
-    /// Takes from `proposal` each connected area in which it differs from `labels` and is better. Returns the gain.
-    pub fn fuse(&self, labels: &mut [Label], proposal: &[Label]) -> i64 {
-        let (mut is_seen, mut area, mut total) = (vec![false; labels.len()], Vec::new(), 0);
+    /// Takes from `proposal` each connected area in which it differs from `labels` and is better.
+    pub fn fuse(&self, labels: &mut [Label], proposal: &[Label]) {
+        let (mut is_seen, mut area) = (vec![false; labels.len()], Vec::new());
         let runs = labels.chunks(RUN).zip(proposal.chunks(RUN)).enumerate().filter(|(_, (old, new))| old != new);
         let (runs, pixels): (Vec<usize>, _) = (runs.map(|(run, _)| run * RUN).collect(), labels.len());
         for start in runs.into_iter().flat_map(|run| run..pixels.min(run + RUN)) {
@@ -131,23 +131,20 @@ impl<W: Word> Sheet<'_, W> {
                 let (place, old, new) = (self.place(pixel), labels[pixel], proposal[pixel]);
                 let cost = |label| self.steered_cost(place, label).expect("a label in use has its own lane");
                 gain += cost(old) - cost(new);
-                for link in self.links(place) {
-                    let is_inside = labels[link.other] != proposal[link.other];
-                    if link.is_first || !is_inside {
-                        gain +=
-                            self.charge(link, old, labels[link.other]) - self.charge(link, new, proposal[link.other]);
+                for arm in self.arms(place) {
+                    let is_inside = labels[arm.other] != proposal[arm.other];
+                    if arm.is_first || !is_inside {
+                        gain += self.charge(arm, old, labels[arm.other]) - self.charge(arm, new, proposal[arm.other]);
                     }
-                    if is_inside && !std::mem::replace(&mut is_seen[link.other], true) {
-                        area.push(link.other);
+                    if is_inside && !std::mem::replace(&mut is_seen[arm.other], true) {
+                        area.push(arm.other);
                     }
                 }
                 next += 1;
             }
             if gain > 0 {
                 area.iter().for_each(|&pixel| labels[pixel] = proposal[pixel]);
-                total += gain;
             }
         }
-        total
     }
 }

@@ -101,6 +101,23 @@ impl<W: Word> Block<W> {
             && is_whole(&down.strengths[skipped * self.width..][..self.height * self.width])
     }
 
+    /// Its pixels, row by row.
+    pub fn pixels(&self) -> impl Iterator<Item = (usize, usize)> + use<W> {
+        let width = self.width;
+        (0..self.height).flat_map(move |y| (0..width).map(move |x| (y, x)))
+    }
+
+    /// By [`Side`]: whether a pixel's edge leaves the block.
+    #[inline(always)]
+    pub fn outer_sides(&self, (y, x): (usize, usize)) -> [bool; 4] {
+        [x == 0, y == 0, x + 1 == self.width, y + 1 == self.height]
+    }
+
+    /// The edges whose messages a forward pass reads before it writes them.
+    pub fn edges_ahead(&self) -> impl Iterator<Item = ((usize, usize), Side)> + use<W> {
+        self.pixels().flat_map(|pixel| [(pixel, Side::Right), (pixel, Side::Bottom)])
+    }
+
     /// The number of edges that cross a side.
     #[inline(always)]
     pub fn length(&self, side: Side) -> usize {

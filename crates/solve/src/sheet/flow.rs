@@ -84,17 +84,6 @@ impl<W: Word> Sheet<'_, W> {
 
 /// Each of these needs a block that [faces its neighbours](Sheet::face_neighbours).
 impl<W: Word> Block<W> {
-    pub(super) fn pixels(&self) -> impl Iterator<Item = (usize, usize)> + use<W> {
-        let width = self.width;
-        (0..self.height).flat_map(move |y| (0..width).map(move |x| (y, x)))
-    }
-
-    /// By [`Side`]: whether a pixel's edge leaves the block.
-    #[inline(always)]
-    pub(super) fn outer_sides(&self, (y, x): (usize, usize)) -> [bool; 4] {
-        [x == 0, y == 0, x + 1 == self.width, y + 1 == self.height]
-    }
-
     /// One vector of what each of a pixel's edges tells it. An inner edge holds only its first pixel's message.
     #[inline(always)]
     fn heard<S: Simd>(&self, pixel: (usize, usize), i: usize) -> [W::In<S>; 4] {

@@ -7,7 +7,7 @@
 
 use std::cmp::Reverse;
 
-use seamline_model::{Label, Side};
+use seamline_model::Label;
 
 use super::block::Block;
 use super::{Sheet, Slack};
@@ -78,13 +78,6 @@ impl<W: Word> Block<W> {
             sparse::write_all::<S, W>(&edges.messages, self.vectors(), &mut bytes);
         }
         bytes
-    }
-
-    /// The edges whose messages a forward pass reads before it writes them.
-    pub(super) fn edges_ahead(&self) -> impl Iterator<Item = ((usize, usize), Side)> + use<W> {
-        let width = self.width;
-        (0..self.height * width)
-            .flat_map(move |i| [Side::Right, Side::Bottom].map(|side| ((i / width, i % width), side)))
     }
 
     /// Each message has a byte for each lane named: how far it lies above the mean.

@@ -6,6 +6,15 @@
 //! ```text
 //! energy inside the sheet(x)  -  sum over seam edges of a(x at the edge)        for every labeling x
 //! ```
+//!
+//! | Module | Purpose |
+//! |---|---|
+//! | `load`, `survey` | From the model's scores to blocks, each with the labels that matter in it |
+//! | `block`, `palette` | What a block holds, and how its lanes stand for all the labels |
+//! | `sweep`, `pass` | TRW-S over the blocks that are awake, and inside one |
+//! | `rounding`, `slack` | A labeling from the messages, and where its gap lies |
+//! | `flow`, `levels`, `signed` | A maximum flow in place of many sweeps: under Potts, and under a table |
+//! | `keep` | What is left of it between rounds |
 
 mod block;
 mod flow;

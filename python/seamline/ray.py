@@ -8,7 +8,9 @@ lost, call `start` again on a new Ray cluster with the same addresses and disks,
 """
 from __future__ import annotations
 
+import collections
 import contextlib
+import fcntl
 import json
 import os
 import shutil
@@ -16,9 +18,10 @@ import subprocess
 import tempfile
 import threading
 import time
+import warnings
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
@@ -30,6 +33,7 @@ from .__main__ import RELAUNCH
 
 NAMESPACE = "seamline"
 SEEDS = 3
+PORTS_PER_NODE = 3
 LOOK_EVERY_SECONDS = 1.0
 RESTART_AFTER_SECONDS = 1.0
 
@@ -41,7 +45,14 @@ class Plan:
     cluster_id: str
     data: str
     port: int
+    founders: list[str]
+    """The addresses of the first nodes."""
     options: list[str]
+
+    @property
+    def is_trial(self) -> bool:
+        """Whether Ray's nodes share so few hosts that each has to count as a machine, as in `seamline cluster up`."""
+        return len({address.rpartition(":")[0] for address in self.founders}) < len(self.founders)
 
 
 @dataclass(frozen=True)
@@ -82,13 +93,18 @@ def start(
     list(events(["credentials", str(home / "credentials")]))
     listing = home / "cluster.json"
     known = json.loads(listing.read_text()) if listing.exists() else {"id": os.urandom(8).hex(), "nodes": []}
+    founders = known.get("founders") or found(listing, known, port)
+    options.setdefault("replicas", len(founders))
     repeated = [{name: each} for name, value in options.items() for each in (value if type(value) is list else [value])]
-    plan = Plan(known["id"], data, port, [word for option in repeated for word in flags(option)])
+    plan = Plan(known["id"], data, port, founders, [word for option in repeated for word in flags(option)])
+    if plan.is_trial or len(founders) < SEEDS:
+        why = f"Ray had fewer than {SEEDS} hosts when {folder} was founded, so the loss of one can lose jobs"
+        warnings.warn(f"{why}; for real work, start with another folder once it has more", stacklevel=2)
 
     key = (home / "credentials/cluster.key").read_bytes()
     supervisor = Supervisor.options(  # type: ignore[attr-defined]
         name=plan.cluster_id, namespace=NAMESPACE, lifetime="detached", get_if_exists=True
-    ).remote(plan, key, known.get("founders") or found(listing, known, port))
+    ).remote(plan, key)
     cluster = Cluster(Client(home), supervisor)
     wait(cluster, listing, timeout)
     return cluster
@@ -96,7 +112,7 @@ def start(
 
 def found(listing: Path, known: dict[str, Any], port: int) -> list[str]:
     """Chooses the seeds, once and for all: with other seeds, machines with empty disks might found a second store."""
-    known["founders"] = [f"{host}:{port}" for host in sorted(machines())[:SEEDS]]
+    known["founders"] = addresses(ray_nodes(), port)[:SEEDS]
     listing.write_text(json.dumps(known))
     return known["founders"]  # type: ignore[no-any-return]
 
@@ -119,17 +135,23 @@ def wait(cluster: Cluster, listing: Path, timeout: float) -> None:
         time.sleep(LOOK_EVERY_SECONDS / 4)
 
 
-def machines() -> dict[str, str]:
-    """Ray's id for each machine that is alive, by its address."""
-    return {node["NodeManagerAddress"]: node["NodeID"] for node in ray.nodes() if node["Alive"]}
+def ray_nodes() -> dict[str, str]:
+    """The host of each of Ray's nodes that is alive, by Ray's id."""
+    return {node["NodeID"]: node["NodeManagerAddress"] for node in ray.nodes() if node["Alive"]}
+
+
+def addresses(hosts: dict[str, str], port: int) -> list[str]:
+    """Where the nodes on these hosts listen: the first of each host, then the second of each, and so on."""
+    slots = [(slot, host) for host, count in collections.Counter(hosts.values()).items() for slot in range(count)]
+    return [f"{host}:{port + PORTS_PER_NODE * slot}" for slot, host in sorted(slots)]
 
 
 @ray.remote(num_cpus=0, max_restarts=-1, max_task_retries=-1)
 class Supervisor:
     """Keeps one keeper on each machine. If its own machine dies, Ray starts it elsewhere and it finds them again."""
 
-    def __init__(self, plan: Plan, key: bytes, founders: list[str]) -> None:
-        self.plan, self.key, self.founders = plan, key, founders
+    def __init__(self, plan: Plan, key: bytes) -> None:
+        self.plan, self.key = plan, key
         self.keepers: dict[str, Any] = {}
         self.lock, self.is_stopped = threading.Lock(), False
         self.place()
@@ -142,22 +164,21 @@ class Supervisor:
 
     def place(self) -> None:
         with self.lock:
-            alive = {} if self.is_stopped else machines()
-            self.keepers = {id: self.keepers.get(id) or self.keeper(host, id, alive) for host, id in alive.items()}
+            alive = {} if self.is_stopped else ray_nodes()
+            if not self.plan.is_trial:
+                # One for each host, and the one that has a keeper already if there is a choice.
+                chosen = {alive[id]: id for id in sorted(alive, key=lambda id: (id in self.keepers, id))}
+                alive = {id: host for host, id in chosen.items()}
+            self.keepers = {id: self.keepers.get(id) or self.keeper(id, alive) for id in alive}
 
-    def keeper(self, host: str, id: str, alive: dict[str, str]) -> Any:
-        address = f"{host}:{self.plan.port}"
-        # A newcomer may outlive the founders, so it is also told of others. It is never its own seed, so it founds nothing.
-        others = [f"{other}:{self.plan.port}" for other in sorted(alive) if other != host]
-        living = [seed for seed in self.founders if seed in others]
-        seeds = self.founders if address in self.founders or living else others[:SEEDS] or self.founders
+    def keeper(self, id: str, alive: dict[str, str]) -> Any:
         return Keeper.options(  # type: ignore[attr-defined]
             name=f"{self.plan.cluster_id}-{id}",
             namespace=NAMESPACE,
             lifetime="detached",
             get_if_exists=True,
             scheduling_strategy=NodeAffinitySchedulingStrategy(id, soft=False),
-        ).remote(self.plan, self.key, host, seeds)
+        ).remote(self.plan, self.key, alive[id], addresses(alive, self.plan.port))
 
     def survey(self) -> list[dict[str, Any]]:
         return answers([keeper.describe.remote() for keeper in self.keepers.values()])
@@ -179,17 +200,42 @@ def answers(questions: list[Any]) -> list[Any]:
     return found
 
 
+def take_slot(data: str, host: str, slots: int) -> tuple[int, Path, IO[str]]:
+    """The first of a host's folders that no other keeper has: its number, its path, and the lock that keeps it ours.
+
+    The keepers of a Ray cluster that has lost its head hold theirs for another minute, and are waited for.
+    """
+    while True:
+        for slot in range(slots):
+            home = Path(data, f"{host}-{slot}" if slot else host)
+            home.mkdir(parents=True, exist_ok=True)
+            lock = (home / "keeper.lock").open("w")
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return slot, home, lock
+            lock.close()
+        time.sleep(LOOK_EVERY_SECONDS)
+
+
+def seeds(address: str, founders: list[str], alive: list[str]) -> list[str]:
+    """A newcomer may outlive the founders, and is then told of others. It is never its own seed, so it founds nothing."""
+    if address in founders or set(founders) & set(alive):
+        return founders
+    return [other for other in alive if other != address][:SEEDS] or founders
+
+
 @ray.remote(num_cpus=0, max_restarts=-1)
 class Keeper:
     """Runs one node, and runs it again whenever it ends."""
 
-    def __init__(self, plan: Plan, key: bytes, host: str, seeds: list[str]) -> None:
-        self.address, home = f"{host}:{plan.port}", Path(plan.data, host)
-        home.mkdir(parents=True, exist_ok=True)
+    def __init__(self, plan: Plan, key: bytes, host: str, alive: list[str]) -> None:
+        slot, home, self.claim = take_slot(plan.data, host, sum(it.startswith(f"{host}:") for it in alive))
+        self.address = f"{host}:{plan.port + PORTS_PER_NODE * slot}"
         self.log, self.secrets = home / "node.log", Path(tempfile.mkdtemp(prefix="seamline-"))
         (self.secrets / "cluster.key").write_bytes(key)
-        own = {"data": home / "node", "listen": self.address, "machine": host, "join": seeds}
-        own |= {"cluster_id": plan.cluster_id, "credentials": self.secrets / "cluster.key"}
+        own = {"data": home / "node", "listen": self.address, "machine": home.name if plan.is_trial else host}
+        own |= {"join": seeds(self.address, plan.founders, alive), "cluster_id": plan.cluster_id}
+        own |= {"credentials": self.secrets / "cluster.key"}
         self.command = [*RELAUNCH, "node", "--until-stdin-closes", *flags(own), *plan.options]
         self.lock, self.is_stopped, self.restarted = threading.Lock(), False, 0
         self.process = self.spawn()
@@ -220,3 +266,4 @@ class Keeper:
             self.process.kill()
             self.process.wait()
             shutil.rmtree(self.secrets)
+            self.claim.close()

@@ -141,6 +141,21 @@ def test_a_job_outlasts_a_node_a_machine_and_the_head(cloud, tmp_path):
     assert not pids & set(live_processes())
 
 
+@pytest.mark.filterwarnings("ignore::seamline.NotConverged")
+def test_ray_nodes_that_share_a_host_each_count_as_a_machine(cloud, tmp_path):
+    model = rig.write_frustrated(tmp_path, 320, seed=5)
+    settings = dict(tile=64, tolerance=0, max_rounds=ROUNDS // 4, patience=ROUNDS)
+    cloud.hosts = cloud.hosts[:1] * 4
+    cloud.up(4)
+    with pytest.warns(UserWarning, match="fewer than 3 hosts"):
+        cluster = seamline.ray.start(tmp_path / "team", data=str(tmp_path / "disks"), threads=1, memory="512MiB", timeout=300)
+    assert len({node["machine"] for node in cluster.client.nodes()}) == 4
+    job = cluster.client.submit(model, **settings)
+    cloud.kill(2)
+    assert job.result().digest == seamline.label(model, threads=2, **settings).digest
+
+
+@pytest.mark.filterwarnings("ignore:Ray had fewer")
 def test_a_node_that_cannot_start_says_why(cloud, tmp_path):
     cloud.up(1)
     with pytest.raises(seamline.Failed, match="cannot start.*no-such-etcd"):

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::election::Seat;
 use crate::holder::Holder;
 use crate::ledger::{Delta, Version};
-use crate::message::{Join, Message, News, Report};
+use crate::message::{Join, Message, News, Report, ViewNews};
 use crate::plan::ShardId;
 use crate::view::{Change, Standing, View};
 use crate::world::World;
@@ -39,9 +39,11 @@ struct Session {
     /// What the reports since the last acknowledged one have carried: copies with how far they reached, and ledgers.
     copies: BTreeMap<ShardId, Round>,
     ledgers: BTreeSet<JobId>,
+    /// The last report has not been acknowledged.
     waiting: bool,
     /// The leader is to be told soon that a large view has come.
     owes_receipt: bool,
+    /// The leader's versions of the ledgers that it is to be offered.
     lacking: Vec<(JobId, Option<Version>)>,
 }
 
@@ -68,7 +70,7 @@ impl Follower {
         cx.since(self.last_heard)
     }
 
-    /// The leader, if it has been heard lately.
+    /// The leader, while the session with it lasts.
     pub fn leader(&self) -> Option<&Address> {
         self.leader.as_ref().filter(|_| self.session.is_some()).map(|(address, _)| address)
     }
@@ -171,22 +173,22 @@ impl Follower {
             session.lacking.clone_from(&news.lacking);
             std::mem::take(&mut session.copies).into_iter().for_each(|(of, next)| holder.reported(of, Some(next)));
         }
-        let mut touched = BTreeSet::new();
-        let Some(update) = news.view.as_ref().filter(|update| Some(update.version) > session.view) else {
-            return Some(touched);
-        };
-        let Some(all) = decode::<Vec<Change>>(&update.changes) else { return Some(touched) };
+        let update = news.view.as_ref().filter(|update| Some(update.version) > session.view);
+        Some(update.and_then(|update| self.take_view(cx, world, update)).unwrap_or_default())
+    }
+
+    /// Applies the changes that are new, if they follow on from the view that we have. Gives the jobs that they touch.
+    fn take_view(&mut self, cx: &Context, world: &mut World, update: &ViewNews) -> Option<BTreeSet<JobId>> {
+        let (session, changes) = (self.session.as_mut()?, decode::<Vec<Change>>(&update.changes)?);
         session.owes_receipt |= update.is_large();
-        let changes = if update.whole {
+        let mut touched = BTreeSet::new();
+        let seen = if update.whole {
             touched.extend(std::mem::take(&mut world.view).jobs.into_keys());
-            &all[..]
+            0
         } else {
-            let unseen = session.view.map(|version| (update.version - version) as usize);
-            let first = unseen.and_then(|unseen| all.len().checked_sub(unseen));
-            let Some(first) = first else { return Some(touched) };
-            &all[first..]
+            changes.len().checked_sub((update.version - session.view?) as usize)?
         };
-        for change in changes {
+        for change in &changes[seen..] {
             touched.extend(touches(&world.view, change));
             self.has_new_members |= matches!(change, Change::Member(..));
             world.view.apply(change);

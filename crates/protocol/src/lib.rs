@@ -26,6 +26,7 @@
 //! | `election`, `follower` | Finding or becoming the leader, and the session with it |
 //! | `front`, `fetch` | Clients' requests, at any node |
 //! | `message`, on `link` | What nodes say, and its packets |
+//! | `node`, `context`, `world` | The order in which the roles act, their clock and ways out, and what they all believe |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -10,6 +10,7 @@ mod copies;
 mod job;
 mod judging;
 mod line;
+mod loss;
 mod peers;
 mod placement;
 mod pool;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::admission::{disk_needed, shortage, sum};
 use super::copies::Copies;
 use super::job::Job;
+use super::loss::Absence;
 use super::peers::Peers;
 use super::pool::Pool;
 use super::{Leader, Phase, is_at_work};
@@ -69,16 +70,10 @@ impl Leader {
 
         let too_few = lack_of_machines(cx, view, &self.peers);
         if too_few.is_none() {
-            mark_lost(cx, job, copies, &mut slots, self.last_turnover, self.peers.up.len() * 2 > view.members.len());
+            let most_are_up = self.peers.up.len() * 2 > view.members.len();
+            job.mark_lost(cx, copies, &mut slots, Absence { last_turnover: self.last_turnover, most_are_up });
         }
-        let is_failing = job.draft.fate.failure.is_some() && job.committed.fate.failure.is_none();
-        let wait = |reason| match job.yielded_to {
-            // Bad input has taken its runners away. That is about to be its end, and must not show as a pause first.
-            _ if started && is_failing => JobState::Running,
-            Some(other) => JobState::Paused(format!("it gave way to job {other}, of a higher priority: {reason}")),
-            None if started => JobState::Paused(reason),
-            None => JobState::Queued(reason),
-        };
+        let wait = |reason| waiting_state(job, started, reason);
         let is_tried = too_few.is_none() && held_by.is_none();
         let state = match (too_few, held_by, no_disk.filter(|_| !started)) {
             (Some(reason), ..) => JobState::Paused(reason),
@@ -144,6 +139,18 @@ impl Leader {
     }
 }
 
+/// The state of a job that cannot have its runners.
+fn waiting_state(job: &Job, has_started: bool, reason: String) -> JobState {
+    let is_failing = job.draft.fate.failure.is_some() && job.committed.fate.failure.is_none();
+    match job.yielded_to {
+        // Bad input has taken its runners away. That is about to be its end, and must not show as a pause first.
+        _ if has_started && is_failing => JobState::Running,
+        Some(other) => JobState::Paused(format!("it gave way to job {other}, of a higher priority: {reason}")),
+        None if has_started => JobState::Paused(reason),
+        None => JobState::Queued(reason),
+    }
+}
+
 fn lack_of_machines(cx: &Context, view: &View, peers: &Peers) -> Option<String> {
     let (machines, replicas) = (peers.machines(view, |peer| peer.is_fit()), cx.config.replicas());
     let disk_error = peers.up.iter().find_map(|(&place, peer)| Some((place, peer.disk_error.as_ref()?)));
@@ -155,55 +162,6 @@ fn lack_of_machines(cx: &Context, view: &View, peers: &Peers) -> Option<String> 
         None if machines == 1 => format!("1 machine is up; {replicas} replicas need {replicas}"),
         None => format!("{machines} machines are up; {replicas} replicas need {replicas}"),
     })
-}
-
-/// Flags the shards of which no copy reaches the frontier. They are made again from their neighbours' logs. If those
-/// have been folded and the copies do not come back, the whole job is.
-fn mark_lost(
-    cx: &mut Context,
-    job: &mut Job,
-    copies: &Copies,
-    slots: &mut [Slot],
-    last_turnover: Duration,
-    most_are_up: bool,
-) {
-    let (id, shards) = (job.committed.job, 0..slots.len() as Shard);
-    if job.committed.is_rewound() {
-        // A log is only folded behind the frontier, which a new leader may not have been told.
-        let folded = shards.clone().flat_map(|shard| copies.of(shard)).map(|copy| copy.folded).max();
-        job.frontier = job.frontier.max(folded.unwrap_or(0).min(job.committed.len()));
-    }
-    let wanted = job.committed.fate.failure.is_none() && (!job.retired || !job.pins.is_empty());
-    let lost: Vec<Shard> = shards.clone().filter(|&shard| wanted && copies.reach(shard) < job.frontier).collect();
-    if lost.iter().any(|&shard| !slots[shard as usize].lost) {
-        // Nobody waits for the results of an ended job, so nodes that have only just gone get time to come back.
-        let can_wait = job.committed.has_ended() && job.pins.is_empty() && !job.committed.is_rewound();
-        if can_wait && cx.since(last_turnover) < 3 * cx.config.failure_timeout {
-            job.stirred = true;
-            return;
-        }
-        cx.log(format!("job {id}: every copy of {} shards is gone; recomputing them", lost.len()));
-    }
-    if lost.is_empty() {
-        job.stuck = None;
-        return slots.iter_mut().for_each(|slot| slot.lost &= wanted && !job.verified && !job.committed.is_rewound());
-    }
-    lost.iter().for_each(|&shard| slots[shard as usize].lost = true);
-    (job.verified, job.retired, job.last_active) = (false, false, cx.now);
-
-    let reach = lost.iter().map(|&shard| u64::from(copies.reach(shard))).sum();
-    let since =
-        job.stuck.filter(|&(was, _)| was == reach && job.state == JobState::Running).map_or(cx.now, |(_, since)| since);
-    job.stuck = Some((reach, since));
-    let patience = cx.config.failure_timeout * if most_are_up { 3 } else { 15 };
-    let is_folded = |shard: Shard| copies.of(shard).iter().any(|copy| copy.folded > 0);
-    if cx.since(since.max(last_turnover)) > patience
-        && (shards.into_iter().any(is_folded) || job.plan().is_some_and(|plan| plan.sheds()))
-        && job.draft.run() == job.committed.run()
-    {
-        cx.log(format!("job {id}: the neighbours' logs are folded; rewinding to round 0"));
-        job.draft.fate.rewinds += 1;
-    }
 }
 
 /// Gives every shard that needs one a runner, or none of them, so that a job that cannot run holds no memory. The

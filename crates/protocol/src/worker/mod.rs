@@ -29,6 +29,7 @@ use turns::Turns;
 
 use crate::context::Context;
 use crate::entry::Border;
+use crate::ledger::Ledger;
 use crate::message::{Load, LogAnswer, LogRequest, Message, SeamRound};
 use crate::plan::{RunId, Shard, ShardId};
 use crate::programs::Programs;
@@ -98,12 +99,11 @@ impl Worker {
     /// Follows a change in a job's slots, frontier or ledger.
     pub fn reconcile(&mut self, cx: &mut Context, world: &World, job: JobId) {
         let ledger = world.ledger(job);
-        let view = ledger.and_then(|ledger| world.view.run(ledger.run()));
-        let slots = view.map_or(&[][..], |view| &view.slots);
+        let id = ledger.map(Ledger::run);
+        let slots = id.map_or(&[][..], |id| world.view.slots(id));
         let ended = ledger.is_none_or(|ledger| ledger.has_ended() && !ledger.is_rewound());
         let is_mine =
             |shard: Shard| slots.get(shard as usize).is_some_and(|slot| world.is_runner(slot) && (slot.lost || !ended));
-        let id = view.map(|view| view.standing.run);
         if let Some(run) = self.runs.get_mut(&job) {
             for shard in run.shards() {
                 if Some(run.id) == id && is_mine(shard) {

@@ -15,7 +15,7 @@ use crate::scores::max;
 use crate::ties::{Cycle, Joint, Ties, can_be_tied};
 
 /// The most entries in a cycle's region.
-pub(crate) const ENTRIES_MAX: u64 = 1 << 16;
+const ENTRIES_MAX: u64 = 1 << 16;
 /// The most candidates for each variable, and entries in all of them.
 pub(crate) const CYCLES_PER_VARIABLE: usize = 8;
 pub(crate) const TOTAL_ENTRIES_MAX: u64 = 1 << 23;
@@ -40,18 +40,22 @@ pub(crate) fn plan<'a>(piece: &Piece, regions: impl Iterator<Item = &'a Region>)
     let sizes = |scope: &[u32]| scope.iter().map(|&v| piece.variables[v as usize].labels).collect::<Vec<_>>();
     let sides =
         |cycle: &[u32]| (0..cycle.len()).map(|i| pair(cycle[i], cycle[(i + 1) % cycle.len()])).collect::<Vec<_>>();
+    // A cycle goes to the tile that is home to most of its sides.
     let host = |cycle: &[u32]| {
         let homes: Vec<TileId> = sides(cycle).iter().map(|side| holders[side][0].owner).collect();
         *homes.iter().max_by_key(|&home| homes.iter().filter(|&other| other == home).count()).expect("sides")
     };
     let cycles = candidates(piece, &holders);
 
-    let mut users: BTreeMap<Pair, BTreeSet<TileId>> = BTreeMap::new();
-    holders.iter().filter(|(_, regions)| regions.len() > 1).for_each(|(&side, _)| _ = users.entry(side).or_default());
+    // The sides that get a joint, and the tiles whose cycles need it.
+    let overlaps = holders.iter().filter(|(_, regions)| regions.len() > 1);
+    let mut users: BTreeMap<Pair, BTreeSet<TileId>> = overlaps.map(|(&side, _)| (side, BTreeSet::new())).collect();
     for cycle in &cycles {
-        sides(cycle).into_iter().for_each(|side| _ = users.entry(side).or_default().insert(host(cycle)));
+        for side in sides(cycle) {
+            users.entry(side).or_default().insert(host(cycle));
+        }
     }
-    let (mut plans, mut places): (BTreeMap<TileId, Ties>, BTreeMap<_, _>) = Default::default();
+    let (mut plans, mut places) = (BTreeMap::<TileId, Ties>::new(), BTreeMap::new());
     for (side, mut tiles) in users {
         let (regions, home) = (&holders[&side], holders[&side][0].owner);
         tiles.extend(regions.iter().map(|region| region.owner));

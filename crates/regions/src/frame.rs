@@ -53,7 +53,9 @@ impl<'a> Frame<'a> {
     /// The piece's variables and the links between them and their copies, without any factor.
     pub fn bare(piece: &'a Piece, neighbours: &[TileId], extra_bits: u32) -> Frame<'a> {
         let mut net = Net::default();
-        piece.variables.iter().for_each(|variable| _ = net.add_node(variable.labels));
+        for variable in &piece.variables {
+            net.add_node(variable.labels);
+        }
         net.tables = piece.tables.iter().map(|table| widened(table, extra_bits)).collect();
         let mut sources: Vec<_> = piece.own_scores().map(Source::Variable).collect();
         sources.resize(piece.variables.len(), Source::Nothing);
@@ -98,12 +100,13 @@ impl<'a> Frame<'a> {
             joint.regions.iter().for_each(|&region| tied.entry(region).or_default().push(i));
         }
         let is_dense = |region: &Region| tied.contains_key(&region.number) || tabulates(region);
-        let owned = || piece.regions.iter().filter(|region| region.owner == piece.tile);
-        let centres = owned().filter(|region| matches!(region.table, Table::Robust { .. }) && !is_dense(region));
+
+        let centres =
+            piece.own_regions().filter(|region| matches!(region.table, Table::Robust { .. }) && !is_dense(region));
         self.first_joint = self.net.nodes.len() + centres.count();
 
         let mut firsts = Vec::new();
-        for region in owned() {
+        for region in piece.own_regions() {
             firsts.push(self.net.factors.len() as u32);
             match region.table {
                 Table::Potts { cost } if !is_dense(region) => self.add_potts(&region.scope, cost),
@@ -112,9 +115,10 @@ impl<'a> Frame<'a> {
             }
         }
         for joint in joints {
-            let (node, is_home) =
-                (self.add_node(entries(joint.sizes.clone()) as u32, Source::Nothing), joint.home == piece.tile);
-            for &other in if is_home { &joint.copies[..] } else { std::slice::from_ref(&joint.home) } {
+            let node = self.add_node(entries(joint.sizes.clone()) as u32, Source::Nothing);
+            let is_home = joint.home == piece.tile;
+            let others = if is_home { &joint.copies[..] } else { std::slice::from_ref(&joint.home) };
+            for &other in others {
                 self.links[place(neighbours, other)].push(Link { node, is_home });
                 self.net.nodes[node as usize].links += 1;
             }
@@ -128,7 +132,7 @@ impl<'a> Frame<'a> {
     }
 
     pub fn add_potts(&mut self, ends: &[u32], cost: Score) {
-        self.net.add_factor(Kernel::Potts(cost << self.extra_bits), 1.0);
+        self.net.add_factor(Kernel::Potts(cost << self.extra_bits));
         ends.iter().for_each(|&end| self.net.add_port(end));
     }
 
@@ -136,7 +140,7 @@ impl<'a> Frame<'a> {
     pub fn add_star(&mut self, region: &Region, cost: Score, cap: Score) -> u32 {
         let centre = self.add_node(self.piece.sizes(region).max().unwrap_or(1) + 1, Source::Centre { cap });
         for &member in &region.scope {
-            self.net.add_factor(Kernel::Spoke(cost << self.extra_bits), 1.0);
+            self.net.add_factor(Kernel::Spoke(cost << self.extra_bits));
             self.net.add_port(member);
             self.net.add_port(centre);
         }
@@ -146,7 +150,7 @@ impl<'a> Frame<'a> {
     fn add_dense(&mut self, region: &Region, tied: &[usize], joints: &[Joint]) {
         let sizes: Vec<u32> = self.piece.sizes(region).collect();
         let table = self.table(region);
-        self.net.add_factor(Kernel::Dense(table), 1.0);
+        self.net.add_factor(Kernel::Dense(table));
         for (place, &variable) in region.scope.iter().enumerate() {
             self.net.add_dense_port(variable, &sizes, &[place]);
         }
@@ -177,7 +181,7 @@ impl<'a> Frame<'a> {
 
     pub fn add_cycle(&mut self, cycle: &Cycle) {
         let table = self.add_table(vec![0; entries(cycle.sizes.clone()) as usize]);
-        self.net.add_factor(Kernel::Dense(table), 1.0);
+        self.net.add_factor(Kernel::Dense(table));
         for (joint, places) in &cycle.sides {
             self.net.add_dense_port((self.first_joint + joint) as u32, &cycle.sizes, places);
         }
@@ -235,6 +239,7 @@ fn widened(table: &[Score], extra_bits: u32) -> Cow<'_, [Score]> {
     if extra_bits == 0 { table.into() } else { table.iter().map(|&entry| widen(entry, extra_bits)).collect() }
 }
 
+/// A tile's place among the neighbours, which is that of its border.
 pub(crate) fn place(neighbours: &[TileId], tile: TileId) -> usize {
     neighbours.binary_search(&tile).expect("tiles that share a node are neighbours")
 }

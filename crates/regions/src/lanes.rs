@@ -12,6 +12,18 @@ use crate::scores::Heat;
 /// The lane of all labels that have none of their own.
 pub(crate) const REST: u32 = u32::MAX;
 
+/// Whether some labels have no lane of their own.
+#[inline]
+pub(crate) fn has_rest(lanes: &[u32]) -> bool {
+    lanes.last() == Some(&REST)
+}
+
+/// The value of a vector's rest, if it has one.
+#[inline]
+pub(crate) fn rest_of(lanes: &[u32], values: &[Score]) -> Option<Score> {
+    has_rest(lanes).then(|| values[lanes.len() - 1])
+}
+
 /// The lane of a label.
 pub(crate) fn lane_of(lanes: &[u32], label: u32) -> usize {
     lanes.binary_search(&label).unwrap_or(lanes.len() - 1)
@@ -20,7 +32,7 @@ pub(crate) fn lane_of(lanes: &[u32], label: u32) -> usize {
 /// For each of the lanes `to`, the soft maximum of the `values` that can have the same label.
 #[inline]
 pub(crate) fn align(from: &[u32], values: &[Score], to: &[u32], heat: Heat, out: &mut [Score]) {
-    let rest = if from.last() == Some(&REST) { values[from.len() - 1] } else { FORBIDDEN };
+    let rest = rest_of(from, values).unwrap_or(FORBIDDEN);
     let (mut at, mut unmatched) = (0, rest);
     for (out, &label) in out.iter_mut().zip(to) {
         while at < from.len() && from[at] < label {

@@ -7,12 +7,13 @@
 //! |---|---|
 //! | `label` | Labeling: a tile's round, the labels in play, annealing, reports and endings |
 //! | `marginals` | Marginals: the entropy that bounds log Z, and a tile's round |
+//! | `ending` | When both may end, and how they fail |
 //! | `relaxation` | Beliefs and the dual under given counting numbers |
 //! | `search` | From a rounded labeling to an allowed one, and on to a better one |
 //! | `seam`, `vectors` | What crosses a seam, and the multipliers that follow from it |
 //! | `frame`, `ties`, `cycles`, `whole` | Which nodes and factors a tile has |
-//! | `net` | Messages, passes and the dual |
-//! | `lanes`, `projection`, `scores` | The vectors and tables that those are made of |
+//! | `net`, `momentum` | Messages, passes and the dual |
+//! | `lanes`, `projection`, `ragged`, `scores` | The vectors and tables that those are made of |
 //!
 //! ```
 //! use std::sync::Arc;
@@ -35,10 +36,12 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod cycles;
+mod ending;
 mod frame;
 mod label;
 mod lanes;
 mod marginals;
+mod momentum;
 mod net;
 mod projection;
 mod ragged;
@@ -54,15 +57,3 @@ pub use label::{LabelConfig, Labeling};
 pub use marginals::{Marginals, MarginalsConfig};
 pub use relaxation::{RegionBelief, Relaxed, Visit, relax, relax_needs};
 pub use whole::is_small;
-
-/// The reason that goes with the status `infeasible`.
-const INFEASIBLE: &str = "no labeling is allowed: the forbidden entries and the evidence contradict each other";
-
-/// Checks the two settings that every job has.
-fn check_stopping(tolerance: f64, max_rounds: u32) -> Result<(), seamline_model::InputError> {
-    let invalid = |why: String| Err(seamline_model::InputError::Invalid(why));
-    if !(tolerance >= 0.0 && tolerance.is_finite()) {
-        return invalid(format!("the tolerance is {tolerance}; give a number from 0 up, such as 0.001"));
-    }
-    if max_rounds == 0 { invalid("the round limit must be at least 1".into()) } else { Ok(()) }
-}

@@ -8,23 +8,25 @@
 //! tiles. Every tile must run in every round: then both ends of a link use the same multiplier, and from round 1 on the
 //! tiles' duals add up to a bound on T log Z. Counts that do not cover a variable are topped up to 1.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use seamline_model::graph::{Header, Piece, Region, Score, Table};
 use seamline_model::{Needs, TileId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::frame::Frame;
-use crate::net::{Factor, Kernel, Scratch};
+use crate::frame::{Frame, Link};
+use crate::net::{Factor, Kernel, Net, Scratch};
 use crate::projection::{each_labeling, entries};
 use crate::scores::{Heat, distance, extra_bits};
-use crate::seam::{Seam, Terms};
+use crate::seam::{Seam, decode_borders};
 use crate::ties::{self, Joint};
 use crate::vectors::{LANE_BYTES, Vectors};
 
 /// A count of 0 is taken as this: without any entropy, message passing need not reach the optimum.
 const COUNT_MIN: f64 = 0.01;
 /// A robust region with no more entries than this is written out, which makes its beliefs exact.
-pub(crate) const ROBUST_ENTRIES_MAX: u64 = 1 << 10;
+const ROBUST_ENTRIES_MAX: u64 = 1 << 10;
 /// Offers are rounded to this share of the temperature.
 pub(crate) const GRAIN: f64 = 1.0 / (1u64 << 22) as f64;
 
@@ -116,10 +118,7 @@ pub fn relax(visit: Visit<'_>) -> Relaxed {
 /// The same, with messages that have so many more bits than the scores.
 pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
     let Visit { piece, neighbours, .. } = visit;
-    let decode = |borders: &[Bytes]| -> Vec<Border> {
-        (0..neighbours.len()).map(|i| borders.get(i).map(|bytes| codec::decode(bytes)).unwrap_or_default()).collect()
-    };
-    let (own, others) = (decode(visit.borders), decode(visit.inbox));
+    let [own, others]: [Vec<Border>; 2] = [visit.borders, visit.inbox].map(|all| decode_borders(all, neighbours.len()));
     let seams: Vec<_> =
         own.iter().zip(&others).map(|(own, other)| Seam { own: &own.offers, other: &other.offers }).collect();
     let (mut frame, joints) = (Frame::bare(piece, neighbours, extra_bits), ties::children(piece));
@@ -135,8 +134,8 @@ pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
     let unit = (1u128 << (visit.fraction_bits + frame.extra_bits)) as f64;
     let temperature = visit.temperature * unit;
     frame.net.sweep_warm(&frame.in_order(), visit.sweeps, temperature);
-    let terms = Terms { grain: GRAIN * temperature, lanes_max: usize::MAX };
-    let offers = frame.offers(terms).0.into_iter().zip(counts);
+
+    let offers = frame.offers(GRAIN * temperature, usize::MAX).0.into_iter().zip(counts);
     let borders: Vec<Border> = offers.map(|(offers, counts)| Border { offers, counts }).collect();
 
     let heat = |count: f64| Heat::new(temperature * count);
@@ -153,14 +152,11 @@ pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
             disagreement[node] = disagreement[node].max(dispute as f32);
         }
     }
-    let owned = piece.regions.iter().filter(|region| region.owner == piece.tile);
+    let believe = |(region, first): (&Region, u32)| region_belief(&frame, region, first as usize, temperature);
     Relaxed {
         borders: borders.iter().map(codec::encode).collect(),
         dual: frame.net.dual(temperature, |node| !frame.is_idle(node)).map(|dual| dual as f64 / unit),
-        regions: owned
-            .zip(firsts)
-            .map(|(region, first)| region_belief(&frame, region, first as usize, temperature))
-            .collect(),
+        regions: piece.own_regions().zip(firsts).map(believe).collect(),
         state: codec::encode(&frame.net.messages),
         variables: beliefs[..piece.own].iter().flatten().map(|&belief| belief as f32).collect(),
         worst_disagreement: disagreement.iter().copied().fold(0.0, f32::max),
@@ -181,25 +177,24 @@ fn share_counts(frame: &mut Frame<'_>, firsts: &[u32], joints: &[Joint], others:
     for ((node, variable), cover) in net.nodes.iter_mut().zip(piece.own_variables()).zip(cover) {
         node.count = count(variable.count).max(1.0 - cover);
     }
-    let children: std::collections::BTreeMap<u64, usize> =
+    let children: BTreeMap<u64, usize> =
         joints.iter().enumerate().filter_map(|(i, joint)| Some((joint.child?, i))).collect();
     let ends = firsts.iter().skip(1).copied().chain([net.factors.len() as u32]);
-    for ((region, &first), end) in
-        piece.regions.iter().filter(|region| region.owner == piece.tile).zip(firsts).zip(ends)
-    {
+    for ((region, &first), end) in piece.own_regions().zip(firsts).zip(ends) {
         let mut count = count(region.count);
         if let Some(joint) = children.get(&region.number) {
             count /= 2.0;
             net.nodes[frame.first_joint + joint].count = count;
         }
-        for factor in &mut net.factors[first as usize..end as usize] {
-            factor.count = count;
-            if let Kernel::Spoke(_) = factor.kernel {
-                net.nodes[net.ports[factor.ports.start + 1].node as usize].count = count;
+        for factor in first as usize..end as usize {
+            net.factors[factor].count = count;
+            if let Kernel::Spoke(_) = net.factors[factor].kernel {
+                let centre = centre_of(net, &net.factors[factor]);
+                net.nodes[centre].count = count;
             }
         }
     }
-    let given = |link: &crate::frame::Link| {
+    let given = |link: &Link| {
         let node = net.nodes[link.node as usize];
         if link.is_home { node.count / f64::from(2 * node.links) } else { 0.0 }
     };
@@ -215,31 +210,36 @@ fn share_counts(frame: &mut Frame<'_>, firsts: &[u32], joints: &[Joint], others:
     counts
 }
 
+fn centre_of(net: &Net<'_>, spoke: &Factor) -> usize {
+    net.node_of(spoke.ports.start + 1)
+}
+
 fn region_belief(frame: &Frame<'_>, region: &Region, first: usize, temperature: f64) -> RegionBelief {
     let (net, mut scratch) = (&frame.net, Scratch::default());
     let (factor, heat) = (&net.factors[first], Heat::new(temperature * net.factors[first].count));
-    let mut differing = |factor: &Factor| net.disagreement(factor, heat, &mut scratch);
+    let mut differing = |factor: &Factor| net.differing(factor, heat, &mut scratch);
     match (factor.kernel, region.table) {
         (Kernel::Potts(_), _) => RegionBelief::Charges { cost: differing(factor), cap: 0.0 },
         (Kernel::Spoke(_), _) => RegionBelief::Charges {
             cost: net.factors[first..][..region.scope.len()].iter().map(differing).sum(),
-            cap: net.node_probabilities(net.ports[factor.ports.start + 1].node as usize, heat)[0],
+            cap: net.node_probabilities(centre_of(net, factor), heat)[0],
         },
         (Kernel::Dense(table), Table::Dense(_)) => RegionBelief::Entries(
             net.entry_probabilities(factor, table, heat).into_iter().map(|belief| belief as f32).collect(),
         ),
         (Kernel::Dense(table), structured) => {
-            let (sizes, mut charges): (Vec<u32>, _) = (frame.piece.sizes(region).collect(), [0.0; 2]);
+            let sizes: Vec<u32> = frame.piece.sizes(region).collect();
+            let (mut charged, mut capped) = (0.0, 0.0);
             let mut beliefs = net.entry_probabilities(factor, table, heat).into_iter();
             each_labeling(&sizes, |labels| {
                 let strays = -Table::Robust { cost: 1, cap: Score::MAX }.entry(&[], sizes.iter().copied(), labels);
                 let belief = beliefs.next().expect("a belief for each entry");
                 match structured {
-                    Table::Robust { cost, cap } if cost.saturating_mul(strays) > cap => charges[1] += belief,
-                    _ => charges[0] += belief * strays as f64,
+                    Table::Robust { cost, cap } if cost.saturating_mul(strays) > cap => capped += belief,
+                    _ => charged += belief * strays as f64,
                 }
             });
-            RegionBelief::Charges { cost: charges[0], cap: charges[1] }
+            RegionBelief::Charges { cost: charged, cap: capped }
         }
     }
 }

@@ -52,6 +52,22 @@ pub(crate) fn argmax(scores: &[Score]) -> usize {
     scores.iter().position(|&score| score == top).unwrap_or(0)
 }
 
+/// The places of so many of the best scores, best first.
+pub(crate) fn best(scores: &[Score], count: usize) -> Vec<u32> {
+    let mut best: Vec<u32> = Vec::with_capacity(count + 1);
+    let mut bar = if count == 0 { Score::MAX } else { Score::MIN };
+    for (place, &score) in (0..).zip(scores) {
+        if score > bar {
+            best.insert(best.partition_point(|&other| scores[other as usize] >= score), place);
+            if best.len() >= count {
+                best.truncate(count);
+                bar = scores[best[count - 1] as usize];
+            }
+        }
+    }
+    best
+}
+
 /// The largest difference between two beliefs in any label.
 pub(crate) fn distance(one: impl Iterator<Item = f64>, other: &[f64]) -> f64 {
     one.zip(other).fold(0.0, |most, (one, other)| (one - other).abs().max(most))

@@ -10,14 +10,22 @@
 //! begins with each end taking back half of what the link holds, which is the multiplier `(b - a) / 2` for the first,
 //! and ends with each leaving its node's residual with the link. Neither step raises the dual.
 
+use bytes::Bytes;
+use seamline_model::codec;
 use seamline_model::graph::{FORBIDDEN, Score};
+use serde::de::DeserializeOwned;
 
 use crate::frame::{Frame, Link};
 use crate::lanes::align;
-use crate::net::MESSAGE_MAX;
+use crate::momentum::Momentum;
 use crate::ragged::Ragged;
 use crate::scores::{Heat, add, is_forbidden, max};
 use crate::vectors::Vectors;
+
+/// The borders of a tile with so many neighbours. In round 0 there are no bytes yet, and each border is empty.
+pub(crate) fn decode_borders<B: DeserializeOwned + Default>(bytes: &[Bytes], count: usize) -> Vec<B> {
+    (0..count).map(|i| bytes.get(i).map(|bytes| codec::decode(bytes)).unwrap_or_default()).collect()
+}
 
 /// The last offers of both sides of a seam. In round 0 there are none.
 #[derive(Clone, Copy)]
@@ -72,13 +80,6 @@ impl Seam<'_> {
     }
 }
 
-/// How a tile's offers are made.
-#[derive(Clone, Copy)]
-pub(crate) struct Terms {
-    pub grain: f64,
-    pub lanes_max: usize,
-}
-
 impl Frame<'_> {
     /// Gives the net these lanes, with the nodes' own scores and their multipliers.
     pub fn lay(&mut self, lanes: Ragged<u32>, seams: &[Seam<'_>]) {
@@ -101,24 +102,22 @@ impl Frame<'_> {
         [&self.multipliers[..], &self.net.messages].concat()
     }
 
-    /// Goes on from the last point to this one by `momentum` times as far again (Nesterov). A link hands over only a
-    /// small part of what its tile believes in each round, and without this a long flow would take thousands.
-    pub fn hasten(&mut self, last: &[Score], momentum: f64) {
-        let further = |now: Score, before: Score| match is_forbidden(now.min(before)) {
-            true => now,
-            false => (now + (momentum * (now - before) as f64) as Score).clamp(-MESSAGE_MAX, MESSAGE_MAX),
-        };
+    /// Goes on beyond this point, away from the last. A link hands over only a small part of what its tile believes
+    /// in each round, and without momentum a long flow would take thousands.
+    pub fn hasten(&mut self, last: &[Score], momentum: Momentum) {
         let (multipliers, messages) = last.split_at(self.multipliers.len());
         let lanes = linked_lanes(&self.links, &self.net.lanes);
         for ((multiplier, &before), lane) in self.multipliers.iter_mut().zip(multipliers).zip(lanes) {
-            let step = further(*multiplier, before) - *multiplier;
-            (*multiplier, self.net.scores[lane]) = (*multiplier + step, add(self.net.scores[lane], step));
+            let step = momentum.further(before, *multiplier) - *multiplier;
+            *multiplier += step;
+            self.net.scores[lane] = add(self.net.scores[lane], step);
         }
-        self.net.messages.iter_mut().zip(messages).for_each(|(message, &before)| *message = further(*message, before));
+        momentum.carry(messages, &mut self.net.messages);
     }
 
-    /// The next offers on each seam, and the sum of the linked nodes' terms once they are made.
-    pub fn offers(&self, terms: Terms) -> (Vec<Vectors>, Option<i128>) {
+    /// The next offers on each seam, and the sum of the linked nodes' terms once they are made. Each offer is
+    /// rounded to the `grain`, and cut down to `lanes_max` lanes.
+    pub fn offers(&self, grain: f64, lanes_max: usize) -> (Vec<Vectors>, Option<i128>) {
         let net = &self.net;
         let (mut residuals, mut residual) = (vec![0; net.scores.len()], Vec::new());
         let linked = || (0..net.nodes.len()).filter(|&node| net.nodes[node].links > 0);
@@ -128,7 +127,7 @@ impl Frame<'_> {
         }
         let (mut left, mut multipliers, mut all) = (residuals.clone(), &self.multipliers[..], Vec::new());
         for links in &self.links {
-            let mut offers = Vectors::new(terms.grain);
+            let mut offers = Vectors::new(grain);
             for node in links.iter().map(|link| link.node as usize) {
                 let (lanes, range) = (&net.lanes[node], net.lanes.range(node));
                 let multiplier = multipliers.split_off(..lanes.len()).expect("one for each link");
@@ -137,7 +136,7 @@ impl Frame<'_> {
                     if is_forbidden(residual) { FORBIDDEN } else { (residual - top) / links - multiplier }
                 };
                 let mut offer: Vec<Score> = residuals[range.clone()].iter().zip(multiplier).map(offer).collect();
-                offers.push(lanes, &mut offer, terms.lanes_max);
+                offers.push(lanes, &mut offer, lanes_max);
                 for ((left, offer), multiplier) in left[range].iter_mut().zip(offer).zip(multiplier) {
                     *left -= if is_forbidden(*left) { 0 } else { offer + multiplier };
                 }

@@ -6,7 +6,7 @@
 use seamline_model::graph::{FORBIDDEN, Score};
 use serde::{Deserialize, Serialize};
 
-use crate::lanes::REST;
+use crate::lanes::{REST, has_rest, rest_of};
 use crate::ragged::Ragged;
 use crate::scores::{is_forbidden, max};
 
@@ -47,7 +47,7 @@ impl Vectors {
             let depth = (top - *value).min(DEPTH_MAX) >> self.grain_bits << self.grain_bits;
             *value = if is_forbidden(*value) { FORBIDDEN } else { -depth };
         }
-        let mut rest = (lanes.last() == Some(&REST)).then(|| values[lanes.len() - 1]);
+        let mut rest = rest_of(lanes, values);
         if lanes.len() > lanes_max {
             let floor =
                 (*values.to_vec().select_nth_unstable(lanes.len() - lanes_max).1).max(rest.unwrap_or(FORBIDDEN));
@@ -73,12 +73,17 @@ struct Coded {
 
 impl From<Vectors> for Coded {
     fn from(Vectors { grain_bits, lanes, values }: Vectors) -> Coded {
-        let has_rest = |lanes: &&[u32]| lanes.last() == Some(&REST);
         let depth = |&value: &Score| if is_forbidden(value) { 0 } else { (-value >> grain_bits) as u64 + 1 };
         Coded {
             grain_bits,
-            shapes: lanes.iter().map(|lanes| 2 * lanes.len() as u32 + u32::from(has_rest(&lanes))).collect(),
-            labels: lanes.iter().filter(has_rest).flatten().copied().filter(|&lane| lane != REST).collect(),
+            shapes: lanes.iter().map(|lanes| 2 * lanes.len() as u32 + u32::from(has_rest(lanes))).collect(),
+            labels: lanes
+                .iter()
+                .filter(|lanes| has_rest(lanes))
+                .flatten()
+                .copied()
+                .filter(|&lane| lane != REST)
+                .collect(),
             depths: values.iter().map(depth).collect(),
         }
     }

@@ -46,7 +46,7 @@ impl Whole {
         };
         for piece in &pieces {
             let mut places = vec![None; piece.tables.len()];
-            for region in piece.regions.iter().filter(|region| region.owner == piece.tile) {
+            for region in piece.own_regions() {
                 let table = match region.table {
                     Table::Dense(i) => {
                         *places[i as usize].get_or_insert_with(|| whole.add_table(piece.tables[i as usize].clone()))

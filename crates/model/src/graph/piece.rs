@@ -158,6 +158,11 @@ impl Piece {
         &self.variables[..self.own]
     }
 
+    /// The regions that the tile owns. The others hold one of its variables, and are scored by their own tiles.
+    pub fn own_regions(&self) -> impl Iterator<Item = &Region> + Clone {
+        self.regions.iter().filter(|region| region.owner == self.tile)
+    }
+
     /// The scores of each own variable.
     pub fn own_scores(&self) -> impl Iterator<Item = &[Score]> {
         let mut rest = &self.scores[..];
@@ -201,7 +206,7 @@ impl Piece {
     /// The score of what the tile owns, given a label for each variable, ghosts too. `None` if it is forbidden.
     pub fn score(&self, labels: &[u32]) -> Option<i128> {
         let singles = self.own_scores().zip(labels).map(|(scores, &label)| scores[label as usize]);
-        let owned = self.regions.iter().filter(|region| region.owner == self.tile);
+        let owned = self.own_regions();
         let entries = singles.chain(owned.map(|region| self.entry(region, labels)));
         entries.map(|entry| (entry != FORBIDDEN).then_some(i128::from(entry))).sum()
     }

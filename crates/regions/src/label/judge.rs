@@ -6,11 +6,12 @@
 
 use seamline_model::graph::Score;
 use seamline_model::report::{self, Digest, Status};
-use seamline_model::{Round, TileId, Verdict, codec};
+use seamline_model::{Round, Verdict, codec};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::LabelConfig;
+use crate::ending;
 use crate::scores::is_forbidden;
 
 /// The rounds without progress after which a job is warmed, after which it has stalled, and after which it gives up
@@ -47,20 +48,14 @@ pub(super) struct Tally {
     pub cycles: u64,
     pub links: u64,
     pub cut_regions: u64,
-    /// The worst tile. In one tile's tally, that tile.
-    pub worst: TileGap,
+    /// By these a tile decides whether to sleep: its part of the gap, with half of each of its links, and what its
+    /// labeling loses against the ceiling. The judge does not read them.
+    pub slack: f64,
+    pub energy: f64,
     /// Sums over all rounds so far.
     pub border_bytes: u64,
     pub variable_sweeps: u64,
     pub digest: Digest,
-}
-
-/// A tile's part of the gap, with half of each of its links, and what its labeling loses against the ceiling.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct TileGap {
-    pub tile: TileId,
-    pub slack: f64,
-    pub energy: f64,
 }
 
 impl Tally {
@@ -70,7 +65,6 @@ impl Tally {
     }
 
     pub fn merge(self, other: Tally) -> Tally {
-        let rank = |worst: TileGap| (worst.slack / worst.energy.max(1.0), worst.tile, worst.slack, worst.energy.abs());
         Tally {
             ceiling: self.ceiling + other.ceiling,
             score: self.score + other.score,
@@ -83,7 +77,8 @@ impl Tally {
             cycles: self.cycles + other.cycles,
             links: self.links + other.links,
             cut_regions: self.cut_regions + other.cut_regions,
-            worst: if rank(self.worst) < rank(other.worst) { other.worst } else { self.worst },
+            slack: self.slack.max(other.slack),
+            energy: self.energy.max(other.energy),
             border_bytes: self.border_bytes + other.border_bytes,
             variable_sweeps: self.variable_sweeps + other.variable_sweeps,
             digest: self.digest.merge(other.digest),
@@ -115,13 +110,22 @@ pub(super) struct Memo {
     bound: i128,
     bound_round: Round,
     /// The bound and the best score when the job last made progress, and that round.
-    mark: (i128, Option<i128>),
+    progress_bound: i128,
+    progress_score: Option<i128>,
     progress_round: Round,
     directive: Directive,
     was_warmed: bool,
-    /// The first round at this temperature, and the smooth dual and the cycles at the start of this window.
+    /// The first round at this temperature.
     level_round: Round,
-    window: Option<(Round, i128, u64)>,
+    window: Option<Window>,
+}
+
+/// How things stood when the judge began to measure a smooth dual's fall.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Window {
+    round: Round,
+    warm_dual: i128,
+    cycles: u64,
 }
 
 impl Memo {
@@ -180,25 +184,33 @@ impl Judge {
         report::gap(self.bound(memo) - score?, tally.ceiling - self.bound(memo))
     }
 
+    /// How far the bound lies below the ceiling, in the solver's units.
+    fn depth(&self, memo: &Memo, tally: &Tally) -> i128 {
+        (tally.ceiling << self.extra_bits) - memo.bound
+    }
+
     /// What is left to close, in the solver's units. Without a labeling, a guess.
     fn excess(&self, memo: &Memo, tally: &Tally) -> i128 {
-        let guess =
-            (((tally.ceiling << self.extra_bits) - memo.bound) / 10).max(1 << (self.fraction_bits + self.extra_bits));
+        let guess = (self.depth(memo, tally) / 10).max(1 << (self.fraction_bits + self.extra_bits));
         memo.score().map_or(guess, |score| memo.bound - (score << self.extra_bits))
     }
 
     /// Progress is the first allowed labeling, or a bound and a score that have closed some of the gap between them.
     fn note_progress(&self, round: Round, memo: &mut Memo, tally: &Tally) {
-        let closed = match (memo.mark.1, memo.score()) {
+        let closed = match (memo.progress_score, memo.score()) {
             (None, Some(_)) => i128::MAX,
-            (before, now) => memo.mark.0 - memo.bound + ((now.unwrap_or(0) - before.unwrap_or(0)) << self.extra_bits),
+            (before, now) => {
+                let gain = now.unwrap_or(0) - before.unwrap_or(0);
+                memo.progress_bound - memo.bound + (gain << self.extra_bits)
+            }
         };
         let share = if self.can_anneal && !memo.was_warmed { 10 } else { 50 };
         if round == 1 || closed > self.excess(memo, tally) / share {
-            (memo.mark, memo.progress_round) = ((memo.bound, memo.score()), round);
+            (memo.progress_bound, memo.progress_score, memo.progress_round) = (memo.bound, memo.score(), round);
         }
     }
 
+    /// Asks more of the tiles when progress stops: first a finer tolerance, then warmth.
     fn steer(&self, round: Round, memo: &mut Memo, tally: &Tally) {
         let waited = round - memo.progress_round;
         if waited >= ROUNDS_BEFORE_SQUEEZE {
@@ -207,7 +219,7 @@ impl Judge {
         let excess = self.excess(memo, tally) as f64;
         if self.can_anneal && !memo.was_warmed && waited >= COLD_PATIENCE {
             let temperature = (excess / (tally.factors as f64).max(1.0).sqrt()).max(1.0);
-            let depth = ((tally.ceiling << self.extra_bits) - memo.bound) as f64;
+            let depth = self.depth(memo, tally) as f64;
             let temperature = temperature.min((depth + excess) / (tally.factors as f64).max(1.0));
             memo.directive = Directive { temperature, tightens: self.config.tighten, ..memo.directive };
             (memo.was_warmed, memo.level_round) = (true, round);
@@ -218,15 +230,16 @@ impl Judge {
 
     /// Lowers the temperature once the smooth dual falls by little against its height above the bound.
     fn cool(&self, round: Round, memo: &mut Memo, tally: &Tally, excess: f64) {
-        let (since, dual, cycles) = *memo.window.get_or_insert((round, tally.warm_dual, tally.cycles));
-        if round < since + WINDOW {
+        let now = Window { round, warm_dual: tally.warm_dual, cycles: tally.cycles };
+        let start = *memo.window.get_or_insert(now);
+        if round < start.round + WINDOW {
             return;
         }
-        let (fall, height) = ((dual - tally.warm_dual) as f64, (tally.warm_dual - tally.bound) as f64);
-        memo.window = Some((round, tally.warm_dual, tally.cycles));
-        let has_settled = fall.abs() < SETTLED * height && cycles == tally.cycles;
+        let (fall, height) = ((start.warm_dual - now.warm_dual) as f64, (tally.warm_dual - tally.bound) as f64);
+        memo.window = Some(now);
+        let has_settled = fall.abs() < SETTLED * height && start.cycles == now.cycles;
         if has_settled || round >= memo.level_round + LEVEL_ROUNDS_MAX {
-            let depth = ((tally.ceiling << self.extra_bits) - memo.bound) as f64;
+            let depth = self.depth(memo, tally) as f64;
             let is_fine =
                 height < (self.config.tolerance.min(1e-3) * depth).max(FINE * excess) || tally.temperature < 16.0;
             memo.directive.temperature = if is_fine { 0.0 } else { tally.temperature / 2.0 };
@@ -257,14 +270,10 @@ impl Judge {
         let labeling = if memo.best_round == 0 { tally } else { &memo.best };
         let mut done = self.event(json!({"event": "done", "status": status}), round, memo, labeling);
         if tally.is_infeasible {
-            done["status"] = json!("infeasible");
-            done["reason"] = json!(crate::INFEASIBLE);
+            ending::fail_as_infeasible(&mut done);
         } else if memo.best_round == 0 {
-            done["status"] = json!("no_labeling");
-            done["reason"] = json!(format!("no allowed labeling was found in {round} rounds, though there may be one"));
-        }
-        if done.get("reason").is_some() {
-            done["event"] = json!("failed");
+            let reason = format!("no allowed labeling was found in {round} rounds, though there may be one");
+            ending::fail(&mut done, "no_labeling", &reason);
         }
         done["best_round"] = json!(memo.best_round);
         done["bound_round"] = json!(memo.bound_round);

@@ -8,7 +8,7 @@ use seamline_model::{Needs, TileId};
 use super::palette;
 use crate::cycles::{self, CYCLES_PER_VARIABLE};
 use crate::projection::entries;
-use crate::ties::{TABULATED_MAX, Ties};
+use crate::ties::{Joint, TABULATED_MAX, Ties};
 use crate::vectors::LANE_BYTES;
 use crate::whole::Whole;
 
@@ -22,6 +22,8 @@ const STATE_BYTES_MIN: u64 = 1 << 20;
 const BORDER_BYTES_MAX: u64 = 4 << 30;
 const LANES_PER_CUT_LINK: u64 = 16;
 const LANES_MIN: u64 = 1 << 16;
+/// The most bytes of a label, as a varint.
+const LABEL_BYTES: u64 = 5;
 
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
@@ -33,46 +35,44 @@ pub(super) struct Limits {
 impl Limits {
     pub fn new(header: &Header, tightens: bool, whole: Option<&Whole>, ties: &BTreeMap<TileId, Ties>) -> Limits {
         let (piece, tiles, labels) = (header.largest, u64::from(header.tiles), u64::from(header.labels_max));
-        let tied = match whole {
-            Some(_) => ties.values().map(tied_lanes).max().unwrap_or(0),
+        let (tied_lanes, tied_entries) = match whole {
+            Some(_) => (most(ties, tied_lanes), most(ties, tied_entries)),
             None if tightens => {
-                (piece.links + 5 * CYCLES_PER_VARIABLE as u64 * piece.own) * labels.pow(2).min(TABULATED_MAX)
+                let ends = piece.links + 5 * CYCLES_PER_VARIABLE as u64 * piece.own;
+                let lanes = ends * labels.pow(2).min(TABULATED_MAX);
+                (lanes, cycles::TOTAL_ENTRIES_MAX + lanes)
             }
-            None => 0,
+            None => (0, 0),
         };
+
         // Any link may be a spoke, which has a second port at its centre.
         let centres = piece.links + piece.regions;
-        let mut lanes = piece.link_labels + piece.labels + centres * (labels + 1) + tied;
-        let mut state_bytes = 2 * LANE_BYTES * lanes;
-        let is_pruned = piece.entries == 0 && tied == 0 && labels > palette::FEW_LABELS.into();
+        let mut lanes = piece.link_labels + piece.labels + centres * (labels + 1) + tied_lanes;
+        let mut message_bytes = 2 * LANE_BYTES * lanes;
+        let is_pruned = piece.entries == 0 && tied_lanes == 0 && labels > palette::FEW_LABELS.into();
         if is_pruned {
             lanes = lanes.min(palette::lanes_max(piece.links + centres + piece.own + piece.ghosts));
-            state_bytes = state_bytes.min(STATE_BYTES_MIN.max(STATE_BYTES_PER_LINK * piece.links));
+            message_bytes = message_bytes.min(STATE_BYTES_MIN.max(STATE_BYTES_PER_LINK * piece.links));
         }
         let state_bytes = match whole {
-            Some(_) => state_bytes + 5 * header.variables + 1024,
-            None if state_bytes <= STATE_BYTES_MAX / tiles => state_bytes + 1024,
+            Some(_) => message_bytes + LABEL_BYTES * header.variables + 1024,
+            None if message_bytes <= STATE_BYTES_MAX / tiles => message_bytes + 1024,
             None => 0,
         };
 
         let is_rationed = is_pruned || LANE_BYTES * piece.cut_link_labels > BORDER_BYTES_MAX / tiles;
         let ration = LANES_MIN.max(LANES_PER_CUT_LINK * piece.cut_links);
         let offered_lanes = (is_rationed && ration < piece.cut_link_labels).then_some(ration);
-        let scouting = whole.map_or(0, |_| LANE_BYTES * tied + 5 * (header.variables + piece.own) + 16 * tiles);
-        let offered = offered_lanes.unwrap_or(piece.cut_link_labels);
-        let border_bytes = LANE_BYTES * offered + 32 * piece.cut_links + scouting + 1024;
+        let offer_bytes = LANE_BYTES * offered_lanes.unwrap_or(piece.cut_link_labels) + 32 * piece.cut_links;
+        // On a small graph joints span tiles, and labels go to the scout and back.
+        let added_bytes = LANE_BYTES * tied_lanes + LABEL_BYTES * (header.variables + piece.own) + 16 * tiles;
+        let border_bytes = offer_bytes + whole.map_or(0, |_| added_bytes) + 1024;
 
-        let cycles = match whole {
-            Some(_) => ties.values().map(tied_entries).max().unwrap_or(0),
-            None => u64::from(tightens) * (cycles::TOTAL_ENTRIES_MAX + tied),
-        };
-        let tables = piece.entries + 3 * piece.table_max + cycles;
-        let net = 8 * tables + 20 * lanes + 200 * piece.links + 4 * (state_bytes + border_bytes);
+        let entries = piece.entries + 3 * piece.table_max + tied_entries;
+        let net_bytes = 8 * entries + 20 * lanes + 200 * piece.links + 4 * (state_bytes + border_bytes);
+        let scout_bytes = whole.map_or(0, |whole| 2 * whole.piece.extent().bytes());
         let needs = Needs {
-            workspace_bytes: piece.bytes()
-                + net
-                + whole.map_or(0, |whole| 2 * whole.piece.extent().bytes())
-                + (8 << 20),
+            workspace_bytes: piece.bytes() + net_bytes + scout_bytes + (8 << 20),
             state_bytes,
             border_bytes,
             output_bytes: OUTPUT_BYTES_PER_VARIABLE * piece.own + 16 * piece.cut_links + 9 * piece.cut_rows + 1024,
@@ -88,6 +88,11 @@ impl Limits {
     }
 }
 
+/// The most in any tile.
+fn most(ties: &BTreeMap<TileId, Ties>, measure: fn(&Ties) -> u64) -> u64 {
+    ties.values().map(measure).max().unwrap_or(0)
+}
+
 /// The entries of a tile's cycles, and of the regions that its joints may make it write out.
 fn tied_entries(ties: &Ties) -> u64 {
     let regions = ties.joints.iter().map(|joint| joint.regions.len() as u64 * entries(joint.sizes.iter().copied()));
@@ -96,11 +101,8 @@ fn tied_entries(ties: &Ties) -> u64 {
 
 /// The lanes of a tile's joints, at each of their ports and links.
 fn tied_lanes(ties: &Ties) -> u64 {
-    let lanes = |joint: usize| entries(ties.joints[joint].sizes.iter().copied());
-    let ends = ties
-        .joints
-        .iter()
-        .enumerate()
-        .map(|(i, joint)| lanes(i) * (2 + joint.regions.len() + joint.copies.len()) as u64);
-    ends.sum::<u64>() + ties.cycles.iter().flat_map(|cycle| &cycle.sides).map(|&(joint, _)| lanes(joint)).sum::<u64>()
+    let lanes = |joint: &Joint| entries(joint.sizes.iter().copied());
+    let ends = ties.joints.iter().map(|joint| lanes(joint) * (2 + joint.regions.len() + joint.copies.len()) as u64);
+    let sides = ties.cycles.iter().flat_map(|cycle| &cycle.sides).map(|&(joint, _)| lanes(&ties.joints[joint]));
+    ends.chain(sides).sum()
 }

@@ -2,7 +2,7 @@
 
 mod judge;
 mod limits;
-pub(crate) mod palette;
+mod palette;
 mod record;
 mod rounding;
 mod scout;
@@ -20,10 +20,10 @@ use serde::{Deserialize, Serialize};
 use self::judge::{Judge, Tally};
 use self::limits::Limits;
 use self::scout::SCOUT;
-use crate::cycles;
 use crate::scores::extra_bits;
 use crate::ties::Ties;
 use crate::whole::Whole;
+use crate::{cycles, ending};
 
 /// Everything, besides the graph and its tiles, that decides a labeling job's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ pub struct Labeling {
 impl Labeling {
     /// Checks the config. A small graph is read here, and a large one not at all.
     pub fn new(graph: Arc<dyn Graph>, config: LabelConfig) -> Result<Labeling, InputError> {
-        crate::check_stopping(config.tolerance, config.max_rounds)?;
+        ending::check(config.tolerance, config.max_rounds)?;
         let whole = Whole::read(&*graph)?;
         let labeling = Labeling::with(graph, config, whole);
         if config.tighten && !labeling.limits.keeps_state() {
@@ -90,19 +90,19 @@ impl Labeling {
             added_seams.entry(one).or_default().push(other);
         }
         let limits = Limits::new(header, config.tighten, whole.as_ref(), &ties);
+        // A job that anneals is steered closely. Any other only needs room for its stragglers.
+        let lag = match header.tiles {
+            1 => 1,
+            _ if limits.keeps_state() => 4,
+            _ => 8,
+        };
         let judge = Judge {
             config,
             variables: header.variables,
             fraction_bits: header.fraction_bits,
             extra_bits: extra_bits(header.fraction_bits),
             can_anneal: limits.keeps_state(),
-            lag: if header.tiles == 1 {
-                1
-            } else if limits.keeps_state() {
-                4
-            } else {
-                8
-            },
+            lag,
         };
         Labeling { graph, judge, limits, whole, ties, added_seams }
     }
@@ -133,8 +133,8 @@ impl Program for Labeling {
         self.orders(turn).map(|orders| self.run(turn, orders)).transpose()
     }
 
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        codec::encode(&record::tally(tile, record, inbox, self.judge.extra_bits))
+    fn tally(&self, _: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        codec::encode(&record::tally(record, inbox, self.judge.extra_bits))
     }
 
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {

@@ -4,37 +4,37 @@
 //! and those that its links speak for. The [rest](crate::lanes) is an optimist, so as long as it does not win, nothing
 //! has been lost. Where it wins, the palette grows.
 
-use seamline_model::graph::{FORBIDDEN, Score};
+use seamline_model::graph::FORBIDDEN;
 
 use crate::frame::{Frame, Source};
-use crate::lanes::REST;
-use crate::net::Kernel;
+use crate::lanes::{REST, has_rest, rest_of};
+
 use crate::ragged::Ragged;
+use crate::scores::best;
 use crate::seam::Seam;
 
 /// A node with no more labels than this has them all in play.
-pub(crate) const FEW_LABELS: u32 = 12;
+pub(super) const FEW_LABELS: u32 = 12;
 /// How many of its best labels a variable starts with, and how many of those it lends to its neighbours.
 const OWN: usize = 3;
 const LENT: usize = 1;
 
 /// The most lanes that pruned nodes may have at so many ports and nodes together.
-pub(crate) fn lanes_max(ends: u64) -> u64 {
+pub(super) fn lanes_max(ends: u64) -> u64 {
     (16 * ends).max(6 << 20)
 }
 
-pub(crate) struct Palettes {
+pub(super) struct Palettes {
     is_pruned: Vec<bool>,
 }
 
 impl Palettes {
     pub fn new(frame: &Frame<'_>) -> Palettes {
         let net = &frame.net;
-        let is_dense =
-            |&port: &u32| matches!(net.factors[net.ports[port as usize].factor as usize].kernel, Kernel::Dense(_));
+
         let is_pruned = |node: usize| {
             let has_many = net.nodes[node].size > FEW_LABELS && node < frame.first_joint;
-            frame.is_idle(node) || (has_many && !net.ports_of[node].iter().any(is_dense))
+            frame.is_idle(node) || (has_many && !net.ports_at(node).any(|port| net.is_dense(port)))
         };
         Palettes { is_pruned: (0..net.nodes.len()).map(is_pruned).collect() }
     }
@@ -45,7 +45,7 @@ impl Palettes {
         for (seam, links) in seams.iter().zip(&frame.links).filter(|(seam, _)| seam.is_open()) {
             for (i, link) in links.iter().enumerate().filter(|(_, link)| self.is_pruned[link.node as usize]) {
                 for (lanes, values) in [seam.own.get(i), seam.other.get(i)] {
-                    let rest = if lanes.last() == Some(&REST) { values[lanes.len() - 1] } else { FORBIDDEN };
+                    let rest = rest_of(lanes, values).unwrap_or(FORBIDDEN);
                     let above = lanes.iter().zip(values).filter(|&(_, &value)| value > rest);
                     wanted.extend(above.map(|(&label, _)| (link.node, label)));
                 }
@@ -64,12 +64,8 @@ impl Palettes {
             }
         }
         for &(node, label) in lent.iter().filter(|&&(_, label)| label != REST) {
-            let is_seen = |other: usize| self.is_pruned[other];
-            wanted.extend(
-                neighbours(frame, node as usize)
-                    .filter(|&other| is_seen(other))
-                    .map(|other| (other as u32, label + shift(frame, other))),
-            );
+            let pruned = neighbours(frame, node as usize).filter(|&other| self.is_pruned[other]);
+            wanted.extend(pruned.map(|other| (other as u32, label + shift(frame, other))));
         }
         self.lanes(frame, &wanted)
             .or_else(|| self.lanes(frame, &[]))
@@ -81,18 +77,15 @@ impl Palettes {
         let net = &frame.net;
         let favourite = |node: usize| net.lanes[node][net.nodes[node].favourite as usize];
         let (mut wanted, mut nearby) = (Vec::new(), Vec::new());
-        for node in
-            (0..net.nodes.len()).filter(|&node| net.nodes[node].last_leads && net.lanes[node].last() == Some(&REST))
-        {
+        let rest_leads = |&node: &usize| net.nodes[node].last_leads && has_rest(&net.lanes[node]);
+        for node in (0..net.nodes.len()).filter(rest_leads) {
             nearby.extend(neighbours(frame, node).chain([node]));
-            let has_scores = if let Source::Variable(scores) = frame.sources[node] {
-                wanted.extend(
-                    best(scores, net.lanes[node].len() * 3 / 2 + OWN).into_iter().map(|label| (node as u32, label)),
-                );
-                true
-            } else {
-                false
-            };
+            if let Source::Variable(scores) = frame.sources[node] {
+                let count = net.lanes[node].len() * 3 / 2 + OWN;
+                wanted.extend(best(scores, count).into_iter().map(|label| (node as u32, label)));
+            }
+            // A node without scores has no labels of its own to try, so it takes all of its neighbours'.
+            let has_scores = matches!(frame.sources[node], Source::Variable(_));
             for other in neighbours(frame, node) {
                 let labels = net.lanes[other].iter().filter(|&&label| !has_scores || label == favourite(other));
                 let labels =
@@ -127,9 +120,9 @@ impl Palettes {
             }
         }
         let ends = |node: usize| if self.is_pruned[node] { net.ports_of[node].len() + 1 } else { 0 };
-        let (used, ends) =
-            (0..lanes.len()).fold((0, 0), |(used, all), i| (used + ends(i) * lanes[i].len(), all + ends(i)));
-        (used as u64 <= lanes_max(ends as u64)).then_some(lanes)
+        let used: usize = (0..lanes.len()).map(|node| ends(node) * lanes[node].len()).sum();
+        let all_ends: usize = (0..lanes.len()).map(ends).sum();
+        (used as u64 <= lanes_max(all_ends as u64)).then_some(lanes)
     }
 }
 
@@ -141,26 +134,5 @@ fn shift(frame: &Frame<'_>, node: usize) -> u32 {
 /// The nodes across a node's Potts tables and spokes.
 fn neighbours(frame: &Frame<'_>, node: usize) -> impl Iterator<Item = usize> {
     let net = &frame.net;
-    let is_pair = |&port: &usize| !matches!(net.factors[net.ports[port].factor as usize].kernel, Kernel::Dense(_));
-    net.ports_of[node]
-        .iter()
-        .map(|&port| port as usize)
-        .filter(is_pair)
-        .map(|port| net.ports[net.opposite(port)].node as usize)
-}
-
-/// The places of the best scores, best first.
-pub(crate) fn best(scores: &[Score], count: usize) -> Vec<u32> {
-    let (mut best, mut bar): (Vec<u32>, _) =
-        (Vec::with_capacity(count + 1), if count == 0 { Score::MAX } else { Score::MIN });
-    for (place, &score) in (0..).zip(scores) {
-        if score > bar {
-            best.insert(best.partition_point(|&other| scores[other as usize] >= score), place);
-            if best.len() >= count {
-                best.truncate(count);
-                bar = scores[best[count - 1] as usize];
-            }
-        }
-    }
-    best
+    net.ports_at(node).filter(|&port| !net.is_dense(port)).map(|port| net.node_of(net.opposite(port)))
 }

@@ -1,17 +1,17 @@
 //! What a tile's round leaves behind, and the tally that follows from it and its neighbours' borders.
 
 use bytes::Bytes;
-use seamline_model::graph::{Piece, Region, Score, Table};
+use seamline_model::graph::{Piece, Region, Score, Table, Variable};
 use seamline_model::report::Digest;
 use seamline_model::{Record, TileId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::judge::{Tally, TileGap};
+use super::judge::Tally;
 use crate::frame::place;
 use crate::lanes::lane_of;
 use crate::projection::each_labeling;
 use crate::scores::is_forbidden;
-use crate::seam::Seam;
+use crate::seam::{Seam, decode_borders};
 use crate::search::entry;
 use crate::vectors::Vectors;
 
@@ -58,8 +58,15 @@ pub(super) struct Note {
 pub(super) struct Pending {
     table: Table,
     own_labels: Vec<u32>,
-    /// For each ghost, its seam, its place among that seam's labels, and its label count.
-    ghosts: Vec<(u32, u32, u32)>,
+    ghosts: Vec<Ghost>,
+}
+
+/// Where a ghost's label will be told: on which seam, and at which place among that seam's labels.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Ghost {
+    seam: u32,
+    place: u32,
+    labels: u32,
 }
 
 impl Note {
@@ -76,13 +83,13 @@ impl Note {
         piece.own_scores().zip(own_labels).for_each(|(scores, &label)| note.sums.count(scores[label as usize]));
 
         let mut counts = vec![0; neighbours.len()];
-        let address = |ghost: &seamline_model::graph::Variable| {
+        let address = |ghost: &Variable| {
             let seam = place(neighbours, ghost.tile);
             counts[seam] += 1;
-            (seam as u32, counts[seam] - 1, ghost.labels)
+            Ghost { seam: seam as u32, place: counts[seam] - 1, labels: ghost.labels }
         };
         let addresses: Vec<_> = piece.variables[piece.own..].iter().map(address).collect();
-        for region in piece.regions.iter().filter(|region| region.owner == piece.tile) {
+        for region in piece.own_regions() {
             if piece.is_cut(region) {
                 note.defer(piece, region, &addresses, &mut labels);
             } else {
@@ -92,7 +99,7 @@ impl Note {
         note
     }
 
-    fn defer(&mut self, piece: &Piece, region: &Region, addresses: &[(u32, u32, u32)], labels: &mut [u32]) {
+    fn defer(&mut self, piece: &Piece, region: &Region, addresses: &[Ghost], labels: &mut [u32]) {
         let (own, ghosts): (Vec<usize>, Vec<usize>) =
             region.scope.iter().map(|&v| v as usize).partition(|&v| v < piece.own);
         let mut pending = Pending {
@@ -101,7 +108,8 @@ impl Note {
             ghosts: ghosts.iter().map(|&ghost| addresses[ghost - piece.own]).collect(),
         };
         if let Table::Dense(_) = region.table {
-            let (sizes, mut row): (Vec<u32>, _) = (pending.ghosts.iter().map(|ghost| ghost.2).collect(), Vec::new());
+            let (sizes, mut row): (Vec<u32>, _) =
+                (pending.ghosts.iter().map(|ghost| ghost.labels).collect(), Vec::new());
             each_labeling(&sizes, |chosen| {
                 ghosts.iter().zip(chosen).for_each(|(&ghost, &label)| labels[ghost] = label);
                 row.push(entry(piece, region, labels));
@@ -113,17 +121,13 @@ impl Note {
     }
 }
 
-/// So many borders. Before round 0 they are empty.
-pub(super) fn borders(bytes: &[Bytes], count: usize) -> Vec<Border> {
-    (0..count).map(|i| bytes.get(i).map(|bytes| codec::decode(bytes)).unwrap_or_default()).collect()
-}
-
-pub(super) fn tally(tile: TileId, record: &Record, inbox: &[Bytes], extra_bits: u32) -> Tally {
+/// Completes a tile's sums with its links, and with the regions that waited for its neighbours' labels.
+pub(super) fn tally(record: &Record, inbox: &[Bytes], extra_bits: u32) -> Tally {
     let Note { sums: mut tally, pending, rows } = codec::decode(&record.note);
-    let (own, others) = (borders(&record.borders, inbox.len()), borders(inbox, inbox.len()));
+    let [own, others]: [Vec<Border>; 2] = [&record.borders[..], inbox].map(|all| decode_borders(all, inbox.len()));
     for Pending { table, own_labels: mut labels, ghosts } in pending {
-        labels.extend(ghosts.iter().map(|&(seam, place, _)| others[seam as usize].labels[place as usize]));
-        tally.count(table.entry(&rows, ghosts.iter().map(|ghost| ghost.2), &labels));
+        labels.extend(ghosts.iter().map(|ghost| others[ghost.seam as usize].labels[ghost.place as usize]));
+        tally.count(table.entry(&rows, ghosts.iter().map(|ghost| ghost.labels), &labels));
     }
     let mut slack = tally.bound - (tally.score << extra_bits);
     for (own, other) in own.iter().zip(&others) {
@@ -140,11 +144,7 @@ pub(super) fn tally(tile: TileId, record: &Record, inbox: &[Bytes], extra_bits: 
             slack += offered(seam.own) + (i128::from(term) - offered(seam.own) - offered(seam.other)) / 2;
         }
     }
-    let energy = (tally.ceiling - tally.score) << extra_bits;
-    tally.worst = TileGap {
-        tile,
-        slack: if tally.violations > 0 { f64::MAX } else { slack.max(0) as f64 },
-        energy: energy as f64,
-    };
+    tally.slack = if tally.violations > 0 { f64::MAX } else { slack.max(0) as f64 };
+    tally.energy = ((tally.ceiling - tally.score).max(0) << extra_bits) as f64;
     tally
 }

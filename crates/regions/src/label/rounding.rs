@@ -86,7 +86,7 @@ impl Rounding<'_> {
             search.find_allowed(&mut Rng::with_seed(u64::from(round) << 32 | u64::from(tile.0)), FINDING);
         }
         if !FRESH_ROUNDS.contains(&(round % PERIOD)) {
-            search.climb(0..piece.own);
+            search.climb();
             search.fuse(&decode_labels(header, &record.output).expect("the tile's own output").values);
         }
         search.labels.truncate(piece.own);

@@ -36,7 +36,9 @@ pub(super) fn consult(
         std::iter::once(proposal.to_vec()).chain(others.iter().map(|other| other.scouting.clone())).collect();
     let found = scout(whole, turn.round, best.clone(), &proposals);
     let before = std::mem::replace(best, found.clone().unwrap_or_else(|| vec![0; whole.piece.own]));
-    (1..).zip(borders.iter_mut()).for_each(|(tile, border)| border.scouting = part(best, tile));
+    for (tile, border) in (1..).zip(borders.iter_mut()) {
+        border.scouting = part(best, tile);
+    }
     // The others hear of a labeling a round late, and all must report the same one.
     found.map(|_| part(if before.is_empty() || borders.is_empty() { best } else { &before }, 0))
 }
@@ -49,7 +51,7 @@ fn scout(whole: &Whole, round: Round, best: Vec<u32>, proposals: &[Vec<u32>]) ->
         members.iter().zip(labels).for_each(|(&variable, &label)| proposed[variable as usize] = label);
     }
     let mut search = Search::new(piece, proposed.clone());
-    search.climb(0..piece.own);
+    search.climb();
     let has_allowed = !best.is_empty() && Search::new(piece, best.clone()).is_allowed();
     // Every other round searches twice as long, every fourth four times, and so on: some proofs take long.
     let budget = if has_allowed { IMPROVING } else { FINDING << (round + 1).trailing_zeros().min(6) };

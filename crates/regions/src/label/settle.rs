@@ -7,12 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use super::palette::Palettes;
 use crate::frame::Frame;
+use crate::momentum::Momentum;
 use crate::ragged::Ragged;
 use crate::seam::Seam;
 use crate::ties::Ties;
 
-/// The most of its last step that a warm tile takes again.
-const MOMENTUM_MAX: f64 = 0.97;
 /// How often the palettes may grow after a sweep.
 const GROWTHS_MAX: u32 = 4;
 /// The most sweeps in a round. A tile that has forgotten its messages needs more, the longer it has been kept awake.
@@ -60,7 +59,7 @@ impl Kept {
         let last = std::mem::replace(&mut self.point, if gathers { frame.point() } else { Vec::new() });
         self.streak = if gathers && last.len() == self.point.len() { self.streak + 1 } else { 0 };
         if self.streak > 0 {
-            frame.hasten(&last, (f64::from(self.streak) / f64::from(self.streak + 3)).min(MOMENTUM_MAX));
+            frame.hasten(&last, Momentum::after(self.streak));
         }
 
         let sweep = |frame: &mut Frame<'_>, nodes: &[usize], sweeps: u32| match temperature {

@@ -4,14 +4,14 @@ use bytes::Bytes;
 use seamline_model::graph::{Piece, encode_labels};
 use seamline_model::{InputError, Program, Record, Step, TileId, Turn, codec};
 
-use super::Labeling;
 use super::judge::{Directive, Tally};
-use super::record::{self, Border, Choice, Note};
+use super::record::{Border, Choice, Note};
 use super::rounding::Rounding;
 use super::settle::{Effort, Kept};
+use super::{Labeling, scout};
 use crate::cycles;
 use crate::frame::{Frame, place};
-use crate::seam::{Seam, Terms};
+use crate::seam::{Seam, decode_borders};
 use crate::ties::{self, Ties};
 
 /// What a round asks of a tile.
@@ -29,12 +29,13 @@ impl Labeling {
         let limit = 0.9 * self.judge.config.tolerance / f64::from(1 << directive.squeeze);
         let is_needed =
             self.whole.is_some() || turn.round <= 1 || directive.temperature > 0.0 || last.temperature > 0.0;
-        (is_needed || last.worst.slack > limit * last.worst.energy).then_some(Orders { directive, last })
+        (is_needed || last.slack > limit * last.energy).then_some(Orders { directive, last })
     }
 
     pub(super) fn run(&self, turn: Turn<'_>, orders: Orders) -> Result<Step, InputError> {
         let (piece, neighbours) = (self.graph.read(turn.tile)?, self.neighbours(turn.tile));
-        let [own, others] = [&turn.record.borders[..], turn.inbox].map(|all| record::borders(all, neighbours.len()));
+        let [own, others]: [Vec<Border>; 2] =
+            [&turn.record.borders[..], turn.inbox].map(|all| decode_borders(all, neighbours.len()));
         let seams: Vec<_> =
             own.iter().zip(&others).map(|(own, other)| Seam { own: &own.offers, other: &other.offers }).collect();
         let (mut kept, ties): (Kept, _) = (codec::decode(turn.state), self.ties(&piece));
@@ -52,12 +53,12 @@ impl Labeling {
         let mut chosen = rounding.round(&mut frame, &seams);
         let mut borders: Vec<Border> = neighbours.iter().map(|_| Border::default()).collect();
         let answer = match &self.whole {
-            Some(whole) => {
-                super::scout::consult(whole, turn, &chosen[..piece.own], &others, &mut kept.best, &mut borders)
-            }
+            Some(whole) => scout::consult(whole, turn, &chosen[..piece.own], &others, &mut kept.best, &mut borders),
             None => Some(rounding.polish(&piece, &chosen, self.graph.header())),
         };
-        answer.iter().for_each(|answer| chosen[..piece.own].copy_from_slice(answer));
+        if let Some(answer) = &answer {
+            chosen[..piece.own].copy_from_slice(answer);
+        }
         announce(&frame, &neighbours, &chosen, &mut borders);
         let output = encode_labels(&piece, &chosen[..piece.own]);
         let mut note = Note::new(&piece, &neighbours, &chosen[..piece.own], &output);
@@ -86,8 +87,7 @@ impl Labeling {
         let mut ties = Ties { joints: ties::children(piece), cycles: Vec::new() };
         let added = match self.whole {
             None if self.judge.config.tighten && self.limits.keeps_state() => {
-                cycles::plan(piece, piece.regions.iter().filter(|region| region.owner == piece.tile))
-                    .remove(&piece.tile)
+                cycles::plan(piece, piece.own_regions()).remove(&piece.tile)
             }
             _ => self.ties.get(&piece.tile).cloned(),
         };
@@ -109,7 +109,7 @@ impl Labeling {
             grain = grain.min(orders.directive.temperature / 4096.0);
         }
         let lanes_max = self.limits.offered_lanes.map_or(usize::MAX, |lanes| (lanes as usize / links.max(1)).max(2));
-        let (offers, linked) = frame.offers(Terms { grain, lanes_max });
+        let (offers, linked) = frame.offers(grain, lanes_max);
         borders.iter_mut().zip(offers).for_each(|(border, offers)| border.offers = offers);
         Some(linked? + frame.net.dual(0.0, |node| frame.net.nodes[node].links == 0)?)
     }
@@ -130,8 +130,9 @@ fn announce(frame: &Frame<'_>, neighbours: &[TileId], labels: &[u32], borders: &
     }
     told.sort_unstable();
     told.dedup();
-    told.into_iter()
-        .for_each(|(tile, variable)| borders[place(neighbours, tile)].labels.push(labels[variable as usize]));
+    for (tile, variable) in told {
+        borders[place(neighbours, tile)].labels.push(labels[variable as usize]);
+    }
     for (border, links) in borders.iter_mut().zip(&frame.links) {
         border.choices = links.iter().map(|link| Choice::new(labels[link.node as usize], link.is_home)).collect();
     }

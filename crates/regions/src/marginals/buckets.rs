@@ -11,8 +11,11 @@ use crate::frame::{Frame, Source};
 use crate::net::Kernel;
 use crate::projection::{Projection, entries};
 
+/// So many of a bucket's clusters are tried for each region. A hub's bucket has thousands.
+const TRIED_MAX: usize = 32;
+
 #[derive(Default)]
-pub(super) struct Cluster {
+struct Cluster {
     /// Its variables, latest first. The last is the one that it eliminates.
     scope: Vec<u32>,
     /// Its regions, as places in the piece, and the earlier clusters whose heads it holds.
@@ -48,19 +51,17 @@ impl Buckets {
             scope.dedup();
             scope
         };
-        let (mut waiting, mut stars): (BTreeMap<u64, Vec<Cluster>>, _) = Default::default();
+        let (mut waiting, mut stars) = (BTreeMap::new(), Vec::new());
         let wait = |waiting: &mut BTreeMap<u64, Vec<Cluster>>, item: Cluster| {
             waiting.entry(turn(item.scope[item.scope.len() - 1])).or_default().push(item);
         };
         for (i, region) in piece.regions.iter().enumerate().filter(|(_, region)| region.owner == piece.tile) {
             let is_closed = !matches!(region.table, Table::Dense(_)) && size(&region.scope) > tabulated_max;
             if is_closed && matches!(region.table, Table::Robust { .. }) {
-                Vec::push(&mut stars, i);
+                stars.push(i);
             } else {
-                wait(
-                    &mut waiting,
-                    Cluster { scope: sorted(region.scope.clone()), regions: vec![i], heads: Vec::new(), is_closed },
-                );
+                let scope = sorted(region.scope.clone());
+                wait(&mut waiting, Cluster { scope, regions: vec![i], heads: Vec::new(), is_closed });
             }
         }
         let order = sorted((0..piece.variables.len() as u32).collect()).into_iter().rev().collect();
@@ -71,7 +72,7 @@ impl Buckets {
             for item in items {
                 let open = buckets.clusters[first..]
                     .iter_mut()
-                    .take(32)
+                    .take(TRIED_MAX)
                     .filter(|cluster| !cluster.is_closed && !item.is_closed);
                 let joined = open.map(|cluster| (sorted([&cluster.scope[..], &item.scope].concat()), cluster));
                 let fitting =
@@ -120,18 +121,15 @@ impl Buckets {
                 continue;
             }
             let table = cluster.table(frame, &sizes);
-            frame.net.add_factor(Kernel::Dense(table), 1.0);
+            frame.net.add_factor(Kernel::Dense(table));
             frame.net.add_dense_port(head_nodes[head_nodes.len() - 1], &sizes, &(0..head.len()).collect::<Vec<_>>());
             frame.net.add_dense_port(variable, &sizes, &[head.len()]);
             for &earlier in &cluster.heads {
                 let scope = &self.clusters[earlier].scope;
                 let place =
                     |variable| cluster.scope.iter().position(|other| other == variable).expect("it holds this head");
-                frame.net.add_dense_port(
-                    head_nodes[earlier],
-                    &sizes,
-                    &scope[..scope.len() - 1].iter().map(place).collect::<Vec<_>>(),
-                );
+                let places: Vec<usize> = scope[..scope.len() - 1].iter().map(place).collect();
+                frame.net.add_dense_port(head_nodes[earlier], &sizes, &places);
                 before[variable as usize].push(head_nodes[earlier] as usize);
             }
         }
@@ -141,13 +139,9 @@ impl Buckets {
             let Table::Robust { cost, cap } = region.table else { unreachable!("only robust regions are stars") };
             let first_port = frame.net.ports.len();
             order.push(frame.add_star(region, cost, cap) as usize);
-            terms.extend(
-                region
-                    .scope
-                    .iter()
-                    .enumerate()
-                    .map(|(i, &variable)| Term { variable, head_port: first_port + 2 * i + 1 }),
-            );
+            // Each spoke has a port at its member, and then one at the centre.
+            let spokes = region.scope.iter().zip((first_port + 1..).step_by(2));
+            terms.extend(spokes.map(|(&variable, head_port)| Term { variable, head_port }));
         }
         (terms, order)
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{MarginalsConfig, Scale};
+use crate::ending;
 use crate::scores::{ERROR, is_forbidden};
 
 /// A job has stalled when the disagreement has not fallen by a tenth in so many rounds.
@@ -86,8 +87,7 @@ pub(super) fn verdict(config: MarginalsConfig, scale: Scale, round: Round, mut m
     let ending = Status::of(agrees, has_stalled || tally.is_infeasible, round >= config.max_rounds).map(|status| {
         let mut done = event(json!({"event": "done", "status": status}));
         if tally.is_infeasible {
-            (done["status"], done["reason"]) = (json!("infeasible"), json!(crate::INFEASIBLE));
-            done["event"] = json!("failed");
+            ending::fail_as_infeasible(&mut done);
         }
         done["stats"] =
             json!({"cut_edges": tally.cut_regions, "border_bytes": tally.border_bytes, "links": tally.links});

@@ -15,28 +15,28 @@ mod buckets;
 mod judge;
 mod order;
 mod pace;
+mod packing;
 mod tile;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_model::graph::{Graph, Header, OUTPUT_BYTES_PER_VARIABLE, Piece, Table, encode_marginals};
+use seamline_model::graph::{Graph, OUTPUT_BYTES_PER_VARIABLE, Piece, SCORE_MAX, Table, encode_marginals};
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict, codec};
 use serde::{Deserialize, Serialize};
 
-use self::buckets::Buckets;
 use self::judge::Tally;
 use self::pace::Pace;
+use self::packing::Packing;
+use self::tile::Tile;
+use crate::ending;
 use crate::relaxation::{Visit, relax_finely, relax_needs};
 use crate::scores::{extra_bits, is_forbidden};
-use crate::ties::TABULATED_MAX;
+
 use crate::vectors::LANE_BYTES;
 use crate::whole::Whole;
 
-/// The most entries in all clusters together, if they give the exact answer in one sweep, and if they do not.
-const EXACT_ENTRIES_MAX: u64 = 1 << 22;
-const ENTRIES_MAX: u64 = 1 << 19;
 /// In the solver's units, a temperature is about 2^this if the scores leave room, and never above 2^48.
 const TEMPERATURE_BITS: u32 = 32;
 const TEMPERATURE_MAX: f64 = (1u64 << 48) as f64;
@@ -68,16 +68,19 @@ struct Scale {
     temperature: f64,
 }
 
-/// How buckets are made.
-struct Packing {
-    /// Each variable's turn, if the graph is small. If not, a tile's inner variables go first, then all by number.
-    turns: Option<Vec<u32>>,
-    /// The most entries in a cluster.
-    limit: u64,
-    /// The most in a Potts or robust region that is written out.
-    tabulated_max: u64,
-    /// What that gives over all tiles: the clusters that are not their variable's first, their entries, and the most entries in one tile.
-    outcome: Option<[u64; 3]>,
+impl Scale {
+    /// Checks a temperature in the model's own units. Only a small graph's scores are known to leave room for more bits.
+    fn new(given: f64, fraction_bits: u32, whole: Option<&Whole>) -> Result<Scale, InputError> {
+        let (least, temperature) = (extra_bits(fraction_bits), given * (1u128 << fraction_bits) as f64);
+        if !(temperature > 0.0 && temperature * f64::from(1 << least) <= TEMPERATURE_MAX) {
+            let most = TEMPERATURE_MAX / (1u128 << (fraction_bits + least)) as f64;
+            let range = if temperature > 0.0 { format!("up to {most}") } else { "above 0".into() };
+            return Err(InputError::Invalid(format!("the temperature is {given}; give a number {range}")));
+        }
+        let wanted = TEMPERATURE_BITS.saturating_sub((temperature as u64).max(1).ilog2());
+        let extra_bits = whole.map_or(0, |whole| spare_bits(&whole.piece).min(wanted)).max(least);
+        Ok(Scale { extra_bits, temperature: temperature * (1u64 << extra_bits) as f64 })
+    }
 }
 
 /// A region graph and the config for its marginals.
@@ -91,21 +94,9 @@ pub struct Marginals {
 impl Marginals {
     /// Checks the config. A small graph is read here, and a large one not at all.
     pub fn new(graph: Arc<dyn Graph>, config: MarginalsConfig) -> Result<Marginals, InputError> {
-        crate::check_stopping(config.tolerance, config.max_rounds)?;
+        ending::check(config.tolerance, config.max_rounds)?;
         let (header, whole) = (graph.header(), Whole::read(&*graph)?);
-        let (least, temperature) =
-            (extra_bits(header.fraction_bits), config.temperature * (1u128 << header.fraction_bits) as f64);
-        if !(temperature > 0.0 && temperature * f64::from(1 << least) <= TEMPERATURE_MAX) {
-            let most = config.temperature / temperature * TEMPERATURE_MAX / f64::from(1 << least);
-            let range = if temperature > 0.0 { format!("up to {most}") } else { "above 0".into() };
-            return Err(InputError::Invalid(format!(
-                "the temperature is {}; give a number {range}",
-                config.temperature
-            )));
-        }
-        let wanted = TEMPERATURE_BITS.saturating_sub((temperature as u64).max(1).ilog2());
-        let extra_bits = whole.as_ref().map_or(0, |whole| spare_bits(&whole.piece).min(wanted)).max(least);
-        let scale = Scale { extra_bits, temperature: temperature * (1u64 << extra_bits) as f64 };
+        let scale = Scale::new(config.temperature, header.fraction_bits, whole.as_ref())?;
         let packing = match whole {
             Some(whole) if !header.has_counts => Packing::best(&*graph, &whole.piece)?,
             _ => Packing::unplanned(header),
@@ -120,31 +111,34 @@ impl Marginals {
 
     /// Whether one sweep gives the exact answer.
     fn is_exact(&self) -> bool {
-        self.tiles() == 1 && self.packing.outcome.is_some_and(|[splits, ..]| splits == 0)
+        self.tiles() == 1 && self.packing.cost.is_some_and(|cost| cost.splits == 0)
     }
 
     fn pace(&self, round: Round) -> Pace {
-        Pace::of(round, self.tiles(), self.packing.outcome.map(|[splits, ..]| splits))
+        Pace::of(round, self.tiles(), self.packing.cost.map(|cost| cost.splits))
+    }
+
+    /// A round under the entropy of an elimination order.
+    fn eliminate(&self, turn: Turn<'_>, piece: &Piece, neighbours: &[TileId]) -> Step {
+        let sweeps = match self.tiles() {
+            _ if self.is_exact() => 1,
+            1 => 4,
+            _ => 2,
+        };
+        let (buckets, pace) = (self.packing.buckets(piece), self.pace(turn.round));
+        Tile::new(turn, piece, neighbours, &buckets, self.scale, pace).run(sweeps, !self.is_exact())
     }
 
     /// A round under the graph's own counting numbers.
     fn relax(&self, turn: Turn<'_>, piece: &Piece, neighbours: &[TileId]) -> Step {
         let (fraction_bits, temperature) = (self.graph.header().fraction_bits, self.config.temperature);
-        let Turn { state, inbox, .. } = turn;
-        let visit = Visit {
-            piece,
-            neighbours,
-            fraction_bits,
-            temperature,
-            sweeps: 4,
-            state,
-            borders: &turn.record.borders,
-            inbox,
-        };
+        let (state, borders, inbox) = (turn.state, &turn.record.borders[..], turn.inbox);
+        let visit = Visit { piece, neighbours, fraction_bits, temperature, sweeps: 4, state, borders, inbox };
         let relaxed = relax_finely(visit, self.scale.extra_bits);
+        let extent = piece.extent();
         let sums = Tally {
             dual: relaxed.dual.map_or(0, |dual| (dual / temperature * self.scale.temperature).ceil() as i128),
-            terms: piece.extent().link_labels + piece.regions.len() as u64 * piece.extent().table_max,
+            terms: extent.link_labels + piece.regions.len() as u64 * extent.table_max,
             is_infeasible: relaxed.dual.is_none(),
             disagreement: relaxed.worst_disagreement.into(),
             links: neighbours.len() as u64,
@@ -169,63 +163,7 @@ fn spare_bits(piece: &Piece) -> u32 {
     let entries =
         piece.scores.iter().chain(piece.tables.iter().flatten()).copied().filter(|&entry| !is_forbidden(entry));
     let largest = entries.chain(costs).fold(1, |largest, entry| entry.abs().max(largest));
-    (seamline_model::graph::SCORE_MAX / largest).max(1).ilog2()
-}
-
-impl Packing {
-    /// For a graph that is not small. With many labels hardly a region could be written out, so none is.
-    fn unplanned(header: &Header) -> Packing {
-        Packing { turns: None, limit: 0, tabulated_max: if header.labels_max <= 8 { 64 } else { 0 }, outcome: None }
-    }
-
-    /// The order and the limit with the fewest splits that are within the budget.
-    fn best(graph: &dyn Graph, whole: &Piece) -> Result<Packing, InputError> {
-        let pieces = (0..graph.header().tiles).map(|tile| graph.read(TileId(tile))).collect::<Result<Vec<_>, _>>()?;
-        let mut best = Packing::unplanned(graph.header());
-        for turns in [order::least_fill(whole), (0..whole.own as u32).collect()] {
-            for limit in [0].into_iter().chain((3..=EXACT_ENTRIES_MAX.ilog2()).map(|bits| 1 << bits)) {
-                let mut packing =
-                    Packing { turns: Some(turns.clone()), limit, tabulated_max: TABULATED_MAX, outcome: None };
-                let outcome = packing.try_on(&pieces, whole.own);
-                let ([splits, entries, _], is_alone) = (outcome, pieces.len() == 1);
-                let fits =
-                    limit == 0 || entries <= if is_alone && splits == 0 { EXACT_ENTRIES_MAX } else { ENTRIES_MAX };
-                if fits && best.outcome.is_none_or(|best| outcome < best) {
-                    packing.outcome = Some(outcome);
-                    best = packing;
-                }
-                if splits == 0 || entries > if is_alone { EXACT_ENTRIES_MAX } else { ENTRIES_MAX } {
-                    break;
-                }
-            }
-        }
-        Ok(best)
-    }
-
-    fn try_on(&self, pieces: &[Arc<Piece>], variables: usize) -> [u64; 3] {
-        let (mut has_cluster, mut splits, mut entries, mut most) = (vec![false; variables], 0, 0, 0);
-        for piece in pieces {
-            let buckets = self.buckets(piece);
-            for variable in buckets.eliminated(piece).map(|variable| piece.variables[variable as usize].number) {
-                splits += u64::from(std::mem::replace(&mut has_cluster[variable as usize], true));
-            }
-            (entries, most) = (entries + buckets.entries, buckets.entries.max(most));
-        }
-        [splits, entries, most]
-    }
-
-    fn buckets(&self, piece: &Piece) -> Buckets {
-        let mut is_shared = vec![false; piece.variables.len()];
-        let cut = piece.regions.iter().filter(|region| piece.is_cut(region));
-        cut.flat_map(|region| &region.scope).for_each(|&variable| is_shared[variable as usize] = true);
-        let turn = |variable: u32| {
-            let number = piece.variables[variable as usize].number;
-            self.turns
-                .as_ref()
-                .map_or(u64::from(is_shared[variable as usize]) << 63 | number, |turns| turns[number as usize].into())
-        };
-        Buckets::new(piece, turn, self.limit, self.tabulated_max)
-    }
+    (SCORE_MAX / largest).max(1).ilog2()
 }
 
 impl Program for Marginals {
@@ -250,7 +188,7 @@ impl Program for Marginals {
         }
         // Without a plan, each region may have a table of its own, and heads that add up to as much again.
         let guess = 2 * piece.regions * piece.table_max.max(self.packing.tabulated_max);
-        let entries = self.packing.outcome.map_or(guess, |[.., most]| most);
+        let entries = self.packing.cost.map_or(guess, |cost| cost.tile_entries);
         let lanes = piece.link_labels + piece.links * (labels + 1) + entries;
         let earlier_bytes = self.pace(Round::MAX).momentum.map_or(0, |_| LANE_BYTES * lanes);
         let state_bytes = if self.is_exact() { 0 } else { LANE_BYTES * lanes + earlier_bytes + 32 };
@@ -281,30 +219,11 @@ impl Program for Marginals {
         let mut step = if self.graph.header().has_counts {
             self.relax(turn, &piece, &neighbours)
         } else {
-            let sweeps = if self.is_exact() {
-                1
-            } else if self.tiles() == 1 {
-                4
-            } else {
-                2
-            };
-            tile::Round::new(
-                turn,
-                &piece,
-                &neighbours,
-                &self.packing.buckets(&piece),
-                self.scale,
-                self.pace(turn.round),
-            )
-            .run(sweeps, !self.is_exact())
+            self.eliminate(turn, &piece, &neighbours)
         };
         let (record, before) = (&mut step.record, codec::decode::<Tally>(turn.tally));
         let facts = Tally {
-            cut_regions: piece
-                .regions
-                .iter()
-                .filter(|region| region.owner == piece.tile && piece.is_cut(region))
-                .count() as u64,
+            cut_regions: piece.own_regions().filter(|region| piece.is_cut(region)).count() as u64,
             border_bytes: before.border_bytes + record.borders.iter().map(|border| border.len() as u64).sum::<u64>(),
             digest: Digest::of(&turn.tile.0.to_le_bytes(), &record.output),
             ..Tally::default()

@@ -8,21 +8,20 @@
 use seamline_model::Round;
 use seamline_model::graph::Score;
 
-use crate::net::MESSAGE_MAX;
+use crate::momentum::Momentum;
 use crate::scores::is_forbidden;
 
 /// The round from which steps are short, with momentum to make up for it and without.
 const MOMENTUM_ROUND: Round = 16;
 const LATE_ROUND: Round = 64;
-const MOMENTUM_MAX: f64 = 0.97;
 
 #[derive(Clone, Copy)]
 pub(super) struct Pace {
     /// A sweep, and a vector on a seam, goes one part in so many of its way.
     pub sweep_parts: Score,
     pub seam_parts: Score,
-    /// The share of the last round's move that is made again. `None` if that move is not kept.
-    pub momentum: Option<f64>,
+    /// `None` if the last round's move is not kept.
+    pub momentum: Option<Momentum>,
 }
 
 impl Pace {
@@ -32,8 +31,7 @@ impl Pace {
         match splits {
             Some(0) => full,
             Some(_) if tiles == 1 && round >= MOMENTUM_ROUND => {
-                let since = f64::from(round - MOMENTUM_ROUND);
-                Pace { sweep_parts: 4, momentum: Some((since / (since + 3.0)).min(MOMENTUM_MAX)), ..full }
+                Pace { sweep_parts: 4, momentum: Some(Momentum::after(round - MOMENTUM_ROUND)), ..full }
             }
             _ if round >= LATE_ROUND => Pace { sweep_parts: 2, seam_parts: 4, momentum: None },
             _ => full,
@@ -42,11 +40,9 @@ impl Pace {
 
     /// The messages that a round starts from, given those after the last two, and what to keep of the last.
     pub fn start(self, earlier: &[Score], mut last: Vec<Score>) -> (Vec<Score>, Vec<Score>) {
-        let Some(share) = self.momentum else { return (last, Vec::new()) };
+        let Some(momentum) = self.momentum else { return (last, Vec::new()) };
         let kept = last.clone();
-        for (message, &earlier) in last.iter_mut().zip(earlier).filter(|(message, _)| !is_forbidden(**message)) {
-            *message = (*message + (share * (*message - earlier) as f64) as Score).clamp(-MESSAGE_MAX, MESSAGE_MAX);
-        }
+        momentum.carry(earlier, &mut last);
         (last, kept)
     }
 }

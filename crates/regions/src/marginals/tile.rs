@@ -41,8 +41,15 @@ struct Note {
     links: Vec<Vec<(u32, bool)>>,
 }
 
-/// One round of one tile.
-pub(super) struct Round<'a> {
+/// How many clusters eliminate a node: in this tile, and in all tiles as far as this one has heard.
+#[derive(Clone, Copy, Default)]
+struct Clusters {
+    here: u32,
+    all: u32,
+}
+
+/// A tile, for the length of one round.
+pub(super) struct Tile<'a> {
     frame: Frame<'a>,
     terms: Vec<Term>,
     order: Vec<usize>,
@@ -53,11 +60,10 @@ pub(super) struct Round<'a> {
     pace: Pace,
     /// The messages after the last round, if momentum needs them.
     last: Vec<Score>,
-    /// For each node, the clusters that eliminate it: in this tile, and in all tiles as far as this one has heard.
-    clusters: Vec<[u32; 2]>,
+    clusters: Vec<Clusters>,
 }
 
-impl<'a> Round<'a> {
+impl<'a> Tile<'a> {
     pub fn new(
         turn: Turn<'_>,
         piece: &'a Piece,
@@ -65,7 +71,7 @@ impl<'a> Round<'a> {
         buckets: &Buckets,
         scale: Scale,
         pace: Pace,
-    ) -> Round<'a> {
+    ) -> Tile<'a> {
         let mut frame = Frame::bare(piece, neighbours, scale.extra_bits);
         let (terms, mut order) = buckets.build(&mut frame);
         frame.net.connect();
@@ -74,57 +80,48 @@ impl<'a> Round<'a> {
             [&turn.record.borders[..], turn.inbox].map(|all| all.iter().map(|bytes| codec::decode(bytes)).collect());
         let (earlier, last): (Vec<Score>, _) = codec::decode(turn.state);
         let (messages, last) = pace.start(&earlier, last);
-        let mut round = Round {
-            clusters: vec![[0; 2]; frame.net.nodes.len()],
-            frame,
-            terms,
-            order,
-            own,
-            others,
-            scale,
-            pace,
-            last,
-        };
-        round.weigh();
+        let clusters = vec![Clusters::default(); frame.net.nodes.len()];
+        let mut tile = Tile { frame, terms, order, own, others, scale, pace, last, clusters };
+        tile.weigh();
+        tile.lay(messages);
+        tile
+    }
 
-        let Round { frame, others, .. } = &mut round;
-        let lanes = frame.all_lanes();
-        let mut scores = frame.scores(&lanes);
-        for (links, other) in frame.links.iter().zip(&*others) {
+    /// Gives each node its own scores and what its links were told, and takes up the messages.
+    fn lay(&mut self, messages: Vec<Score>) {
+        let lanes = self.frame.all_lanes();
+        let mut scores = self.frame.scores(&lanes);
+        for (links, other) in self.frame.links.iter().zip(&self.others) {
             for (i, link) in links.iter().enumerate() {
                 accumulate(&mut scores[lanes.range(link.node as usize)], other.beliefs.get(i).1);
             }
         }
-        frame.net.lay(lanes, scores);
-        frame.net.resume(messages);
-        round
+        self.frame.net.lay(lanes, scores);
+        self.frame.net.resume(messages);
     }
 
     /// The clusters that eliminate a variable share a weight of 1. Until a copy has heard how many there are in all, its
     /// own take more than their share, which only loosens the bound.
     fn weigh(&mut self) {
-        self.terms
-            .iter()
-            .for_each(|term| self.clusters[term.variable as usize].iter_mut().for_each(|count| *count += 1));
+        for term in &self.terms {
+            let clusters = &mut self.clusters[term.variable as usize];
+            (clusters.here, clusters.all) = (clusters.here + 1, clusters.all + 1);
+        }
         for (links, other) in self.frame.links.iter().zip(&self.others) {
             for (link, &heard) in links.iter().zip(&other.clusters) {
-                let [_, all] = &mut self.clusters[link.node as usize];
+                let all = &mut self.clusters[link.node as usize].all;
                 *all = if link.is_home { *all + heard } else { heard.max(*all) };
             }
         }
-        let is_head: Vec<bool> = (0..self.clusters.len()).map(|node| self.is_head(node)).collect();
-        let net = &mut self.frame.net;
-        for (factor, term) in net.factors.iter_mut().zip(&self.terms) {
-            factor.count = 1.0 / f64::from(self.clusters[term.variable as usize][1]);
+        for (factor, term) in self.frame.net.factors.iter_mut().zip(&self.terms) {
+            factor.count = 1.0 / f64::from(self.clusters[term.variable as usize].all);
         }
-        for (i, node) in net.nodes.iter_mut().enumerate() {
-            let factors = net.ports_of[i].iter().map(|&port| &net.factors[net.ports[port as usize].factor as usize]);
+        for node in 0..self.clusters.len() {
+            let net = &self.frame.net;
+            let counts = net.ports_at(node).map(|port| net.factor_of(port).count);
             // The first factor at a head is the cluster that it came from.
-            node.count = if is_head[i] {
-                -factors.take(1).map(|f| f.count).sum::<f64>()
-            } else {
-                1.0 - factors.map(|f| f.count).sum::<f64>()
-            };
+            let count = if self.is_head(node) { -counts.take(1).sum::<f64>() } else { 1.0 - counts.sum::<f64>() };
+            self.frame.net.nodes[node].count = count;
         }
     }
 
@@ -144,8 +141,9 @@ impl<'a> Round<'a> {
             let belief: Vec<f64> =
                 Heat::new(temperature * net.total_count(node)).distribution(&beliefs[node]).collect();
             note.sums.disagreement = note.sums.disagreement.max(net.dispute(node, temperature, &belief));
-            probabilities
-                .extend(belief.iter().filter(|_| node < frame.piece.own).map(|&probability| probability as f32));
+            if node < frame.piece.own {
+                probabilities.extend(belief.iter().map(|&probability| probability as f32));
+            }
         }
 
         let mut places = vec![0; net.nodes.len()];
@@ -153,13 +151,13 @@ impl<'a> Round<'a> {
         for &node in &self.order {
             let (lanes, residual) = (&net.lanes[node], &mut residuals[net.lanes.range(node)]);
             if net.nodes[node].links == 0 {
-                let is_root = self.clusters[node][1] == 0 && !self.is_head(node);
+                let is_root = self.clusters[node].all == 0 && !self.is_head(node);
                 note.sums.count(if is_root { heat } else { Heat::COLD }.soft_max(residual));
                 continue;
             }
             note.sums.count(max(residual));
             places[node] = note.clusters.len() as u32;
-            note.clusters.push(self.clusters[node][0]);
+            note.clusters.push(self.clusters[node].here);
             note.residuals.push(lanes, residual, usize::MAX);
             note.beliefs.push(lanes, &mut beliefs[node].clone(), usize::MAX);
         }
@@ -167,9 +165,8 @@ impl<'a> Round<'a> {
         note.links = frame.links.iter().map(|links| links.iter().map(place).collect()).collect();
         let borders: Vec<Bytes> =
             (0..frame.links.len()).map(|seam| codec::encode(&self.border(seam, &beliefs, &mut residuals))).collect();
-        note.sums.terms = (net.tables.iter().map(|table| table.len()).sum::<usize>()
-            + 2 * net.messages.len()
-            + net.scores.len()) as u64;
+        let entries: usize = net.tables.iter().map(|table| table.len()).sum();
+        note.sums.terms = (entries + 2 * net.messages.len() + net.scores.len()) as u64;
         let record =
             Record { borders, note: codec::encode(&note), output: encode_marginals(frame.piece, &probabilities) };
         let state = if keeps_state { codec::encode(&(&self.last, &net.messages)) } else { Bytes::new() };
@@ -197,18 +194,15 @@ impl<'a> Round<'a> {
                     net.belief(port, Heat::new(self.scale.temperature * factor.count), &mut scratch, &mut belief);
                 } else {
                     belief.clear();
-                    belief.extend(
-                        net.message(port).iter().map(|&moved| if is_forbidden(moved) { FORBIDDEN } else { -moved }),
-                    );
+                    let taken = |&moved: &Score| if is_forbidden(moved) { FORBIDDEN } else { -moved };
+                    belief.extend(net.message(port).iter().map(taken));
                 }
-                accumulate(&mut residuals[net.lanes.range(net.ports[port].node as usize)], &belief);
+                accumulate(&mut residuals[net.lanes.range(net.node_of(port))], &belief);
             }
         }
-        residuals
-            .iter_mut()
-            .zip(&net.scores)
-            .filter(|(_, score)| is_forbidden(**score))
-            .for_each(|(left, _)| *left = FORBIDDEN);
+        for (left, &score) in residuals.iter_mut().zip(&net.scores) {
+            *left = if is_forbidden(score) { FORBIDDEN } else { *left };
+        }
         residuals
     }
 
@@ -222,11 +216,12 @@ impl<'a> Round<'a> {
                 told.filter(|(belief, _)| !is_forbidden(**belief)).for_each(|(belief, told)| *belief -= told);
             }
             // Where a variable's weight is split there are loops, around which tiles that all move at once overshoot.
-            if let Some(own) = self.own.get(seam).filter(|_| self.clusters[node][1] > 1) {
+            if let Some(own) = self.own.get(seam).filter(|_| self.clusters[node].all > 1) {
                 damp(&mut belief, own.beliefs.get(i).1, self.pace.seam_parts);
             }
             border.beliefs.push(&net.lanes[node], &mut belief, usize::MAX);
-            border.clusters.push(self.clusters[node][usize::from(link.is_home)]);
+            let Clusters { here, all } = self.clusters[node];
+            border.clusters.push(if link.is_home { all } else { here });
             if !link.is_home {
                 border.residuals.push(&net.lanes[node], &mut residuals[net.lanes.range(node)], usize::MAX);
             }
@@ -241,11 +236,13 @@ fn accumulate(sums: &mut [Score], terms: &[Score]) {
     }
 }
 
+/// Completes a tile's sums with the terms of its linked variables, and with what its neighbours dispute.
 pub(super) fn tally(note: &[u8], borders: &[Bytes], inbox: &[Bytes], scale: Scale) -> Tally {
     let Note { sums: mut tally, beliefs, residuals, mut clusters, links } = codec::decode(note);
     let (heat, mut homes) = (Heat::new(scale.temperature), vec![None; clusters.len()]);
     for ((own, other), links) in borders.iter().zip(inbox).zip(links) {
-        let ([own, other], mut copies): ([Border; 2], _) = ([codec::decode(own), codec::decode(other)], 0..);
+        let [own, other]: [Border; 2] = [codec::decode(own), codec::decode(other)];
+        let mut copies = 0;
         for (i, (place, is_home)) in links.into_iter().map(|(place, is_home)| (place as usize, is_home)).enumerate() {
             let mut next = own.beliefs.get(i).1.to_vec();
             accumulate(&mut next, other.beliefs.get(i).1);
@@ -253,14 +250,17 @@ pub(super) fn tally(note: &[u8], borders: &[Bytes], inbox: &[Bytes], scale: Scal
             tally.disagreement = tally.disagreement.max(distance(heat.distribution(&next), &now));
             if is_home {
                 let residual = homes[place].get_or_insert_with(|| residuals.get(place).1.to_vec());
-                accumulate(residual, other.residuals.get(copies.next().expect("there is always another number")).1);
+                accumulate(residual, other.residuals.get(copies).1);
+                copies += 1;
                 clusters[place] += other.clusters[i];
                 tally.links += 1;
             }
         }
     }
     for (residual, clusters) in homes.into_iter().zip(clusters) {
-        residual.inspect(|residual| tally.count(if clusters == 0 { heat } else { Heat::COLD }.soft_max(residual)));
+        if let Some(residual) = residual {
+            tally.count(if clusters == 0 { heat } else { Heat::COLD }.soft_max(&residual));
+        }
     }
     tally
 }

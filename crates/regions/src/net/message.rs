@@ -12,7 +12,7 @@ use seamline_model::graph::{FORBIDDEN, Score};
 use seamline_model::math::{exp, ln};
 
 use super::{Factor, Kernel, Net};
-use crate::lanes::{REST, align};
+use crate::lanes::{REST, align, has_rest};
 use crate::scores::{Heat, add, distance, is_forbidden, max};
 
 /// Buffers that are reused from message to message.
@@ -27,7 +27,7 @@ pub(crate) struct Scratch {
 impl Net<'_> {
     /// What a port's factor believes of its node, leaving out the port's own message.
     pub fn belief(&self, port: usize, heat: Heat, scratch: &mut Scratch, out: &mut Vec<Score>) {
-        let factor = &self.factors[self.ports[port].factor as usize];
+        let factor = self.factor_of(port);
         out.resize(self.span(port).len(), 0);
         match factor.kernel {
             Kernel::Dense(table) => {
@@ -57,7 +57,7 @@ impl Net<'_> {
 
     /// Whether both ends have all their labels in play, and `q` is far from the least that a float holds.
     fn is_wide_and_warm(&self, port: usize, cost: Score, heat: Heat) -> bool {
-        let is_full = |port: usize| self.lanes[self.ports[port].node as usize].last() != Some(&REST);
+        let is_full = |port: usize| !has_rest(&self.lanes[self.node_of(port)]);
         (cost as f64) < 500.0 * heat.temperature && is_full(port) && is_full(self.opposite(port))
     }
 
@@ -80,7 +80,7 @@ impl Net<'_> {
             *weight = exp(*weight);
         }
         let all: f64 = weights.iter().sum();
-        let (first, always) = match self.factors[self.ports[port].factor as usize].kernel {
+        let (first, always) = match self.factor_of(port).kernel {
             Kernel::Spoke(_) if other > port => (2, weights[1]),
             Kernel::Spoke(_) => (0, 0.0),
             _ => (1, 0.0),
@@ -98,9 +98,9 @@ impl Net<'_> {
     /// For each lane at a port of a Potts table or a spoke, the soft maximum of the other end's lanes that agree.
     fn agreement(&self, port: usize, heat: Heat, scratch: &mut Scratch, out: &mut [Score]) {
         let other = self.opposite(port);
-        let [from, to] = [other, port].map(|port| &self.lanes[self.ports[port].node as usize]);
+        let [from, to] = [other, port].map(|port| &self.lanes[self.node_of(port)]);
         let values = self.message(other);
-        if let Kernel::Potts(_) = self.factors[self.ports[port].factor as usize].kernel {
+        if let Kernel::Potts(_) = self.factor_of(port).kernel {
             return align(from, values, to, heat, out);
         }
         let centre = if other > port { from } else { to };
@@ -132,13 +132,13 @@ impl Net<'_> {
         }
         let mut belief = std::mem::take(&mut scratch.table);
         self.belief(factor.ports.start, heat, scratch, &mut belief);
+        self.add_message(factor.ports.start, &mut belief);
         scratch.table = belief;
-        self.with_message(factor.ports.start, heat, &mut scratch.table)
+        heat.soft_max(&scratch.table)
     }
 
-    fn with_message(&self, port: usize, heat: Heat, belief: &mut [Score]) -> Score {
+    fn add_message(&self, port: usize, belief: &mut [Score]) {
         belief.iter_mut().zip(self.message(port)).for_each(|(sum, &message)| *sum = add(*sum, message));
-        heat.soft_max(belief)
     }
 
     /// The probability of each lane of a node, by its residual.
@@ -151,13 +151,13 @@ impl Net<'_> {
     /// The most that a factor's belief in a lane of a node differs from these probabilities.
     pub fn dispute(&self, node: usize, temperature: f64, probabilities: &[f64]) -> f64 {
         let (mut scratch, mut belief) = (Scratch::default(), Vec::new());
-        let dispute = |&port: &u32| {
-            let heat = Heat::new(temperature * self.factors[self.ports[port as usize].factor as usize].count);
-            self.belief(port as usize, heat, &mut scratch, &mut belief);
-            belief.iter_mut().zip(self.message(port as usize)).for_each(|(sum, &message)| *sum = add(*sum, message));
+        let dispute = |port: usize| {
+            let heat = self.heat_of(port, temperature);
+            self.belief(port, heat, &mut scratch, &mut belief);
+            self.add_message(port, &mut belief);
             distance(heat.distribution(&belief), probabilities)
         };
-        self.ports_of[node].iter().map(dispute).fold(0.0, f64::max)
+        self.ports_at(node).map(dispute).fold(0.0, f64::max)
     }
 
     /// The probability of each entry of a dense factor.
@@ -168,11 +168,12 @@ impl Net<'_> {
     }
 
     /// The probability that the two ends of a Potts table or a spoke differ.
-    pub fn disagreement(&self, factor: &Factor, heat: Heat, scratch: &mut Scratch) -> f64 {
+    pub fn differing(&self, factor: &Factor, heat: Heat, scratch: &mut Scratch) -> f64 {
         let port = factor.ports.start;
         let mut same = vec![0; self.span(port).len()];
         self.agreement(port, heat, scratch, &mut same);
-        1.0 - heat.weight((self.term(factor, heat, scratch) - self.with_message(port, heat, &mut same)).max(0))
+        self.add_message(port, &mut same);
+        1.0 - heat.weight((self.term(factor, heat, scratch) - heat.soft_max(&same)).max(0))
     }
 }
 
@@ -202,7 +203,7 @@ mod tests {
         ) {
             // Label 5 is in no palette of either end, so that two rests always have a label in common.
             let (shift, mut net, mut lanes) = (u32::from(is_spoke), Net::default(), Ragged::default());
-            net.add_factor(if is_spoke { Kernel::Spoke(cost) } else { Kernel::Potts(cost) }, 1.0);
+            net.add_factor(if is_spoke { Kernel::Spoke(cost) } else { Kernel::Potts(cost) });
             for (mask, shift) in masks.into_iter().zip([0, shift]) {
                 let node = net.add_node(LABELS + shift);
                 net.add_port(node);

@@ -23,11 +23,20 @@ use std::ops::Range;
 use seamline_model::graph::{FORBIDDEN, Score};
 
 pub(crate) use self::message::Scratch;
-pub(crate) use self::pass::MESSAGE_MAX;
+
 use crate::lanes::align;
 use crate::projection::Projection;
 use crate::ragged::Ragged;
 use crate::scores::{Heat, is_forbidden};
+
+/// No message needs to be further from 0, and so no factor's sum overflows.
+const MESSAGE_MAX: Score = 1 << 48;
+
+/// Keeps a message, or a multiplier, within its range.
+#[inline]
+pub(crate) fn clamp(message: Score) -> Score {
+    message.clamp(-MESSAGE_MAX, MESSAGE_MAX)
+}
 
 /// How a factor scores the lanes at its ports.
 #[derive(Clone, Copy, Debug)]
@@ -47,13 +56,13 @@ pub(crate) struct Factor {
     pub count: f64,
     pub ports: Range<usize>,
     /// Its first and last node in the order of a pass.
-    span: [u32; 2],
+    ends: [u32; 2],
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Port {
-    pub factor: u32,
-    pub node: u32,
+    factor: u32,
+    node: u32,
     projection: u32,
     /// Where its message begins.
     at: usize,
@@ -94,17 +103,19 @@ impl Net<'_> {
         self.nodes.len() as u32 - 1
     }
 
-    /// Adds a factor, whose ports must be added before the next one is.
-    pub fn add_factor(&mut self, kernel: Kernel, count: f64) {
-        self.factors.push(Factor { kernel, count, ports: self.ports.len()..self.ports.len(), span: [u32::MAX, 0] });
+    /// Adds a factor with a counting number of 1. Its ports must be added before the next factor is.
+    pub fn add_factor(&mut self, kernel: Kernel) {
+        let ports = self.ports.len()..self.ports.len();
+        self.factors.push(Factor { kernel, count: 1.0, ports, ends: [u32::MAX, 0] });
     }
 
     /// Ties a node to the last factor, which is not dense.
     pub fn add_port(&mut self, node: u32) {
         let factor = self.factors.len() - 1;
         self.ports.push(Port { factor: factor as u32, node, ..Port::default() });
-        let Factor { ports, span, .. } = &mut self.factors[factor];
-        (ports.end, *span) = (self.ports.len(), [span[0].min(node), span[1].max(node)]);
+        let Factor { ports, ends: [first, last], .. } = &mut self.factors[factor];
+        ports.end = self.ports.len();
+        (*first, *last) = (node.min(*first), node.max(*last));
     }
 
     /// Ties a node to the last factor, whose variables have `sizes` labels. The node is over those at `places`.
@@ -155,6 +166,32 @@ impl Net<'_> {
 }
 
 impl Net<'_> {
+    /// The ports at a node.
+    #[inline]
+    pub fn ports_at(&self, node: usize) -> impl Iterator<Item = usize> {
+        self.ports_of[node].iter().map(|&port| port as usize)
+    }
+
+    #[inline]
+    pub fn node_of(&self, port: usize) -> usize {
+        self.ports[port].node as usize
+    }
+
+    #[inline]
+    pub fn factor_of(&self, port: usize) -> &Factor {
+        &self.factors[self.ports[port].factor as usize]
+    }
+
+    pub fn is_dense(&self, port: usize) -> bool {
+        matches!(self.factor_of(port).kernel, Kernel::Dense(_))
+    }
+
+    /// The temperature at which a port's factor takes its soft maximum.
+    #[inline]
+    fn heat_of(&self, port: usize, temperature: f64) -> Heat {
+        Heat::new(temperature * self.factor_of(port).count)
+    }
+
     /// Where a port's message is.
     #[inline]
     fn span(&self, port: usize) -> Range<usize> {
@@ -170,13 +207,12 @@ impl Net<'_> {
     /// The other end of a factor with two ports.
     #[inline]
     pub fn opposite(&self, port: usize) -> usize {
-        2 * self.factors[self.ports[port].factor as usize].ports.start + 1 - port
+        2 * self.factor_of(port).ports.start + 1 - port
     }
 
     /// The counting numbers of a node and of all its factors.
     pub fn total_count(&self, node: usize) -> f64 {
-        let factors = self.ports_of[node].iter().map(|&port| &self.factors[self.ports[port as usize].factor as usize]);
-        factors.fold(self.nodes[node].count, |total, factor| total + factor.count)
+        self.ports_at(node).fold(self.nodes[node].count, |total, port| total + self.factor_of(port).count)
     }
 
     /// What a node has not moved to its factors. Only a forbidden lane comes out forbidden, however large the hub.

@@ -7,11 +7,8 @@
 
 use seamline_model::graph::{FORBIDDEN, Score};
 
-use super::{Net, Scratch};
+use super::{Net, Scratch, clamp};
 use crate::scores::{Heat, argmax, is_forbidden, max};
-
-/// No message needs to be further from 0, and so no factor's sum overflows.
-pub(crate) const MESSAGE_MAX: Score = 1 << 48;
 
 /// What a linked node keeps for its links, against each share that it pushes. One share for each link, as if that were
 /// an edge ahead, would let a hub's copy tell its home next to nothing in a round.
@@ -36,7 +33,7 @@ impl Net<'_> {
     fn visit_cold(&mut self, node: usize, is_forward: bool, keeps: bool, buffers: &mut Buffers) {
         // Whether a port's factor has a node behind this one, and whether it has one ahead.
         let sides = |net: &Net<'_>, port: usize| {
-            let [first, last] = net.factors[net.ports[port].factor as usize].span.map(|end| end as usize != node);
+            let [first, last] = net.factor_of(port).ends.map(|end| end as usize != node);
             if is_forward { (first, last) } else { (last, first) }
         };
         let (ports, mut ahead) = (self.ports_of.range(node), 0);
@@ -69,30 +66,24 @@ impl Net<'_> {
     }
 
     fn visit_warm(&mut self, node: usize, temperature: f64, buffers: &mut Buffers) {
-        let port_at = |net: &Net<'_>, at: usize| {
-            let port = net.ports_of.items[at] as usize;
-            (port, net.factors[net.ports[port].factor as usize].count)
-        };
         for at in self.ports_of.range(node) {
-            let (port, count) = port_at(self, at);
-            self.pull(port, Heat::new(temperature * count), buffers);
+            let port = self.ports_of.items[at] as usize;
+            self.pull(port, self.heat_of(port, temperature), buffers);
         }
         self.believe(node, &mut buffers.belief);
         let total = self.total_count(node);
         for at in self.ports_of.range(node) {
-            let (port, count) = port_at(self, at);
-            self.push(port, count / total, &buffers.belief);
+            let port = self.ports_of.items[at] as usize;
+            self.push(port, self.factor_of(port).count / total, &buffers.belief);
         }
     }
 
     /// Leaves a factor indifferent between the node's lanes.
     fn pull(&mut self, port: usize, heat: Heat, buffers: &mut Buffers) {
         self.belief(port, heat, &mut buffers.scratch, &mut buffers.belief);
-        let (top, span, lanes) =
-            (max(&buffers.belief), self.span(port), self.lanes.range(self.ports[port].node as usize));
-        for ((message, score), &belief) in
-            self.messages[span].iter_mut().zip(&mut self.scores[lanes]).zip(&buffers.belief)
-        {
+        let (span, lanes) = (self.span(port), self.lanes.range(self.node_of(port)));
+        let (messages, scores, top) = (&mut self.messages[span], &mut self.scores[lanes], max(&buffers.belief));
+        for ((message, score), &belief) in messages.iter_mut().zip(scores).zip(&buffers.belief) {
             if is_forbidden(belief.min(*score)) {
                 (*message, *score) = (FORBIDDEN, FORBIDDEN);
             } else {
@@ -119,9 +110,4 @@ impl Net<'_> {
                 if is_forbidden(belief) { FORBIDDEN } else { clamp(*message + (share * belief as f64) as Score) };
         }
     }
-}
-
-#[inline]
-fn clamp(message: Score) -> Score {
-    message.clamp(-MESSAGE_MAX, MESSAGE_MAX)
 }

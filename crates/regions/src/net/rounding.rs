@@ -10,9 +10,8 @@ impl Net<'_> {
     pub fn total_belief(&self, node: usize, temperature: f64) -> Vec<Score> {
         let (mut scratch, mut belief) = (Scratch::default(), Vec::new());
         let mut total = self.scores[self.lanes.range(node)].to_vec();
-        for &port in &self.ports_of[node] {
-            let count = self.factors[self.ports[port as usize].factor as usize].count;
-            self.belief(port as usize, Heat::new(temperature * count), &mut scratch, &mut belief);
+        for port in self.ports_at(node) {
+            self.belief(port, self.heat_of(port, temperature), &mut scratch, &mut belief);
             total.iter_mut().zip(&belief).for_each(|(total, &belief)| *total = add(*total, belief));
         }
         let top = max(&total);
@@ -26,8 +25,8 @@ impl Net<'_> {
         for node in order {
             total.clear();
             total.extend(self.lanes.range(node).map(|lane| add(self.scores[lane], heard[lane])));
-            for &port in &self.ports_of[node] {
-                self.belief(port as usize, Heat::COLD, &mut scratch, &mut belief);
+            for port in self.ports_at(node) {
+                self.belief(port, Heat::COLD, &mut scratch, &mut belief);
                 // A factor that earlier choices have left with nothing allowed has no opinion.
                 let top = max(&belief);
                 if !is_forbidden(top) {

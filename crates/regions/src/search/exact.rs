@@ -9,9 +9,9 @@ use fastrand::Rng;
 use seamline_model::graph::{Score, Table};
 
 use super::{Search, entry, softened};
-use crate::label::palette::best;
+
 use crate::projection::{Projection, each_labeling, entries};
-use crate::scores::{argmax, is_forbidden, max};
+use crate::scores::{argmax, best, is_forbidden, max};
 
 /// The most entries in a table of a move.
 const ENTRIES_MAX: u64 = 1 << 13;

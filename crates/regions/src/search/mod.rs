@@ -6,6 +6,8 @@
 mod allowed;
 mod exact;
 
+use std::collections::VecDeque;
+
 use seamline_model::graph::{Piece, Region, Score, Table};
 
 pub(crate) use self::allowed::Outcome;
@@ -17,6 +19,18 @@ const VIOLATION: Score = 1 << 50;
 
 fn softened(entry: Score) -> Score {
     if is_forbidden(entry) { -VIOLATION } else { entry }
+}
+
+/// Adds to the score of a neighbour's label, if the variable has that label too.
+fn reward(scores: &mut [Score], label: u32, gain: Score) {
+    if let Some(score) = scores.get_mut(label as usize) {
+        *score += gain;
+    }
+}
+
+/// Marks an item, and says whether it had been unmarked.
+fn mark(is_marked: &mut [bool], item: usize) -> bool {
+    !std::mem::replace(&mut is_marked[item], true)
 }
 
 /// A labeling of a piece, ghosts too, on its way up.
@@ -66,9 +80,7 @@ impl<'a> Search<'a> {
         };
         for region in self.regions(variable) {
             match region.table {
-                Table::Potts { cost } => {
-                    others(region).for_each(|label| _ = out.get_mut(label as usize).map(|score| *score += cost))
-                }
+                Table::Potts { cost } => others(region).for_each(|label| reward(out, label, cost)),
                 Table::Robust { cost, cap } => {
                     let mut labels: Vec<u32> = others(region).collect();
                     labels.sort_unstable();
@@ -76,7 +88,7 @@ impl<'a> Search<'a> {
                     let loss = |strays: usize| cap.min(cost.saturating_mul(strays as Score));
                     let gain = loss(labels.len() + 1 - commonest) - loss(labels.len() - commonest);
                     for run in labels.chunk_by(|a, b| a == b).filter(|run| run.len() == commonest) {
-                        _ = out.get_mut(run[0] as usize).map(|score| *score += gain);
+                        reward(out, run[0], gain);
                     }
                 }
                 Table::Dense(table) => {
@@ -94,11 +106,10 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Gives one variable after another its best label, starting from these, until none can gain.
-    pub fn climb(&mut self, variables: impl Iterator<Item = usize>) {
-        let (mut queue, mut scores) = (variables.collect::<std::collections::VecDeque<_>>(), Vec::new());
-        let mut is_queued = vec![false; self.piece.own];
-        queue.iter().for_each(|&variable| is_queued[variable] = true);
+    /// Gives one own variable after another its best label, until none can gain.
+    pub fn climb(&mut self) {
+        let mut queue: VecDeque<usize> = (0..self.piece.own).collect();
+        let (mut is_queued, mut scores) = (vec![true; self.piece.own], Vec::new());
         for _ in 0..8 * self.piece.own {
             let Some(variable) = queue.pop_front() else { break };
             is_queued[variable] = false;
@@ -107,7 +118,7 @@ impl<'a> Search<'a> {
             if scores[best] > scores[self.labels[variable] as usize] {
                 self.labels[variable] = best as u32;
                 for other in self.regions(variable).flat_map(|region| &region.scope).map(|&other| other as usize) {
-                    if other < self.piece.own && !std::mem::replace(&mut is_queued[other], true) {
+                    if other < self.piece.own && mark(&mut is_queued, other) {
                         queue.push_back(other);
                     }
                 }
@@ -119,19 +130,17 @@ impl<'a> Search<'a> {
     pub fn fuse(&mut self, rival: &[u32]) {
         let (mut is_seen, mut is_met) = (vec![false; self.piece.own], vec![false; self.piece.regions.len()]);
         for start in 0..self.piece.own {
-            if self.labels[start] == rival[start] || std::mem::replace(&mut is_seen[start], true) {
+            if self.labels[start] == rival[start] || !mark(&mut is_seen, start) {
                 continue;
             }
             let (mut area, mut regions, mut next) = (vec![start], Vec::new(), 0);
             while let Some(&variable) = area.get(next) {
                 next += 1;
-                for &i in
-                    self.regions_of[variable].iter().filter(|&&i| !std::mem::replace(&mut is_met[i as usize], true))
-                {
+                for &i in self.regions_of[variable].iter().filter(|&&i| mark(&mut is_met, i as usize)) {
                     regions.push(&self.piece.regions[i as usize]);
                     for other in self.piece.regions[i as usize].scope.iter().map(|&other| other as usize) {
                         let differs = other < self.piece.own && self.labels[other] != rival[other];
-                        if differs && !std::mem::replace(&mut is_seen[other], true) {
+                        if differs && mark(&mut is_seen, other) {
                             area.push(other);
                         }
                     }

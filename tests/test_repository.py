@@ -21,7 +21,7 @@ MAY_USE = {
     "raster": {"model", "io"},
     "job": {"learn", "soft", "raster", "model", "regions", "solve", "io"},
     "node": {"model", "solve", "protocol", "io", "job"},
-    "cli": {"learn", "model", "solve", "protocol", "io", "job", "node"},
+    "cli": {"learn", "model", "solve", "io", "job", "node"},
     "python": {"io", "raster", "cli"},
     "sim": {"model", "solve", "protocol", "io", "job"},
 }
@@ -29,6 +29,13 @@ MAY_USE = {
 # These know nothing of files, sockets, threads or time, and so take only libraries that do not either.
 PURE = ("model", "regions", "solve", "soft", "learn", "protocol")
 PURE_LIBRARIES = set("blake3 bytemuck bytes crc32fast fastrand postcard serde serde_json thiserror twox-hash zstd".split())
+
+# What a crate's own code may not reach in the standard library. A `Duration` is a number, not a clock.
+WORLD = r"fs|io|net|os|process|env|thread|time::(?!Duration\b)\w+"
+OUT_OF_REACH = dict.fromkeys(PURE, WORLD) | {"io": "net", "job": "net", "python": "net", "sim": "fs|net"}
+# Only these talk over a network.
+SOCKET_LIBRARIES = set("axum hyper hyper-util mio object_store reqwest socket2 tokio tonic".split())
+NETWORKED = {"raster", "node", "cli"}
 
 
 @pytest.fixture(scope="module")
@@ -48,11 +55,58 @@ def test_dependencies_point_one_way(dependencies):
         assert ours <= MAY_USE[crate], f"{crate} must not know {ours - MAY_USE[crate]}"
 
 
+def test_the_architecture_lists_every_crate_below_those_that_it_uses(dependencies):
+    table = (ROOT / "ARCHITECTURE.md").read_text().partition("## Crates")[2].partition("| Folder |")[0]
+    listed = re.findall(r"^\| `(\w+)/?` \|", table, re.MULTILINE)
+    assert sorted(listed) == sorted(dependencies) == sorted(MAY_USE)
+    assert all(MAY_USE[crate] <= set(listed[:place]) for place, crate in enumerate(listed))
+
+
 @pytest.mark.parametrize("crate", PURE)
 def test_the_cores_are_free_of_io_and_time(dependencies, crate):
     assert {name for name in dependencies[crate] if not name.startswith("seamline-")} <= PURE_LIBRARIES
     source = (ROOT / "crates" / crate / "src/lib.rs").read_text()
     assert "#![deny(clippy::disallowed_methods, clippy::disallowed_types)]" in source
+
+
+def code_of(crate):
+    """Each of a crate's files, without its comments and its tests."""
+    folder = ROOT / "python/src" if crate == "python" else ROOT / "crates" / crate / "src"
+    paths = [path for path in folder.rglob("*.rs") if not {"tests", "tests.rs"} & set(path.relative_to(folder).parts)]
+    assert paths
+    for path in paths:
+        code = re.sub(r"^#\[cfg\(test\)\]\n(#[^\n]*\n)*mod \w+ \{$.*?^\}$", "", path.read_text(), flags=re.M | re.S)
+        yield path.relative_to(ROOT), re.sub(r"//.*", "", code)
+
+
+def reaches(code, forbidden):
+    """The parts of the standard library that some code names and should not, be it in a path or in `use std::{..}`."""
+    paths = re.findall(r"\bstd::([\w:]+)", code)
+    for start, group in re.findall(r"\bstd::([\w:]*)\{([^;]*);", code):
+        paths += [start + name for name in re.findall(r"\w[\w:]*", group)]
+    return [path for path in paths if re.match(f"({forbidden})\\b", path)]
+
+
+@pytest.mark.parametrize("crate", OUT_OF_REACH)
+def test_no_crate_reaches_what_it_may_not_know(crate):
+    """clippy.toml bans single types and functions. This bans their whole modules, and any exception to that lint."""
+    for path, code in code_of(crate):
+        assert not reaches(code, OUT_OF_REACH[crate]), path
+        assert crate not in PURE or not re.search(r"\be?print(ln)?!|(allow|expect)\(\s*clippy::disallowed", code), path
+
+
+@pytest.mark.parametrize("code", ["std::fs::read(x)", "use std::{mem, net};", "use std::time::{Duration, Instant};"])
+def test_a_reach_would_be_seen(code):
+    assert len(reaches(code, WORLD)) == 1
+
+
+def test_only_the_outer_crates_have_sockets(dependencies):
+    assert {crate for crate, names in dependencies.items() if names & SOCKET_LIBRARIES} <= NETWORKED
+
+
+@pytest.mark.parametrize("crate", ["solve", "soft", "regions", "learn"])
+def test_the_solvers_know_no_shards_or_machines(crate):
+    assert not [path for path, code in code_of(crate) if re.search("shard|machine", code, re.IGNORECASE)]
 
 
 def sources():

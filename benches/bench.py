@@ -8,7 +8,7 @@ import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tools"))
+sys.path[:0] = [str(Path(__file__).resolve().parent.parent / folder) for folder in ("tools", "tests/cluster")]
 
 import check  # noqa: E402
 import jobs  # noqa: E402
@@ -58,12 +58,17 @@ def measure(*command, cpu_limit=86400):
     return process, cost
 
 
-def label(model, *options, binary=None, **limits):
-    """Like jobs.label, with the cost as well."""
+def solve(goal, model, *options, suffix=".npy", binary=None, **limits):
+    """Like jobs.solve, with the cost as well."""
     with scratch() as folder:
-        output = Path(folder, "labels.npy")
-        process, cost = measure(binary or jobs.binary(), "label", model, "-o", output, "--json", *options, **limits)
-        job = jobs.Job.read(process, output)
+        output = Path(folder, "answer" + suffix)
+        process, cost = measure(binary or jobs.binary(), goal, model, "-o", output, "--json", *options, **limits)
+        return jobs.Job.read(process, output), cost
+
+
+def label(model, *options, **how):
+    """Like jobs.label, with the cost as well."""
+    job, cost = solve("label", model, *options, **how)
     return job.check(model) if Path(model).is_dir() else job, cost
 
 

@@ -52,16 +52,16 @@ def bytes_fetched():
 
 def run(seed, size, threads):
     with bench.scratch() as folder:
-        name, scores, output = f"mosaic:{size}x{size},seed={seed}", Path(folder, "scores.npy"), Path(folder, "labels.npy")
-        bench.measure(jobs.binary(), "export", name, "-o", folder)
+        name, scores = f"mosaic:{size}x{size},seed={seed}", Path(folder, "scores.npy")
+        jobs.succeed("export", name, "-o", folder, timeout=None)
         made, solving = bench.label(name, "--threads", threads)
         reading = seconds_to_read(scores)
         before = bytes_fetched()
         with evicting(scores):
-            process, cold = bench.measure(jobs.binary(), "label", folder, "-o", output, "--json", "--threads", threads)
+            from_files, cold = bench.solve("label", folder, "--threads", threads)
         fetched = (bytes_fetched() - before) / scores.stat().st_size
         check.require(fetched > 0.5, "the files stayed in memory; set TMPDIR to a folder on a disk")
-        check.require(jobs.Job.read(process, output).answer == made.answer, "the files and the formula give different bits")
+        check.require(from_files.answer == made.answer, "the files and the formula give different bits")
     ratio = cold.seconds / max(reading, solving.seconds)
     bench.row(seed, *(f"{value:.2f}" for value in (reading, solving.seconds, cold.seconds, ratio, fetched)))
     return ratio, fetched

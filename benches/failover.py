@@ -1,15 +1,12 @@
 #!/usr/bin/env python3
 """How long a client hears of no new round after each kind of fault, on five local nodes. Every answer is checked."""
 import statistics
-import sys
 import time
 from pathlib import Path
 
 import bench  # puts tools/ on the path
 import jobs
-
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/cluster"))
-import rig  # noqa: E402
+import rig
 
 
 def restart(cluster, *names):

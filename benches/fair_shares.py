@@ -36,9 +36,7 @@ class Cluster:
         return jobs.run(*words, "--cluster", self.folder, "--json", env={"SEAMLINE_TOKEN": token})
 
     def ask(self, *words, token=""):
-        process = self.run(*words, token=token)
-        check.require(process.returncode == 0, process.stderr)
-        return jobs.events_of(process.stdout)
+        return jobs.events_of(jobs.output_of(self.run(*words, token=token)))
 
     def add_user(self, name, *options):
         return self.ask("user", "add", name, *options)[0]["token"]
@@ -127,8 +125,7 @@ if __name__ == "__main__":
             folder = Path(scratch, "cluster")
             try:
                 # Admission is for the worst data. The disk is overstated, so that memory is what runs out.
-                up = jobs.run("cluster", "up", folder, "--nodes", a.nodes, "--threads", a.threads, "--memory", a.memory, "--disk", "100TiB")
-                check.require(up.returncode == 0, up.stderr)
+                jobs.succeed("cluster", "up", folder, "--nodes", a.nodes, "--threads", a.threads, "--memory", a.memory, "--disk", "100TiB")
                 shares.append(run(Cluster(folder), seed, a))
             finally:
                 jobs.run("cluster", "down", folder)

@@ -4,16 +4,15 @@
 The classifier's smoothing is tuned on the test scenes themselves. Dubai and Landsat need SEAMLINE_TEST_DATA.
 Options that are not known here go to `seamline learn`.
 """
+import argparse
 import random
 from pathlib import Path
 
-import bench
-
+import bench  # puts tools/ on the path
 import annotated
 import baseline
-import jobs
 
-cli = bench.argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+cli = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
 cli.add_argument("--sets", nargs="+", default=list(annotated.CATALOGUE), choices=annotated.CATALOGUE, metavar="NAME")
 cli.add_argument("--seed", type=int, default=random.randrange(1 << 20), help="fresh unless given")
 cli.add_argument("--no-baseline", action="store_true")
@@ -26,10 +25,8 @@ for name in arguments.sets:
     labels, train, test = make() if name in ("dubai", "landsat") else make(seed=arguments.seed)
     with bench.scratch() as folder:
         scenes, held_out = annotated.write(train, Path(folder, "train")), annotated.write(test, Path(folder, "test"))
-        output = Path(folder, "weights.json")
-        command = ("learn", scenes, "-o", output, "--labels", labels, "--validate", held_out, "--json", *options)
-        process, cost = bench.measure(jobs.binary(), *command)
-        done = jobs.Job.read(process, output).done
+        job, cost = bench.solve("learn", scenes, "--labels", labels, "--validate", held_out, *options, suffix=".json")
+    done = job.done
     rival = "" if arguments.no_baseline else "{:.4f} at {} nats".format(*baseline.tuned_potts(train, test, labels))
     scores, stats = done["validation"], done["stats"]
     traffic = stats["border_bytes"] / max(1, stats["cut_edges"]) / (done["round"] + 1)

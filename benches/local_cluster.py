@@ -17,12 +17,6 @@ import jobs
 IDLE_SECONDS = 10
 
 
-def command(*arguments):
-    process = jobs.run("cluster", *arguments)
-    check.require(process.returncode == 0, process.stderr)
-    return process.stdout
-
-
 def cpu_seconds(pid):
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
@@ -30,7 +24,7 @@ def cpu_seconds(pid):
 
 def show_idle(folder):
     """The node's own process, without etcd."""
-    nodes = json.loads(command("status", folder, "--json"))["nodes"]
+    nodes = json.loads(jobs.succeed("cluster", "status", folder, "--json"))["nodes"]
     before = [cpu_seconds(node["pid"]) for node in nodes]
     time.sleep(IDLE_SECONDS)
     costs = {True: [], False: []}
@@ -63,10 +57,10 @@ if __name__ == "__main__":
     with bench.scratch() as scratch:
         folder = Path(scratch, "cluster")
         try:
-            command("up", folder, "--nodes", a.nodes, "--threads", 1, "--memory", "1GiB")
+            jobs.succeed("cluster", "up", folder, "--nodes", a.nodes, "--threads", 1, "--memory", "1GiB")
             show_idle(folder)
             bench.header("seed", "rounds", "one thread, s", "cluster, s", "its job, s", "efficiency", "wire bytes/pixel")
             efficiencies = [run(seed, a.size, folder, a.nodes) for seed in seeds]
         finally:
-            command("down", folder)
+            jobs.succeed("cluster", "down", folder)
     sys.exit(not bench.verdict(f"Efficiency of {a.nodes} nodes, in percent", efficiencies, at_least=70))

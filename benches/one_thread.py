@@ -12,6 +12,7 @@ import numpy as np
 
 import bench  # puts tools/ on the path
 import check
+import jobs
 import mosaic
 
 SIZE = 768
@@ -40,8 +41,7 @@ def rival(folder, binary):
         done, cost = ours(folder, binary)
         return done["score"], cost
     process, cost = bench.measure(sys.executable, Path(__file__).with_name("expansion.py"), folder, folder / "rival.npy")
-    check.require(process.returncode == 0, process.stderr)
-    cost.seconds = float(process.stdout)
+    cost.seconds = float(jobs.output_of(process))
     return check.Grid(folder).score(np.load(folder / "rival.npy")), cost
 
 

@@ -29,8 +29,7 @@ FILES = {
 
 def cost(model, *flags, threads, out):
     process, spent = bench.measure(jobs.binary(), "label", model, *flags, "--threads", threads, "-o", out, "--json")
-    check.require(process.returncode == 0, process.stderr)
-    return jobs.events_of(process.stdout)[-1]["digest"], spent
+    return jobs.events_of(jobs.output_of(process))[-1]["digest"], spent
 
 
 def run(seed, height, width, classes, threads):
@@ -39,7 +38,7 @@ def run(seed, height, width, classes, threads):
         with bench.scratch() as folder:
             folder = Path(folder)
             model = write(folder, logits)
-            check.require(jobs.run("export", model, *rasters.LOGITS, "-o", folder / "npy").returncode == 0, "the export failed")
+            jobs.succeed("export", model, *rasters.LOGITS, "-o", folder / "npy")
             plain_digest, plain = cost(folder / "npy", threads=threads, out=folder / "b.npy")
             shutil.rmtree(folder / "npy")
             digest, ours = cost(model, *rasters.LOGITS, threads=threads, out=folder / "b.tif")

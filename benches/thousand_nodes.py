@@ -8,16 +8,13 @@ must be that of a single process. The nodes share this machine's cores, so times
 import contextlib
 import os
 import random
-import sys
 import time
 from pathlib import Path
 
 import bench  # puts tools/ on the path
 import check
 import jobs
-
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/cluster"))
-import rig  # noqa: E402
+import rig
 
 IDLE_SECONDS, TINY_TILE, TINY_TILES_A_NODE, ROUNDS = 5, 8, 4, 40
 

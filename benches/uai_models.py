@@ -68,12 +68,6 @@ def marginals(models, folder):
             bench.row(name, tiles, excess, f"{np.mean(errors):.4f}", f"{max(errors):.4f}", job.done["status"], job.done["round"])
 
 
-def competition(folder):
-    models = json.loads((folder / "reference.json").read_text())
-    evidence = lambda known: ("--evidence", folder / known["evidence_file"]) if "evidence_file" in known else ()
-    return {name: ((folder / f"{name}.uai", *evidence(known)), known) for name, known in models.items()}
-
-
 def made_up(folder, seeds):
     models = {f"{kind}, {seed}": make(np.random.default_rng(seed)) for seed in seeds for kind, make in uai.MADE_UP.items()}
     return {name: ((model.write(Path(folder, f"{i}.uai")),), {"lp_bound": model.lp_bound()}) for i, (name, model) in enumerate(models.items())}
@@ -85,7 +79,7 @@ if __name__ == "__main__":
     cli.add_argument("--limit", type=int, default=60, help="toulbar2's CPU seconds for each model")
     a = cli.parse_args()
     with bench.scratch() as scratch:
-        models = competition(a.data) if a.data else made_up(scratch, bench.seeds(a))
+        models = uai.competition(a.data) if a.data else made_up(scratch, bench.seeds(a))
         met = labelings(models, a.limit)
         if a.data:
             print()

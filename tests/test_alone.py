@@ -25,7 +25,7 @@ def model(tmp_path_factory):
 
 
 def start(*arguments):
-    command = [str(word) for word in (jobs.binary(), "label", *arguments, "--json", "--threads", 1)]
+    command = jobs.command("label", *arguments, "--json", "--threads", 1)
     return subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
 
 
@@ -76,9 +76,8 @@ def test_a_damaged_state_costs_only_time(tmp_path, model, damage):
 def answer_and_peak(output, *arguments):
     """The peak is in MiB. A child's starts from its parent's, so a small Python starts the program."""
     launcher = "import os, sys; print(os.wait4(os.posix_spawn(sys.argv[1], sys.argv[1:], {}), 0)[2].ru_maxrss, file=sys.stderr)"
-    job = ("label", *arguments, "--threads", 8, "--json", "-o", output)
-    command = [str(word) for word in (sys.executable, "-S", "-c", launcher, jobs.binary(), *job)]
-    process = subprocess.run(command, capture_output=True, text=True)
+    job = jobs.command("label", *arguments, "--threads", 8, "--json", "-o", output)
+    process = subprocess.run([sys.executable, "-S", "-c", launcher, *job], capture_output=True, text=True)
     return jobs.Job.read(process, output).answer, int(process.stderr.split()[-1]) / 1024
 
 

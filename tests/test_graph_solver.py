@@ -12,16 +12,9 @@ COMPETITION = """Segmentation_11 Segmentation_12 Segmentation_13 Segmentation21_
 ObjectDetection_12 ImageAlignment_12 pdb2erl pdb2mcm pdb1aho Grids_11 Grids_12 Grids_15 Pedigree_11""".split()
 
 
-def competition(test_data, name):
-    """The model's words for a command line, and its reference answers."""
-    known = json.loads((test_data / "uai/reference.json").read_text())[name]
-    evidence = ("--evidence", test_data / "uai" / known["evidence_file"]) if "evidence_file" in known else ()
-    return (test_data / f"uai/{name}.uai", *evidence), known
-
-
 @pytest.mark.parametrize("name", COMPETITION)
 def test_a_competition_model_gets_the_lps_bound_and_where_that_is_tight_the_optimum(test_data, name):
-    model, known = competition(test_data, name)
+    model, known = uai.competition(test_data / "uai")[name]
     job, best, lp = jobs.label(*model, *FINE), known["map_score"], known["lp_bound"]
     assert best - 1e-7 <= job.done["bound"] <= lp + 0.002 * abs(lp)
     assert job.done["score"] == pytest.approx(uai.Model.read(model[0]).score(job.labels), abs=1e-6)
@@ -31,14 +24,14 @@ def test_a_competition_model_gets_the_lps_bound_and_where_that_is_tight_the_opti
 
 @pytest.mark.parametrize("name", ["Grids_11", "Grids_12", "Grids_15", "pdb1aho"])
 def test_tightening_closes_half_the_gap(test_data, name):
-    model, known = competition(test_data, name)
+    model, known = uai.competition(test_data / "uai")[name]
     bound = jobs.label(*model, *FINE, "--tighten").done["bound"]
     assert known["map_score"] - 1e-7 <= bound <= (known["map_score"] + known["lp_bound"]) / 2
 
 
 @pytest.mark.parametrize("name", ["Segmentation_12", "Grids_12"])
 def test_marginals_are_exact_where_the_junction_tree_is_small(test_data, name):
-    model, known = competition(test_data, name)
+    model, known = uai.competition(test_data / "uai")[name]
     job, exact = jobs.marginals(*model), uai.read_marginals(test_data / "uai" / known["marginals_file"])
     assert -1e-7 <= job.done["log_z_bound"] - known["log_z"] < 1e-4
     assert np.abs(job.labels - exact).max() < 1e-5

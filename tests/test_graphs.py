@@ -12,11 +12,6 @@ import pytest
 import jobs
 
 
-def label(model, output, *options):
-    process = jobs.run("label", model, "-o", output, "--json", *options)
-    return jobs.Job.read(process, output)
-
-
 def write(folder, *chunks):
     folder.mkdir(exist_ok=True)
     for number, arrays in enumerate(chunks):
@@ -55,7 +50,7 @@ def test_the_example_of_the_documentation(tmp_path):
     example = re.search(r"```python\n(.*?)```", (jobs.ROOT / "docs/graph-format.md").read_text(), re.DOTALL)[1]
     (tmp_path / "example.py").write_text(example)
     subprocess.run([sys.executable, "example.py"], cwd=tmp_path, check=True)
-    job, chunks = label(tmp_path / "graph", tmp_path / "labels.npy"), read(tmp_path / "graph")
+    job, chunks = jobs.label(tmp_path / "graph"), read(tmp_path / "graph")
     assert job.done["score"] == score(chunks, job.labels) == optimum(chunks, [3, 3, 3, 3, 2])
 
 
@@ -74,7 +69,7 @@ def test_a_tree_in_awkward_arrays_gets_its_optimum(tmp_path, seed):
     chunks[1] |= {"c_scopes": np.array([[4, 5]]), "c_cost": np.float32(0.7)}
     best = optimum(chunks, sizes)
     for options in ((), ("--tile", 2), ("--tile", 100)):
-        job = label(write(tmp_path / "graph", *chunks), tmp_path / "labels.npy", "--tolerance", 1e-7, *options)
+        job = jobs.label(write(tmp_path / "graph", *chunks), "--tolerance", 1e-7, *options)
         assert score(chunks, job.labels) == pytest.approx(best, abs=1e-6)
         assert best - 1e-12 <= job.done["score"] <= job.done["bound"] <= best + 1e-5
 
@@ -118,12 +113,12 @@ UAI = "BAYES\n3\n2 2 3\n3\n1 0\n2 0 1\n2 1 2\n2 0.4 0.6\n4 0.1 0.9 0.7 0.3\n6 0.
 def test_uai_in_and_the_competitions_formats_out(tmp_path):
     (tmp_path / "m.uai").write_text(UAI)
     (tmp_path / "m.evid").write_text("1 2 1")
-    assert label(tmp_path / "m.uai", tmp_path / "free.npy").labels.tolist() == [0, 1, 0]
+    assert jobs.label(tmp_path / "m.uai").labels.tolist() == [0, 1, 0]
     observed = (tmp_path / "m.uai", "--evidence", tmp_path / "m.evid", "--json")
     done = jobs.events_of(jobs.run("label", *observed, "-o", tmp_path / "m.MAP").stdout)[-1]
     assert (tmp_path / "m.MAP").read_text() == "MAP\n3 1 0 1\n"
     assert 0 <= done["score"] - math.log(0.6 * 0.7 * 0.3) < 1e-9 and done["score"] <= done["bound"]
-    assert jobs.run("marginals", *observed, "-o", tmp_path / "m.MAR").returncode == 0
+    jobs.succeed("marginals", *observed, "-o", tmp_path / "m.MAR")
     title, *numbers = (tmp_path / "m.MAR").read_text().split()
     assert title == "MAR" and list(map(float, numbers)) == pytest.approx([3, 2, 4 / 46, 42 / 46, 2, 1, 0, 3, 0, 1, 0], abs=1e-3)
 
@@ -146,27 +141,25 @@ def test_a_malformed_uai_file_gets_its_place_and_reason(tmp_path, good, bad, cod
 
 def test_the_map_has_the_same_bits_however_it_is_run_and_beats_its_scores(tmp_path):
     model = ("regions:5000,seed=11", "--tile", 500)
-    job = label(model[0], tmp_path / "a.npy", *model[1:], "--threads", 1, "--shards", 1)
+    job = jobs.label(*model, "--threads", 1, "--shards", 1)
     for options in (("--threads", 3), ("--threads", 2, "--shards", 50)):
-        assert label(model[0], tmp_path / "b.npy", *model[1:], *options).answer == job.answer
+        assert jobs.label(*model, *options).answer == job.answer
 
-    assert jobs.run("export", *model, "-o", tmp_path / "graph").returncode == 0
+    jobs.succeed("export", *model, "-o", tmp_path / "graph")
     chunks = read(tmp_path / "graph")
     assert job.done["status"] == "converged" and job.done["score"] == score(chunks, job.labels)
-    again = label(tmp_path / "graph", tmp_path / "c.npy")
+    again = jobs.label(tmp_path / "graph")
     assert max(job.done["score"], again.done["score"]) <= min(job.done["bound"], again.done["bound"])
     right = sum((job.labels[chunk["variables"]] == chunk["annotations"]).sum() for chunk in chunks)
     assert right > 1.3 * sum((chunk["scores"].argmax(1) == chunk["annotations"]).sum() for chunk in chunks)
 
 
 def learn(scenes, weights, *options):
-    process = jobs.run("learn", scenes, "-o", weights, "--labels", 5, "--json", *options)
-    assert process.returncode == 0, process.stderr
-    return jobs.events_of(process.stdout)
+    return jobs.events_of(jobs.succeed("learn", scenes, "-o", weights, "--labels", 5, "--json", *options))
 
 
 def annotated_map(folder, seed, tile):
-    assert jobs.run("export", f"regions:1600,seed={seed},labels=5,noise=200,features", "--tile", tile, "-o", folder).returncode == 0
+    jobs.succeed("export", f"regions:1600,seed={seed},labels=5,noise=200,features", "--tile", tile, "-o", folder)
     return read(folder)
 
 
@@ -186,7 +179,7 @@ def test_learning_beats_its_own_unaries_and_unaries_learned_alone_on_held_out_da
     events = learn(scenes, tmp_path / "w.json", "--max-rounds", 60, "--validate", tmp_path / "held-out")
     alone = learn(bare, tmp_path / "bare.json", "--validate", tmp_path / "bare-held-out")[-1]["validation"]
     joint = events[-1]["validation"]
-    job = label(tmp_path / "held-out", tmp_path / "labels.npy", "--weights", tmp_path / "w.json", "--max-rounds", 20)
+    job = jobs.label(tmp_path / "held-out", "--weights", tmp_path / "w.json", "--max-rounds", 20)
     assert (job.labels == held_out["annotations"]).mean() == joint["accuracy"]
     assert joint["accuracy"] > max(joint["accuracy_without_regions"], alone["accuracy"]) + 0.15
 

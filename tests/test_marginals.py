@@ -5,7 +5,6 @@ import pytest
 import check
 import jobs
 import reweighted
-from test_same_bits import NEEDS, cpu_flags
 
 
 def write(folder, seed, shape, score=100, cost=100, table=False):
@@ -88,7 +87,7 @@ def test_the_same_bits_for_any_shards_threads_memory_and_instructions(tmp_path, 
     expected = jobs.marginals(tmp_path, *config, "--threads", 1, "--shards", 1).answer
     for options in (("--threads", 3, "--shards", 7), ("--threads", 2, "--shards", 1000), ("--memory", "128MiB")):
         assert jobs.marginals(tmp_path, *config, *options).answer == expected, options
-    for isa in (isa for isa, flags in NEEDS.items() if flags <= cpu_flags()):
+    for isa in jobs.instruction_sets():
         assert jobs.marginals(tmp_path, *config, env={"SEAMLINE_ISA": isa}).answer == expected, isa
 
 

@@ -1,10 +1,7 @@
 """Reports, labels and digest depend on the model and the config, and on nothing else."""
-import functools
-import re
 import signal
 import subprocess
 import time
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -15,13 +12,6 @@ import scenes
 # Small tiles and no tolerance: many seams, and more rounds than a directive takes to arrive.
 CONFIG = ("--tile", 36, "--tolerance", 0, "--max-rounds", 20)
 SCENES = ["ties", "ties-many", "hot", "cloud", "strait", "full-table", "truncated-square", "limits-table"]
-NEEDS = {"plain": set(), "portable": set(), "avx2": {"avx2"}, "avx512": {"avx512f", "avx512bw", "avx512vl"}}
-
-
-@functools.cache
-def cpu_flags():
-    info = Path("/proc/cpuinfo")
-    return set(re.findall(r"\w+", info.read_text())) if info.exists() else set()
 
 
 @pytest.fixture(params=SCENES)
@@ -48,17 +38,16 @@ def test_memory_down_to_the_least_that_is_admitted(folder):
     pytest.fail("no budget was too small")
 
 
-@pytest.mark.parametrize("isa", NEEDS)
-def test_instruction_sets(folder, isa):
-    if not NEEDS[isa] <= cpu_flags():
-        pytest.skip(f"this processor has no {isa}")
-    assert jobs.label(folder, *CONFIG, env={"SEAMLINE_ISA": isa}).answer == jobs.label(folder, *CONFIG).answer
+def test_instruction_sets(folder):
+    expected = jobs.label(folder, *CONFIG).answer
+    for isa in jobs.instruction_sets():
+        assert jobs.label(folder, *CONFIG, env={"SEAMLINE_ISA": isa}).answer == expected, isa
 
 
 def test_a_process_that_is_suspended_again_and_again(tmp_path):
     """As by Ctrl-Z, a closed lid or a starved machine. Every timeout inside it fires, and nothing is wrong."""
     model, config = scenes.make("ties-t64", 1).write(tmp_path), ("--tile", 64, "--max-rounds", 40)
-    command = [str(word) for word in (jobs.binary(), "label", model, *config, "--threads", 1, "--json", "-o", tmp_path / "x.npy")]
+    command = jobs.command("label", model, *config, "--threads", 1, "--json", "-o", tmp_path / "x.npy")
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
         for pause in [2.5, 6] + [0.6] * 60:
             time.sleep(0.03)

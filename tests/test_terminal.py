@@ -20,7 +20,7 @@ SMALL = "mosaic:96x130,seed=2,noise=24"
 
 def start(*arguments, **streams):
     """As from a terminal. A shell that runs the tests in the background would otherwise pass on that Ctrl-C is ignored."""
-    command = [str(a) for a in (jobs.binary(), "label", *arguments)]
+    command = jobs.command("label", *arguments)
     return subprocess.Popen(command, text=True, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL), **streams)
 
 

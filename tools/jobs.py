@@ -1,4 +1,4 @@
-"""Runs `seamline label` as a user would and checks what comes back. Shared by tests/ and benches/."""
+"""Runs `seamline` as a user would and checks what comes back. Shared by tests/ and benches/."""
 import json
 import os
 import subprocess
@@ -12,6 +12,7 @@ import check
 import mosaic
 
 ROOT = Path(__file__).resolve().parent.parent
+INSTRUCTION_SETS = {"plain": set(), "portable": set(), "avx2": {"avx2"}, "avx512": {"avx512f", "avx512bw", "avx512vl"}}
 
 
 def binary():
@@ -22,10 +23,32 @@ def binary():
     return path
 
 
+def command(*arguments):
+    """The program's command line, for whoever starts the process themselves."""
+    return [str(word) for word in (binary(), *arguments)]
+
+
 def run(*arguments, env=None, timeout=900):
     """Runs the program to its end, whatever its exit code. The timeout only catches a hang."""
-    command = [str(a) for a in (binary(), *arguments)]
-    return subprocess.run(command, capture_output=True, text=True, env=os.environ | (env or {}), timeout=timeout)
+    return subprocess.run(command(*arguments), capture_output=True, text=True, env=os.environ | (env or {}), timeout=timeout)
+
+
+def output_of(process):
+    """What a finished process printed. It must have succeeded."""
+    check.require(process.returncode == 0, f"exit {process.returncode} from {' '.join(process.args)}\n{process.stderr}")
+    return process.stdout
+
+
+def succeed(*arguments, **how):
+    """What a command prints that must succeed."""
+    return output_of(run(*arguments, **how))
+
+
+def instruction_sets():
+    """The values of SEAMLINE_ISA that this processor can run."""
+    info = Path("/proc/cpuinfo")
+    flags = set(info.read_text().split()) if info.exists() else set()
+    return [name for name, needed in INSTRUCTION_SETS.items() if needed <= flags]
 
 
 def events_of(stdout):
@@ -48,8 +71,7 @@ class Job:
     @classmethod
     def read(cls, process, output, proof=None):
         """From a finished `--json` process, which must have succeeded, and the files that it wrote."""
-        check.require(process.returncode == 0, f"exit {process.returncode} from {' '.join(process.args)}\n{process.stderr}")
-        job = cls(events_of(process.stdout), load(output), proof and dict(np.load(proof)))
+        job = cls(events_of(output_of(process)), load(output), proof and dict(np.load(proof)))
         check.check_reports(job.events)
         return job
 
@@ -73,28 +95,28 @@ class Job:
         return self
 
 
-def label(model, *options, certify=False, env=None, timeout=900):
-    """Labels `model`, which must succeed. The reports are always checked, and with a folder the answer is too."""
+def solve(goal, model, *options, suffix=".npy", certify=False, **how):
+    """Runs a job, which must succeed, and checks its reports."""
     with tempfile.TemporaryDirectory(prefix="seamline-") as scratch:
-        output, proof = Path(scratch, "labels.npy"), Path(scratch, "proof.npz")
+        output, proof = Path(scratch, "answer" + suffix), Path(scratch, "proof.npz") if certify else None
         options = (*options, "--certificate", proof) if certify else options
-        process = run("label", model, "-o", output, "--json", *options, env=env, timeout=timeout)
-        job = Job.read(process, output, proof if certify else None)
+        return Job.read(run(goal, model, "-o", output, "--json", *options, **how), output, proof)
+
+
+def label(model, *options, **how):
+    """With a grid's folder for `model`, the answer is checked too."""
+    job = solve("label", model, *options, **how)
     return job.check(model) if Path(model, "scores.npy").is_file() else job
 
 
-def marginals(model, *options, env=None, timeout=900):
-    """Finds the marginals of `model`, which must succeed. The job's `labels` are its beliefs."""
-    with tempfile.TemporaryDirectory(prefix="seamline-") as scratch:
-        output = Path(scratch, "beliefs.npy")
-        return Job.read(run("marginals", model, "-o", output, "--json", *options, env=env, timeout=timeout), output)
+def marginals(model, *options, **how):
+    """The job's `labels` are its beliefs."""
+    return solve("marginals", model, *options, **how)
 
 
-def learn(scenes, *options, env=None, timeout=900):
-    """Learns from `scenes`, which must succeed. The job's `labels` are the bytes of its weights file."""
-    with tempfile.TemporaryDirectory(prefix="seamline-") as scratch:
-        output = Path(scratch, "weights.json")
-        return Job.read(run("learn", scenes, "-o", output, "--json", *options, env=env, timeout=timeout), output)
+def learn(scenes, *options, **how):
+    """The job's `labels` are the bytes of its weights file."""
+    return solve("learn", scenes, *options, suffix=".json", **how)
 
 
 def write_mosaic(folder, height, width, seed, noise=None):

@@ -87,9 +87,7 @@ def as_xarray(bands, name="logits"):
 
 def run(*arguments, env=None):
     """A command that must succeed. Returns its last event."""
-    process = jobs.run(*arguments, "--json", env=env)
-    check.require(process.returncode == 0, f"exit {process.returncode} from {' '.join(process.args)}\n{process.stderr}")
-    return jobs.events_of(process.stdout)[-1]
+    return jobs.events_of(jobs.succeed(*arguments, "--json", env=env))[-1]
 
 
 def refusal(*arguments, env=None, code=2):

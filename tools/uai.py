@@ -1,5 +1,6 @@
 """UAI models without Seamline: a reader, the score, the local polytope's LP, and made-up models of the competitions' kinds."""
 import itertools
+import json
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -59,6 +60,13 @@ class Model:
 def read_marginals(path):
     words = iter(word for word in Path(path).read_text().split() if word != "MAR")
     return [np.array([float(next(words)) for _ in range(int(next(words)))]) for _ in range(int(next(words)))]
+
+
+def competition(folder):
+    """For each model of a folder with reference.json, its words for a command line, and its proven answers."""
+    models = json.loads((folder / "reference.json").read_text())
+    evidence = lambda known: ("--evidence", folder / known["evidence_file"]) if "evidence_file" in known else ()
+    return {name: ((folder / f"{name}.uai", *evidence(known)), known) for name, known in models.items()}
 
 
 def lattice(side, unary, pair):

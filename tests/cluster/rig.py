@@ -34,9 +34,7 @@ def until(look, what):
 
 
 def succeed(*arguments):
-    process = jobs.run(*arguments, timeout=HANG_SECONDS)
-    assert process.returncode == 0, f"exit {process.returncode} from {' '.join(process.args)}\n{process.stderr}"
-    return process.stdout
+    return jobs.succeed(*arguments, timeout=HANG_SECONDS)
 
 
 def write_frustrated(folder, side, seed):
@@ -222,7 +220,7 @@ class Client:
 
     def __init__(self, output, *arguments, goal="label"):
         self.output, self.events, self.times = output, [], []
-        command = [str(part) for part in (jobs.binary(), goal, *arguments, *(("-o", output) if output else ()), "--json")]
+        command = jobs.command(goal, *arguments, *(("-o", output) if output else ()), "--json")
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         self.reader = threading.Thread(target=self.read, daemon=True)
         self.reader.start()

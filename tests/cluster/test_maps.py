@@ -4,7 +4,6 @@ import subprocess
 import threading
 import uuid
 
-import numpy as np
 import pytest
 
 xarray = pytest.importorskip("xarray")

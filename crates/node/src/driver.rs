@@ -37,7 +37,7 @@ enum Event {
     Input(Input),
     Packet(Packet, OwnedSemaphorePermit),
     Request(Request, oneshot::Sender<Reply>),
-    Membership(oneshot::Sender<Membership>),
+    Look(Box<dyn FnOnce(&Node) + Send>),
     /// The sender is dropped once the node has left.
     Leave(oneshot::Sender<()>),
     Stop,
@@ -108,10 +108,15 @@ impl Driver {
         self.request(request).blocking_recv().unwrap_or_else(|_| stopped())
     }
 
+    /// Reads something that the state machine knows by itself, unless the loop has stopped.
+    pub async fn look<T: Send + 'static>(&self, read: impl FnOnce(&Node) -> T + Send + 'static) -> Option<T> {
+        let (answer, seen) = oneshot::channel();
+        self.post(Event::Look(Box::new(|node| drop(answer.send(read(node))))));
+        seen.await.ok()
+    }
+
     pub async fn membership(&self) -> Membership {
-        let (answer, membership) = oneshot::channel();
-        self.post(Event::Membership(answer));
-        membership.await.unwrap_or_default()
+        self.look(Node::membership).await.unwrap_or_default()
     }
 
     /// Has the node hand over its work and its copies, and waits until it has.
@@ -187,9 +192,9 @@ impl<S: Surroundings> Loop<S> {
                         self.asked.insert(self.requests, answer);
                         Input::Request(self.requests, request)
                     }
-                    Event::Membership(answer) => {
+                    Event::Look(read) => {
                         self.node.handle(self.clock.now(), Input::Tick);
-                        let _ = answer.send(self.node.membership());
+                        read(&self.node);
                         continue;
                     }
                     Event::Leave(leaving) => {

@@ -9,6 +9,7 @@
 //! | [`trust`] | Who is a node and who is a user |
 //! | `programs` | From a job's spec to its program, on any node |
 //! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
+//! | `quota` | How much of a node they may take |
 //! | `client` | The other end, which outlasts any node; or a driver of its own, to run a job alone |
 
 pub mod api;
@@ -23,6 +24,7 @@ mod net;
 mod node;
 mod pool;
 mod programs;
+mod quota;
 mod service;
 mod tiles;
 pub mod trust;

@@ -58,7 +58,7 @@ impl Node {
         let peers = net::for_peers(peers.merge(store.routes()).merge(registry.clone().routes()));
         let mut tasks = JoinSet::new();
         tasks.spawn(registry.clone().tend(driver.clone()));
-        let service = Service::new(driver.clone());
+        let service = Service::new(driver.clone(), config.memory_bytes);
         let host = http::Host { service, config, traffic: traffic.clone(), links, store: store.clone(), registry };
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
         Ok(Node { driver, store, _tasks: tasks })

@@ -1,7 +1,6 @@
 //! What a node does for a client, whether that calls over HTTP or from the same process.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{Stream, stream};
@@ -9,22 +8,14 @@ use seamline_job::Spec;
 use seamline_model::{Round, TileId};
 use seamline_protocol::{BlobId, Claim, JobId, Membership, Outline, Reply, Request, Submission};
 use serde_json::Value;
-use tokio::sync::Semaphore;
 
 use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position, UsageView};
 use crate::driver::Driver;
+use crate::quota::{Quotas, Share};
+use crate::tiles;
 use crate::trust::{Role, User};
 
 const KEY_BYTES_MAX: usize = 256;
-
-/// The most requests whose models are being checked at once, each on a thread of its own.
-const PREPARING_MAX: usize = 4;
-
-/// And of one user's. To check a huge model takes hours, during which the others must still get a turn.
-const PREPARING_FOR_ONE_MAX: usize = 2;
-
-/// The most tiles whose outputs one request may ask for.
-pub(crate) const TILES_PER_REQUEST_MAX: usize = 1024;
 
 /// Asks the driver, and takes apart the one kind of reply that the request has.
 macro_rules! ask {
@@ -41,15 +32,22 @@ macro_rules! ask {
 pub(crate) struct Service {
     driver: Driver,
     user: User,
-    preparing: Arc<Semaphore>,
-    preparing_for: Arc<Mutex<HashMap<String, Arc<Semaphore>>>>,
+    quotas: Arc<Quotas>,
 }
 
 impl Service {
-    /// One that acts for nobody yet.
-    pub fn new(driver: Driver) -> Service {
+    /// One that acts for nobody yet, in a process that may use so much memory.
+    pub fn new(driver: Driver, memory_bytes: u64) -> Service {
         let user = User { name: String::new(), role: Role::Viewer, ..User::first_operator() };
-        Service { driver, user, preparing: Arc::new(Semaphore::new(PREPARING_MAX)), preparing_for: Arc::default() }
+        Service { driver, user, quotas: Arc::new(Quotas::new(memory_bytes)) }
+    }
+
+    pub fn user(&self) -> &str {
+        &self.user.name
+    }
+
+    pub fn quotas(&self) -> &Arc<Quotas> {
+        &self.quotas
     }
 
     pub fn acting_for(&self, user: User) -> Service {
@@ -79,10 +77,7 @@ impl Service {
             return Err(Error::Invalid(format!("a job's key must have 1 to {KEY_BYTES_MAX} bytes")));
         }
         let claim = self.user.claim(request.priority)?;
-        let fresh = || Arc::new(Semaphore::new(PREPARING_FOR_ONE_MAX));
-        let own = self.preparing_for.lock().unwrap().entry(self.user.name.clone()).or_insert_with(fresh).clone();
-        let (driver, turn) =
-            (self.driver.clone(), [own.acquire_owned().await, self.preparing.clone().acquire_owned().await]);
+        let (driver, turn) = (self.driver.clone(), self.quotas.checks.take(self.user(), 1).await);
         let prepared = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             submission(request, claim, &driver)
@@ -142,24 +137,44 @@ impl Service {
         Ok(BestView {
             round: best.round,
             report,
+            output_bytes: best.output_bytes,
             model: spec.source.about(),
             task: spec.task,
             status: best.status.into(),
         })
     }
 
-    pub async fn outputs(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
-        if !(1..=TILES_PER_REQUEST_MAX).contains(&tiles.len()) {
-            return Err(Error::Invalid(format!("ask for 1 to {TILES_PER_REQUEST_MAX} tiles at a time")));
-        }
-        let outputs = ask!(self, Request::Outputs(job, round, tiles), Reply::Outputs(outputs) => outputs);
+    /// Some tiles' outputs, and the memory that they may take.
+    pub async fn outputs(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<(Vec<Bytes>, Share), Error> {
+        let outputs = self.gather(job, round, tiles).await;
         // Only the leader can tell a round that this node has missed from one that there never was.
-        if let Err(Error::Unavailable(_)) = outputs
-            && self.status(job).await.is_ok_and(|status| status.confirmed && status.saved_round < round)
-        {
-            return Err(Error::Invalid(format!("job {job} has not saved round {round}")));
+        if let Err(Error::Unavailable(_)) = outputs {
+            match self.status(job).await {
+                Ok(status) if status.confirmed && status.saved_round < round => {
+                    return Err(Error::Invalid(format!("job {job} has not saved round {round}")));
+                }
+                Err(unknown @ Error::NotFound(_)) => return Err(unknown),
+                _ => {}
+            }
         }
         outputs
+    }
+
+    async fn gather(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<(Vec<Bytes>, Share), Error> {
+        let output_bytes = self.driver.look(move |node| node.output_bytes(job)).await.flatten();
+        let output_bytes =
+            output_bytes.ok_or_else(|| Error::Unavailable("this node has not heard of that job".into()))?;
+        let most = tiles::batch(output_bytes);
+        if !(1..=most).contains(&tiles.len()) {
+            return Err(Error::Invalid(format!("ask for 1 to {most} tiles of that job at a time")));
+        }
+        let share = self.quotas.memory.take_soon(self.user(), tiles.len() * output_bytes as usize).await?;
+        // The protocol goes on gathering though the client has gone, and so must the share be held.
+        let service = self.clone();
+        let gathering = async move {
+            ask!(service, Request::Outputs(job, round, tiles), Reply::Outputs(outputs) => (outputs, share))
+        };
+        tokio::spawn(gathering).await.map_err(|why| Error::Unavailable(why.to_string()))?
     }
 
     pub async fn put_blob(&self, content: Bytes) -> Result<BlobId, Error> {

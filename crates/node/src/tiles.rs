@@ -5,26 +5,30 @@ use futures_util::{StreamExt, stream};
 use seamline_model::TileId;
 
 use crate::api::Error;
-use crate::service::TILES_PER_REQUEST_MAX;
 
-/// The most bytes that one request should bring, unless a single tile has more.
-const BATCH_BYTES: usize = 4 << 20;
+/// The most bytes that one request may bring, unless a single tile has more.
+const BATCH_BYTES: u64 = 4 << 20;
+const BATCH_TILES_MAX: u64 = 1024;
 
 const BATCHES_IN_FLIGHT: usize = 3;
 
-/// Gives `sink` the output of each tile in turn. `outputs` gets those of a batch, each of about `output_bytes` at most.
+/// The most tiles that one request may ask for, if an output has up to so many bytes.
+pub(crate) fn batch(output_bytes: u64) -> usize {
+    (BATCH_BYTES / output_bytes.max(1)).clamp(1, BATCH_TILES_MAX) as usize
+}
+
+/// Gives `sink` the output of each tile in turn. `outputs` gets those of a batch, each of `output_bytes` at most.
 /// The inner error is the sink's.
 pub(crate) async fn read<Outputs, E>(
     tiles: &[TileId],
-    output_bytes: usize,
+    output_bytes: u64,
     outputs: impl Fn(Vec<TileId>) -> Outputs,
     mut sink: impl FnMut(TileId, &[u8]) -> Result<(), E>,
 ) -> Result<Result<(), E>, Error>
 where
     Outputs: Future<Output = Result<Vec<Bytes>, Error>>,
 {
-    let batch = (BATCH_BYTES / output_bytes.max(1)).clamp(1, TILES_PER_REQUEST_MAX);
-    let batches = stream::iter(tiles.iter().copied()).chunks(batch).map(|tiles| {
+    let batches = stream::iter(tiles.iter().copied()).chunks(batch(output_bytes)).map(|tiles| {
         let outputs = outputs(tiles.clone());
         async { (tiles, outputs.await) }
     });
@@ -32,13 +36,17 @@ where
     while let Some((tiles, outputs)) = batches.next().await {
         let outputs = outputs?;
         if outputs.len() != tiles.len() {
-            return Err(Error::Unavailable("a node left out some tiles; is the cluster this version?".into()));
+            return Err(left_out());
         }
         if let Err(error) = tiles.into_iter().zip(outputs).try_for_each(|(tile, output)| sink(tile, &output)) {
             return Ok(Err(error));
         }
     }
     Ok(Ok(()))
+}
+
+pub(crate) fn left_out() -> Error {
+    Error::Unavailable("a node left out some tiles; is the cluster this version?".into())
 }
 
 /// Each output after its length in four bytes, and then a checksum of it all: TCP's is too short for gigabytes.

@@ -4,6 +4,8 @@
 //! few machines that are up should have it. Whoever has a blob offers it to those, now and then and whenever a node
 //! comes or goes, and a reader tries the nodes in the same order. A node that leaves uploads its blobs again, as a
 //! client would, before it lets go of them.
+//!
+//! Uploads get only a part of the disk that jobs do not need. A blob that a job names is always taken.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +16,7 @@ use crate::codec::mix;
 use crate::context::{Context, Retry};
 use crate::front::reply;
 use crate::message::Message;
+use crate::plan::show_bytes;
 use crate::world::World;
 use crate::{Address, BlobId, DiskOp, DiskReply, Refusal, Reply};
 
@@ -22,6 +25,8 @@ const PREFIX: &str = "blob-";
 const UNCLAIMED: Duration = Duration::from_secs(3600);
 const STEPS_MAX: usize = 32;
 const HANDOVERS_MAX: usize = 4;
+/// Blobs are spread evenly, so if more nodes than this have no room for one, the rest are unlikely to.
+const FULL_MAX: usize = 8;
 
 struct Held {
     length: u64,
@@ -45,6 +50,8 @@ struct Errand {
     content: Option<Bytes>,
     /// The nodes that have said that they have it on disk, or that they do not have it.
     answered: BTreeSet<Address>,
+    /// Those that have no room for it, and the bytes that they have left.
+    full: BTreeMap<Address, u64>,
     retry: Retry,
     since: Duration,
 }
@@ -52,8 +59,8 @@ struct Errand {
 #[derive(Default)]
 pub struct Blobs {
     held: BTreeMap<BlobId, Held>,
-    /// Blobs being written, and who waits to hear of it.
-    writing: BTreeMap<BlobId, Vec<Address>>,
+    /// Blobs being written, their lengths, and who waits to hear of them.
+    writing: BTreeMap<BlobId, (u64, Vec<Address>)>,
     steps: BTreeMap<u64, Step>,
     errands: Vec<Errand>,
     /// Blobs that we should have, and who has offered them.
@@ -111,9 +118,22 @@ impl Blobs {
         self.errands.push(Errand::new(cx, Some(client), id, content));
     }
 
-    pub fn receive(&mut self, cx: &mut Context, from: Address, message: Message) {
+    /// `stored` is what the disk holds besides blobs.
+    pub fn receive(&mut self, cx: &mut Context, world: &World, stored: u64, from: Address, message: Message) {
         match message {
-            Message::KeepBlob(id, content) if BlobId::of(&content) == id => self.keep(cx, id, content, Some(from)),
+            Message::KeepBlob(id, content) if BlobId::of(&content) == id => {
+                match self.check_room(cx, world, stored, id, &content) {
+                    Ok(()) => self.keep(cx, id, content, Some(from)),
+                    Err(left) => cx.send(&from, Message::NoRoomForBlob(id, left)),
+                }
+            }
+            Message::NoRoomForBlob(id, left) => {
+                for errand in self.errands.iter_mut().filter(|errand| errand.id == id && errand.content.is_some()) {
+                    if errand.full.insert(from.clone(), left).is_none() {
+                        errand.retry.hurry();
+                    }
+                }
+            }
             Message::KeptBlob(id) => self.answered(id, &from, true),
             Message::OfferBlobs(ids) => {
                 let lacking = ids.into_iter().filter(|id| !self.held.contains_key(id));
@@ -125,13 +145,25 @@ impl Blobs {
                 for errand in self.errands.extract_if(.., |errand| errand.id == id && errand.content.is_none()) {
                     errand.client.inspect(|&client| reply(cx, client, Ok(Reply::Blob(content.clone()))));
                 }
-                if self.copying.take_if(|(copying, _)| *copying == id).is_some() {
+                let is_copy = self.copying.take_if(|(copying, _)| *copying == id).is_some();
+                if is_copy && self.check_room(cx, world, stored, id, &content).is_ok() {
                     self.keep(cx, id, content, None);
                 }
             }
             Message::Blob(id, _) => self.answered(id, &from, false),
             _ => {}
         }
+    }
+
+    /// Uploads may fill three quarters of what jobs leave, and a sixteenth of the disk in any case: the worst data of a
+    /// huge job must not keep out small ones. The error is the number of bytes that are left.
+    fn check_room(&self, cx: &Context, world: &World, stored: u64, id: BlobId, content: &[u8]) -> Result<(), u64> {
+        let (disk, writing) = (cx.config.profile.disk, self.writing.values().map(|(length, _)| length));
+        let allowed = (disk.saturating_sub(stored.max(world.promised_disk())) / 4 * 3).max(disk / 16);
+        let left = allowed.saturating_sub(self.bytes() + writing.sum::<u64>());
+        let is_here = self.held.contains_key(&id) || self.writing.contains_key(&id);
+        let fits = is_here || content.len() as u64 <= left || world.claimed_blobs().any(|claimed| claimed == id);
+        fits.then_some(()).ok_or(left)
     }
 
     fn answered(&mut self, id: BlobId, from: &Address, kept: bool) {
@@ -159,9 +191,9 @@ impl Blobs {
             self.steps.insert(cx.disk(DiskOp::Delete(file_name(id))), Step::Append(id));
             self.steps.insert(cx.disk(DiskOp::Append(file_name(id), vec![content])), Step::Append(id));
             self.steps.insert(cx.disk(DiskOp::Sync(file_name(id))), Step::Sync(id, length));
-            self.writing.insert(id, Vec::new());
+            self.writing.insert(id, (length, Vec::new()));
         }
-        self.writing.entry(id).and_modify(|waiting| waiting.extend(sender));
+        self.writing.entry(id).and_modify(|(_, waiting)| waiting.extend(sender));
     }
 
     fn read(&mut self, cx: &mut Context, id: BlobId, reader: Option<Address>) {
@@ -187,7 +219,7 @@ impl Blobs {
                 self.writing
                     .remove(&id)
                     .into_iter()
-                    .flatten()
+                    .flat_map(|(_, waiting)| waiting)
                     .for_each(|sender| cx.send(&sender, Message::KeptBlob(id)));
                 self.next_offer = self.next_offer.min(cx.now + cx.config.failure_timeout);
             }
@@ -251,8 +283,7 @@ impl Blobs {
             return;
         }
         self.next_offer = cx.now + 4 * cx.config.failure_timeout;
-        let headers = world.witness.ledgers.values().filter_map(|ledger| ledger.header.as_ref());
-        let claimed: BTreeSet<BlobId> = headers.flat_map(|header| header.submission.blobs.iter().copied()).collect();
+        let claimed: BTreeSet<BlobId> = world.claimed_blobs().collect();
         let mut offers: BTreeMap<&Address, Vec<BlobId>> = BTreeMap::new();
         for (id, last_wanted) in self.held.iter().map(|(&id, held)| (id, held.last_wanted)).collect::<Vec<_>>() {
             if claimed.contains(&id) || cx.since(last_wanted) < UNCLAIMED / 2 {
@@ -270,7 +301,15 @@ impl Blobs {
 
 impl Errand {
     fn new(cx: &Context, client: Option<u64>, id: BlobId, content: Option<Bytes>) -> Errand {
-        Errand { client, id, content, answered: BTreeSet::new(), retry: Retry::default(), since: cx.now }
+        Errand {
+            client,
+            id,
+            content,
+            answered: BTreeSet::new(),
+            full: BTreeMap::new(),
+            retry: Retry::default(),
+            since: cx.now,
+        }
     }
 
     fn pursue(&mut self, cx: &mut Context, world: &World, is_here: bool) -> Option<Result<Reply, Refusal>> {
@@ -283,7 +322,7 @@ impl Errand {
         let (ranking, me) = (ranking(world, self.id), cx.address().clone());
         let mut silent: Vec<&Address> =
             ranking.iter().map(|node| node.0).filter(|&node| !self.answered.contains(node)).collect();
-        silent.retain(|&node| self.client.is_some() || *node != me);
+        silent.retain(|&node| (self.client.is_some() || *node != me) && !self.full.contains_key(node));
         let Some(content) = &self.content else {
             if is_here {
                 silent.insert(0, &me);
@@ -297,6 +336,14 @@ impl Errand {
         let keepers = ranking.iter().filter(|(address, _)| self.answered.contains(*address));
         if keepers.map(|(_, machine)| machine).collect::<BTreeSet<_>>().len() >= cx.config.quorum() {
             return Some(Ok(Reply::Stored(self.id)));
+        }
+        let is_hopeless = silent.len() + self.answered.len() < cx.config.quorum() || self.full.len() > FULL_MAX;
+        if let Some(&left) = self.full.values().max().filter(|_| is_hopeless) {
+            let (needed, left) = (show_bytes(content.len() as u64), show_bytes(left));
+            return Some(Err(Refusal::TooLarge(format!(
+                "the upload needs {needed} more of disk on a node, and {left} are available; forget old jobs, or \
+                 put the model where the nodes can read it"
+            ))));
         }
         if self.retry.is_due(cx) && self.retry.source(cx, &silent).is_some() {
             // The longer it takes, the further down the ranking it goes: a disk may be full.

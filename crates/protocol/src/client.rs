@@ -281,6 +281,8 @@ pub struct Best {
     pub report: String,
     /// The job's spec, from which a driver knows the tiles.
     pub spec: Bytes,
+    /// The most bytes in one tile's output.
+    pub output_bytes: u64,
     /// The job.
     pub status: JobStatus,
 }

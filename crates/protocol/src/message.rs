@@ -54,6 +54,8 @@ pub enum Message {
     /// Keep this blob, and say so once it is on disk.
     KeepBlob(BlobId, Bytes),
     KeptBlob(BlobId),
+    /// It is not kept, since jobs need the disk. Only so many bytes are left for uploads.
+    NoRoomForBlob(BlobId, u64),
     /// You should have these blobs.
     OfferBlobs(Vec<BlobId>),
     WantBlob(BlobId),

@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use seamline_model::Round;
 
-use crate::JobId;
 use crate::ledger::Ledger;
 use crate::plan::{Plan, RunId};
 use crate::view::{Place, Slot, View};
 use crate::witness::Witness;
+use crate::{BlobId, JobId};
 
 #[derive(Default)]
 pub struct World {
@@ -36,6 +36,24 @@ impl World {
     /// The first round that an ended job does not have.
     pub fn end(&self, job: JobId) -> Option<Round> {
         self.ledger(job).filter(|ledger| ledger.has_ended()).map(Ledger::len)
+    }
+
+    /// The disk that the jobs which have not ended may need on this node, for the worst data.
+    pub fn promised_disk(&self) -> u64 {
+        let running = self.view.jobs.iter().filter(|&(&job, _)| self.end(job).is_none());
+        let needs = running.filter_map(|(&job, view)| {
+            let plan = self.plan(job)?;
+            let copies = view.slots.iter().filter(|slot| self.is_holder(slot)).map(|_| plan.copy_disk());
+            let spills = view.slots.iter().filter(|slot| self.is_runner(slot)).map(|_| plan.spill_disk());
+            Some(copies.chain(spills).fold(plan.ledger_bytes(), u64::saturating_add))
+        });
+        needs.fold(0, u64::saturating_add)
+    }
+
+    /// The blobs that jobs name.
+    pub fn claimed_blobs(&self) -> impl Iterator<Item = BlobId> {
+        let headers = self.witness.ledgers.values().filter_map(|ledger| ledger.header.as_ref());
+        headers.flat_map(|header| header.submission.blobs.iter().copied())
     }
 
     pub fn is_verified(&self, run: RunId) -> bool {

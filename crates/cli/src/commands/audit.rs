@@ -62,7 +62,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let tiling = labeling.tiling();
     let tile = tiling.at(row / tiling.edge(), column / tiling.edge());
     let tiles = [vec![tile], labeling.neighbours(tile)].concat();
-    let mut outputs = client.outputs(job, best.round, tiles.clone())?;
+    let mut outputs = tiles.iter().map(|&tile| client.output(job, best.round, tile)).collect::<Result<Vec<_>, _>>()?;
     outputs.iter_mut().for_each(|output| output.truncate(best.model.map.unmask(output).map_or(0, <[u8]>::len)));
     let saved: Vec<_> = tiles.into_iter().zip(outputs).collect();
 

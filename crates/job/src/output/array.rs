@@ -4,7 +4,7 @@ use seamline_io::{BeliefFile, LabelFile, OutputError};
 use seamline_model::{Rect, TileId, Tiling};
 use serde_json::Value;
 
-use super::{Claimed, Destination, Sink, output_bytes};
+use super::{Claimed, Destination, Sink};
 use crate::{About, Goal, Map, Task};
 
 struct ArraySink {
@@ -33,10 +33,6 @@ pub(super) fn claim(to: &Destination, task: &Task, model: &About, tiling: Tiling
 impl Sink for ArraySink {
     fn tiles(&self) -> Vec<TileId> {
         self.tiling.covering(self.window).collect()
-    }
-
-    fn output_bytes(&self) -> usize {
-        output_bytes(self.goal, self.tiling)
     }
 
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {

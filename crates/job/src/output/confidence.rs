@@ -13,7 +13,7 @@ use seamline_raster::{Canvas, Content, NO_CLASS, rects};
 use serde_json::Value;
 
 use super::painter::Painter;
-use super::{Claimed, Destination, Sink, output_bytes};
+use super::{Claimed, Destination, Sink};
 use crate::{About, Goal, Map, Task};
 
 /// Labels are gathered for a square of this side, and a pixel more all round.
@@ -96,10 +96,6 @@ impl ConfidenceSink {
 impl Sink for ConfidenceSink {
     fn tiles(&self) -> Vec<TileId> {
         self.squares.iter().flat_map(|&square| self.tiling.covering(self.rim(square))).collect()
-    }
-
-    fn output_bytes(&self) -> usize {
-        output_bytes(Goal::Label, self.tiling)
     }
 
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {

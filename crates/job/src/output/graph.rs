@@ -33,13 +33,6 @@ impl Sink for GraphSink {
         (0..self.header.tiles).map(TileId).collect()
     }
 
-    fn output_bytes(&self) -> usize {
-        match self.file {
-            File::Labels(_) => 4 * self.header.largest.own as usize,
-            File::Marginals(_) => 4 * self.header.largest.labels as usize,
-        }
-    }
-
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {
         let garbled = || self.to.garbled(tile);
         match &mut self.file {

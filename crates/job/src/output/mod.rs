@@ -41,9 +41,6 @@ pub trait Sink: Send {
     /// The tiles whose outputs it needs, in the order that suits it.
     fn tiles(&self) -> Vec<TileId>;
 
-    /// The most bytes in one tile's output, roughly. It sets how many are asked for at once.
-    fn output_bytes(&self) -> usize;
-
     /// Takes the output of the next tile.
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError>;
 
@@ -114,10 +111,4 @@ impl Destination {
         let why = format!("the output of tile {} makes no sense; is the cluster this version?", tile.0);
         OutputError::Failed { path: self.path.display().to_string(), cause: std::io::Error::other(why) }
     }
-}
-
-/// The most bytes in the output of a grid's tile, roughly.
-fn output_bytes(goal: Goal, tiling: Tiling) -> usize {
-    let pixel_bytes = if goal == Goal::Label { 1 } else { tiling.shape().labels * size_of::<f32>() };
-    tiling.rect(TileId(0)).area() * pixel_bytes
 }

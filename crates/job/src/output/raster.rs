@@ -6,7 +6,7 @@ use seamline_raster::{Canvas, Content};
 use serde_json::Value;
 
 use super::painter::Painter;
-use super::{Claimed, Destination, Piece, Sink, output_bytes};
+use super::{Claimed, Destination, Piece, Sink};
 use crate::{About, Goal, Map, Task};
 
 struct RasterSink {
@@ -35,10 +35,6 @@ impl Sink for RasterSink {
             tiles
         };
         self.painter.pieces.iter().flat_map(|&piece| of_piece(self.painter.in_model(piece))).collect()
-    }
-
-    fn output_bytes(&self) -> usize {
-        output_bytes(self.goal, self.tiling)
     }
 
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {

@@ -56,10 +56,6 @@ impl Sink for WeightsSink {
         vec![TileId(0)]
     }
 
-    fn output_bytes(&self) -> usize {
-        TEXT_BYTES as usize
-    }
-
     fn write(&mut self, _: TileId, output: &[u8]) -> Result<(), OutputError> {
         self.output = output.to_vec();
         Ok(())

@@ -199,6 +199,8 @@ pub struct BestView {
     pub round: Round,
     /// That round's event.
     pub report: Value,
+    /// The most bytes in one tile's output, which limits how many may be asked for at once.
+    pub output_bytes: u64,
     /// What is known of the model.
     pub model: About,
     /// With the model, all that decided it.

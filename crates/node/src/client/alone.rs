@@ -37,7 +37,7 @@ pub struct Alone {
 }
 
 impl Alone {
-    fn memory_bytes(&self) -> u64 {
+    pub(super) fn memory_bytes(&self) -> u64 {
         self.memory_bytes.unwrap_or_else(machine::default_memory_bytes)
     }
 

@@ -46,10 +46,8 @@ impl Client {
     /// Runs jobs in this process, with no sockets and no other software.
     pub fn alone(settings: Alone) -> Result<Client, Error> {
         let driver = settings.start()?;
-        Client::new(
-            &mut Builder::new_current_thread(),
-            Place::Alone(settings, Service::new(driver.clone()).acting_for(User::first_operator()), driver),
-        )
+        let service = Service::new(driver.clone(), settings.memory_bytes()).acting_for(User::first_operator());
+        Client::new(Builder::new_current_thread().enable_time(), Place::Alone(settings, service, driver))
     }
 
     /// Runs jobs on the cluster with this folder, or with nodes at these URLs, separated by commas. A call fails if
@@ -221,7 +219,7 @@ impl Client {
             }
             let (wanted, mut done) = (sink.tiles(), 0);
             let outputs = |wanted| self.place.outputs(job, best.round, wanted);
-            match self.wait(tiles::read(&wanted, sink.output_bytes(), outputs, |tile, output| {
+            match self.wait(tiles::read(&wanted, best.output_bytes, outputs, |tile, output| {
                 done += 1;
                 progress(done as f32 / wanted.len() as f32);
                 sink.write(tile, output)
@@ -232,9 +230,10 @@ impl Client {
         }
     }
 
-    /// Some tiles' outputs as of a job's [best](Client::best) round, as they were saved.
-    pub fn outputs(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
-        self.wait(self.place.outputs(job, round, tiles))
+    /// A tile's output as of a job's [best](Client::best) round, as it was saved.
+    pub fn output(&self, job: JobId, round: Round, tile: TileId) -> Result<Bytes, Error> {
+        let outputs = self.wait(self.place.outputs(job, round, vec![tile]))?;
+        outputs.into_iter().next().ok_or_else(tiles::left_out)
     }
 }
 
@@ -248,7 +247,7 @@ impl Place {
 
     async fn outputs(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
         match self {
-            Place::Alone(_, service, _) => service.outputs(job, round, tiles).await,
+            Place::Alone(_, service, _) => Ok(service.outputs(job, round, tiles).await?.0),
             Place::Cluster(remote) => remote.outputs(job, round, tiles).await,
         }
     }

@@ -78,11 +78,22 @@ fn set_cookie(host: &Host, channel: Channel, value: &str, age: Duration) -> [(he
     [(header::SET_COOKIE, format!("{name}={value}; Path=/; Max-Age={age}; HttpOnly; SameSite=Strict{secure}"))]
 }
 
+/// The service, acting for any caller.
+pub(super) struct Looking(pub Service);
+
 /// The service, acting for a caller who may run jobs. Every handler that changes a job or opens a model takes one.
 pub(super) struct Acting(pub Service);
 
 /// A caller who is an operator.
 pub(super) struct Operator(pub User);
+
+impl FromRequestParts<Arc<Host>> for Looking {
+    type Rejection = Error;
+
+    async fn from_request_parts(request: &mut Parts, host: &Arc<Host>) -> Result<Looking, Error> {
+        at_least(Role::Viewer, request).map(|user| Looking(host.service.acting_for(user)))
+    }
+}
 
 impl FromRequestParts<Arc<Host>> for Acting {
     type Rejection = Error;

@@ -1,4 +1,7 @@
-//! What every client's request passes on its way in, and every error on its way out.
+//! What every client's request passes on its way in, and every answer on its way out.
+//!
+//! A [`Share`] of the node's memory goes with the bytes that it pays for. So it is held for as long as they are, be that
+//! by a socket whose client has stopped reading, or by the protocol after the client has gone.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,67 +9,121 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
+use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use futures_util::{StreamExt, stream};
-use seamline_protocol::BlobId;
-use tokio::sync::Semaphore;
+use bytes::Bytes;
+use futures_util::StreamExt;
+use seamline_protocol::{BlobId, Submission};
 use tokio::time::timeout;
 
-use super::{Host, caller};
+use super::{BLOBS_PATH, Hosted, caller};
 use crate::api::Error;
-use crate::net::CLUSTER_HEADER;
-
-/// The most bytes that requests in progress may hold. Beyond that a node says that it is busy.
-const HELD_BYTES_MAX: usize = 48 << 20;
-
-/// What a request weighs besides its body.
-const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
+use crate::net::{CLUSTER_HEADER, InUse};
+use crate::quota::{Quotas, Share};
 
 /// How long a client may fall silent in the middle of a body, which holds its share meanwhile.
 const STALL_MAX: Duration = Duration::from_secs(10);
 
-pub(super) struct Gate {
-    host: Arc<Host>,
-    held: Semaphore,
+/// JSON may grow so many times when it is parsed.
+const JSON_GROWTH: usize = 16;
+
+/// In a response's extensions: its handler has taken the memory for it already.
+#[derive(Clone)]
+pub(super) struct Paid {
+    _share: Arc<Share>,
 }
 
-impl Gate {
-    pub fn new(host: Arc<Host>) -> Gate {
-        Gate { host, held: Semaphore::new(HELD_BYTES_MAX) }
+impl Paid {
+    pub fn with(share: Share) -> Paid {
+        Paid { _share: Arc::new(share) }
     }
 }
 
-pub(super) async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Response {
-    if request.headers().get(CLUSTER_HEADER).is_some_and(|cluster| *cluster != gate.host.config.cluster) {
-        return Error::Unavailable("this node belongs to another cluster".into()).into_response();
+/// A request that has been let in.
+struct Ticket {
+    quotas: Arc<Quotas>,
+    user: String,
+    _held: (Share, Option<InUse>),
+}
+
+pub(super) async fn pass(State(host): Hosted, request: Request, next: Next) -> Result<Response, Response> {
+    let (mut head, body) = request.into_parts();
+    if head.headers.get(CLUSTER_HEADER).is_some_and(|cluster| *cluster != host.config.cluster) {
+        return Err(Error::Unavailable("this node belongs to another cluster".into()).into());
     }
     // Before anything is held, so that a stranger cannot use up the room.
-    let (mut head, body) = request.into_parts();
-    match caller::identify(&gate.host, &head).await {
-        Ok(caller) => head.extensions.insert(caller),
-        Err(error) => return error.into_response(),
-    };
-    let request = Request::from_parts(head, body);
-    let body_bytes = request.body().size_hint().upper().unwrap_or(u64::MAX).min(BlobId::BYTES_MAX as u64) as usize;
-    // Bodies may not use up the last of it, or uploads would keep a client from learning that the node is alive.
-    let has_room = body_bytes == 0 || gate.held.available_permits() >= body_bytes + HELD_BYTES_MAX / 8;
-    let share = gate.held.try_acquire_many((body_bytes + REQUEST_OVERHEAD_BYTES) as u32);
-    if !has_room || share.is_err() {
-        return Error::Unavailable("this node is busy; try again, or try another".into()).into_response();
+    let in_use = head.extensions.remove::<InUse>();
+    let caller = caller::identify(&host, &head).await?;
+    let (quotas, user) = (host.service.quotas().clone(), caller.user.name.clone());
+    head.extensions.insert(caller);
+    let ticket = Ticket { _held: (quotas.requests.take_now(&user, 1)?, in_use), quotas, user };
+    let body = ticket.receive(&head, body).await?;
+    let response = next.run(Request::from_parts(head, Body::from(body.clone()))).await;
+    Ok(ticket.answer(as_json(response).await)?)
+}
+
+impl Ticket {
+    /// Reads a body whole, once there is memory for it.
+    async fn receive(&self, head: &Parts, body: Body) -> Result<Bytes, Response> {
+        let is_blob = head.uri.path() == BLOBS_PATH;
+        let (limit, growth) = if is_blob { (BlobId::BYTES_MAX, 1) } else { (Submission::BYTES_MAX, JSON_GROWTH) };
+        let too_long = || invalid(StatusCode::PAYLOAD_TOO_LARGE, format!("that body may have at most {limit} bytes"));
+        let length = body.size_hint().upper().map_or(limit, |length| length.min(limit as u64) as usize);
+        let mut shares = Vec::new();
+        if length > Quotas::SMALL_BYTES {
+            shares.push(self.quotas.uploads.take_now(&self.user, 1)?);
+            shares.push(self.quotas.memory.take_soon(&self.user, length * growth).await?);
+        }
+        let (mut content, mut pieces) = (Vec::with_capacity(length), body.into_data_stream());
+        let broken = || Error::Invalid("the request's body was broken off".into());
+        while let Some(piece) = timeout(STALL_MAX, pieces.next()).await.map_err(|_| broken())? {
+            content.extend_from_slice(&piece.map_err(|_| broken())?);
+            if content.len() > limit {
+                return Err(too_long());
+            }
+        }
+        Ok(holding(content, shares))
     }
-    as_json(next.run(request.map(without_stalls)).await).await
+
+    /// Makes a response hold its memory until it is sent. Where that is lacking, one that is a stream is broken off.
+    fn answer(self, response: Response) -> Result<Response, Error> {
+        let (mut head, body) = response.into_parts();
+        let mut paid = head.extensions.remove::<Paid>();
+        if let Some(length) = body.size_hint().exact() {
+            head.headers.insert(header::CONTENT_LENGTH, length.into());
+            paid = paid.map_or_else(|| self.pay(length as usize), |paid| Ok(Some(paid)))?;
+        }
+        let ticket = Arc::new(self);
+        let pieces = body.into_data_stream().map(move |piece| {
+            let piece = piece?;
+            let paid = if paid.is_some() { paid.take() } else { ticket.pay(piece.len()).map_err(axum::Error::new)? };
+            Ok::<_, axum::Error>(holding(piece, (paid, ticket.clone())))
+        });
+        Ok(Response::from_parts(head, Body::from_stream(pieces)))
+    }
+
+    fn pay(&self, bytes: usize) -> Result<Option<Paid>, Error> {
+        (bytes > Quotas::SMALL_BYTES)
+            .then(|| self.quotas.memory.take_now(&self.user, bytes).map(Paid::with))
+            .transpose()
+    }
 }
 
-fn without_stalls(body: Body) -> Body {
-    Body::from_stream(stream::try_unfold(body.into_data_stream(), async |mut pieces| {
-        let piece = timeout(STALL_MAX, pieces.next()).await.map_err(axum::Error::new)?.transpose()?;
-        Ok::<_, axum::Error>(piece.map(|piece| (piece, pieces)))
-    }))
+/// Bytes that keep something else alive for as long as any part of them is.
+fn holding(bytes: impl AsRef<[u8]> + Send + 'static, held: impl Send + 'static) -> Bytes {
+    struct Owner<B, H>(B, H);
+
+    impl<B: AsRef<[u8]>, H> AsRef<[u8]> for Owner<B, H> {
+        fn as_ref(&self) -> &[u8] {
+            self.0.as_ref()
+        }
+    }
+    Bytes::from_owner(Owner(bytes, held))
 }
 
-/// Gives the framework's own complaints, such as about a body that is too long, the form of ours.
+/// Gives the framework's own complaints, such as about a wrong method, the form of ours.
 async fn as_json(response: Response) -> Response {
     let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
     if is_json || !response.status().is_client_error() {
@@ -74,7 +131,10 @@ async fn as_json(response: Response) -> Response {
     }
     let status = response.status();
     let text = axum::body::to_bytes(response.into_body(), 4096).await.unwrap_or_default();
-    let message = if text.is_empty() { status.to_string() } else { String::from_utf8_lossy(&text).into_owned() };
+    invalid(status, if text.is_empty() { status.to_string() } else { String::from_utf8_lossy(&text).into_owned() })
+}
+
+fn invalid(status: StatusCode, message: String) -> Response {
     (status, Json(Error::Invalid(message))).into_response()
 }
 
@@ -82,5 +142,11 @@ impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let challenge = matches!(self, Error::Unauthorized(_)).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         (StatusCode::from_u16(self.status()).expect("the status is valid"), challenge, Json(self)).into_response()
+    }
+}
+
+impl From<Error> for Response {
+    fn from(error: Error) -> Response {
+        error.into_response()
     }
 }

@@ -14,7 +14,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router, middleware};
-use seamline_protocol::{BlobId, Submission};
 
 use crate::NodeConfig;
 use crate::api::{Error, MemberView, NodeView, UsageView};
@@ -22,6 +21,8 @@ use crate::etcd::{Etcd, StoreReport};
 use crate::net::{Links, Traffic};
 use crate::service::Service;
 use crate::trust::Registry;
+
+const BLOBS_PATH: &str = "/v1/blobs";
 
 /// The node that serves.
 pub(crate) struct Host {
@@ -37,7 +38,6 @@ type Hosted = State<Arc<Host>>;
 
 pub(crate) fn routes(host: Host) -> Router {
     let host = Arc::new(host);
-    let gate = Arc::new(gate::Gate::new(host.clone()));
     Router::new()
         .route("/metrics", get(metrics::scrape))
         .route("/v1/node", get(node))
@@ -47,7 +47,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .route("/v1/session", get(caller::me).post(caller::log_in).delete(caller::log_out))
         .route("/v1/users", get(users::list).post(users::add))
         .route("/v1/users/{name}", delete(users::revoke))
-        .route("/v1/blobs", post(jobs::put_blob).layer(DefaultBodyLimit::max(BlobId::BYTES_MAX)))
+        .route(BLOBS_PATH, post(jobs::put_blob))
         .route("/v1/check", post(jobs::check))
         .route("/v1/estimate", post(jobs::estimate))
         .route("/v1/jobs", get(jobs::list).post(jobs::submit))
@@ -61,8 +61,8 @@ pub(crate) fn routes(host: Host) -> Router {
         .route("/v1/jobs/{job}/rounds/{round}/tiles", post(results::tiles))
         .route("/v1/jobs/{job}/rounds/{round}/pieces", post(results::piece))
         .fallback(async || Error::NotFound("there is no such path; the API is under /v1".into()))
-        .layer(DefaultBodyLimit::max(Submission::BYTES_MAX))
-        .layer(middleware::from_fn_with_state(gate, gate::pass))
+        .layer(DefaultBodyLimit::disable()) // The gate has limits of its own.
+        .layer(middleware::from_fn_with_state(host.clone(), gate::pass))
         .with_state(host)
         .merge(page::files())
 }

@@ -2,22 +2,20 @@
 
 use std::num::NonZero;
 
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, Query};
 use axum::http::header;
+use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use seamline_job::{Layer, Sketch};
 use seamline_model::Round;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::runtime::Handle;
-use tokio::sync::Mutex;
-use tokio::task::spawn_blocking;
 
-use super::Hosted;
+use super::caller::Looking;
 use super::jobs::Job;
+use super::results::{Decoder, garbled};
 use crate::api::Error;
-use crate::tiles;
 
 /// The page shows names that users chose, so nothing may run but its own files.
 const POLICY: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; form-action 'none'";
@@ -53,8 +51,8 @@ pub(super) fn files() -> Router {
 }
 
 /// The size and the classes of the best result so far, and the round that it belongs to.
-pub(super) async fn map(State(host): Hosted, Job(job): Job) -> Result<Json<Value>, Error> {
-    let best = host.service.best(job).await?;
+pub(super) async fn map(Looking(service): Looking, Job(job): Job) -> Result<Json<Value>, Error> {
+    let best = service.best(job).await?;
     let shape = best.model.shape().ok_or_else(|| Error::Invalid(format!("the result of job {job} is not a grid")))?;
     let legend = &best.model.map.legend;
     let names = legend.names().map(str::to_owned).chain((legend.names().len()..).map(|class| format!("class {class}")));
@@ -74,25 +72,19 @@ pub(super) struct Wanted {
 }
 
 pub(super) async fn sketch(
-    State(host): Hosted,
+    Looking(service): Looking,
     Job(job): Job,
     Path((_, round)): Path<(String, Round)>,
     Query(Wanted { layer, top, left, step }): Query<Wanted>,
-) -> Result<Vec<u8>, Error> {
-    // One at a time, so that onlookers cost a node no more than one thread and a few batches of tiles.
-    static PAINTER: Mutex<()> = Mutex::const_new(());
-    let best = host.service.best(job).await?;
-    let sketch = Sketch::new(&best.task, best.model, layer, [top, left], step.get());
+) -> Result<impl IntoResponse, Error> {
+    let best = service.best(job).await?;
+    let sketch = Sketch::new(&best.task, best.model.clone(), layer, [top, left], step.get());
     let mut sketch = sketch.ok_or_else(|| Error::Invalid(format!("the result of job {job} has no such layer")))?;
-    let (turn, runtime) = (PAINTER.lock().await, Handle::current());
-    let paint = move || {
-        let (_turn, wanted, bytes) = (turn, sketch.tiles(), sketch.tile_values());
-        let outputs = |wanted| host.service.outputs(job, round, wanted);
-        let garbled = || Error::Unavailable("an output is garbled".into());
-        runtime.block_on(tiles::read(&wanted, bytes, outputs, |tile, output| {
-            sketch.paint(tile, output).ok_or_else(garbled)
-        }))??;
+    let decoder = Decoder::wait(&service, job, round, &best).await;
+    let paint = move |decoder: &Decoder| {
+        decoder.read(&sketch.tiles(), |tile, output| sketch.paint(tile, output).ok_or_else(garbled))?;
         Ok(sketch.finish())
     };
-    spawn_blocking(paint).await.map_err(|why| Error::Unavailable(why.to_string()))?
+    let picture = decoder.run(paint).await?;
+    decoder.answer(picture).await
 }

@@ -2,10 +2,11 @@
 //!
 //! One port takes both TLS and plain HTTP, which the first byte tells apart. Each request is marked with its [`Channel`].
 
+use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -36,14 +37,21 @@ const WINDOW_BYTES: u32 = 256 << 10;
 /// between tries, and a partition would outlast its cause by as long.
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(8);
 
+/// The same for a connection that was accepted. A client may stop reading for a while, to write what it has.
+const UNREAD_MAX: Duration = Duration::from_secs(60);
+
 /// After this much silence the kernel checks that the other end still exists.
 const PROBE_AFTER: Duration = Duration::from_secs(30);
 
 /// How long a client may take over each step before its request: the first byte, the handshake, the headers.
 const HEADERS_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Two lanes from each of 1,000 nodes to their leader, and room for clients.
-const CONNECTIONS_MAX: usize = 8192;
+/// The most connections that are not [in use](InUse). For one more the oldest is closed, so that whoever merely holds
+/// connections open can keep nobody out. It leaves room for 1,000 nodes that all greet a new leader at once.
+pub(super) const IDLE_MAX: usize = 1536;
+
+/// The most that HTTP/1 buffers of one connection, and so the longest head of a request.
+const BUFFER_BYTES: usize = 32 << 10;
 
 /// The first byte of a TLS connection.
 const HANDSHAKE: u8 = 0x16;
@@ -60,6 +68,10 @@ pub(crate) enum Channel {
     /// In the clear, over a network.
     Exposed,
 }
+
+/// In a request's extensions. While a copy is held, its connection is not closed to make room.
+#[derive(Clone)]
+pub(crate) struct InUse(Arc<()>);
 
 /// The bytes that have crossed a node's sockets, with the framing of TLS, HTTP and gRPC but not that of TCP.
 #[derive(Debug, Default)]
@@ -83,13 +95,13 @@ impl Socket {
         traffic: Arc<Traffic>,
     ) -> io::Result<TlsStream<Socket>> {
         let stream = TcpStream::connect(address).await?;
-        #[cfg(target_os = "linux")]
-        sockopt::set_tcp_user_timeout(&stream, UNACKNOWLEDGED_MAX.as_millis() as u32)?;
         let name = ServerName::from(stream.peer_addr()?.ip());
-        TlsConnector::from(tls).connect(name, Socket::wrap(stream, traffic)?).await
+        TlsConnector::from(tls).connect(name, Socket::wrap(stream, UNACKNOWLEDGED_MAX, traffic)?).await
     }
 
-    fn wrap(stream: TcpStream, traffic: Arc<Traffic>) -> io::Result<Socket> {
+    fn wrap(stream: TcpStream, patience: Duration, traffic: Arc<Traffic>) -> io::Result<Socket> {
+        #[cfg(target_os = "linux")]
+        sockopt::set_tcp_user_timeout(&stream, patience.as_millis() as u32)?;
         stream.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, PROBE_AFTER)?;
@@ -106,49 +118,72 @@ impl Socket {
 
 /// Serves `routes` over HTTP/1 and HTTP/2. Dropping the future closes every connection.
 pub(crate) async fn serve(listener: TcpListener, tls: Arc<ServerConfig>, routes: Router, traffic: Arc<Traffic>) {
-    let mut connections = JoinSet::new();
+    let (mut tasks, mut connections) = (JoinSet::new(), VecDeque::new());
     loop {
-        tokio::select! {
-            Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < CONNECTIONS_MAX => {
-                match accepted.and_then(|(stream, _)| Socket::wrap(stream, traffic.clone())) {
-                    Ok(socket) => {
-                        connections.spawn(attend(socket, tls.clone(), routes.clone()));
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept a connection");
-                        // Out of file descriptors, most likely: trying again at once would only spin.
-                        tokio::time::sleep(Duration::from_millis(100)).await;
-                    }
-                }
+        match listener.accept().await.and_then(|(stream, _)| Socket::wrap(stream, UNREAD_MAX, traffic.clone())) {
+            Ok(socket) => {
+                while tasks.try_join_next().is_some() {}
+                make_room(&mut connections);
+                let uses = Arc::new(());
+                let task = tasks.spawn(attend(socket, tls.clone(), routes.clone(), Arc::downgrade(&uses)));
+                connections.push_back((task, InUse(uses)));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                // Out of file descriptors, most likely: trying again at once would only spin.
+                close_oldest_idle(&mut connections);
+                tokio::time::sleep(Duration::from_millis(100)).await;
             }
         }
     }
 }
 
-async fn attend(socket: Socket, tls: Arc<ServerConfig>, routes: Router) -> io::Result<()> {
+fn make_room(connections: &mut VecDeque<(AbortHandle, InUse)>) {
+    if connections.len() >= IDLE_MAX {
+        connections.retain(|(task, _)| !task.is_finished());
+        if connections.iter().filter(|(_, in_use)| in_use.is_idle()).count() >= IDLE_MAX {
+            close_oldest_idle(connections);
+        }
+    }
+}
+
+fn close_oldest_idle(connections: &mut VecDeque<(AbortHandle, InUse)>) {
+    let oldest = connections.iter().position(|(task, in_use)| !task.is_finished() && in_use.is_idle());
+    oldest.and_then(|at| connections.remove(at)).inspect(|(task, _)| task.abort());
+}
+
+impl InUse {
+    fn is_idle(&self) -> bool {
+        Arc::strong_count(&self.0) == 1
+    }
+}
+
+async fn attend(socket: Socket, tls: Arc<ServerConfig>, routes: Router, uses: Weak<()>) -> io::Result<()> {
     let mut first = [0];
     timeout(HEADERS_TIMEOUT, socket.stream.peek(&mut first)).await??;
     if first == [HANDSHAKE] {
         let stream = timeout(HEADERS_TIMEOUT, TlsAcceptor::from(tls).accept(socket)).await??;
         // A certificate that is not the cluster's has ended the handshake.
         let channel = if stream.get_ref().1.peer_certificates().is_some() { Channel::Peer } else { Channel::Encrypted };
-        return converse(stream, channel, routes).await;
+        return converse(stream, channel, routes, uses).await;
     }
     let is_near = socket.stream.peer_addr()?.ip().to_canonical().is_loopback();
-    converse(socket, if is_near { Channel::Loopback } else { Channel::Exposed }, routes).await
+    converse(socket, if is_near { Channel::Loopback } else { Channel::Exposed }, routes, uses).await
 }
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     channel: Channel,
     routes: Router,
+    uses: Weak<()>,
 ) -> io::Result<()> {
+    let _peers_always_count = uses.upgrade().filter(|_| channel == Channel::Peer);
     let mut http = auto::Builder::new(TokioExecutor::new());
-    http.http1().timer(TokioTimer::new()).header_read_timeout(HEADERS_TIMEOUT);
+    http.http1().timer(TokioTimer::new()).header_read_timeout(HEADERS_TIMEOUT).max_buf_size(BUFFER_BYTES);
     http.http2().initial_stream_window_size(WINDOW_BYTES).initial_connection_window_size(WINDOW_BYTES);
     let marked = routes.map_request(move |mut request: Request<_>| {
         request.extensions_mut().insert(channel);
+        request.extensions_mut().insert(InUse(uses.upgrade().unwrap_or_default()));
         request
     });
     http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(marked)).await.map_err(io::Error::other)

@@ -126,6 +126,11 @@ impl Node {
         Membership { members, leader: leader.map(|place| place as usize), ready: self.follower.is_current }
     }
 
+    /// The most bytes in one output of a job, if this node has heard of it.
+    pub fn output_bytes(&self, job: crate::JobId) -> Option<u64> {
+        self.world.plan(job).map(|plan| plan.outline.needs.output_bytes)
+    }
+
     /// Whether, after [`Input::Leave`], the node runs and holds nothing. With nobody to hand over to, it never does.
     pub fn has_left(&self) -> bool {
         let is_empty = self.worker.is_idle() && self.holder.shards().next().is_none() && self.blobs.is_empty();

@@ -56,7 +56,7 @@ impl Node {
             (Message::WantLoan(run), _) => worker.lend(cx, world, &from, run),
             (Message::Loan(loan), _) => worker.borrow(cx, from, loan),
             (Message::Repayment(paid), _) => worker.repay(cx, world, paid),
-            (message, _) => self.blobs.receive(cx, from, message),
+            (message, _) => self.blobs.receive(cx, world, storage.bytes(), from, message),
         }
     }
 
@@ -104,7 +104,9 @@ impl Node {
 
     pub(super) fn request(&mut self, client: u64, request: Request) {
         let cx = &mut self.cx;
-        if self.front.len() + self.fetcher.len() + self.blobs.len() >= REQUESTS_MAX {
+        // Only the node's own threads get blobs, and a job must not fail because clients are many.
+        let is_own = matches!(request, Request::GetBlob(_));
+        if !is_own && self.front.len() + self.fetcher.len() + self.blobs.len() >= REQUESTS_MAX {
             return reply(cx, client, Err(Refusal::Unavailable("this node has too many requests waiting".into())));
         }
         match request {

@@ -107,7 +107,7 @@ fn label(
     client.follow(job, 1, |_| Ok::<_, Failure>(()))?;
     let round = client.best(job)?.round;
     for tile in (0..tiles).map(TileId) {
-        take(tile, &client.outputs(job, round, vec![tile])?[0])?;
+        take(tile, &client.output(job, round, tile)?)?;
     }
     Ok(client.forget(job)?)
 }

@@ -1,0 +1,103 @@
+//! What clients may take of a node. Everything has a limit, and no user gets more than half of it.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::api::Error;
+
+/// How long a request waits for memory, before its client is told to try again.
+const WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// All of a node's quotas.
+pub(crate) struct Quotas {
+    /// Requests, from their head to the last byte of their answer.
+    pub requests: Quota,
+    /// Those whose bodies are large. While one waits for memory, its connection's buffers are full.
+    pub uploads: Quota,
+    /// The bytes of bodies and answers that are not [small](Quotas::SMALL_BYTES), and of outputs being gathered.
+    pub memory: Quota,
+    /// Threads that open a model to check it, which for a huge one takes hours.
+    pub checks: Quota,
+    /// Threads that decode outputs.
+    pub decoders: Quota,
+}
+
+impl Quotas {
+    /// A body or an answer up to this size comes with its request, so that a busy user can still cancel a job.
+    pub const SMALL_BYTES: usize = 16 << 10;
+
+    /// For a process that may use so much memory. All of this lies within what it keeps back from jobs.
+    pub fn new(memory_bytes: u64) -> Quotas {
+        Quotas {
+            requests: Quota::new(1024),
+            uploads: Quota::new(32),
+            memory: Quota::new((memory_bytes / 16).clamp(24 << 20, 256 << 20) as usize),
+            checks: Quota::new(4),
+            decoders: Quota::new(4),
+        }
+    }
+}
+
+/// An amount of something. To ask for more than a user's half is to ask for that half.
+pub(crate) struct Quota {
+    all: Arc<Semaphore>,
+    half: usize,
+    users: Mutex<HashMap<String, Arc<Semaphore>>>,
+}
+
+/// Part of a [`Quota`], until it is dropped.
+pub(crate) struct Share {
+    _permits: [OwnedSemaphorePermit; 2],
+}
+
+impl Quota {
+    fn new(amount: usize) -> Quota {
+        Quota { all: Arc::new(Semaphore::new(amount)), half: amount / 2, users: Mutex::default() }
+    }
+
+    /// Waits for as long as it takes. A user's requests first wait for each other, so they cannot crowd out another's.
+    pub async fn take(&self, user: &str, amount: usize) -> Share {
+        let acquire = async |part: Arc<Semaphore>| {
+            part.acquire_many_owned(amount.min(self.half) as u32).await.expect("a quota is never closed")
+        };
+        Share { _permits: [acquire(self.half_of(user)).await, acquire(self.all.clone()).await] }
+    }
+
+    pub async fn take_soon(&self, user: &str, amount: usize) -> Result<Share, Error> {
+        tokio::time::timeout(WAIT_MAX, self.take(user, amount)).await.map_err(|_| busy())
+    }
+
+    pub fn take_now(&self, user: &str, amount: usize) -> Result<Share, Error> {
+        let acquire =
+            |part: Arc<Semaphore>| part.try_acquire_many_owned(amount.min(self.half) as u32).map_err(|_| busy());
+        Ok(Share { _permits: [acquire(self.half_of(user))?, acquire(self.all.clone())?] })
+    }
+
+    fn half_of(&self, user: &str) -> Arc<Semaphore> {
+        let mut users = self.users.lock().unwrap();
+        users.entry(user.to_owned()).or_insert_with(|| Arc::new(Semaphore::new(self.half))).clone()
+    }
+}
+
+fn busy() -> Error {
+    Error::Unavailable("this node is busy, with your requests or with all; try again, or try another".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_user_gets_more_than_half_and_all_get_no_more_than_all() {
+        let quota = Quota::new(10);
+        let greedy = quota.take_now("greedy", 1000).unwrap();
+        assert!(quota.take_now("greedy", 1).is_err());
+        let _second = quota.take_now("second", 4).unwrap();
+        assert!(quota.take_now("third", 2).is_err() && quota.take_now("third", 1).is_ok());
+        drop(greedy);
+        assert!(quota.take_now("third", 5).is_ok());
+    }
+}

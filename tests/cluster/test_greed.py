@@ -1,0 +1,91 @@
+"""A client that asks for too much gets an error, and harms neither the node, nor a job, nor another user."""
+import contextlib
+import json
+import os
+import resource
+import socket
+
+import pytest
+
+import jobs
+import rig
+
+MEMORY, DISK = 256 << 20, 200 << 20
+SMALL = ("mosaic:64x64",)
+
+
+@pytest.fixture
+def cluster(up):
+    return up(3, "--memory", MEMORY, "--disk", DISK)
+
+
+@pytest.fixture
+def hog(cluster):
+    return rig.succeed("user", "add", "hog", "--cluster", cluster.folder).strip()
+
+
+def ask_and_never_read(address, token, method, path, body=b""):
+    connection = socket.socket()
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    host, port = address.split(":")
+    connection.connect((host, int(port)))
+    head = f"{method} /v1/{path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
+    connection.sendall(head.encode() + body)
+    return connection
+
+
+def status_of(connection):
+    return int(connection.recv(12, socket.MSG_PEEK | socket.MSG_WAITALL).split()[1])
+
+
+def assert_unharmed(cluster):
+    assert cluster.follow(*SMALL).job().answer == jobs.label(*SMALL).answer
+    for address in cluster.addresses():
+        assert json.loads(cluster.call(address, "GET", "node")[1])["peak_memory_bytes"] < MEMORY
+
+
+def test_results_that_are_asked_for_by_the_gigabyte_and_never_read(cluster, hog):
+    client = cluster.follow("mosaic:32x32", "--tile", 32, "--max-rounds", 1, "--temperature", 100, goal="marginals")
+    expected, address = client.job().labels, cluster.addresses()[0]
+    best = json.loads(cluster.call(address, "GET", f"jobs/{client.id()}/best")[1])
+    path = f"jobs/{client.id()}/rounds/{best['round']}/tiles"
+    response, text = cluster.call(address, "POST", path, [0] * 1024)
+    assert response.status == 400
+    most = json.dumps([0] * int(json.loads(text)["message"].split()[4])).encode()
+    assert len(cluster.call(address, "POST", path, most)[1]) * 400 > 2 * MEMORY
+    with contextlib.ExitStack() as held:
+        connections = [held.enter_context(ask_and_never_read(address, hog, "POST", path, most)) for _ in range(400)]
+        assert set(map(status_of, connections)) == {200, 503}
+        assert cluster.call(address, "POST", path, most)[0].status == 200
+        assert (cluster.fetch(client.id()) == expected).all()
+        assert_unharmed(cluster)
+
+
+def test_uploads_leave_the_disk_to_jobs(cluster, hog):
+    address, statuses = cluster.addresses()[0], []
+    while 507 not in statuses:
+        assert len(statuses) * (4 << 20) < DISK
+        response, text = cluster.call(address, "POST", "blobs", os.urandom(4 << 20), {"Authorization": f"Bearer {hog}"})
+        statuses.append(response.status)
+    assert statuses.count(200) > DISK / 2 / (4 << 20) and b"disk" in text
+    assert_unharmed(cluster)
+    for name in cluster.pids:
+        assert sum(file.stat().st_size for file in cluster.disk(name).glob("files/blob-*")) <= 0.75 * DISK
+
+
+def test_one_users_stalled_requests_and_a_strangers_connections_keep_nobody_out(cluster, hog):
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if most < 10_000:
+        pytest.skip("this takes 10,000 open files")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    job = cluster.ask("label", *SMALL, "--detach")[0]["job"]
+    address = cluster.addresses()[0]
+    with contextlib.ExitStack() as held:
+        head = f"POST /v1/jobs HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {hog}\r\nContent-Length: 100\r\n\r\n".encode()
+        for _ in range(600):
+            held.enter_context(socket.create_connection(address.split(":"))).sendall(head)
+        assert cluster.call(address, "GET", f"jobs/{job}")[0].status == 200
+        silent = [held.enter_context(socket.create_connection(address.split(":"))) for _ in range(8500)]
+        assert cluster.call(address, "GET", f"jobs/{job}")[0].status == 200
+        assert len(os.listdir(f"/proc/{cluster.pids['n1']}/fd")) < len(silent) / 2
+        assert_unharmed(cluster)

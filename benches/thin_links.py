@@ -2,7 +2,7 @@
 """Jobs on nodes whose links are capped: the time, the traffic, and whether any live node is taken for dead.
 
 Each node gets a network namespace, and a token bucket in each direction. That takes root, `ip` and `tc`. The client's
-own link is not capped. Every answer must be that of a single process.
+own link is not capped. With --shared, all of them and the client share one capped loopback instead. Every answer must be that of a single process.
 """
 import json
 import os
@@ -31,34 +31,35 @@ def shell(*commands):
         subprocess.run(command.split(), check=True)
 
 
-def host(number):
-    return f"10.7.0.{number + 2}"
-
-
-def wire(a):
-    """Makes the nodes' namespaces, on a bridge in this one."""
-    shell("mount -t tmpfs none /run", "ip link set lo up", "ip link add hub type bridge")
-    shell("ip addr add 10.7.0.1/24 dev hub", "ip link set hub up")
-    bucket = f"root tbf rate {a.mbit}mbit burst 32kb latency {a.queue_ms}ms"
+def wire_apart(a, bucket):
+    """Makes a namespace for each node, on a bridge in this one. Gives their addresses, and how to enter each."""
+    shell("mount -t tmpfs none /run", "ip link add hub type bridge", "ip addr add 10.7.0.1/24 dev hub", "ip link set hub up")
     for i in range(a.nodes):
         shell(f"ip netns add n{i}", f"ip link add to{i} type veth peer name eth0 netns n{i}", f"ip link set to{i} master hub up")
-        shell(f"ip -n n{i} addr add {host(i)}/24 dev eth0", f"ip -n n{i} link set eth0 up", f"ip -n n{i} link set lo up")
+        shell(f"ip -n n{i} addr add 10.7.0.{i + 2}/24 dev eth0", f"ip -n n{i} link set eth0 up", f"ip -n n{i} link set lo up")
+        shell(f"ip -n n{i} route replace 10.7.0.0/24 dev eth0 congctl {a.congestion}")
         shell(f"tc qdisc add dev to{i} {bucket}", f"tc -n n{i} qdisc add dev eth0 {bucket}")
+    return {f"n{i}": (f"10.7.0.{i + 2}:{PORT}", ("ip", "netns", "exec", f"n{i}")) for i in range(a.nodes)}
 
 
-def carried_bytes(nodes):
-    """What the nodes have put on their links, with all headers."""
+def wire_together(a, bucket):
+    shell("ip link set lo mtu 1500", f"tc qdisc add dev lo {bucket}")
+    shell(f"ip route replace local 127.0.0.1 dev lo table local congctl {a.congestion}")
+    return {f"n{i}": (f"127.0.0.1:{PORT + 3 * i}", ()) for i in range(a.nodes)}
+
+
+def carried_bytes(a):
+    """What has been put on the capped links, with all headers."""
     lines = (line.split() for line in Path("/proc/self/net/dev").read_text().splitlines())
-    return sum(int(fields[1]) for fields in lines if fields[0] in {f"to{i}:" for i in range(nodes)})
+    return sum(int(fields[1]) for fields in lines if fields[0].startswith("lo" if a.shared else "to"))
 
 
-def start(folder, nodes):
-    cluster, addresses = network.ByHand(folder), {f"n{i}": f"{host(i)}:{PORT}" for i in range(nodes)}
+def start(cluster, nodes):
+    addresses = {name: address for name, (address, _) in nodes.items()}
     cluster.describe(addresses)
-    for name, address in addresses.items():
-        options = dict(listen=address, join=",".join(list(addresses.values())[:3]), machine=name)
-        cluster.launch(name, options, prefix=("ip", "netns", "exec", name))
-    return cluster.ready()
+    for name, (address, prefix) in nodes.items():
+        cluster.launch(name, dict(listen=address, join=",".join(list(addresses.values())[:3]), machine=name), prefix)
+    cluster.ready()
 
 
 def run(cluster, goal, seed, a):
@@ -66,7 +67,7 @@ def run(cluster, goal, seed, a):
     arguments = (model.format(seed), *options, *(("--max-rounds", a.rounds) if a.rounds else ()))
     expected = jobs.events_of(rig.succeed(goal, *arguments, "--json", "-o", cluster.folder / f"alone.{'json' if goal == 'learn' else 'npy'}"))[-1]
     said = lambda words: sum(log.read_text().count(words) for log in cluster.folder.glob("logs/*.log"))
-    counts = lambda: (time.monotonic(), carried_bytes(a.nodes), said(" is down"), said("this node leads"))
+    counts = lambda: (time.monotonic(), carried_bytes(a), said(" is down"), said("this node leads"))
     before, client = counts(), cluster.follow(*arguments, goal=goal)
     done = client.job().done
     seconds, carried, buried, leaders = (now - then for now, then in zip(counts(), before))
@@ -80,19 +81,23 @@ if __name__ == "__main__":
     cli.add_argument("--nodes", type=int, default=8)
     cli.add_argument("--mbit", type=int, default=10, help="of each node's link, each way")
     cli.add_argument("--queue-ms", type=int, default=1000, help="how much a link holds before it drops")
+    cli.add_argument("--shared", action="store_true")
+    cli.add_argument("--congestion", default="cubic", help="TCP's algorithm; this one fills queues, and is Linux's default")
     cli.add_argument("--goals", nargs="+", choices=JOBS, default=list(JOBS))
     cli.add_argument("--rounds", type=int, help="instead of each job's own limit")
     cli.add_argument("--inside", action="store_true", help="(this script has a network of its own already)")
     a = cli.parse_args()
     if not a.inside:
         os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv, "--inside"])
-    wire(a)
+    shell("ip link set lo up")
+    nodes = (wire_together if a.shared else wire_apart)(a, f"root tbf rate {a.mbit}mbit burst 32kb latency {a.queue_ms}ms")
     seeds = bench.seeds(a)
     bench.header("seed", "job", "seconds", "borders, MB", "traffic, MB", "taken for dead", "new leaders", "pauses")
     for seed in seeds:
         with bench.scratch() as folder:
-            cluster = start(Path(folder, "cluster"), a.nodes)
+            cluster = network.ByHand(Path(folder, "cluster"))
             try:
+                start(cluster, nodes)
                 for goal in a.goals:
                     run(cluster, goal, seed, a)
             finally:

@@ -16,7 +16,6 @@ use crate::codec::mix;
 use crate::context::{Context, Retry};
 use crate::front::reply;
 use crate::message::Message;
-use crate::plan::show_bytes;
 use crate::world::World;
 use crate::{Address, BlobId, DiskOp, DiskReply, Refusal, Reply};
 
@@ -339,9 +338,9 @@ impl Errand {
         }
         let is_hopeless = silent.len() + self.answered.len() < cx.config.quorum() || self.full.len() > FULL_MAX;
         if let Some(&left) = self.full.values().max().filter(|_| is_hopeless) {
-            let (needed, left) = (show_bytes(content.len() as u64), show_bytes(left));
+            let needed = content.len();
             return Some(Err(Refusal::TooLarge(format!(
-                "the upload needs {needed} more of disk on a node, and {left} are available; forget old jobs, or \
+                "the upload needs {needed} more bytes of disk on a node, and {left} are available; forget old jobs, or \
                  put the model where the nodes can read it"
             ))));
         }

@@ -9,7 +9,6 @@ use crate::{About, Goal, Map, Task};
 
 struct ArraySink {
     to: Destination,
-    goal: Goal,
     tiling: Tiling,
     window: Rect,
     map: Map,
@@ -22,12 +21,12 @@ enum File {
 }
 
 pub(super) fn claim(to: &Destination, task: &Task, model: &About, tiling: Tiling) -> Claimed {
-    let (goal, window) = (task.goal(), to.window.unwrap_or(tiling.shape().rect()));
-    let file = match goal {
+    let window = to.window.unwrap_or(tiling.shape().rect());
+    let file = match task.goal() {
         Goal::Label => File::Labels(LabelFile::create(&to.path, window)?),
         _ => File::Marginals(BeliefFile::create(&to.path, window, tiling.shape().labels)?),
     };
-    Ok(Box::new(ArraySink { to: to.clone(), goal, tiling, window, map: model.map.clone(), file }))
+    Ok(Box::new(ArraySink { to: to.clone(), tiling, window, map: model.map.clone(), file }))
 }
 
 impl Sink for ArraySink {

@@ -14,7 +14,7 @@ use serde_json::Value;
 
 use super::painter::Painter;
 use super::{Claimed, Destination, Sink};
-use crate::{About, Goal, Map, Task};
+use crate::{About, Map, Task};
 
 /// Labels are gathered for a square of this side, and a pixel more all round.
 const SIDE: usize = 1024;

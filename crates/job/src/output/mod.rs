@@ -10,7 +10,7 @@ mod weights;
 use std::path::PathBuf;
 
 use seamline_io::OutputError;
-use seamline_model::{Rect, TileId, Tiling};
+use seamline_model::{Rect, TileId};
 use seamline_raster::Content;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;

@@ -7,11 +7,10 @@ use serde_json::Value;
 
 use super::painter::Painter;
 use super::{Claimed, Destination, Piece, Sink};
-use crate::{About, Goal, Map, Task};
+use crate::{About, Map, Task};
 
 struct RasterSink {
     to: Destination,
-    goal: Goal,
     tiling: Tiling,
     map: Map,
     painter: Painter,
@@ -20,7 +19,7 @@ struct RasterSink {
 /// [`Content::Confidence`] is that of marginals here: the probability of each pixel's likeliest class.
 pub(super) fn claim(to: &Destination, task: &Task, model: &About, tiling: Tiling, content: Content) -> Claimed {
     let painter = Painter::new(to, task, model, content)?;
-    Ok(Box::new(RasterSink { to: to.clone(), goal: task.goal(), tiling, map: model.map.clone(), painter }))
+    Ok(Box::new(RasterSink { to: to.clone(), tiling, map: model.map.clone(), painter }))
 }
 
 impl Sink for RasterSink {

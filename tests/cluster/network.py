@@ -32,7 +32,7 @@ class ByHand(rig.Cluster):
 
     def __init__(self, folder):
         super().__init__(folder)
-        self.children = []
+        self.commands, self.children = {}, []
 
     def describe(self, addresses):
         """Writes what clients and `cluster status` read."""
@@ -45,14 +45,18 @@ class ByHand(rig.Cluster):
 
     def launch(self, name, options, prefix=()):
         options = dict(data=self.disk(name), name=name, threads=1, memory="1GiB", credentials=self.credentials) | options
-        command = [*prefix, jobs.binary(), "node", "--allow-read=/", *(f"--{key}={value}" for key, value in options.items())]
-        with open(self.folder / "logs" / f"{name}.log", "a") as log:
-            self.children.append(subprocess.Popen(command, stderr=log, start_new_session=True))
-        self.pids[name] = self.children[-1].pid
-        (self.folder / "pids" / name).write_text(str(self.pids[name]))
+        self.commands[name] = [*prefix, jobs.binary(), "node", "--allow-read=/", *(f"--{key}={value}" for key, value in options.items())]
+        self.start(name)
+
+    def start(self, *names):
+        for name in names:
+            with open(self.folder / "logs" / f"{name}.log", "a") as log:
+                self.children.append(subprocess.Popen(self.commands[name], stderr=log, start_new_session=True))
+            self.pids[name] = self.children[-1].pid
+            (self.folder / "pids" / name).write_text(str(self.pids[name]))
 
     def ready(self):
-        is_ready = lambda node: node["trouble"] is None and node["nodes_up"] == len(self.children)
+        is_ready = lambda node: node["trouble"] is None and node["nodes_up"] == len(self.commands)
         rig.until(lambda: all(map(is_ready, self.nodes().values())), "every node to be ready")
         self.seats()
         return self

@@ -1,13 +1,16 @@
 """Records clients of a local cluster under random faults for as long as you like, and then checks the record.
 
-    python3 tests/cluster/soak.py FOLDER crashes|cuts|seats|rot [--nodes 5] [--seconds 150]
+    python3 tests/cluster/soak.py FOLDER crashes,cuts,disks [--nodes 7] [--seconds 150]
 
+Name groups of faults or single kinds, from tools/history/faults.py. Full disks and clock jumps need separate machines.
 The record, with each fault in it, and the nodes' logs are left in FOLDER.
 """
 import argparse
+import contextlib
 import os
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -19,105 +22,70 @@ sys.path.insert(0, str(TOOLS))
 import jobs
 import network
 import rig
+from history import faults
 from history.clients import Recorder
 
 
 class Saboteur:
-    """Each fault lasts so many seconds, and is then undone. Only one node ever loses its disk, so uploads must survive."""
+    """Does the deeds of a timetable to a local cluster. Each takes the name of one node."""
 
-    def __init__(self, cluster, draw):
-        self.cluster, self.draw = cluster, draw
-        self.unlucky = draw.choice(list(cluster.pids))
+    def __init__(self, cluster):
+        self.cluster, self.names = cluster, list(cluster.pids)
+        self.start, self.freeze, self.thaw, self.wipe = cluster.start, cluster.freeze, cluster.thaw, cluster.wipe
 
-    def victims(self, count):
-        """More often than not, the leader comes first."""
-        leaders = self.cluster.having("leader") if self.draw.random() < 0.6 else []
-        return sorted(self.draw.sample(list(self.cluster.pids), len(self.cluster.pids)), key=lambda name: name not in leaders)[:count]
+    def strike(self, fault):
+        """Returns the line-up."""
+        nodes = list(self.cluster.nodes().values())
+        leader, seats = ([number for number, node in enumerate(nodes) if node[office]] for office in ("leader", "seat"))
+        line, began = [self.names[number] for number in fault.line_up(leader[0] if leader else None, seats)], time.monotonic()
+        for step in fault.steps:
+            time.sleep(max(0, began + step.at - time.monotonic()))
+            what = [] if step.what is None else [[line[place] for place in step.what] if step.deed == "cut" else step.what]
+            for place in step.who:
+                getattr(self, step.deed)(line[place], *what)
+        return line
 
-    def kill(self, seconds, names=None):
-        names = names or self.victims(self.draw.choice([1, 1, 2, 2, len(self.cluster.pids)]))
-        self.cluster.kill(*names)
-        time.sleep(seconds)
-        self.cluster.start(*names)
-        return names
+    def kill(self, name):
+        with contextlib.suppress(ProcessLookupError):
+            self.cluster.kill(name)
 
-    def freeze(self, seconds, names=None):
-        names = names or self.victims(1)
-        self.cluster.freeze(*names)
-        time.sleep(seconds)
-        self.cluster.thaw(*names)
-        return names
+    def kill_etcd(self, name):
+        for pid in rig.processes_in(self.cluster.pids[name]).keys() - {self.cluster.pids[name]}:
+            os.kill(pid, signal.SIGKILL)
 
-    def wipe(self, _, replacement=None):
-        self.cluster.kill(self.unlucky)
-        self.cluster.wipe(self.unlucky)
-        if replacement:
-            shutil.move(replacement, self.cluster.disk(self.unlucky))
-        self.cluster.start(self.unlucky)
-        return [self.unlucky]
+    def retire(self, name):
+        os.kill(self.cluster.pids[name], signal.SIGUSR1)
 
-    def old_disk(self, seconds):
-        self.cluster.freeze(self.unlucky)
-        self.cluster.copy_disk(self.unlucky, copy := self.cluster.folder / "old disk")
-        self.cluster.thaw(self.unlucky)
-        time.sleep(seconds)
-        return self.wipe(0, copy)
+    def cut(self, name, receivers):
+        self.cluster.cut([name], receivers)
 
-    def rot(self, seconds, in_store=False):
-        """Flips a bit in each of a few files of one node, and restarts it so that it reads them."""
-        name = self.draw.choice(self.cluster.seats()) if in_store else self.unlucky
-        self.cluster.kill(name)
-        files = [path for path in self.cluster.disk(name).rglob("*") if path.is_file() and ("etcd" in path.parts) == in_store]
-        for path in self.draw.sample(files, min(len(files), 2 if in_store else 40)):
-            with open(path, "r+b") as file:
-                if written := [at for at, byte in enumerate(file.read().rstrip(b"\0")) if byte]:
-                    file.seek(at := self.draw.choice(written))
-                    os.pwrite(file.fileno(), bytes([file.read(1)[0] ^ 1 << self.draw.randrange(8)]), at)
-        self.cluster.start(name)
-        return [name]
+    def heal(self, name):
+        self.cluster.cuts = {link for link in self.cluster.cuts if link[0] != name}
 
-    def rot_in_store(self, seconds):
-        return self.rot(seconds, in_store=True)
+    def keep_copy(self, name):
+        self.freeze(name)
+        self.cluster.copy_disk(name, self.cluster.folder / f"old {name}")
+        self.thaw(name)
 
-    def partition(self, seconds, sending=True, hearing=True):
-        side = self.victims(self.draw.randint(1, len(self.cluster.pids) // 2))
-        others = [name for name in self.cluster.pids if name not in side]
-        self.cluster.cut(side * sending, others)
-        self.cluster.cut(others, side * hearing)
-        time.sleep(seconds)
-        self.cluster.heal()
-        return side
+    def restore(self, name):
+        self.wipe(name)
+        shutil.copytree(self.cluster.folder / f"old {name}", self.cluster.disk(name))
 
-    def mute(self, seconds):
-        return self.partition(seconds, hearing=False)
-
-    def deafen(self, seconds):
-        return self.partition(seconds, sending=False)
-
-    def unseat(self, seconds):
-        """The whole store goes, for long enough to be replaced, and then comes back. It takes seven nodes."""
-        return self.draw.choice([self.kill, self.freeze])(20 + seconds, self.cluster.seats())
+    def flip(self, name, where):
+        faults.flip_bits(self.cluster.disk(name), where)
 
 
-FAULTS = {
-    "crashes": ["kill", "kill", "kill", "freeze", "wipe", "old_disk"],
-    "cuts": ["partition", "partition", "mute", "deafen", "freeze"],
-    "seats": ["unseat"],
-    "rot": ["rot", "rot_in_store", "rot_in_store", "kill"],
-}
-
-
-def soak(cluster, record, faults, seconds, seed):
-    nodes, draw = [node["address"] for node in cluster.nodes().values()], random.Random(seed)
+def soak(cluster, record, kinds, seconds, seed):
+    nodes, saboteur = [node["address"] for node in cluster.nodes().values()], Saboteur(cluster)
     recorder = Recorder(record, nodes, cluster.credentials, jobs.binary(), seed, side=64, shared=record.with_name("models")).start()
-    saboteur = Saboteur(cluster, draw)
     try:
-        while recorder.wire.now() < seconds:
-            wanted, limit = recorder.finished + 2, recorder.wire.now() + 60
-            rig.until(lambda: recorder.finished >= wanted or recorder.wire.now() > limit, "more jobs to finish")
-            fault, began = draw.choice(faults), recorder.wire.now()
-            names = getattr(saboteur, fault)(draw.choice([0.5, 1, 2.5, 3.5, 4.5, 6, 14]))
-            recorder.wire.write("fault", began, fault=fault, nodes=names)
+        time.sleep(5)
+        for name in saboteur.names * (faults.old_disk in kinds):
+            saboteur.keep_copy(name)
+        for fault in faults.timetable(seed, kinds, len(nodes), seconds):
+            time.sleep(max(0, fault.at - recorder.wire.now()))
+            recorder.wire.write("fault", recorder.wire.now(), fault=fault.kind, steps=fault.steps, line=saboteur.strike(fault))
+        time.sleep(10)
         recorder.finish(patience=120)
     finally:
         recorder.stop()
@@ -126,17 +94,14 @@ def soak(cluster, record, faults, seconds, seed):
 if __name__ == "__main__":
     cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     cli.add_argument("folder", type=Path)
-    cli.add_argument("faults", choices=FAULTS)
-    for name, default in (("--nodes", 5), ("--seconds", 150), ("--seed", random.randrange(10**9))):
+    cli.add_argument("kinds", type=faults.kinds_named)
+    for name, default in (("--nodes", 7), ("--seconds", 150), ("--seed", random.randrange(10**9))):
         cli.add_argument(name, type=int, default=default)
     a = cli.parse_args()
     a.folder.mkdir(parents=True)
-    if a.faults == "cuts":
-        cluster = network.Relayed(a.folder / "cluster").up([f"m{i}" for i in range(a.nodes)])
-    else:
-        cluster = rig.Cluster(a.folder / "cluster").up("--nodes", a.nodes, "--threads", 1)
+    cluster = network.Relayed(a.folder / "cluster").up([f"m{i}" for i in range(a.nodes)])
     try:
-        soak(cluster, a.folder / "record.jsonl", FAULTS[a.faults], a.seconds, a.seed)
+        soak(cluster, a.folder / "record.jsonl", a.kinds, a.seconds, a.seed)
     finally:
         shutil.copytree(cluster.folder / "logs", a.folder / "logs")
         cluster.close(quietly=True)

@@ -1,0 +1,220 @@
+"""What can befall a cluster, as timetables that are drawn from a seed.
+
+A timetable names machines by their place in a line-up, which is made only when the fault is due: the leader first,
+then the holders of etcd's seats, then the rest. So every machine can draw the same timetable and do its own part.
+"""
+import contextlib
+import itertools
+import random
+from typing import NamedTuple
+
+# A machine that is silent for this long is taken for dead.
+TIMEOUT_SECONDS = 4
+# What a lost disk held must have been copied again before the next is lost, or an upload may rightly be gone.
+REPAIR_SECONDS = 15
+
+
+class Step(NamedTuple):
+    """`cut` loses all that the machines `who` send to the machines `what`. Any other deed concerns `who` alone."""
+
+    at: float
+    deed: str
+    who: list
+    what: object = None
+
+
+class Fault(NamedTuple):
+    kind: str
+    at: float
+    steps: list
+    first: tuple
+    shuffled: list
+
+    def line_up(self, leader, seats):
+        """The machines, by number. Those with the offices in `first` come first."""
+        rank = lambda machine: [machine not in {"leader": [leader], "seats": seats}[office] for office in self.first]
+        return sorted(self.shuffled, key=rank)
+
+
+def down(who, seconds, at=0, meanwhile=()):
+    return [Step(at, "kill", who), *(Step(at, deed, who, what) for deed, what in meanwhile), Step(at + seconds, "start", who)]
+
+
+def frozen(who, seconds, at=0):
+    return [Step(at, "freeze", who), Step(at + seconds, "thaw", who)]
+
+
+def severed(side, others, at=0):
+    return [Step(at, "cut", side, others), Step(at, "cut", others, side)]
+
+
+def sides(draw, everyone):
+    """Mostly the largest minority, since only one with three machines can go on by itself."""
+    most = (len(everyone) - 1) // 2
+    count = draw.choice([most, most, draw.randint(1, most)])
+    return everyone[:count], everyone[count:]
+
+
+def kill(draw, everyone):
+    return down(everyone[: draw.choice([1, 1, 2, len(everyone)])], draw.choice([0, 1, 3, 6]))
+
+
+def kill_etcd(draw, everyone):
+    return [Step(0, "kill_etcd", everyone[: draw.randint(1, 3)])]
+
+
+def freeze_just_under(draw, everyone):
+    return frozen(everyone[:1], TIMEOUT_SECONDS - draw.uniform(0.1, 1.2))
+
+
+def freeze_just_over(draw, everyone):
+    return frozen(everyone[:1], TIMEOUT_SECONDS + draw.uniform(0.1, 1))
+
+
+def freeze_long(draw, everyone):
+    return frozen(sides(draw, everyone)[0], draw.uniform(8, 16))
+
+
+def partition(draw, everyone):
+    return [*severed(*sides(draw, everyone)), Step(draw.choice([5, 12, 16]), "heal", everyone)]
+
+
+def mute(draw, everyone):
+    return [Step(0, "cut", *sides(draw, everyone)), Step(draw.choice([5, 12, 16]), "heal", everyone)]
+
+
+def deafen(draw, everyone):
+    return [Step(0, "cut", *sides(draw, everyone)[::-1]), Step(draw.choice([5, 12, 16]), "heal", everyone)]
+
+
+def creeping_cut(draw, everyone, at=0):
+    """The largest minority loses the others a few at a time, and perhaps regains them so. The others stay in touch."""
+    small, large = everyone[: (len(everyone) - 1) // 2], everyone[(len(everyone) - 1) // 2 :]
+    ends = sorted({0, len(large) - 1, len(large), *draw.sample(range(1, len(large)), draw.randrange(len(large) - 1))})
+    steps = []
+    for first, end in itertools.pairwise(ends):
+        steps += severed(small, large[first:end], at)
+        at += draw.choice([draw.uniform(0.5, 4), draw.uniform(0.5, 4), draw.uniform(4, 8)])
+    at += 13
+    return [*steps, Step(at, "heal", large[-1:] + small), Step(at + draw.choice([0, 2, 5]), "heal", everyone)]
+
+
+def cut_after_a_death(draw, everyone):
+    """The dead come back during the cut, on the large side, with the roster that they last knew."""
+    dead, lead = everyone[-draw.choice([1, 2]) :], draw.choice([1, 3, 5, 9])
+    return down(dead, lead + draw.uniform(1, 8)) + creeping_cut(draw, everyone, lead)
+
+
+def cut_after_a_join(draw, everyone):
+    newcomers = draw.sample(everyone[1:], draw.choice([1, 2]))
+    return down(newcomers, 10) + creeping_cut(draw, everyone, 10 + draw.uniform(0.3, 4))
+
+
+def cut_and_die(draw, everyone):
+    """The small side dies before the cut heals, so what only it knew stays unknown."""
+    steps = creeping_cut(draw, everyone)
+    return steps + down(steps[0].who, 9, at=steps[-2].at - 1)
+
+
+def flapping(draw, everyone):
+    (small, large), steps, at = sides(draw, everyone), [], 0
+    for _ in range(4):
+        steps += [*severed(small, large, at), Step(at := at + draw.uniform(2, 5), "heal", everyone)]
+        at += draw.uniform(0.3, 1.5)
+    return steps
+
+
+def dead_links(draw, everyone):
+    """Any third of the links, so that no two machines need agree on who is there."""
+    links = [link for link in itertools.permutations(everyone, 2) if draw.random() < 0.18]
+    return [*(Step(0, "cut", [sender], [receiver]) for sender, receiver in links), Step(draw.uniform(8, 18), "heal", everyone)]
+
+
+def empty_disk(draw, everyone):
+    return down(everyone[:1], draw.choice([0, 1, 5]), meanwhile=[("wipe", None)])
+
+
+def old_disk(draw, everyone):
+    return down(everyone[:1], draw.choice([0, 1, 5]), meanwhile=[("restore", None)])
+
+
+def flipped_bits(draw, everyone):
+    """Under the running node, or while it is down."""
+    return draw.choice([[Step(0, "flip", everyone[:1], "jobs")], down(everyone[:1], 0, meanwhile=[("flip", "jobs")])])
+
+
+def flipped_bits_in_etcd(draw, everyone):
+    return down(everyone[:1], 0, meanwhile=[("flip", "etcd")])
+
+
+def full_disk(draw, everyone):
+    who = everyone[: draw.choice([1, 1, 2, len(everyone)])]
+    return [Step(0, "fill", who), Step(draw.uniform(6, 14), "free", who)]
+
+
+def clock_jump(draw, everyone):
+    who, hours = everyone[: draw.choice([1, 2, len(everyone)])], draw.choice([-9000, -1, 1, 24, 9000])
+    return [Step(0, "clock", who, hours), *down(who[:1], 0, at=1) * draw.randint(0, 1), Step(6, "clock", who, -hours)]
+
+
+def retire(draw, everyone):
+    return [Step(0, "retire", everyone[:1]), *down(everyone[:1], 1, at=draw.choice([1, 8]))]
+
+
+def unseat(draw, everyone):
+    """The whole store goes, for long enough to be replaced, and then comes back."""
+    return draw.choice([down, frozen])(everyone[:3], draw.uniform(9, 22))
+
+
+def shortage(draw, everyone):
+    """Two machines are left, for longer than a job may take to pause."""
+    return down(draw.sample(everyone, len(everyone) - 2), 40)
+
+
+def aftershock(draw, everyone):
+    """A second fault strikes while the cluster recovers from the first."""
+    second, at = draw.choice([down, frozen]), draw.uniform(2, 8)
+    return down(everyone[:1], draw.uniform(3, 9)) + second(draw.sample(everyone[1:], 1), draw.uniform(1, 6), at)
+
+
+CRASHES = (kill, kill_etcd, freeze_just_under, freeze_just_over, freeze_long, retire, unseat, aftershock, shortage)
+CUTS = (partition, mute, deafen, creeping_cut, cut_after_a_death, cut_after_a_join, cut_and_die, flapping, dead_links)
+LOST_DISKS = (empty_disk, old_disk, flipped_bits, flipped_bits_in_etcd)
+MACHINES_OWN = (full_disk, clock_jump)
+KINDS = {kind.__name__: kind for kind in CRASHES + CUTS + LOST_DISKS + MACHINES_OWN}
+GROUPS = {"crashes": CRASHES, "cuts": CUTS, "disks": LOST_DISKS, "all": KINDS.values()}
+
+
+def kinds_named(names):
+    """Kinds and groups of kinds, with commas."""
+    return [kind for name in names.split(",") for kind in GROUPS.get(name) or [KINDS[name]]]
+
+
+def timetable(seed, kinds, machines, seconds):
+    """Faults one after another, dealt like cards so that each kind has its turn. Some leave no time to recover."""
+    draw, faults, at = random.Random(seed), [], 12
+    while True:
+        for kind in draw.sample(kinds, len(kinds)):
+            steps = sorted(kind(draw, list(range(machines))), key=lambda step: step.at)
+            if at + steps[-1].at > seconds:
+                return faults
+            if kind in (kill_etcd, unseat, flipped_bits_in_etcd):
+                first = ("seats",)
+            else:
+                first = draw.choice([("leader", "seats")] * 4 + [("leader",), ("seats",), ()])
+            faults.append(Fault(kind.__name__, at, steps, first, draw.sample(range(machines), machines)))
+            at += steps[-1].at + (REPAIR_SECONDS if kind in LOST_DISKS else draw.choice([2, 5, 8, 10]))
+
+
+def flip_bits(disk, where):
+    """Flips one bit in each of 40 files of a node's "jobs", or in the log or the database of its "etcd". Returns how many."""
+    files = [path for path in disk.rglob("*") if ("etcd" in path.relative_to(disk).parts) == (where == "etcd") and path.is_file()]
+    files = files if where == "jobs" else [path for path in files if path.suffix == ".wal" or path.name == "db"]
+    flipped = 0
+    for path in random.sample(files, min(len(files), 40 if where == "jobs" else 1)):
+        with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+            if data := file.read().rstrip(b"\0"):
+                at = next(at for at in map(random.randrange, itertools.repeat(len(data))) if data[at])
+                file.seek(at)
+                flipped += file.write(bytes([data[at] ^ 1 << random.randrange(8)]))
+    return flipped

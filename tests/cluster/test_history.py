@@ -62,10 +62,11 @@ def test_the_record_keeps_every_promise_and_no_forgery_of_it_does(up, tmp_path):
     true = Record.read(tmp_path / "record").with_logs(cluster.folder.glob("logs/*.log"))
     assert not promises.breaches(true, reference), f"see: python3 tools/history check {tmp_path / 'record'}"
 
+    count = lambda promise, record: sum(1 for _ in promise(record, reference))
     for promise, forge in FORGERIES:
         record = Record(json.loads(json.dumps(true.entries)))
         forge(record)
-        assert promises.breaches(Record(record.entries), reference, [promise]), f"{forge.__name__} went unnoticed"
+        assert count(promise, Record(record.entries)) > count(promise, true), f"{forge.__name__} went unnoticed"
 
 
 FORGERIES = []

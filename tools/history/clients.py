@@ -141,7 +141,7 @@ class Recorder:
         """One job's life: submitted, perhaps twice at once; followed; perhaps cancelled; fetched; perhaps forgotten."""
         order, fate, attempts = self.order(("named", "shared")), self.draw.random(), []
         work, user = order.work, order.user
-        body = {"key": order.key, "goal": work.goal, "model": self.models[work], "reading": work.reading(), "config": work.config()}
+        body = {"key": order.key, "goal": work.goal, "model": self.models[work], "reading": work.reading(self.models[work]), "config": work.config()}
         body |= {"priority": order.priority, "shards": self.draw.choice([1, 3, 8, 64]), "rounds_ahead": self.draw.choice([1, 2, 4, 16])}
 
         def submit():

@@ -52,6 +52,23 @@ def annotated(work, path, _):
         write_npy(scene / "annotations.npy", shape, [label if draw.random() < 0.8 else 255 for label in truth], "|u1")
 
 
+def learn_weights(work, path, program):
+    arguments = [scenes(work), f"--labels={LABELS}", "--max-rounds=6", "--threads=1", "-o", path / "weights.json"]
+    subprocess.run([program, "learn", *arguments], check=True, capture_output=True)
+
+
+def warm(work, path, program):
+    annotated(work, path, program)
+    learn_weights(work, path, program)
+
+
+def weighted(work, path, program):
+    draw, shape = random.Random(work.seed).gauss, (work.height, work.width, 3)
+    path.mkdir()
+    write_npy(path / "features.npy", shape, [draw(0, 1) for _ in range(math.prod(shape))], "<f4")
+    learn_weights(work, path, program)
+
+
 def uai(work, path, _):
     draw, width, count = random.Random(work.seed).gauss, work.width, work.height * work.width
     pairs = [(at, at + 1) for at in range(count - 1) if (at + 1) % width] + [(at, at + width) for at in range(count - width)]
@@ -66,5 +83,7 @@ def chunks(work, path, program):
 
 
 NAMED = {"mosaic": mosaic, "scenes": scenes, "parcels": parcels}
-WRITTEN = {"arrays": arrays, "zarr": zarr, "annotated": annotated, "uai": uai, "chunks": chunks}
-GRAPHS = ("parcels", "uai", "chunks")
+WRITTEN = {"arrays": arrays, "zarr": zarr, "annotated": annotated, "warm": warm, "weighted": weighted}
+WRITTEN |= {"uai": uai, "tightened": uai, "chunks": chunks}
+UAI = ("uai", "tightened")
+GRAPHS = ("parcels", "chunks", *UAI)

@@ -14,9 +14,9 @@ from . import models
 
 # For each goal its sources, and by how much each is narrower than a mosaic that is labeled, so that all cost about the same.
 SOURCES = {
-    "label": {"mosaic": 1, "arrays": 1, "zarr": 1, "parcels": 3, "uai": 5, "chunks": 3},
+    "label": {"mosaic": 1, "arrays": 1, "zarr": 1, "weighted": 2, "parcels": 3, "uai": 5, "tightened": 10, "chunks": 3},
     "marginals": {"mosaic": 6, "arrays": 3, "parcels": 7, "uai": 8, "chunks": 7},
-    "learn": {"scenes": 2, "annotated": 2, "parcels": 4, "chunks": 4},
+    "learn": {"scenes": 2, "annotated": 2, "warm": 3, "parcels": 4, "chunks": 4},
 }
 
 
@@ -39,13 +39,14 @@ class Work(NamedTuple):
 
     def ways(self):
         """How it can reach the nodes. A UAI file is cut by its client, which uploads the pieces."""
-        return ("named",) if self.source in models.NAMED else ("uploaded",) if self.source == "uai" else ("uploaded", "shared")
+        return ("named",) if self.source in models.NAMED else ("uploaded",) if self.source in models.UAI else ("uploaded", "shared")
 
     def kind(self, way):
         return f"{self.goal} {self.form()} {way}"
 
-    def reading(self):
-        return {"scores": "logits"} if self.source == "zarr" else {}
+    def reading(self, model):
+        weights = {"weights": f"{model}/weights.json"}
+        return {"zarr": {"scores": "logits"}, "weighted": weights, "warm": weights}.get(self.source, {})
 
     def config(self):
         tile = {} if self.source == "chunks" else {"tile": self.tile ** (2 if self.form() == "graph" else 1)}
@@ -53,9 +54,9 @@ class Work(NamedTuple):
         own = {"label": {"patience": self.rounds}, "marginals": {"temperature": temperature}, "learn": {"labels": models.LABELS}}
         return {"tolerance": 0, "max_rounds": self.rounds, **tile, **own[self.goal]}
 
-    def options(self, through=None):
-        flags = self.reading() | self.config() | {"max_rounds": through or self.rounds}
-        return [f"--{key.replace('_', '-')}={value}" for key, value in flags.items()]
+    def options(self, model, through=None):
+        flags = self.reading(model) | self.config() | {"max_rounds": through or self.rounds}
+        return [f"--{key.replace('_', '-')}={value}" for key, value in flags.items()] + ["--tighten"] * (self.source == "tightened")
 
     def output(self, folder):
         return Path(folder, "answer.json" if self.goal == "learn" else "answer.npy")
@@ -64,7 +65,7 @@ class Work(NamedTuple):
         """Its name for the program. Files are written into `folder` unless they are there, alike to the date on any machine."""
         if self.source in models.NAMED:
             return models.NAMED[self.source](self)
-        path = Path(folder, "-".join(map(str, self)) + f".{self.source}").absolute()
+        path = Path(folder, "-".join(map(str, self)) + f".{'uai' if self.source in models.UAI else self.source}").absolute()
         if not path.exists():
             path.parent.mkdir(parents=True, exist_ok=True)
             models.WRITTEN[self.source](self, path, program)
@@ -123,7 +124,7 @@ class Reference:
     def run(self, work, through):
         with tempfile.TemporaryDirectory() as scratch:
             model, output = work.model(scratch, self.program), work.output(scratch)
-            command = [self.program, work.goal, model, *work.options(through), "--threads=1", "--json", "-o", output]
+            command = [self.program, work.goal, model, *work.options(model, through), "--threads=1", "--json", "-o", output]
             events = [json.loads(line) for line in subprocess.run(command, capture_output=True, check=True).stdout.splitlines()]
             rounds = {event["round"]: event for event in events if event["event"] == "round"}
             return Run(rounds, events[-1], read_answer(output), fingerprint(read_file(output, model)))

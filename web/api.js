@@ -1,6 +1,6 @@
 // The node's HTTP API, as docs/http-api.md gives it. The session's cookie goes with every request.
 
-export class Refusal extends Error {
+class Refusal extends Error {
   constructor({ error, message }) {
     super(message);
     this.kind = error;

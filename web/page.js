@@ -38,7 +38,7 @@ function showJob() {
 function raiseAlarm(lines) {
   part("alarm").hidden = !lines.length;
   part("alarm").textContent = lines.join("\n");
-  document.title = lines.length ? "Paused: Seamline" : "Seamline";
+  document.title = lines.length ? `${lines[0]} · Seamline` : "Seamline";
 }
 
 function showLogin(isNeeded) {

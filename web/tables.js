@@ -37,7 +37,7 @@ function fill(table, headings, rows) {
   while (table.children.length > all.length) table.lastChild.remove();
 }
 
-export const hasEnded = (job) => ["done", "failed", "cancelled"].includes(job.state);
+const hasEnded = (job) => ["done", "failed", "cancelled"].includes(job.state);
 
 // The jobs at work come first, then the queue in its order, then the rest from the newest.
 export function inOrder(jobs) {

@@ -90,14 +90,16 @@ class Job:
         self, output: Place | None = None, *, window: tuple[int, int, int, int] | None = None, progress: Progress = None
     ) -> Any:
         """The best `Labeling`, `Marginals` or `Weights` saved so far. `window` is (top, left, height, width)."""
-        keys = self.status()["report"] or {}
+        status = self.status()
+        keys = status["report"] or {}
         kind: type[Result] = Weights if "objective" in keys else Marginals if "log_z_bound" in keys else Labeling
         with Stage() as stage:
             file = stage.path(kind.ENDING) if output is None else output
             options = {"output": file, "window": window and "{},{},{}x{}".format(*window)}
             *_, report = self._events("fetch", options, progress)
             content = kind._load(stage.path(kind.ENDING), None) if output is None else None
-        return kind(report, [], None if output is None else text(output), content)
+        ending = {"status": status["done"]["status"]} if status["state"] == "done" else {}
+        return kind(report | ending, [], None if output is None else text(output), content)
 
     def result(self, output: Place | None = None, *, progress: Progress = None) -> Any:
         """Waits for the job to end, and fetches its answer."""

@@ -30,7 +30,7 @@ class Result:
 
     @property
     def status(self) -> str | None:
-        """`converged`, `stalled` or `round_limit`; None while the job runs."""
+        """`converged`, `stalled` or `round_limit`; None if the job was still running, or was cancelled."""
         return self.report.get("status")
 
     @property

@@ -7,8 +7,7 @@ use std::error::Error;
 use std::time::Instant;
 
 use seamline_io::SceneSet;
-use seamline_learn::training::Nested;
-use seamline_learn::{LearnConfig, Learning, Plan};
+use seamline_learn::{LearnConfig, Learning, Nested, Plan};
 use seamline_model::{Isa, Lockstep};
 use serde_json::Value;
 

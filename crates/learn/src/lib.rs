@@ -5,7 +5,9 @@
 //!
 //! | Module | What it holds |
 //! |---|---|
-//! | [`training`] | The judge of any learning job: exact sums, the step under a lag, the reports. It knows no grids |
+//! | `training` | The judge of any learning job: exact sums, the step under a lag, the reports. It knows no grids |
+//! | `config`, `layout` | [`LearnConfig`]; where each weight is in the vector that training sees |
+//! | `classes` | The classes' weights: their start, prior, gradient and curvature |
 //! | `features` | From an image's bands to features and kinds of edge |
 //! | `weights`, `weighted` | [`Weights`] and their file; the grid that they make of an image |
 //! | `scenes` | [`Learning`] from annotated scenes, and the [`Plan`] that is made for it first |
@@ -15,18 +17,24 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod classes;
+mod config;
 mod confusion;
 mod features;
 mod graphs;
+mod layout;
 mod matrix;
 mod scenes;
-pub mod training;
+mod training;
 mod weighted;
 mod weights;
 
+pub use classes::Class;
+pub use config::LearnConfig;
 pub use confusion::Confusion;
 pub use features::{Band, Recipe};
 pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
-pub use scenes::{LearnConfig, Learning, Plan};
+pub use scenes::{Learning, Plan};
+pub use training::Nested;
 pub use weighted::forget_blocks;
-pub use weights::{Class, Weights};
+pub use weights::Weights;

@@ -5,15 +5,14 @@ use std::ops::Range;
 use seamline_model::{InputError, LABELS_MAX};
 use serde::{Deserialize, Serialize};
 
+use crate::classes::Class;
 use crate::features::Recipe;
-use crate::matrix::padded;
+use crate::layout::Layout;
 
 /// The most that an edge may cost, in nats. Neighbours that far apart differ once in millions of edges.
 pub const EDGE_NATS_MAX: f32 = 10.0;
 /// The greatest entry of a penalty table. Potts has 1.
 pub const PENALTY_MAX: f32 = 2.0;
-/// The bias of a class that was never annotated, and so is never predicted.
-pub const ABSENT: f32 = -1e6;
 
 const FORMAT: &str = "seamline weights 1";
 
@@ -28,57 +27,6 @@ pub struct Weights {
     pub strengths: Vec<Vec<f32>>,
     /// What the strength is multiplied by, for the first and the second pixel's labels. `None` is Potts.
     pub penalty: Option<Vec<Vec<f32>>>,
-}
-
-/// A label's score at a pixel: the bias, plus each feature times its weight.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub struct Class {
-    pub bias: f32,
-    pub weights: Vec<f32>,
-}
-
-/// Where each weight is in the one vector that training sees: each class's weights and then its bias, the strengths,
-/// and the penalties.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Layout {
-    pub labels: usize,
-    /// With the constant one.
-    pub features: usize,
-    pub kinds: usize,
-    pub has_penalty: bool,
-}
-
-impl Layout {
-    pub fn classes(self) -> Range<usize> {
-        0..self.labels * self.features
-    }
-
-    pub fn strengths(self) -> Range<usize> {
-        self.classes().end..self.classes().end + self.kinds
-    }
-
-    pub fn penalty(self) -> Range<usize> {
-        self.strengths().end..self.strengths().end + usize::from(self.has_penalty) * self.labels * self.labels
-    }
-
-    pub fn len(self) -> usize {
-        self.penalty().end
-    }
-
-    /// How many curvatures are summed: one for each class, and one for each weight of the edges.
-    pub fn curvatures(self) -> usize {
-        self.labels + self.len() - self.classes().end
-    }
-
-    /// The classes' part of a vector as `[feature][label]`, padded for multiplying.
-    pub fn matrix(self, vector: &[f32]) -> Vec<f32> {
-        let mut matrix = vec![0.0; self.features * padded(self.labels)];
-        for (label, class) in vector[self.classes()].chunks_exact(self.features).enumerate() {
-            class.iter().enumerate().for_each(|(f, &weight)| matrix[f * padded(self.labels) + label] = weight);
-        }
-        matrix
-    }
 }
 
 #[derive(Serialize)]
@@ -136,15 +84,14 @@ impl Weights {
     }
 
     pub(crate) fn vector(&self) -> Vec<f32> {
-        let classes = self.classes.iter().flat_map(|class| class.weights.iter().chain([&class.bias]));
+        let classes = self.classes.iter().flat_map(Class::entries);
         classes.chain(self.strengths.iter().chain(self.penalty.iter().flatten()).flatten()).copied().collect()
     }
 
     pub(crate) fn from_vector(recipe: Recipe, layout: Layout, vector: &[f32]) -> Weights {
         let table = |part: Range<usize>, columns| vector[part].chunks_exact(columns).map(<[f32]>::to_vec).collect();
-        let class = |class: &[f32]| Class { bias: class[class.len() - 1], weights: class[..class.len() - 1].to_vec() };
         Weights {
-            classes: vector[layout.classes()].chunks_exact(layout.features).map(class).collect(),
+            classes: Class::all_in(vector, layout),
             strengths: table(layout.strengths(), recipe.window_contrasts.len() + 1),
             penalty: layout.has_penalty.then(|| table(layout.penalty(), layout.labels)),
             recipe,
@@ -152,21 +99,16 @@ impl Weights {
     }
 }
 
-/// The text of a weights file.
+/// The text of a weights file. The numbers in a list share a line, so that a table looks like one.
 pub(crate) fn readable(file: &impl Serialize) -> String {
-    let mut text = String::new();
-    // Numbers in a list share a line, so that a table looks like one.
-    let mut was_number = false;
+    let (mut text, mut was_number) = (String::new(), false);
     for line in serde_json::to_string_pretty(file).expect("weights are JSON").lines() {
         let is_number = line.trim_start().starts_with(|first: char| first == '-' || first.is_ascii_digit());
-        text += if is_number && was_number {
-            " "
-        } else if is_number || was_number {
-            ""
-        } else {
-            "\n"
-        };
-        text += if is_number || was_number { line.trim_start() } else { line };
+        text.extend(match (was_number, is_number) {
+            (true, true) => [" ", line.trim_start()],
+            (false, false) => ["\n", line],
+            _ => ["", line.trim_start()],
+        });
         was_number = is_number;
     }
     format!("{}\n", text.trim_start())

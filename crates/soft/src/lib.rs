@@ -43,4 +43,3 @@ mod vector;
 pub use inference::{Inference, Outcome, ReadRow, Settings, TakeRow, Tile, Visit};
 pub use marginals::{Marginals, MarginalsConfig};
 pub use output::decode_beliefs;
-pub use plan::FAST_NATS_MAX;

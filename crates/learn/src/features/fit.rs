@@ -3,8 +3,9 @@
 use seamline_model::{InputError, Isa, Pixels};
 
 use super::{Band, Recipe, WINDOWS_MAX};
+use crate::LearnConfig;
 use crate::matrix::{add_scaled, eigen};
-use crate::scenes::{LearnConfig, Sample};
+use crate::scenes::Sample;
 
 /// A component with less than this share of a band's variance is only the rounding of the bands.
 const VARIANCE_MIN: f64 = 1e-8;
@@ -18,6 +19,8 @@ const PIXELS_MAX: usize = 1 << 16;
 const CONTRAST_SHARES: [f64; 5] = [0.4, 0.7, 0.85, 0.93, 0.975];
 /// The same with a penalty table, for which inference keeps a kernel for each of 16 strengths.
 const FEW_CONTRAST_SHARES: [f64; 3] = [0.6, 0.85, 0.96];
+/// So few components are given every window, and their absolute values too.
+const FEW_COMPONENTS: usize = 6;
 /// The most components that are looked at through windows.
 const LEADING_MAX: usize = 16;
 /// A window is used if the average class has enough pixels to fill it this often.
@@ -29,25 +32,23 @@ impl Recipe {
         let bands: Vec<_> =
             (0..sample.bands()).map(|b| fit_band(values.iter().map(|pixel| pixel[b]).collect())).collect();
         let components = principal_components(&values, &bands);
-        let (windows, leading, spreads, folds) = context(components.len(), sample.counts.iter().sum(), config);
+        let windows =
+            config.windows.unwrap_or_else(|| windows(components.len(), config.labels, sample.counts.iter().sum()));
         let mut recipe = Recipe {
             bands,
+            windows,
+            leading: components.len().min(LEADING_MAX),
+            spreads: windows > 0,
+            folds: components.len() <= FEW_COMPONENTS && windows > 2,
             contrast_weights: vec![1.0; components.len()],
             components,
-            windows,
-            leading,
-            spreads,
             offsets: Vec::new(),
-            folds,
             pixel_contrasts: Vec::new(),
             window_contrasts: Vec::new(),
         };
         recipe.fit_offsets_and_weights(sample, isa)?;
-        recipe.fit_contrasts(
-            sample,
-            if config.learn_penalty { &FEW_CONTRAST_SHARES } else { &CONTRAST_SHARES },
-            isa,
-        )?;
+        let shares: &[f64] = if config.learn_penalty { &FEW_CONTRAST_SHARES } else { &CONTRAST_SHARES };
+        recipe.fit_contrasts(sample, shares, isa)?;
         Ok(recipe)
     }
 
@@ -98,18 +99,17 @@ impl Recipe {
     }
 }
 
-/// `(windows, leading, spreads, folds)`. Few bands say little about a pixel, so they need all the context there is. But
-/// a class with few polygons would learn by heart what lies around those, so wide windows take much data.
-fn context(components: usize, annotated: u64, config: &LearnConfig) -> (usize, usize, bool, bool) {
-    let useful = match (components, config.labels) {
-        (..=6, ..=32) => WINDOWS_MAX,
+/// How many windows suit. Few bands say little about a pixel, so they need all the context there is. But a class with
+/// few polygons would learn by heart what lies around those, so wide windows take much data.
+fn windows(components: usize, labels: usize, annotated: u64) -> usize {
+    let useful = match (components, labels) {
+        (..=FEW_COMPONENTS, ..=32) => WINDOWS_MAX,
         (_, ..=32) => 3,
         (..=4, _) => 2,
         _ => 0,
     };
-    let is_affordable = |&windows: &usize| 9u64.pow(windows as u32) * WINDOWS_EACH * config.labels as u64 <= annotated;
-    let windows = config.windows.unwrap_or_else(|| (1..=useful).take_while(is_affordable).count());
-    (windows, components.min(LEADING_MAX), windows > 0, components <= 6 && windows > 2)
+    let is_affordable = |&windows: &usize| 9u64.pow(windows as u32) * WINDOWS_EACH * labels as u64 <= annotated;
+    (1..=useful).take_while(is_affordable).count()
 }
 
 /// The bands of some annotated pixels.

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::sample::Sample;
 use super::weights::{GraphWeights, Kind, Ramp, Term};
 use crate::LearnConfig;
-use crate::scenes::{LossShape, class_unknowns, start_warm};
+use crate::classes::{self, Class, LossShape};
 use crate::training::{Unknown, decode_weights};
-use crate::weights::{Class, EDGE_NATS_MAX};
+use crate::weights::EDGE_NATS_MAX;
 
 /// Dense tables get a strength of their own for each region only if a tile can hold so many entries.
 const ENTRIES_MAX: u64 = 1 << 22;
@@ -93,21 +93,21 @@ impl GraphPlan {
     /// Whether this can be a plan for that config. It may have come over the network.
     pub(super) fn fits(&self, config: &LearnConfig) -> bool {
         (self.form.classes.len(), self.class_variables.len()) == (config.labels, config.labels)
-            && self.shape.has_size(config.labels, self.form.standardise.len())
+            && self.shape.fits(config.labels, self.form.standardise.len())
             && self.examples() > 0
     }
 
     pub(super) fn examples(&self) -> u64 {
-        self.class_variables.iter().fold(0, |sum, &count| sum.saturating_add(count))
+        classes::examples(&self.class_variables)
     }
 
     /// The start, the prior and the limits of each weight.
     pub(super) fn unknowns(&self, config: &LearnConfig) -> Vec<Unknown> {
-        let mut unknowns = class_unknowns(&self.shape, &self.class_variables, config);
+        let mut unknowns = classes::unknowns(&self.shape, &self.class_variables, config);
         let term = |term: &Term| Unknown { start: term.weight, centre: 0.0, ridge: 1.0, limits: (0.0, EDGE_NATS_MAX) };
         unknowns.extend(self.form.terms.iter().map(term));
         if self.is_warm {
-            start_warm(&mut unknowns, &self.form.vector(), self.form.layout());
+            classes::start_warm(&mut unknowns, &self.form.vector(), self.form.layout());
         }
         unknowns
     }

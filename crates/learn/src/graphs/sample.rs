@@ -5,7 +5,7 @@
 
 use seamline_model::graph::{Header, Piece};
 
-use crate::scenes::{RUN_MAX, Run};
+use crate::classes::{RUN_MAX, Run};
 
 /// The most features that are held.
 const VALUES_MAX: u64 = 1 << 23;
@@ -38,19 +38,19 @@ impl Sample {
         for members in runs(piece) {
             let Some(label) = members.first().map(|&first| annotations[first] as usize) else { continue };
             let Some(count) = self.class_variables.get_mut(label) else { continue };
-            let mut sum = vec![0.0; width];
+            let mut run = Run::empty(label, width);
             for features in members.iter().map(|&member| &piece.features.variables[member * width..]) {
+                run.add(features.iter().copied());
                 seen += 1.0;
-                for ((sum, [mean, squares]), &value) in sum.iter_mut().zip(&mut self.moments).zip(features) {
+                for ([mean, squares], &value) in self.moments.iter_mut().zip(features) {
                     let distance = f64::from(value) - *mean;
                     *mean += distance / seen;
                     *squares += distance * (f64::from(value) - *mean);
-                    *sum += value;
                 }
             }
             *count += members.len() as u64;
             if self.class_runs[label].is_multiple_of(self.stride) {
-                self.runs.push(Run { label, length: members.len() as f32, sum });
+                self.runs.push(run);
             }
             self.class_runs[label] += 1;
         }

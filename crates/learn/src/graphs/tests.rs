@@ -6,6 +6,7 @@ use seamline_model::math::{exp, ln};
 
 use super::weighted::NAT;
 use super::*;
+use crate::training::testing::last_sums;
 
 const SIZES: [u32; 7] = [3, 3, 2, 3, 3, 3, 3];
 
@@ -42,23 +43,10 @@ fn learning(whole: &Piece, tile: usize) -> GraphLearning {
 /// The sums of a round at these weights, with the messages that `rounds` rounds at the first weights left.
 fn sums_after(job: &GraphLearning, rounds: Round, weights: &[f32]) -> Sums {
     let directive = Trainer::output(TileId(0), weights);
-    let mut steps = vec![Step::default(); job.tiles() as usize];
-    for round in 0..=rounds {
-        let step = |tile: TileId| {
-            let border = |other: TileId| {
-                let place = job.neighbours(other).iter().position(|&back| back == tile).unwrap();
-                steps[other.0 as usize].record.borders.get(place).cloned()
-            };
-            let (inbox, last): (Vec<Bytes>, _) =
-                (job.neighbours(tile).into_iter().filter_map(border).collect(), &steps[tile.0 as usize]);
-            let directive = if round == rounds { &directive[..] } else { &[] };
-            let turn =
-                Turn { tile, round, directive, record: &last.record, state: &last.state, inbox: &inbox, tally: &[] };
-            tile::advance(job, turn, u32::from(round < rounds)).unwrap()
-        };
-        steps = (0..job.tiles()).map(TileId).map(step).collect();
-    }
-    Sums::decode(&steps.iter().fold(Bytes::new(), |sum, step| Sums::merge(&sum, &step.sums)), weights.len())
+    last_sums(job, rounds + 1, weights.len(), |turn| {
+        let (directive, sweeps) = if turn.round == rounds { (&directive[..], 0) } else { (&[][..], 1) };
+        tile::advance(job, Turn { directive, ..turn }, sweeps).unwrap()
+    })
 }
 
 #[test]

@@ -7,7 +7,8 @@ use seamline_regions::{RegionBelief, Relaxed, Visit, relax};
 
 use super::weighted::{FRACTION_BITS, NAT};
 use super::{GraphLearning, GraphWeights, example};
-use crate::matrix::{Strided, multiply, padded};
+use crate::classes::Errors;
+use crate::matrix::Strided;
 use crate::training::{Sums, Trainer};
 
 /// The counting number of a region that has none. At 1, a variable's entropy is counted once more for each of its
@@ -41,12 +42,10 @@ pub fn advance(job: &GraphLearning, turn: Turn<'_>, sweeps: u32) -> Result<Step,
         borders: &turn.record.borders,
         inbox: turn.inbox,
     });
-    let layout = weights.layout();
-    let mut sums = Sums::zero(layout.len(), layout.curvatures());
+    let mut sums = class_sums(job, &weights, &given, &relaxed);
     sums.loss.add(relaxed.dual.ok_or_else(forbidden)? - score as f64 / NAT);
     sums.disagreement.add(relaxed.disagreement.iter().copied().map(f64::from).sum());
     sums.border_bytes = relaxed.borders.iter().map(|border| border.len() as u64).sum();
-    add_classes(job, &weights, &given, &relaxed, &mut sums);
     add_terms(job, &weights, &given, &labels, &relaxed, &mut sums);
     let record = Record { borders: relaxed.borders, note: Bytes::new(), output: Trainer::output(turn.tile, &vector) };
     Ok(Step { record, state: relaxed.state, sums: sums.encode() })
@@ -63,31 +62,16 @@ fn add_margins(piece: &mut Piece, margins: &[f32]) {
     }
 }
 
-/// The classes' part of the gradient: each feature times the beliefs less the annotation.
-fn add_classes(job: &GraphLearning, weights: &GraphWeights, given: &Piece, relaxed: &Relaxed, sums: &mut Sums) {
-    let layout = weights.layout();
-    let (lanes, mut rest) = (padded(layout.labels), &relaxed.variables[..]);
-    let (mut errors, mut sizes) = (vec![0.0; given.own * lanes], vec![0.0; layout.labels]);
-    for ((errors, variable), &label) in
-        errors.chunks_exact_mut(lanes).zip(&given.variables).zip(&given.features.annotations)
-    {
+/// Sums that hold the classes' part of the gradient.
+fn class_sums(job: &GraphLearning, weights: &GraphWeights, given: &Piece, relaxed: &Relaxed) -> Sums {
+    let (layout, mut rest) = (weights.layout(), &relaxed.variables[..]);
+    let variables = given.own_variables().iter().zip(&given.features.annotations).map(|(variable, &label)| {
         let beliefs = rest.split_off(..variable.labels as usize).expect("a belief for each label");
-        if label != UNLABELED {
-            // Beliefs too small to matter would make denormal products, which are very slow.
-            errors
-                .iter_mut()
-                .zip(beliefs)
-                .for_each(|(error, &belief)| *error = if belief < 1e-20 { 0.0 } else { belief });
-            errors[label as usize] -= 1.0;
-            sizes.iter_mut().zip(&*errors).for_each(|(size, error): (&mut f32, _)| *size += error.abs());
-        }
-    }
-    let (inputs, mut product) = (weights.inputs(given), vec![0.0; layout.features * lanes]);
-    multiply(job.isa, Strided { values: &inputs, steps: (1, layout.features) }, &errors, lanes, &mut product);
-    for (label, class) in sums.gradient[layout.classes()].chunks_exact_mut(layout.features).enumerate() {
-        class.iter_mut().zip(product[label..].iter().step_by(lanes)).for_each(|(sum, &part)| sum.add(part.into()));
-        sums.curvature[label].add(f64::from(sizes[label]) / 2.0);
-    }
+        (beliefs, (label != UNLABELED).then_some(label as usize))
+    });
+    let mut errors = Errors::new(layout, given.own, job.isa);
+    errors.add(Strided { values: &weights.inputs(given), steps: (1, layout.features) }, variables);
+    errors.into_sums()
 }
 
 /// The terms' part: what the annotations lose to each table, less what the beliefs expect to.

@@ -4,8 +4,9 @@ use seamline_model::InputError;
 use seamline_model::graph::{Header, Table};
 use serde::{Deserialize, Serialize};
 
+use crate::classes::Class;
+use crate::layout::Layout;
 use crate::training::digest;
-use crate::weights::{Class, Layout};
 
 const FORMAT: &str = "seamline graph weights 1";
 
@@ -133,17 +134,16 @@ impl GraphWeights {
     }
 
     pub(super) fn vector(&self) -> Vec<f32> {
-        let classes = self.classes.iter().flat_map(|class| class.weights.iter().chain([&class.bias]));
+        let classes = self.classes.iter().flat_map(Class::entries);
         classes.chain(self.terms.iter().map(|term| &term.weight)).copied().collect()
     }
 
     /// The same features and terms with other weights.
     pub(super) fn with_vector(&self, vector: &[f32]) -> GraphWeights {
-        let (layout, features) = (self.layout(), self.standardise.len());
-        let class = |class: &[f32]| Class { bias: class[features], weights: class[..features].to_vec() };
+        let layout = self.layout();
         let term = |(term, &weight): (&Term, &f32)| Term { weight, ..*term };
         GraphWeights {
-            classes: vector[layout.classes()].chunks_exact(layout.features).map(class).collect(),
+            classes: Class::all_in(vector, layout),
             terms: self.terms.iter().zip(&vector[layout.strengths()]).map(term).collect(),
             standardise: self.standardise.clone(),
             ..*self

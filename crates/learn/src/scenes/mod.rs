@@ -1,10 +1,8 @@
 //! Learning from annotated scenes, as a [`Program`]. Each scene is cut into tiles, exactly as for labeling.
 
-mod config;
 mod plan;
 mod sample;
 mod screen;
-mod shape;
 #[cfg(test)]
 mod tests;
 mod tile;
@@ -17,14 +15,14 @@ use seamline_model::{
 };
 use seamline_soft::{Inference, Settings};
 
+use crate::LearnConfig;
+use crate::classes::LossShape;
 use crate::features::Recipe;
+use crate::layout::Layout;
 use crate::training::{Sums, Trainer};
-use crate::weights::{EDGE_NATS_MAX, Layout};
-pub use config::LearnConfig;
+use crate::weights::EDGE_NATS_MAX;
 pub use plan::Plan;
-pub(crate) use plan::{class_unknowns, start_warm};
 pub(crate) use sample::Sample;
-pub(crate) use shape::{RUN_MAX, Run, Shape as LossShape};
 
 /// How far borders go in a round. With one sweep a round and strong edges, small tiles swing for ever at 0.85.
 const STRIDE: f64 = 0.5;

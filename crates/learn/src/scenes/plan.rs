@@ -2,25 +2,28 @@
 
 use std::sync::Arc;
 
-use seamline_model::{InputError, Isa, Scene, math};
+use seamline_model::{InputError, Isa, Scene, UNLABELED, math};
 use serde::{Deserialize, Serialize};
 
-use super::shape::Shape;
+use super::Sample;
 use super::tile::DOUBT;
-use super::{LearnConfig, Sample};
-use crate::features::Recipe;
+use crate::LearnConfig;
+use crate::classes::{self, LossShape, RUN_MAX, Run};
+use crate::features::{NO_EDGE, Recipe};
+use crate::layout::Layout;
 use crate::training::{Unknown, decode_weights};
-use crate::weights::{ABSENT, Layout, PENALTY_MAX, Weights};
+use crate::weights::{PENALTY_MAX, Weights};
 
-/// The prior's pull on a class's weights, for each pixel of a run and each class: the more classes there are, the fewer
-/// polygons each has to learn from.
-const RIDGE: f64 = 1.5;
+/// About the most features that are held of the sample's runs.
+const VALUES_MAX: usize = 1 << 24;
 
 /// The features to learn from, the shape of the loss, and how much is annotated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub(super) recipe: Recipe,
-    pub(super) shape: Shape,
+    pub(super) shape: LossShape,
+    /// The share of each kind of edge whose ends are annotated differently.
+    differing: Vec<f32>,
     /// The classes' weights and the strengths of a warm start, and its penalties if it has any.
     warm: Option<Vec<f32>>,
     /// The annotated pixels of each class.
@@ -48,8 +51,9 @@ impl Plan {
             Some(warm) => warm.recipe.check_bands(&*scenes[0]).map(|()| warm.recipe.clone())?,
             None => Recipe::fit(&sample, config, isa)?,
         };
-        let (shape, warm) = (Shape::survey(&sample, &recipe, isa)?, warm.map(Weights::vector));
-        Ok(Plan { recipe, shape, warm, class_pixels: sample.counts, scene_pixels: sample.annotated })
+        let (runs, differing) = runs_and_edges(&sample, &recipe, isa)?;
+        let (shape, warm) = (LossShape::of_runs(&runs, labels, recipe.features(), isa), warm.map(Weights::vector));
+        Ok(Plan { recipe, shape, differing, warm, class_pixels: sample.counts, scene_pixels: sample.annotated })
     }
 
     /// How far beyond a tile its pixels are read.
@@ -74,14 +78,15 @@ impl Plan {
     /// Whether this can be a plan for these scenes. It may have come over the network.
     pub(super) fn fits(&self, scenes: &[Arc<dyn Scene>], config: &LearnConfig) -> bool {
         self.recipe.is_sound()
-            && self.shape.fits(config.labels, &self.recipe)
+            && self.shape.fits(config.labels, self.recipe.features())
+            && self.differing.len() == self.recipe.kinds()
             && (self.class_pixels.len(), self.scene_pixels.len()) == (config.labels, scenes.len())
             && self.examples() > 0
             && scenes.iter().all(|scene| scene.bands() == self.recipe.bands.len())
     }
 
     pub(super) fn examples(&self) -> u64 {
-        self.class_pixels.iter().fold(0, |sum, &pixels| sum.saturating_add(pixels))
+        classes::examples(&self.class_pixels)
     }
 
     pub(super) fn layout(&self, config: &LearnConfig) -> Layout {
@@ -91,7 +96,7 @@ impl Plan {
 
     /// The start, the prior and the limits of each weight.
     pub(super) fn unknowns(&self, config: &LearnConfig) -> Vec<Unknown> {
-        let (layout, mut unknowns) = (self.layout(config), class_unknowns(&self.shape, &self.class_pixels, config));
+        let (layout, mut unknowns) = (self.layout(config), classes::unknowns(&self.shape, &self.class_pixels, config));
 
         // A chain without scores changes its label at these odds. Its edges count twice.
         let others = (config.labels - 1) as f64;
@@ -101,45 +106,38 @@ impl Plan {
             let start = ((math::ln(others * (1.0 - differing).max(1e-3) / differing) / 2.0) as f32).clamp(0.0, most);
             Unknown { start, centre: start, ridge: 1.0, limits: (0.0, most) }
         };
-        unknowns.extend(self.shape.differing.iter().map(strength));
+        unknowns.extend(self.differing.iter().map(strength));
         let penalty = Unknown { start: 1.0, centre: 1.0, ridge: 100.0, limits: (0.0, PENALTY_MAX) };
         let is_diagonal = |at: usize| at.is_multiple_of(config.labels + 1);
-        unknowns.extend((0..layout.penalty().len()).map(|at| if is_diagonal(at) { fixed(0.0) } else { penalty }));
+        unknowns
+            .extend((0..layout.penalty().len()).map(|at| if is_diagonal(at) { Unknown::fixed(0.0) } else { penalty }));
 
-        start_warm(&mut unknowns, self.warm.as_deref().unwrap_or_default(), layout);
+        classes::start_warm(&mut unknowns, self.warm.as_deref().unwrap_or_default(), layout);
         unknowns
     }
 }
 
-fn fixed(value: f32) -> Unknown {
-    Unknown { start: value, centre: value, ridge: 1.0, limits: (value, value) }
-}
-
-/// The weights and the bias of each class, given how many examples it has. The prior pulls them towards its
-/// discriminant, so a class keeps that until its examples say otherwise.
-pub fn class_unknowns(shape: &Shape, examples: &[u64], config: &LearnConfig) -> Vec<Unknown> {
-    let mut unknowns = Vec::new();
-    let ridge = (config.regularisation * RIDGE * shape.run() * examples.len().max(16) as f64) as f32;
-    for (label, &count) in examples.iter().enumerate() {
-        let free = |start| Unknown { start, centre: start, ridge, limits: (f32::MIN, f32::MAX) };
-        let start = shape.discriminant(label);
-        if count > 0 {
-            unknowns.extend(start.into_iter().map(free));
-        } else {
-            unknowns.extend((1..start.len()).map(|_| fixed(0.0)).chain([fixed(ABSENT)]));
+/// The runs in a sample's rows, and the share of each kind of edge there whose ends are annotated differently.
+fn runs_and_edges(sample: &Sample<'_>, recipe: &Recipe, isa: Isa) -> Result<(Vec<Run>, Vec<f32>), InputError> {
+    let (mut runs, mut edges) = (Vec::new(), vec![[0.0, 0.0]; recipe.kinds()]);
+    for window in sample.windows(VALUES_MAX / recipe.features().max(64)) {
+        let (features, width) = (recipe.read(window.scene, window.rect, isa)?, window.rect.width);
+        for (y, row) in window.labels.chunks_exact(width).enumerate().step_by(window.stride) {
+            let mut first = y * width;
+            for labels in row.chunk_by(|a, b| a == b).flat_map(|same| same.chunks(RUN_MAX)) {
+                if labels[0] != UNLABELED {
+                    let mut run = Run::empty(labels[0].into(), recipe.features());
+                    (first..first + labels.len()).for_each(|at| run.add(features.of_pixel(at)));
+                    runs.push(run);
+                }
+                first += labels.len();
+            }
+            for (ends, &kind) in row.windows(2).zip(&features.kinds[0][y * (width + 1) + 1..]) {
+                if !ends.contains(&UNLABELED) && kind != NO_EDGE {
+                    edges[usize::from(kind)][usize::from(ends[0] != ends[1])] += 1.0;
+                }
+            }
         }
     }
-    unknowns
-}
-
-/// Starts from `warm` weights. A class that they never saw starts afresh.
-pub fn start_warm(unknowns: &mut [Unknown], warm: &[f32], layout: Layout) {
-    let is_new = |at: usize| {
-        layout.classes().contains(&at) && warm.get((at + 1).next_multiple_of(layout.features) - 1) == Some(&ABSENT)
-    };
-    for (at, (unknown, weight)) in unknowns.iter_mut().zip(warm).enumerate() {
-        if !is_new(at) {
-            unknown.start = weight.clamp(unknown.limits.0, unknown.limits.1);
-        }
-    }
+    Ok((runs, edges.iter().map(|[same, different]| (different + 0.5) / (same + different + 5.0)).collect()))
 }

@@ -2,7 +2,7 @@
 //!
 //! A convex loss grows with the size of a mistake, so one polygon of the wrong class outweighs thousands that are right
 //! and already well explained. The scene is therefore cut into fixed cells, and within a cell the pixels of each class
-//! are put to the [discriminants](Shape::credits) together. Those that are flatly contradicted count as unlabeled. This
+//! are put to the [discriminants](LossShape::credits) together. Those that are flatly contradicted count as unlabeled. This
 //! depends on neither the tiles nor the weights, so the loss stays convex, and is the same for any tiling.
 
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use seamline_model::{InputError, Isa, Label, Rect, Scene, UNLABELED};
 
 use super::sample::annotations;
-use super::shape::{RUN_MAX, Run, Shape};
+use crate::classes::{LossShape, RUN_MAX, Run};
 use crate::features::Recipe;
 
 /// The height and width of a cell.
@@ -23,7 +23,7 @@ pub fn screened(
     scene: &dyn Scene,
     rect: Rect,
     recipe: &Recipe,
-    shape: &Shape,
+    shape: &LossShape,
     isa: Isa,
 ) -> Result<Vec<Label>, InputError> {
     let (top, left) = (rect.top / CELL * CELL, rect.left / CELL * CELL);
@@ -35,10 +35,8 @@ pub fn screened(
 
     let mut groups = BTreeMap::new();
     for at in (0..cells.area()).filter(|&at| labels[at] != UNLABELED && features.valid[at]) {
-        let empty = || Run { label: labels[at].into(), length: 0.0, sum: vec![0.0; recipe.features()] };
-        let run = groups.entry(group(at)).or_insert_with(empty);
-        run.length += 1.0;
-        run.sum.iter_mut().zip(features.of_pixel(at)).for_each(|(sum, feature)| *sum += feature);
+        let empty = || Run::empty(labels[at].into(), recipe.features());
+        groups.entry(group(at)).or_insert_with(empty).add(features.of_pixel(at));
     }
     // The discriminants' scale is right for one run. More pixels than that are not that many more witnesses.
     let (keys, mut runs): (Vec<_>, Vec<Run>) = groups.into_iter().unzip();

@@ -5,6 +5,7 @@ use serde_json::Value;
 use super::tile::{Example, framed_annotations};
 use super::*;
 use crate::training::Nested;
+use crate::training::testing::last_sums;
 
 /// So noisy that neighbours matter, with wrong and unlabeled parcels.
 const SCENES: &str = "scenes:2x30x34,seed=4,labels=3,bands=2,noise=200,unlabeled=15,wrong=10";
@@ -32,30 +33,9 @@ fn ending(job: &Lockstep) -> Value {
 
 /// The sums of all tiles after so many rounds at fixed weights.
 fn sums_at(job: &Learning, weights: &[f32], rounds: Round) -> Sums {
-    let (tiles, directive) = (|| (0..job.tiles()).map(TileId), Trainer::output(TileId(0), weights));
-    let mut steps = vec![Step::default(); job.tiles() as usize];
-    for round in 0..rounds {
-        let advance = |tile: TileId| {
-            let from = |other: TileId| {
-                let place = job.neighbours(other).iter().position(|&back| back == tile).unwrap();
-                steps[other.0 as usize].record.borders.get(place).cloned().unwrap_or_default()
-            };
-            let (last, inbox) =
-                (&steps[tile.0 as usize], job.neighbours(tile).into_iter().map(from).collect::<Vec<_>>());
-            let turn = Turn {
-                tile,
-                round,
-                directive: &directive,
-                record: &last.record,
-                state: &last.state,
-                inbox: &inbox,
-                tally: &[],
-            };
-            job.advance(turn).unwrap().unwrap_or_default()
-        };
-        steps = tiles().map(advance).collect();
-    }
-    Sums::decode(&steps.iter().fold(Bytes::new(), |total, step| job.merge(&total, &step.sums)), weights.len())
+    let directive = Trainer::output(TileId(0), weights);
+    let advance = |turn: Turn<'_>| job.advance(Turn { directive: &directive, ..turn }).unwrap().unwrap_or_default();
+    last_sums(job, rounds, weights.len(), advance)
 }
 
 /// Holds a gradient against central differences of the loss, along each weight that is not at a limit.

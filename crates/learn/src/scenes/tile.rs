@@ -10,6 +10,7 @@ use seamline_soft::{Outcome, Tile, Visit};
 use super::Learning;
 use super::sample::annotations;
 use super::screen::screened;
+use crate::classes::Errors;
 use crate::features::{Features, NO_EDGE};
 use crate::matrix::{multiply, padded};
 use crate::training::{Sums, Trainer};
@@ -125,8 +126,13 @@ impl<'a> Example<'a> {
             multiply(job.isa, self.features.by_pixel(y), &matrix, lanes, &mut row);
             self.measure_from_annotations(y, &row, scores);
         };
-        let mut errors = Errors::new(self);
-        let outcome = job.inference.run(tile, visit, &mut scores, &mut |y, beliefs| errors.add_row(y, beliefs));
+        let mut errors = Errors::new(layout, width, job.isa);
+        let mut beliefs = |y: usize, beliefs: &[f32]| {
+            let annotations =
+                self.labels[y * width..].iter().map(|&label| (label != UNLABELED).then_some(label.into()));
+            errors.add(self.features.by_feature(y), beliefs.chunks_exact(layout.labels).zip(annotations));
+        };
+        let outcome = job.inference.run(tile, visit, &mut scores, &mut beliefs);
 
         let mut sums = errors.into_sums();
         sums.loss.add(outcome.dual + outcome.slack);
@@ -186,57 +192,6 @@ impl<'a> Example<'a> {
             sums.gradient[layout.classes().end + at].add(paid - expected);
             sums.curvature[layout.labels + at].add((paid + expected) * scale);
         }
-    }
-}
-
-/// The classes' part of the gradient: each feature times the beliefs less the annotation, added up a row at a time.
-struct Errors<'a> {
-    example: &'a Example<'a>,
-    /// `[pixel][label]` for one row.
-    row: Vec<f32>,
-    /// `[feature][label]` for one row, and for all so far.
-    product: Vec<f32>,
-    total: Vec<f64>,
-    /// The errors' magnitudes, by label.
-    sizes: Vec<f32>,
-}
-
-impl<'a> Errors<'a> {
-    fn new(example: &'a Example<'a>) -> Errors<'a> {
-        let (features, lanes) = (example.job.layout.features, padded(example.job.layout.labels));
-        let (row, product) = (vec![0.0; example.rect.width * lanes], vec![0.0; features * lanes]);
-        Errors { example, row, product, total: vec![0.0; features * lanes], sizes: vec![0.0; lanes] }
-    }
-
-    fn add_row(&mut self, y: usize, beliefs: &[f32]) {
-        let Example { job, rect, features, labels, .. } = self.example;
-        let (count, lanes) = (job.layout.labels, self.sizes.len());
-        for ((errors, beliefs), &label) in
-            self.row.chunks_exact_mut(lanes).zip(beliefs.chunks_exact(count)).zip(&labels[y * rect.width..])
-        {
-            // Beliefs too small to matter would make denormal products, which are very slow.
-            errors
-                .iter_mut()
-                .zip(beliefs)
-                .for_each(|(error, &belief)| *error = if belief < 1e-20 { 0.0 } else { belief });
-            if label != UNLABELED {
-                errors[usize::from(label)] -= 1.0;
-            }
-            self.sizes.iter_mut().zip(&*errors).for_each(|(size, error)| *size += error.abs());
-        }
-        multiply(job.isa, features.by_feature(y), &self.row, lanes, &mut self.product);
-        self.total.iter_mut().zip(&self.product).for_each(|(total, &part)| *total += f64::from(part));
-    }
-
-    fn into_sums(self) -> Sums {
-        let (layout, lanes) = (self.example.job.layout, self.sizes.len());
-        let mut sums = Sums::zero(layout.len(), layout.curvatures());
-        for (label, class) in sums.gradient[layout.classes()].chunks_exact_mut(layout.features).enumerate() {
-            class.iter_mut().zip(self.total[label..].iter().step_by(lanes)).for_each(|(sum, &total)| sum.add(total));
-            // For beliefs that are calibrated this is b (1 - b), and unlike that it does not vanish when they are wrong.
-            sums.curvature[label].add(f64::from(self.sizes[label]) / 2.0);
-        }
-        sums
     }
 }
 

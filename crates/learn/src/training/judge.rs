@@ -8,7 +8,8 @@ use serde_json::{Value, json};
 
 use super::memo::{self, Head, Standing, Window, encode_weights};
 use super::step::{Secant, newton};
-use super::{Exact, Sums, Trainer, Unknown, WINDOW};
+use super::sums::Exact;
+use super::{Sums, Trainer, Unknown, WINDOW};
 use crate::matrix::dot;
 
 /// The part of the way to its target that the newest weights go, under a lag.

@@ -18,6 +18,8 @@ mod memo;
 mod nested;
 mod step;
 mod sums;
+#[cfg(test)]
+pub mod testing;
 
 use bytes::Bytes;
 use seamline_model::{InputError, Needs, Round, TileId};
@@ -25,7 +27,7 @@ use seamline_model::{InputError, Needs, Round, TileId};
 use memo::encode_weights;
 pub use memo::{decode_weights, digest};
 pub use nested::Nested;
-pub use sums::{Exact, Sums};
+pub use sums::Sums;
 
 /// The longest lag.
 const LAG_MAX: Round = 16;
@@ -54,6 +56,13 @@ pub struct Unknown {
     pub ridge: f32,
     /// Its least and greatest value. If they are equal it stays there.
     pub limits: (f32, f32),
+}
+
+impl Unknown {
+    /// A weight that stays as it is.
+    pub fn fixed(value: f32) -> Unknown {
+        Unknown { start: value, centre: value, ridge: 1.0, limits: (value, value) }
+    }
 }
 
 /// A model's guess at the Hessian of its loss and prior. It need be right only to within a modest factor.

@@ -16,14 +16,12 @@
 //! One wrong polygon would drag a rare class's mean halfway to another's. So the means and `S` are found a few times
 //! over, each time without the runs that the discriminants flatly contradict.
 
-use seamline_model::{InputError, Isa, UNLABELED, math};
+use seamline_model::{Isa, math};
 use serde::{Deserialize, Serialize};
 
-use super::Sample;
-use crate::features::{NO_EDGE, Recipe};
+use crate::layout::Layout;
 use crate::matrix::{Strided, add_scaled, dot, eigen, multiply, padded};
 use crate::training::{Diagonal, Metric, Unknown};
-use crate::weights::Layout;
 
 /// Runs are added to the covariance this many at a time.
 const BATCH: usize = 256;
@@ -39,55 +37,37 @@ const STEP_NATS: f64 = 2.0;
 const SHRINKAGE: f64 = 0.1;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Shape {
+pub struct LossShape {
     /// `[label][feature]`: `m`.
     means: Vec<Vec<f32>>,
     /// The eigenvalues and eigenvectors of `S`.
     axes: Vec<(f32, Vec<f32>)>,
     /// `n`: the length of the run that the average pixel is in.
     run: f32,
-    /// The share of each kind of edge whose ends are annotated differently.
-    pub differing: Vec<f32>,
 }
 
-/// The summed features of some pixels in a row.
+/// The summed features of some pixels in a row, or of some connected variables.
 pub struct Run {
     pub label: usize,
     pub length: f32,
     pub sum: Vec<f32>,
 }
 
-impl Shape {
-    pub fn survey(sample: &Sample<'_>, recipe: &Recipe, isa: Isa) -> Result<Shape, InputError> {
-        let (features, mut runs) = (recipe.features(), Vec::<Run>::new());
-        let mut edges = vec![[0.0, 0.0]; recipe.kinds()];
-        for window in sample.windows((1 << 24) / features.max(64)) {
-            let (made, width) = (recipe.read(window.scene, window.rect, isa)?, window.rect.width);
-            for (y, row) in window.labels.chunks_exact(width).enumerate().step_by(window.stride) {
-                let mut x = 0;
-                for pixels in row.chunk_by(|a, b| a == b).flat_map(|same| same.chunks(RUN_MAX)) {
-                    if pixels[0] != UNLABELED {
-                        let mut sum = vec![0.0; features];
-                        for at in y * width + x..y * width + x + pixels.len() {
-                            sum.iter_mut().zip(made.of_pixel(at)).for_each(|(sum, feature)| *sum += feature);
-                        }
-                        runs.push(Run { label: pixels[0].into(), length: pixels.len() as f32, sum });
-                    }
-                    x += pixels.len();
-                }
-                for (ends, &kind) in row.windows(2).zip(&made.kinds[0][y * (width + 1) + 1..]) {
-                    if !ends.contains(&UNLABELED) && kind != NO_EDGE {
-                        edges[usize::from(kind)][usize::from(ends[0] != ends[1])] += 1.0;
-                    }
-                }
-            }
-        }
-        let differing = edges.iter().map(|[same, different]| (different + 0.5) / (same + different + 5.0)).collect();
-        Ok(Shape { differing, ..Shape::of_runs(&runs, sample.counts.len(), features, isa) })
+impl Run {
+    pub fn empty(label: usize, features: usize) -> Run {
+        Run { label, length: 0.0, sum: vec![0.0; features] }
     }
 
-    /// The classes' part. In a region graph each variable is a run.
-    pub fn of_runs(runs: &[Run], labels: usize, features: usize, isa: Isa) -> Shape {
+    /// Adds one pixel's or one variable's features.
+    pub fn add(&mut self, features: impl Iterator<Item = f32>) {
+        self.length += 1.0;
+        self.sum.iter_mut().zip(features).for_each(|(sum, feature)| *sum += feature);
+    }
+}
+
+impl LossShape {
+    /// From a sample of runs, each with so many features.
+    pub fn of_runs(runs: &[Run], labels: usize, features: usize, isa: Isa) -> LossShape {
         let fit = |credits: &[f32]| {
             let means = means(runs, credits, labels, features);
             let lengths = || runs.iter().zip(credits).map(|(run, &credit)| (f64::from(run.length), f64::from(credit)));
@@ -95,18 +75,13 @@ impl Shape {
             let run = lengths().map(|(length, credit)| credit * length * length).sum::<f64>() / pixels;
             let axes = eigen(scatter(runs, credits, &means, isa)).into_iter();
             let axes = axes.map(|(value, vector)| ((value / pixels).max(0.0) as f32, narrow(&vector))).collect();
-            Shape { means, axes, run: run.max(1.0) as f32, differing: Vec::new() }
+            LossShape { means, axes, run: run.max(1.0) as f32 }
         };
         (0..REFITS).fold(fit(&vec![1.0; runs.len()]), |shape, _| fit(&shape.credits(runs, isa)))
     }
 
     /// Whether it is the shape of a model of this size.
-    pub fn fits(&self, labels: usize, recipe: &Recipe) -> bool {
-        self.has_size(labels, recipe.features()) && self.differing.len() == recipe.kinds()
-    }
-
-    /// The same, for the classes' part alone.
-    pub fn has_size(&self, labels: usize, features: usize) -> bool {
+    pub fn fits(&self, labels: usize, features: usize) -> bool {
         let mut vectors = self.means.iter().chain(self.axes.iter().map(|(_, vector)| vector));
         (self.means.len(), self.axes.len()) == (labels, features) && vectors.all(|vector| vector.len() == features)
     }
@@ -163,7 +138,7 @@ impl Shape {
 }
 
 /// The curvatures are `h` for each class, and then a second derivative for each weight of the edges.
-impl Metric for Shape {
+impl Metric for LossShape {
     fn solve(&self, curvature: &[f64], unknowns: &[Unknown], vector: &mut [f64]) {
         let (features, labels) = (self.axes.len(), self.means.len());
         let (classes, edges) = vector.split_at_mut(labels * (features + 1));

@@ -1,4 +1,4 @@
-//! What a user may say about learning from scenes.
+//! What a user may say about learning.
 
 use seamline_model::{InputError, LABELS_MAX, math};
 use serde::{Deserialize, Serialize};
@@ -7,7 +7,7 @@ use crate::features::WINDOWS_MAX;
 use crate::training::Schedule;
 use crate::weights::{EDGE_NATS_MAX, PENALTY_MAX};
 
-/// Everything, besides the scenes and a warm start, that decides the weights.
+/// Everything, besides the annotated data and a warm start, that decides the weights.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LearnConfig {

@@ -204,33 +204,14 @@ impl Call<'_> {
         for (seam, border) in seams.iter_mut().flatten().zip(visit.inbox.into_iter().flatten()) {
             apart!(D::Target, seam.receive(&sheet, border));
         }
-
-        for to_go in (0..visit.passes + 2).rev() {
-            let is_forward = to_go % 2 == 0;
-            let sides = if is_forward { [Side::Left, Side::Top] } else { [Side::Right, Side::Bottom] };
-            for side in sides {
-                match &seams[side as usize] {
-                    Some(seam) => seam.enter(&mut sheet),
-                    None => sheet.enter_evenly(seam::axis(side)),
-                }
-            }
-            match to_go {
-                0 => apart!(D::Target, sheet.pass::<READ>(true, beliefs)),
-                _ if to_go > visit.passes => apart!(D::Target, sheet.pass::<SEND>(is_forward, beliefs)),
-                _ => apart!(D::Target, sheet.pass::<BALANCE>(is_forward, beliefs)),
-            }
-            for side in sides {
-                seams[side.opposite() as usize].iter_mut().for_each(|seam| seam.leave(&sheet));
-            }
-        }
+        pass_to_and_fro(&mut sheet, &mut seams, visit.passes, beliefs);
 
         let stride = if plan.is_chain || visit.passes == 0 { 1.0 } else { stride };
         let mut outcome = Outcome::default();
         for (seam, border) in seams.iter_mut().zip(&mut outcome.borders) {
             let Some(seam) = seam else { continue };
-            let account = apart!(D::Target, seam.close(&mut sheet, stride));
-            *border = account.border;
-            outcome.slack += account.slack;
+            let (sent, slack) = apart!(D::Target, seam.close(&mut sheet, stride));
+            (*border, outcome.slack) = (sent, outcome.slack + slack);
         }
         let kept_reach = if visit.passes == 0 { kept.reach } else { reach as f32 };
         outcome.state = apart!(D::Target, kept.next(&mut sheet, &seams, kept_reach));
@@ -241,6 +222,33 @@ impl Call<'_> {
         outcome.total_disagreement = sheet.reading.differences.sum().first().wide() / 2.0;
         [outcome.across, outcome.along] = std::mem::take(&mut sheet.reading.penalties);
         Outcome { dual: sheet.reading.dual, disagreement: sheet.reading.disagreement.top().first().wide(), ..outcome }
+    }
+}
+
+/// One pass that only sends, `passes` that balance, and one that reads. They alternate, and the last goes forward.
+fn pass_to_and_fro<D: Domain>(
+    sheet: &mut Sheet<'_, D>,
+    seams: &mut [Option<Seam<D>>; 4],
+    passes: u32,
+    beliefs: TakeRow<'_>,
+) {
+    for to_go in (0..passes + 2).rev() {
+        let is_forward = to_go % 2 == 0;
+        let sides = if is_forward { [Side::Left, Side::Top] } else { [Side::Right, Side::Bottom] };
+        for side in sides {
+            match &seams[side as usize] {
+                Some(seam) => seam.enter(sheet),
+                None => sheet.enter_evenly(seam::axis(side)),
+            }
+        }
+        match to_go {
+            0 => apart!(D::Target, sheet.pass::<READ>(true, beliefs)),
+            _ if to_go > passes => apart!(D::Target, sheet.pass::<SEND>(is_forward, beliefs)),
+            _ => apart!(D::Target, sheet.pass::<BALANCE>(is_forward, beliefs)),
+        }
+        for side in sides {
+            seams[side.opposite() as usize].iter_mut().for_each(|seam| seam.leave(sheet));
+        }
     }
 }
 

@@ -13,7 +13,7 @@
 //!
 //! | Module | What it holds |
 //! |---|---|
-//! | `marginals`, `judge`, `output` | The [`Marginals`] job: when tiles sleep, when it ends, what it gives |
+//! | `marginals`, `config`, `judge`, `output` | The [`Marginals`] job: when tiles sleep, when it ends, what it gives |
 //! | `inference` | [`Inference`]: one round of one tile, from scores to beliefs, borders and its part of the bound |
 //! | `plan` | What follows from the settings: kind of number, precision, memory |
 //! | `sheet`, `edge`, `reading` | The passes over a tile's pixels; the messages across one edge; what the last pass finds |
@@ -25,6 +25,7 @@
 #![allow(clippy::needless_range_loop, reason = "the kernels index many rows alike")]
 
 mod border;
+mod config;
 mod domain;
 mod edge;
 mod inference;
@@ -40,6 +41,7 @@ mod state;
 mod tests;
 mod vector;
 
+pub use config::MarginalsConfig;
 pub use inference::{Inference, Outcome, ReadRow, Settings, TakeRow, Tile, Visit};
-pub use marginals::{Marginals, MarginalsConfig};
+pub use marginals::Marginals;
 pub use output::decode_beliefs;

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use bytemuck::cast_slice;
 use bytes::Bytes;
 use seamline_model::{
-    Grid, InputError, Isa, Needs, Patch, Program, Record, Rect, Round, Shape, Step, TileId, Tiling, Turn, Verdict,
-    codec,
+    Grid, InputError, Isa, Needs, Patch, Program, Record, Rect, Round, Step, TileId, Tiling, Turn, Verdict, codec,
 };
-use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use crate::config::{MarginalsConfig, is_chain};
 use crate::judge::{Judge, LAG, Tally};
 use crate::output::{self, Planes};
 use crate::{Inference, Outcome, Settings, Tile, Visit};
@@ -21,70 +20,6 @@ const PASSES: u32 = 6;
 /// An `f64` cannot tell two beliefs apart beside more nats than this. A job that is colder still runs at the temperature
 /// that gives so many, where one unit of score is already tens of thousands of nats.
 const NATS_MAX: f64 = (1u64 << 36) as f64;
-
-/// Everything, besides the model, that decides a marginals job's answer.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct MarginalsConfig {
-    /// Probabilities are proportional to `exp(score / temperature)`.
-    pub temperature: f64,
-    /// The job may end when no two beliefs in one label of one pixel differ by more than this.
-    pub tolerance: f64,
-    /// The round after which it must.
-    pub max_rounds: u32,
-    /// The height and width of a tile, in pixels. 0 asks for what [suits](Self::fitted) the model.
-    pub tile: u64,
-    /// The counting number of the edges within rows, if not 1/2. Those within columns have the rest of 1.
-    pub row_share: Option<f64>,
-}
-
-impl Default for MarginalsConfig {
-    fn default() -> Self {
-        MarginalsConfig { temperature: 1.0, tolerance: 0.001, max_rounds: 1000, tile: 0, row_share: None }
-    }
-}
-
-impl MarginalsConfig {
-    /// With the tile size filled in: unless one was chosen, a tile has at most about a million scores.
-    pub fn fitted(self, shape: Shape) -> MarginalsConfig {
-        let tile = match shape.labels {
-            _ if self.tile > 0 => self.tile,
-            _ if is_chain(shape) => 4096,
-            ..=8 => 256,
-            9..=48 => 128,
-            _ => 64,
-        };
-        MarginalsConfig { tile, ..self }
-    }
-
-    /// The same config for a model whose scores have been multiplied by `2^fraction_bits`.
-    pub fn in_units(self, fraction_bits: Option<u32>) -> Result<MarginalsConfig, InputError> {
-        self.check().map_err(InputError::Invalid)?;
-        let factor = (1u64 << fraction_bits.unwrap_or(0).min(63)) as f64;
-        Ok(MarginalsConfig { temperature: self.temperature * factor, ..self })
-    }
-
-    fn check(&self) -> Result<(), String> {
-        let MarginalsConfig { temperature, tolerance, max_rounds, row_share, .. } = *self;
-        if !(1e-100..=1e100).contains(&temperature) {
-            return Err(format!("the temperature is {temperature:?}; give a number above 0, from 1e-100 to 1e100"));
-        }
-        if !(tolerance >= 0.0 && tolerance.is_finite()) {
-            return Err(format!("the tolerance is {tolerance}; give a number from 0 up, such as 0.001"));
-        }
-        if max_rounds == 0 {
-            return Err("the round limit must be at least 1".into());
-        }
-        match row_share.filter(|share| !(0.01..=0.99).contains(share)) {
-            Some(share) => Err(format!("the rows' share is {share}; give a number from 0.01 to 0.99, such as 0.5")),
-            None => Ok(()),
-        }
-    }
-}
-
-fn is_chain(shape: Shape) -> bool {
-    shape.height == 1 || shape.width == 1
-}
 
 /// A grid and the config to find its marginals with.
 pub struct Marginals {
@@ -119,16 +54,8 @@ impl Marginals {
         Ok(Marginals { inference: Inference::new(settings, isa).with_momentum(), grid, penalty, judge })
     }
 
-    /// Its tiles.
-    pub fn tiling(&self) -> Tiling {
+    pub(crate) fn tiling(&self) -> Tiling {
         self.judge.tiling
-    }
-
-    /// All beliefs, `[height][width][labels]`, from every tile's output. For grids that fit in memory.
-    pub fn assemble(&self, outputs: &[Bytes]) -> Vec<f32> {
-        let labels = self.tiling().shape().labels;
-        let beliefs = |tile: TileId, rect| output::decode_beliefs(&outputs[tile.0 as usize], rect, labels);
-        self.tiling().assemble(labels, |tile, rect| beliefs(tile, rect).expect("an output of this job"))
     }
 
     /// Reads a tile's part of the model, and gives its hash, which must be that of the round before, if any.

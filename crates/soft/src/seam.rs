@@ -32,13 +32,6 @@ pub(crate) struct Seam<D: Domain> {
     outgoing: Vec<D::Weights>,
 }
 
-/// What a tile has to say about a seam.
-#[derive(Default)]
-pub(crate) struct Account {
-    pub border: Bytes,
-    pub slack: f64,
-}
-
 pub(crate) fn axis(side: Side) -> usize {
     usize::from(!side.is_upright())
 }
@@ -71,9 +64,10 @@ impl<D: Domain> Seam<D> {
     }
 
     /// Adds the cut edges to the sheet's reading, and moves the published levels a `stride` towards the cavities.
+    /// Gives the border that says so, and the seam's slack.
     #[inline(always)]
-    pub fn close(&mut self, sheet: &mut Sheet<'_, D>, stride: f64) -> Account {
-        let (vectors, plan, mut account) = (sheet.vectors, sheet.plan, Account::default());
+    pub fn close(&mut self, sheet: &mut Sheet<'_, D>, stride: f64) -> (Bytes, f64) {
+        let (vectors, plan, mut slack) = (sheet.vectors, sheet.plan, 0.0);
         let mut changes = vec![D::all(0.0); self.ours.len()];
         let (mut published, mut scratch) = (sheet.live.clone(), [sheet.live.clone(), sheet.live.clone()]);
         let knee = D::from_nats(D::all(plan.knee_depth));
@@ -89,7 +83,7 @@ impl<D: Domain> Seam<D> {
             let cut = Cut { side: self.side, place, outgoing, published: &published, incoming };
             apart!(D::Target, cut.compare(sheet, &mut scratch[0]));
             if self.side.is_first() {
-                account.slack += apart!(D::Target, cut.correct(sheet, &mut scratch));
+                slack += apart!(D::Target, cut.correct(sheet, &mut scratch));
             }
             for j in 0..vectors {
                 let level = D::nats(D::plus(D::all(D::ONE), D::times(outgoing[j], knee)));
@@ -97,9 +91,9 @@ impl<D: Domain> Seam<D> {
             }
         }
         let budget = plan.border_bytes(self.ours.len() / vectors);
-        account.border = border::encode(flat(&changes), budget, plan.finest);
-        border::apply(&account.border, flat_mut(&mut self.ours));
-        account
+        let border = border::encode(flat(&changes), budget, plan.finest);
+        border::apply(&border, flat_mut(&mut self.ours));
+        (border, slack)
     }
 }
 

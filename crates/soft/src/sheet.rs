@@ -114,12 +114,12 @@ impl<'a, D: Domain> Sheet<'a, D> {
     #[inline(always)]
     pub fn pass<const MODE: Mode>(&mut self, is_forward: bool, take: TakeRow<'_>) {
         let (height, width) = (self.tile.height, self.tile.width);
-        let lag = if self.vectors == 1 { 1 } else { width };
+        let delay = if self.vectors == 1 { 1 } else { width };
         for top in (0..height).step_by(STRIP) {
             let rows = STRIP.min(height - top);
-            for step in 0..width + (rows - 1) * lag {
+            for step in 0..width + (rows - 1) * delay {
                 for row in 0..rows {
-                    let (y, x) = (top + row, step.wrapping_sub(row * lag));
+                    let (y, x) = (top + row, step.wrapping_sub(row * delay));
                     if x >= width {
                         continue;
                     }

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use seamline_model::{DenseGrid, Isa, Lockstep, Program, Shape, TileId, Tiling, Turn};
 use serde_json::Value;
 
-use crate::{Inference, Marginals, MarginalsConfig, Outcome, Settings, Tile, Visit};
+use crate::{Inference, Marginals, MarginalsConfig, Outcome, Settings, Tile, Visit, decode_beliefs};
 
 fn grid(random: &mut Rng, [height, width, labels]: [usize; 3], score_max: i16, cost_max: u32) -> DenseGrid {
     let penalty: Option<Vec<u32>> = random.bool().then(|| (0..labels * labels).map(|_| random.u32(0..=4)).collect());
@@ -57,7 +57,9 @@ fn solve(grid: &DenseGrid, config: MarginalsConfig, isa: Isa) -> Answer {
             break ending;
         }
     };
-    Answer { bounds, done: ending.parse().unwrap(), beliefs: program.assemble(job.best_outputs()) }
+    let labels = program.tiling().shape().labels;
+    let of_tile = |tile: TileId, rect| decode_beliefs(&job.best_outputs()[tile.0 as usize], rect, labels).unwrap();
+    Answer { bounds, done: ending.parse().unwrap(), beliefs: program.tiling().assemble(labels, of_tile) }
 }
 
 fn config(temperature: f64, tile: u64) -> MarginalsConfig {

@@ -1,0 +1,68 @@
+//! What a user may say about a marginals job.
+
+use seamline_model::{InputError, Shape};
+use serde::{Deserialize, Serialize};
+
+/// Everything, besides the model, that decides a marginals job's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MarginalsConfig {
+    /// Probabilities are proportional to `exp(score / temperature)`.
+    pub temperature: f64,
+    /// The job may end when no two beliefs in one label of one pixel differ by more than this.
+    pub tolerance: f64,
+    /// The round after which it must.
+    pub max_rounds: u32,
+    /// The height and width of a tile, in pixels. 0 asks for what [suits](Self::fitted) the model.
+    pub tile: u64,
+    /// The counting number of the edges within rows, if not 1/2. Those within columns have the rest of 1.
+    pub row_share: Option<f64>,
+}
+
+impl Default for MarginalsConfig {
+    fn default() -> Self {
+        MarginalsConfig { temperature: 1.0, tolerance: 0.001, max_rounds: 1000, tile: 0, row_share: None }
+    }
+}
+
+impl MarginalsConfig {
+    /// With the tile size filled in: unless one was chosen, a tile has at most about a million scores.
+    pub fn fitted(self, shape: Shape) -> MarginalsConfig {
+        let tile = match shape.labels {
+            _ if self.tile > 0 => self.tile,
+            _ if is_chain(shape) => 4096,
+            ..=8 => 256,
+            9..=48 => 128,
+            _ => 64,
+        };
+        MarginalsConfig { tile, ..self }
+    }
+
+    /// The same config for a model whose scores have been multiplied by `2^fraction_bits`.
+    pub fn in_units(self, fraction_bits: Option<u32>) -> Result<MarginalsConfig, InputError> {
+        self.check().map_err(InputError::Invalid)?;
+        let factor = (1u64 << fraction_bits.unwrap_or(0).min(63)) as f64;
+        Ok(MarginalsConfig { temperature: self.temperature * factor, ..self })
+    }
+
+    pub(crate) fn check(&self) -> Result<(), String> {
+        let MarginalsConfig { temperature, tolerance, max_rounds, row_share, .. } = *self;
+        if !(1e-100..=1e100).contains(&temperature) {
+            return Err(format!("the temperature is {temperature:?}; give a number above 0, from 1e-100 to 1e100"));
+        }
+        if !(tolerance >= 0.0 && tolerance.is_finite()) {
+            return Err(format!("the tolerance is {tolerance}; give a number from 0 up, such as 0.001"));
+        }
+        if max_rounds == 0 {
+            return Err("the round limit must be at least 1".into());
+        }
+        match row_share.filter(|share| !(0.01..=0.99).contains(share)) {
+            Some(share) => Err(format!("the rows' share is {share}; give a number from 0.01 to 0.99, such as 0.5")),
+            None => Ok(()),
+        }
+    }
+}
+
+pub(crate) fn is_chain(shape: Shape) -> bool {
+    shape.height == 1 || shape.width == 1
+}

@@ -45,7 +45,7 @@ fn sums_after(job: &GraphLearning, rounds: Round, weights: &[f32]) -> Sums {
     let directive = Trainer::output(TileId(0), weights);
     last_sums(job, rounds + 1, weights.len(), |turn| {
         let (directive, sweeps) = if turn.round == rounds { (&directive[..], 0) } else { (&[][..], 1) };
-        tile::advance(job, Turn { directive, ..turn }, sweeps).unwrap()
+        Some(tile::advance(job, Turn { directive, ..turn }, sweeps).unwrap())
     })
 }
 

@@ -34,7 +34,7 @@ fn ending(job: &Lockstep) -> Value {
 /// The sums of all tiles after so many rounds at fixed weights.
 fn sums_at(job: &Learning, weights: &[f32], rounds: Round) -> Sums {
     let directive = Trainer::output(TileId(0), weights);
-    let advance = |turn: Turn<'_>| job.advance(Turn { directive: &directive, ..turn }).unwrap().unwrap_or_default();
+    let advance = |turn: Turn<'_>| job.advance(Turn { directive: &directive, ..turn }).unwrap();
     last_sums(job, rounds, weights.len(), advance)
 }
 

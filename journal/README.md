@@ -72,3 +72,4 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The baseline](baseline.md), [the full job](the-full-job.md) | What real machines showed |
 | [A newcomer's hour](a-newcomers-hour.md) | Which real image to show, and what following our own guides turned up |
 | [The time of `make test`](the-time-of-make-test.md) | Where it goes |
+| [The simplifying pass](simplifying.md) | What a second reading removed, and the bugs that it found |

@@ -138,7 +138,11 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
 
     let (client, mut reporter) = start_client(&flags)?;
     let order = client.order(request(goal, &model, settings, &flags), &model, flags.on.upload)?;
-    order.unreadable.iter().for_each(|why| terminal::note(format_args!("the model has to be uploaded: {why}")));
+    if let Some(why) = &order.unreadable {
+        // The advice at its end is for somebody whose job has failed, and this one will run.
+        let cause = why.rsplit_once("; ").map_or(why.as_str(), |(cause, _)| cause);
+        terminal::note(format!("the model has to be uploaded: {cause}"));
+    }
     if flags.dry_run {
         return dry_run(&order, flags.json);
     }

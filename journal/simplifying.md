@@ -16,6 +16,6 @@ validation reports were compared before and after, and are the same bytes.
 
 Left as it is: *piece* means a tile's part of a region graph, a part of an upload, and a file of a large result. All three are in the HTTP API.
 
-Ninety odd calls from Python found more than the reading did. None gave a wrong answer, but NumPy's own scalars and an xarray `Dataset` ended in errors
+Some eighty unusual calls from Python found more than the reading did. None gave a wrong answer, but NumPy's own scalars and an xarray `Dataset` ended in errors
 that were not ours, messages spoke of `array://4cc56d86` and of temporary files, and a fetched result of a finished job said that it had not converged.
 `seamline.ray` took Ray's nodes on one host for one machine, so on a laptop every job would have waited for three replicas for ever.

@@ -49,77 +49,130 @@ pub(crate) struct Solved {
     pub cut_above: i64,
 }
 
-/// `labels` are those of the last round, if any. They are only ever changed for the better, as now steered.
-/// Cuts are worth trying if the sweeps leave more slack than `cut_above`.
-pub(crate) fn settle<W: Word>(
-    sheet: &mut Sheet<'_, W>,
-    loader: &mut Loader<'_, W>,
-    blanks: &Blanks,
-    labels: Option<Vec<Label>>,
-    news: &News,
+/// A round's work on one sheet.
+pub(crate) struct Work<'s, 'a, W> {
+    sheet: &'s mut Sheet<'a, W>,
+    loader: &'s mut Loader<'a, W>,
+    blanks: &'s Blanks,
     orders: Orders,
-    cut_above: i64,
-) -> Result<Solved, InputError> {
-    let (pixels, blocks) = (sheet.rect.area(), sheet.blocks.len());
-    let budget = if labels.is_none() { FIRST_BUDGET } else { BUDGET } * pixels as u64;
-    let is_called = !news.is_empty();
-    let carries = orders.unrest > 0 && (!blanks.is_empty() || is_called);
-    let (mut labels, mut slack) = (labels.unwrap_or_default(), Slack::new(blocks));
-    let (mut pixel_sweeps, mut cuts_paid, mut routes) = (0, false, Default::default());
-    let aim = orders.tolerance * if orders.round == 1 && pixels > LARGE_PIXELS { LARGE_PART } else { OWN_PART };
-    let target = |slack: &Slack| share(aim, slack.energy());
-    let is_doubtful = |slack: &Slack| blanks.slack(slack) > blanks.allowance(slack, aim);
-    let is_settled = |slack: &Slack| slack.total() <= target(slack) && !is_doubtful(slack);
+    /// Those of the last round at first, if any. They are only ever changed for the better, as now steered.
+    labels: Vec<Label>,
+    slack: Slack,
+    pixel_sweeps: u64,
+}
 
-    for (look, mut sweeps) in SWEEPS.into_iter().enumerate() {
-        if carries && look == 1 {
-            sweeps = BUDGET as usize - SWEEPS[0];
-            if (blanks.is_wide || is_called) && (sheet.units.penalty.is_potts() || orders.round >= FIRST_SETS) {
-                routes = route(sheet, news, &mut labels);
-            }
-        }
-        if orders.round == 1 && look > 0 {
-            let halvings = (slack.total() / target(&slack).max(1)).checked_ilog2().unwrap_or(0);
-            sweeps = sweeps.max((2 * halvings).min(SWEEPS_MAX) as usize);
-        }
-        let goes_on = carries && look == 0;
-        for sweep in 1..=sweeps {
-            sheet.sweep(if sweep < sweeps || goes_on { Seams::Closed } else { Seams::Open });
-        }
-        let awake = sheet.blocks.iter().filter(|block| block.is_awake).map(|block| block.height * block.width);
-        pixel_sweeps += (sweeps * awake.sum::<usize>()) as u64;
-
-        let (proposal, regrets) = relabel(sheet, &mut labels);
-        sheet.measure(&labels, &mut slack);
-        if is_settled(&slack) && !goes_on {
-            break;
-        }
-
-        // The cause of slack in a blank area may lie anywhere in it.
-        let blanks_too = carries || is_doubtful(&slack);
-        let watched: Vec<bool> = blanks.watched.iter().map(|&is_watched| is_watched && blanks_too).collect();
-        wake_troubled(sheet, &slack, target(&slack), &watched);
-        if pixel_sweeps >= budget || look + 1 == SWEEPS.len() {
-            if are_cuts_due(orders.round, blanks, slack.total() > cut_above) || sheet.awake().len() <= blocks / 8 {
-                let before = slack.total();
-                sheet.expand(&mut labels, &proposal);
-                sheet.measure(&labels, &mut slack);
-                cuts_paid = before - slack.total() > before / 8;
-            }
-            break;
-        }
-        let allowance = target(&slack) / blocks as i64;
-        for index in sheet.awake() {
-            let allowance = if watched[index] { 0 } else { allowance };
-            // Rounding does not see a rest lane that holds the bound back only as a fraction, so old slack counts too.
-            let is_stuck = look == 0 && orders.round >= STUCK_ROUND && slack.blocks[index] > allowance;
-            if (regrets[index] > allowance || is_stuck) && !sheet.blocks[index].palette.is_whole() {
-                loader.widen(sheet, index, &labels)?;
-            }
-        }
+impl<'s, 'a, W: Word> Work<'s, 'a, W> {
+    pub fn new(
+        sheet: &'s mut Sheet<'a, W>,
+        loader: &'s mut Loader<'a, W>,
+        blanks: &'s Blanks,
+        orders: Orders,
+        labels: Vec<Label>,
+    ) -> Self {
+        Work { slack: Slack::new(sheet.blocks.len()), sheet, loader, blanks, orders, labels, pixel_sweeps: 0 }
     }
-    let cut_above = if cuts_paid { 0 } else { slack.total() + slack.total() / 4 };
-    Ok(Solved { is_settled: is_settled(&slack), labels, slack, routes, pixel_sweeps, cut_above })
+
+    /// Cuts are worth trying if the sweeps leave more slack than `cut_above`.
+    pub fn settle(mut self, news: &News, cut_above: i64) -> Result<Solved, InputError> {
+        let budget = if self.labels.is_empty() { FIRST_BUDGET } else { BUDGET } * self.sheet.rect.area() as u64;
+        // A tile that carries a flow for others spends its whole budget, whatever its own slack.
+        let carries = self.orders.unrest > 0 && (!self.blanks.is_empty() || !news.is_empty());
+        let (mut cuts_paid, mut routes) = (false, Default::default());
+        for look in 0..SWEEPS.len() {
+            if carries && look == 1 && self.may_route(news) {
+                routes = route(self.sheet, news, &mut self.labels);
+            }
+            let goes_on = carries && look == 0;
+            self.sweep(self.sweeps_before(look, carries), if goes_on { Seams::Closed } else { Seams::Open });
+            let (proposal, regrets) = relabel(self.sheet, &mut self.labels);
+            self.sheet.measure(&self.labels, &mut self.slack);
+            if self.is_settled() && !goes_on {
+                break;
+            }
+
+            // The cause of slack in a blank area may lie anywhere in it.
+            let blanks_too = carries || self.is_doubtful();
+            let watched: Vec<bool> = self.blanks.watched.iter().map(|&is_watched| is_watched && blanks_too).collect();
+            let target = self.target();
+            wake_troubled(self.sheet, &self.slack, target, &watched);
+            if self.pixel_sweeps >= budget || look + 1 == SWEEPS.len() {
+                cuts_paid = self.try_cuts(&proposal, cut_above);
+                break;
+            }
+            self.widen(&regrets, &watched, look == 0 && self.orders.round >= STUCK_ROUND)?;
+        }
+        let cut_above = if cuts_paid { 0 } else { self.slack.total() + self.slack.total() / 4 };
+        let (is_settled, Work { labels, slack, pixel_sweeps, .. }) = (self.is_settled(), self);
+        Ok(Solved { is_settled, labels, slack, routes, pixel_sweeps, cut_above })
+    }
+
+    /// The tile's own gap that it aims at.
+    fn aim(&self) -> f64 {
+        let is_large = self.orders.round == 1 && self.sheet.rect.area() > LARGE_PIXELS;
+        self.orders.tolerance * if is_large { LARGE_PART } else { OWN_PART }
+    }
+
+    /// The slack that this allows.
+    fn target(&self) -> i64 {
+        share(self.aim(), self.slack.energy())
+    }
+
+    fn is_doubtful(&self) -> bool {
+        self.blanks.slack(&self.slack) > self.blanks.allowance(&self.slack, self.aim())
+    }
+
+    fn is_settled(&self) -> bool {
+        self.slack.total() <= self.target() && !self.is_doubtful()
+    }
+
+    fn may_route(&self, news: &News) -> bool {
+        let is_time = self.sheet.units.penalty.is_potts() || self.orders.round >= FIRST_SETS;
+        is_time && (self.blanks.is_wide || !news.is_empty())
+    }
+
+    fn sweeps_before(&self, look: usize, carries: bool) -> usize {
+        let sweeps = if carries && look == 1 { BUDGET as usize - SWEEPS[0] } else { SWEEPS[look] };
+        if self.orders.round > 1 || look == 0 {
+            return sweeps;
+        }
+        let halvings = (self.slack.total() / self.target().max(1)).checked_ilog2().unwrap_or(0);
+        sweeps.max((2 * halvings).min(SWEEPS_MAX) as usize)
+    }
+
+    /// The seams are closed in all but the `last` of them.
+    fn sweep(&mut self, sweeps: usize, last: Seams) {
+        (1..sweeps).for_each(|_| self.sheet.sweep(Seams::Closed));
+        self.sheet.sweep(last);
+        let awake = self.sheet.blocks.iter().filter(|block| block.is_awake).map(|block| block.height * block.width);
+        self.pixel_sweeps += (sweeps * awake.sum::<usize>()) as u64;
+    }
+
+    /// Widens the blocks that are awake and whose rest lane was preferred by more than their part of the target.
+    ///
+    /// Rounding does not see a rest lane that holds the bound back only as a fraction. So once a tile `is_stuck`, as
+    /// much slack is reason enough.
+    fn widen(&mut self, regrets: &[i64], watched: &[bool], is_stuck: bool) -> Result<(), InputError> {
+        let part = self.target() / self.sheet.blocks.len() as i64;
+        for index in self.sheet.awake() {
+            let allowance = if watched[index] { 0 } else { part };
+            let is_due = regrets[index] > allowance || (is_stuck && self.slack.blocks[index] > allowance);
+            if is_due && !self.sheet.blocks[index].palette.is_whole() {
+                self.loader.widen(self.sheet, index, &self.labels)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether cuts were made, and took off an eighth of the slack.
+    fn try_cuts(&mut self, rival: &[Label], cut_above: i64) -> bool {
+        let (before, is_small) = (self.slack.total(), self.sheet.awake().len() <= self.sheet.blocks.len() / 8);
+        if is_small || are_cuts_due(self.orders.round, self.blanks, before > cut_above) {
+            self.sheet.expand(&mut self.labels, rival);
+            self.sheet.measure(&self.labels, &mut self.slack);
+            return before - self.slack.total() > before / 8;
+        }
+        false
+    }
 }
 
 /// Rounds the blocks that are awake, and takes what is better. Returns that rounding, and each block's regret.

@@ -14,7 +14,7 @@ use crate::limits::Limits;
 use crate::offers::{COARSE_BITS, Detail, EXACT_BITS, GUESS_BITS, Offers};
 use crate::routes::News;
 use crate::seam::{Border, Seam, UNREST_MAX};
-use crate::settle::{Solved, settle, share};
+use crate::settle::{Solved, Work, share};
 use crate::sheet::{Beyond, EDGE, Loader, Prior, Sheet};
 use crate::simd::{LANES, Word};
 use crate::units::Units;
@@ -95,7 +95,8 @@ impl<W: Word> Solver for TileSolver<W> {
             return Err(InputError::changed_near(&*self.grid, rect));
         }
         let blanks = Blanks::find(&sheet);
-        let solved = settle(&mut sheet, &mut loader, &blanks, labels, &news, orders, before.cut_above)?;
+        let work = Work::new(&mut sheet, &mut loader, &blanks, orders, labels.unwrap_or_default());
+        let solved = work.settle(&news, before.cut_above)?;
         if let Some(certificate) = certificate {
             certificate.take_in(&sheet);
         }

@@ -54,3 +54,10 @@ candidate's own region is added when its sides' beliefs are frustrated by more t
 201 of 361 squares, and closes 100%, 94.8% and 100% of the gap. Grids_11 is a torus, and we suppose that what is left goes round it. The protein
 pdb1aho needs 2 cycles. Pedigree_11 gains nothing. Cycles of more than 65,536 entries are never candidates, so a grid of 21 labels gains nothing
 either; coarse partitions of the labels would mend that, and are not built.
+
+## Tightening a graph of any size
+`--tighten` was refused wherever the worst case of all messages exceeded 512 MiB, which we had thought of as "the largest graphs". A cycle's
+sides count with the square of the labels, so it refused a map of 70,000 parcels with 4 labels, and a spin glass of 400 x 400. That limit is there so
+that an ordinary job stays cheap, and a user who asks for tightening has chosen otherwise. So now the messages are kept, and admission decides as for
+any job. That spin glass (couplings of -10 to 10, 21 tiles) is admitted with 284 MiB, and after 120 rounds has a gap of 20%, against 74% without,
+for three times the CPU time. It is also the one way to have the largest graphs annealed, and a job that stalls without says so.

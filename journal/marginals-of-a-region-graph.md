@@ -55,3 +55,7 @@ families showed otherwise. Bound and disagreement, in one tile:
 Of 16 further models none swung. We had guessed that the trouble lay in matching the clusters of a split variable; the second row says that every
 message must be slowed. Momentum on the vectors of seams (0.7 to 0.9) made all five tiled models diverge, and inside the tiles alone it bought
 little, so tiled jobs are as they were, and strongly coupled ones still end at the round limit. Only a tree in tiles is no longer damped.
+
+Those no longer swing; they crawl. In tiles of 32, the disagreement of Grids_11 is 0.0026, 0.0016, 0.0009 and 0.0004 in rounds 100, 200, 400 and 1,000, and
+Grids_12 and Pedigree_11 are alike, so the tolerance is many thousands of rounds away while the error against the true marginals is 0.4. More rounds are not
+what such a job needs, and its `hint` names a larger tile.

@@ -1,5 +1,6 @@
 """How good the answers on region graphs are: against proven optima, an LP solver, exact marginals and the grid solver."""
 import json
+import re
 
 import numpy as np
 import pytest
@@ -56,9 +57,18 @@ def test_marginals_of_a_dense_frustrated_model_stop_swinging(tmp_path):
     assert job.done["status"] == "converged"
 
 
-def test_tightening_is_refused_where_it_would_do_nothing(tmp_path):
-    process = jobs.run("label", "regions:20000000,seed=1", "--tighten", "--dry-run", "-o", tmp_path / "out.npy")
-    assert process.returncode == 2 and "leave out --tighten" in process.stderr
+def test_tightening_a_graph_of_any_size_is_left_to_admission(tmp_path):
+    job = jobs.label("regions:70000,seed=1,labels=4", "--tighten", "--max-rounds", 1)
+    assert job.done["score"] <= job.done["bound"]
+    process = jobs.run("label", "regions:20000000,seed=1", "--tighten", "--memory", "4GiB", "--dry-run", "-o", tmp_path / "out.npy")
+    assert process.returncode == 3 and "available" in process.stderr, process.stderr
+
+
+def test_a_job_that_does_not_converge_says_what_to_try(tmp_path):
+    model, output = uai.ising(np.random.default_rng(3), 9, -4, 4).write(tmp_path / "m.uai"), ("-o", tmp_path / "out.npy")
+    assert re.search("stalled.*hint .*--tighten", jobs.succeed("label", model, *output), re.DOTALL)
+    assert re.search("NOT CONVERGED.*hint .*--tile", jobs.succeed("marginals", model, *output, "--tile", 12, "--max-rounds", 3), re.DOTALL)
+    assert "hint" not in jobs.label(model, "--tighten").done | jobs.marginals(model).done
 
 
 def test_a_contradiction_that_no_single_table_shows_is_proven(tmp_path):

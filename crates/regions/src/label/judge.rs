@@ -31,6 +31,11 @@ const FINE: f64 = 0.001;
 /// After this many rounds without progress, tiles that sleep within the tolerance are asked for more.
 const ROUNDS_BEFORE_SQUEEZE: Round = 3;
 
+/// What a user can do about a job that has stalled.
+const LOOSE_HINT: &str = "the labeling may be optimal all the same; --tighten may bring the bound closer to it";
+const FORGETFUL_HINT: &str =
+    "a graph of this size keeps no messages and is not annealed; --tighten does both, and needs far more memory";
+
 /// The sums of some tiles for one round.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Tally {
@@ -274,6 +279,8 @@ impl Judge {
         } else if memo.best_round == 0 {
             let reason = format!("no allowed labeling was found in {round} rounds, though there may be one");
             ending::fail(&mut done, "no_labeling", &reason);
+        } else if status == Status::Stalled && !self.config.tighten {
+            done["hint"] = json!(if self.can_anneal { LOOSE_HINT } else { FORGETFUL_HINT });
         }
         done["best_round"] = json!(memo.best_round);
         done["bound_round"] = json!(memo.bound_round);

@@ -12,7 +12,8 @@ use crate::ties::{Joint, TABULATED_MAX, Ties};
 use crate::vectors::LANE_BYTES;
 use crate::whole::Whole;
 
-/// What all tiles of a graph that is not small may keep between rounds. If ordinary data needs more, they keep nothing.
+/// What all tiles of a graph that is not small may keep between rounds. If ordinary data needs more, they keep nothing,
+/// unless the user asks for tightening, which rests on it. Admission then says whether the machines have the room.
 const STATE_BYTES_MAX: u64 = 512 << 20;
 /// What a tile with few labels in play may keep for each link, and in any case. One that needs more forgets it all.
 const STATE_BYTES_PER_LINK: u64 = 160;
@@ -56,7 +57,7 @@ impl Limits {
         }
         let state_bytes = match whole {
             Some(_) => message_bytes + LABEL_BYTES * header.variables + 1024,
-            None if message_bytes <= STATE_BYTES_MAX / tiles => message_bytes + 1024,
+            None if tightens || message_bytes <= STATE_BYTES_MAX / tiles => message_bytes + 1024,
             None => 0,
         };
 

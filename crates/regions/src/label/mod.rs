@@ -61,12 +61,7 @@ impl Labeling {
     pub fn new(graph: Arc<dyn Graph>, config: LabelConfig) -> Result<Labeling, InputError> {
         ending::check(config.tolerance, config.max_rounds)?;
         let whole = Whole::read(&*graph)?;
-        let labeling = Labeling::with(graph, config, whole);
-        if config.tighten && !labeling.limits.keeps_state() {
-            let (name, fix) = (labeling.graph.name(), "leave out --tighten, or label a part of the graph");
-            return Err(InputError::Invalid(format!("{name} is too large to keep the messages of cycles; {fix}")));
-        }
-        Ok(labeling)
+        Ok(Labeling::with(graph, config, whole))
     }
 
     /// The same job as it would be run on a graph that is not small, and perhaps too large to keep its messages.

@@ -86,9 +86,7 @@ impl Labeling {
     fn ties(&self, piece: &Piece) -> Ties {
         let mut ties = Ties { joints: ties::children(piece), cycles: Vec::new() };
         let added = match self.whole {
-            None if self.judge.config.tighten && self.limits.keeps_state() => {
-                cycles::plan(piece, piece.own_regions()).remove(&piece.tile)
-            }
+            None if self.judge.config.tighten => cycles::plan(piece, piece.own_regions()).remove(&piece.tile),
             _ => self.ties.get(&piece.tile).cloned(),
         };
         if let Some(Ties { joints, mut cycles }) = added {

@@ -16,6 +16,8 @@ use crate::scores::{ERROR, is_forbidden};
 /// A job has stalled when the disagreement has not fallen by a tenth in so many rounds.
 const PATIENCE: Round = 200;
 
+const SEAMS_HINT: &str = "strong couplings agree only slowly across seams; a larger --tile is quicker and more exact";
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Tally {
     /// In the solver's units.
@@ -88,6 +90,8 @@ pub(super) fn verdict(config: MarginalsConfig, scale: Scale, round: Round, mut m
         let mut done = event(json!({"event": "done", "status": status}));
         if tally.is_infeasible {
             ending::fail_as_infeasible(&mut done);
+        } else if status != Status::Converged && tally.links > 0 {
+            done["hint"] = json!(SEAMS_HINT);
         }
         done["stats"] =
             json!({"cut_edges": tally.cut_regions, "border_bytes": tally.border_bytes, "links": tally.links});

@@ -59,12 +59,12 @@ impl<'a, D: Domain> Sheet<'a, D> {
             edges: [Edge::all::<D>(tile.across, plan.scales[0]), Edge::all::<D>(tile.along, plan.scales[1])],
             cavities: [tile.height, tile.width].map(|chains| vec![one; chains * vectors]),
             reading: Reading::new(tile, labels, statistics),
-            cells: vec![one; tile.height * tile.width * PARTS * vectors],
+            cells: Vec::with_capacity(tile.height * tile.width * PARTS * vectors),
             fresh: [0, 1].map(|_| vec![one; vectors]),
         }
     }
 
-    /// Reads the scores. Each pixel's greatest goes to the dual, and none stays more than `depth` nats below it.
+    /// Makes the cells from the scores. Each pixel's greatest goes to the dual, and none stays over `depth` nats below it.
     #[inline(always)]
     pub fn load(&mut self, depth: f64, read: ReadRow<'_>) {
         let (labels, vectors, width) = (self.plan.settings.labels, self.vectors, self.tile.width);
@@ -76,7 +76,12 @@ impl<'a, D: Domain> Sheet<'a, D> {
         for y in 0..self.tile.height {
             read(y, &mut row[..width * labels]);
             let (mut tops, mut magnitude) = (0.0, 0.0);
-            for x in (0..width).filter(|x| !self.tile.skips(y * width + x)) {
+            for x in 0..width {
+                // Cells are made as they are needed, while their lines are in the cache anyway.
+                self.cells.resize(self.cells.len() + PARTS * vectors, D::all(D::ONE));
+                if self.tile.skips(y * width + x) {
+                    continue;
+                }
                 let unary = &mut self.cells[(y * width + x) * PARTS * vectors..][..vectors];
                 let scores = &row[x * labels..][..vectors * D::LANES];
                 let mut top = D::Weights::read(&scores[(vectors - 1) * D::LANES..]).lesser(beyond[0]);

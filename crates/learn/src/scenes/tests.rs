@@ -74,7 +74,7 @@ fn the_gradient_is_exact_though_the_messages_have_not_converged() {
         let (scene, inbox) = (&*job.parts[0].scene, [None; 4]);
         let framed = framed_annotations(&job, scene, scene.extent()).unwrap();
         let example = Example::read(&job, scene, scene.extent(), &framed).unwrap().unwrap();
-        let visit = |state, passes| seamline_soft::Visit { state, inbox, passes, statistics: true };
+        let visit = |state, passes| seamline_soft::Visit { state, prefix: &[], inbox, passes, statistics: true };
         let state = example.visit(&job.trainer.weights(&[]), visit(&[], 1)).0.state;
         check_gradient(&job, 1, |weights| {
             let (outcome, sums) = example.visit(weights, visit(&state, 0));

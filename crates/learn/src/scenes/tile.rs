@@ -39,10 +39,10 @@ pub fn advance(job: &Learning, turn: Turn<'_>) -> Result<Option<Step>, InputErro
     for (i, &side) in sides.iter().enumerate().filter(|(_, side)| example.is_joined(**side)) {
         inbox[side as usize] = Some(turn.inbox.get(i).map_or(&[][..], |border| border));
     }
-    let (outcome, sums) = example.visit(&weights, Visit { state, inbox, passes: 2 * job.sweeps, statistics: true });
+    let (outcome, sums) =
+        example.visit(&weights, Visit { state, prefix: &framed, inbox, passes: 2 * job.sweeps, statistics: true });
     let borders = sides.iter().map(|&side| outcome.borders[side as usize].clone()).collect();
-    let state = [&framed[..], &outcome.state].concat().into();
-    Ok(Some(Step { record: Record { borders, note: Bytes::new(), output }, state, sums: sums.encode() }))
+    Ok(Some(Step { record: Record { borders, note: Bytes::new(), output }, state: outcome.state, sums: sums.encode() }))
 }
 
 /// A tile's features and annotations.

@@ -35,3 +35,20 @@ is exact: 63 seeds, replayed with every packet, task and disk operation, took th
 
 We found no wrong answer by reading, but two faults of speed that no test could see: [stragglers](stragglers.md) and
 [the full job](the-full-job.md) have them.
+
+## Learning, and inference at a temperature
+About 460 lines went and 500 came: nearly all of it moved. Reports, weights, beliefs and labels of eight jobs on grids and graphs are the same bytes as before.
+
+| Was | Is |
+|---|---|
+| The graphs' learner borrowed six names from the scenes' learner, one under an alias, since `Shape` meant two things | `classes`, which both use, and `LossShape`; `config` and `layout` beside it |
+| The classes' gradient, written once for rows of pixels and once for variables | `classes::Errors` |
+| Three ways to add up a run, two to cut a vector into classes, two test drivers | One of each |
+| All of `training` was public, and a method of `Marginals` served only its tests | Only `Nested` is; the method is in the tests |
+
+Left as it is: the grids' and the graphs' `MarginalsConfig` have other keys and defaults, and a shared part could not refuse unknown keys.
+
+**Memory that nobody counted.** A thread kept its last tile's sheet, up to 64 MiB, because fresh pages had once cost more than the passes over them. Admission
+counts a workspace only while its job runs, so the next job could be admitted into memory that was not there. The blocks of a weighted image, up to 36 MiB,
+stayed likewise. Both now go when their tile is done. We thought that the allocator would make this free, and it cost 8% of a round of learning. Making
+the cells as they are loaded, and no longer copying each state once more, brought that to about 2%, which is within the noise of the busy host that we measured on.

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use crate::entry::Sealed;
 use crate::link::Links;
-use crate::message::Message;
-use crate::{Address, Bug, Config, DiskOp, JobId, Output, StoreOp};
+use crate::message::{LogAnswer, LogRequest, Message, Role, Subject};
+use crate::{Address, Bug, Config, DiskOp, JobId, Lane, Output, StoreOp};
 
 pub struct Context {
     pub config: Config,
@@ -96,6 +97,22 @@ impl Context {
         }
     }
 
+    /// Whether the entry that a holder asks for is queued for it, or in flight.
+    pub fn is_sending_log(&self, to: &Address, request: LogRequest) -> bool {
+        request.asker == Role::Holder && self.links.is_sending(to, Lane::Bulk, Subject::Log(request))
+    }
+
+    /// Sends the entries up to the first that is on its way already.
+    pub fn send_log(&mut self, to: &Address, mut answer: LogAnswer) {
+        let is_repeat =
+            |entry: &Sealed| self.is_sending_log(to, LogRequest { from: entry.head.round, ..answer.request });
+        if let Some(repeat) = answer.entries.iter().position(is_repeat) {
+            answer.entries.truncate(repeat);
+            answer.more = false;
+        }
+        self.send(to, Message::Log(answer));
+    }
+
     pub fn disk(&mut self, op: DiskOp) -> u64 {
         let id = self.new_id();
         match &op {
@@ -141,12 +158,18 @@ pub struct Retry {
     tries: u32,
     turn: usize,
     asked: Option<Address>,
+    promiser: Option<Address>,
 }
 
 impl Retry {
     /// Something came, or is expected unasked: wait a heartbeat for the next thing.
     pub fn rest(&mut self, cx: &Context) {
         (self.due, self.tries) = (cx.now + cx.config.heartbeat, 0);
+    }
+
+    /// This source has something for us in its queue, and probably what follows too. It is the next to be asked.
+    pub fn expect(&mut self, source: Address) {
+        self.promiser = Some(source);
     }
 
     /// Ask at the next chance.
@@ -181,7 +204,8 @@ impl Retry {
         }
         self.tries += 1;
         self.due = cx.now + cx.config.heartbeat * self.tries.min(4);
-        self.asked = sources.get(self.turn % sources.len().max(1)).map(|&source| source.clone());
+        let in_turn = sources.get(self.turn % sources.len().max(1));
+        self.asked = self.promiser.take().or_else(|| in_turn.map(|&source| source.clone()));
         self.asked.clone()
     }
 }

@@ -39,6 +39,8 @@ pub enum Message {
     Entry(ShardId, Sealed),
     WantLog(LogRequest),
     Log(LogAnswer),
+    /// What a holder has asked for is in a queue already, so it need not ask anybody else.
+    LogIsComing(ShardId),
     WantOutputs(OutputsRequest),
     /// The request's number and shard, and the outputs in the order asked.
     Outputs(u64, Shard, Result<Vec<Bytes>, Absent>),

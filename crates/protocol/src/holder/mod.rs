@@ -102,6 +102,10 @@ impl Holder {
         }
     }
 
+    pub fn expect(&mut self, source: Address, of: ShardId) {
+        self.duties.entry(of).and_modify(|retry| retry.expect(source));
+    }
+
     /// Takes entries that were pushed or asked for, and says whether they bring the copy further.
     pub fn take(
         &mut self,

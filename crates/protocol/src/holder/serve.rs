@@ -85,7 +85,7 @@ impl Holder {
             values.and_then(|values| values.into_iter().map(|value| Sealed::try_from(value).ok()).collect());
         let (Some(purpose), Some(log)) = (self.reads.remove(&id), log) else { return };
         match purpose {
-            Purpose::Log(to, request, more) => cx.send(&to, Message::Log(LogAnswer { request, entries: log, more })),
+            Purpose::Log(to, request, more) => cx.send_log(&to, LogAnswer { request, entries: log, more }),
             Purpose::Borders(to, seam) => {
                 let Some(plan) = world.plan(seam.of.run.job) else { return };
                 for (round, body) in log.iter().filter_map(|entry| Some((entry.head.round, entry.body()?))) {

@@ -1,96 +1,35 @@
 //! Messages into packets and back: batching, fragments and flow control.
 //!
 //! A link never resends. It only knows what is *in flight*: sent, with no later packet known to have arrived. That is
-//! enough to limit the bytes in flight, and to ignore a repeated request whose answer is still on its way, so the
+//! enough to [limit the bytes](window) in flight, and to ignore a repeated request whose answer is still on its way, so the
 //! layers above may ask as often as they like without making a slow link slower. Small messages bypass all this.
 
+mod packet;
+mod peer;
 mod route;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
-use route::Route;
-use serde::{Deserialize, Serialize};
+pub use packet::Packet;
+use packet::{Way, Wish};
+use peer::{FRAGMENT_BYTES, Flight, Link};
+use window::Window;
 
-use crate::codec::{append, decode, encode, encoded_len, hash64};
+use crate::codec::{encoded_len, hash64};
 use crate::message::{Message, Subject};
 use crate::{Address, Config, Lane, Output};
 
 const SMALL_BYTES: usize = 1 << 10;
-const FRAGMENT_BYTES: usize = 128 << 10;
-const WINDOW_BYTES: usize = 2 << 20;
-const MESSAGE_BYTES_MAX: usize = 1 << 31;
-const VERSION: u8 = 2;
+/// No link has more in flight, however quick it is.
+const FLYING_BYTES_MAX: usize = 2 << 20;
+/// A flight that is this old has left our own queue. Its peer may be frozen, and must not hold up the others.
+const STALE: Duration = window::QUEUE_TIME.saturating_mul(4);
 
-/// A peer's packet, checked and decoded.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Packet {
-    cluster: u64,
-    pub(crate) from: Address,
-    incarnation: u64,
-    lane: Lane,
-    number: u64,
-    /// The receiver's incarnation, and the highest number that has arrived from it.
-    heard: (u64, u64),
-    wants_answer: bool,
-    way: Way,
-    /// Whether the receiver's packets have lately come by the direct way.
-    hears_directly: bool,
-    messages: Vec<Message>,
-    fragment: Option<Fragment>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-enum Way {
-    Direct,
-    /// The receiver is to pass it on to this node.
-    Onward(Address),
-    /// This node has passed it on.
-    Through(Address),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Fragment {
-    message: u64,
-    length: usize,
-    offset: usize,
-    bytes: Bytes,
-}
-
-impl Packet {
-    /// No packet is longer.
-    pub const BYTES_MAX: usize = 1 << 20;
-
-    /// Checks and decodes what a peer's [`Output::Send`] gave. An error says what is wrong with it.
-    pub fn decode(bytes: Bytes) -> Result<Packet, String> {
-        if bytes.len() > Packet::BYTES_MAX {
-            return Err(format!("a packet of {} bytes is longer than {}", bytes.len(), Packet::BYTES_MAX));
-        }
-        match bytes.split_last_chunk() {
-            Some((body, sum)) if crc32fast::hash(body) == u32::from_le_bytes(*sum) => match body {
-                [VERSION, packet @ ..] => decode(packet).ok_or_else(|| "the packet is malformed".into()),
-                _ => Err("the packet is from another version of Seamline".into()),
-            },
-            _ => Err("the packet fails its checksum".into()),
-        }
-    }
-
-    /// The node for which a relay has been given it.
-    pub(crate) fn onward(&self) -> Option<&Address> {
-        if let Way::Onward(to) = &self.way { Some(to) } else { None }
-    }
-
-    fn encode(&self) -> Bytes {
-        let mut bytes = Vec::with_capacity(encoded_len(self) + 5);
-        bytes.push(VERSION);
-        append(self, &mut bytes);
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        bytes.into()
-    }
-}
+type Key = (Address, Lane);
 
 /// All of a node's links.
 pub struct Links {
@@ -101,42 +40,19 @@ pub struct Links {
     timeout: Duration,
     queue_bytes_max: usize,
     last_number: u64,
-    links: BTreeMap<(Address, Lane), Link>,
+    links: BTreeMap<Key, Link>,
     /// The links that may have something to send.
-    stirred: BTreeSet<(Address, Lane)>,
+    stirred: BTreeSet<Key>,
     /// Those with records that may wait for company, and when such were last sent.
-    gathering: (BTreeSet<(Address, Lane)>, Duration),
+    gathering: (BTreeSet<Key>, Duration),
     queued_bytes: usize,
-}
-
-#[derive(Default)]
-struct Link {
-    small: VecDeque<(Message, usize)>,
-    large: VecDeque<(Message, usize)>,
-    large_bytes: usize,
-    /// The rest of a message that is being sent in fragments.
-    rest: Option<(Fragment, Subject)>,
-    /// Large messages that are queued or in flight.
-    subjects: BTreeSet<Subject>,
-    flights: VecDeque<Flight>,
-    last_sent: Duration,
-    probe: bool,
-    route: Route,
-
-    heard: (u64, u64),
-    /// When a packet last came, or the link last had nothing to wait for.
-    last_heard: Duration,
-    last_large: Option<Duration>,
-    unanswered_bytes: usize,
-    answer: bool,
-    /// The fragments that have come of the latest few messages, by message and offset, and when the last did.
-    pieces: BTreeMap<u64, (BTreeMap<usize, Bytes>, Duration)>,
-}
-
-struct Flight {
-    number: u64,
-    bytes: usize,
-    subjects: Vec<Subject>,
+    /// That of the bulk lane as a whole.
+    window: Window,
+    /// The flights that count against it, by number: when they were sent, and their bytes.
+    flying: BTreeMap<u64, (Duration, usize)>,
+    flying_bytes: usize,
+    /// The links that wait for room in a window.
+    blocked: BTreeSet<Key>,
 }
 
 impl Links {
@@ -153,6 +69,10 @@ impl Links {
             stirred: BTreeSet::new(),
             gathering: Default::default(),
             queued_bytes: 0,
+            window: Window::default(),
+            flying: BTreeMap::new(),
+            flying_bytes: 0,
+            blocked: BTreeSet::new(),
         }
     }
 
@@ -205,24 +125,24 @@ impl Links {
             return Vec::new();
         }
         let key = (packet.from, packet.lane);
+        if packet.heard.0 == self.incarnation {
+            self.land(&key, packet.heard.1, now.saturating_sub(packet.heard_since));
+        }
         let link = self.links.entry(key.clone()).or_default();
         if link.heard.0 != packet.incarnation {
             link.heard = (packet.incarnation, 0);
-            link.pieces.clear();
+            link.partial.clear();
         }
-        link.heard.1 = link.heard.1.max(packet.number);
+        if packet.number > link.heard.1 {
+            (link.heard.1, link.heard_at) = (packet.number, now);
+        }
         link.last_heard = now;
-        if packet.heard.0 == self.incarnation {
-            link.land(packet.heard.1);
-            link.route.arrived(packet.heard.1);
-        }
         let relay = if let Way::Through(relay) = packet.way { Some(relay) } else { None };
         link.route.heard(now, relay.filter(|relay| ![&key.0, &self.address].contains(&relay)), packet.hears_directly);
-        if packet.wants_answer {
-            let bytes = encoded_len(&(&packet.messages, &packet.fragment));
-            link.unanswered_bytes += bytes;
-            link.answer |= link.unanswered_bytes >= WINDOW_BYTES / 8;
-            link.last_large = if bytes > SMALL_BYTES { Some(now) } else { link.last_large };
+        link.is_owing |= packet.wish != Wish::Never;
+        link.answer |= packet.wish == Wish::AtOnce;
+        if packet.wish != Wish::Never && encoded_len(&(&packet.messages, &packet.fragment)) > SMALL_BYTES {
+            link.last_large = Some(now);
         }
         let mut messages = packet.messages;
         messages.extend(packet.fragment.and_then(|fragment| link.assemble(now, fragment)));
@@ -230,16 +150,44 @@ impl Links {
         messages
     }
 
+    /// The peer has had our packet with this number. Had it answered at once, we would have known at time `known`.
+    fn land(&mut self, key: &Key, number: u64, known: Duration) {
+        let Some(link) = self.links.get_mut(key) else { return };
+        link.route.arrived(number);
+        let Some(last) = std::iter::from_fn(|| link.land(number))
+            .inspect(|flight| {
+                self.flying_bytes -= self.flying.remove(&flight.number).map_or(0, |(_, bytes)| bytes);
+                self.window.delivered += flight.bytes;
+            })
+            .last()
+        else {
+            return;
+        };
+        // Only the very packet that was heard tells the time. A later one may be a probe for those that were lost.
+        if key.1 == Lane::Bulk
+            && last.number == number
+            && let Some(trip) = link.time(known.saturating_sub(last.sent))
+        {
+            link.window.adapt(last.delivered[0], trip);
+            self.window.adapt(last.delivered[1], trip);
+        }
+        self.stirred.append(&mut self.blocked);
+    }
+
     /// Answers what is unanswered, probes where an answer is overdue, and forgets silent peers. `relay` draws a node
     /// through which a peer might be reached.
     pub fn tick(&mut self, now: Duration, mut relay: impl FnMut(&Address) -> Option<Address>) {
+        while let Some(oldest) = self.flying.first_entry().filter(|oldest| now > oldest.get().0 + STALE) {
+            self.flying_bytes -= oldest.remove().1;
+            self.stirred.append(&mut self.blocked);
+        }
         self.links.retain(|key, link| {
             if now > link.last_heard + 2 * self.timeout {
                 self.queued_bytes -= link.large_bytes;
                 return false;
             }
-            link.pieces.retain(|_, (_, last)| now <= *last + 2 * self.timeout);
-            link.answer |= link.unanswered_bytes > 0;
+            link.partial.retain(|_, partial| now <= partial.last_heard + 2 * self.timeout);
+            link.answer |= link.is_owing;
             link.route.review(now, self.timeout, || relay(&key.0));
             let is_waiting = !link.flights.is_empty() || link.route.is_in_doubt();
             // Ever more seldom: a peer that is behind would only fall further behind.
@@ -263,118 +211,94 @@ impl Links {
             self.stirred.append(&mut self.gathering.0);
             self.gathering.1 = now;
         }
-        for key in std::mem::take(&mut self.stirred) {
-            let Some(link) = self.links.get_mut(&key) else { continue };
-            self.queued_bytes -= link.large_bytes;
-            while link.answer || link.probe || !link.small.is_empty() || link.may_send_large() {
-                self.last_number += 1;
-                let mut packet = Packet {
-                    cluster: self.cluster,
-                    from: self.address.clone(),
-                    incarnation: self.incarnation,
-                    lane: key.1,
-                    number: self.last_number,
-                    heard: link.heard,
-                    wants_answer: link.probe,
-                    way: Way::Direct,
-                    hears_directly: link.route.hears_directly(now, self.heartbeat),
-                    messages: Vec::new(),
-                    fragment: None,
-                };
-                if link.route.tries_directly(now, self.heartbeat) {
-                    // With no number, since it must not pass for the arrival of those before it.
-                    let trial = Packet { number: 0, ..packet.clone() };
-                    outputs.push_back(Output::Send { to: key.0.clone(), lane: key.1, packet: trial.encode() });
-                }
-                link.fill(&mut packet);
-                if packet.messages.iter().any(Message::is_request) {
-                    link.route.asked(now, packet.number);
-                }
-                link.last_sent = if packet.wants_answer { now } else { link.last_sent };
-                (link.answer, link.probe, link.unanswered_bytes) = (false, false, 0);
-                packet.way = link.route.relay.as_ref().map_or(Way::Direct, |_| Way::Onward(key.0.clone()));
-                let to = link.route.relay.as_ref().unwrap_or(&key.0).clone();
-                outputs.push_back(Output::Send { to, lane: key.1, packet: packet.encode() });
+        // Links take turns, a packet each, so that the first cannot take all of the window.
+        let mut turns: VecDeque<Key> = std::mem::take(&mut self.stirred).into_iter().collect();
+        let first = self.last_number as usize % turns.len().max(1);
+        turns.rotate_left(first);
+        while let Some(key) = turns.pop_front() {
+            if self.emit(now, &key, outputs).is_some() {
+                turns.push_back(key);
             }
-            self.queued_bytes += link.large_bytes;
         }
+    }
+
+    fn room(&self, lane: Lane, link: &Link) -> Room {
+        // No one peer gets all of the shared window, in case it freezes.
+        let (own, shared) = match lane {
+            Lane::Control => (FLYING_BYTES_MAX, usize::MAX),
+            Lane::Bulk => (link.window.bytes.min(self.window.bytes / 2).min(FLYING_BYTES_MAX), self.window.bytes),
+        };
+        let free = |part: usize| {
+            (own / part).saturating_sub(link.flying_bytes).min((shared / part).saturating_sub(self.flying_bytes))
+        };
+        let bytes = match free(1) {
+            free @ window::BYTES_MIN.. => free.min(FRAGMENT_BYTES),
+            _ if link.flights.is_empty() => window::BYTES_MIN,
+            _ => 0,
+        };
+        Room { bytes, quiet_bytes: free(4) }
+    }
+
+    /// Sends a link's next packet, if it has one.
+    fn emit(&mut self, now: Duration, key: &Key, outputs: &mut VecDeque<Output>) -> Option<()> {
+        let (peer, lane) = (&key.0, key.1);
+        let room = self.room(lane, self.links.get(key)?);
+        let link = self.links.get_mut(key)?;
+        if link.has_large() && room.bytes == 0 {
+            self.blocked.insert(key.clone());
+        }
+        let sends_large = link.has_large() && room.bytes > 0;
+        (sends_large || link.answer || link.probe || !link.small.is_empty()).then_some(())?;
+
+        self.last_number += 1;
+        let mut packet = Packet {
+            cluster: self.cluster,
+            from: self.address.clone(),
+            incarnation: self.incarnation,
+            lane,
+            number: self.last_number,
+            heard: link.heard,
+            heard_since: now.saturating_sub(link.heard_at),
+            wish: if link.probe { Wish::Soon } else { Wish::Never },
+            way: Way::Direct,
+            hears_directly: link.route.hears_directly(now, self.heartbeat),
+            messages: Vec::new(),
+            fragment: None,
+        };
+        if link.route.tries_directly(now, self.heartbeat) {
+            // With no number, since it must not pass for the arrival of those before it.
+            let trial = Packet { number: 0, ..packet.clone() };
+            outputs.push_back(Output::Send { to: peer.clone(), lane, packet: trial.encode() });
+        }
+        link.pack_small(&mut packet);
+        if sends_large {
+            self.queued_bytes -= link.large_bytes;
+            let (bytes, subjects) = link.pack_large(&mut packet, room.bytes);
+            self.queued_bytes += link.large_bytes;
+            let (number, delivered) = (packet.number, [link.window.delivered, self.window.delivered]);
+            link.flights.push_back(Flight { number, bytes, sent: now, delivered, subjects });
+            link.flying_bytes += bytes;
+            if lane == Lane::Bulk {
+                self.flying.insert(number, (now, bytes));
+                self.flying_bytes += bytes;
+            }
+            packet.wish = if bytes > room.quiet_bytes { Wish::AtOnce } else { Wish::Soon };
+        }
+        if packet.messages.iter().any(Message::is_request) {
+            link.route.asked(now, packet.number);
+        }
+        link.last_sent = if packet.wish == Wish::Never { link.last_sent } else { now };
+        (link.answer, link.probe, link.is_owing) = (false, false, false);
+        packet.way = link.route.relay.as_ref().map_or(Way::Direct, |_| Way::Onward(peer.clone()));
+        let to = link.route.relay.as_ref().unwrap_or(peer).clone();
+        outputs.push_back(Output::Send { to, lane, packet: packet.encode() });
+        Some(())
     }
 }
 
-impl Link {
-    fn is_idle(&self) -> bool {
-        self.subjects.is_empty() && self.pieces.is_empty()
-    }
-
-    fn may_send_large(&self) -> bool {
-        (self.rest.is_some() || !self.large.is_empty())
-            && self.flights.iter().map(|flight| flight.bytes).sum::<usize>() < WINDOW_BYTES
-    }
-
-    fn fill(&mut self, packet: &mut Packet) {
-        let mut small_bytes = 0;
-        while small_bytes < FRAGMENT_BYTES
-            && let Some((message, bytes)) = self.small.pop_front()
-        {
-            packet.messages.push(message);
-            small_bytes += bytes;
-        }
-        if !self.may_send_large() {
-            return;
-        }
-        let mut flight = Flight { number: packet.number, bytes: 0, subjects: Vec::new() };
-        while flight.bytes < FRAGMENT_BYTES
-            && self.rest.is_none()
-            && let Some((message, bytes)) = self.large.pop_front()
-        {
-            self.large_bytes -= bytes;
-            if bytes <= FRAGMENT_BYTES {
-                flight.bytes += bytes;
-                flight.subjects.push(message.subject());
-                packet.messages.push(message);
-            } else {
-                let whole = Fragment { message: packet.number, length: bytes, offset: 0, bytes: encode(&message) };
-                self.rest = Some((whole, message.subject()));
-            }
-        }
-        if let Some((mut rest, subject)) = self.rest.take() {
-            let bytes = rest.bytes.split_to(rest.bytes.len().min(FRAGMENT_BYTES));
-            let offset = rest.offset;
-            rest.offset += bytes.len();
-            flight.bytes += bytes.len();
-            packet.fragment = Some(Fragment { bytes, offset, ..rest });
-            if rest.bytes.is_empty() {
-                flight.subjects.push(subject);
-            } else {
-                self.rest = Some((rest, subject));
-            }
-        }
-        packet.wants_answer = true;
-        self.flights.push_back(flight);
-    }
-
-    /// The packet with this number has arrived, so all before it have arrived too, or never will.
-    fn land(&mut self, number: u64) {
-        let landed = self.flights.iter().take_while(|flight| flight.number <= number).count();
-        for subject in self.flights.drain(..landed).flat_map(|flight| flight.subjects) {
-            self.subjects.remove(&subject);
-        }
-    }
-
-    fn assemble(&mut self, now: Duration, fragment: Fragment) -> Option<Message> {
-        if fragment.length > MESSAGE_BYTES_MAX || fragment.offset >= fragment.length {
-            return None;
-        }
-        let (pieces, last) = self.pieces.entry(fragment.message).or_default();
-        *last = now;
-        pieces.insert(fragment.offset, fragment.bytes);
-        if pieces.len() >= fragment.length.div_ceil(FRAGMENT_BYTES) {
-            let pieces: Vec<Bytes> = self.pieces.remove(&fragment.message)?.0.into_values().collect();
-            return decode(&pieces.concat());
-        }
-        if self.pieces.len() > 2 {
-            self.pieces.pop_first();
-        }
-        None
-    }
+/// What a link may send now of large messages.
+struct Room {
+    bytes: usize,
+    /// A packet with more than this fills a window so far that it should be answered at once.
+    quiet_bytes: usize,
 }

@@ -1,3 +1,5 @@
+use bytes::Bytes;
+
 use super::*;
 use crate::{BlobId, Mode, Profile};
 
@@ -32,22 +34,65 @@ fn deliver(to: &mut Links, packets: impl IntoIterator<Item = Bytes>) -> Vec<Blob
 
 #[test]
 fn a_long_message_arrives_whole_a_window_at_a_time_whatever_the_order() {
-    let (mut a, mut b, (id, message)) = (links("a", 1), links("b", 2), blob(0, 3 * WINDOW_BYTES + 1));
+    let (mut a, mut b, (id, message)) = (links("a", 1), links("b", 2), blob(0, 3 * FLYING_BYTES_MAX + 1));
     a.send(NOW, &"b".into(), message);
     let mut arrived = Vec::new();
-    for _ in 0..4 {
-        let flight = packets(&mut a);
+    while let flight @ [_, ..] = &packets(&mut a)[..] {
         assert!(arrived.is_empty() && packets(&mut a).is_empty());
-        assert!(flight.iter().map(Bytes::len).sum::<usize>() < WINDOW_BYTES + 2 * FRAGMENT_BYTES);
-        arrived = deliver(&mut b, flight.into_iter().rev());
+        assert!(flight.iter().map(Bytes::len).sum::<usize>() < FLYING_BYTES_MAX + FRAGMENT_BYTES);
+        arrived = deliver(&mut b, flight.iter().rev().cloned());
         deliver(&mut a, packets(&mut b));
     }
     assert_eq!(arrived, [id]);
 }
 
+/// One node sends 2 MiB to each of 12 peers, of which some are frozen, through one queue. Gives the time until the
+/// others have it all, and the longest that a packet queued.
+fn send_through(bytes_per_second: f64, round_trip: Duration, frozen: u8) -> (Duration, Duration) {
+    let name = |peer: u8| Address::from(peer.to_string());
+    let mut all: Vec<Links> = (0..=12).map(|peer| links(&name(peer), peer.into())).collect();
+    (1..=12).for_each(|peer| _ = all[0].send(NOW, &name(peer), blob(peer, 2 << 20).1));
+    let (mut now, mut free_at, mut longest, mut missing) = (NOW, NOW, Duration::ZERO, 12 - usize::from(frozen));
+    let mut travelling: Vec<(Duration, usize, Bytes)> = Vec::new();
+    while missing > 0 {
+        now += Duration::from_millis(1);
+        for (_, to, packet) in travelling.extract_if(.., |(due, ..)| *due <= now) {
+            missing -= all[to].receive(now, Packet::decode(packet).unwrap()).len();
+        }
+        for (from, links) in all.iter_mut().enumerate() {
+            if now.as_millis().is_multiple_of(100) {
+                links.tick(now, |_| None);
+            }
+            let mut outputs = VecDeque::new();
+            links.flush(now, Duration::ZERO, &mut outputs);
+            for output in outputs {
+                let Output::Send { to, packet, .. } = output else { unreachable!() };
+                let (to, mut left): (usize, _) = (to.parse().unwrap(), now);
+                if from == 0 {
+                    free_at = free_at.max(now) + Duration::from_secs_f64(packet.len() as f64 / bytes_per_second);
+                    (left, longest) = (free_at, longest.max(free_at - now));
+                }
+                travelling.extend((!(1..=frozen.into()).contains(&to)).then_some((left + round_trip / 2, to, packet)));
+            }
+        }
+    }
+    (now, longest)
+}
+
+#[test]
+fn a_link_is_kept_full_and_its_queue_short() {
+    let (millis, bytes) = (Duration::from_millis, f64::from(24 << 20));
+    for (rate, round_trip, frozen) in [(1.25e6, 0, 0), (1.25e6, 300, 0), (1.25e6, 0, 4), (1e8, 0, 0), (1e8, 0, 4)] {
+        let (took, longest) = send_through(rate, millis(round_trip), frozen);
+        let at_best = Duration::from_secs_f64(bytes / rate);
+        let case = format!("{rate} bytes a second, {round_trip} ms, {frozen} frozen: {took:?}, queued {longest:?}");
+        assert!(took < at_best.mul_f64(1.1) + millis(100 + 6 * round_trip) && longest < millis(400), "{case}");
+    }
+}
+
 #[test]
 fn a_message_is_sent_again_only_once_it_is_known_to_be_lost() {
-    let (mut a, mut b, (id, message)) = (links("a", 1), links("b", 2), blob(0, 4 * SMALL_BYTES));
+    let (mut a, mut b, (id, message)) = (links("a", 1), links("b", 2), blob(0, 2 * SMALL_BYTES));
     assert!(a.send(NOW, &"b".into(), message.clone()) > 0);
     let _lost = packets(&mut a);
     assert_eq!(a.send(NOW, &"b".into(), message.clone()), 0);

@@ -44,6 +44,10 @@ impl Node {
                 }
             }
             (Message::Entry(of, entry), _) => _ = holder.take(cx, world, storage, &from, of, vec![entry]),
+            (Message::WantLog(request), _) if cx.is_sending_log(&from, request) => {
+                cx.send(&from, Message::LogIsComing(request.of))
+            }
+            (Message::LogIsComing(of), _) => holder.expect(from, of),
             (Message::WantLog(request), _) => self.want_log(from, request),
             (Message::Log(answer), _) if answer.request.asker == Role::Holder => {
                 holder.take_log(cx, world, storage, &from, answer)

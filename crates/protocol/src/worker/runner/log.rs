@@ -67,7 +67,7 @@ impl Runner {
             return from < self.frontier(world) && !self.is_lost(world);
         }
         let (entries, more) = LogAnswer::portion(rest.cloned(), |entry| entry.bytes.len() as u64);
-        cx.send(holder, Message::Log(LogAnswer { request, entries, more }));
+        cx.send_log(holder, LogAnswer { request, entries, more });
         true
     }
 

@@ -1,0 +1,149 @@
+//! One lane to one peer: what waits to be sent, what is in flight, and what has half arrived.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::packet::{Fragment, Packet};
+use super::route::Route;
+use super::window::{self, Trip, Window};
+use crate::codec::{decode, encode};
+use crate::message::{Message, Subject};
+
+pub const FRAGMENT_BYTES: usize = 128 << 10;
+const MESSAGE_BYTES_MAX: usize = 1 << 31;
+
+#[derive(Default)]
+pub struct Link {
+    pub small: VecDeque<(Message, usize)>,
+    pub large: VecDeque<(Message, usize)>,
+    pub large_bytes: usize,
+    /// The rest of a message that is being sent in fragments.
+    rest: Option<(Fragment, Subject)>,
+    /// Large messages that are queued or in flight.
+    pub subjects: BTreeSet<Subject>,
+    pub flights: VecDeque<Flight>,
+    pub flying_bytes: usize,
+    pub window: Window,
+    /// The least time that a packet has taken.
+    quickest: Option<Duration>,
+    pub last_sent: Duration,
+    pub probe: bool,
+    pub route: Route,
+
+    pub heard: (u64, u64),
+    /// When the packet with that number came.
+    pub heard_at: Duration,
+    /// When a packet last came, or the link last had nothing to wait for.
+    pub last_heard: Duration,
+    pub last_large: Option<Duration>,
+    pub is_owing: bool,
+    pub answer: bool,
+    /// The latest few messages of which only some fragments have come.
+    pub partial: BTreeMap<u64, Partial>,
+}
+
+/// A packet with large messages that is not known to have arrived.
+pub struct Flight {
+    pub number: u64,
+    pub bytes: usize,
+    pub sent: Duration,
+    /// What had been delivered when it was sent: by this link, and by all.
+    pub delivered: [usize; 2],
+    pub subjects: Vec<Subject>,
+}
+
+#[derive(Default)]
+pub struct Partial {
+    /// By offset.
+    pieces: BTreeMap<usize, Bytes>,
+    bytes: usize,
+    pub last_heard: Duration,
+}
+
+impl Link {
+    pub fn is_idle(&self) -> bool {
+        self.subjects.is_empty() && self.partial.is_empty()
+    }
+
+    pub fn has_large(&self) -> bool {
+        self.rest.is_some() || !self.large.is_empty()
+    }
+
+    pub fn pack_small(&mut self, packet: &mut Packet) {
+        let mut packed = 0;
+        while packed < FRAGMENT_BYTES
+            && let Some((message, bytes)) = self.small.pop_front()
+        {
+            packet.messages.push(message);
+            packed += bytes;
+        }
+    }
+
+    /// Adds up to `room` bytes of large messages. Gives how many, and the subjects of those that the packet completes.
+    pub fn pack_large(&mut self, packet: &mut Packet, room: usize) -> (usize, Vec<Subject>) {
+        let (mut packed, mut subjects) = (0, Vec::new());
+        while self.rest.is_none()
+            && let Some((message, bytes)) = self.large.pop_front_if(|(_, bytes)| packed == 0 || packed + *bytes <= room)
+        {
+            self.large_bytes -= bytes;
+            if bytes <= room {
+                packed += bytes;
+                subjects.push(message.subject());
+                packet.messages.push(message);
+            } else {
+                let whole = Fragment { message: packet.number, length: bytes, offset: 0, bytes: encode(&message) };
+                self.rest = Some((whole, message.subject()));
+            }
+        }
+        if let Some((mut rest, subject)) = self.rest.take() {
+            let bytes = rest.bytes.split_to(rest.bytes.len().min(room));
+            let offset = rest.offset;
+            rest.offset += bytes.len();
+            packed += bytes.len();
+            packet.fragment = Some(Fragment { bytes, offset, ..rest });
+            if rest.bytes.is_empty() {
+                subjects.push(subject);
+            } else {
+                self.rest = Some((rest, subject));
+            }
+        }
+        (packed, subjects)
+    }
+
+    /// The next flight that is over, if the packet with this number has arrived: all before that one have arrived
+    /// too, or never will.
+    pub fn land(&mut self, number: u64) -> Option<Flight> {
+        let flight = self.flights.pop_front_if(|flight| flight.number <= number)?;
+        flight.subjects.iter().for_each(|subject| _ = self.subjects.remove(subject));
+        self.flying_bytes -= flight.bytes;
+        self.window.delivered += flight.bytes;
+        Some(flight)
+    }
+
+    /// Judges the time that a packet took. The first has nothing to be held against.
+    pub fn time(&mut self, took: Duration) -> Option<Trip> {
+        let quickest = self.quickest.replace(self.quickest.map_or(took, |quickest| quickest.min(took)))?;
+        Some(Trip { took, allowed: quickest + window::QUEUE_TIME })
+    }
+
+    /// The message that a fragment completes.
+    pub fn assemble(&mut self, now: Duration, fragment: Fragment) -> Option<Message> {
+        if fragment.length > MESSAGE_BYTES_MAX || fragment.offset >= fragment.length {
+            return None;
+        }
+        let partial = self.partial.entry(fragment.message).or_default();
+        partial.last_heard = now;
+        partial.bytes += fragment.bytes.len();
+        partial.bytes -= partial.pieces.insert(fragment.offset, fragment.bytes).map_or(0, |repeated| repeated.len());
+        if partial.bytes >= fragment.length {
+            let pieces: Vec<Bytes> = self.partial.remove(&fragment.message)?.pieces.into_values().collect();
+            return decode(&pieces.concat());
+        }
+        if self.partial.len() > 2 {
+            self.partial.pop_first();
+        }
+        None
+    }
+}

@@ -11,13 +11,10 @@ import sys
 import time
 from pathlib import Path
 
-import bench  # puts tools/ on the path
+import bench  # puts tools/ and tests/cluster/ on the path
 import check
 import jobs
-
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/cluster"))
-import network  # noqa: E402
-import rig  # noqa: E402
+import network
 
 PORT = 7400
 JOBS = {
@@ -64,8 +61,8 @@ def start(cluster, nodes):
 
 def run(cluster, goal, seed, a):
     model, *options = JOBS[goal]
-    arguments = (model.format(seed), *options, *(("--max-rounds", a.rounds) if a.rounds else ()))
-    expected = jobs.events_of(rig.succeed(goal, *arguments, "--json", "-o", cluster.folder / f"alone.{'json' if goal == 'learn' else 'npy'}"))[-1]
+    arguments = (model.format(seed), *options)
+    expected = jobs.solve(goal, *arguments).done
     said = lambda words: sum(log.read_text().count(words) for log in cluster.folder.glob("logs/*.log"))
     counts = lambda: (time.monotonic(), carried_bytes(a), said(" is down"), said("this node leads"))
     before, client = counts(), cluster.follow(*arguments, goal=goal)
@@ -84,7 +81,6 @@ if __name__ == "__main__":
     cli.add_argument("--shared", action="store_true")
     cli.add_argument("--congestion", default="cubic", help="TCP's algorithm; this one fills queues, and is Linux's default")
     cli.add_argument("--goals", nargs="+", choices=JOBS, default=list(JOBS))
-    cli.add_argument("--rounds", type=int, help="instead of each job's own limit")
     cli.add_argument("--inside", action="store_true", help="(this script has a network of its own already)")
     a = cli.parse_args()
     if not a.inside:
@@ -101,4 +97,4 @@ if __name__ == "__main__":
                 for goal in a.goals:
                     run(cluster, goal, seed, a)
             finally:
-                cluster.close(quietly=not os.environ.get("LOGS"))
+                cluster.close(quietly=True)

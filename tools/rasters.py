@@ -90,6 +90,23 @@ def run(*arguments, env=None):
     return jobs.events_of(jobs.succeed(*arguments, "--json", env=env))[-1]
 
 
+def assert_as_gdal_reads(path, folder, name=None, env=None):
+    """Labels a raster, by another `name` if need be, and a plain twin of what GDAL reads. Returns the result's CRS and transform."""
+    with rasterio.open(path) as raster:
+        values, where = raster.read(masked=True), {"crs": raster.crs, "transform": raster.transform}
+        # Where there is a mask, rasterio forgets the nodata value. We heed both, as gdalwarp does.
+        values = np.ma.masked_where(values.data == raster.nodata, values).astype(np.float32)
+        values = values * np.float32(raster.scales)[:, None, None] + np.float32(raster.offsets)[:, None, None]
+        if raster.colorinterp[-1].name == "alpha":
+            values = np.ma.masked_where(np.broadcast_to(values[-1] == 0, values.shape), values)[:-1]
+    expected = jobs.label(write(folder / "twin.tif", values.filled(np.nan), **where), *LOGITS)
+    done = run("label", name or path, *LOGITS, "-o", folder / "out.tif", env=env)
+    with rasterio.open(folder / "out.tif") as out:
+        assert (out.read(1) == expected.labels).all() and done["score"] == expected.done["score"]
+        assert out.crs == where["crs"] and out.transform.almost_equals(where["transform"], 1e-9)
+        return out.crs, out.transform
+
+
 def refusal(*arguments, env=None, code=2):
     """A command that must fail in an orderly way. Returns the reason."""
     process = jobs.run(*arguments, env=env)

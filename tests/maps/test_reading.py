@@ -41,7 +41,7 @@ def assert_holes(found, holes, scores=SCORES):
 
 @pytest.mark.parametrize("interleave", ["pixel", "band"])
 @pytest.mark.parametrize("layout", [{}, {"blockysize": 37}, TILES], ids=["rows", "strips", "tiles"])
-@pytest.mark.parametrize("compress", ["none", "lzw", "deflate", "zstd", "packbits", "lerc", "lerc_zstd"])
+@pytest.mark.parametrize("compress", ["none", "lzw", "deflate", "zstd", "packbits", "lzma", "lerc", "lerc_zstd"])
 def test_every_layout_and_compression(tmp_path, compress, layout, interleave):
     path = rasters.write(tmp_path / "a.tif", SCORES, compress=compress, interleave=interleave, **layout)
     scores, right, down = grid(tmp_path, path)
@@ -206,7 +206,7 @@ def test_zarr_in_another_order_packed_and_among_other_variables(tmp_path, versio
     data.logits.encoding |= {"dtype": "int16", "scale_factor": 1 / 64, "add_offset": 3.0, "_FillValue": -32768}
     data.to_zarr(tmp_path / "a.zarr", zarr_format=version, consolidated=False)
     assert (grid(tmp_path, tmp_path / "a.zarr/logits")[0] == 4 * np.rint(SCORES * 64)).all()
-    assert '["logits", "other"]' in rasters.refusal("label", tmp_path / "a.zarr", *LOGITS, "-o", tmp_path / "b.tif")
+    assert '["other", "logits"]' in rasters.refusal("label", tmp_path / "a.zarr", *LOGITS, "-o", tmp_path / "b.tif")
 
 
 @pytest.mark.parametrize("version, order", [(2, "C"), (2, "F"), (3, "C")])
@@ -296,7 +296,7 @@ def test_mistakes_are_named(tmp_path):
         "smoothing is -1": (model, "--scores", "logits", "--smoothing", -1),
         "no such raster": (tmp_path / "absent.zarr", *LOGITS),
         "1 band": (rasters.write(tmp_path / "one.tif", TRUTH), *LOGITS),
-        "compression": (rasters.write(tmp_path / "xz.tif", SCORES, compress="lzma"), *LOGITS),
+        "compression": (rasters.write(tmp_path / "big.tif", SCORES, compress="lerc", endianness="big"), *LOGITS),
         "sample format": (rasters.write(tmp_path / "i.tif", np.complex64(SCORES)), *LOGITS),
         "has 1 classes": (model, *LOGITS, "--legend", tmp_path / "short.json"),
         "#RRGGBB": (model, *LOGITS, "--legend", tmp_path / "pink.json"),
@@ -309,7 +309,7 @@ def test_mistakes_are_named(tmp_path):
     assert not list(tmp_path.glob("b.*"))
 
 
-@pytest.mark.parametrize("kind", ["raw", "deflate", "jpeg", "lerc", "vrt", "v2", "v3"])
+@pytest.mark.parametrize("kind", ["raw", "deflate", "lzma", "jpeg", "lerc", "vrt", "v2", "v3"])
 def test_damage_is_bad_input_and_never_a_crash(tmp_path, kind):
     small, seed = SCORES[:3, :40, :40], np.random.SeedSequence().entropy
     if kind in ("v2", "v3"):

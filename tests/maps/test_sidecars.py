@@ -10,27 +10,12 @@ from rasterio.transform import Affine
 import jobs
 import rasters
 import stores
-from rasters import LOGITS
+from rasters import LOGITS, assert_as_gdal_reads
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 TRUTH, SCORES = rasters.speckled(1, 90, 70)
 TURNED = rasters.TRANSFORM @ Affine.rotation(20)
-
-
-def assert_as_gdal_reads(path, tmp_path, name=None, env=None):
-    """Labels the raster, and a twin that has all that GDAL reads inside it. Returns the result's CRS and transform."""
-    with rasterio.open(path) as raster:
-        # Where there is a mask, rasterio forgets the nodata value. We heed both, as gdalwarp does.
-        values = np.ma.masked_where(raster.read() == raster.nodata, raster.read(masked=True)).astype(np.float32)
-        values = (values * np.float32(raster.scales)[:, None, None] + np.float32(raster.offsets)[:, None, None]).filled(np.nan)
-        where = {"crs": raster.crs, "transform": raster.transform}
-    expected = jobs.label(rasters.write(tmp_path / "twin.tif", values, **where), *LOGITS)
-    done = rasters.run("label", name or path, *LOGITS, "-o", tmp_path / "out.tif", env=env)
-    with rasterio.open(tmp_path / "out.tif") as out:
-        assert (out.read(1) == expected.labels).all() and done["score"] == expected.done["score"]
-        assert out.crs == where["crs"] and out.transform.almost_equals(where["transform"], 1e-9)
-        return out.crs, out.transform
 
 
 def all_beside(path):

@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 pub use georef::{GeoKeys, Georef};
 pub use legend::Legend;
 pub use model::{Holes, Pins, ScoreKind, Scored, with_holes};
-pub use nodata::Nodata;
+use nodata::Nodata;
 pub use read::lent::{Array, Loan};
 pub use read::{Header, Raster};
 pub use scenes::RasterScenes;

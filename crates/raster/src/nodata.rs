@@ -2,9 +2,12 @@
 
 use seamline_model::Pixels;
 
+/// Many programs mean the least or the greatest `f32`, and write it with too few digits. All values beyond this are alike.
+const EXTREME: f32 = 3.4e38;
+
 /// How a raster says that a pixel has no data, besides by a NaN in any band.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Nodata {
+pub(crate) enum Nodata {
     /// In no other way.
     Unset,
     /// By this value in any band.
@@ -14,29 +17,33 @@ pub enum Nodata {
 }
 
 impl Nodata {
-    /// A 0, or any value of a byte, also turns up in single bands of good pixels: a class may well have probability 0.
+    /// A 0, its logarithm or any value of a byte also turns up in single bands of good pixels: a class may well have
+    /// probability 0.
     pub fn declared(value: Option<f64>, is_byte: bool) -> Nodata {
         match value {
-            Some(value) if value == 0.0 || is_byte => Nodata::InAll(value as f32),
+            Some(value) if value == 0.0 || value == f64::NEG_INFINITY || is_byte => Nodata::InAll(value as f32),
             Some(value) if !value.is_nan() => Nodata::InAny(value as f32),
             _ => Nodata::Unset,
         }
     }
 
-    /// Marks such pixels as not valid, and makes infinite values finite, as an [`Image`](seamline_model::Image) must.
+    /// Marks such pixels as not valid.
     pub fn mark(self, pixels: &mut Pixels, bands: usize) {
-        let sign = match self {
-            Nodata::Unset => f32::NAN,
-            Nodata::InAny(value) | Nodata::InAll(value) => value,
+        let (least, most) = match self {
+            Nodata::Unset => (f32::NAN, f32::NAN),
+            Nodata::InAny(sign) if (EXTREME..=f32::MAX).contains(&sign) => (EXTREME, f32::MAX),
+            Nodata::InAny(sign) if (f32::MIN..=-EXTREME).contains(&sign) => (f32::MIN, -EXTREME),
+            Nodata::InAny(sign) | Nodata::InAll(sign) => (sign, sign),
         };
-        if !pixels.values.iter().fold(false, |found, value| found | !value.is_finite() | (*value == sign)) {
+        let is_sign = |value: f32| (least <= value) & (value <= most);
+        // A fold, unlike `any`, is vectorised.
+        if !pixels.values.iter().fold(false, |found, &value| found | value.is_nan() | is_sign(value)) {
             return;
         }
-        for (pixel, valid) in pixels.values.chunks_exact_mut(bands).zip(&mut pixels.valid) {
-            let signs = pixel.iter().filter(|&&value| value == sign).count();
+        for (pixel, valid) in pixels.values.chunks_exact(bands).zip(&mut pixels.valid) {
+            let signs = pixel.iter().filter(|&&value| is_sign(value)).count();
             let is_absent = if let Nodata::InAll(_) = self { signs == bands } else { signs > 0 };
             *valid &= !is_absent && !pixel.iter().fold(false, |found, value| found | value.is_nan());
-            pixel.iter_mut().for_each(|value| *value = value.clamp(f32::MIN, f32::MAX));
         }
     }
 }

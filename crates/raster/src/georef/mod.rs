@@ -21,7 +21,7 @@ const PIXEL_IS_AREA: u16 = 1;
 const PIXEL_IS_POINT: u16 = 2;
 
 /// Two grids are the same if their corners are no further apart than this many pixels.
-const PIXELS_APART_MAX: f64 = 0.01;
+pub(crate) const PIXELS_APART_MAX: f64 = 0.01;
 
 /// A raster's transform and CRS. Either may be missing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -113,6 +113,7 @@ impl Georef {
         }
     }
 
+    /// The CRS for a GeoTIFF. `None` also for a text that is neither a code nor WKT, such as PROJ's own.
     pub(crate) fn to_keys(&self) -> Option<GeoKeys> {
         let Some(crs) = self.crs.as_ref().filter(|_| self.keys.is_none()) else { return self.keys.clone() };
         let keys = |model: u16, key: [u16; 4], text| {
@@ -124,6 +125,7 @@ impl Georef {
         Some(match self.epsg() {
             Some(code) if is_geographic(code) => keys(GEOGRAPHIC, [GEOGRAPHIC_CRS, 0, 1, code], String::new()),
             Some(code) => keys(PROJECTED, [PROJECTED_CRS, 0, 1, code], String::new()),
+            None if !crs.contains('[') => return None,
             // The form in which GDAL itself stores what the keys cannot say.
             None => {
                 let text = format!("ESRI PE String = {crs}|");
@@ -177,7 +179,7 @@ fn epsg_of(crs: &str) -> Option<u16> {
     let crs: String = crs.split_whitespace().collect();
     let code = match crs.strip_suffix("]]") {
         Some(wkt) if !wkt.starts_with("COMP") => wkt.rsplit_once("[\"EPSG\",")?.1.trim_matches('"'),
-        _ => crs.strip_prefix("EPSG:").or(crs.strip_prefix("epsg:"))?,
+        _ => ["EPSG:", "epsg:", "+init=EPSG:", "+init=epsg:"].iter().find_map(|prefix| crs.strip_prefix(prefix))?,
     };
     code.parse().ok().filter(|code| (1..USER_DEFINED).contains(code))
 }

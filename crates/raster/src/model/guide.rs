@@ -4,6 +4,7 @@
 //! is `1 / (1 + d^2 / 4m)^2`: 1 for equal pixels, 0.64 for an ordinary pair, 0.02 across an edge five times as sharp.
 //! This is GrabCut's contrast term with a longer tail, and like it, it does not depend on the image's units.
 
+use seamline_io::{Size, access};
 use seamline_model::{Image, InputError, Patch, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,7 @@ use crate::{Raster, rects, side_by_side};
 /// The mean is taken over so many windows along each side, each so many pixels wide. A small image is covered whole.
 const WINDOWS_ALONG: usize = 8;
 const WINDOW: usize = 64;
+const READERS_MAX: u64 = 4;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Guide {
@@ -34,7 +36,7 @@ impl Guide {
             Rect { top, left, height, width }
         };
         let windows: Vec<_> = rects::parts(extent, height, width).map(middle).collect();
-        let sums = side_by_side(&windows, 4, |&window| {
+        let sums = side_by_side(&windows, readers(&raster)?, |&window| {
             let mut pixels = Pixels::default();
             image.read(window, &mut pixels)?;
             let across = (1..window.area()).filter(|i| i % window.width != 0).map(|i| (i - 1, i));
@@ -58,11 +60,24 @@ impl Guide {
         let (rim, bands, mut pixels) = (rect.grown(1, image.extent()), image.bands(), Pixels::default());
         image.read(rim, &mut pixels)?;
         fill_edges(rect, rim, patch, |_, first, second| {
-            let unlikeness =
-                1.0 + squared_distance(&pixels, bands, first, second).unwrap_or(0.0) * self.sharpness.abs();
+            let unlikeness = 1.0 + squared_distance(&pixels, bands, first, second).unwrap_or(0.0) * self.sharpness;
             (f64::from(strength) / (unlikeness * unlikeness) + 0.5) as u32
         });
         Ok(())
+    }
+}
+
+/// How many threads may read the sample. A node does that before the job is admitted, beside its other jobs.
+fn readers(raster: &Raster) -> Result<usize, InputError> {
+    let room = access::memory_bytes().map_or(u64::MAX, |bytes| bytes / 4);
+    match (room / raster.reading_bytes.max(1)).min(READERS_MAX) {
+        0 => Err(InputError::TooLarge(format!(
+            "a block of {} needs {} of memory, and a node spares {}; write it with smaller tiles",
+            raster.name(),
+            Size(raster.reading_bytes),
+            Size(room)
+        ))),
+        readers => Ok(readers as usize),
     }
 }
 

@@ -127,7 +127,7 @@ impl Place {
     pub fn sidecar_text(&self) -> Result<Option<String>, InputError> {
         let text = match self {
             Place::Path(_) => self.text()?,
-            Place::Url(url) => self.look_for(url, |remote| remote.get())?.map(|(text, _)| text),
+            Place::Url(url) => self.look_for(url, |remote| remote.get(TEXT_BYTES_MAX))?.map(|(text, _)| text),
         };
         Ok(text.map(|text| String::from_utf8_lossy(&text).into_owned()))
     }
@@ -146,19 +146,20 @@ impl Place {
 
     /// The whole of a file that describes others.
     pub fn text(&self) -> Result<Option<Bytes>, InputError> {
-        match self {
-            Place::Path(_) if self.open()?.is_some_and(|file| file.size() > TEXT_BYTES_MAX) => {
-                Err(self.invalid(format!("it is larger than {}; is it what its name says?", Size(TEXT_BYTES_MAX))))
-            }
-            _ => Ok(self.get()?.map(|(text, _)| text)),
-        }
+        Ok(self.get(TEXT_BYTES_MAX)?.map(|(text, _)| text))
     }
 
     /// The whole file and when it was written, in one request.
-    pub fn get(&self) -> Result<Option<(Bytes, Moment)>, InputError> {
+    pub fn get(&self, bytes_max: u64) -> Result<Option<(Bytes, Moment)>, InputError> {
+        let too_large = || self.invalid(format!("it is larger than {}; is it what its name says?", Size(bytes_max)));
         match self {
-            Place::Path(_) => self.open()?.map(|file| Ok((file.read(0..file.size())?, file.modified()))).transpose(),
-            Place::Url(url) => Remote::to_read(url).and_then(|remote| remote.get()).map_err(|why| self.unreadable(why)),
+            Place::Path(_) => match self.open()? {
+                Some(file) if file.size() > bytes_max => Err(too_large()),
+                file => file.map(|file| Ok((file.read(0..file.size())?, file.modified()))).transpose(),
+            },
+            Place::Url(url) => Remote::to_read(url)
+                .and_then(|remote| remote.get(bytes_max))
+                .map_err(|why| if why.kind() == ErrorKind::FileTooLarge { too_large() } else { self.unreadable(why) }),
         }
     }
 

@@ -72,13 +72,19 @@ impl Remote {
         receiver.recv().map_err(|_| io::Error::other("the store's answer made no sense"))?.map_err(explain)
     }
 
-    pub fn get(&self) -> io::Result<Option<(Bytes, Moment)>> {
+    pub fn get(&self, bytes_max: u64) -> io::Result<Option<(Bytes, Moment)>> {
         let found = self.run(|it| async move {
             let answer = it.store.get(&it.key).await?;
             let modified = modified(&answer.meta);
-            Ok((answer.bytes().await?, modified))
+            if answer.meta.size > bytes_max {
+                return Ok(Err(ErrorKind::FileTooLarge.into()));
+            }
+            Ok(Ok((answer.bytes().await?, modified)))
         });
-        found.map(Some).or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(None) } else { Err(error) })
+        found
+            .flatten()
+            .map(Some)
+            .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(None) } else { Err(error) })
     }
 
     /// Each range, and the version of the file that it came from.

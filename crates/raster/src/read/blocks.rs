@@ -3,13 +3,13 @@
 use seamline_io::{Blob, Element};
 use seamline_model::{InputError, Pixels, Rect};
 
+use super::guarded;
 use super::scratch::{Corner, Kept};
-use super::{Values, guarded};
 use crate::place::{Place, ReadAt};
-use crate::{Nodata, rects};
+use crate::rects;
 
 /// A block must be decoded whole, so one that is larger than this is refused.
-const BLOCK_BYTES_MAX: u64 = 2 << 30;
+pub(super) const BLOCK_BYTES_MAX: u64 = 2 << 30;
 
 const KEPT_AT_ONCE: usize = 256 << 10;
 
@@ -52,7 +52,6 @@ pub(super) trait Offsets {
 
 pub(super) struct Blocks<D> {
     pub place: Place,
-    pub nodata: Nodata,
     pub corner: Corner,
     pub decoder: D,
 }
@@ -89,17 +88,19 @@ impl<D: Decoder> Blocks<D> {
         })
     }
 
-    /// Fills `values` with those of `rect`.
-    pub fn read_values(&self, rect: Rect, values: &mut [f32]) -> Result<(), InputError> {
+    /// The values of `rect` as they are stored, and all valid.
+    pub fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         let layout @ Layout { extent, bands, element, block: (height, width) } = self.decoder.layout();
         let (pixel_bytes, mut buffer) = (layout.pixel_bytes(), Vec::new());
+        pixels.resize(rect, bands);
+        pixels.valid.fill(true);
         for block in rects::cells(rect, height, width) {
             let number = block.top / height as u64 * extent.width.div_ceil(width) as u64 + block.left / width as u64;
             let block = block.intersection(extent).expect("the rectangle lies inside the raster");
             let part = block.intersection(rect).expect("the block touches the rectangle");
             let mut read_rows = |read_row: ReadAt| {
                 (part.top..part.bottom()).try_for_each(|y| {
-                    let row = &mut values[rects::index(rect, y, part.left) * bands..][..part.width * bands];
+                    let row = &mut pixels.values[rects::index(rect, y, part.left) * bands..][..part.width * bands];
                     if element == Element::F32 {
                         return read_row(y, bytemuck::cast_slice_mut(row));
                     }
@@ -116,16 +117,5 @@ impl<D: Decoder> Blocks<D> {
         }
         // After the reads and not before: a write during them shows too.
         self.decoder.in_place().map_or(Ok(()), |(file, _)| file.check_unchanged())
-    }
-}
-
-impl<D: Decoder> Values for Blocks<D> {
-    fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        let bands = self.decoder.layout().bands;
-        pixels.resize(rect, bands);
-        pixels.valid.fill(true);
-        self.read_values(rect, &mut pixels.values)?;
-        self.nodata.mark(pixels, bands);
-        Ok(())
     }
 }

@@ -201,6 +201,11 @@ fn without_links(place: Place) -> Place {
     path.map_or(place, Place::Path)
 }
 
+/// Whether a last band that is called alpha is taken for a mask. GDAL calls the fourth of any four bytes so, scores too.
+fn is_true_alpha(bands: usize, is_byte: bool) -> bool {
+    bands > 1 && !(bands == 4 && is_byte)
+}
+
 /// The decoders are other people's, and a node must outlive any file that it is given.
 fn guarded<T>(place: &Place, decode: impl FnOnce() -> Result<T, InputError>) -> Result<T, InputError> {
     catch_unwind(AssertUnwindSafe(decode)).unwrap_or_else(|_| Err(place.invalid("it is damaged; write it again")))
@@ -230,10 +235,12 @@ impl Image for Opened {
         if self.is_scaled {
             for pixel in pixels.values.chunks_exact_mut(self.bands()) {
                 for (value, [scale, offset]) in pixel.iter_mut().zip(&self.source.scales) {
-                    *value = (*value * scale + offset).clamp(f32::MIN, f32::MAX);
+                    *value = value.clamp(f32::MIN, f32::MAX) * scale + offset;
                 }
             }
         }
+        // An image's values are finite.
+        pixels.values.iter_mut().for_each(|value| *value = value.clamp(f32::MIN, f32::MAX));
         Ok(())
     }
 }

@@ -33,7 +33,9 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
     let object = Arc::new(place.open()?.ok_or_else(|| Version::missing(place, known))?);
     let head = object.read(0..object.size().min(HEAD_BYTES))?;
     let layout = layout(&head).map_err(|why| damaged(place, &*why))?;
-    let notes = Notes { nodata: transparent(&head), ..Notes::new(layout.bands) }.with_sidecars(place)?;
+    // Only grey with alpha has two bands.
+    let notes = Notes { nodata: transparent(&head), has_alpha: layout.bands == 2, ..Notes::new(layout.bands) }
+        .with_sidecars(place)?;
     let reading_bytes = object.size() + 4 * layout.block_bytes(place)?;
     file::open(&object, Picture { object: object.clone(), layout, reading_bytes }, notes, None, known, corner)
 }

@@ -23,6 +23,8 @@ use crate::place::Place;
 pub(super) struct Notes {
     pub georef: Georef,
     pub nodata: Option<f64>,
+    /// Whether the last band is called alpha.
+    pub has_alpha: bool,
     pub names: Vec<String>,
     pub scales: Vec<[f32; 2]>,
 }
@@ -31,7 +33,7 @@ impl Notes {
     /// Those of a file that says nothing.
     pub fn new(bands: usize) -> Notes {
         let (names, scales) = (vec![String::new(); bands], vec![[1.0, 0.0]; bands]);
-        Notes { georef: Georef::default(), nodata: None, names, scales }
+        Notes { georef: Georef::default(), nodata: None, has_alpha: false, names, scales }
     }
 
     /// Takes in what lies beside the raster at `place`.
@@ -61,6 +63,9 @@ impl Notes {
             let Some(band) = band.filter(|&band| band < self.names.len()) else { continue };
             if let Some(name) = text_of(node, "Description") {
                 self.names[band] = name.to_owned();
+            }
+            if let Some(colour) = text_of(node, "ColorInterp").filter(|_| band + 1 == self.names.len()) {
+                self.has_alpha = colour == "Alpha";
             }
             // Either of the two replaces both.
             let (scale, offset) = (number(text_of(node, "Scale"))?, number(text_of(node, "Offset"))?);

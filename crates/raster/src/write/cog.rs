@@ -32,21 +32,15 @@ pub(super) struct Assembled {
     blocks: std::vec::IntoIter<Range<u64>>,
 }
 
-/// GDAL and QGIS look for the names of classes only in a file beside the TIFF. Old sidecars would show the wrong
-/// names, statistics, mask and overviews, so they go.
+/// Old sidecars would show the wrong names, statistics, mask and overviews, so they go.
 pub(super) fn publish(pyramid: Pyramid, provenance: &Provenance, place: &Place) -> io::Result<()> {
-    let (sidecar, categories) = (place.with_suffix(".aux.xml"), xml::categories(&pyramid.product));
+    let (sidecar, text) = (place.with_suffix(".aux.xml"), xml::sidecar(&pyramid.product));
     place.put(&mut assemble(pyramid, provenance)?)?;
-    // Some users may write but not delete.
-    let _ = [".msk", ".ovr"].map(|suffix| place.with_suffix(suffix).remove());
-    if categories.is_empty() {
-        let _ = sidecar.remove();
-        return Ok(());
+    for stale in [".msk", ".ovr"].into_iter().chain(text.is_none().then_some(".aux.xml")) {
+        // Some users may write but not delete.
+        let _ = place.with_suffix(stale).remove();
     }
-    sidecar.put(
-        &mut format!("<PAMDataset>\n<PAMRasterBand band=\"1\">\n{categories}</PAMRasterBand>\n</PAMDataset>\n")
-            .as_bytes(),
-    )
+    text.map_or(Ok(()), |text| sidecar.put(&mut text.as_bytes()))
 }
 
 pub(super) fn assemble(pyramid: Pyramid, provenance: &Provenance) -> io::Result<Assembled> {

@@ -206,7 +206,7 @@ impl Output {
 
     fn check_marker(&self) -> io::Result<()> {
         let why = "its unfinished pieces are not there: this machine does not see them, or they have been replaced";
-        let is_there = !self.is_in_pieces() || self.marker().get().map_err(io::Error::other)?.is_some();
+        let is_there = !self.is_in_pieces() || self.marker().text().map_err(io::Error::other)?.is_some();
         if is_there { Ok(()) } else { Err(io::Error::other(why)) }
     }
 

@@ -29,6 +29,16 @@ pub(super) fn tiff_metadata(product: &Product, provenance: &Provenance) -> Strin
     format!("<GDALMetadata>\n{all}</GDALMetadata>\n")
 }
 
+/// The `.aux.xml` of a TIFF, if it needs one: for the names of classes, or for a CRS that its keys cannot say.
+pub(super) fn sidecar(product: &Product) -> Option<String> {
+    let crs = product.georef.crs.as_ref().filter(|_| product.georef.to_keys().is_none());
+    let (crs, categories) =
+        (crs.map_or(String::new(), |crs| format!("<SRS>{}</SRS>\n", escape(crs))), categories(product));
+    (!crs.is_empty() || !categories.is_empty()).then(|| {
+        format!("<PAMDataset>\n{crs}<PAMRasterBand band=\"1\">\n{categories}</PAMRasterBand>\n</PAMDataset>\n")
+    })
+}
+
 /// The names that QGIS shows in the legend of a band of labels, or nothing.
 pub(super) fn categories(product: &Product) -> String {
     let names: String = product.legend.names().map(|name| format!("<Category>{}</Category>\n", escape(name))).collect();

@@ -3,6 +3,7 @@
 //! The library can read any window, but one request at a time and with several copies. So for the lossless compressions
 //! we fetch a block's chunks together, and call its decompressors ourselves. JPEG, WebP, LERC and packed bits go its way.
 
+use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,6 +17,9 @@ use super::explain;
 use crate::place::Object;
 use crate::read::blocks::{Decoded, Decoder, Layout, Offsets};
 
+/// The library does not know this compression.
+const LZMA: u16 = 34925;
+
 /// Strips are taken together until they make about this much.
 const STRIPS_BYTES: usize = 1 << 20;
 
@@ -26,7 +30,8 @@ pub(in crate::read) struct TiffImage {
     file: Arc<TiffFile>,
     index: usize,
     stored: RasterLayout,
-    compression: Compression,
+    /// `None` for LZMA.
+    compression: Option<Compression>,
     /// The height and width of a tile or a strip.
     chunk: (usize, usize),
     /// 1 if a chunk holds all bands, or else their number.
@@ -50,8 +55,14 @@ impl TiffImage {
         let invalid = |why: String| place.invalid(why + "; convert it with gdal_translate -of COG -co COMPRESS=ZSTD");
         let stored = ifd.raster_layout().map_err(|error| explain(place, error))?;
         let element = element(stored).ok_or_else(|| invalid("its values are neither integers nor floats".into()))?;
-        let compression = Compression::from_code(ifd.compression())
-            .ok_or_else(|| invalid(format!("its compression, number {}, is not known", ifd.compression())))?;
+        let compression = Compression::from_code(ifd.compression());
+        if compression.is_none() && ifd.compression() != LZMA {
+            return Err(invalid(format!("its compression, number {}, is not known", ifd.compression())));
+        }
+        // GDAL swaps the bytes before it compresses them, and the library does not swap them back.
+        if compression == Some(Compression::Lerc) && file.byte_order() == ByteOrder::BigEndian && element.size() > 1 {
+            return Err(invalid("its compression is LERC, of big-endian values".into()));
+        }
         let (chunk, starts, sizes) = match ifd.tile_height().zip(ifd.tile_width()) {
             Some(tile) => (tile, ifd.tile_offsets(), ifd.tile_byte_counts()),
             None => {
@@ -87,7 +98,8 @@ impl TiffImage {
             blank: element.bytes_of(nodata.unwrap_or(0.0)),
             is_in_place: false,
         };
-        image.is_in_place = compression == Compression::None && object.near().is_some() && image.lies_as_it_is_read();
+        image.is_in_place =
+            compression == Some(Compression::None) && object.near().is_some() && image.lies_as_it_is_read();
         if !image.is_in_place {
             image.reading_bytes = image.layout.block_bytes(place)? * if image.is_plain() { 2 } else { 5 };
         }
@@ -95,8 +107,8 @@ impl TiffImage {
     }
 
     fn is_plain(&self) -> bool {
-        use Compression::*;
-        matches!(self.compression, None | Deflate | DeflateOld | Lzw | PackBits | Zstd)
+        use Compression::{Deflate, DeflateOld, Lzw, PackBits, Zstd};
+        matches!(self.compression, None | Some(Compression::None | Deflate | DeflateOld | Lzw | PackBits | Zstd))
             && !self.stored.is_bit_packed()
             && usize::from(self.stored.bits_per_sample) == 8 * self.layout.element.size()
             && self.file.ifds()[self.index].fill_order() == 1
@@ -127,6 +139,21 @@ impl TiffImage {
         self.chunks[plane * (self.chunks.len() / self.planes) + number].clone()
     }
 
+    /// What is damaged may come out short.
+    fn decompress(&self, packed: Bytes, bytes_max: usize) -> Result<Vec<u8>, InputError> {
+        match self.compression {
+            Some(Compression::None) => Ok(packed.into()),
+            // The library's own decoder for this one is several times slower.
+            Some(Compression::Zstd) => Ok(zstd::bulk::decompress(&packed, bytes_max).unwrap_or_default()),
+            Some(other) => filters::decompress(other.to_code(), &packed, 0, None, bytes_max)
+                .map_err(|error| explain(&self.object.place, error)),
+            None => {
+                let (reader, mut unpacked) = (lzma_rust2::XzReader::new(&packed[..], false), Vec::new());
+                Ok(reader.take(bytes_max as u64).read_to_end(&mut unpacked).map(|_| unpacked).unwrap_or_default())
+            }
+        }
+    }
+
     /// Appends the first `rows` rows of a chunk.
     fn unpack(&self, packed: Bytes, rows: usize, values: &mut Vec<u8>) -> Result<(), InputError> {
         let (place, samples) = (&self.object.place, self.layout.bands / self.planes);
@@ -135,13 +162,7 @@ impl TiffImage {
             values.extend(self.blank.iter().cycle().take(rows * row_bytes));
             return Ok(());
         }
-        let mut unpacked = match self.compression {
-            Compression::None => packed.into(),
-            // The library's own decoder for this one is several times slower.
-            Compression::Zstd => zstd::bulk::decompress(&packed, self.chunk.0 * row_bytes).unwrap_or_default(),
-            other => filters::decompress(other.to_code(), &{ packed }, 0, None, self.chunk.0 * row_bytes)
-                .map_err(|error| explain(place, error))?,
-        };
+        let mut unpacked = self.decompress(packed, self.chunk.0 * row_bytes)?;
         if unpacked.len() < rows * row_bytes {
             return Err(place.invalid("a tile or a strip of it is damaged; write it again"));
         }
@@ -178,15 +199,21 @@ impl TiffImage {
     }
 
     fn decode_by_library(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
-        let bytes = rect.area() * self.layout.pixel_bytes();
-        if self.chunk_at(0, rect.top, rect.left).is_empty() && rect.height <= self.chunk.0 && self.planes == 1 {
-            return Ok(self.blank.repeat(bytes / self.blank.len()));
-        }
         let read =
             if self.is_luma_and_chroma() { TiffFile::read_decoded_window_bytes } else { TiffFile::read_window_bytes };
         let values = read(&self.file, self.index, rect.top as usize, rect.left as usize, rect.height, rect.width);
-        let values = values.map_err(|error| explain(&self.object.place, error))?;
-        Some(values).filter(|values| values.len() == bytes).ok_or_else(|| self.object.place.invalid("it is damaged"))
+        let mut values = values.map_err(|error| explain(&self.object.place, error))?;
+        if values.len() != rect.area() * self.layout.pixel_bytes() {
+            return Err(self.object.place.invalid("a tile or a strip of it is damaged; write it again"));
+        }
+        // The library makes zeros of what a sparse file leaves out.
+        for (y, row) in (rect.top..).zip(values.chunks_exact_mut(rect.width * self.layout.pixel_bytes())) {
+            for plane in (0..self.planes).filter(|&plane| self.chunk_at(plane, y, rect.left).is_empty()) {
+                let left_out = row.chunks_exact_mut(self.blank.len()).skip(plane).step_by(self.planes);
+                left_out.for_each(|value| value.copy_from_slice(&self.blank));
+            }
+        }
+        Ok(values)
     }
 }
 

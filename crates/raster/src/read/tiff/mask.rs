@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use seamline_model::{InputError, Rect};
+use seamline_model::{InputError, Pixels, Rect};
 use tiff_reader::{Ifd, TiffFile};
 
 use super::image::TiffImage;
 use super::{parse, tags};
-use crate::Nodata;
 use crate::place::{Object, Place, Stamp};
 use crate::read::blocks::{Blocks, Decoder};
 use crate::read::scratch::Corner;
@@ -51,7 +50,7 @@ impl Mask {
 
     fn new(object: &Arc<Object>, file: &Arc<TiffFile>, index: usize, corner: &Corner) -> Result<Mask, InputError> {
         let decoder = TiffImage::new(object, file, index, None)?;
-        Ok(Mask(Blocks { place: object.place.clone(), nodata: Nodata::Unset, corner: corner.mask(), decoder }))
+        Ok(Mask(Blocks { place: object.place.clone(), corner: corner.mask(), decoder }))
     }
 
     pub fn stamp(&self) -> Result<Stamp, InputError> {
@@ -64,10 +63,10 @@ impl Mask {
 
     /// Where each band has a mask of its own, a pixel needs them all.
     pub fn apply(&self, rect: Rect, valid: &mut [bool]) -> Result<(), InputError> {
-        let bands = self.0.decoder.layout().bands;
-        let mut shown = vec![0.0; rect.area() * bands];
-        self.0.read_values(rect, &mut shown)?;
-        valid.iter_mut().zip(shown.chunks_exact(bands)).for_each(|(valid, shown)| *valid &= !shown.contains(&0.0));
+        let mut shown = Pixels::default();
+        self.0.read(rect, &mut shown)?;
+        let shown = shown.values.chunks_exact(self.0.decoder.layout().bands);
+        valid.iter_mut().zip(shown).for_each(|(valid, shown)| *valid &= !shown.contains(&0.0));
         Ok(())
     }
 }

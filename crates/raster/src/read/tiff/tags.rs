@@ -1,5 +1,6 @@
 //! The tags that GeoTIFF and GDAL add to TIFF.
 
+use tiff_core::ExtraSample;
 use tiff_reader::Ifd;
 
 use crate::georef::{GeoKeys, Georef};
@@ -34,7 +35,9 @@ fn georef(ifd: &Ifd) -> Georef {
 pub(super) fn notes(ifd: &Ifd) -> Notes {
     let count = usize::from(ifd.samples_per_pixel());
     let nodata = text(ifd, GDAL_NODATA).and_then(|text| text.trim().parse().ok());
-    let mut notes = Notes { georef: georef(ifd), nodata, ..Notes::new(count) };
+    let last_extra = ifd.extra_samples().unwrap_or_default().pop();
+    let has_alpha = matches!(last_extra, Some(ExtraSample::AssociatedAlpha | ExtraSample::UnassociatedAlpha));
+    let mut notes = Notes { georef: georef(ifd), nodata, has_alpha, ..Notes::new(count) };
     let Some(Ok(metadata)) = text(ifd, GDAL_METADATA).map(roxmltree::Document::parse) else { return notes };
     for item in metadata.root_element().children() {
         let band = item.attribute("sample").and_then(|band| band.parse::<usize>().ok()).filter(|&band| band < count);

@@ -11,7 +11,7 @@ use seamline_model::{InputError, Pixels, Rect};
 use super::scratch::Corner;
 use super::{Header, Source, Values, Version};
 use crate::place::{Place, Stamp};
-use crate::{Format, Nodata, rects, side_by_side};
+use crate::{Format, Georef, Nodata, rects, side_by_side};
 use xml::{Piece, Vrt};
 
 /// The files that one mosaic keeps open, unless a pixel needs more.
@@ -42,11 +42,13 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
     let Vrt { mut header, scales, nodata, pieces } = reader.read(&text, place, 0)?;
     let mut version = Version::confirm(place, Stamp::of(reader.texts.finalize().as_bytes()), known)?;
 
+    // A VRT of one file is the usual way to give that a georeference.
+    let is_one_file = pieces.iter().all(|piece| piece.place == pieces[0].place);
     let mut reading_bytes = 0;
     if known.is_none() {
         let check = |piece: &Piece| {
             let file = open_piece(piece, None, corner.clone())?;
-            check_piece(piece, &file.header, place, &header)?;
+            check_piece(piece, &file.header, place, Some(&header.georef).filter(|_| !is_one_file))?;
             Ok::<_, InputError>((file.version.stamp, file.reading_bytes))
         };
         let checked = side_by_side(&pieces, CHECKS_AT_ONCE, check)?;
@@ -67,7 +69,8 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
     // Keys say a CRS exactly to the GeoTIFF that we write. This also shows early if a machine lacks the files.
     if !mosaic.pieces.is_empty() {
         let first = &mosaic.file(0)?.header.georef;
-        header.georef.keys = first.keys.clone().filter(|_| header.georef.crs.is_some());
+        header.georef.keys =
+            first.keys.clone().filter(|_| header.georef.crs.is_some() && header.georef.crs_differs(first).is_none());
     }
     Ok(Source { header, scales, version, reading_bytes, values: Box::new(mosaic) })
 }
@@ -80,7 +83,7 @@ fn open_piece(piece: &Piece, stamp: Option<Stamp>, corner: Corner) -> Result<Sou
     Source::open(&piece.place, known.as_ref(), corner)
 }
 
-fn check_piece(piece: &Piece, file: &Header, place: &Place, mosaic: &Header) -> Result<(), InputError> {
+fn check_piece(piece: &Piece, file: &Header, place: &Place, grid: Option<&Georef>) -> Result<(), InputError> {
     let name = &piece.place;
     if let Some((band, _)) = piece.bands.iter().find(|(band, _)| *band >= file.bands) {
         return Err(place.invalid(format!(
@@ -91,7 +94,7 @@ fn check_piece(piece: &Piece, file: &Header, place: &Place, mosaic: &Header) -> 
     }
     let Rect { top, left, height, width } = piece.rect;
     let own = file.georef.window(top.saturating_add_signed(piece.shift[0]), left.saturating_add_signed(piece.shift[1]));
-    match mosaic.georef.window(top, left).differs(&own, height as u64, width as u64) {
+    match grid.and_then(|grid| grid.window(top, left).differs(&own, height as u64, width as u64)) {
         Some(why) => {
             Err(place.invalid(format!("{name} is on a different grid: {why}; warp it, and build the VRT again")))
         }

@@ -7,7 +7,7 @@ use seamline_model::Rect;
 
 use crate::place::Place;
 use crate::read::xml::{children, number, numbers, text_of};
-use crate::read::{Header, SIDE_MAX};
+use crate::read::{Header, SIDE_MAX, is_true_alpha};
 use crate::{Georef, Nodata};
 
 /// What would make a source's values other than those in its file.
@@ -37,7 +37,7 @@ pub(super) struct Piece {
 pub(super) fn parse(text: &str, place: &Place) -> Result<Vrt, String> {
     let document = Document::parse(text).map_err(|error| format!("it is not XML ({error})"))?;
     let root = document.root_element();
-    let bands: Vec<_> = children(root, "VRTRasterBand").collect();
+    let mut bands: Vec<_> = children(root, "VRTRasterBand").collect();
     if let Some(kind) = bands
         .iter()
         .chain([&root])
@@ -45,27 +45,31 @@ pub(super) fn parse(text: &str, place: &Place) -> Result<Vrt, String> {
     {
         return Err(format!("it is a {kind}"));
     }
-    let first = *bands.first().ok_or("it has no bands")?;
-    let kind = |band: Node<'_, '_>| band.attribute("dataType").unwrap_or("Byte").to_owned();
+    let is_byte = bands.iter().all(|&band| data_type(band) == "Byte");
+    leave_out_masks(root, &mut bands, is_byte)?;
     let transform =
         text_of(root, "GeoTransform").map(|text| numbers(text).ok_or("its GeoTransform is not six numbers"));
     let header = Header {
         height: number(root.attribute("rasterYSize"))?.ok_or("it has no rasterYSize")?,
         width: number(root.attribute("rasterXSize"))?.ok_or("it has no rasterXSize")?,
         bands: bands.len(),
-        is_whole: bands.iter().all(|&band| !kind(band).contains("Float")),
+        is_whole: bands.iter().all(|&band| !data_type(band).contains("Float")),
         has_holes: true,
         georef: Georef { transform: transform.transpose()?, crs: text_of(root, "SRS").map(str::to_owned), keys: None }
             .finite(),
         names: bands.iter().map(|&band| text_of(band, "Description").unwrap_or_default().to_owned()).collect(),
     };
-    let is_byte = kind(first) == "Byte";
-    let nodata = Nodata::declared(number(text_of(first, "NoDataValue"))?, is_byte);
+    // Where the bands differ, each file's own value counts.
+    let declared = |band: &Node| number(text_of(*band, "NoDataValue")).map(|value| Nodata::declared(value, is_byte));
+    let mut nodata = bands.iter().map(declared).collect::<Result<Vec<_>, _>>()?;
+    nodata.dedup();
+    let nodata = if let [shared] = nodata[..] { shared } else { Nodata::Unset };
 
     let (mut scales, mut pieces, mut known) = (Vec::new(), Vec::<Piece>::new(), HashMap::new());
     for (band, &node) in bands.iter().enumerate() {
         scales.push([number(text_of(node, "Scale"))?.unwrap_or(1.0), number(text_of(node, "Offset"))?.unwrap_or(0.0)]);
-        for source in node.children().filter(|node| node.tag_name().name().ends_with("Source")) {
+        for source in sources(node) {
+            check_type(source, data_type(node))?;
             let Some(piece) = piece(source, band, place, header.extent(), is_byte)? else { continue };
             let Rect { top, left, height, width } = piece.rect;
             let index =
@@ -77,6 +81,48 @@ pub(super) fn parse(text: &str, place: &Place) -> Result<Vrt, String> {
         }
     }
     Ok(Vrt { header, scales, nodata, pieces })
+}
+
+fn data_type<'a>(band: Node<'a, '_>) -> &'a str {
+    band.attribute("dataType").unwrap_or("Byte")
+}
+
+fn sources<'a, 'x>(band: Node<'a, 'x>) -> impl Iterator<Item = Node<'a, 'x>> {
+    band.children().filter(|node| node.tag_name().name().ends_with("Source"))
+}
+
+/// Each file's own mask and alpha count anyway, and so does a gap between files. A VRT's masks must say no more than that.
+fn leave_out_masks(root: Node, bands: &mut Vec<Node>, is_byte: bool) -> Result<(), String> {
+    let is_files_mask = |source| text_of(source, "SourceBand").is_some_and(|band| band.starts_with("mask"));
+    let masks = root.descendants().filter(|node| node.has_tag_name("MaskBand"));
+    if !masks.flat_map(|mask| children(mask, "VRTRasterBand")).flat_map(sources).all(is_files_mask) {
+        return Err("it makes a mask of a band".into());
+    }
+    let Some(&alpha) = bands.last().filter(|&&band| text_of(band, "ColorInterp") == Some("Alpha")) else {
+        return Ok(());
+    };
+    // `gdalbuildvrt -addalpha` paints a constant wherever there is a file.
+    let is_derived = sources(alpha).all(|source| is_files_mask(source) || text_of(source, "ScaleRatio") == Some("0"));
+    if is_derived || is_true_alpha(bands.len(), is_byte) {
+        bands.pop();
+    }
+    Ok(())
+}
+
+/// GDAL rounds and clips a source's values to the type of their band.
+fn check_type(source: Node, of_band: &str) -> Result<(), String> {
+    let Some(own) = children(source, "SourceProperties").find_map(|node| node.attribute("DataType")) else {
+        return Ok(());
+    };
+    let bits = |kind: &str| kind.trim_start_matches(char::is_alphabetic).parse().unwrap_or(8);
+    let is_wider = !own.starts_with("Float")
+        && bits(of_band) > bits(own)
+        && (of_band.starts_with("Int") || !own.starts_with("Int"));
+    if own == of_band || of_band.starts_with("Float") || is_wider {
+        Ok(())
+    } else {
+        Err(format!("it turns {own} into {of_band}"))
+    }
 }
 
 /// One band of a piece, unless it lies outside the mosaic.

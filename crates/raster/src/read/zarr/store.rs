@@ -7,6 +7,7 @@ use zarrs::storage::byte_range::{ByteRange, ByteRangeIterator};
 use zarrs::storage::{MaybeBytes, MaybeBytesIterator, ReadableStorageTraits, StorageError, StoreKey};
 
 use crate::place::{Moment, Object, Place};
+use crate::read::blocks::BLOCK_BYTES_MAX;
 
 /// One array's folder, for the length of one call of `zarrs`.
 pub(super) struct Store {
@@ -45,7 +46,7 @@ impl Store {
 
 impl ReadableStorageTraits for Store {
     fn get(&self, key: &StoreKey) -> Result<MaybeBytes, StorageError> {
-        let file = self.noting(self.place.join(key.as_str()).get())?;
+        let file = self.noting(self.place.join(key.as_str()).get(BLOCK_BYTES_MAX))?;
         file.map(|(bytes, written)| self.check_age(key, written).map(|()| bytes)).transpose()
     }
 

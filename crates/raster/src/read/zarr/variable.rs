@@ -6,12 +6,15 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use seamline_io::Element;
 use seamline_model::InputError;
-use serde_json::Value;
-use zarrs::array::{Array, ArrayBytes, ArrayMetadata, ArraySubset, CodecOptions};
+use serde_json::{Value, json};
+use zarrs::array::{Array, ArrayBytes, ArrayMetadata, ArrayShardedExt, ArraySubset, CodecOptions};
 use zarrs::plugin::ExtensionName;
 
 use super::store::Store;
 use crate::place::{Moment, Place};
+
+/// A coordinate is read before any job is admitted, so it is of no use to us if its chunks are longer.
+const COORDINATE_CHUNK_MAX: u64 = 1 << 24;
 
 pub(super) struct Variable {
     pub place: Place,
@@ -56,18 +59,58 @@ impl Variable {
         Ok(Variable { place, array })
     }
 
-    /// Another array of the same group.
+    /// An array that is a whole store is in none.
+    pub fn group(&self) -> Option<Place> {
+        (!self.place.file_name().to_ascii_lowercase().ends_with(".zarr")).then(|| self.place.parent())
+    }
+
+    pub fn group_attributes(&self) -> Result<Value, InputError> {
+        let Some(group) = self.group() else { return Ok(Value::Null) };
+        Ok(match self.array.metadata() {
+            ArrayMetadata::V2(_) => read_json(&group.join(".zattrs"))?,
+            ArrayMetadata::V3(_) => {
+                read_json(&group.join("zarr.json"))?.and_then(|node| node.get("attributes").cloned())
+            }
+        }
+        .unwrap_or_default())
+    }
+
+    /// A coordinate in the same group. One of a type that we do not know is only of no use to us.
     pub fn sibling(&self, name: &str) -> Result<Option<Variable>, InputError> {
-        let place = self.place.parent().join(name);
-        metadata(&place)?.map(|metadata| Variable::new(place, metadata)).transpose()
+        let Some(group) = self.group().filter(|_| !name.is_empty() && !name.contains('/')) else { return Ok(None) };
+        let place = group.join(name);
+        let sibling = metadata(&place)?.and_then(|metadata| Variable::new(place, metadata).ok());
+        Ok(sibling.filter(|sibling| {
+            sibling.chunk().is_ok_and(|chunk| chunk.iter().all(|&side| side <= COORDINATE_CHUNK_MAX))
+        }))
+    }
+
+    /// The shape of the least that can be decoded.
+    pub fn chunk(&self) -> Result<Vec<u64>, InputError> {
+        let first = || self.array.chunk_shape(&vec![0; self.array.dimensionality()]);
+        let chunk = self.array.effective_subchunk_shape().map_or_else(first, Ok);
+        Ok(chunk.map_err(|why| self.place.invalid(why))?.iter().map(|side| side.get()).collect())
     }
 
     pub fn attribute(&self, name: &str) -> &Value {
         self.array.attributes().get(name).unwrap_or(&Value::Null)
     }
 
+    /// The type that the values mean. What came from netCDF may store unsigned ones as signed.
     pub fn element(&self) -> Option<Element> {
-        Element::named(&self.array.data_type().name_v3()?)
+        match &*self.array.data_type().name_v3()? {
+            "bool" => Some(Element::U8),
+            name if name.starts_with("int") && self.attribute("_Unsigned") == "true" => {
+                Element::named(&format!("u{name}"))
+            }
+            name => Element::named(name),
+        }
+    }
+
+    /// The scale and the offset.
+    pub fn scale(&self) -> [f32; 2] {
+        let number = |name, default| self.attribute(name).as_f64().map_or(default, |value| value as f32);
+        [number("scale_factor", 1.0), number("add_offset", 0.0)]
     }
 
     /// The name of each dimension, or "".
@@ -79,14 +122,12 @@ impl Variable {
         (0..self.array.dimensionality()).map(|i| name(i).unwrap_or_default()).collect()
     }
 
-    /// In v2 xarray takes the fill value for nodata, though not where zarr alone wrote its default of 0. In v3 it keeps an
-    /// attribute, with a float in base64.
+    /// GDAL takes the fill value for nodata, and so does xarray in v2. In v3 that keeps an attribute, with a float in base64.
+    /// A fill value of 0 counts only as xarray's, since it is also what zarr writes when it is told nothing.
     pub fn nodata(&self) -> Option<f64> {
-        let fill = match self.array.metadata() {
-            ArrayMetadata::V2(array) if self.attribute("_ARRAY_DIMENSIONS").is_array() => {
-                serde_json::to_value(&array.fill_value).ok()?
-            }
-            _ => Value::Null,
+        let (fill, is_meant) = match self.array.metadata() {
+            ArrayMetadata::V2(array) => (json!(array.fill_value), self.attribute("_ARRAY_DIMENSIONS").is_array()),
+            ArrayMetadata::V3(array) => (json!(array.fill_value), false),
         };
         let number = |value: &Value| match value {
             Value::String(text) => text
@@ -95,7 +136,11 @@ impl Variable {
                 .or_else(|| Some(f64::from_le_bytes(BASE64_STANDARD.decode(text).ok()?.try_into().ok()?))),
             other => other.as_f64(),
         };
-        [self.attribute("_FillValue"), self.attribute("missing_value"), &fill].into_iter().find_map(number)
+        let declared =
+            ["_FillValue", "missing_value", "nodata"].into_iter().find_map(|name| number(self.attribute(name)));
+        let value = declared.or(number(&fill).filter(|&fill| is_meant || fill != 0.0))?;
+        let is_wrapped = value < 0.0 && self.attribute("_Unsigned") == "true";
+        Some(if is_wrapped { value + (1u128 << (8 * self.element()?.size())) as f64 } else { value })
     }
 
     /// The values of a box, in the order of the dimensions.
@@ -111,21 +156,8 @@ impl Variable {
             .into_owned())
     }
 
-    /// The first value of a coordinate and its step, if it has numbers that could be evenly spaced.
-    pub fn spacing(&self) -> Result<Option<(f64, f64)>, InputError> {
-        let (&[count @ 2..=u64::MAX], Some(element)) = (self.array.shape(), self.element()) else { return Ok(None) };
-        let at = |i: u64| {
-            let subset = ArraySubset::new_with_ranges(std::slice::from_ref(&(i..i + 1)));
-            self.read(&subset, None).map(|value| element.value_of(&value))
-        };
-        let (first, middle, last) = (at(0)?, at(count / 2)?, at(count - 1)?);
-        let step = (last - first) / (count - 1) as f64;
-        let is_even = (first + step * (count / 2) as f64 - middle).abs() < 0.25 * step.abs();
-        Ok(is_even.then_some((first, step)))
-    }
-
     /// The values of a coordinate, if they are text.
-    pub fn texts(&self) -> Option<Vec<String>> {
+    pub fn texts(self) -> Option<Vec<String>> {
         let all = self.array.subset_all();
         let of_fixed_length = |_| {
             let texts: Vec<Vec<char>> = self.array.retrieve_array_subset(&all).ok()?;

@@ -80,7 +80,7 @@ def soak(cluster, record, kinds, seconds, seed):
     recorder = Recorder(record, nodes, cluster.credentials, jobs.binary(), seed, side=64, shared=record.with_name("models")).start()
     try:
         time.sleep(5)
-        for name in saboteur.names * (faults.old_disk in kinds):
+        for name in saboteur.names * any(kind in faults.LOST_DISKS for kind in kinds):
             saboteur.keep_copy(name)
         for fault in faults.timetable(seed, kinds, len(nodes), seconds):
             time.sleep(max(0, fault.at - recorder.wire.now()))

@@ -148,6 +148,12 @@ def a_true_but_stale_status(record):
     last_status(record)["reply"]["saved_round"] -= 1
 
 
+@caught_by(promises.no_going_back)
+def weights_were_reported_and_are_not_there(record):
+    entry = next(entry for entry in record.events("round") if "objective" in entry["event"] and entry["event"]["round"] == 1)
+    add(record, "best", entry["ended"] + 1e-6, job=entry["job"], status=409)
+
+
 @caught_by(promises.an_end_is_final)
 def a_finished_job_runs_again(record):
     last_status(record)["reply"]["state"] = "running"
@@ -197,6 +203,13 @@ def a_job_runs_on_two_machines(record):
 
 
 @caught_by(promises.a_shortage_pauses)
+def a_round_is_saved_on_two_machines(record):
+    late, status = add_shortage(record), last_status(record)["reply"] | {"state": "paused", "reason": "too few", "confirmed": False}
+    for more in (0, 1):
+        add(record, "status", late + more, node="n1", reply=status | {"saved_round": status["saved_round"] + more})
+
+
+@caught_by(promises.a_shortage_pauses)
 def a_stream_is_not_told_of_a_pause(record):
     late, about = add_shortage(record), {"job": "0" * 16, "stream": -1}
     add(record, "watch", late - 35, **about, first=1, paused=False)
@@ -239,12 +252,21 @@ def a_job_changes_hands(record):
     last_status(record)["reply"]["user"] = "mallory"
 
 
-def add_visit(record, user, status):
-    """After the end, at a node that has been well for 20 s."""
+def add_calm(record):
+    """After the end, a node that is well. Returns a time when it has been so for 20 s."""
     start = record.entries[-1]["ended"] + 1
     for second in range(22):
         add(record, "probe", start + second, node="well", reply={"ready": True})
-    add(record, "visit", start + 20, node="well", user=user, status=status, reply={"name": user})
+    return start + 20
+
+
+def add_visit(record, user, status):
+    add(record, "visit", add_calm(record), node="well", user=user, status=status, reply={"name": user})
+
+
+@caught_by(promises.streams_keep_talking)
+def a_stream_falls_silent(record):
+    add(record, "broken", add_calm(record), node="well", stream=record.answered("watch")[0]["stream"], reply="The read operation timed out")
 
 
 @caught_by(access.tokens_hold_until_revoked)

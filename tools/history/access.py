@@ -1,9 +1,7 @@
 """The promises of docs/security.md, in the form of those in promises.py."""
-import bisect
-import collections
 import json
 
-from .record import earliest
+from .record import earliest, is_prompt
 
 # A node goes by a change of the users within 2 s of reaching the store. A client sees only that it hears from a leader.
 SETTLED_SECONDS = 10
@@ -30,24 +28,18 @@ def tokens_hold_until_revoked(record, _):
     added = earliest((entry["name"], entry["ended"]) for entry in record.answered("enrol"))
     revoking = earliest((entry["name"], entry["began"]) for entry in record.of("revoke"))
     revoked = earliest((entry["name"], entry["ended"]) for entry in record.of("revoke") if entry["status"] in (200, 204))
-    probes = collections.defaultdict(list)
-    for probe in record.of("probe"):
-        probes[probe["node"]].append(probe)
     for entry in record.of("visit"):
         user, since = entry["user"], entry["began"] - SETTLED_SECONDS
         is_shut_out = entry["status"] == 401 and added[user] < since and entry["ended"] < revoking[user]
         is_let_in = entry["status"] == 200 and revoked[user] < since
-        if (is_shut_out or is_let_in) and was_well(probes[entry["node"]], since, entry["ended"]):
+        if (is_shut_out or is_let_in) and was_well(record.probes(entry["node"], since, entry["ended"])):
             yield "a revoked token was taken" if is_let_in else "a good token was refused", entry
         elif entry["status"] == 200 and entry["reply"]["name"] != user:
             yield "a token was taken for another's", entry
 
 
-def was_well(probes, start, end):
-    """Whether one node's probes, from the last before `start` to the first after `end`, all found a leader without delay."""
-    first, last = (bisect.bisect(probes, time, key=lambda probe: probe["ended"]) for time in (start, end))
-    is_well = lambda probe: probe["status"] == 200 and probe["reply"].get("ready") and probe["ended"] - probe["began"] < 2
-    return first > 0 and all(map(is_well, probes[first - 1 : last + 1]))
+def was_well(probes):
+    return probes and all(is_prompt(probe) and probe["reply"].get("ready") for probe in probes)
 
 
 def no_token_is_shown(record, _):

@@ -147,6 +147,22 @@ def flipped_bits_in_etcd(draw, everyone):
     return down(everyone[:1], 0, meanwhile=[("flip", "etcd")])
 
 
+def amnesia(draw, everyone):
+    """Some fall behind. Then those die who went on without them, and only one comes back at first, with its disk lost."""
+    ahead, behind = everyone[: (count := draw.choice([2, 3, (len(everyone) - 1) // 2]))], everyone[count:][: draw.randint(1, 3)]
+    at, loss = draw.choice([1, 2.5, 6]), (draw.choice(["wipe", "restore"]), None)
+    draw.shuffle(ahead)
+    return down(ahead[1:], 17, at) + down(ahead[:1], 0.5, at, [loss]) + frozen(behind, at + 0.2)
+
+
+def slow_return(draw, everyone):
+    """All die at once, and come back one by one. The first has lost its disk, and the other two in office are the last."""
+    first, *late = draw.sample(everyone[:3], 3)
+    returns = {machine: draw.uniform(8, 20) if machine in late else draw.uniform(0, 3) for machine in everyone if machine != first}
+    loss = [Step(0, "kill", everyone), Step(0, draw.choice(["wipe", "restore"]), [first]), Step(0, "start", [first])]
+    return loss + [Step(at, "start", [machine]) for machine, at in returns.items()]
+
+
 def full_disk(draw, everyone):
     who = everyone[: draw.choice([1, 1, 2, len(everyone)])]
     return [Step(0, "fill", who), Step(draw.uniform(6, 14), "free", who)]
@@ -166,6 +182,13 @@ def unseat(draw, everyone):
     return draw.choice([down, frozen])(everyone[:3], draw.uniform(9, 22))
 
 
+def changing_of_the_guard(draw, everyone):
+    """Machines die in turn until three are left. Then those die, and the first come back without them."""
+    gone, gap = draw.sample(everyone, len(everyone) - 3), draw.uniform(8, 24) / max(len(everyone) - 3, 1)
+    at, left = len(gone) * gap + 4, [machine for machine in everyone if machine not in gone]
+    return [*(Step(turn * gap, "kill", [machine]) for turn, machine in enumerate(gone)), *down(left, 16, at), Step(at, "start", gone)]
+
+
 def shortage(draw, everyone):
     """Two machines are left, for longer than a job may take to pause."""
     return down(draw.sample(everyone, len(everyone) - 2), 40)
@@ -177,9 +200,9 @@ def aftershock(draw, everyone):
     return down(everyone[:1], draw.uniform(3, 9)) + second(draw.sample(everyone[1:], 1), draw.uniform(1, 6), at)
 
 
-CRASHES = (kill, kill_etcd, freeze_just_under, freeze_just_over, freeze_long, retire, unseat, aftershock, shortage)
+CRASHES = (kill, kill_etcd, freeze_just_under, freeze_just_over, freeze_long, retire, unseat, aftershock, changing_of_the_guard, shortage)
 CUTS = (partition, mute, deafen, creeping_cut, cut_after_a_death, cut_after_a_join, cut_and_die, flapping, dead_links)
-LOST_DISKS = (empty_disk, old_disk, flipped_bits, flipped_bits_in_etcd)
+LOST_DISKS = (empty_disk, old_disk, flipped_bits, flipped_bits_in_etcd, amnesia, slow_return)
 MACHINES_OWN = (full_disk, clock_jump)
 KINDS = {kind.__name__: kind for kind in CRASHES + CUTS + LOST_DISKS + MACHINES_OWN}
 GROUPS = {"crashes": CRASHES, "cuts": CUTS, "disks": LOST_DISKS, "all": KINDS.values()}

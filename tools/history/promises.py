@@ -4,7 +4,8 @@ import itertools
 import math
 
 from . import access
-from .record import ENDS, Frontier, earliest
+from .record import ENDS, Frontier, earliest, is_prompt
+from .wire import SILENCE_SECONDS
 from .work import SOURCES
 
 PAUSE_SECONDS = 30
@@ -157,11 +158,14 @@ def a_shortage_pauses(record, _):
             yield "a pause without a reason", entry
     for start, end in record.shortages(REPLICAS):
         due = start + PAUSE_SECONDS
+        # A node may know of a round from before the shortage that no client has seen, until it is first asked.
+        asked = earliest(((s.job, s.entry.get("node")), s.entry["ended"]) for s in record.sights if s.status and s.entry["began"] > start)
         for sight in record.sights:
             if sight.status and due < sight.entry["began"] and sight.entry["ended"] < end and sight.state not in ENDS:
                 if sight.state == "running" or not sight.status["reason"]:
                     yield f"job {sight.job} is not paused {sight.entry['began'] - start:.0f} s into a shortage", sight.entry
-                if sight.round > frontier.round_before(sight.job, due):
+                since = due if sight.current else max(due, asked[sight.job, sight.entry.get("node")] + 1e-9)
+                if sight.round > frontier.round_before(sight.job, since):
                     yield f"job {sight.job} saved a round during a shortage", sight.entry
         for watch, entries in record.streams():
             told = [entry["event"]["event"] for entry in entries if entry["ended"] < max(due, watch["ended"] + 5)]
@@ -181,6 +185,16 @@ def no_silent_standstill(record, _):
     for start, end in itertools.pairwise(sorted(advances + [time for time in excuses if time < advances[-1]])):
         if end - start > PAUSE_SECONDS:
             yield (f"no round and no reason from {start:.0f} s to {end:.0f} s",)
+
+
+def streams_keep_talking(record, _):
+    """A stream has a line every second. So none may fall silent until its client gives up, while its node runs on."""
+    opened = {watch["stream"] for watch in record.answered("watch")}
+    for entry in record.of("broken"):
+        if entry["stream"] in opened and "timed out" in entry["reply"]:
+            probes = record.probes(entry["node"], entry["ended"] - SILENCE_SECONDS, entry["ended"])
+            if all(map(is_prompt, probes)) and len({probe["reply"].get("pid") for probe in probes}) == 1:
+                yield "a stream fell silent on a node that was alive", entry
 
 
 def too_much_is_refused(record, _):
@@ -239,6 +253,7 @@ ALWAYS = (
     bounds_are_bounds,
     a_shortage_pauses,
     no_silent_standstill,
+    streams_keep_talking,
     too_much_is_refused,
     good_requests_are_served,
     access.nobody_trespasses,

@@ -28,6 +28,9 @@ class Record:
         self.entries, self.by_op = entries, collections.defaultdict(list)
         for entry in entries:
             self.by_op[entry["op"]].append(entry)
+        self.probes_by_node = collections.defaultdict(list)
+        for probe in self.of("probe"):
+            self.probes_by_node[probe.get("node")].append(probe)
         self.admissions = [(entry["reply"]["job"], entry) for entry in self.answered("submit")]
         self.admissions += [(entry["job"], entry) for entry in self.of("submitted")]
         self.works = {job: Work(*entry["work"]) for job, entry in self.admissions}
@@ -70,6 +73,12 @@ class Record:
             events[entry["stream"]].append(entry)
         return [(watch, events[watch["stream"]]) for watch in self.answered("watch")]
 
+    def probes(self, node, start, end):
+        """Of one node, from the last before `start` to the first after `end`. Empty unless there is one before."""
+        probes = self.probes_by_node[node]
+        first, last = (bisect.bisect(probes, time, key=lambda probe: probe["ended"]) for time in (start, end))
+        return probes[first - 1 : last + 1] if first else []
+
     def shortages(self, replicas):
         """The stretches of time in which fewer machines than `replicas` answered any probe, with a little cut off each end."""
         last, enough = {}, []
@@ -83,6 +92,10 @@ class Record:
         firsts = earliest(((sight.job, sight.round), sight.entry["ended"]) for sight in self.sights if sight.round)
         calm = self.of("calm")[0]["ended"]
         return [0, *sorted(time for time in firsts.values() if time < calm), calm]
+
+
+def is_prompt(probe):
+    return probe["status"] == 200 and probe["ended"] - probe["began"] < 2
 
 
 def earliest(pairs):

@@ -159,4 +159,7 @@ class Reference:
             return {number for number, report in rounds.items() if report["score"] is not None and report["score"] >= max(scores)}
         if work.goal == "marginals" and (kept := [report["round"] for report in past if "digest" in report]):
             return {number for number in rounds if number >= kept[-1]}
+        if work.goal == "learn" and past:
+            least = min(report["objective"] for report in past)
+            return {self.result_round(work), *(number for number, report in rounds.items() if report["objective"] <= least)}
         return {0, *rounds}

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use seamline_model::{InputError, Program};
 use seamline_protocol::{
-    Address, Config, Input, Lane, Membership, Mode, Node, Output, Packet, Refusal, Reply, Request, StoreOp, StoreReply,
+    Address, Config, Epoch, Input, Lane, Membership, Mode, Node, Output, Packet, Refusal, Reply, Request, StoreOp,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -26,8 +26,11 @@ pub(crate) trait Surroundings: Send + 'static {
     /// Sends a packet, or drops it.
     fn send(&mut self, to: Address, lane: Lane, packet: Bytes);
 
-    /// Starts an operation of the store, whose outcome goes to `done`.
-    fn store(&mut self, op: StoreOp, done: Box<dyn FnOnce(Result<StoreReply, String>) + Send>);
+    /// Starts an operation of the store, whose outcome goes to the `driver` under this number.
+    fn store(&mut self, number: u64, op: StoreOp, driver: Driver);
+
+    /// Takes note of an [`Output::CaughtUp`].
+    fn catch_up(&mut self, epoch: Epoch);
 }
 
 /// Makes a job's program from its spec. It may block, and may ask the driver for uploaded input.
@@ -132,7 +135,7 @@ impl Driver {
         reply
     }
 
-    fn input(&self, input: Input) {
+    pub fn input(&self, input: Input) {
         self.post(Event::Input(input));
     }
 
@@ -226,9 +229,8 @@ impl<S: Surroundings> Loop<S> {
                 let disk = self.disk.clone();
                 self.disk_thread.spawn(move || driver.input(Input::Disk(number, disk.lock().unwrap().perform(op))));
             }
-            Output::Store(number, op) => {
-                self.surroundings.store(op, Box::new(move |outcome| driver.input(Input::Store(number, outcome))));
-            }
+            Output::Store(number, op) => self.surroundings.store(number, op, driver),
+            Output::CaughtUp(epoch) => self.surroundings.catch_up(epoch),
             Output::Log(line) => tracing::info!("{line}"),
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_protocol::{Address, Config, Lane, Membership, Mode, Profile, StoreOp, StoreReply};
+use seamline_protocol::{Address, Config, Epoch, Input, Lane, Membership, Mode, Profile, StoreOp};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -114,8 +114,16 @@ impl Surroundings for Cluster {
         self.links.send(to, lane, packet);
     }
 
-    fn store(&mut self, op: StoreOp, done: Box<dyn FnOnce(Result<StoreReply, String>) + Send>) {
+    fn store(&mut self, number: u64, op: StoreOp, driver: Driver) {
         let store = self.store.clone();
-        self.runtime.spawn(async move { done(store.apply(&op).await) });
+        self.runtime.spawn(async move {
+            let outcome = store.apply(&op).await;
+            store.roster().into_iter().for_each(|roster| driver.input(Input::Roster(roster)));
+            driver.input(Input::Store(number, outcome));
+        });
+    }
+
+    fn catch_up(&mut self, epoch: Epoch) {
+        self.store.catch_up(epoch);
     }
 }

@@ -118,4 +118,8 @@ pub enum Bug {
     CountWipedReplica,
     /// A restored shard overlooks the last borders in its log, and goes on from those before.
     StaleMultiplier,
+    /// The leader shows what most of the nodes that it hears have, though they are the small side of a cut.
+    IgnoreTheRoster,
+    /// A new leader takes the word of a node that has lost its disk.
+    TrustABlankNode,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::entry::Sealed;
 use crate::link::Links;
 use crate::message::{LogAnswer, LogRequest, Message, Role, Subject};
-use crate::{Address, Bug, Config, DiskOp, JobId, Lane, Output, StoreOp};
+use crate::{Address, Bug, Config, DiskOp, JobId, Lane, Output, Roster, StoreOp};
 
 pub struct Context {
     pub config: Config,
@@ -25,6 +25,8 @@ pub struct Context {
     pub is_busy: bool,
     /// How long the node takes over a round of its quickest job, if it knows.
     pub pace: Duration,
+    /// That of the store, if it has one.
+    pub roster: Option<Roster>,
     pub bug: Option<Bug>,
     /// Files that are to go, each with the operation that is out for it. One that fails is tried again.
     deleting: BTreeMap<String, Option<u64>>,
@@ -43,6 +45,7 @@ impl Context {
             wire_bytes: BTreeMap::new(),
             is_busy: false,
             pace: Duration::ZERO,
+            roster: None,
             bug: None,
             deleting: BTreeMap::new(),
             last_id: 0,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, Program};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Finished, JobId, Packet, Reply, Request, Task};
+use crate::{Address, Epoch, Finished, JobId, Packet, Reply, Request, Roster, Task};
 
 /// Something that happened.
 pub enum Input {
@@ -26,6 +26,8 @@ pub enum Input {
     Disk(u64, Result<DiskReply, String>),
     /// The outcome of the [`Output::Store`] with this number. After an error a transaction may still take effect.
     Store(u64, Result<StoreReply, String>),
+    /// The roster of the store whose outcome comes next. A store that cannot be replaced has none.
+    Roster(Roster),
 }
 
 /// Something for the driver to do. None of it may block the node.
@@ -50,6 +52,8 @@ pub enum Output {
     Disk(u64, DiskOp),
     /// Do this in the store, and answer with [`Input::Store`]. An answer that takes too long is not waited for.
     Store(u64, StoreOp),
+    /// The node is not blank. It has on disk all that was committed before this roster took office.
+    CaughtUp(Epoch),
     /// Something that an operator would want in the log.
     Log(String),
 }

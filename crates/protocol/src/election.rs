@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::follower::CROWD;
-use crate::{Address, StoreOp, StoreReply};
+use crate::{Address, Epoch, StoreOp, StoreReply};
 
 /// The key of the store that names the leader. Any node may read it.
 pub const SEAT_KEY: &str = "leader";
@@ -28,6 +28,8 @@ pub struct Seat {
     pub incarnation: u64,
     /// How many nodes the leader hears.
     pub nodes: u32,
+    /// The latest roster that a leader has counted witnesses against. No successor may go by an earlier one.
+    pub epoch: Epoch,
     /// It hears too few. It may be the one that is cut off, so a node that cannot hear it may try its luck.
     pub weak: bool,
     /// The store may have been lost lately, and witnesses may still turn up. A successor must not forget that.
@@ -135,9 +137,10 @@ impl Election {
 
     fn claim(&mut self, cx: &mut Context, expect: Option<Bytes>) {
         let (address, incarnation) = (cx.address().clone(), cx.config.incarnation);
-        let nodes = expect.as_deref().and_then(decode::<Seat>).map_or(0, |seat| seat.nodes);
-        let unsure = expect.as_deref().and_then(decode::<Seat>).is_none_or(|seat| seat.unsure);
-        let seat = Seat { term: cx.new_nonce(), beat: 0, address, incarnation, nodes, weak: false, unsure, heir: None };
+        let last = expect.as_deref().and_then(decode::<Seat>);
+        let (nodes, epoch, unsure) = last.map_or((0, 0, true), |seat| (seat.nodes, seat.epoch, seat.unsure));
+        let term = cx.new_nonce();
+        let seat = Seat { term, beat: 0, address, incarnation, nodes, epoch, weak: false, unsure, heir: None };
         let swap =
             StoreOp::Swap { key: SEAT_KEY.into(), expect, put: vec![(SEAT_KEY.into(), encode(&seat))], delete: vec![] };
         self.pending = Some((cx.store(swap), cx.now, Some(seat)));

@@ -11,7 +11,7 @@ use crate::ledger::{Delta, Version};
 use crate::plan::{RunId, Shard, ShardId};
 use crate::view::Place;
 use crate::worker::{Loan, Repayment};
-use crate::{BlobId, JobId, Lane, Profile, Reply, Request};
+use crate::{BlobId, Epoch, JobId, Lane, Profile, Reply, Request};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -172,6 +172,8 @@ pub struct Report {
     pub disk_error: Option<String>,
     pub disk_used: u64,
     pub leaving: bool,
+    /// See [`Voice::Blank`](crate::Voice::Blank).
+    pub is_blank: bool,
     /// Jobs that a client is fetching, and the round.
     pub pins: Vec<(JobId, Round)>,
     pub wire_bytes: Vec<(JobId, u64)>,
@@ -253,6 +255,8 @@ pub struct News {
     pub lender: Option<(RunId, Place)>,
     /// Copies that are no longer needed.
     pub discard: Vec<ShardId>,
+    /// The node has on disk all that was committed before this roster took office.
+    pub caught_up: Option<Epoch>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,13 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use seamline_model::Round;
 
-use crate::JobId;
 use crate::codec::{decode, encode};
+use crate::context::Context;
 use crate::ledger::{Delta, FateVersion, Ledger, Part, PartName, Version};
 use crate::message::LedgerReport;
 use crate::storage::{Key, Storage};
+use crate::{Epoch, JobId, Output};
 
 #[derive(Default)]
 pub struct Witness {
@@ -19,6 +21,7 @@ pub struct Witness {
     unsaved: BTreeSet<JobId>,
     /// Ledgers of which the leader has to be told.
     pub changed: BTreeSet<JobId>,
+    has_caught_up: bool,
     /// What has been found on disk while starting.
     found: BTreeMap<(JobId, u32), BTreeMap<PartName, Part>>,
 }
@@ -29,7 +32,10 @@ impl Witness {
     }
 
     /// Puts together what was found.
-    pub fn start(&mut self, storage: &mut Storage) {
+    pub fn start(&mut self, cx: &mut Context, storage: &mut Storage) {
+        if storage.is_durable(&Key::CaughtUp) {
+            self.catch_up(cx, storage, 0);
+        }
         for ((job, nonce), parts) in std::mem::take(&mut self.found) {
             let delta = Delta { job, nonce, parts: parts.into_values().collect() };
             let mut ledger = Ledger::new(job, nonce);
@@ -38,6 +44,19 @@ impl Witness {
                 self.apply(storage, &delta);
             }
         }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        !self.has_caught_up
+    }
+
+    /// Takes the leader's word that nothing from before a roster is missing here.
+    pub fn catch_up(&mut self, cx: &mut Context, storage: &mut Storage, epoch: Epoch) {
+        if !storage.is_known(&Key::CaughtUp) {
+            storage.put(Key::CaughtUp, Bytes::new());
+        }
+        self.has_caught_up = true;
+        cx.outputs.push_back(Output::CaughtUp(epoch));
     }
 
     pub fn version(&self, job: JobId) -> Version {

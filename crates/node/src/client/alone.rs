@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use seamline_io::Size;
-use seamline_protocol::{Address, Config, Lane, MemoryStore, Mode, Profile, StoreOp, StoreReply};
+use seamline_protocol::{Address, Config, Epoch, Input, Lane, MemoryStore, Mode, Profile, StoreOp};
 
 use crate::api::{Error, JobRequest};
 use crate::disk::Disk;
@@ -122,7 +122,9 @@ impl Surroundings for MemoryStore {
         unreachable!("a process alone has no peer {to}");
     }
 
-    fn store(&mut self, op: StoreOp, done: Box<dyn FnOnce(Result<StoreReply, String>) + Send>) {
-        done(Ok(self.apply(op)));
+    fn store(&mut self, number: u64, op: StoreOp, driver: Driver) {
+        driver.input(Input::Store(number, Ok(self.apply(op))));
     }
+
+    fn catch_up(&mut self, _: Epoch) {}
 }

@@ -1,5 +1,6 @@
 //! The charter: which store is the cluster's, where its members sit, and whose backing it needs.
 
+use seamline_protocol::{Epoch, Roster, Voice, is_majority, vouch};
 use serde::{Deserialize, Serialize};
 
 /// The members of a store, once there are so many machines.
@@ -76,8 +77,12 @@ pub struct Charter {
     pub seats: Vec<Seat>,
     /// The machines of which a majority must back it.
     pub roster: Vec<Host>,
-    /// The roster before, if any. It must give its majority too, until that majority knows of the new one.
+    /// The roster before, if any. It must give its majority too, until that majority knows of the new one, and a
+    /// majority of the new one has caught up.
     pub former_roster: Vec<Host>,
+    /// How often the roster has changed.
+    #[serde(default)]
+    pub epoch: Epoch,
 }
 
 impl Charter {
@@ -88,7 +93,7 @@ impl Charter {
 
     /// Whether a node could have written it.
     pub fn is_well_formed(&self) -> bool {
-        let counts_fit = self.generation.number.max(self.version) < u64::MAX / 2;
+        let counts_fit = self.generation.number.max(self.version).max(self.epoch) < u64::MAX / 2;
         let rosters_fit = (1..=ROSTER_MAX).contains(&self.roster.len()) && self.former_roster.len() <= ROSTER_MAX;
         counts_fit && rosters_fit && (1..=SEATS).contains(&self.seats.len())
     }
@@ -108,32 +113,31 @@ impl Charter {
         self.roster.iter().chain(&self.former_roster).chain(self.seats.iter().map(|seat| &seat.host))
     }
 
+    /// The rosters that each have to give their majority.
+    pub fn rosters(&self) -> impl Iterator<Item = &[Host]> {
+        [&self.roster[..], &self.former_roster[..]].into_iter().filter(|roster| !roster.is_empty())
+    }
+
     /// Whether the hosts that `agree` are a majority of both rosters.
     pub fn carried(&self, agree: impl Fn(&Host) -> bool) -> bool {
-        is_majority(&self.roster, &agree) && (self.former_roster.is_empty() || is_majority(&self.former_roster, &agree))
+        self.rosters().all(|roster| is_majority(roster, &agree))
     }
-}
 
-/// More than half, or exactly half with the first host among them. Any two such sets share a host.
-pub fn is_majority(hosts: &[Host], agree: impl Fn(&Host) -> bool) -> bool {
-    let twice = 2 * hosts.iter().filter(|host| agree(host)).count();
-    twice > hosts.len() || (twice == hosts.len() && hosts.first().is_some_and(agree))
+    /// Whether they are so without the help of any that may have forgotten a later charter.
+    pub fn vouched(&self, voice: impl Fn(&Host) -> Voice) -> bool {
+        self.rosters().all(|roster| vouch(roster, &voice))
+    }
+
+    /// What the protocol needs to know of it.
+    pub fn to_roster(&self) -> Roster {
+        let addresses = |hosts: &[Host]| hosts.iter().map(|host| host.address.as_str().into()).collect();
+        Roster { epoch: self.epoch, members: addresses(&self.roster), former: addresses(&self.former_roster) }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn of_any_set_and_its_complement_exactly_one_is_a_majority() {
-        for size in 1..=7 {
-            let hosts: Vec<Host> = (0..size).map(|i| Host::unmet(&i.to_string())).collect();
-            for set in 0..1u32 << size {
-                let within = |host: &Host| set >> host.address.parse::<u32>().unwrap() & 1 == 1;
-                assert_ne!(is_majority(&hosts, within), is_majority(&hosts, |host| !within(host)));
-            }
-        }
-    }
 
     #[test]
     fn etcd_takes_the_next_two_ports() {

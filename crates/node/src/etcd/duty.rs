@@ -8,7 +8,9 @@
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use super::charter::{Charter, Generation, Host, Seat, Ticket, is_majority};
+use seamline_protocol::is_majority;
+
+use super::charter::{Charter, Generation, Host, Seat, Ticket};
 use super::view::{PLEDGE, View};
 
 /// A seed that knows no store waits so long before it founds the first, in case a cluster is calling it.
@@ -56,9 +58,9 @@ pub fn duty(view: &View, on_disk: Option<Ticket>, now: Instant) -> Option<Duty> 
         return Some(Duty::TakeSeat);
     }
     // Without word from a majority, this charter may be as old as the disk.
-    let is_current = |host: &Host| view.heard(&host.address).is_some();
+    let answers = |host: &Host| view.voice(host, view.heard(&host.address).is_some());
     let is_stopped_voter = on_disk.is_some() && view.me.sitting.is_none() && seat.is_some_and(|seat| seat.voter);
-    if is_stopped_voter && view.waited(now) >= ELECTION && charter.carried(is_current) {
+    if is_stopped_voter && view.waited(now) >= ELECTION && charter.vouched(answers) {
         return Some(Duty::RestartInPlace);
     }
     next_store(view, charter, offer, now).map(Duty::Found)
@@ -77,8 +79,10 @@ fn first_store(view: &View, offer: Ticket, now: Instant) -> Option<Charter> {
     let answers = |host: &Host| view.seeds.iter().any(|seed| view.standing(seed).is_some_and(|it| it.host == *host));
     let roster: Vec<Host> = view.seeds.iter().map(met).collect();
     let founder = view.seeds.iter().filter_map(|seed| view.standing(seed)).find(|standing| standing.offer.is_some())?;
-    (view.waited(now) >= LISTEN && is_majority(&roster, answers) && founder.host == view.me.host)
-        .then(|| found(1, view, offer, roster, Vec::new()))
+    (view.waited(now) >= LISTEN && is_majority(&roster, answers) && founder.host == view.me.host).then(|| {
+        let (generation, seats) = founding(1, view, offer);
+        Charter { generation, version: 0, seats, roster, former_roster: Vec::new(), epoch: 0 }
+    })
 }
 
 /// Of a majority that has given up on the store, the first in order founds the next. If the last founder got
@@ -99,12 +103,14 @@ fn next_store(view: &View, charter: &Charter, offer: Ticket, now: Instant) -> Op
     let failed = unproven.and_then(|seat| charter.roster.iter().position(|host| *host == seat.host));
     let (before, after) = charter.roster.split_at(failed.map_or(0, |failed| failed + 1));
     let founder = after.iter().chain(before).find(can_found)?;
-    (view.waited(now) >= patience && charter.carried(has_given_up) && founder.address == view.me.host.address).then(
-        || found(charter.generation.number + 1, view, offer, charter.roster.clone(), charter.former_roster.clone()),
-    )
+    let is_backed = charter.vouched(|host| view.voice(host, has_given_up(host)));
+    (view.waited(now) >= patience && is_backed && founder.address == view.me.host.address).then(|| {
+        let (generation, seats) = founding(charter.generation.number + 1, view, offer);
+        Charter { generation, version: 0, seats, ..charter.clone() }
+    })
 }
 
-fn found(number: u64, view: &View, ticket: Ticket, roster: Vec<Host>, former_roster: Vec<Host>) -> Charter {
-    let seats = vec![Seat { host: view.me.host.clone(), ticket, voter: true }];
-    Charter { generation: Generation { number, founder: ticket }, version: 0, seats, roster, former_roster }
+/// The name of a store that this node founds, and its only seat.
+fn founding(number: u64, view: &View, ticket: Ticket) -> (Generation, Vec<Seat>) {
+    (Generation { number, founder: ticket }, vec![Seat { host: view.me.host.clone(), ticket, voter: true }])
 }

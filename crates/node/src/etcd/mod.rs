@@ -29,7 +29,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_protocol::{SEAT_KEY, StoreOp, StoreReply};
+use seamline_protocol::{Epoch, Roster, SEAT_KEY, StoreOp, StoreReply};
 use tokio::task::JoinSet;
 
 pub use self::charter::{Charter, ROSTER_MAX as SEEDS_MAX, SEATS};
@@ -113,6 +113,21 @@ impl Etcd {
         match &self.members {
             Members::Ours(steward) => Some(steward.report()),
             Members::Theirs(_) => None,
+        }
+    }
+
+    /// The nodes whose majority could replace the store, if the cluster runs its own.
+    pub fn roster(&self) -> Option<Roster> {
+        let Members::Ours(steward) = &self.members else { return None };
+        steward.view().charter().map(Charter::to_roster)
+    }
+
+    /// Takes the protocol's word that this node has caught up, as of a roster.
+    pub fn catch_up(&self, epoch: Epoch) {
+        if let Members::Ours(steward) = &self.members
+            && steward.view().me.caught_up.replace(epoch) != Some(epoch)
+        {
+            steward.hurry.notify_one();
         }
     }
 

@@ -7,6 +7,8 @@
 use std::fmt;
 use std::time::Instant;
 
+use seamline_protocol::is_majority;
+
 use super::charter::{Charter, Host, ROSTER_MAX, SEATS, Seat};
 use super::view::{Standing, View};
 
@@ -116,8 +118,14 @@ fn fill(view: &View, charter: &Charter, members: &[Member]) -> Option<Step> {
 }
 
 /// Replaces the roster by the best one at hand, in two amendments: while both rosters count, no majority of the old
-/// one can found a store behind the back of a majority of the new.
+/// one can found a store behind the back of a majority of the new. Nor does one
+/// change before its majority has caught up, since blank nodes could not carry the next through a failure.
 fn tend_roster(view: &View, charter: &Charter, now: Instant) -> Option<Step> {
+    let has_caught_up =
+        |host: &Host| view.standing(&host.address).is_some_and(|it| it.caught_up >= Some(charter.epoch));
+    if !is_majority(&charter.roster, has_caught_up) {
+        return None;
+    }
     if !charter.former_roster.is_empty() {
         let knows = |host: &Host| {
             let theirs = view.heard(&host.address).and_then(|answer| answer.greeting.charter.as_ref());
@@ -127,7 +135,8 @@ fn tend_roster(view: &View, charter: &Charter, now: Instant) -> Option<Step> {
     }
     let roster = best_roster(view, charter, now);
     let is_same = roster.len() == charter.roster.len() && roster.iter().all(|host| charter.roster.contains(host));
-    (!is_same).then(|| Step::Amend(Charter { roster, former_roster: charter.roster.clone(), ..charter.clone() }))
+    let (former_roster, epoch) = (charter.roster.clone(), charter.epoch + 1);
+    (!is_same).then(|| Step::Amend(Charter { roster, former_roster, epoch, ..charter.clone() }))
 }
 
 /// One node for each machine: those with seats, then those on the roster, then newcomers. Hosts that are gone stay only
@@ -135,7 +144,8 @@ fn tend_roster(view: &View, charter: &Charter, now: Instant) -> Option<Step> {
 fn best_roster(view: &View, charter: &Charter, now: Instant) -> Vec<Host> {
     let named = charter.seats.iter().map(|seat| &seat.host).chain(&charter.roster);
     let as_it_says = |host| view.standing(&Host::clone(host).address).map_or(host, |standing| &standing.host);
-    let staying = named.map(as_it_says).chain(view.present().map(|standing| &standing.host));
+    let newcomers = view.present().filter(|standing| standing.caught_up.is_some());
+    let staying = named.map(as_it_says).chain(newcomers.map(|standing| &standing.host));
     let staying = staying.filter(|host| !view.is_gone(host, Some(now))).map(|host| (host, ROSTER_MAX));
     let mut roster: Vec<Host> = Vec::new();
     for (host, limit) in staying.chain(charter.roster.iter().map(as_it_says).map(|host| (host, SEATS))) {

@@ -66,7 +66,8 @@ impl Steward {
     pub fn new(node: &NodeConfig, seeds: Vec<String>, can_sit: bool, http: reqwest::Client) -> io::Result<Steward> {
         let folder = Folder::open(&node.data)?;
         let host = Host { address: node.address.clone(), machine: node.machine.clone() };
-        let me = Standing { host, offer: can_sit.then(|| Ticket(random())), sitting: None, leaving: false };
+        let me =
+            Standing { host, offer: can_sit.then(|| Ticket(random())), sitting: None, leaving: false, caught_up: None };
         let charter = folder.charter();
         if charter.is_none() {
             folder.wipe()?;

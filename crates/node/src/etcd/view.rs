@@ -5,20 +5,20 @@
 //! majority of the roster, each asked for less than [`LEASE`] ago. Majorities meet and `LEASE < PLEDGE`, so no two
 //! stores are under lease at once. The lease is checked after etcd has answered, so a pause does no harm, and only the
 //! rates of monotonic clocks matter. Founding a store thus needs no agreement: a needless one never gets its lease.
+//!
+//! A node that has lost its disk may have known of a later store or roster, so its pledge [counts for less](vouch)
+//! until the protocol says that it has caught up.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use seamline_protocol::{Epoch, Voice, vouch};
 use serde::{Deserialize, Serialize};
 
-use super::charter::{Charter, Generation, Host, ROSTER_MAX, Ticket, is_majority};
+use super::charter::{Charter, Generation, Host, ROSTER_MAX, Ticket};
 
 /// How long a pledge counts, from when it was asked for.
-///
-/// It must run out before a leader that is cut off can bury the nodes beyond the cut, which takes the failure timeout
-/// less one heartbeat: 3.5 s. Otherwise that leader confirms work of which only its own side knows, and the other side
-/// founds a store without it.
-pub const LEASE: Duration = Duration::from_secs(3);
+pub const LEASE: Duration = Duration::from_secs(4);
 
 /// How long a pledge binds, from when it was given. None is given to a store that has been quiet for so long.
 pub const PLEDGE: Duration = Duration::from_secs(5);
@@ -43,6 +43,8 @@ pub struct Standing {
     pub sitting: Option<Ticket>,
     /// It wants to be let go.
     pub leaving: bool,
+    /// As of which roster it has all the ledgers. None while it is blank.
+    pub caught_up: Option<Epoch>,
 }
 
 /// The one message between nodes about the store.
@@ -128,6 +130,8 @@ impl View {
         if self.generation() != Some(charter.generation) {
             (self.since, self.quorum_at, self.borrowed_lease) = (now, None, None);
             self.contacts.values_mut().for_each(|contact| contact.pledge_asked = None);
+            // The new store may give the number of a roster that never took office to another.
+            self.me.caught_up = self.me.caught_up.map(|_| 0);
         }
         self.spares.retain(|spare| charter.hosts().all(|host| host.address != *spare));
         self.charter = Some(charter);
@@ -257,9 +261,19 @@ impl View {
     pub fn lease_left(&self, now: Instant) -> Duration {
         let Some(charter) = &self.charter else { return Duration::ZERO };
         let asked = |host: &Host| self.contacts.get(&host.address)?.pledge_asked;
-        let carried_since = |&time: &Instant| charter.carried(|host| asked(host) >= Some(time));
+        let carried_since = |&time: &Instant| charter.vouched(|host| self.voice(host, asked(host) >= Some(time)));
         let own = charter.hosts().filter_map(asked).filter(carried_since).max().map(|time| time + LEASE);
         own.max(self.borrowed_lease).map_or(Duration::ZERO, |end| end.saturating_duration_since(now))
+    }
+
+    /// The weight of a host's word, if it has `spoken`.
+    pub fn voice(&self, host: &Host, spoken: bool) -> Voice {
+        let answer = self.contacts.get(&host.address).and_then(|contact| contact.answer.as_ref()).filter(|_| spoken);
+        match answer.map(|answer| answer.greeting.standing.caught_up) {
+            None => Voice::Silent,
+            Some(None) => Voice::Blank,
+            Some(Some(_)) => Voice::Remembers,
+        }
     }
 
     /// The last answer from an address, unless a greeting has failed since.
@@ -292,17 +306,19 @@ impl View {
                 self.seeds.join(", ")
             );
         };
-        let answers = |host: &Host| !self.is_gone(host, None);
-        if charter.carried(answers) {
+        let voice = |host: &Host| self.voice(host, !self.is_gone(host, None));
+        let Some(roster) = charter.rosters().find(|roster| !vouch(roster, voice)) else {
             return "the store (etcd) has no quorum, and is being restarted or replaced".into();
-        }
-        let roster = if is_majority(&charter.roster, answers) { &charter.former_roster } else { &charter.roster };
-        let silent: Vec<&str> = roster.iter().filter(|host| !answers(host)).map(|host| host.machine.as_str()).collect();
-        let (up, all) = (roster.len() - silent.len(), roster.len());
-        format!(
-            "{up} of the {all} machines that back the store are up, and it needs {}; down: {}",
-            all / 2 + 1,
-            silent.join(", ")
-        )
+        };
+        let machines = |wanted| -> Vec<&str> {
+            roster.iter().filter(|host| voice(host) == wanted).map(|host| host.machine.as_str()).collect()
+        };
+        let (down, blank, all) = (machines(Voice::Silent), machines(Voice::Blank), roster.len());
+        let (up, needed, down) = (all - down.len(), all / 2 + 1, down.join(", "));
+        let but = match blank.join(", ") {
+            blank if blank.is_empty() => blank,
+            blank => format!("; on an empty disk, which counts only once all are up: {blank}"),
+        };
+        format!("{up} of the {all} machines that back the store are up, and it needs {needed}; down: {down}{but}")
     }
 }

@@ -14,7 +14,7 @@ use axum::Router;
 use axum::extract::State;
 use axum::routing::post;
 use futures_util::{StreamExt, stream};
-use seamline_protocol::{Membership, StoreOp, StoreReply};
+use seamline_protocol::{Address, Membership, StoreOp, StoreReply};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -121,7 +121,8 @@ impl Registry {
     pub async fn tend(self: Arc<Self>, driver: Driver) {
         loop {
             sleep(FRESH.max(LOOK_EVERY * driver.membership().await.members.len() as u32).mul_f64(0.5 + chance())).await;
-            if !self.table.lock().unwrap().0.is_empty() {
+            // A newcomer reads it even if nobody asks: it may one day be the only node left that knows.
+            if !self.has_caught_up.load(Relaxed) || !self.table.lock().unwrap().0.is_empty() {
                 let _ = self.exchange(|_| Ok(())).await;
             }
         }
@@ -192,19 +193,21 @@ impl Registry {
         written.map_err(|why| Error::Unavailable(format!("the users cannot be saved: {why}")))
     }
 
-    /// Gives the table to every node that is up, and insists that most have it on disk.
+    /// Gives the table to every node that is up, and insists that most have it on disk. So must most of the roster, or
+    /// the other side of a cut could found a store that has never heard of the change.
     async fn announce(&self, table: &Table, membership: Membership) -> Result<(), Error> {
         let sealed = bytes::Bytes::from(seal(&self.credentials, table));
         let up = membership.members.into_iter().filter(|member| member.up);
-        let requests: Vec<_> =
-            up.map(|it| self.http.post(format!("https://{}{NEWS_PATH}", it.profile.address))).collect();
-        let nodes = requests.len();
-        let answers = stream::iter(requests).map(|request| request.body(sealed.clone()).timeout(NEWS_LIMIT).send());
-        let is_yes =
-            |answer: &reqwest::Result<reqwest::Response>| answer.as_ref().is_ok_and(|it| it.status().is_success());
-        let saved = answers.buffer_unordered(64).filter(|answer| std::future::ready(is_yes(answer))).count().await;
-        let too_few = || Error::Unavailable(format!("only {saved} of {nodes} nodes have saved the change; ask again"));
-        (2 * saved > nodes).then_some(()).ok_or_else(too_few)
+        let up: Vec<Address> = up.map(|member| member.profile.address).collect();
+        let tell = |address: Address| {
+            let request = self.http.post(format!("https://{address}{NEWS_PATH}")).body(sealed.clone());
+            async move { request.timeout(NEWS_LIMIT).send().await.ok()?.status().is_success().then_some(address) }
+        };
+        let answers = stream::iter(up.clone()).map(tell).buffer_unordered(64);
+        let saved: Vec<Address> = answers.filter_map(std::future::ready).collect().await;
+        let is_carried = self.store.roster().is_none_or(|roster| roster.is_carried(|address| saved.contains(address)));
+        let too_few = || Error::Unavailable(format!("only {} nodes have saved the change; ask again", saved.len()));
+        (2 * saved.len() > up.len() && is_carried).then_some(()).ok_or_else(too_few)
     }
 }
 

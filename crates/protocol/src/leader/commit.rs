@@ -9,7 +9,7 @@ use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::election::{SEAT_KEY, Seat};
 use crate::ledger::{Delta, Ledger, Part};
-use crate::{JobId, StoreOp, StoreReply};
+use crate::{Epoch, JobId, StoreOp, StoreReply};
 
 const JOBS_PREFIX: &str = "job";
 const CHANGES_MAX: usize = 100;
@@ -42,9 +42,10 @@ enum Step {
 
 pub struct Committer {
     pub seat: Seat,
-    /// The seat's value in the store, and the beat that it holds.
+    /// The seat's value in the store, and the beat and epoch that it holds.
     stored: Bytes,
     pub confirmed_beat: u64,
+    pub confirmed_epoch: Epoch,
     step: Option<Step>,
     /// The operation that is out for the step, and when it was sent.
     op: Option<u64>,
@@ -58,9 +59,10 @@ impl Committer {
     pub fn new(cx: &mut Context, seat: Seat) -> Committer {
         let (stored, step) = (encode(&seat), Some(Step::Load));
         let mut committer = Committer {
+            confirmed_beat: 0,
+            confirmed_epoch: seat.epoch,
             seat,
             stored,
-            confirmed_beat: 0,
             step,
             op: None,
             sent: cx.now,
@@ -149,7 +151,7 @@ impl Committer {
             }
             _ => return Some(Event::Deposed),
         };
-        (self.stored, self.confirmed_beat) = (transaction.seat, self.seat.beat);
+        (self.stored, self.confirmed_beat, self.confirmed_epoch) = (transaction.seat, self.seat.beat, self.seat.epoch);
         Some(Event::Committed(transaction.deltas))
     }
 }

@@ -14,6 +14,7 @@ mod loss;
 mod peers;
 mod placement;
 mod pool;
+mod quorum;
 mod requests;
 mod review;
 mod sessions;
@@ -34,7 +35,7 @@ use requests::Waiter;
 use crate::context::Context;
 use crate::election::Seat;
 use crate::follower::gap;
-use crate::ledger::{Delta, Part};
+use crate::ledger::{Delta, Part, Version};
 use crate::message::Message;
 use crate::plan::RunId;
 use crate::programs::Programs;
@@ -78,9 +79,6 @@ pub struct Leader {
     needy: Needy,
     /// When a node last came or went.
     last_turnover: Duration,
-    /// After a burial, "most nodes" may be only the small side of a cut. So nothing more is shown until the store has
-    /// confirmed this beat, begun after it: on the small side the store's lease has run out by then.
-    beat_after_burial: Option<u64>,
     /// Since when this node has been unable to open a program that others can.
     blind_since: Option<Duration>,
     /// Why it has to step down.
@@ -126,7 +124,6 @@ impl Leader {
             last_placed: Duration::ZERO,
             needy: Needy::default(),
             last_turnover: cx.now,
-            beat_after_burial: None,
             blind_since: None,
             resignation: None,
         }
@@ -189,18 +186,21 @@ impl Leader {
         self.publish(id);
     }
 
-    /// Shows the latest committed version that most nodes, on enough machines, have on disk.
+    /// Shows the latest committed version that enough nodes have on disk: most of those that are up, most of the
+    /// roster, and as many machines as a majority of replicas.
     fn show(&mut self, cx: &Context, id: JobId) {
-        let Some(job) = self.jobs.get_mut(&id).filter(|_| self.beat_after_burial.is_none()) else { return };
-        while let Some(version) = job.unshown.front() {
+        let Some(job) = self.jobs.get(&id) else { return };
+        let able = self.peers.up.values().filter(|peer| peer.disk_error.is_none()).count();
+        let is_witnessed = |version: &&Version| {
             let has_it = |peer: &Peer| peer.ledgers.get(&id).is_some_and(|report| report.durable.covers(version));
-            let able = self.peers.up.values().filter(|peer| peer.disk_error.is_none()).count();
-            let witnesses = self.peers.up.values().filter(|peer| has_it(peer)).count();
-            if witnesses * 2 <= able || self.peers.machines(&self.board.view, has_it) < cx.config.quorum() {
-                return;
-            }
-            job.shown = if job.shown.covers(version) { job.shown } else { *version };
-            job.unshown.pop_front();
+            self.peers.up.values().filter(|peer| has_it(peer)).count() * 2 > able
+                && self.is_carried(cx, has_it)
+                && self.peers.machines(&self.board.view, has_it) >= cx.config.quorum()
+        };
+        let witnessed = job.unshown.iter().take_while(is_witnessed).count();
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        for version in job.unshown.drain(..witnessed) {
+            job.shown = if job.shown.covers(&version) { job.shown } else { version };
         }
     }
 
@@ -237,9 +237,6 @@ impl Leader {
         if self.phase == Phase::Gathering && self.has_gathered(cx) {
             self.begin_leading(cx);
         }
-        if self.beat_after_burial.take_if(|beat| *beat <= self.committer.confirmed_beat).is_some() {
-            self.reported.extend(self.jobs.iter().filter(|(_, job)| !job.unshown.is_empty()).map(|(&id, _)| id));
-        }
         if self.phase == Phase::Leading {
             self.place(cx);
             while let Some(id) = self.reported.pop_first() {
@@ -248,6 +245,7 @@ impl Leader {
             self.place(cx);
             self.vouches = self.vouches || self.peers.machines(&self.board.view, |_| true) >= cx.config.replicas();
             self.serve(cx);
+            self.settle_arrears(cx);
         }
         self.commit(cx);
         self.send_news(cx);
@@ -257,7 +255,10 @@ impl Leader {
         let is_behind = |job: &Job| !job.committed.version().covers(&job.draft.version()) || job.has_to_shed();
         self.drafted.retain(|id| self.jobs.get(id).is_some_and(is_behind));
         let beat_is_due = !cx.config.is_alone() && self.committer.age(cx) >= 2 * cx.config.heartbeat;
-        if self.committer.is_idle() && (beat_is_due || !self.drafted.is_empty() || self.awaits_beat()) {
+        let epoch = cx.roster.as_ref().map_or(0, |roster| roster.epoch).max(self.committer.seat.epoch);
+        let has_news = !self.drafted.is_empty() || epoch > self.committer.seat.epoch;
+        if self.committer.is_idle() && (beat_is_due || has_news || self.awaits_beat()) {
+            self.committer.seat.epoch = epoch;
             let (nodes, view) = (self.peers.up.len(), &self.board.view);
             if self.phase == Phase::Leading {
                 self.committer.seat.nodes = nodes as u32;
@@ -265,8 +266,9 @@ impl Leader {
             // The winner of an election may be the very node that is cut off, so this cannot wait until it leads.
             if self.phase == Phase::Leading || cx.since(self.began) >= 2 * cx.config.heartbeat {
                 self.committer.seat.unsure = self.is_unsure(cx);
-                self.committer.seat.weak =
-                    nodes * 2 <= view.members.len() || self.peers.machines(view, |_| true) < cx.config.replicas();
+                self.committer.seat.weak = nodes * 2 <= view.members.len()
+                    || self.peers.machines(view, |_| true) < cx.config.replicas()
+                    || !self.has_heard_the_roster(cx);
             }
             let jobs = self.drafted.iter().map(|id| &self.jobs[id]);
             self.committer.commit(cx, jobs.map(Job::uncommitted));

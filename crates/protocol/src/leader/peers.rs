@@ -13,7 +13,7 @@ use crate::ledger::{Delta, Version};
 use crate::message::{Appetite, LedgerReport, Load, Message, News, ViewNews};
 use crate::plan::{RunId, ShardId};
 use crate::view::{Change, Place, View};
-use crate::{Address, JobId};
+use crate::{Address, Epoch, JobId};
 
 /// A node that is further behind gets the whole view.
 const CHANGES_KEPT: usize = 1 << 14;
@@ -67,6 +67,12 @@ impl Board {
     }
 }
 
+/// What a node has to have on disk to have caught up as of a roster.
+pub struct Arrears {
+    pub epoch: Epoch,
+    pub versions: Vec<(JobId, Version)>,
+}
+
 /// A node that is up, and what it last said.
 #[derive(Default)]
 pub struct Peer {
@@ -88,6 +94,9 @@ pub struct Peer {
     pub disk_error: Option<String>,
     pub disk_used: u64,
     pub leaving: bool,
+    pub is_blank: bool,
+    /// `None` until it has been charged.
+    pub arrears: Option<Arrears>,
     pub appetite: Appetite,
     /// It has been told whom to help since its last report.
     pub has_lender: bool,
@@ -110,6 +119,13 @@ impl Peer {
 
     pub fn known(&self, job: JobId) -> Version {
         self.ledgers.get(&job).map(|report| report.known).unwrap_or_default()
+    }
+
+    /// Strikes from its arrears what it has on disk by now.
+    pub fn settle_arrears(&mut self) {
+        let Some(Arrears { versions, .. }) = &mut self.arrears else { return };
+        versions.retain(|(id, owed)| !self.ledgers.get(id).map_or_else(Version::default, |it| it.durable).covers(owed));
+        versions.shrink_to_fit();
     }
 
     /// The ledgers of which it has more than we do, and our versions.
@@ -167,7 +183,9 @@ impl Peer {
             }
         }
         let discard = std::mem::take(&mut self.discard);
-        let news = News { ticket: self.ticket, report: self.report, ledgers, lacking, view, lender, discard };
+        let caught_up = self.arrears.as_ref().filter(|it| it.versions.is_empty()).map(|it| it.epoch);
+        let news =
+            News { ticket: self.ticket, report: self.report, ledgers, lacking, view, lender, discard, caught_up };
         cx.send(to, Message::News(Box::new(news)));
     }
 }

@@ -58,6 +58,7 @@ impl Leader {
     pub(super) fn place_job(&mut self, cx: &mut Context, pool: &mut Pool, id: JobId, held_by: Option<JobId>) -> bool {
         let no_disk = held_by.is_none().then(|| self.lack_of_disk(cx, id, |_| false)).flatten();
         let spared = self.spared(cx);
+        let too_few = lack_of_machines(cx, &self.board.view, &self.peers).or_else(|| self.lack_of_backers(cx));
         let Some(job) = self.jobs.get_mut(&id) else { return false };
         let Some(plan) = job.plan() else { return false };
         (job.unsettled, job.stirred) = (false, false);
@@ -68,7 +69,6 @@ impl Leader {
         let mut slots = old.clone();
         slots.resize(plan.shards as usize, Slot::default());
 
-        let too_few = lack_of_machines(cx, view, &self.peers);
         if too_few.is_none() {
             let most_are_up = self.peers.up.len() * 2 > view.members.len();
             job.mark_lost(cx, copies, &mut slots, Absence { last_turnover: self.last_turnover, most_are_up });

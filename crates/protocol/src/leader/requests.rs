@@ -46,8 +46,7 @@ impl Leader {
     }
 
     pub(super) fn awaits_beat(&self) -> bool {
-        let awaited = self.waiters.iter().filter_map(|waiter| waiter.needs.as_ref()).map(|(beat, _)| *beat);
-        awaited.chain(self.beat_after_burial).any(|beat| beat > self.committer.seat.beat)
+        self.waiters.iter().filter_map(|waiter| waiter.needs.as_ref()).any(|(beat, _)| *beat > self.committer.seat.beat)
     }
 
     pub(super) fn serve(&mut self, cx: &mut Context) {

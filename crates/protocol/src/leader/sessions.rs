@@ -57,7 +57,6 @@ impl Leader {
         if member.up {
             cx.log(format!("{} is down", member.profile.name));
             self.peers.up.remove(&place);
-            self.beat_after_burial = Some(self.committer.seat.beat + 1);
             self.turn_over(cx, place);
             self.post(Change::Member(place, Member { up: false, ..member }));
         }
@@ -71,7 +70,7 @@ impl Leader {
         self.last_turnover = cx.now;
     }
 
-    fn unsettle(&mut self) {
+    pub(super) fn unsettle(&mut self) {
         self.jobs.values_mut().for_each(|job| job.unsettled = true);
         self.reported
             .extend(self.jobs.iter().filter(|(_, job)| !job.retired || !job.unshown.is_empty()).map(|(&id, _)| id));
@@ -95,6 +94,7 @@ impl Leader {
         (peer.report, peer.last_heard, peer.view, peer.disk_used) =
             (report.number, cx.now, report.view, report.disk_used);
         (peer.loads, peer.appetite) = (std::mem::take(&mut report.loads).into_iter().collect(), report.appetite);
+        peer.is_blank = report.is_blank;
         for ledger in &report.ledgers {
             peer.ledgers.insert(ledger.job, *ledger);
             peer.unequal.insert(ledger.job);

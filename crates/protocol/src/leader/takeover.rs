@@ -66,7 +66,8 @@ impl Leader {
         let are_coming = up.len() > CROWD && cx.since(self.last_turnover) < 2 * cx.config.heartbeat;
         let patience = if are_coming { 5 * cx.config.failure_timeout } else { patience };
         let waited = cx.since(self.began) >= patience && !up.is_empty();
-        (all_came || waited) && self.drafted.is_empty() && up.values().all(|peer| peer.lacking(&self.jobs).is_empty())
+        let is_restored = self.drafted.is_empty() && up.values().all(|peer| peer.lacking(&self.jobs).is_empty());
+        (all_came || waited) && self.has_heard_the_roster(cx) && is_restored
     }
 
     /// Takes a leader that is leaving a step further: it names an heir in its seat, and once that is stored, resigns.

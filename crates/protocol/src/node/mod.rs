@@ -98,6 +98,11 @@ impl Node {
             Input::Finished(finished) => self.worker.finished(cx, &self.world, &mut self.programs, finished),
             Input::Disk(id, outcome) => self.disk_done(id, &outcome),
             Input::Store(id, outcome) => self.store_done(id, &outcome),
+            Input::Roster(roster) => {
+                if cx.roster.replace(roster) != cx.roster {
+                    self.leader.iter_mut().for_each(Leader::roster_changed);
+                }
+            }
         }
     }
 
@@ -153,7 +158,7 @@ impl Node {
     fn settle(&mut self) {
         if !self.started && self.storage.is_ready() {
             self.started = true;
-            self.world.witness.start(&mut self.storage);
+            self.world.witness.start(&mut self.cx, &mut self.storage);
             self.follower.start(&self.cx);
             self.election.look(&mut self.cx, Duration::ZERO);
         }
@@ -272,6 +277,7 @@ impl Node {
             disk_error: self.disk_error().cloned(),
             disk_used: self.storage.bytes() + self.blobs.bytes(),
             leaving: self.leaving,
+            is_blank: self.world.witness.is_blank(),
             pins: std::mem::take(&mut self.fetcher.pins),
             wire_bytes: std::mem::take(&mut self.cx.wire_bytes).into_iter().collect(),
             ..Report::default()

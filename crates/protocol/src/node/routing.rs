@@ -83,6 +83,9 @@ impl Node {
             world.witness.apply(storage, delta);
             touched.insert(delta.job);
         }
+        if let Some(epoch) = news.caught_up {
+            world.witness.catch_up(cx, storage, epoch);
+        }
         if std::mem::take(&mut self.follower.has_new_members) {
             self.blobs.next_offer = self.blobs.next_offer.min(cx.now + cx.config.heartbeat);
         }
@@ -153,6 +156,7 @@ impl Node {
                 Event::Durable(Key::Ledger { job, .. }, _) => _ = ledgers.insert(job),
                 Event::Lost(key @ Key::Entry { of, .. }) => holder.lost(of, key),
                 Event::Lost(Key::Ledger { job, .. }) => world.witness.lost(job),
+                Event::Durable(Key::CaughtUp, _) | Event::Lost(Key::CaughtUp) => {}
                 Event::Read(id, values) => holder.was_read(cx, world, storage, id, values),
             }
         }

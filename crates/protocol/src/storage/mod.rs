@@ -24,8 +24,18 @@ pub const PROBE_FILE: &str = "probe";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
-    Entry { of: ShardId, round: Round, form: Form },
-    Ledger { job: JobId, nonce: u32, part: PartName },
+    Entry {
+        of: ShardId,
+        round: Round,
+        form: Form,
+    },
+    Ledger {
+        job: JobId,
+        nonce: u32,
+        part: PartName,
+    },
+    /// An empty value, which says that this disk is not blank.
+    CaughtUp,
 }
 
 /// A later form of a round's entry takes the place of an earlier one, once it is durable.

@@ -54,6 +54,7 @@ impl<A> Cluster<A> {
                 self.schedule(host, time, Local::Disk(number, op));
             }
             Output::Store(number, op) => self.use_store(host, number, op),
+            Output::CaughtUp(_) => {}
             Output::Log(line) => {
                 self.chronicle.read_log(&line);
                 self.tell(format_args!("n{host}: {line}"));

@@ -1,5 +1,6 @@
 //! Nodes on a made-up clock that greet each other, do their duties and take the keeper's steps. A list of members
-//! stands for each store: it has a quorum wherever most of its voters run and can be reached.
+//! stands for each store: it has a quorum wherever most of its voters run and can be reached. There are no ledgers, so
+//! a node has caught up as soon as it has a lease.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -37,7 +38,8 @@ impl World {
         let seeds: Vec<String> = (0..machines.chars().count().min(3)).map(|i| format!("n{i}:1")).collect();
         for (i, machine) in machines.chars().enumerate() {
             let host = Host { address: format!("n{i}:1"), machine: machine.into() };
-            let me = Standing { host, offer: Some(Ticket(world.draw())), sitting: None, leaving: false };
+            let me =
+                Standing { host, offer: Some(Ticket(world.draw())), sitting: None, leaving: false, caught_up: None };
             world.nodes.push(Node {
                 view: View::new(me, seeds.clone(), None, world.now),
                 on_disk: None,
@@ -62,7 +64,8 @@ impl World {
     fn start(&mut self, i: usize, wiped: bool) {
         let offer = Some(Ticket(self.draw()));
         let node = &mut self.nodes[i];
-        let me = Standing { offer, sitting: None, ..node.view.me.clone() };
+        let caught_up = node.view.me.caught_up.filter(|_| !wiped).map(|_| 0);
+        let me = Standing { offer, sitting: None, caught_up, ..node.view.me.clone() };
         node.view = View::new(me, node.view.seeds.clone(), node.view.charter().cloned().filter(|_| !wiped), self.now);
         (node.up, node.on_disk) = (true, node.on_disk.filter(|_| !wiped));
     }
@@ -120,6 +123,9 @@ impl World {
     fn attend(&mut self, i: usize) {
         let offer = Some(Ticket(self.draw()));
         let Node { view, on_disk, disk_is_full, .. } = &mut self.nodes[i];
+        if !view.lease_left(self.now).is_zero() {
+            view.me.caught_up = view.charter().map(|charter| charter.epoch);
+        }
         if *disk_is_full {
             (view.me.sitting, *on_disk) = (None, None);
         }
@@ -245,9 +251,33 @@ fn a_lost_quorum_is_replaced_only_by_a_majority_of_the_machines() {
     world.kill(&[0, 1, 4]);
     assert_eq!((world.run(100), world.store()), (vec![], None));
     assert!(world.nodes[2].view.excuse().starts_with("2 of the 5 machines"));
-    world.start(4, true);
+    world.start(4, false);
     world.run(25);
     assert_eq!(world.store(), store(2, "cde"));
+}
+
+#[test]
+fn a_wiped_node_makes_no_majority_until_everybody_is_up() {
+    let mut world = World::new("abcde", 1);
+    world.kill(&[0, 1, 4]);
+    world.run(5);
+    world.start(4, true);
+    assert_eq!((world.run(100), world.store()), (vec![], None));
+    assert!(world.nodes[2].view.excuse().ends_with("only once all are up: e"));
+    (0..2).for_each(|i| world.start(i, true));
+    world.run(25);
+    assert_eq!((world.leased().len(), world.store().unwrap().0), (5, 2));
+}
+
+#[test]
+fn a_node_that_is_wiped_and_changes_sides_does_not_revive_the_roster_that_it_helped_to_replace() {
+    let mut world = World::new("abcde", 1);
+    (3..5).for_each(|i| world.nodes[i].side = 1);
+    world.run(20);
+    world.nodes[2].side = 1;
+    world.start(2, true);
+    world.run(60);
+    assert_eq!(world.leased().iter().map(|(i, _)| *i).collect::<Vec<_>>(), [0, 1]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use seamline_protocol::{MemoryStore, StoreOp, StoreReply};
 use tokio::runtime::Runtime;
 
 use crate::etcd::steward::random;
-use crate::etcd::{Charter, Etcd, EtcdConfig, Members, find_program};
+use crate::etcd::{Charter, Etcd, EtcdConfig, Members, StoreReport, find_program};
 use crate::trust::Credentials;
 use crate::{NodeConfig, net};
 
@@ -19,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(180);
 
 struct Cluster {
     /// Each node has a runtime of its own, so that dropping it ends all of its tasks and connections.
-    nodes: Vec<Option<(Etcd, Runtime)>>,
+    nodes: Vec<Option<(Arc<Etcd>, Runtime)>>,
     folder: tempfile::TempDir,
     ip: Ipv4Addr,
     credentials: Credentials,
@@ -63,7 +64,9 @@ impl Cluster {
             EtcdConfig::Ours { seeds: (0..3).map(|i| address(i).to_string()).collect(), program: Some(program) };
         let identity = self.credentials.identity(&[&self.ip.to_string()]).unwrap();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let etcd = runtime.block_on(async { Etcd::start(&node, config, &identity) }).unwrap();
+        let is_blank = !node.data.exists();
+        let etcd = Arc::new(runtime.block_on(async { Etcd::start(&node, config, &identity) }).unwrap());
+        runtime.spawn(keep_up(etcd.clone(), is_blank));
         let listener = runtime.block_on(tokio::net::TcpListener::bind(node.listen)).unwrap();
         runtime.spawn(net::serve(listener, identity.server, etcd.routes(), Default::default()));
         self.nodes[i] = Some((etcd, runtime));
@@ -94,7 +97,7 @@ impl Cluster {
     /// Waits until all running nodes know the same three voters and all of those run.
     fn settle(&self) -> Charter {
         until(|| {
-            let greet = |(etcd, _): &(Etcd, Runtime)| match &etcd.members {
+            let greet = |(etcd, _): &(Arc<Etcd>, Runtime)| match &etcd.members {
                 Members::Ours(steward) => steward.leased().ok().map(|_| steward.view().greeting(Instant::now())),
                 Members::Theirs(_) => None,
             };
@@ -118,6 +121,19 @@ impl Cluster {
             StoreReply::Values(values) => values.into_iter().map(|(key, _)| key).collect(),
             other => panic!("a read gave {other:?}"),
         }
+    }
+}
+
+/// The protocol's part. With no ledgers, a node has caught up as soon as it can use the store.
+async fn keep_up(etcd: Arc<Etcd>, is_blank: bool) {
+    if !is_blank {
+        etcd.catch_up(0);
+    }
+    loop {
+        if let Some(StoreReport { charter: Some(charter), trouble: None, .. }) = etcd.report() {
+            etcd.catch_up(charter.epoch);
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }
 

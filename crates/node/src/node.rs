@@ -58,6 +58,7 @@ impl Node {
         let peers = net::for_peers(peers.merge(store.routes()).merge(registry.clone().routes()));
         let mut tasks = JoinSet::new();
         tasks.spawn(registry.clone().tend(driver.clone()));
+        tasks.spawn(pass_on_rosters(store.clone(), driver.clone()));
         let service = Service::new(driver.clone(), config.memory_bytes);
         let host = http::Host { service, config, traffic: traffic.clone(), links, store: store.clone(), registry };
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
@@ -79,6 +80,15 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.driver.stop();
+    }
+}
+
+/// A roster cannot take office until the leader has heard of it, which should not wait for its next transaction.
+async fn pass_on_rosters(store: Arc<Etcd>, driver: Driver) {
+    let mut known = None;
+    loop {
+        let roster = store.next_roster(known.as_ref()).await;
+        driver.input(Input::Roster(known.insert(roster).clone()));
     }
 }
 
@@ -118,6 +128,7 @@ impl Surroundings for Cluster {
         let store = self.store.clone();
         self.runtime.spawn(async move {
             let outcome = store.apply(&op).await;
+            // The protocol must never take one store's answer while it goes by an earlier one's roster.
             store.roster().into_iter().for_each(|roster| driver.input(Input::Roster(roster)));
             driver.input(Input::Store(number, outcome));
         });

@@ -26,7 +26,7 @@ pub enum Input {
     Disk(u64, Result<DiskReply, String>),
     /// The outcome of the [`Output::Store`] with this number. After an error a transaction may still take effect.
     Store(u64, Result<StoreReply, String>),
-    /// The roster of the store whose outcome comes next. A store that cannot be replaced has none.
+    /// The store's roster, before any outcome of that store. One that cannot be replaced has none.
     Roster(Roster),
 }
 

@@ -122,6 +122,12 @@ impl Etcd {
         steward.view().charter().map(Charter::to_roster)
     }
 
+    /// Waits until that is no longer the `known` one.
+    pub async fn next_roster(&self, known: Option<&Roster>) -> Roster {
+        let Members::Ours(steward) = &self.members else { return std::future::pending().await };
+        steward.watch(|view| view.charter().map(Charter::to_roster).filter(|roster| Some(roster) != known)).await
+    }
+
     /// Takes the protocol's word that this node has caught up, as of a roster.
     pub fn catch_up(&self, epoch: Epoch) {
         if let Members::Ours(steward) = &self.members

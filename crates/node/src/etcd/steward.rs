@@ -36,7 +36,7 @@ pub struct StoreReport {
     pub charter: Option<Charter>,
     /// The node's own part.
     pub standing: Standing,
-    /// Why it cannot use the store, if it cannot.
+    /// Why it cannot use the store, or does not back it yet.
     pub trouble: Option<String>,
 }
 
@@ -110,18 +110,20 @@ impl Steward {
         self.wait_for(limit, |view| (!is_named(view)).then_some(())).await;
     }
 
-    /// Looks at the view now and after every change, until something is found or `limit` has passed.
-    pub(super) async fn wait_for<T>(&self, limit: Duration, look: impl Fn(&View) -> Option<T>) -> Option<T> {
+    /// Looks at the view now and after every change, until something is found.
+    pub(super) async fn watch<T>(&self, look: impl Fn(&View) -> Option<T>) -> T {
         let mut changed = self.changed.subscribe();
-        let search = async {
-            loop {
-                if let Some(found) = look(&self.view()) {
-                    return found;
-                }
-                let _ = changed.changed().await;
+        loop {
+            if let Some(found) = look(&self.view()) {
+                return found;
             }
-        };
-        timeout(limit, search).await.ok()
+            let _ = changed.changed().await;
+        }
+    }
+
+    /// The same, for at most `limit`.
+    pub(super) async fn wait_for<T>(&self, limit: Duration, look: impl Fn(&View) -> Option<T>) -> Option<T> {
+        timeout(limit, self.watch(look)).await.ok()
     }
 
     /// Notes that this node's member showed a quorum. If that is news, pledges can now be had.
@@ -206,7 +208,7 @@ impl Steward {
 
     /// What the node knows.
     pub fn report(&self) -> StoreReport {
-        let trouble = self.leased().err();
+        let trouble = self.leased().err().or_else(|| self.view().immaturity().map(String::from));
         let Greeting { standing, charter, .. } = self.view().greeting(Instant::now());
         StoreReport { charter, standing, trouble }
     }

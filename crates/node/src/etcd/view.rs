@@ -166,7 +166,7 @@ impl View {
         let is_outsider = |charter: &&Charter| charter.hosts().all(|host| host.address != self.me.host.address);
         let Some(charter) = self.charter.as_ref().filter(is_outsider) else { return circle };
         let drawn = [draw, draw >> 16].map(|draw| circle[draw % circle.len()].clone());
-        if charter.roster.len() < ROSTER_MAX && charter.roster.iter().all(|host| host.machine != self.me.host.machine) {
+        if self.is_wanted(charter) {
             return charter.seats.iter().map(|seat| seat.host.address.clone()).chain(drawn).collect();
         }
         // The rest of a large cluster calls only to renew its lease, and asks a second node once that is getting late.
@@ -296,6 +296,21 @@ impl View {
         let failing_since = self.contacts.get(&host.address).and_then(|contact| contact.failing_since);
         failing_since.is_some_and(|since| now.is_none_or(|now| now >= since + SILENCE))
             || self.standing(&host.address).is_some_and(|it| it.leaving || it.host.address != host.address)
+    }
+
+    /// Why the store would not yet outlast the loss of just any minority of the machines, for people.
+    pub fn immaturity(&self) -> Option<&'static str> {
+        let charter = self.charter.as_ref()?;
+        if self.me.caught_up.is_none() {
+            return Some("it has not caught up since it started on an empty disk");
+        }
+        let is_changing = self.is_insider() && !charter.former_roster.is_empty();
+        (is_changing || (self.is_wanted(charter) && !self.me.leaving)).then_some("the store's roster is changing")
+    }
+
+    /// Whether the roster has room for this node's machine, and lacks it.
+    fn is_wanted(&self, charter: &Charter) -> bool {
+        charter.roster.len() < ROSTER_MAX && charter.roster.iter().all(|host| host.machine != self.me.host.machine)
     }
 
     /// Why there is no lease, for people.

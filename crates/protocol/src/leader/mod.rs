@@ -134,7 +134,10 @@ impl Leader {
     }
 
     pub fn store_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<StoreReply, String>) {
-        match self.committer.store_done(cx, id, outcome) {
+        let epoch = self.committer.confirmed_epoch;
+        let event = self.committer.store_done(cx, id, outcome);
+        self.has_news |= epoch != self.committer.confirmed_epoch;
+        match event {
             Some(Event::Loaded(ledgers)) => self.load(cx, ledgers),
             Some(Event::Committed(deltas)) => deltas.iter().for_each(|delta| self.committed(delta)),
             Some(Event::Deposed) => {
@@ -245,7 +248,6 @@ impl Leader {
             self.place(cx);
             self.vouches = self.vouches || self.peers.machines(&self.board.view, |_| true) >= cx.config.replicas();
             self.serve(cx);
-            self.settle_arrears(cx);
         }
         self.commit(cx);
         self.send_news(cx);

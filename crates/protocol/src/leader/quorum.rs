@@ -4,6 +4,7 @@ use super::Leader;
 use super::peers::{Arrears, Peer};
 use crate::context::Context;
 use crate::roster::{Voice, is_majority, vouch};
+use crate::view::Place;
 use crate::{Address, Bug};
 
 impl Leader {
@@ -49,20 +50,18 @@ impl Leader {
         })
     }
 
-    /// Works out whether the nodes that have just reported have caught up.
+    /// Works out whether a node has caught up.
     ///
-    /// A node is charged with all that is committed when it joins, and again once the store has a seat that names a new
+    /// It is charged with all that is committed when it joins, and again once the store has a seat that names a new
     /// roster with the node on it. From then on that roster witnesses whatever is shown, by this leader or a later one.
-    pub(super) fn settle_arrears(&mut self, cx: &Context) {
-        let (Some(roster), epoch) = (&cx.roster, self.committer.confirmed_epoch) else { return };
-        for &place in &self.unanswered {
-            let Some(peer) = self.peers.up.get_mut(&place) else { continue };
-            let address = &self.board.view.members[place as usize].profile.address;
-            if peer.arrears.as_ref().is_none_or(|arrears| arrears.epoch < epoch && roster.members.contains(address)) {
-                let versions = self.jobs.iter().map(|(&id, job)| (id, job.committed.version())).collect();
-                peer.arrears = Some(Arrears { epoch, versions });
-            }
-            peer.settle_arrears();
+    pub(super) fn settle_arrears(&mut self, cx: &Context, place: Place) {
+        let (Some(roster), Some(peer)) = (&cx.roster, self.peers.up.get_mut(&place)) else { return };
+        let (address, epoch) =
+            (&self.board.view.members[place as usize].profile.address, self.committer.confirmed_epoch);
+        if peer.arrears.as_ref().is_none_or(|arrears| arrears.epoch < epoch && roster.members.contains(address)) {
+            let versions = self.jobs.iter().map(|(&id, job)| (id, job.committed.version())).collect();
+            peer.arrears = Some(Arrears { epoch, versions });
         }
+        peer.settle_arrears();
     }
 }

@@ -209,6 +209,9 @@ impl Leader {
         let on_the_way = self.peers.up.values().filter_map(|peer| peer.update).map(|(bytes, _)| bytes).sum();
         let mut room = UPDATE_BYTES_MAX.saturating_sub(on_the_way).min(UPDATE_BYTES_MAX / 64);
         while let Some(place) = self.unanswered.pop_first() {
+            if self.phase == Phase::Leading {
+                self.settle_arrears(cx, place);
+            }
             let Some(peer) = self.peers.up.get_mut(&place) else { continue };
             let view = (self.phase == Phase::Leading).then(|| peer.view_news(cx, &mut self.board, &mut room)).flatten();
             let address = &self.board.view.members[place as usize].profile.address;

@@ -11,7 +11,7 @@ use seamline_protocol::{MemoryStore, StoreOp, StoreReply};
 use tokio::runtime::Runtime;
 
 use crate::etcd::steward::random;
-use crate::etcd::{Charter, Etcd, EtcdConfig, Members, StoreReport, find_program};
+use crate::etcd::{Charter, Etcd, EtcdConfig, Members, find_program};
 use crate::trust::Credentials;
 use crate::{NodeConfig, net};
 
@@ -130,8 +130,10 @@ async fn keep_up(etcd: Arc<Etcd>, is_blank: bool) {
         etcd.catch_up(0);
     }
     loop {
-        if let Some(StoreReport { charter: Some(charter), trouble: None, .. }) = etcd.report() {
-            etcd.catch_up(charter.epoch);
+        if let (Members::Ours(steward), Some(roster)) = (&etcd.members, etcd.roster())
+            && steward.leased().is_ok()
+        {
+            etcd.catch_up(roster.epoch);
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }

@@ -1,4 +1,4 @@
-"""Stores on loopback: moto's S3 server, a web server with TLS, and a proxy that misbehaves in front of either."""
+"""Stores on loopback: two S3 servers, a web server with TLS, and a proxy that misbehaves in front of either."""
 import collections
 import contextlib
 import datetime
@@ -6,6 +6,7 @@ import http.client
 import http.server
 import ipaddress
 import logging
+import socket
 import ssl
 import threading
 from pathlib import Path
@@ -64,6 +65,25 @@ class S3:
 def s3(bucket):
     with serving(make_server("127.0.0.1", 0, create_backend_app("s3"), threaded=True)) as port:
         yield S3(port, bucket)
+
+
+@contextlib.contextmanager
+def strict_s3(bucket, folder):
+    """Unlike moto's, nanio's server checks the signature and the digest of each request. It needs Python 3.11."""
+    import uvicorn
+    from nanio.app import build_app
+    from nanio.auth.credentials import StaticCredentialResolver
+    from nanio.config import Settings
+
+    app = build_app(Settings(data_dir=folder, credentials=StaticCredentialResolver({KEY: SECRET})))
+    server, listener = uvicorn.Server(uvicorn.Config(app, log_level="error")), socket.create_server(("127.0.0.1", 0))
+    thread = threading.Thread(target=server.run, args=([listener],), daemon=True)
+    thread.start()
+    try:
+        yield S3(listener.getsockname()[1], bucket)
+    finally:
+        server.should_exit = True
+        thread.join()
 
 
 def certify(folder):

@@ -47,6 +47,22 @@ def test_every_format_from_s3(files, s3):
     assert "no such raster" in rasters.refusal("label", f"{s3.url}/absent.tif", *LOGITS, "--dry-run", env=s3.env())
 
 
+def test_every_kind_of_request_passes_a_server_that_checks_signatures(files, tmp_path):
+    odd, large = "été/a+b=c,(1)&~", rasters.write(tmp_path / "a.tif", np.random.default_rng(9).standard_normal((2, 1500, 1500), np.float32))
+    with stores.strict_s3("maps", tmp_path / "store") as s3:
+        s3.upload(files)
+        for name in MODELS:
+            assert jobs.label(f"{s3.url}/{name}", *LOGITS, env=s3.env()).answer == jobs.label(files / name, *LOGITS).answer, name
+        for ending in ("tif", "vrt", "zarr") * 2:
+            rasters.run("label", files / "cog.tif", *LOGITS, "-o", f"{s3.url}/{odd}.{ending}", env=s3.env())
+            pinned = jobs.label("mosaic:300x280,seed=1", "--pins", f"{s3.url}/{odd}.{ending}", env=s3.env())
+            assert (pinned.labels == jobs.label(files / "cog.tif", *LOGITS).labels).all()
+        rasters.run("label", large, "--scores", "logits", "--smoothing", 0, "-o", tmp_path / "b.npy", "--confidence", f"{s3.url}/b.tif", env=s3.env())
+        assert s3.client.head_object(Bucket=s3.bucket, Key="b.tif")["ETag"].endswith('-2"')
+        why = rasters.refusal("label", f"{s3.url}/cog.tif", *LOGITS, "--dry-run", env=s3.env() | {"AWS_SECRET_ACCESS_KEY": "wrong"})
+        assert "SignatureDoesNotMatch" in why
+
+
 def test_every_format_over_https(files, tmp_path):
     certificate = stores.certify(tmp_path)
     with stores.web(files, certificate) as port:

@@ -186,6 +186,10 @@ fn explain(error: object_store::Error) -> io::Error {
     match error {
         NotFound { .. } => io::Error::new(ErrorKind::NotFound, text),
         NotSupported { .. } => io::Error::new(ErrorKind::Unsupported, text),
+        // So some servers answer a range that reaches beyond the end, and all of them any range of an empty file.
+        Generic { .. } if ["400 Bad Request", "416 Range"].iter().any(|status| text.contains(status)) => {
+            io::Error::new(ErrorKind::Unsupported, text)
+        }
         PermissionDenied { .. } | Unauthenticated { .. } => {
             let fix = "check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and what they allow";
             io::Error::new(ErrorKind::PermissionDenied, format!("{text}; {fix}"))

@@ -4,7 +4,6 @@
 Each node gets a network namespace, and a token bucket in each direction. That takes root, `ip` and `tc`. The client's
 own link is not capped. With --shared, all of them and the client share one capped loopback instead. Every answer must be that of a single process.
 """
-import json
 import os
 import subprocess
 import sys
@@ -62,7 +61,7 @@ def start(cluster, nodes):
 def run(cluster, goal, seed, a):
     model, *options = JOBS[goal]
     arguments = (model.format(seed), *options)
-    expected = jobs.solve(goal, *arguments).done
+    expected = jobs.solve(goal, *arguments, suffix=".json" if goal == "learn" else ".npy").done
     said = lambda words: sum(log.read_text().count(words) for log in cluster.folder.glob("logs/*.log"))
     counts = lambda: (time.monotonic(), carried_bytes(a), said(" is down"), said("this node leads"))
     before, client = counts(), cluster.follow(*arguments, goal=goal)

@@ -52,6 +52,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Placement](placement.md) | Who runs and who holds each shard |
 | [Stragglers](stragglers.md) | How not to wait for the slowest machine |
 | [The transport](the-transport-between-nodes.md) | How a frozen peer delays nobody else |
+| [Thin links](thin-links.md) | Why two thirds of the traffic were repeats, and how to limit what a client holds |
 | [One process and its disk](one-process-and-its-disk.md) | Why a laptop runs the cluster's code |
 
 | For its users | |

@@ -52,3 +52,15 @@ Left as it is: the grids' and the graphs' `MarginalsConfig` have other keys and 
 counts a workspace only while its job runs, so the next job could be admitted into memory that was not there. The blocks of a weighted image, up to 36 MiB,
 stayed likewise. Both now go when their tile is done. We thought that the allocator would make this free, and it cost 8% of a round of learning. Making
 the cells as they are loaded, and no longer copying each state once more, brought that to about 2%, which is within the noise of the busy host that we measured on.
+
+## `node`
+Little here was dead; most of what went was said twice.
+
+| Was | Is |
+|---|---|
+| Two semaphores, a map of semaphores and two locks that limited clients, each in its own way | One `Quota` |
+| Three handlers that each drove the reading of tiles, one of them on the thread that serves the sockets | One `Decoder` |
+| Five sinks that each guessed the size of an output | The figure that admission uses |
+| A `Service` that acted for nobody until it was copied | One for each request, with its user |
+| Two ways to replace a file durably, two to make a request's key, two to read the time | One of each |
+| A driver that took the function which opens programs, and was only ever given one | It calls it |

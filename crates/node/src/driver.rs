@@ -1,15 +1,14 @@
 //! The loop that owns the protocol's state machine: inputs in, outputs out, and nothing that blocks in between.
 //!
-//! Its one queue needs no bound of its own. Packets hold a share of the network's backlog, requests are counted by the
-//! server, and everything else is the answer to something that the state machine asked for.
+//! Its one queue needs no bound of its own. Packets hold a share of the network's backlog, requests one of their
+//! [quota](crate::quota), and everything else is the answer to something that the state machine asked for.
 
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, mpsc};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use seamline_model::{InputError, Program};
 use seamline_protocol::{
     Address, Config, Epoch, Input, Lane, Membership, Mode, Node, Output, Packet, Refusal, Reply, Request, StoreOp,
 };
@@ -17,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::disk::Disk;
 use crate::pool::{Pool, Priority};
+use crate::{machine, programs};
 
 /// The most inputs that are handled before their outputs are started, so that a flood cannot hold back a heartbeat.
 const BATCH_MAX: usize = 256;
@@ -32,9 +32,6 @@ pub(crate) trait Surroundings: Send + 'static {
     /// Takes note of an [`Output::CaughtUp`].
     fn catch_up(&mut self, epoch: Epoch);
 }
-
-/// Makes a job's program from its spec. It may block, and may ask the driver for uploaded input.
-pub(crate) type Opener = fn(&[u8], &Driver) -> Result<Arc<dyn Program>, InputError>;
 
 enum Event {
     Input(Input),
@@ -55,7 +52,7 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// Starts the loop on a thread of its own. It runs until [`Driver::stop`].
-    pub fn start(config: Config, disk: Disk, surroundings: impl Surroundings, open: Opener) -> std::io::Result<Driver> {
+    pub fn start(config: Config, disk: Disk, surroundings: impl Surroundings) -> std::io::Result<Driver> {
         let (events, inbox) = mpsc::channel();
         let driver = Driver { events, threads: config.profile.threads as usize };
         let in_cluster = matches!(config.mode, Mode::Cluster { .. });
@@ -71,7 +68,6 @@ impl Driver {
             driver: driver.clone(),
             disk: Arc::new(Mutex::new(disk)),
             surroundings,
-            open,
             clock: Clock::start(),
             asked: HashMap::new(),
             requests: 0,
@@ -154,7 +150,7 @@ struct Clock(Duration, Instant);
 
 impl Clock {
     fn start() -> Clock {
-        Clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now())
+        Clock(machine::since_1970(), Instant::now())
     }
 
     fn now(&self) -> Duration {
@@ -166,7 +162,6 @@ struct Loop<S> {
     node: Node,
     driver: Driver,
     surroundings: S,
-    open: Opener,
     clock: Clock,
     disk: Arc<Mutex<Disk>>,
     solvers: Pool,
@@ -221,8 +216,7 @@ impl<S: Surroundings> Loop<S> {
                 }
             }
             Output::Open(job, spec) => {
-                let open = self.open;
-                self.openers.spawn(move || driver.input(Input::Opened(job, open(&spec, &driver))));
+                self.openers.spawn(move || driver.input(Input::Opened(job, programs::open(&spec, &driver))));
             }
             Output::Run(task) => self.solvers.spawn(move || driver.input(Input::Finished(task.run()))),
             Output::Disk(number, op) => {

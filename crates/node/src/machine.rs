@@ -1,6 +1,7 @@
-//! What this machine has to offer, for whoever did not say how much to use.
+//! What this machine has to offer: cores, memory, disk, the time and random numbers.
 
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 /// Taken where the system will not say.
 const MEMORY_BYTES_GUESS: u64 = 4 << 30;
@@ -39,6 +40,20 @@ pub(crate) fn free_disk_bytes(path: &Path) -> std::io::Result<u64> {
 /// A number that no other process will draw.
 pub(crate) fn random() -> u64 {
     getrandom::u64().expect("the system has random numbers")
+}
+
+/// A number from 0 to 1.
+pub(crate) fn chance() -> f64 {
+    random() as f64 / u64::MAX as f64
+}
+
+/// A key for a request, by which a repeat of it is known.
+pub(crate) fn random_key() -> String {
+    format!("{:016x}{:016x}", random(), random())
+}
+
+pub(crate) fn since_1970() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 /// The least of the physical memory and the limits of all enclosing control groups, of version 1 or 2.

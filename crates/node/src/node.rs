@@ -13,9 +13,9 @@ use crate::disk::Disk;
 use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig};
 use crate::net::{self, Links, Traffic};
-use crate::service::Service;
+use crate::quota::Quotas;
 use crate::trust::{Credentials, Registry};
-use crate::{NodeConfig, http, machine, programs};
+use crate::{NodeConfig, http, machine};
 
 /// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
 const OWN_MEMORY_BYTES: u64 = 32 << 20;
@@ -50,7 +50,7 @@ impl Node {
         let traffic = Arc::new(Traffic::default());
         let links = Links::new(&config.cluster, identity.client, traffic.clone());
         let surroundings = Cluster { links: links.clone(), store: store.clone(), runtime: Handle::current() };
-        let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings, programs::open)
+        let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings)
             .map_err(|error| format!("cannot start a thread: {error}"))?;
 
         let inbound = driver.clone();
@@ -59,8 +59,16 @@ impl Node {
         let mut tasks = JoinSet::new();
         tasks.spawn(registry.clone().tend(driver.clone()));
         tasks.spawn(pass_on_rosters(store.clone(), driver.clone()));
-        let service = Service::new(driver.clone(), config.memory_bytes);
-        let host = http::Host { service, config, traffic: traffic.clone(), links, store: store.clone(), registry };
+        let quotas = Arc::new(Quotas::new(config.memory_bytes));
+        let host = http::Host {
+            driver: driver.clone(),
+            quotas,
+            config,
+            traffic: traffic.clone(),
+            links,
+            store: store.clone(),
+            registry,
+        };
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
         Ok(Node { driver, store, _tasks: tasks })
     }

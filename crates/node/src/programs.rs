@@ -11,7 +11,7 @@ use crate::driver::Driver;
 
 const _: () = assert!(seamline_job::BLOB_BYTES_MAX <= BlobId::BYTES_MAX);
 
-/// The driver's [`Opener`](crate::driver::Opener).
+/// It may block, and may ask the driver for uploaded input.
 pub(crate) fn open(spec: &[u8], driver: &Driver) -> Result<Arc<dyn Program>, InputError> {
     Spec::decode(spec)?.program(Arc::new(driver.clone()))
 }

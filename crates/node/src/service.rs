@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::{Stream, stream};
 use seamline_job::Spec;
 use seamline_model::{Round, TileId};
-use seamline_protocol::{BlobId, Claim, JobId, Membership, Outline, Reply, Request, Submission};
+use seamline_protocol::{BlobId, Claim, JobId, Outline, Reply, Request, Submission};
 use serde_json::Value;
 
 use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position, UsageView};
@@ -28,36 +28,15 @@ macro_rules! ask {
     };
 }
 
+/// A node, acting for one user.
 #[derive(Clone)]
 pub(crate) struct Service {
-    driver: Driver,
-    user: User,
-    quotas: Arc<Quotas>,
+    pub driver: Driver,
+    pub quotas: Arc<Quotas>,
+    pub user: User,
 }
 
 impl Service {
-    /// One that acts for nobody yet, in a process that may use so much memory.
-    pub fn new(driver: Driver, memory_bytes: u64) -> Service {
-        let user = User { name: String::new(), role: Role::Viewer, ..User::first_operator() };
-        Service { driver, user, quotas: Arc::new(Quotas::new(memory_bytes)) }
-    }
-
-    pub fn user(&self) -> &str {
-        &self.user.name
-    }
-
-    pub fn quotas(&self) -> &Arc<Quotas> {
-        &self.quotas
-    }
-
-    pub fn acting_for(&self, user: User) -> Service {
-        Service { user, ..self.clone() }
-    }
-
-    pub async fn membership(&self) -> Membership {
-        self.driver.membership().await
-    }
-
     pub async fn submit(&self, request: JobRequest) -> Result<JobView, Error> {
         let submitted =
             ask!(self, Request::Submit(self.prepare(request).await?), Reply::Status(status) => status.into());
@@ -77,7 +56,7 @@ impl Service {
             return Err(Error::Invalid(format!("a job's key must have 1 to {KEY_BYTES_MAX} bytes")));
         }
         let claim = self.user.claim(request.priority)?;
-        let (driver, turn) = (self.driver.clone(), self.quotas.checks.take(self.user(), 1).await);
+        let (driver, turn) = (self.driver.clone(), self.quotas.checks.take(&self.user.name, 1).await);
         let prepared = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             submission(request, claim, &driver)
@@ -168,7 +147,7 @@ impl Service {
         if !(1..=most).contains(&tiles.len()) {
             return Err(Error::Invalid(format!("ask for 1 to {most} tiles of that job at a time")));
         }
-        let share = self.quotas.memory.take_soon(self.user(), tiles.len() * output_bytes as usize).await?;
+        let share = self.quotas.memory.take_soon(&self.user.name, tiles.len() * output_bytes as usize).await?;
         // The protocol goes on gathering though the client has gone, and so must the share be held.
         let service = self.clone();
         let gathering = async move {

@@ -39,9 +39,8 @@ pub struct JobRequest {
 impl JobRequest {
     /// A request with a new key.
     pub fn new(goal: Goal, model: Input, config: Settings) -> JobRequest {
-        let key = format!("{:016x}{:016x}", crate::machine::random(), crate::machine::random());
         JobRequest {
-            key,
+            key: crate::machine::random_key(),
             goal,
             model,
             reading: Reading::default(),

@@ -11,4 +11,4 @@ pub(crate) use events::{Narrator, Position};
 pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, State, Window};
 pub use nodes::{MemberView, NodeView, UsageView};
 pub use seamline_protocol::{JobId, Priority};
-pub use users::UserRequest;
+pub(crate) use users::UserRequest;

@@ -8,7 +8,7 @@ use crate::trust::Role;
 /// A user to add.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct UserRequest {
+pub(crate) struct UserRequest {
     /// Requests with the same key and name give one token, so a request is safe to repeat.
     pub key: String,
     /// What to call the user.

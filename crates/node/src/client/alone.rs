@@ -1,17 +1,17 @@
 //! One process alone: the same driver as in a cluster, with no peers and a map for a store.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
 
 use bytes::Bytes;
 use seamline_io::Size;
 use seamline_protocol::{Address, Config, Epoch, Input, Lane, MemoryStore, Mode, Profile, StoreOp};
 
 use crate::api::{Error, JobRequest};
-use crate::disk::Disk;
+use crate::disk::{Disk, replace_file};
 use crate::driver::{Driver, Surroundings};
-use crate::{machine, programs};
+use crate::machine;
 
 /// What the process needs besides its job: code, stacks, and the labels on their way to a file.
 const OWN_MEMORY_BYTES: u64 = 16 << 20;
@@ -60,7 +60,7 @@ impl Alone {
         if self.memory_bytes.is_none() {
             config.resident_bytes = RESIDENT_BYTES_PER_THREAD * u64::from(config.profile.threads);
         }
-        Driver::start(config, disk, MemoryStore::default(), programs::open)
+        Driver::start(config, disk, MemoryStore::default())
             .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))
     }
 
@@ -79,7 +79,7 @@ impl Alone {
                 path.display()
             ))),
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                write_durably(folder, &path, &job).map_err(|error| self.unusable(&error))
+                replace_file(&path, job).map_err(|error| self.unusable(&error))
             }
             Err(error) => Err(self.unusable(&error)),
         }
@@ -107,14 +107,6 @@ impl Alone {
         };
         Error::Invalid(format!("the folder {} cannot hold the job's state: {error}; {fix}", folder.display()))
     }
-}
-
-fn write_durably(folder: &Path, path: &Path, content: &[u8]) -> io::Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(content)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(folder)?.sync_all()
 }
 
 impl Surroundings for MemoryStore {

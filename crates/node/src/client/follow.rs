@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use super::nodes::{broken, send};
-use super::remote::{FORGOTTEN_MAX, RETRY_AFTER, Remote};
+use super::remote::{FORGOTTEN_MAX, RETRY_AFTER, RETRY_AFTER_MAX, Remote};
 use crate::api::{Error, JobId, Narrator, Position};
 
 /// A node says something at least once a second. After this much silence the client tries another.
@@ -72,7 +72,7 @@ pub(super) async fn follow<E: From<Error>>(
         if silence > PAUSE_AFTER && !follower.position.paused {
             follower.tell(&json!({"event": "paused", "reason": why}))?;
         }
-        sleep((silence / 10).clamp(RETRY_AFTER[0], RETRY_AFTER[1])).await;
+        sleep((silence / 10).clamp(RETRY_AFTER, RETRY_AFTER_MAX)).await;
     }
 }
 

@@ -21,7 +21,7 @@ use serde_json::Value;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::api::{BestView, Error, EstimateView, JobId, JobRequest, JobView, MemberView, Narrator, Position};
-use crate::driver::Driver;
+use crate::quota::Quotas;
 use crate::service::Service;
 use crate::tiles;
 use crate::trust::{Token, User};
@@ -38,7 +38,7 @@ pub struct Client {
 }
 
 enum Place {
-    Alone(Alone, Service, Driver),
+    Alone(Alone, Service),
     Cluster(Remote),
 }
 
@@ -46,8 +46,9 @@ impl Client {
     /// Runs jobs in this process, with no sockets and no other software.
     pub fn alone(settings: Alone) -> Result<Client, Error> {
         let driver = settings.start()?;
-        let service = Service::new(driver.clone(), settings.memory_bytes()).acting_for(User::first_operator());
-        Client::new(Builder::new_current_thread().enable_time(), Place::Alone(settings, service, driver))
+        let quotas = Quotas::new(settings.memory_bytes()).into();
+        let service = Service { driver, quotas, user: User::first_operator() };
+        Client::new(Builder::new_current_thread().enable_time(), Place::Alone(settings, service))
     }
 
     /// Runs jobs on the cluster with this folder, or with nodes at these URLs, separated by commas. A call fails if
@@ -83,7 +84,7 @@ impl Client {
     /// Starts a job, or queues it. Once this returns no crash can lose the job, and to repeat it starts no second one.
     pub fn submit(&self, request: &JobRequest) -> Result<JobId, Error> {
         let status = match &self.place {
-            Place::Alone(settings, service, _) => {
+            Place::Alone(settings, service) => {
                 let mut request = request.clone();
                 settings.claim(&mut request)?;
                 self.wait(service.submit(request)).map_err(|error| match error {
@@ -99,7 +100,7 @@ impl Client {
     /// Says what a job would need, and starts nothing.
     pub fn estimate(&self, request: &JobRequest) -> Result<EstimateView, Error> {
         match &self.place {
-            Place::Alone(settings, service, _) => {
+            Place::Alone(settings, service) => {
                 let estimate = self.wait(service.estimate(request.clone()))?;
                 Ok(EstimateView { refusal: estimate.refusal.map(|refusal| settings.advise(refusal)), ..estimate })
             }
@@ -118,7 +119,7 @@ impl Client {
     /// The nodes, as the leader last described them.
     pub fn nodes(&self) -> Result<Vec<MemberView>, Error> {
         match &self.place {
-            Place::Alone(_, service, _) => Ok(MemberView::all(self.runtime.block_on(service.membership()))),
+            Place::Alone(_, service) => Ok(MemberView::all(self.runtime.block_on(service.driver.membership()))),
             Place::Cluster(remote) => self.wait(remote.call(Method::GET, "nodes")),
         }
     }
@@ -126,7 +127,7 @@ impl Client {
     /// Every job that is remembered, oldest first.
     pub fn jobs(&self) -> Result<Vec<JobView>, Error> {
         match &self.place {
-            Place::Alone(_, service, _) => self.wait(service.jobs()),
+            Place::Alone(_, service) => self.wait(service.jobs()),
             Place::Cluster(remote) => self.wait(remote.read("jobs", Vec::as_slice)),
         }
     }
@@ -134,7 +135,7 @@ impl Client {
     /// Where a job stands.
     pub fn status(&self, job: JobId) -> Result<JobView, Error> {
         match &self.place {
-            Place::Alone(_, service, _) => self.wait(service.status(job)),
+            Place::Alone(_, service) => self.wait(service.status(job)),
             Place::Cluster(remote) => self.wait(remote.read(&format!("jobs/{job}"), slice::from_ref)),
         }
     }
@@ -142,7 +143,7 @@ impl Client {
     /// Stops a job, unless it has ended. Its saved rounds can still be fetched.
     pub fn cancel(&self, job: JobId) -> Result<JobView, Error> {
         match &self.place {
-            Place::Alone(_, service, _) => self.wait(service.cancel(job)),
+            Place::Alone(_, service) => self.wait(service.cancel(job)),
             Place::Cluster(remote) => self.wait(remote.call(Method::POST, &format!("jobs/{job}/cancel"))),
         }
     }
@@ -150,7 +151,7 @@ impl Client {
     /// Removes a job that has ended, with its results and its input.
     pub fn forget(&self, job: JobId) -> Result<(), Error> {
         match &self.place {
-            Place::Alone(_, service, _) => self.wait(service.forget(job)),
+            Place::Alone(_, service) => self.wait(service.forget(job)),
             Place::Cluster(remote) => self.wait(remote.call::<Value>(Method::DELETE, &format!("jobs/{job}"))).map(drop),
         }
     }
@@ -166,7 +167,7 @@ impl Client {
         let position = Position { from, ..Position::default() };
         let last = match &self.place {
             Place::Cluster(remote) => self.wait(follow::follow(remote, job, position, sink))?,
-            Place::Alone(_, service, _) => self.wait(async {
+            Place::Alone(_, service) => self.wait(async {
                 let (mut batches, mut last) = (std::pin::pin!(service.events(job, position)), Value::Null);
                 while let Some(events) = batches.try_next().await? {
                     for event in events {
@@ -187,7 +188,7 @@ impl Client {
     /// The best answer that a job has saved so far. It is kept while it is being [read](Client::read).
     pub fn best(&self, job: JobId) -> Result<BestView, Error> {
         match &self.place {
-            Place::Alone(_, service, _) => self.wait(service.best(job)),
+            Place::Alone(_, service) => self.wait(service.best(job)),
             Place::Cluster(remote) => {
                 self.wait(remote.read(&format!("jobs/{job}/best"), |best: &BestView| slice::from_ref(&best.status)))
             }
@@ -240,14 +241,14 @@ impl Client {
 impl Place {
     async fn put_blob(&self, content: Bytes) -> Result<String, Error> {
         match self {
-            Place::Alone(_, service, _) => service.put_blob(content).await.map(|blob| blob.to_string()),
+            Place::Alone(_, service) => service.put_blob(content).await.map(|blob| blob.to_string()),
             Place::Cluster(remote) => remote.put_blob(content).await,
         }
     }
 
     async fn outputs(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
         match self {
-            Place::Alone(_, service, _) => Ok(service.outputs(job, round, tiles).await?.0),
+            Place::Alone(_, service) => Ok(service.outputs(job, round, tiles).await?.0),
             Place::Cluster(remote) => remote.outputs(job, round, tiles).await,
         }
     }
@@ -255,8 +256,8 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        if let Place::Alone(_, _, driver) = self {
-            driver.stop();
+        if let Place::Alone(_, service) = self {
+            service.driver.stop();
         }
     }
 }

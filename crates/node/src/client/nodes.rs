@@ -32,7 +32,8 @@ const HEAD_START: Duration = Duration::from_millis(50);
 const SAMPLE: usize = 12;
 
 /// How often a client asks which nodes there are, and how much less often for each that there is.
-const LEARN_EVERY: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(30)];
+const LEARN_EVERY: Duration = Duration::from_secs(1);
+const LEARN_PAUSE_PER_NODE: Duration = Duration::from_millis(30);
 
 /// The nodes of one cluster, as far as a client knows them.
 pub(super) struct Nodes {
@@ -98,9 +99,8 @@ impl Nodes {
     pub async fn keep_up(&self, node: &str) {
         let is_due = {
             let known = self.known.lock().unwrap();
-            known
-                .learned
-                .is_none_or(|then| then.elapsed() > LEARN_EVERY[0] + LEARN_EVERY[1] * known.addresses.len() as u32)
+            let pause = LEARN_EVERY + LEARN_PAUSE_PER_NODE * known.addresses.len() as u32;
+            known.learned.is_none_or(|then| then.elapsed() > pause)
         };
         if is_due {
             // A node that fails here will fail in what it is really wanted for, too.

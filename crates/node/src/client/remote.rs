@@ -18,8 +18,9 @@ use crate::api::{Error, JobId, JobRequest, JobView};
 use crate::tiles;
 use crate::trust::Token;
 
-/// The wait before a request is repeated. It doubles from the first of these to the second.
-pub(super) const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(500)];
+/// The wait before a request is repeated. It doubles, up to a limit.
+pub(super) const RETRY_AFTER: Duration = Duration::from_millis(20);
+pub(super) const RETRY_AFTER_MAX: Duration = Duration::from_millis(500);
 
 /// How long a command waits for a cluster that it has never reached. Most likely that is not running.
 const UNREACHED_MAX: Duration = Duration::from_secs(10);
@@ -63,7 +64,7 @@ impl Remote {
     }
 
     pub(super) async fn persist<T>(&self, attempt: impl AsyncFn(&str) -> Result<T, Error>) -> Result<T, Error> {
-        let (start, mut wait) = (Instant::now(), RETRY_AFTER[0]);
+        let (start, mut wait) = (Instant::now(), RETRY_AFTER);
         loop {
             let mut why = "no node answers".to_owned();
             if let Some(node) = self.node(start).await? {
@@ -77,7 +78,7 @@ impl Remote {
                 return Err(Error::Unavailable(format!("{} is unavailable: {why}", self.nodes.name)));
             }
             sleep(wait).await;
-            wait = (wait * 2).min(RETRY_AFTER[1]);
+            wait = (wait * 2).min(RETRY_AFTER_MAX);
         }
     }
 

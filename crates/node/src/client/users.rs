@@ -7,14 +7,13 @@ use serde_json::Value;
 use super::remote::Remote;
 use super::{Client, Place};
 use crate::api::{Error, UserRequest};
-use crate::machine::random;
+use crate::machine::random_key;
 use crate::trust::{Role, Token, User};
 
 impl Client {
     /// Adds a user, whose token is not to be had again.
     pub fn add_user(&self, name: &str, role: Role, priority: Priority) -> Result<Token, Error> {
-        let request =
-            UserRequest { key: format!("{:016x}{:016x}", random(), random()), name: name.into(), role, priority };
+        let request = UserRequest { key: random_key(), name: name.into(), role, priority };
         let reply: Value = self.runtime.block_on(self.cluster()?.post("users", &request))?;
         reply["token"].as_str().unwrap_or_default().parse().map_err(Error::Unavailable)
     }

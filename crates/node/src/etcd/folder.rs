@@ -5,7 +5,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use super::charter::{Charter, Ticket};
-use crate::trust::{Identity, write_privately};
+use crate::disk::replace_file;
+use crate::trust::Identity;
 
 /// `DATA/etcd`.
 #[derive(Clone, Debug)]
@@ -50,8 +51,8 @@ impl Folder {
     /// Writes those two.
     pub fn save_identity(&self, identity: &Identity) -> io::Result<()> {
         let [own, authority] = self.identity();
-        write_privately(&own, &identity.own_pem)?;
-        write_privately(&authority, &identity.authority_pem)
+        replace_file(&own, &identity.own_pem)?;
+        replace_file(&authority, &identity.authority_pem)
     }
 
     /// Where the member's own messages go.

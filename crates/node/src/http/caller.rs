@@ -91,7 +91,7 @@ impl FromRequestParts<Arc<Host>> for Looking {
     type Rejection = Error;
 
     async fn from_request_parts(request: &mut Parts, host: &Arc<Host>) -> Result<Looking, Error> {
-        at_least(Role::Viewer, request).map(|user| Looking(host.service.acting_for(user)))
+        at_least(Role::Viewer, request).map(|user| Looking(host.acting_for(user)))
     }
 }
 
@@ -99,7 +99,7 @@ impl FromRequestParts<Arc<Host>> for Acting {
     type Rejection = Error;
 
     async fn from_request_parts(request: &mut Parts, host: &Arc<Host>) -> Result<Acting, Error> {
-        at_least(Role::User, request).map(|user| Acting(host.service.acting_for(user)))
+        at_least(Role::User, request).map(|user| Acting(host.acting_for(user)))
     }
 }
 

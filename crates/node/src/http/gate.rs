@@ -56,7 +56,7 @@ pub(super) async fn pass(State(host): Hosted, request: Request, next: Next) -> R
     // Before anything is held, so that a stranger cannot use up the room.
     let in_use = head.extensions.remove::<InUse>();
     let caller = caller::identify(&host, &head).await?;
-    let (quotas, user) = (host.service.quotas().clone(), caller.user.name.clone());
+    let (quotas, user) = (host.quotas.clone(), caller.user.name.clone());
     head.extensions.insert(caller);
     let ticket = Ticket { _held: (quotas.requests.take_now(&user, 1)?, in_use), quotas, user };
     let body = ticket.receive(&head, body).await?;

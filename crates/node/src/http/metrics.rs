@@ -13,6 +13,7 @@ use prometheus_client::registry::Registry;
 use tokio::time::timeout;
 
 use super::Hosted;
+use super::caller::Looking;
 use crate::api::{JobView, NodeView, State as JobState, UsageView};
 
 /// A leader that has lost its store still tells what it can.
@@ -20,12 +21,12 @@ const STORE_WAIT: Duration = Duration::from_secs(3);
 
 type Labels = Vec<(&'static str, String)>;
 
-pub(super) async fn scrape(State(host): Hosted) -> impl IntoResponse {
+pub(super) async fn scrape(State(host): Hosted, Looking(service): Looking) -> impl IntoResponse {
     let (node, mut registry) = (host.describe().await, Registry::with_prefix("seamline"));
     add_node(&mut registry, &node);
     if node.leader
         && let Ok((Ok(jobs), Ok(usage))) =
-            timeout(STORE_WAIT, async { tokio::join!(host.service.jobs(), host.service.usage()) }).await
+            timeout(STORE_WAIT, async { tokio::join!(service.jobs(), service.usage()) }).await
     {
         add_jobs(&mut registry, &jobs);
         add_usage(&mut registry, &usage);

@@ -1,6 +1,7 @@
 //! The HTTP and JSON API that every node serves. `docs/http-api.md` describes it for users.
 
 mod caller;
+mod extract;
 mod gate;
 mod jobs;
 mod metrics;
@@ -15,19 +16,23 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router, middleware};
 
+use self::caller::Looking;
 use crate::NodeConfig;
 use crate::api::{Error, MemberView, NodeView, UsageView};
+use crate::driver::Driver;
 use crate::etcd::{Etcd, StoreReport};
 use crate::net::{Links, Traffic};
+use crate::quota::Quotas;
 use crate::service::Service;
-use crate::trust::Registry;
+use crate::trust::{Registry, User};
 
 const BLOBS_PATH: &str = "/v1/blobs";
 
 /// The node that serves.
 pub(crate) struct Host {
     pub config: NodeConfig,
-    pub service: Service,
+    pub driver: Driver,
+    pub quotas: Arc<Quotas>,
     pub traffic: Arc<Traffic>,
     pub links: Arc<Links>,
     pub store: Arc<Etcd>,
@@ -68,8 +73,12 @@ pub(crate) fn routes(host: Host) -> Router {
 }
 
 impl Host {
+    fn acting_for(&self, user: User) -> Service {
+        Service { driver: self.driver.clone(), quotas: self.quotas.clone(), user }
+    }
+
     async fn describe(&self) -> NodeView {
-        let (config, membership) = (&self.config, self.service.membership().await);
+        let (config, membership) = (&self.config, self.driver.membership().await);
         NodeView {
             name: config.name.clone(),
             machine: config.machine.clone(),
@@ -92,8 +101,8 @@ async fn node(State(host): Hosted) -> Json<NodeView> {
     Json(host.describe().await)
 }
 
-async fn usage(State(host): Hosted) -> Result<Json<Vec<UsageView>>, Error> {
-    host.service.usage().await.map(Json)
+async fn usage(Looking(service): Looking) -> Result<Json<Vec<UsageView>>, Error> {
+    service.usage().await.map(Json)
 }
 
 async fn store(State(host): Hosted) -> Result<Json<StoreReport>, Error> {
@@ -101,5 +110,5 @@ async fn store(State(host): Hosted) -> Result<Json<StoreReport>, Error> {
 }
 
 async fn nodes(State(host): Hosted) -> Json<Vec<MemberView>> {
-    Json(MemberView::all(host.service.membership().await))
+    Json(MemberView::all(host.driver.membership().await))
 }

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::caller::Looking;
-use super::jobs::Job;
+use super::extract::Job;
 use super::results::{Decoder, garbled};
 use crate::api::Error;
 

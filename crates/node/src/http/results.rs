@@ -12,8 +12,8 @@ use serde::Deserialize;
 use tokio::runtime::Handle;
 
 use super::caller::{Acting, Looking};
+use super::extract::{Job, JsonBody};
 use super::gate::Paid;
-use super::jobs::{Job, JsonBody};
 use crate::api::{BestView, Error, JobId, Window};
 use crate::quota::Share;
 use crate::service::Service;
@@ -48,7 +48,7 @@ pub(super) struct Decoder {
 
 impl Decoder {
     pub async fn wait(service: &Service, job: JobId, round: Round, best: &BestView) -> Decoder {
-        let _turn = Arc::new(service.quotas().decoders.take(service.user(), 1).await);
+        let _turn = Arc::new(service.quotas.decoders.take(&service.user.name, 1).await);
         Decoder { service: service.clone(), job, round, output_bytes: best.output_bytes, _turn }
     }
 
@@ -68,7 +68,7 @@ impl Decoder {
 
     /// The turn is held until there is memory for the answer, so that few answers are ever without any.
     pub async fn answer(self, bytes: Vec<u8>) -> Result<impl IntoResponse, Error> {
-        let share = self.service.quotas().memory.take_soon(self.service.user(), bytes.len()).await?;
+        let share = self.service.quotas.memory.take_soon(&self.service.user.name, bytes.len()).await?;
         Ok((Extension(Paid::with(share)), bytes))
     }
 }

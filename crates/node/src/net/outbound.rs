@@ -36,8 +36,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// TCP knows only that the peer's kernel took the bytes. Whether the peer still reads the stream is asked this often.
 const PING_EVERY: Duration = Duration::from_secs(2);
 
-/// How long the answer may take, by lane. On a slow link a ping waits behind a window of records.
-const PING_TIMEOUTS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(15)];
+/// How long the answer may take. In the bulk lane a ping waits behind a window of records.
+const PING_TIMEOUT: Duration = Duration::from_secs(4);
+const BULK_PING_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The wait after a failure, so that a dead peer is not called once for each packet.
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
@@ -129,7 +130,7 @@ impl Links {
         let endpoint = Endpoint::from_shared(format!("http://{}", link.address))?
             .buffer_size(1)
             .http2_keep_alive_interval(PING_EVERY)
-            .keep_alive_timeout(PING_TIMEOUTS[link.lane as usize])
+            .keep_alive_timeout(if link.lane == Lane::Bulk { BULK_PING_TIMEOUT } else { PING_TIMEOUT })
             .keep_alive_while_idle(true);
         let mut peer = tonic::client::Grpc::new(endpoint.connect_with_connector(connector).await?);
 

@@ -10,7 +10,7 @@
 //! their names, and nothing expires or has to be renewed.
 
 use std::fs::{self, Permissions};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -21,6 +21,7 @@ use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 
 use super::tls::{Fingerprint, Identity, fingerprint};
 use super::token::Token;
+use crate::disk::replace_file;
 
 const KEY_FILE: &str = "cluster.key";
 const CERTIFICATE_FILE: &str = "ca.pem";
@@ -64,9 +65,9 @@ impl Credentials {
         }
         fs::create_dir_all(parent)?;
         let draft = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir_in(parent)?;
-        write_privately(&draft.path().join(KEY_FILE), &(new.authority.key().serialize_pem() + &new.certificate_pem))?;
-        write_privately(&draft.path().join(Credentials::TOKEN_FILE), &(new.operator_token().reveal() + "\n"))?;
-        write_privately(&draft.path().join(CERTIFICATE_FILE), &new.certificate_pem)?;
+        replace_file(&draft.path().join(KEY_FILE), new.authority.key().serialize_pem() + &new.certificate_pem)?;
+        replace_file(&draft.path().join(Credentials::TOKEN_FILE), new.operator_token().reveal() + "\n")?;
+        replace_file(&draft.path().join(CERTIFICATE_FILE), &new.certificate_pem)?;
         // Of several machines that do this at once on a shared disk, one wins.
         fs::rename(draft.path(), &folder).or_else(|error| if exists() { Ok(()) } else { Err(error) })?;
         fs::File::open(parent)?.sync_all()
@@ -135,16 +136,6 @@ impl Credentials {
     fn sealed_token(&self, secret: [u8; 16]) -> Token {
         Token { cluster: self.cluster, secret, seal: half(self.seal("token", &secret)) }
     }
-}
-
-/// Replaces a file, durably and all at once, by one that only its owner can read.
-pub(crate) fn write_privately(path: &Path, content: &str) -> io::Result<()> {
-    let folder = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(content.as_bytes())?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    fs::File::open(folder)?.sync_all()
 }
 
 fn authority_params() -> CertificateParams {

@@ -16,7 +16,6 @@ mod token;
 mod users;
 
 pub use credentials::Credentials;
-pub(crate) use credentials::write_privately;
 pub(crate) use registry::{Registry, TokenHash};
 pub use tls::{Identity, foreign_config};
 pub use token::Token;

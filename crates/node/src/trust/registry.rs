@@ -8,7 +8,7 @@
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::extract::State;
@@ -19,10 +19,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::users::Table;
-use super::{Credentials, Token, User, write_privately};
+use super::{Credentials, Token, User};
 use crate::api::Error;
+use crate::disk::replace_file;
 use crate::driver::Driver;
 use crate::etcd::Etcd;
+use crate::machine::{chance, since_1970};
 
 /// In the store, and on the disk.
 const NAME: &str = "users";
@@ -187,7 +189,7 @@ impl Registry {
         let write = move || {
             let file = self.file.lock().unwrap();
             let sealed = seal(&self.credentials, &self.table.lock().unwrap());
-            write_privately(&file, &sealed)
+            replace_file(&file, sealed)
         };
         let written = tokio::task::spawn_blocking(write).await.unwrap_or_else(|why| Err(why.into()));
         written.map_err(|why| Error::Unavailable(format!("the users cannot be saved: {why}")))
@@ -225,13 +227,4 @@ fn unseal(credentials: &Credentials, sealed: &[u8]) -> Table {
         serde_json::from_str(json).ok().filter(|_| is_ours)
     };
     read().unwrap_or_default()
-}
-
-fn since_1970() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
-/// From 0 to 1.
-fn chance() -> f64 {
-    crate::machine::random() as f64 / u64::MAX as f64
 }

@@ -85,7 +85,8 @@ impl Link {
     pub fn pack_large(&mut self, packet: &mut Packet, room: usize) -> (usize, Vec<Subject>) {
         let (mut packed, mut subjects) = (0, Vec::new());
         while self.rest.is_none()
-            && let Some((message, bytes)) = self.large.pop_front_if(|(_, bytes)| packed == 0 || packed + *bytes <= room)
+            && self.large.front().is_some_and(|(_, bytes)| packed == 0 || packed + bytes <= room)
+            && let Some((message, bytes)) = self.large.pop_front()
         {
             self.large_bytes -= bytes;
             if bytes <= room {
@@ -115,7 +116,8 @@ impl Link {
     /// The next flight that is over, if the packet with this number has arrived: all before that one have arrived
     /// too, or never will.
     pub fn land(&mut self, number: u64) -> Option<Flight> {
-        let flight = self.flights.pop_front_if(|flight| flight.number <= number)?;
+        let flight =
+            self.flights.front().is_some_and(|flight| flight.number <= number).then(|| self.flights.pop_front())??;
         flight.subjects.iter().for_each(|subject| _ = self.subjects.remove(subject));
         self.flying_bytes -= flight.bytes;
         self.window.delivered += flight.bytes;

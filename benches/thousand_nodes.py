@@ -32,16 +32,24 @@ def usage(cluster):
     return found
 
 
+def upheavals(cluster):
+    """How many stores have been founded, how many nodes have taken the lead, and how many were taken for dead."""
+    text = "".join(log.read_text() for log in cluster.folder.glob("logs/*.log"))
+    return [text.count(words) for words in ("found store", "this node leads", " is down")]
+
+
 def load(cluster, action):
-    """Does `action`. Returns its result, and the load of the last leader, the busiest etcd and the mean node."""
-    before, started = usage(cluster), time.monotonic()
+    """Does `action`. Returns its result, the upheavals meanwhile, and the load of the last leader, the busiest etcd and
+    the mean node."""
+    earlier, before, started = upheavals(cluster), usage(cluster), time.monotonic()
     result = action()
     seconds, after = time.monotonic() - started, usage(cluster)
     costs = {pid: (100 * (cpu - before.get(pid, [0])[0]) / seconds, memory) for pid, (cpu, memory) in after.items()}
     leader = costs[cluster.pids[cluster.leader()]]
     nodes = [costs.pop(pid) for pid in cluster.pids.values() if pid in costs]
     mean = [sum(column) / len(column) for column in zip(*nodes)]
-    return result, [f"{share:.1f}%, {memory:.0f}" for share, memory in (leader, max(costs.values()), mean)]
+    changes = [now - then for now, then in zip(upheavals(cluster), earlier)]
+    return result, changes + [f"{share:.1f}%, {memory:.0f}" for share, memory in (leader, max(costs.values()), mean)]
 
 
 def follow(cluster, arguments, expected, victims):
@@ -69,7 +77,7 @@ def run(seed, folder, a):
     cluster, started, draw = rig.Cluster(folder / "cluster"), time.monotonic(), random.Random(seed)
     try:
         cluster.up("--nodes", a.nodes, "--threads", 1, "--memory", "512MiB")
-        bench.row(seed, "`cluster up`", "", f"{time.monotonic() - started:.1f}", *[""] * 6)
+        bench.row(seed, "`cluster up`", "", f"{time.monotonic() - started:.1f}", *[""] * 3, *upheavals(cluster), *[""] * 3)
         bench.row(seed, "idle", *[""] * 5, *load(cluster, lambda: time.sleep(IDLE_SECONDS))[1])
         for kills in (False, True):
             for name, arguments in models.items():
@@ -90,7 +98,8 @@ if __name__ == "__main__":
     a = cli.parse_args()
     seeds = bench.seeds(a)
     print("Loads are in percent of a core, and private MiB at the end.\n")
-    bench.header("seed", "job", "killed", "seconds", "rounds", "s/round", "digest", "leader", "etcd", "a node")
+    figures = "seed", "job", "killed", "seconds", "rounds", "s/round", "digest"
+    bench.header(*figures, "new stores", "new leaders", "taken for dead", "leader", "etcd", "a node")
     for seed in seeds:
         with bench.scratch() as folder:
             run(seed, Path(folder), a)

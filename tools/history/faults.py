@@ -178,8 +178,8 @@ def retire(draw, everyone):
 
 
 def unseat(draw, everyone):
-    """The whole store goes, for long enough to be replaced, and then comes back."""
-    return draw.choice([down, frozen])(everyone[:3], draw.uniform(9, 22))
+    """The whole store goes, mostly for long enough to be replaced, and then comes back."""
+    return draw.choice([down, frozen])(everyone[:3], draw.choice([draw.uniform(9, 14), draw.uniform(20, 34), draw.uniform(20, 34)]))
 
 
 def changing_of_the_guard(draw, everyone):
@@ -230,11 +230,11 @@ def timetable(seed, kinds, machines, seconds):
 
 
 def flip_bits(disk, where):
-    """Flips one bit in each of 40 files of a node's "jobs", or in the log or the database of its "etcd". Returns how many."""
+    """Flips one bit in each of 40 files of a node's "jobs", or of its "etcd": two of any, and perhaps its log or database. Returns how many."""
     files = [path for path in disk.rglob("*") if ("etcd" in path.relative_to(disk).parts) == (where == "etcd") and path.is_file()]
-    files = files if where == "jobs" else [path for path in files if path.suffix == ".wal" or path.name == "db"]
-    flipped = 0
-    for path in random.sample(files, min(len(files), 40 if where == "jobs" else 1)):
+    some = lambda files, count: random.sample(files, min(len(files), count))
+    vital, flipped = [path for path in files if path.suffix == ".wal" or path.name == "db"], 0
+    for path in some(files, 40) if where == "jobs" else some(files, 2) + some(vital, random.randint(0, 1)):
         with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
             if data := file.read().rstrip(b"\0"):
                 at = next(at for at in map(random.randrange, itertools.repeat(len(data))) if data[at])

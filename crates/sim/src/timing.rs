@@ -67,7 +67,8 @@ pub struct Trial {
     /// Makes the machines differ up to twofold, and a twentieth of the model five times dearer.
     #[arg(long)]
     pub uneven: bool,
-    /// Like a hard job on shared hosts: tiles keep states, hot spots are 20 times dearer, machines differ sevenfold.
+    /// Like a hard job on shared hosts: tiles keep states and work by turns, hot spots are 20 times dearer, and
+    /// machines differ sevenfold.
     #[arg(long)]
     pub hard: bool,
     /// Makes one machine ten times slower.
@@ -222,7 +223,8 @@ impl Trial {
                 1
             };
             let percent = 75 + mix(u64::from(tile.0) << 32 | u64::from(round)) % 51;
-            tile_micros * heat * percent / if round == 0 { 800 } else { 100 }
+            let turn = if hard { 2 * ((row + column + u64::from(round)) % 2) } else { 1 };
+            tile_micros * heat * turn * percent / if round == 0 { 800 } else { 100 }
         };
         Source::new(Arc::new(program), Box::new(cost))
     }

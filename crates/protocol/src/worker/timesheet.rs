@@ -12,7 +12,7 @@ pub struct Timesheet {
     /// Spent on the round under way.
     present: Duration,
     /// Spent on the last rounds, the latest first.
-    past: [Option<Duration>; 2],
+    past: [Option<Duration>; 4],
     /// For the last saved round and each later one.
     rounds: BTreeMap<Round, Cost>,
 }
@@ -40,16 +40,18 @@ impl Timesheet {
         let before = self.rounds.values().next_back().map_or(Duration::ZERO, |cost| cost.replay);
         let replay = if kind == Kind::Plain { before + own } else { Duration::ZERO };
         self.rounds.insert(round, Cost { own, replay });
-        self.past = [Some(own.max(Duration::from_nanos(1))), self.past[0]];
+        self.past.rotate_right(1);
+        self.past[0] = Some(own);
     }
 
     pub fn forget_before(&mut self, round: Round) {
         self.rounds = self.rounds.split_off(&round);
     }
 
-    /// The time that a round takes. The lesser of two, so that a freeze does not pass for slowness.
+    /// The time that a round takes. Rounds count in pairs, since a tile may rest in every other one. Of two pairs the
+    /// lesser counts, so that a freeze does not pass for slowness.
     pub fn pace(&self) -> Option<Duration> {
-        Some(self.past[0]?.min(self.past[1]?))
+        self.past.chunks(2).filter_map(|pair| Some((pair[0]? + pair[1]?) / 2)).min()
     }
 
     /// The time that a new runner would take to get as far, if it loads every round or has to run the unsaved ones.

@@ -82,7 +82,7 @@ impl Worker {
         let (of, tiles) = (loan.of, header.plan.tiles(loan.of.shard));
         let program = programs.get(cx, of.run.job, &header)?;
         if loan.tiles.iter().all(|&(index, _)| (index as usize) < tiles.len()) {
-            let work = Work::Advance { first: tiles.start, loan, awake_max: usize::MAX };
+            let work = Work::Advance { first: tiles.start, loan, awake_max: usize::MAX, upcoming: None };
             self.start(cx, Out { of, owner: Owner::Lender(lender), started: cx.now }, program, work);
         }
         Some(())

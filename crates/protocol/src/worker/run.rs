@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_model::Round;
+use seamline_model::{Round, TileId};
 
 use super::helper::Repayment;
 use super::runner::{Runner, Wish};
@@ -84,6 +84,12 @@ impl Run {
     /// The first round that some shard has not sealed.
     pub fn oldest_round(&self) -> Option<Round> {
         self.rounds.first().map(|&(round, _)| round)
+    }
+
+    /// The first tile of the shard that is the next to begin a round.
+    pub fn next_to_begin(&self, round: Round) -> Option<TileId> {
+        let &(.., shard) = self.wishes.range((round, Wish::Begin, 0)..=(round, Wish::Begin, Shard::MAX)).next()?;
+        Some(TileId(self.header.plan.tiles(shard).start))
     }
 
     pub fn runner(&self, shard: Shard) -> Option<&Runner> {

@@ -102,7 +102,9 @@ impl Worker {
         // Threads share a shard only when there are too few shards of this round to go round.
         let rivals = run.wishes.iter().take(budget.lanes).take_while(|wish| wish.0 == round).count();
         let (share, limits) = ((budget.lanes - self.tasks.len()).div_ceil(rivals.max(1)), run.limits(round));
-        let (work, life) = run.with(shard, |runner| Some((runner.work(cx, world, share, limits)?, runner.life)))??;
+        let beyond = run.next_to_begin(round);
+        let (work, life) =
+            run.with(shard, |runner| Some((runner.work(cx, world, share, limits, beyond)?, runner.life)))??;
         self.turns.grant(&run.header.submission.claim, job, budget.lanes as u32);
         self.start(cx, Out { of, owner: Owner::Runner(life), started: cx.now }, program, work);
         Some(())

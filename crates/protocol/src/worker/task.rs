@@ -39,6 +39,8 @@ pub(super) enum Work {
         first: u32,
         loan: Loan,
         awake_max: usize,
+        /// The tile that is likely to be asked after these. A task often has just one, and could read nothing ahead.
+        upcoming: Option<TileId>,
     },
     Seal {
         layout: Arc<Layout>,
@@ -79,13 +81,13 @@ impl Work {
                 let restored = shard::restore(program, &layout, &log, &directives, stale)?;
                 Ok(Outcome::Restored(layout, restored))
             }
-            Work::Advance { first, loan: Loan { of, round, directive, tiles }, mut awake_max } => {
+            Work::Advance { first, loan: Loan { of, round, directive, tiles }, mut awake_max, upcoming } => {
                 let (mut steps, mut rest) = (Vec::new(), tiles.into_iter());
                 while awake_max > 0
                     && let Some((index, tile)) = rest.next()
                 {
-                    if let Some((next, _)) = rest.as_slice().first() {
-                        program.expect(TileId(first + next), round);
+                    if let Some(next) = rest.as_slice().first().map(|(next, _)| TileId(first + next)).or(upcoming) {
+                        program.expect(next, round);
                     }
                     let step = tile.step(program, TileId(first + index), round, &directive)?;
                     awake_max -= usize::from(step.is_some());

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_model::{Program, Round};
+use seamline_model::{Program, Round, TileId};
 
 use super::cargo::Cargo;
 use super::helper::{Loan, Repayment};
@@ -211,12 +211,23 @@ impl Runner {
     }
 
     /// The work for its wish. Advancing takes a `share`th of the tiles still to be asked, within the `limits`.
-    pub fn work(&mut self, cx: &mut Context, world: &World, share: usize, limits: TaskLimits) -> Option<Work> {
+    /// Once this shard has none left, the node will go on with the tile `beyond`.
+    pub fn work(
+        &mut self,
+        cx: &mut Context,
+        world: &World,
+        share: usize,
+        limits: TaskLimits,
+        beyond: Option<TileId>,
+    ) -> Option<Work> {
         let Some(layout) = self.layout.clone() else { return self.restore(cx, world) };
         self.tasks += 1;
         self.cargo.discard_file(cx);
         if let Some(loan) = self.lend(cx, share, limits.asked, None) {
-            return Some(Work::Advance { first: self.plan.tiles(self.id.shard).start, loan, awake_max: limits.awake });
+            let first = self.plan.tiles(self.id.shard).start;
+            let queued = if let Stage::Advancing { queue, .. } = &self.stage { queue.front() } else { None };
+            let upcoming = queued.map(|index| TileId(first + index)).or(beyond);
+            return Some(Work::Advance { first, loan, awake_max: limits.awake, upcoming });
         }
         self.stage = Stage::Sealing;
         let (tiles, books) = (std::mem::take(&mut self.cargo.tiles), std::mem::take(&mut self.books));

@@ -48,7 +48,8 @@ pub enum Message {
     Sums(Sums),
     WantSums(SumsRequest),
 
-    WantLoan(RunId),
+    /// Asks for tiles of this round or an earlier one.
+    WantLoan(RunId, Round),
     /// `None` if the lender has nothing left to lend.
     Loan(Option<Loan>),
     Repayment(Repayment),

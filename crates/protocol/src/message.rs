@@ -48,8 +48,7 @@ pub enum Message {
     Sums(Sums),
     WantSums(SumsRequest),
 
-    /// Asks for tiles of this round or an earlier one.
-    WantLoan(RunId, Round),
+    WantLoan(RunId),
     /// `None` if the lender has nothing left to lend.
     Loan(Option<Loan>),
     Repayment(Repayment),

@@ -57,7 +57,7 @@ impl Node {
             (Message::Outputs(id, shard, outputs), _) => self.fetcher.take(cx, id, shard, outputs),
 
             (Message::WantSums(request), _) => worker.want_sums(cx, world, programs, &from, request),
-            (Message::WantLoan(run, round), _) => worker.lend(cx, world, &from, run, round),
+            (Message::WantLoan(run), _) => worker.lend(cx, world, &from, run),
             (Message::Loan(loan), _) => worker.borrow(cx, from, loan),
             (Message::Repayment(paid), _) => worker.repay(cx, world, paid),
             (message, _) => self.blobs.receive(cx, world, storage.bytes(), from, message),

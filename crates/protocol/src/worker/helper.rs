@@ -1,5 +1,5 @@
 //! Working for another node. One that has done its share of the frontier round borrows tiles, a tenth of a second's
-//! worth at a time, from one that has not. And one that has nothing to do borrows from the node that it waits for.
+//! worth at a time, from one that has not.
 //!
 //! A loan is a copy of a pure function's arguments, so nothing changes hands and nothing can be lost. The lender takes
 //! whichever result comes first, and queues the tiles again if none comes soon: that is all there is to backups.
@@ -55,8 +55,6 @@ pub struct Lender {
     pub run: RunId,
     pub header: Arc<Header>,
     pub address: Address,
-    /// The round that we wait for, or else we help with the frontier.
-    pub awaited: Option<Round>,
     /// When we asked for the loan that has not come yet.
     asked: Option<Duration>,
 }
@@ -71,20 +69,16 @@ pub struct Helper {
 }
 
 impl Helper {
-    pub fn may_ask(&self, address: &Address) -> bool {
-        self.refusals.len() < REFUSALS_MAX && self.refusals.iter().all(|(refused, _)| refused != address)
-    }
-
-    pub fn serve(&mut self, run: RunId, header: Arc<Header>, address: Address, awaited: Option<Round>) {
-        if self.may_ask(&address) {
-            self.lender.get_or_insert(Lender { run, header, address, awaited, asked: None });
+    pub fn serve(&mut self, run: RunId, header: Arc<Header>, address: Address) {
+        if self.refusals.len() < REFUSALS_MAX && self.refusals.iter().all(|(refused, _)| *refused != address) {
+            self.lender.get_or_insert(Lender { run, header, address, asked: None });
         }
     }
 
-    pub fn ask(&mut self, cx: &mut Context, frontier: Round) {
+    pub fn ask(&mut self, cx: &mut Context) {
         if let Some(lender) = self.lender.as_mut().filter(|lender| lender.asked.is_none() && self.loans.is_empty()) {
             lender.asked = Some(cx.now);
-            cx.send(&lender.address, Message::WantLoan(lender.run, lender.awaited.unwrap_or(frontier)));
+            cx.send(&lender.address, Message::WantLoan(lender.run));
         }
     }
 

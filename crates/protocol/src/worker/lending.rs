@@ -5,7 +5,7 @@ use seamline_model::Round;
 use super::helper::{Helper, Loan, Repayment};
 use super::run::Run;
 use super::runner::Wish;
-use super::schedule::{ROUNDS_FEW, directive_if_due};
+use super::schedule::directive_if_due;
 use super::task::Work;
 use super::{Out, Owner, Worker};
 use crate::Address;
@@ -20,17 +20,16 @@ const LOAN_TASKS: usize = 3;
 const LOAN_SHARE: usize = 4;
 
 impl Worker {
-    pub fn lend(&mut self, cx: &mut Context, world: &World, helper: &Address, run: RunId, latest: Round) {
-        let loan = self.make_loan(cx, world, run, latest);
+    pub fn lend(&mut self, cx: &mut Context, world: &World, helper: &Address, run: RunId) {
+        let loan = self.make_loan(cx, world, run);
         self.changed |= loan.is_none();
         cx.send(helper, Message::Loan(loan));
     }
 
-    fn make_loan(&mut self, cx: &mut Context, world: &World, id: RunId, latest: Round) -> Option<Loan> {
-        let frontier = world.view.standing(id).filter(|standing| standing.is_running())?.frontier;
+    fn make_loan(&mut self, cx: &mut Context, world: &World, id: RunId) -> Option<Loan> {
+        let round = world.view.standing(id).filter(|standing| standing.is_running())?.frontier;
         let run = self.run(id)?;
-        let mut rounds = frontier..=latest.min(frontier.saturating_add(run.header.plan.window));
-        let (round, (wish, shard)) = rounds.find_map(|round| Some((round, shard_to_lend(cx, run, round)?)))?;
+        let (wish, shard) = shard_to_lend(run, round)?;
         let directive = directive_if_due(world, run, round, false)?;
         // The helper has one loan to finish first, and may be half as fast.
         let tiles = LOAN_TASKS * run.limits(round).asked;
@@ -55,7 +54,7 @@ impl Worker {
         let header = world.ledger(run.job).and_then(|ledger| ledger.header.clone());
         let free = job_memory(cx.config.profile.memory).saturating_sub(self.bytes());
         if let Some(header) = header.filter(|header| header.plan.task_memory() <= free && lender != cx.address()) {
-            self.helper.serve(run, header, lender.clone(), None);
+            self.helper.serve(run, header, lender.clone());
         }
     }
 
@@ -94,40 +93,20 @@ impl Worker {
         self.helper.loans.retain(|(.., loan)| world.end(loan.of.run.job).is_none());
         let behind = self.is_behind(world);
         self.changed |= std::mem::replace(&mut self.was_behind, behind) && !behind;
-        if self.helper.lender.is_none() {
-            self.help_awaited(cx, world);
-        }
         match &self.helper.lender {
             Some(_) if behind => self.helper.lender = None,
             Some(lender) if world.end(lender.run.job).is_some() => self.helper = Helper::default(),
-            Some(lender) if programs.get(cx, lender.run.job, &lender.header).is_some() => {
-                self.helper.ask(cx, world.view.frontier(lender.run))
-            }
+            Some(lender) if programs.get(cx, lender.run.job, &lender.header).is_some() => self.helper.ask(cx),
             _ => {}
-        }
-    }
-
-    /// Turns to the node whose borders we have waited for the longest.
-    fn help_awaited(&mut self, cx: &Context, world: &World) {
-        for run in self.runs.values().filter(|run| world.view.frontier(run.id) > ROUNDS_FEW) {
-            let is_far =
-                |round: Round| self.tasks.is_empty() || run.wishes.first().is_some_and(|own| own.0 >= round + 3);
-            let awaited = run
-                .awaited()
-                .take_while(|&(round, _)| is_far(round))
-                .find(|(_, peer)| *peer != cx.address() && self.helper.may_ask(peer));
-            if let Some((round, peer)) = awaited {
-                self.helper.serve(run.id, run.header.clone(), peer.clone(), Some(round));
-            }
         }
     }
 }
 
 /// The shard that we would get to last. One that helpers have begun is finished first, so that few are half done.
-fn shard_to_lend(cx: &Context, run: &Run, round: Round) -> Option<(Wish, Shard)> {
+fn shard_to_lend(run: &Run, round: Round) -> Option<(Wish, Shard)> {
     let wishes = run.wishes.range((round, Wish::Continue, 0)..=(round, Wish::Begin, Shard::MAX)).rev();
-    let mut last_first =
-        wishes.map(|&(_, wish, shard)| (wish, shard)).filter(|&(_, shard)| run.is_worth_lending(cx, shard));
+    let is_here = |&(_, shard): &(Wish, Shard)| run.runner(shard).is_some_and(|runner| runner.cargo.is_here());
+    let mut last_first = wishes.map(|&(_, wish, shard)| (wish, shard)).filter(is_here);
     // The first of the begun shards is the one that our own threads are on.
     let mut begun = last_first.clone().filter(|&(wish, _)| wish == Wish::Continue);
     begun.next().filter(|_| begun.next().is_some()).or_else(|| last_first.next())

@@ -8,7 +8,6 @@ use seamline_model::{Round, TileId};
 
 use super::helper::Repayment;
 use super::runner::{Runner, Wish};
-use crate::Address;
 use crate::context::Context;
 use crate::ledger::Header;
 use crate::message::{Load, Spare};
@@ -91,21 +90,6 @@ impl Run {
     pub fn next_to_begin(&self, round: Round) -> Option<TileId> {
         let &(.., shard) = self.wishes.range((round, Wish::Begin, 0)..=(round, Wish::Begin, Shard::MAX)).next()?;
         Some(TileId(self.header.plan.tiles(shard).start))
-    }
-
-    /// The nodes whose borders its shards wait for, oldest round first.
-    pub fn awaited(&self) -> impl Iterator<Item = (Round, &Address)> {
-        let awaited =
-            |&(round, shard): &(Round, Shard)| self.runners[&shard].0.awaited().map(move |peer| (round, peer));
-        self.rounds.iter().flat_map(awaited)
-    }
-
-    /// Dense states take longer to send there and back than to advance.
-    pub fn is_worth_lending(&self, cx: &Context, shard: Shard) -> bool {
-        let (runner, account) = &self.runners[&shard];
-        let time = self.ask_time(runner.next) * self.header.plan.tiles(shard).len() as u32;
-        runner.cargo.is_here()
-            && account.cargo_bytes as f64 <= time.as_secs_f64() * cx.config.loan_bytes_per_second as f64
     }
 
     pub fn runner(&self, shard: Shard) -> Option<&Runner> {
@@ -192,11 +176,13 @@ impl Run {
         let busy = self.speed(frontier).filter(|speed| speed.awake >= 1.0);
         let tile_time = busy.map(|speed| Duration::from_secs_f64(speed.seconds / speed.awake) / threads);
         let mut load = Load { frontier, tile_time, ..Load::default() };
-        for (&shard, (runner, _)) in &self.runners {
+        for (&shard, (runner, account)) in &self.runners {
             let (left, all) = runner.tiles_left(frontier);
             load.tiles_done += all - left;
             let can_lend = matches!(runner.wish(), Some(Wish::Begin | Wish::Continue)) && runner.next == frontier;
-            if can_lend && self.is_worth_lending(cx, shard) {
+            // Dense states take longer to send there and back than to advance.
+            let bytes_max = (self.ask_time(frontier) * all).as_secs_f64() * cx.config.loan_bytes_per_second as f64;
+            if can_lend && runner.cargo.is_here() && account.cargo_bytes as f64 <= bytes_max {
                 load.backlog += self.ask_time(frontier) * left / threads;
             }
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;

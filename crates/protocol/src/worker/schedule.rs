@@ -17,7 +17,7 @@ use crate::world::World;
 use crate::{JobId, Output, Profile};
 
 /// Most jobs end within so many rounds, and then work done ahead is wasted.
-pub(super) const ROUNDS_FEW: Round = 2;
+const ROUNDS_FEW: Round = 2;
 
 /// How a node's memory is divided.
 pub(super) struct Budget {

@@ -86,12 +86,6 @@ impl Seams {
         self.seams.keys().all(|&shard| self.heard.contains_key(&(round, shard)))
     }
 
-    /// The runners of the neighbours that have not told us of a round.
-    pub fn unheard(&self, round: Round) -> impl Iterator<Item = &Address> {
-        let unheard = self.seams.iter().filter(move |&(&shard, _)| !self.heard.contains_key(&(round, shard)));
-        unheard.filter_map(|(_, seam)| Some(&seam.peer.as_ref()?.0))
-    }
-
     pub fn is_quiet(&self, round: Round) -> bool {
         self.heard.range((round, 0)..=(round, Shard::MAX)).all(|(_, borders)| borders.is_empty())
     }

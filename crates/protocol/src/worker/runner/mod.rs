@@ -155,11 +155,6 @@ impl Runner {
         }
     }
 
-    /// The nodes whose borders it waits for.
-    pub fn awaited(&self) -> impl Iterator<Item = &Address> {
-        self.seams.unheard(self.next).filter(|_| matches!(self.stage, Stage::Listening))
-    }
-
     pub fn kept_bytes(&self) -> u64 {
         let sums = self.sums.values().map(|(_, sums)| sums);
         self.kept.values().map(|entry| &entry.bytes).chain(sums).map(Bytes::len).sum::<usize>() as u64

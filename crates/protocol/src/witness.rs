@@ -112,7 +112,14 @@ impl Witness {
         let durable = self.durable.entry(job).or_insert(Version { nonce: ledger.nonce, ..Version::default() });
         let (before, mut unbroken) = (*durable, true);
         for part in ledger.since(&before).parts {
-            let key = Key::Ledger { job, nonce: ledger.nonce, part: part.name() };
+            let key = |part| Key::Ledger { job, nonce: ledger.nonce, part };
+            let key = match part.name() {
+                // After damage a round may come again whole. The disk would only drop it for its shed form.
+                PartName::Round(round, _) if storage.is_durable(&key(PartName::Round(round, true))) => {
+                    key(PartName::Round(round, true))
+                }
+                name => key(name),
+            };
             if !storage.is_known(&key) {
                 storage.put(key, encode(&part));
             }

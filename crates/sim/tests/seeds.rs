@@ -85,10 +85,11 @@ fn so_do_learning_marginals_and_region_graphs() {
     assert!(missed.is_empty(), "no seed reached {missed:?}");
 }
 
-/// Three that overflowed a disk with snapshots from beyond the frontier, and one that kept part of a lost message.
+/// Three that overflowed a disk with snapshots from beyond the frontier, one that kept part of a lost message, and
+/// one that wrote a ledger's rounds for ever.
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [4_000_002_377, 4_000_002_570, 4_000_002_582, 2_000_002_639] {
+    for seed in [4_000_002_377, 4_000_002_570, 4_000_002_582, 2_000_002_639, 1_000_000_075] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }

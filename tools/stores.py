@@ -2,6 +2,7 @@
 import collections
 import contextlib
 import datetime
+import functools
 import http.client
 import http.server
 import ipaddress
@@ -108,6 +109,12 @@ def web(folder, certificate=None):
         context.load_cert_chain(*certificate)
     with serving(make_server("127.0.0.1", 0, app, threaded=True, ssl_context=context)) as port:
         yield port
+
+
+def plain_web(folder):
+    """Serves a folder with listings, and without byte ranges."""
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=folder)
+    return serving(http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler))
 
 
 class Proxy(http.server.ThreadingHTTPServer):

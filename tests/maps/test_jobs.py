@@ -74,6 +74,8 @@ def test_learning_on_rasters_and_labeling_a_mosaic(tmp_path):
     with stores.s3("scenes") as s3:
         s3.upload(tmp_path / "rasters")
         assert rasters.run("learn", s3.url, *LEARN, "-o", tmp_path / "far.json", env=s3.env())["weights_digest"] == expected
+    with stores.plain_web(tmp_path) as port:
+        assert rasters.run("learn", f"http://127.0.0.1:{port}/rasters", *LEARN, "-o", tmp_path / "far.json")["weights_digest"] == expected
 
     weights = ("--weights", tmp_path / "w.json")
     same = rasters.run("label", tmp_path / "arrays/1", *weights, "-o", tmp_path / "b.npy")["digest"]

@@ -1,6 +1,4 @@
 """Input and output over https:// and s3://, with real servers on loopback."""
-import functools
-import http.server
 import itertools
 import time
 import uuid
@@ -73,8 +71,7 @@ def test_every_format_over_https(files, tmp_path):
 
 
 def test_a_server_that_knows_no_ranges(files):
-    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=files)
-    with stores.serving(http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler)) as port:
+    with stores.plain_web(files) as port:
         assert jobs.label(f"http://127.0.0.1:{port}/a.vrt", *LOGITS).answer == jobs.label(files / "a.vrt", *LOGITS).answer
 
 

@@ -102,7 +102,7 @@ pub fn url_to_write(url: &str) -> io::Result<()> {
 }
 
 /// What the failure to find a job's input means. A refusal is this machine's own, so the client may upload the input.
-pub fn or_refusal(name: &str, error: io::Error, otherwise: impl FnOnce(io::Error) -> InputError) -> InputError {
+pub(crate) fn or_refusal(name: &str, error: io::Error, otherwise: impl FnOnce(io::Error) -> InputError) -> InputError {
     match error.kind() {
         ErrorKind::PermissionDenied => InputError::Unreadable(format!("{name}: {error}")),
         _ => otherwise(error),

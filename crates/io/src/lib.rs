@@ -1,4 +1,4 @@
-//! Where models come from and where results go: folders of `.npy` files, the built-in mosaic, labels and pictures.
+//! Where models come from and where results go, but for rasters: `.npy` files, region graphs, and the built-in workloads.
 //!
 //! A [`Folder`] or a [`Mosaic`] is a small description that is made once, checks its input, and can be sent to other machines. Each of
 //! them opens it as a [`Grid`] and reads only the rectangles that it needs.
@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use seamline_model::{Grid, InputError, Isa};
 
-pub use blob::{Blob, Directory, Files, allow_many_files};
+pub use blob::{Blob, Directory, Files, allow_many_files, changed};
 pub use folder::{Fingerprint, Folder};
 pub use mosaic::Mosaic;
 pub use npy::Element;
@@ -25,7 +25,7 @@ pub use output::{
     BeliefFile, CertificateFile, Finished, GraphLabelFile, GraphMarginalFile, LabelFile, OutputError, Staged, colour,
     export,
 };
-pub use scenes::{ImageFolder, Parcels, SceneSet};
+pub use scenes::{ImageFolder, Parcels, SceneSet, annotated};
 pub use size::Size;
 
 /// Describes and opens a folder or a mosaic in one step.

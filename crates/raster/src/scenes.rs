@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use seamline_model::{Image, InputError, Label, Pixels, Rect, Scene, UNLABELED};
+use seamline_model::{InputError, Scene};
 use serde::{Deserialize, Serialize};
 
 use crate::place::Place;
@@ -18,29 +18,23 @@ pub struct RasterScenes {
     scenes: Vec<[Raster; 2]>,
 }
 
-struct Annotated {
-    name: String,
-    features: Arc<dyn Image>,
-    annotations: Arc<dyn Image>,
-}
-
 impl RasterScenes {
     /// The scenes in a folder, or the one that it is itself. `None` if it is a path and holds none of this kind.
     pub fn find(name: &str) -> Result<Option<RasterScenes>, InputError> {
         let place = Place::parse(name).map_err(InputError::Invalid)?;
-        let mut names = match (place.folders(), &place) {
-            (Ok(names), _) => names,
+        let mut scenes = match (place.folders(), &place) {
+            (Ok(names), _) => scenes_in(&place, names)?,
             (Err(_), Place::Path(_)) => return Ok(None),
             (Err(why), Place::Url(_)) => return Err(place.unreadable(why)),
         };
-        names.sort();
-        let found = side_by_side(&names, SCENES_AT_ONCE, |name| scene(&place.join(name)))?;
-        let mut scenes: Vec<_> = found.into_iter().flatten().collect();
         if scenes.is_empty() {
             scenes.extend(scene(&place)?);
         }
+        if scenes.is_empty() && place.is_on_the_web() {
+            scenes = scenes_in(&place, place.linked_folders()?)?;
+        }
         if let (true, Place::Url(_)) = (scenes.is_empty(), &place) {
-            return Err(place.invalid("it holds no scenes; give each a folder with features.tif and annotations.tif"));
+            return Err(place.invalid("it lists no scenes; give each a folder with features.tif and annotations.tif"));
         }
         Ok((!scenes.is_empty()).then_some(RasterScenes { place, scenes }))
     }
@@ -60,11 +54,15 @@ impl RasterScenes {
         side_by_side(&self.scenes, SCENES_AT_ONCE, |[features, annotations]| {
             // A description may come over the network.
             check(features, annotations)?;
-            let name = features.name().rsplit_once('/').map_or_else(String::new, |(folder, _)| folder.to_owned());
-            Ok(Arc::new(Annotated { name, features: features.open()?, annotations: annotations.open()? })
-                as Arc<dyn Scene>)
+            Ok(seamline_io::annotated(features.open()?, annotations.open()?))
         })
     }
+}
+
+fn scenes_in(folder: &Place, mut names: Vec<String>) -> Result<Vec<[Raster; 2]>, InputError> {
+    names.sort();
+    names.dedup();
+    Ok(side_by_side(&names, SCENES_AT_ONCE, |name| scene(&folder.join(name)))?.into_iter().flatten().collect())
 }
 
 fn scene(folder: &Place) -> Result<Option<[Raster; 2]>, InputError> {
@@ -81,12 +79,10 @@ fn raster(folder: &Place, stem: &str) -> Result<Option<Raster>, InputError> {
     if matches!(folder, Place::Path(path) if path.join("features.npy").exists()) {
         return Ok(None);
     }
-    for (ending, sign) in
-        [("tif", ""), ("tiff", ""), ("vrt", ""), ("zarr", "zarr.json"), ("zarr", ".zgroup"), ("zarr", ".zarray")]
-    {
-        let place = folder.join(&format!("{stem}.{ending}"));
-        if if sign.is_empty() { place.open()? } else { place.join(sign).open()? }.is_some() {
-            return Raster::describe(&place.to_string()).map(Some);
+    for telltale in [".tif", ".tiff", ".vrt", ".zarr/zarr.json", ".zarr/.zgroup", ".zarr/.zarray"] {
+        if folder.join(&format!("{stem}{telltale}")).open()?.is_some() {
+            let ending = telltale.split_once('/').map_or(telltale, |(store, _)| store);
+            return Raster::describe(&folder.join(&format!("{stem}{ending}")).to_string()).map(Some);
         }
     }
     Ok(None)
@@ -98,37 +94,4 @@ fn check(features: &Raster, annotations: &Raster) -> Result<(), InputError> {
         return Err(InputError::Invalid(format!("{} has several bands; {fix}", annotations.name())));
     }
     features.check_same_grid(annotations)
-}
-
-impl Image for Annotated {
-    fn name(&self) -> &str {
-        &self.name
-    }
-
-    fn extent(&self) -> Rect {
-        self.features.extent()
-    }
-
-    fn bands(&self) -> usize {
-        self.features.bands()
-    }
-
-    fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        self.features.read(rect, pixels)
-    }
-}
-
-impl Scene for Annotated {
-    fn annotations(&self, rect: Rect, labels: &mut [Label]) -> Result<(), InputError> {
-        let mut pixels = Pixels::default();
-        self.annotations.read(rect, &mut pixels)?;
-        for ((label, value), valid) in labels.iter_mut().zip(pixels.values).zip(pixels.valid) {
-            *label = if valid { value as Label } else { UNLABELED };
-            if valid && f32::from(*label) != value {
-                let fix = "give classes from 0 up, and 255 or no data where a pixel is unlabeled";
-                return Err(InputError::Invalid(format!("{} holds {value}; {fix}", self.annotations.name())));
-            }
-        }
-        Ok(())
-    }
 }

@@ -8,8 +8,7 @@ use std::sync::Arc;
 use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
-use crate::blob::changed;
-use crate::{Blob, Files};
+use crate::{Blob, Files, changed};
 
 const SAMPLES: u64 = 16;
 const SAMPLE_BYTES: u64 = 4096;
@@ -52,7 +51,7 @@ impl Fingerprint {
         Ok(blob)
     }
 
-    pub(super) fn check(&self, blob: &dyn Blob) -> Result<(), InputError> {
+    fn check(&self, blob: &dyn Blob) -> Result<(), InputError> {
         let now = Fingerprint::take(&self.name, blob)?;
         if (now.size, now.sample) != (self.size, self.sample) {
             return Err(changed(blob.name()));

@@ -4,7 +4,7 @@ use seamline_model::{EDGE_COST_MAX, Grid, InputError, Patch, Rect, Shape};
 
 use super::survey::penalty_max;
 use super::{Arrays, Folder};
-use crate::blob::changed;
+use crate::changed;
 use crate::npy::{Array, Element};
 
 const FRACTION_BITS_LIMIT: u32 = 63;

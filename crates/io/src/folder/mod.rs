@@ -12,7 +12,8 @@ use std::sync::Arc;
 use seamline_model::{Grid, InputError, Shape};
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Files, access};
+use crate::blob::full_path;
+use crate::{Directory, Files};
 use arrays::Arrays;
 pub use fingerprint::Fingerprint;
 use grid::FolderGrid;
@@ -35,15 +36,10 @@ pub struct Folder {
 impl Folder {
     /// Describes the folder of this machine that a user named.
     pub fn find(model: &str) -> Result<Folder, InputError> {
-        let fix = "give a folder with scores.npy, right.npy and down.npy, or mosaic:HxW,seed=S";
-        let invalid = |why: &dyn std::fmt::Display| InputError::Invalid(format!("{model}: {why}; {fix}"));
-        let path = access::to_read(model).map_err(|error| access::or_refusal(model, error, |why| invalid(&why)))?;
-        let path = path.canonicalize().map_err(|error| invalid(&error))?;
-        if !path.is_dir() {
-            return Err(invalid(&"this is a file, not a model folder, and does not end in .tif, .vrt or .uai"));
-        }
-        let path = path.to_str().ok_or_else(|| invalid(&"its full path is not UTF-8"))?;
-        Folder::describe(path, &Directory::new(path))
+        let fix =
+            "give a folder with scores.npy, right.npy and down.npy, a .tif, .vrt, .zarr or .uai, or mosaic:HxW,seed=S";
+        let path = full_path(model, fix)?;
+        Folder::describe(&path, &Directory::new(&path))
     }
 
     /// Checks all that the contract asks of a folder. Reads every strength, and every score unless they are int16.

@@ -224,6 +224,6 @@ impl Held {
         // It was read once, so what stops it now is this machine's trouble.
         let again = Held::read(self.path.clone(), self.evidence.clone(), self.tile, most_of_memory());
         let again = again.map_err(|error| InputError::Unreadable(error.to_string()))?;
-        again.graph.filter(|_| again.digest == self.digest).ok_or_else(|| crate::blob::changed(&self.path))
+        again.graph.filter(|_| again.digest == self.digest).ok_or_else(|| crate::changed(&self.path))
     }
 }

@@ -166,7 +166,8 @@ impl Array {
         }
     }
 
-    fn depth(&self) -> usize {
+    /// The values in a pixel.
+    pub fn depth(&self) -> usize {
         self.shape().get(2).map_or(1, |&depth| depth as usize)
     }
 

@@ -1,7 +1,10 @@
-//! A `.npy` file that is filled in any order, from any number of threads.
+//! NumPy's formats, written: `.npy` in any order and from any number of threads, and `.npz`.
 
+use std::io::{BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+
+use zip::write::{SimpleFileOptions, ZipWriter};
 
 use super::OutputError;
 use super::staged::{Finished, Staged};
@@ -12,38 +15,16 @@ pub trait Value: bytemuck::Pod {
     const KIND: char;
 }
 
-impl Value for u8 {
-    const KIND: char = 'u';
+macro_rules! values {
+    ($($number:ty: $kind:literal),*) => {$(
+        impl Value for $number {
+            const KIND: char = $kind;
+        }
+    )*};
 }
+values!(u8: 'u', u16: 'u', u32: 'u', i16: 'i', i32: 'i', i64: 'i', f32: 'f', f64: 'f');
 
-impl Value for u16 {
-    const KIND: char = 'u';
-}
-
-impl Value for u32 {
-    const KIND: char = 'u';
-}
-
-impl Value for f32 {
-    const KIND: char = 'f';
-}
-
-impl Value for f64 {
-    const KIND: char = 'f';
-}
-
-impl Value for i64 {
-    const KIND: char = 'i';
-}
-
-impl Value for i16 {
-    const KIND: char = 'i';
-}
-
-impl Value for i32 {
-    const KIND: char = 'i';
-}
-
+/// A `.npy` file.
 pub struct ArrayFile<T> {
     staged: Staged,
     data_offset: u64,
@@ -69,6 +50,23 @@ impl<T: Value> ArrayFile<T> {
     pub fn finish(self) -> Result<Finished, OutputError> {
         self.staged.finish()
     }
+}
+
+/// Completes an uncompressed `.npz` file. Each member has a name, a [`header`] and its values.
+pub fn archive<'a>(
+    file: Staged,
+    members: impl Iterator<Item = (&'a str, Vec<u8>, &'a [u8])>,
+) -> Result<Finished, OutputError> {
+    file.write(|file| {
+        let mut archive = ZipWriter::new(BufWriter::new(file));
+        for (name, header, values) in members {
+            archive.start_file(format!("{name}.npy"), SimpleFileOptions::default().large_file(true))?;
+            archive.write_all(&header)?;
+            archive.write_all(values)?;
+        }
+        archive.finish()?.flush()
+    })?;
+    file.finish()
 }
 
 /// The header of an array in C order and this machine's byte order, padded to 64 bytes as NumPy pads it.

@@ -1,13 +1,11 @@
 //! The multipliers that prove a bound, as the `.npz` of CONTRACT.md.
 
-use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use seamline_model::Shape;
-use zip::write::{SimpleFileOptions, ZipWriter};
 
 use super::OutputError;
-use super::array::header;
+use super::array::{archive, header};
 use super::staged::{Finished, Staged};
 
 /// A claim on the path of a certificate.
@@ -35,20 +33,14 @@ impl CertificateFile {
     pub fn finish(self, shift: u32, right: &[i32], down: &[i32]) -> Result<Finished, OutputError> {
         let (height, width, labels) = (self.shape.height, self.shape.width, self.shape.labels as u64);
         let arrays: [(&str, &[u64], &[i32]); 3] = [
-            ("shift.npy", &[], &[shift as i32]),
-            ("right.npy", &[height, width - 1, 2, labels], right),
-            ("down.npy", &[height - 1, width, 2, labels], down),
+            ("shift", &[], &[shift as i32]),
+            ("right", &[height, width - 1, 2, labels], right),
+            ("down", &[height - 1, width, 2, labels], down),
         ];
-        self.staged.write(|file| {
-            let mut archive = ZipWriter::new(BufWriter::new(file));
-            for (name, shape, values) in arrays {
-                assert_eq!(values.len() as u64, shape.iter().product::<u64>(), "the length of {name}");
-                archive.start_file(name, SimpleFileOptions::default().large_file(true))?;
-                archive.write_all(&header::<i32>(shape))?;
-                archive.write_all(bytemuck::cast_slice(values))?;
-            }
-            archive.finish()?.flush()
-        })?;
-        self.staged.finish()
+        let members = arrays.into_iter().map(|(name, shape, values)| {
+            assert_eq!(values.len() as u64, shape.iter().product::<u64>(), "the length of {name}");
+            (name, header::<i32>(shape), bytemuck::cast_slice(values))
+        });
+        archive(self.staged, members)
     }
 }

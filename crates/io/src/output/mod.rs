@@ -1,6 +1,6 @@
 //! Results as files. Each is claimed before any work, written a piece at a time, and appears whole or not at all.
 
-mod array;
+pub(crate) mod array;
 mod beliefs;
 mod certificate;
 mod export;
@@ -9,7 +9,6 @@ mod labels;
 mod picture;
 mod staged;
 
-pub(crate) use array::{Value, header as npy_header};
 pub use beliefs::BeliefFile;
 pub use certificate::CertificateFile;
 pub use export::export;

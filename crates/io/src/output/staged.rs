@@ -113,6 +113,7 @@ mod nameless {
     use std::os::fd::AsRawFd;
 
     use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat, open};
+    use rustix::io::Errno;
 
     use super::*;
 
@@ -120,7 +121,8 @@ mod nameless {
         match open(folder, OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC, Mode::from(MODE)) {
             Ok(file) => Ok(file.into()),
             // tempfile's messages name its own random file, which means nothing to the user.
-            Err(_) => tempfile::tempfile_in(folder).map_err(|error| error.kind().into()),
+            Err(first) => tempfile::tempfile_in(folder)
+                .map_err(|error| if first == Errno::OPNOTSUPP { error.kind().into() } else { first.into() }),
         }
     }
 

@@ -1,39 +1,57 @@
-//! `features.npy` as an [`Image`], and with `annotations.npy` as a [`Scene`].
+//! `features.npy` and `annotations.npy` as [`Image`]s.
 
-use seamline_model::{Image, InputError, Label, Pixels, Rect, Scene};
+use seamline_model::{Image, InputError, Pixels, Rect};
 
-use crate::blob::changed;
-use crate::npy::{Array, Element};
+use crate::npy::Array;
+use crate::{Blob, changed};
 
-pub struct Features(Array);
+/// `[height][width][bands]`, or `[height][width]` for one band.
+pub struct ArrayImage(Array);
 
-impl Features {
-    pub fn open(array: Array) -> Result<Features, InputError> {
+impl ArrayImage {
+    pub fn features(array: Array) -> Result<ArrayImage, InputError> {
         let fix = match array.shape() {
-            shape @ [_, _, _] if !shape.contains(&0) => return Ok(Features(array)),
+            shape @ [_, _, _] if !shape.contains(&0) => return Ok(ArrayImage(array)),
             [_, _, _] => "give it at least one pixel and one band",
             _ => "give it three axes, [height, width, bands]",
         };
         Err(array.invalid(format_args!("has shape {:?}; {fix}", array.shape())))
     }
 
-    pub fn array(&self) -> &Array {
-        &self.0
+    pub fn annotations(array: Array, features: &ArrayImage) -> Result<ArrayImage, InputError> {
+        let (found, wanted) = (array.shape(), features.0.shape());
+        if found == &wanted[..2] {
+            return Ok(ArrayImage(array));
+        }
+        let fix = format!("make it [H,W] = {:?}", &wanted[..2]);
+        Err(array.invalid(format_args!("has shape {found:?}, but features.npy has [H,W,F] = {wanted:?}; {fix}")))
+    }
+
+    pub fn blob(&self) -> &dyn Blob {
+        self.0.blob()
     }
 
     /// Refuses what is not a number. Any integer is one, so an ordinary image need not be read.
-    pub fn check(&self) -> Result<(), InputError> {
-        if matches!(self.0.element(), Element::F16 | Element::F32 | Element::F64) {
+    pub fn check_features(&self) -> Result<(), InputError> {
+        if self.0.element().is_float() {
             let fix = "make every feature a finite float32, with numpy.nan_to_num for example";
             self.0.scan(f32::MIN.into()..=f32::MAX.into(), fix)?;
         }
-        self.0.blob().check_unchanged()
+        self.blob().check_unchanged()
+    }
+
+    pub fn check_annotations(&self) -> Result<(), InputError> {
+        let fix = "make every annotation the number of a class, from 0, or 255 for unlabeled";
+        if self.0.scan(0.0..=255.0, fix)?.has_fractions {
+            return Err(self.0.invalid(format_args!("holds fractions; {fix}")));
+        }
+        self.blob().check_unchanged()
     }
 }
 
-impl Image for Features {
+impl Image for ArrayImage {
     fn name(&self) -> &str {
-        self.0.blob().name()
+        self.blob().name()
     }
 
     fn extent(&self) -> Rect {
@@ -41,78 +59,18 @@ impl Image for Features {
     }
 
     fn bands(&self) -> usize {
-        self.0.shape()[2] as usize
+        self.0.depth()
     }
 
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         pixels.resize(rect, self.bands());
         pixels.valid.fill(true);
         self.0.read_floats(rect, &mut pixels.values)?;
+        // All were finite when they were checked.
         if !pixels.values.iter().fold(true, |finite, value| finite & value.is_finite()) {
             return Err(changed(self.name()));
         }
         // After the reads and not before: a write during them shows too.
-        self.0.blob().check_unchanged()
-    }
-}
-
-pub struct Annotated {
-    name: String,
-    features: Features,
-    annotations: Array,
-}
-
-impl Annotated {
-    pub fn open(features: Array, annotations: Array) -> Result<Annotated, InputError> {
-        let features = Features::open(features)?;
-        let (found, wanted) = (annotations.shape(), features.0.shape());
-        if found != &wanted[..2] {
-            return Err(annotations.invalid(format_args!(
-                "has shape {found:?}, but features.npy has [H,W,F] = {wanted:?}; make it [H,W] = {:?}",
-                &wanted[..2]
-            )));
-        }
-        let name = features.name().trim_end_matches(super::FEATURES).trim_end_matches('/').to_owned();
-        Ok(Annotated { name, features, annotations })
-    }
-
-    pub fn arrays(&self) -> [&Array; 2] {
-        [&self.features.0, &self.annotations]
-    }
-
-    pub fn check(&self) -> Result<(), InputError> {
-        let fix = "make every annotation the number of a class, from 0, or 255 for unlabeled";
-        if self.annotations.scan(0.0..=255.0, fix)?.has_fractions {
-            return Err(self.annotations.invalid(format_args!("holds fractions; {fix}")));
-        }
-        self.annotations.blob().check_unchanged()?;
-        self.features.check()
-    }
-}
-
-impl Image for Annotated {
-    fn name(&self) -> &str {
-        &self.name
-    }
-
-    fn extent(&self) -> Rect {
-        self.features.extent()
-    }
-
-    fn bands(&self) -> usize {
-        self.features.bands()
-    }
-
-    fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        self.features.read(rect, pixels)
-    }
-}
-
-impl Scene for Annotated {
-    fn annotations(&self, rect: Rect, labels: &mut [Label]) -> Result<(), InputError> {
-        self.annotations.read_rows(rect, 0, |y, row| {
-            labels[y * row.len()..].iter_mut().zip(row).for_each(|(into, &label)| *into = label as Label);
-        })?;
-        self.annotations.blob().check_unchanged()
+        self.blob().check_unchanged()
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! As with a [`Folder`](crate::Folder), the costly checks run once, when the input is described.
 
+mod annotated;
 mod arrays;
 mod parcels;
 
@@ -11,9 +12,11 @@ use std::sync::Arc;
 use seamline_model::{Image, InputError, Scene};
 use serde::{Deserialize, Serialize};
 
+use crate::blob::full_path;
 use crate::npy::Array;
-use crate::{Directory, Files, Fingerprint, access};
-use arrays::{Annotated, Features};
+use crate::{Directory, Files, Fingerprint};
+pub use annotated::annotated;
+use arrays::ArrayImage;
 pub use parcels::Parcels;
 
 const FEATURES: &str = "features.npy";
@@ -33,16 +36,16 @@ impl ImageFolder {
     pub fn describe(folder: &str) -> Result<ImageFolder, InputError> {
         let fix = "with --weights, give a raster of features, or a folder with features.npy [H,W,F]";
         let path = full_path(folder, fix)?;
-        let features = Features::open(required(&path, FEATURES, fix)?)?;
-        let files = vec![Fingerprint::take(FEATURES, features.array().blob())?];
-        features.check()?;
+        let features = ArrayImage::features(required(&path, FEATURES, fix)?)?;
+        let files = vec![Fingerprint::take(FEATURES, features.blob())?];
+        features.check_features()?;
         Ok(ImageFolder { path, files })
     }
 
     /// Opens the image from `files`, which must still be those that were described.
     pub fn open(&self, files: &dyn Files) -> Result<Arc<dyn Image>, InputError> {
         let file = self.files.first().ok_or_else(|| InputError::Invalid(format!("{} has no files", self.path)))?;
-        Ok(Arc::new(Features::open(Array::open(file.reopen(&self.path, files)?)?)?))
+        Ok(Arc::new(ArrayImage::features(Array::open(file.reopen(&self.path, files)?)?)?))
     }
 }
 
@@ -72,11 +75,12 @@ impl SceneSet {
         let mut files = Vec::new();
         for scene in scene_names(&path)? {
             let names = [FEATURES, ANNOTATIONS].map(|file| format!("{scene}{file}"));
-            let scene = Annotated::open(required(&path, &names[0], fix)?, required(&path, &names[1], fix)?)?;
-            for (name, array) in names.iter().zip(scene.arrays()) {
-                files.push(Fingerprint::take(name, array.blob())?);
-            }
-            scene.check()?;
+            let features = ArrayImage::features(required(&path, &names[0], fix)?)?;
+            let annotations = ArrayImage::annotations(required(&path, &names[1], fix)?, &features)?;
+            files.push(Fingerprint::take(&names[0], features.blob())?);
+            files.push(Fingerprint::take(&names[1], annotations.blob())?);
+            annotations.check_annotations()?;
+            features.check_features()?;
         }
         if files.is_empty() {
             return Err(InputError::Invalid(format!("{path} holds no scenes; {fix}")));
@@ -114,21 +118,15 @@ impl SceneSet {
             SceneSet::Parcels(parcels) => parcels.open(),
             SceneSet::Folder { path, files } => {
                 let array = |file: &Fingerprint| Array::open(file.reopen(path, copies)?);
-                let scene = |pair: &[Fingerprint]| Annotated::open(array(&pair[0])?, array(&pair[1])?);
-                files.chunks_exact(2).map(|pair| Ok(Arc::new(scene(pair)?) as Arc<dyn Scene>)).collect()
+                let scene = |[features, annotations]: &[Fingerprint; 2]| {
+                    let features = ArrayImage::features(array(features)?)?;
+                    let annotations = ArrayImage::annotations(array(annotations)?, &features)?;
+                    Ok(annotated(Arc::new(features), Arc::new(annotations)))
+                };
+                files.as_chunks().0.iter().map(scene).collect()
             }
         }
     }
-}
-
-fn full_path(folder: &str, fix: &str) -> Result<String, InputError> {
-    let invalid = |why: &dyn std::fmt::Display| InputError::Invalid(format!("{folder}: {why}; {fix}"));
-    let path = access::to_read(folder).and_then(|path| path.canonicalize());
-    let path = path.map_err(|error| access::or_refusal(folder, error, |why| invalid(&why)))?;
-    if !path.is_dir() {
-        return Err(invalid(&"this is a file, not a folder"));
-    }
-    path.into_os_string().into_string().map_err(|_| invalid(&"its full path is not UTF-8"))
 }
 
 fn required(path: &str, name: &str, fix: &str) -> Result<Array, InputError> {

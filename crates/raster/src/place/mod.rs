@@ -97,9 +97,7 @@ impl Place {
     }
 
     pub fn changed(&self) -> InputError {
-        InputError::Changed(format!(
-            "{self} has changed since the job began; start a new job, and leave its input alone"
-        ))
+        seamline_io::changed(&self.to_string())
     }
 
     /// Opens the file for reads of parts of it, or gives `None` if there is none.
@@ -173,6 +171,21 @@ impl Place {
             }
             Place::Url(url) => Remote::to_read(url)?.folders(),
         }
+    }
+
+    pub fn is_on_the_web(&self) -> bool {
+        matches!(self, Place::Url(url) if url.starts_with("http"))
+    }
+
+    /// The folders that the page of this one links to, as the index of any usual web server does.
+    pub fn linked_folders(&self) -> Result<Vec<String>, InputError> {
+        let page = self.sidecar_text()?.unwrap_or_default();
+        let names = page.split("href=\"").skip(1).filter_map(|rest| rest.split_once('"')?.0.strip_suffix('/'));
+        let names = names.map(|name| name.trim_start_matches("./"));
+        Ok(names
+            .filter(|name| !name.starts_with('.') && !name.is_empty() && !name.contains(['/', '?', '#']))
+            .map(str::to_owned)
+            .collect())
     }
 
     /// When the last of all the files under this folder was written, if that can be known.

@@ -136,8 +136,10 @@ impl HttpService for Connector {
         if bytes.is_some_and(|bytes| bytes > SHORT_BYTES_MAX) {
             return Ok(answer);
         }
-        let (head, body) = answer.into_parts();
+        let (mut head, body) = answer.into_parts();
         let body = body.bytes().await.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, error))?;
+        // `object_store` insists on a length, which a server need not give for what it makes up, such as an index.
+        head.headers.entry(CONTENT_LENGTH).or_insert(body.len().into());
         Ok(HttpResponse::from_parts(head, body.into()))
     }
 }

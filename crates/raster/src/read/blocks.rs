@@ -40,14 +40,10 @@ pub(super) trait Decoder: Send + Sync {
     /// The block whose pixels are `rect`.
     fn decode(&self, rect: Rect) -> Result<Decoded, InputError>;
 
-    /// If the values lie so in a file on this machine, that file, and the offset of each pixel's.
-    fn in_place(&self) -> Option<(&dyn Blob, &dyn Offsets)> {
+    /// If the values lie in a file on this machine just as they are read: that file, and where this pixel's begin.
+    fn in_place(&self, _y: u64, _x: u64) -> Option<(&dyn Blob, u64)> {
         None
     }
-}
-
-pub(super) trait Offsets {
-    fn offset(&self, y: u64, x: u64) -> u64;
 }
 
 pub(super) struct Blocks<D> {
@@ -61,13 +57,18 @@ impl Layout {
         self.bands * self.element.size()
     }
 
-    /// The bytes of a decoded block, if it is of a size that can be read.
-    pub fn block_bytes(self, place: &Place) -> Result<u64, InputError> {
-        let (height, width) = self.block;
-        let bytes = (height as u64).saturating_mul(width as u64).saturating_mul(self.pixel_bytes() as u64);
-        let fix = "write it with smaller tiles or chunks, such as 256 x 256";
-        let refusal = || place.invalid(format!("it is stored in blocks of {height} x {width} pixels; {fix}"));
-        Some(bytes).filter(|bytes| (1..=BLOCK_BYTES_MAX).contains(bytes)).ok_or_else(refusal)
+    /// The bytes of a decoded block.
+    pub fn block_bytes(self) -> u64 {
+        (self.block.0 as u64).saturating_mul(self.block.1 as u64).saturating_mul(self.pixel_bytes() as u64)
+    }
+
+    /// Refuses blocks of a size that cannot be read.
+    pub fn check(self, place: &Place) -> Result<Layout, InputError> {
+        if (1..=BLOCK_BYTES_MAX).contains(&self.block_bytes()) {
+            return Ok(self);
+        }
+        let ((height, width), fix) = (self.block, "write it with smaller tiles or chunks, such as 256 x 256");
+        Err(place.invalid(format!("it is stored in blocks of {height} x {width} pixels; {fix}")))
     }
 }
 
@@ -92,6 +93,7 @@ impl<D: Decoder> Blocks<D> {
     pub fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         let layout @ Layout { extent, bands, element, block: (height, width) } = self.decoder.layout();
         let (pixel_bytes, mut buffer) = (layout.pixel_bytes(), Vec::new());
+        let file = self.decoder.in_place(rect.top, rect.left).map(|(file, _)| file);
         pixels.resize(rect, bands);
         pixels.valid.fill(true);
         for block in rects::cells(rect, height, width) {
@@ -108,14 +110,17 @@ impl<D: Decoder> Blocks<D> {
                     read_row(y, &mut buffer).map(|()| element.to_floats(&buffer, row))
                 })
             };
-            if let Some((file, offsets)) = self.decoder.in_place() {
-                read_rows(&|y, into| file.read_at(offsets.offset(y, part.left), into))?;
+            if file.is_some() {
+                read_rows(&|y, into| {
+                    let (file, offset) = self.decoder.in_place(y, part.left).expect("all pixels are in place, or none");
+                    file.read_at(offset, into)
+                })?;
             } else {
                 let kept = self.corner.block(number, block.area() * pixel_bytes, |kept| self.keep(block, kept))?;
                 read_rows(&|y, into| kept.read_at((rects::index(block, y, part.left) * pixel_bytes) as u64, into))?;
             }
         }
         // After the reads and not before: a write during them shows too.
-        self.decoder.in_place().map_or(Ok(()), |(file, _)| file.check_unchanged())
+        file.map_or(Ok(()), Blob::check_unchanged)
     }
 }

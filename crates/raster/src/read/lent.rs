@@ -65,7 +65,7 @@ pub(super) fn is_lent(place: &Place) -> bool {
 pub(super) fn open(place: &Place, known: Option<&Version>) -> Result<Source, InputError> {
     let array = LENT.lock().unwrap().get(&place.to_string()).cloned().ok_or_else(|| Version::missing(place, known))?;
     let [bands, height, width] = array.shape;
-    let is_whole = !matches!(array.element, Element::F16 | Element::F32 | Element::F64);
+    let is_whole = !array.element.is_float();
     let has_holes = !is_whole || array.nodata.is_some();
     let (height, width, georef) = (height as u64, width as u64, array.georef.clone().finite());
     let header = Header { height, width, bands, is_whole, has_holes, georef, names: Vec::new() };

@@ -22,7 +22,6 @@ type Outcome<T> = Result<T, Box<dyn Error>>;
 struct Picture {
     object: Arc<Object>,
     layout: Layout,
-    reading_bytes: u64,
 }
 
 pub(super) fn is_picture(place: &Place) -> bool {
@@ -32,12 +31,11 @@ pub(super) fn is_picture(place: &Place) -> bool {
 pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
     let object = Arc::new(place.open()?.ok_or_else(|| Version::missing(place, known))?);
     let head = object.read(0..object.size().min(HEAD_BYTES))?;
-    let layout = layout(&head).map_err(|why| damaged(place, &*why))?;
+    let layout = layout(&head).map_err(|why| damaged(place, &*why))?.check(place)?;
     // Only grey with alpha has two bands.
     let notes = Notes { nodata: transparent(&head), has_alpha: layout.bands == 2, ..Notes::new(layout.bands) }
         .with_sidecars(place)?;
-    let reading_bytes = object.size() + 4 * layout.block_bytes(place)?;
-    file::open(&object, Picture { object: object.clone(), layout, reading_bytes }, notes, None, known, corner)
+    file::open(&object, Picture { object: object.clone(), layout }, notes, None, known, corner)
 }
 
 /// What GDAL takes for the nodata value of a PNG with one band: its only transparent grey, or entry of its palette.
@@ -101,7 +99,7 @@ impl Decoder for Picture {
     }
 
     fn reading_bytes(&self) -> u64 {
-        self.reading_bytes
+        self.object.size() + 4 * self.layout.block_bytes()
     }
 
     fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {

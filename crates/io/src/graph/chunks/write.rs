@@ -1,16 +1,14 @@
 //! Writes any graph as a folder of chunks, one for each tile.
 
 use std::collections::BTreeMap;
-use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use seamline_model::graph::{FORBIDDEN, Graph, Header, Piece, Region, Score, Table, UNLABELED};
 use seamline_model::{InputError, TileId};
-use zip::write::{SimpleFileOptions, ZipWriter};
 
 use super::{MANIFEST, Manifest, VERSION, file_name};
-use crate::OutputError;
-use crate::output::{Staged, Value, npy_header};
+use crate::output::array::{self, Value};
+use crate::{OutputError, Staged};
 
 /// Writes `graph` into `folder`, which exists and holds no graph yet. `graph.json` appears last. `progress` is told
 /// each chunk's variables.
@@ -32,11 +30,12 @@ where
     Ok(file.finish()?.publish()?)
 }
 
-/// A chunk's arrays by name, each as the bytes of a `.npy` file.
+/// A chunk's arrays.
 struct Arrays<'a> {
     piece: &'a Piece,
     header: &'a Header,
-    files: Vec<(String, Vec<u8>)>,
+    /// The name, the header and the values of each.
+    members: Vec<(String, Vec<u8>, Vec<u8>)>,
 }
 
 /// Rows of any lengths as one array: its width, and its values.
@@ -47,7 +46,7 @@ fn padded<T: Copy>(rows: Vec<Vec<T>>, padding: T) -> (usize, Vec<T>) {
 
 impl<'a> Arrays<'a> {
     fn of(piece: &'a Piece, header: &'a Header) -> Self {
-        let mut arrays = Arrays { piece, header, files: Vec::new() };
+        let mut arrays = Arrays { piece, header, members: Vec::new() };
         arrays.add_variables();
         let mut groups: BTreeMap<String, Vec<usize>> = BTreeMap::new();
         for (place, region) in piece.regions.iter().enumerate().filter(|(_, region)| region.owner == piece.tile) {
@@ -113,7 +112,10 @@ impl<'a> Arrays<'a> {
         for region in &regions {
             match region.table {
                 Table::Potts { cost } => costs.push(cost),
-                Table::Robust { cost, cap } => (costs.push(cost), caps.push(cap)).0,
+                Table::Robust { cost, cap } => {
+                    costs.push(cost);
+                    caps.push(cap);
+                }
                 Table::Dense(table) => {
                     let next = places.len() as u32;
                     index.push(*places.entry(table).or_insert_with(|| {
@@ -151,20 +153,13 @@ impl<'a> Arrays<'a> {
     }
 
     fn add<T: Value>(&mut self, name: &str, shape: &[usize], values: Vec<T>) {
-        let header = npy_header::<T>(&shape.iter().map(|&length| length as u64).collect::<Vec<_>>());
-        self.files.push((format!("{name}.npy"), [&header, bytemuck::cast_slice(&values)].concat()));
+        let header = array::header::<T>(&shape.iter().map(|&length| length as u64).collect::<Vec<_>>());
+        self.members.push((name.to_owned(), header, bytemuck::cast_slice(&values).to_vec()));
     }
 
     fn write(self, path: &Path) -> Result<(), OutputError> {
-        let staged = Staged::create(path, self.files.iter().map(|(_, bytes)| bytes.len() as u64).sum())?;
-        staged.write(|file| {
-            let mut archive = ZipWriter::new(BufWriter::new(file));
-            for (name, bytes) in &self.files {
-                archive.start_file(name, SimpleFileOptions::default().large_file(true))?;
-                archive.write_all(bytes)?;
-            }
-            archive.finish()?.flush()
-        })?;
-        staged.finish()?.publish()
+        let file = Staged::create(path, self.members.iter().map(|(_, _, values)| values.len() as u64).sum())?;
+        let members = self.members.iter().map(|(name, header, values)| (&name[..], header.clone(), &values[..]));
+        array::archive(file, members)?.publish()
     }
 }

@@ -15,7 +15,7 @@ use tiff_reader::{ByteOrder, TiffFile, filters};
 
 use super::explain;
 use crate::place::Object;
-use crate::read::blocks::{Decoded, Decoder, Layout, Offsets};
+use crate::read::blocks::{Decoded, Decoder, Layout};
 
 /// The library does not know this compression.
 const LZMA: u16 = 34925;
@@ -25,7 +25,6 @@ const STRIPS_BYTES: usize = 1 << 20;
 
 pub(in crate::read) struct TiffImage {
     layout: Layout,
-    reading_bytes: u64,
     pub object: Arc<Object>,
     file: Arc<TiffFile>,
     index: usize,
@@ -71,10 +70,9 @@ impl TiffImage {
         };
         let (chunk, bands) = ((chunk.0 as usize, chunk.1 as usize), stored.samples_per_pixel);
         let extent = Rect { top: 0, left: 0, height: stored.height, width: stored.width };
-        let mut layout = Layout { extent, bands, element, block: chunk };
-        let chunk_bytes = layout.block_bytes(place)? as usize;
+        let mut layout = Layout { extent, bands, element, block: chunk }.check(place)?;
         if !ifd.is_tiled() {
-            layout.block.0 *= (STRIPS_BYTES / chunk_bytes).max(1);
+            layout.block.0 *= (STRIPS_BYTES / layout.block_bytes() as usize).max(1);
         }
 
         let planes = if stored.planar_configuration == 1 { 1 } else { bands };
@@ -86,7 +84,6 @@ impl TiffImage {
         }
         let mut image = TiffImage {
             layout,
-            reading_bytes: 0,
             object: object.clone(),
             file: file.clone(),
             index,
@@ -100,9 +97,6 @@ impl TiffImage {
         };
         image.is_in_place =
             compression == Some(Compression::None) && object.near().is_some() && image.lies_as_it_is_read();
-        if !image.is_in_place {
-            image.reading_bytes = image.layout.block_bytes(place)? * if image.is_plain() { 2 } else { 5 };
-        }
         Ok(image)
     }
 
@@ -223,7 +217,8 @@ impl Decoder for TiffImage {
     }
 
     fn reading_bytes(&self) -> u64 {
-        self.reading_bytes
+        let copies = if self.is_plain() { 2 } else { 5 };
+        if self.is_in_place { 0 } else { copies * self.layout.block_bytes() }
     }
 
     fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {
@@ -234,15 +229,10 @@ impl Decoder for TiffImage {
         self.decode_by_library(rect).map(|values| Decoded { values, steps: [rect.width * bands, bands, 1] })
     }
 
-    fn in_place(&self) -> Option<(&dyn Blob, &dyn Offsets)> {
-        self.object.near().filter(|_| self.is_in_place).map(|file| (&**file, self as &dyn Offsets))
-    }
-}
-
-impl Offsets for TiffImage {
-    fn offset(&self, y: u64, x: u64) -> u64 {
+    fn in_place(&self, y: u64, x: u64) -> Option<(&dyn Blob, u64)> {
+        let file = self.object.near().filter(|_| self.is_in_place)?;
         let pixel = y as usize % self.chunk.0 * self.chunk.1 + x as usize % self.chunk.1;
-        self.chunk_at(0, y, x).start + (pixel * self.layout.pixel_bytes()) as u64
+        Some((&**file, self.chunk_at(0, y, x).start + (pixel * self.layout.pixel_bytes()) as u64))
     }
 }
 

@@ -111,10 +111,10 @@ impl Chunks {
         let size = Header { height: shape[axes.y], width: shape[axes.x], bands, ..Header::default() };
         size.check(place)?;
         let block = (chunk[axes.y] as usize, chunk[axes.x] as usize);
-        let layout = Layout { extent: size.extent(), bands, element, block };
+        let layout = Layout { extent: size.extent(), bands, element, block }.check(place)?;
         let chunk_values = chunk.iter().fold(1u64, |values, &side| values.saturating_mul(side));
-        let chunk_bytes = Layout { bands: 1, block: (1, chunk_values as usize), ..layout }.block_bytes(place)?;
-        let reading_bytes = layout.block_bytes(place)? + 2 * chunk_bytes;
+        let chunk_bytes = Layout { bands: 1, block: (1, chunk_values as usize), ..layout }.check(place)?.block_bytes();
+        let reading_bytes = layout.block_bytes() + 2 * chunk_bytes;
         Ok(Chunks { variables, axes, layout, reading_bytes, newest })
     }
 }

@@ -1,16 +1,18 @@
 //! Bytes at an offset: all that the readers ask of the place where input is kept.
 
+mod cache;
+
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::sync::{Arc, LazyLock};
 
 use seamline_model::InputError;
 
 use crate::access;
+use cache::Runs;
 
 /// A file, or anything else of fixed size that many threads can read at once.
 pub trait Blob: Send + Sync {
@@ -59,6 +61,17 @@ impl Directory {
     }
 }
 
+/// The path, without links, of a folder that a user named.
+pub(crate) fn full_path(folder: &str, fix: &str) -> Result<String, InputError> {
+    let invalid = |why: &dyn std::fmt::Display| InputError::Invalid(format!("{folder}: {why}; {fix}"));
+    let path = access::to_read(folder).and_then(|path| path.canonicalize());
+    let path = path.map_err(|error| access::or_refusal(folder, error, |why| invalid(&why)))?;
+    if !path.is_dir() {
+        return Err(invalid(&"this is a file, not a folder"));
+    }
+    path.into_os_string().into_string().map_err(|_| invalid(&"its full path is not UTF-8"))
+}
+
 impl Files for Directory {
     fn open(&self, name: &str) -> Result<Option<Arc<dyn Blob>>, InputError> {
         let path = self.0.join(name);
@@ -67,7 +80,7 @@ impl Files for Directory {
         // Look before opening: to open a named pipe would wait for ever.
         match path.metadata() {
             Ok(found) if found.is_file() => {}
-            Ok(_) => return Err(InputError::Invalid(format!("{name} is not a plain file; write it with numpy.save"))),
+            Ok(_) => return Err(InputError::Invalid(format!("{name} is not a plain file; put one in its place"))),
             Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => return Ok(None),
             Err(error) => return Err(unreadable(&name, &error)),
         }
@@ -142,81 +155,11 @@ pub fn allow_many_files() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
-/// Parts of a file that the page cache should fetch.
-struct Runs {
-    file: Arc<File>,
-    offset: u64,
-    stride: u64,
-    run: usize,
-    runs: usize,
-}
-
-/// The requests that may wait for the thread that makes them. More are dropped: they would come too late.
-const REQUESTS_MAX: usize = 16;
-
-impl Runs {
-    /// Returns once the disk has taken the last run, which for a whole tile is when it has read nearly all.
-    fn request(self) {
-        (0..self.runs as u64).for_each(|i| cache::request(&self.file, self.offset + i * self.stride, self.run));
-    }
-
-    /// Leaves that wait to another thread, so that reading overlaps with solving even on one core.
-    fn request_soon(self) {
-        static WAITING: LazyLock<SyncSender<Runs>> = LazyLock::new(|| {
-            let (sender, waiting) = sync_channel(REQUESTS_MAX);
-            // Without the thread, every read fetches for itself.
-            let _ = std::thread::Builder::new()
-                .name("read-ahead".into())
-                .spawn(|| waiting.into_iter().for_each(Runs::request));
-            sender
-        });
-        let _ = WAITING.try_send(self);
-    }
-}
-
 fn unreadable(name: &str, error: &io::Error) -> InputError {
     InputError::Unreadable(format!("{name} cannot be read: {error}; check the path and its permissions"))
 }
 
-pub(crate) fn changed(name: &str) -> InputError {
+/// The error for an input that is no longer what the job began on.
+pub fn changed(name: &str) -> InputError {
     InputError::Changed(format!("{name} has changed since the job began; start a new job, and leave its input alone"))
-}
-
-/// Hints to the page cache. None of them can change what is read, so their errors are ignored.
-#[cfg(target_os = "linux")]
-mod cache {
-    use std::fs::File;
-    use std::io::IoSliceMut;
-    use std::num::NonZero;
-
-    use rustix::fs::{Advice, fadvise};
-    use rustix::io::{ReadWriteFlags, preadv2};
-
-    /// What follows a row of a patch in the file belongs to other tiles, often on other machines.
-    pub fn forbid_readahead(file: &File) {
-        let _ = fadvise(file, 0, None, Advice::Random);
-    }
-
-    /// Fills `into` if that needs no wait for the disk.
-    pub fn read(file: &File, offset: u64, into: &mut [u8]) -> bool {
-        let wanted = into.len();
-        preadv2(file, &mut [IoSliceMut::new(into)], offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
-    }
-
-    pub fn request(file: &File, offset: u64, bytes: usize) {
-        let _ = fadvise(file, offset, NonZero::new(bytes as u64), Advice::WillNeed);
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-mod cache {
-    use std::fs::File;
-
-    pub fn forbid_readahead(_: &File) {}
-
-    pub fn read(_: &File, _: u64, _: &mut [u8]) -> bool {
-        false
-    }
-
-    pub fn request(_: &File, _: u64, _: usize) {}
 }

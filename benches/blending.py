@@ -27,7 +27,8 @@ cli.add_argument("--program", default=jobs.ROOT / "target/release/examples/race"
 arguments = cli.parse_args()
 
 METHODS = {
-    "blended, lag 4 (the default)": ("blended", "4"),
+    "blended, by default": ("blended", "default"),
+    "blended, lag 4": ("blended", "4"),
     "blended, lag 1": ("blended", "1"),
     "nested": ("nested", arguments.agreement),
     "nested, keeping messages": ("nested-warm", arguments.agreement),

@@ -1,6 +1,6 @@
 //! Trains on one thread and prints each round's seconds and objective, for `benches/blending.py`.
 //!
-//!     race SCENES LABELS SECONDS blended LAG
+//!     race SCENES LABELS SECONDS blended LAG|default
 //!     race SCENES LABELS SECONDS nested|nested-warm TOLERANCE
 
 use std::error::Error;
@@ -15,13 +15,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let words: Vec<String> = std::env::args().skip(1).collect();
     let [scenes, labels, seconds, method, setting] = &words[..] else { return Err("see the head of race.rs".into()) };
     let is_blended = method == "blended";
-    let lag = if is_blended { setting.parse()? } else { 1 };
+    let lag = if is_blended { setting.parse().ok() } else { Some(1) };
     let config =
         LearnConfig { labels: labels.parse()?, tolerance: 0.0, max_rounds: u32::MAX, lag, ..LearnConfig::default() };
     let scenes = SceneSet::describe(scenes)?.open()?;
     let plan = Plan::survey(&scenes, &config, None, Isa::best())?;
     let program = Learning::new(scenes, &plan, &config, Isa::best())?;
-    let nested = Nested { program: &program, tolerance: setting.parse()?, keeps_messages: method == "nested-warm" };
+    let tolerance = if is_blended { 0.0 } else { setting.parse()? };
+    let nested = Nested { program: &program, tolerance, keeps_messages: method == "nested-warm" };
 
     let (mut job, start) = (Lockstep::new(if is_blended { &program } else { &nested }), Instant::now());
     while start.elapsed().as_secs_f64() < seconds.parse()? {

@@ -1,11 +1,22 @@
 //! What a user may say about learning.
 
-use seamline_model::{InputError, LABELS_MAX, math};
+use seamline_model::{InputError, LABELS_MAX, Round, math};
 use serde::{Deserialize, Serialize};
 
 use crate::features::WINDOWS_MAX;
 use crate::training::Schedule;
 use crate::weights::{EDGE_NATS_MAX, PENALTY_MAX};
+
+/// The lag of an ordinary job.
+const LAG: Round = 4;
+/// Scenes with fewer scores than this take one core a second or two a round, and nobody spreads them widely.
+const FEW_SCORES: u64 = 1 << 25;
+/// From so many scores on, the messages take over half a gibibyte and the job is likely to run on many machines.
+const MANY_SCORES: u64 = 1 << 28;
+/// A hundred cores get through about so many scores in five seconds, which outlasts a freeze of two with room to spare.
+const SCORES_IN_FLIGHT: u64 = 1 << 35;
+/// A longer lag would hide no more, since a tile waits for its neighbours too.
+const LONG_LAG: Round = 12;
 
 /// Everything, besides the annotated data and a warm start, that decides the weights.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,8 +30,8 @@ pub struct LearnConfig {
     pub max_rounds: u32,
     /// The height and width of a tile, if not what suits the number of classes.
     pub tile: Option<u64>,
-    /// The rounds from a gradient to the weights that follow from it.
-    pub lag: u32,
+    /// The rounds from a gradient to the weights that follow from it, if not what suits the data.
+    pub lag: Option<Round>,
     /// The sweeps of inference in each round. A sweep is a pass forward and one back.
     pub sweeps: u32,
     /// How many windows features are taken over, if not as many as suit the bands and the classes.
@@ -46,7 +57,7 @@ impl Default for LearnConfig {
             tolerance: 0.01,
             max_rounds: 200,
             tile: None,
-            lag: 4,
+            lag: None,
             sweeps: 1,
             windows: None,
             regularisation: 1.0,
@@ -65,6 +76,24 @@ impl LearnConfig {
         self.tile.unwrap_or(if self.labels <= 32 { 128 } else { 64 })
     }
 
+    /// The lag for scenes with so many annotated pixels.
+    ///
+    /// The others can work through a machine's freeze only on weights that they already have, so the rounds in flight
+    /// must outlast it. But a lag costs rounds nearly in proportion. So it is long only where both are to be expected:
+    /// many machines, and short rounds. It may follow from the data alone, since it changes the weights.
+    pub(crate) fn lag_for(&self, pixels: u64) -> Round {
+        self.lag.unwrap_or(match pixels.saturating_mul(self.labels as u64) {
+            ..FEW_SCORES => 2,
+            FEW_SCORES..MANY_SCORES => LAG,
+            scores => (SCORES_IN_FLIGHT.div_ceil(scores) as Round).clamp(LAG, LONG_LAG),
+        })
+    }
+
+    /// The schedule, with the ordinary lag unless one was chosen.
+    pub(crate) fn schedule(&self) -> Schedule {
+        Schedule { tolerance: self.tolerance, max_rounds: self.max_rounds, lag: self.lag.unwrap_or(LAG) }
+    }
+
     /// What is added to the score of every wrong label, by the right one.
     pub(crate) fn margins(&self) -> Vec<f32> {
         let lightest = self.class_weights.iter().copied().fold(f64::MAX, f64::min);
@@ -79,7 +108,7 @@ impl LearnConfig {
     }
 
     /// Refuses what makes no sense.
-    pub(crate) fn check(&self) -> Result<Schedule, InputError> {
+    pub(crate) fn check(&self) -> Result<(), InputError> {
         let (labels, weights) = (self.labels, &self.class_weights);
         let strength_limit = f64::from(EDGE_NATS_MAX / PENALTY_MAX);
         let rules = [
@@ -98,7 +127,7 @@ impl LearnConfig {
         ];
         match rules.into_iter().find(|(holds, _)| !holds) {
             Some((_, why)) => Err(InputError::Invalid(why)),
-            None => Schedule { tolerance: self.tolerance, max_rounds: self.max_rounds, lag: self.lag }.check(),
+            None => self.schedule().check(),
         }
     }
 }

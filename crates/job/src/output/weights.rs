@@ -26,7 +26,7 @@ struct WeightsSink {
 }
 
 pub(super) fn claim_for_scenes(to: &Destination, config: &LearnConfig, survey: &Survey) -> Claimed {
-    let settled = LearnConfig { tile: Some(config.tile()), ..config.clone() };
+    let settled = survey.plan().settled(config);
     let (plan, config) = (survey.plan().clone(), config.clone());
     let text = move |output: &[u8], made_from| Some(plan.weights(&config, output)?.to_json(made_from));
     WeightsSink::claim(to, settled, &survey.record, Box::new(text))
@@ -35,7 +35,7 @@ pub(super) fn claim_for_scenes(to: &Destination, config: &LearnConfig, survey: &
 pub(super) fn claim_for_graph(to: &Destination, config: &LearnConfig, survey: &GraphSurvey) -> Claimed {
     let plan = survey.plan().clone();
     let text = move |output: &[u8], made_from| Some(plan.weights(output)?.to_json(made_from));
-    WeightsSink::claim(to, config.clone(), &survey.record, Box::new(text))
+    WeightsSink::claim(to, survey.plan().settled(config), &survey.record, Box::new(text))
 }
 
 impl WeightsSink {

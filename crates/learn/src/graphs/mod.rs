@@ -46,12 +46,13 @@ impl GraphLearning {
         config: &LearnConfig,
         isa: Isa,
     ) -> Result<GraphLearning, InputError> {
-        let (schedule, weighted) = (config.check()?, plan.form.header(graph.name(), graph.header())?);
+        config.check()?;
+        let weighted = plan.form.header(graph.name(), graph.header())?;
         if !plan.fits(config) {
             return Err(InputError::Invalid("the graph does not fit its description; submit it again".into()));
         }
         let trainer = Trainer {
-            schedule,
+            schedule: config.schedule(),
             unknowns: plan.unknowns(config),
             metric: Box::new(plan.shape.clone()),
             curvatures: plan.form.layout().curvatures(),

@@ -85,6 +85,11 @@ impl GraphPlan {
         (vector.len() == self.form.layout().len()).then(|| self.form.with_vector(&vector))
     }
 
+    /// The config with the lag filled in.
+    pub fn settled(&self, config: &LearnConfig) -> LearnConfig {
+        LearnConfig { lag: Some(config.schedule().lag), ..config.clone() }
+    }
+
     /// Refuses a graph that the weights to come cannot score.
     pub fn check_held_out(&self, graph: &dyn Graph) -> Result<(), InputError> {
         self.form.check(graph.name(), graph.header())

@@ -58,7 +58,8 @@ impl Learning {
         config: &LearnConfig,
         isa: Isa,
     ) -> Result<Learning, InputError> {
-        let schedule = config.check()?;
+        config.check()?;
+        let config = &plan.settled(config);
         if !plan.fits(&scenes, config) {
             return Err(InputError::Invalid("the scenes do not fit their description; submit them again".into()));
         }
@@ -75,7 +76,7 @@ impl Learning {
 
         let layout = plan.layout(config);
         let trainer = Trainer {
-            schedule,
+            schedule: config.schedule(),
             unknowns: plan.unknowns(config),
             metric: Box::new(plan.shape.clone()),
             curvatures: layout.curvatures(),

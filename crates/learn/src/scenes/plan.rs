@@ -56,6 +56,11 @@ impl Plan {
         Ok(Plan { recipe, shape, differing, warm, class_pixels: sample.counts, scene_pixels: sample.annotated })
     }
 
+    /// The config with the tile size and the lag filled in.
+    pub fn settled(&self, config: &LearnConfig) -> LearnConfig {
+        LearnConfig { tile: Some(config.tile()), lag: Some(config.lag_for(self.examples())), ..config.clone() }
+    }
+
     /// How far beyond a tile its pixels are read.
     pub fn margin(&self) -> usize {
         self.recipe.margin() + super::screen::REACH as usize

@@ -94,7 +94,7 @@ fn the_gradient_of_a_split_model_is_that_of_its_converged_loss() {
 fn blended_and_nested_training_reach_one_optimum_split_and_unsplit() {
     let mut optima = Vec::new();
     for (tile, lag, is_nested) in [(100, 4, false), (11, 4, false), (11, 9, false), (100, 1, true), (11, 1, true)] {
-        let (program, _) = learning(&LearnConfig { lag, ..config(tile, 1e-4) }, Isa::best());
+        let (program, _) = learning(&LearnConfig { lag: Some(lag), ..config(tile, 1e-4) }, Isa::best());
         let nested = Nested { program: &program, tolerance: 2e-5, keeps_messages: true };
         let job = Lockstep::run(if is_nested { &nested } else { &program }).unwrap();
         let done = ending(&job);

@@ -107,7 +107,7 @@ pub struct Trainer {
 
 impl Schedule {
     /// Refuses what makes no sense.
-    pub fn check(self) -> Result<Schedule, InputError> {
+    pub fn check(self) -> Result<(), InputError> {
         let why = if !(0.0..f64::INFINITY).contains(&self.tolerance) {
             format!("the tolerance is {}; give a number from 0 up, such as 0.01", self.tolerance)
         } else if !(1..=LAG_MAX).contains(&self.lag) {
@@ -115,7 +115,7 @@ impl Schedule {
         } else if self.max_rounds == 0 {
             "the round limit must be at least 1".into()
         } else {
-            return Ok(self);
+            return Ok(());
         };
         Err(InputError::Invalid(why))
     }

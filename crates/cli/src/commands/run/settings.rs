@@ -98,7 +98,8 @@ pub struct Learn {
     #[arg(long, value_name = "NATS")]
     max_strength: Option<f64>,
 
-    /// The rounds from a gradient to the weights that follow from it: the slack for a machine that pauses [default: 4]
+    /// The rounds from a gradient to the weights that follow from it: the slack for a machine that pauses [default: 2
+    /// to 12 for scenes, by their size; 4 for a region graph]
     #[arg(long, value_name = "ROUNDS")]
     lag: Option<u32>,
 

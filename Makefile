@@ -11,9 +11,15 @@ BENCHES := one_thread full_table peak_memory border_bytes hard_scenes cold_files
 NEED := bash tools/need.sh
 # The Rust tests run tools/mosaic.py with this too.
 export PYTHON := $(CURDIR)/.venv/bin/python
+RUST_TESTS := cargo test --workspace --locked
+PYTHON_TESTS := "$(PYTHON)" -m pytest -n auto --maxprocesses 16 --dist worksteal -rs tests
 
-.PHONY: all build demo test lint test-rust test-python wheel bench clean
+.PHONY: all build demo test lint build-tests test-rust test-python wheel bench clean
+# Only `make test` builds side by side, once it has installed what is needed. Cargo must not take its four jobs for the cores.
+ifeq ($(MAKELEVEL),0)
 .NOTPARALLEL:
+endif
+export CARGO_MAKEFLAGS :=
 
 all: build
 	@$(NEED) etcd
@@ -26,20 +32,29 @@ demo: build
 	@mkdir -p out
 	$(SEAMLINE) label mosaic:2048x2048,seed=1 -o out/demo.png
 
-test: lint test-rust test-python
+# Each build has long stretches on one or two cores, so they overlap well. The tests then have the machine to themselves.
+test:
+	@$(NEED) compiler linters venv etcd curl chromium
+	@$(MAKE) --no-print-directory --jobs=4 --output-sync=line lint build-tests build wheel
+	$(RUST_TESTS)
+	$(PYTHON_TESTS)
 
 lint:
 	@$(NEED) compiler linters
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
+build-tests:
+	@$(NEED) compiler
+	$(RUST_TESTS) --no-run
+
 test-rust: .venv/requirements.txt
 	@$(NEED) compiler etcd
-	cargo test --workspace --locked
+	$(RUST_TESTS)
 
 test-python: all wheel
 	@$(NEED) curl chromium
-	"$(PYTHON)" -m pytest -n auto --maxprocesses 8 --dist worksteal -rs tests
+	$(PYTHON_TESTS)
 
 wheel: .venv/requirements.txt
 	@$(NEED) compiler

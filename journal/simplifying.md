@@ -64,3 +64,25 @@ Little here was dead; most of what went was said twice.
 | A `Service` that acted for nobody until it was copied | One for each request, with its user |
 | Two ways to replace a file durably, two to make a request's key, two to read the time | One of each |
 | A driver that took the function which opens programs, and was only ever given one | It calls it |
+
+## `regions`
+dfbca21 takes 556 lines out and puts 661 back: the crate was dense rather than long. The check was 51 jobs of all three goals, on competition models,
+made-up ones and large maps, whose reports, files and admission figures are the same bytes before and after.
+
+| Was | Is |
+|---|---|
+| Nesterov's momentum, once for annealing and once for marginals; two decoders of borders; two ways to fail | One of each |
+| The factor at a port, "has a rest" and "the tile's own regions", each spelled out in six to a dozen places | `Net::factor_of`, `has_rest`, `Piece::own_regions` |
+| The search over labelings borrowed a function from the labeling job above it | It is in `scores` |
+| The worst tile was ranked and merged in every tally, and nobody read it | Two numbers that a tile keeps for itself |
+| A `Round` that was a tile, `Terms` beside an unrelated `Term`, `span` for two things | `Tile`, two arguments, `ends` |
+| Five tuples and arrays that were read by position, such as `[splits, ..]` and `ghost.2` | Fields with names |
+| The order of elimination was chosen inside the marginals' `Program` | `marginals::packing` |
+
+## Tests, tools and benchmarks
+There was no dead helper, and no test that could not fail. ad66905 takes 131 lines out and puts 109 back: five ways to demand that a command
+succeed, five to spell its command line and five to run a job are now `jobs.succeed`, `jobs.command` and `jobs.solve`.
+
+**The test of the architecture held less than the page said.** It checked which crates depend on which, and that the pure ones deny two lints. Those lints
+name single types, so `std::fs::read`, a `TcpListener` or an `#[allow]` would have passed, and nothing at all held `job`, `io` or `sim` to their rows. No
+crate had strayed. The test now reads the code for whole modules of `std`, the dependencies for socket libraries, and the page's own table for its order.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use seamline_protocol::{Address, Config, Epoch, Input, Lane, Membership, Mode, Profile, StoreOp};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::disk::Disk;
@@ -31,6 +32,7 @@ pub struct Node {
     driver: Driver,
     store: Arc<Etcd>,
     _tasks: JoinSet<()>,
+    _store_thread: StoreThread,
 }
 
 impl Node {
@@ -43,15 +45,17 @@ impl Node {
         let listener = listen(&config).map_err(|error| format!("cannot listen on {}: {error}", config.listen))?;
         let host = config.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
         let identity = credentials.identity(&[host, &config.listen.ip().to_string()])?;
-        let store = Arc::new(Etcd::start(&config, etcd, &identity).map_err(unusable)?);
+        let no_thread = |error| format!("cannot start a thread: {error}");
+        let store_thread = StoreThread::start().map_err(no_thread)?;
+        let store = Arc::new(store_thread.enter(|| Etcd::start(&config, etcd, &identity)).map_err(unusable)?);
         let http = identity.http().pool_max_idle_per_host(0).build().map_err(|error| error.to_string())?;
         let registry = Registry::new(credentials, store.clone(), http, config.data.clone());
 
         let traffic = Arc::new(Traffic::default());
         let links = Links::new(&config.cluster, identity.client, traffic.clone());
-        let surroundings = Cluster { links: links.clone(), store: store.clone(), runtime: Handle::current() };
-        let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings)
-            .map_err(|error| format!("cannot start a thread: {error}"))?;
+        let surroundings =
+            Cluster { links: links.clone(), store: store.clone(), runtime: store_thread.runtime.clone() };
+        let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings).map_err(no_thread)?;
 
         let inbound = driver.clone();
         let peers = net::routes(&config.cluster, move |packet, backlog| inbound.deliver(packet, backlog));
@@ -70,7 +74,7 @@ impl Node {
             registry,
         };
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
-        Ok(Node { driver, store, _tasks: tasks })
+        Ok(Node { driver, store, _tasks: tasks, _store_thread: store_thread })
     }
 
     /// Hands over all that this node does for the cluster. When this returns, to stop it costs nothing.
@@ -119,6 +123,27 @@ fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
     };
     let defaults = Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random());
     Config { cluster: config.cluster.clone(), ..defaults }
+}
+
+/// A runtime for the store's work alone, until this is dropped. A new leader's sockets are busy for seconds with a
+/// thousand handshakes, and behind those it would lose its lease, and its member the proof of a quorum.
+struct StoreThread {
+    runtime: Handle,
+    _running: oneshot::Sender<()>,
+}
+
+impl StoreThread {
+    fn start() -> std::io::Result<StoreThread> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (handle, (_running, dropped)) = (runtime.handle().clone(), oneshot::channel());
+        std::thread::Builder::new().name("store".into()).spawn(move || runtime.block_on(dropped))?;
+        Ok(StoreThread { runtime: handle, _running })
+    }
+
+    fn enter<T>(&self, start: impl FnOnce() -> T) -> T {
+        let _entered = self.runtime.enter();
+        start()
+    }
 }
 
 struct Cluster {

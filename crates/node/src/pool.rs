@@ -16,8 +16,8 @@ pub(crate) enum Priority {
     Background,
 }
 
-/// At this niceness Linux gives a thread a ninth of an ordinary thread's share, and lets that one wake up at once.
-const BACKGROUND_NICENESS: i32 = 10;
+/// At this niceness Linux gives a thread a seventieth of an ordinary thread's share, and lets that one wake up at once.
+const BACKGROUND_NICENESS: i32 = 19;
 
 /// A thread that has had no work for this long ends, which also lets the allocator give its memory back.
 const IDLE_MAX: Duration = Duration::from_secs(10);

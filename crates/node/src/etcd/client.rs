@@ -15,9 +15,6 @@ use super::gateway::{CallError, Gateway};
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 const CHECK_LIMIT: Duration = Duration::from_millis(750);
 
-/// How long a read that is in no hurry waits before it asks anything more of its member.
-const LEISURE: Duration = Duration::from_secs(3);
-
 /// The longest wait for a member that keeps saying that all is well.
 const CALL_LIMIT: Duration = Duration::from_secs(8);
 
@@ -61,16 +58,6 @@ impl Client {
         Err(failure)
     }
 
-    /// Reads from one member, and leaves it in peace meanwhile. When a thousand nodes read at once, every further
-    /// question would cost the member another handshake and slow it further.
-    pub async fn read_at_leisure(&self, urls: &[String], op: &StoreOp) -> Result<StoreReply, CallError> {
-        let url = self.favourite.load(Relaxed).checked_rem(urls.len()).map(|at| &urls[at]);
-        let member = Gateway::new(&self.http, url.ok_or_else(|| CallError::NotSent("any address".into()))?);
-        let outcome = timeout(LEISURE, member.apply(&self.prefix, op)).await;
-        let outcome = outcome.unwrap_or_else(|_| Err(member.unknown("no answer in time")));
-        outcome.map(|(reply, _)| reply).inspect_err(|_| _ = self.favourite.fetch_add(1, Relaxed))
-    }
-
     /// Waits for a call to a member, for as long as that is worth it.
     pub async fn attend<T>(
         &self,
@@ -87,8 +74,8 @@ impl Client {
     /// Returns when a call to this member is no longer worth waiting for.
     async fn watch(&self, member: &Gateway) -> &'static str {
         let mut term = self.term.load(Relaxed);
-        // When every member has failed, it may be the network that is slow.
-        let limit = CHECK_LIMIT * (1 + self.failures.load(Relaxed) / 3).min(4);
+        // After a failure it may be the network or the host that is slow, and then to give up only adds a handshake.
+        let limit = CHECK_LIMIT * (1 + self.failures.load(Relaxed)).min(4);
         loop {
             sleep(CHECK_EVERY).await;
             let Ok(Ok(status)) = timeout(limit, member.status()).await else { return "it does not answer" };

@@ -6,6 +6,7 @@
 //! | [`view`] | what a node knows, and the fence that keeps two stores from both committing |
 //! | [`duty`], [`seats`] | what a node does about its own member, and what the keeper does about all of them |
 //! | [`steward`], [`supervisor`], [`keeper`] | the tasks that carry out those three |
+//! | [`relay`] | how the nodes outside the roster read the leader's seat |
 //! | [`client`], [`gateway`], [`process`], [`folder`] | etcd's sockets, program and files |
 //!
 //! The first four modules are free of I/O.
@@ -17,6 +18,7 @@ mod folder;
 mod gateway;
 mod keeper;
 mod process;
+mod relay;
 mod seats;
 mod steward;
 mod supervisor;
@@ -29,17 +31,21 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::Path;
+use axum::{Json, Router, routing};
 use seamline_protocol::{Epoch, Roster, SEAT_KEY, StoreOp, StoreReply};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 pub use self::charter::{Charter, ROSTER_MAX as SEEDS_MAX, SEATS};
 use self::client::Client;
 pub use self::process::find_program;
+use self::relay::Relay;
 use self::steward::Steward;
 pub use self::steward::StoreReport;
 use self::supervisor::Supervisor;
-use crate::NodeConfig;
 use crate::trust::Identity;
+use crate::{NodeConfig, machine};
 
 /// Where a node's agreement comes from.
 #[derive(Clone, Debug)]
@@ -65,6 +71,8 @@ pub enum EtcdConfig {
 pub struct Etcd {
     client: Client,
     members: Members,
+    relay: Relay,
+    runtime: Handle,
     _tasks: JoinSet<()>,
 }
 
@@ -75,7 +83,7 @@ enum Members {
 }
 
 impl Etcd {
-    /// Starts looking for the store. The caller holds the lock on the node's disk, and must serve [`Etcd::routes`].
+    /// Starts looking for the store, on the current runtime, where all calls to it will be made too. The caller holds the lock on the node's disk, and must serve [`Etcd::routes`].
     pub fn start(node: &NodeConfig, config: EtcdConfig, identity: &Identity) -> io::Result<Etcd> {
         let http = match &config {
             EtcdConfig::Ours { .. } => identity.http(),
@@ -84,7 +92,7 @@ impl Etcd {
             }
         };
         let http = http.pool_idle_timeout(Duration::from_secs(10)).build().map_err(io::Error::other)?;
-        let client = Client::new(http.clone(), format!("seamline/{}/", node.cluster), steward::random() as u16);
+        let client = Client::new(http.clone(), format!("seamline/{}/", node.cluster), machine::random() as u16);
         let mut tasks = JoinSet::new();
         let members = match config {
             EtcdConfig::Theirs { urls, .. } => Members::Theirs(urls),
@@ -97,15 +105,20 @@ impl Etcd {
                 Members::Ours(steward)
             }
         };
-        Ok(Etcd { client, members, _tasks: tasks })
+        Ok(Etcd { client, members, relay: Relay::new(), runtime: Handle::current(), _tasks: tasks })
     }
 
     /// The routes through which nodes talk about the store. Nobody else may reach them.
-    pub fn routes(&self) -> axum::Router {
-        match &self.members {
-            Members::Ours(steward) => steward.clone().routes(),
-            Members::Theirs(_) => axum::Router::new(),
-        }
+    pub fn routes(self: &Arc<Self>) -> Router {
+        let Members::Ours(steward) = &self.members else { return Router::new() };
+        let (store, ours) = (self.clone(), steward.cluster.clone());
+        let seat = async move |Path(cluster): Path<String>| {
+            Json(match cluster == ours {
+                true => store.relay.answer(store.perform(StoreOp::Read(SEAT_KEY.into()), false)).await,
+                false => Err("a node of the roster now belongs to another cluster".into()),
+            })
+        };
+        steward.clone().routes().route(&format!("{}/{{cluster}}", relay::PATH), routing::get(seat))
     }
 
     /// What this node knows of the store, if the cluster runs its own.
@@ -138,22 +151,32 @@ impl Etcd {
     }
 
     /// Does an operation. After an error, which is a message for people, a swap may still take effect.
-    pub async fn apply(&self, op: &StoreOp) -> Result<StoreReply, String> {
+    pub async fn apply(self: &Arc<Self>, op: &StoreOp) -> Result<StoreReply, String> {
+        let is_bystander = matches!(&self.members, Members::Ours(steward) if !steward.view().is_insider());
+        self.perform(op.clone(), is_bystander && matches!(op, StoreOp::Read(key) if key == SEAT_KEY)).await
+    }
+
+    async fn perform(self: &Arc<Self>, op: StoreOp, by_relay: bool) -> Result<StoreReply, String> {
+        let store = self.clone();
+        let call = self.runtime.spawn(async move { store.call(&op, by_relay).await });
+        call.await.unwrap_or_else(|_| Err("the node is stopping".into()))
+    }
+
+    async fn call(&self, op: &StoreOp, by_relay: bool) -> Result<StoreReply, String> {
         let steward = match &self.members {
             Members::Theirs(urls) => return self.client.apply(urls, op).await.map_err(|error| error.to_string()),
             Members::Ours(steward) => steward,
         };
         let (store, urls) = steward.open().await?;
-        let is_bystander = matches!(op, StoreOp::Read(key) if key == SEAT_KEY) && !steward.view().is_insider();
-        let reply = match is_bystander {
-            true => self.client.read_at_leisure(&urls, op).await,
-            false => self.client.apply(&urls, op).await,
+        let reply = match by_relay {
+            true => self.relay.ask(steward).await,
+            false => self.client.apply(&urls, op).await.map_err(|error| error.to_string()),
         };
         // The fence. A lease that holds now shows that no later store had been used when this one answered.
         if steward.leased()?.0 != store {
             return Err("the store has been replaced".into());
         }
-        reply.map_err(|error| error.to_string())
+        reply
     }
 
     /// Hands over this node's seat, if it has one and another machine can take it. Waits for that at most `limit`.

@@ -1,7 +1,6 @@
 //! The node's side of a store that the cluster runs itself: the greetings, and the fence around every transaction.
 
 use std::collections::BTreeSet;
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -19,6 +18,7 @@ use super::charter::{Charter, Generation, Host, Ticket};
 use super::folder::Folder;
 use super::view::{Answer, Greeting, LEASE, Standing, View};
 use crate::NodeConfig;
+use crate::machine::{chance, random};
 
 const GREET_EVERY: Duration = Duration::from_millis(500);
 /// The longest that a node outside the roster waits between greetings that have long brought it no lease.
@@ -46,7 +46,7 @@ pub struct Steward {
     pub(super) http: reqwest::Client,
     pub(super) folder: Folder,
     pub(super) listen: SocketAddr,
-    cluster: String,
+    pub(super) cluster: String,
     view: Mutex<View>,
     /// Held while the folder changes, so that what is on disk follows the view in order.
     pub(super) disk: tokio::sync::Mutex<()>,
@@ -54,11 +54,6 @@ pub struct Steward {
     pub(super) changed: watch::Sender<()>,
     /// Asks for a round of greetings ahead of time.
     pub(super) hurry: Notify,
-}
-
-/// A fresh random number.
-pub fn random() -> u64 {
-    RandomState::new().hash_one(std::process::id())
 }
 
 impl Steward {
@@ -183,7 +178,7 @@ impl Steward {
             last_leased = if is_insider || is_leased { Instant::now() } else { last_leased };
             if !is_insider {
                 let pause = respite.max(last_leased.elapsed() / 2).min(GREET_EVERY_MAX);
-                sleep(pause.mul_f64((random() % 1024) as f64 / 1024.0)).await;
+                sleep(pause.mul_f64(chance())).await;
             }
             sleep(GREET_EVERY / 25).await;
         }

@@ -11,8 +11,9 @@ use tokio::time::{sleep_until, timeout};
 
 use super::charter::Ticket;
 use super::duty::{Duty, duty};
-use super::steward::{Steward, random};
+use super::steward::Steward;
 use super::{keeper, process};
+use crate::machine::random;
 use crate::trust::Identity;
 
 /// After its member has failed, a node offers no other for so long. The seat may then go to a healthier machine.
@@ -44,8 +45,10 @@ impl Supervisor {
     pub async fn run(mut self) {
         let mut changed = self.steward.changed.subscribe();
         loop {
+            // Only duties of the roster come with time alone, and a thousand nodes on one host should sleep.
+            let patience = Duration::from_millis(if self.steward.view().is_insider() { 100 } else { 2000 });
             let outcome = tokio::select! {
-                _ = timeout(Duration::from_millis(100), changed.changed()) => Ok(()),
+                _ = timeout(patience, changed.changed()) => Ok(()),
                 error = failure(&mut self.running) => Err(error),
             };
             let outcome = if outcome.is_ok() { self.attend().await } else { outcome };

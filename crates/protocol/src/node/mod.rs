@@ -15,7 +15,6 @@ use crate::leader::Leader;
 use crate::message::Report;
 use crate::programs::Programs;
 use crate::storage::Storage;
-use crate::view::Place;
 use crate::worker::Worker;
 use crate::world::World;
 use crate::{Config, DiskOp, Input, Membership, Output};
@@ -195,7 +194,8 @@ impl Node {
         let leading = self.leader.iter_mut().filter(|leader| leader.resignation.is_none());
         leading.for_each(|leader| leader.flush(cx, &mut self.programs));
         if let Some(mut leader) = self.leader.take_if(|leader| leader.resignation.is_some()) {
-            cx.log(format!("this node steps down: {}", leader.resignation.take().unwrap_or_default()));
+            let cause = leader.store_error().map(|error| format!(" ({error})")).unwrap_or_default();
+            cx.log(format!("this node steps down: {}{cause}", leader.resignation.take().unwrap_or_default()));
             self.election.step_down(cx, leader.store_error().cloned());
         }
         if self.follower.is_current && self.follower.silence(cx) < 2 * cx.config.heartbeat {
@@ -242,7 +242,7 @@ impl Node {
         }
         self.follower.tick(cx, world);
         let (silence, has_leader) = (self.follower.silence(cx), self.follower.leader().is_some());
-        let pause = pause_between_looks(cx.config.heartbeat, world.me, silence);
+        let pause = pause_between_looks(cx, world, silence);
         if self.leader.is_none() && (!has_leader || silence > cx.config.heartbeat + pause) {
             self.election.look(cx, pause);
         }
@@ -287,13 +287,16 @@ impl Node {
     }
 }
 
-/// How often a node that has not heard the leader for so long reads the seat. The first few nodes watch it closely. The
-/// others look later and less often, to spare the store.
-fn pause_between_looks(heartbeat: Duration, me: Option<Place>, silence: Duration) -> Duration {
-    let pause = match me {
-        Some(place) => heartbeat * (1 + place / CROWD as u32),
+/// How often a node that has not heard the leader for so long reads the seat. A few watch it closely: in a crowd those
+/// of the roster, which always have a lease, or else the first. The others look later and less often.
+fn pause_between_looks(cx: &Context, world: &World, silence: Duration) -> Duration {
+    let (heartbeat, roster) = (cx.config.heartbeat, cx.roster.as_ref().filter(|_| world.view.members.len() > CROWD));
+    let pause = match (world.me, roster) {
+        (Some(_), Some(roster)) if roster.members.contains(cx.address()) => heartbeat,
+        (Some(place), Some(_)) => heartbeat * (4 + place / CROWD as u32),
+        (Some(place), None) => heartbeat * (1 + place / CROWD as u32),
         // It cannot know how many it is among, and takes a long wait for a sign of many.
-        None => (silence / 16).min(8 * heartbeat),
+        (None, _) => (silence / 16).min(8 * heartbeat),
     };
     pause.clamp(heartbeat, 16 * heartbeat)
 }

@@ -140,7 +140,8 @@ impl Folder {
             }
             ["logs", "pids"].iter().try_for_each(|name| fs::create_dir_all(self.path.join(name)))?;
             let log = OpenOptions::new().create(true).append(true).open(self.log(node))?;
-            let group = Group::spawn(command, &self.data(node), log)?;
+            let is_seed = self.nodes().iter().take(SEEDS_MAX).any(|seed| seed == node);
+            let group = Group::spawn(command, &self.data(node), log, is_seed)?;
             replace(&self.path.join("pids").join(&node.name), &group.pid.to_string()).inspect_err(|_| group.kill())
         };
         spawn().map_err(|why| Failure::Failed(format!("{} cannot be started: {why}", node.name)))

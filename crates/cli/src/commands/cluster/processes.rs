@@ -22,11 +22,18 @@ impl Group {
         Group { pid, mark: data.as_os_str().as_encoded_bytes().into() }
     }
 
-    /// Starts a command in a session of its own, which no terminal or parent can take down with it.
-    pub fn spawn(mut command: Command, data: &Path, log: File) -> io::Result<Group> {
+    /// Starts a command in a process group of its own, which outlives the terminal and the parent.
+    ///
+    /// Linux shares the cores equally between sessions, whatever the niceness within each. If each of a thousand nodes
+    /// had one, etcd would get a thousandth of the host. So only a node that `backs_the_store` does.
+    pub fn spawn(mut command: Command, data: &Path, log: File, backs_the_store: bool) -> io::Result<Group> {
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        // SAFETY: the closure makes one system call and allocates nothing.
-        unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
+        if backs_the_store {
+            // SAFETY: the closure makes one system call and allocates nothing.
+            unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
+        } else {
+            command.process_group(0);
+        }
         Ok(Group::new(command.spawn()?.id(), data))
     }
 

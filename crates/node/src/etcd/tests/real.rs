@@ -10,8 +10,8 @@ use bytes::Bytes;
 use seamline_protocol::{MemoryStore, StoreOp, StoreReply};
 use tokio::runtime::Runtime;
 
-use crate::etcd::steward::random;
 use crate::etcd::{Charter, Etcd, EtcdConfig, Members, find_program};
+use crate::machine::random;
 use crate::trust::Credentials;
 use crate::{NodeConfig, net};
 

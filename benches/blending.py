@@ -29,6 +29,7 @@ arguments = cli.parse_args()
 METHODS = {
     "blended, by default": ("blended", "default"),
     "blended, lag 4": ("blended", "4"),
+    "blended, lag 12": ("blended", "12"),
     "blended, lag 1": ("blended", "1"),
     "nested": ("nested", arguments.agreement),
     "nested, keeping messages": ("nested-warm", arguments.agreement),

@@ -7,6 +7,8 @@ use crate::features::WINDOWS_MAX;
 use crate::training::Schedule;
 use crate::weights::{EDGE_NATS_MAX, PENALTY_MAX};
 
+/// With no more classes than this, inference is cheap and settles sooner than the weights do.
+const FEW_LABELS: usize = 32;
 /// The lag of an ordinary job.
 const LAG: Round = 4;
 /// Scenes with fewer scores than this take one core a second or two a round, and nobody spreads them widely.
@@ -73,19 +75,22 @@ impl Default for LearnConfig {
 impl LearnConfig {
     /// The height and width of a tile. Its messages then take a megabyte or two.
     pub fn tile(&self) -> u64 {
-        self.tile.unwrap_or(if self.labels <= 32 { 128 } else { 64 })
+        self.tile.unwrap_or(if self.labels <= FEW_LABELS { 128 } else { 64 })
     }
 
     /// The lag for scenes with so many annotated pixels.
     ///
     /// The others can work through a machine's freeze only on weights that they already have, so the rounds in flight
-    /// must outlast it. But a lag costs rounds nearly in proportion. So it is long only where both are to be expected:
-    /// many machines, and short rounds. It may follow from the data alone, since it changes the weights.
+    /// must outlast it. But each step in the weights takes a lag of rounds. So the lag is long only where many machines
+    /// and short rounds are to be expected, and where the messages need those rounds anyway. It changes the weights, so
+    /// it may follow from nothing but the data.
     pub(crate) fn lag_for(&self, pixels: u64) -> Round {
         self.lag.unwrap_or(match pixels.saturating_mul(self.labels as u64) {
             ..FEW_SCORES => 2,
-            FEW_SCORES..MANY_SCORES => LAG,
-            scores => (SCORES_IN_FLIGHT.div_ceil(scores) as Round).clamp(LAG, LONG_LAG),
+            scores @ MANY_SCORES.. if self.labels > FEW_LABELS => {
+                (SCORES_IN_FLIGHT.div_ceil(scores) as Round).clamp(LAG, LONG_LAG)
+            }
+            _ => LAG,
         })
     }
 
@@ -129,5 +134,20 @@ impl LearnConfig {
             Some((_, why)) => Err(InputError::Invalid(why)),
             None => self.schedule().check(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lag_is_long_only_for_many_classes_and_short_rounds_on_many_machines() {
+        let lag =
+            |labels, lag, side: u64| LearnConfig { labels, lag, ..LearnConfig::default() }.lag_for(12 * side * side);
+        let sides = [96, 256, 1024, 1536, 17_000];
+        assert_eq!(sides.map(|side| lag(180, None, side)), [2, 4, 12, 7, 4]);
+        assert_eq!(sides.map(|side| lag(32, None, side)), [2, 2, 4, 4, 4]);
+        assert_eq!(sides.map(|side| lag(180, Some(3), side)), [3; 5]);
     }
 }

@@ -35,6 +35,9 @@ pub trait Image: Send + Sync {
     /// How many numbers a pixel has, at least 1.
     fn bands(&self) -> usize;
 
+    /// Says that `rect` will be read soon. It is only a hint.
+    fn expect(&self, _rect: Rect) {}
+
     /// Fills `pixels` with those of `rect`, which lies inside the image.
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError>;
 }

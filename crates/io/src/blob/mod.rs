@@ -14,6 +14,9 @@ use seamline_model::InputError;
 use crate::access;
 use cache::Runs;
 
+/// The most that is fetched ahead of its use. Much more might be evicted again before it is read.
+const EXPECTED_BYTES_MAX: usize = 64 << 20;
+
 /// A file, or anything else of fixed size that many threads can read at once.
 pub trait Blob: Send + Sync {
     /// What to call it in messages.
@@ -131,6 +134,7 @@ impl Blob for OpenFile {
 
     fn expect_runs(&self, offset: u64, stride: u64, run: usize, runs: usize) {
         if self.is_cold.load(Ordering::Relaxed) {
+            let runs = runs.min(EXPECTED_BYTES_MAX / run);
             Runs { file: self.file.clone(), offset, stride, run, runs }.request_soon();
         }
     }

@@ -14,8 +14,6 @@ use header::Header;
 
 /// About how much of a file is held at a time while it is scanned or converted.
 const BUFFER_BYTES: usize = 256 << 10;
-/// The most that is fetched ahead of its use. Much more might be evicted again before it is read.
-const EXPECTED_BYTES_MAX: usize = 64 << 20;
 
 /// An array of `[rows][columns]` or `[rows][columns][depth]` numbers whose header has been checked against its file.
 pub struct Array {
@@ -153,7 +151,7 @@ impl Array {
             let (columns, pixel) = (self.shape()[1], (self.depth() * self.element().size()) as u64);
             let offset = self.header.data_offset + (rect.top * columns + rect.left) * pixel;
             let run = rect.width * pixel as usize;
-            self.blob.expect_runs(offset, columns * pixel, run, rect.height.min(EXPECTED_BYTES_MAX / run));
+            self.blob.expect_runs(offset, columns * pixel, run, rect.height);
         }
     }
 

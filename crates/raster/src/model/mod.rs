@@ -163,6 +163,12 @@ impl Grid for ScoredGrid {
         true
     }
 
+    fn expect(&self, rect: Rect) {
+        let rim = rect.grown(1, self.shape.rect());
+        self.image.expect(if self.has_holes { rim } else { rect });
+        self.guide.iter().for_each(|(_, image)| image.expect(rim));
+    }
+
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
         let (labels, rim) = (self.shape.labels, rect.grown(1, self.shape.rect()));
         patch.resize(rect, labels);

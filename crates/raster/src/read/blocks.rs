@@ -89,6 +89,24 @@ impl<D: Decoder> Blocks<D> {
         })
     }
 
+    /// Has the disk begin on values that are read in place, since a row at a time it would mostly wait.
+    pub fn expect(&self, rect: Rect) {
+        let (layout, Some((file, _))) = (self.decoder.layout(), self.decoder.in_place(rect.top, rect.left)) else {
+            return;
+        };
+        for column in rects::parts(rect, layout.extent.height, layout.block.1) {
+            let rows = (column.top..column.bottom()).filter_map(|y| self.decoder.in_place(y, column.left));
+            let mut offsets = &rows.map(|(_, offset)| offset).collect::<Vec<_>>()[..];
+            // Rows that are evenly spaced go in one request.
+            while let [first, rest @ ..] = offsets {
+                let stride = rest.first().map_or(0, |second| second.saturating_sub(*first));
+                let runs = 1 + offsets.windows(2).take_while(|pair| pair[0] + stride == pair[1]).count();
+                file.expect_runs(*first, stride, column.width * layout.pixel_bytes(), runs);
+                offsets = &offsets[runs..];
+            }
+        }
+    }
+
     /// The values of `rect` as they are stored, and all valid.
     pub fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         let layout @ Layout { extent, bands, element, block: (height, width) } = self.decoder.layout();
@@ -113,7 +131,8 @@ impl<D: Decoder> Blocks<D> {
             if file.is_some() {
                 read_rows(&|y, into| {
                     let (file, offset) = self.decoder.in_place(y, part.left).expect("all pixels are in place, or none");
-                    file.read_at(offset, into)
+                    // Unlike `read_at`, this notices a cold cache, and only then are hints heeded.
+                    file.read_runs(offset, 0, into.len(), into)
                 })?;
             } else {
                 let kept = self.corner.block(number, block.area() * pixel_bytes, |kept| self.keep(block, kept))?;

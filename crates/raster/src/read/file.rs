@@ -59,9 +59,14 @@ pub(super) fn open(
 }
 
 impl<D: Decoder> Values for Masked<D> {
+    fn expect(&self, rect: Rect) {
+        self.image.expect(rect);
+    }
+
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         self.image.read(rect, pixels)?;
-        let bands = self.image.decoder.layout().bands - usize::from(self.has_alpha);
+        let layout = self.image.decoder.layout();
+        let bands = layout.bands - usize::from(self.has_alpha);
         if self.has_alpha {
             for (i, valid) in pixels.valid.iter_mut().enumerate() {
                 *valid = pixels.values[i * (bands + 1) + bands] != 0.0;
@@ -69,7 +74,9 @@ impl<D: Decoder> Values for Masked<D> {
             }
             pixels.values.truncate(rect.area() * bands);
         }
-        self.nodata.mark(pixels, bands);
+        if layout.element.is_float() || self.nodata != Nodata::Unset {
+            self.nodata.mark(pixels, bands);
+        }
         self.mask.as_ref().map_or(Ok(()), |mask| mask.apply(rect, &mut pixels.valid))
     }
 }

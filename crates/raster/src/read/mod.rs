@@ -79,6 +79,8 @@ struct Source {
 
 /// The numbers as they are stored, before any scale.
 trait Values: Send + Sync {
+    fn expect(&self, _rect: Rect) {}
+
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError>;
 }
 
@@ -230,6 +232,10 @@ impl Image for Opened {
         self.source.header.bands
     }
 
+    fn expect(&self, rect: Rect) {
+        self.source.values.expect(rect);
+    }
+
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         self.source.values.read(rect, pixels)?;
         if self.is_scaled {
@@ -240,7 +246,9 @@ impl Image for Opened {
             }
         }
         // An image's values are finite.
-        pixels.values.iter_mut().for_each(|value| *value = value.clamp(f32::MIN, f32::MAX));
+        if !self.source.header.is_whole {
+            pixels.values.iter_mut().for_each(|value| *value = value.clamp(f32::MIN, f32::MAX));
+        }
         Ok(())
     }
 }

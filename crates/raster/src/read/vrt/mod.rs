@@ -92,8 +92,8 @@ fn check_piece(piece: &Piece, file: &Header, place: &Place, grid: Option<&Georef
             file.bands
         )));
     }
-    let Rect { top, left, height, width } = piece.rect;
-    let own = file.georef.window(top.saturating_add_signed(piece.shift[0]), left.saturating_add_signed(piece.shift[1]));
+    let (Rect { top, left, height, width }, window) = (piece.rect, piece.in_file(piece.rect));
+    let own = file.georef.window(window.top, window.left);
     match grid.and_then(|grid| grid.window(top, left).differs(&own, height as u64, width as u64)) {
         Some(why) => {
             Err(place.invalid(format!("{name} is on a different grid: {why}; warp it, and build the VRT again")))
@@ -116,14 +116,21 @@ impl Mosaic {
         Ok(file)
     }
 
+    /// The pieces that may touch `rect`, from the lowest up.
+    fn near(&self, rect: Rect) -> Vec<usize> {
+        let cells = rects::cells(rect, self.cell, self.cell).filter_map(|cell| self.index.get(&(cell.top, cell.left)));
+        let mut near: Vec<_> = cells.flatten().copied().collect();
+        near.sort_unstable();
+        near.dedup();
+        near
+    }
+
     /// Lays a piece's valid pixels over those that are there.
     fn paint(&self, number: usize, rect: Rect, pixels: &mut Pixels, own: &mut Pixels) -> Result<(), InputError> {
         let piece = &self.pieces[number];
         let Some(part) = piece.rect.intersection(rect) else { return Ok(()) };
         let file = self.file(number)?;
-        let (top, left) =
-            (part.top.saturating_add_signed(piece.shift[0]), part.left.saturating_add_signed(piece.shift[1]));
-        let Some(window) = Rect { top, left, ..part }.intersection(file.header.extent()) else { return Ok(()) };
+        let Some(window) = piece.in_file(part).intersection(file.header.extent()) else { return Ok(()) };
         let depth = file.header.bands;
         if piece.bands.iter().any(|&(band, _)| band >= depth) {
             return Err(piece.place.changed());
@@ -157,16 +164,23 @@ impl Mosaic {
 }
 
 impl Values for Mosaic {
+    /// To open a file would be to wait, so only those hear of it that are open.
+    fn expect(&self, rect: Rect) {
+        for (number, file) in self.open.lock().unwrap().iter() {
+            let piece = &self.pieces[*number];
+            let window =
+                piece.rect.intersection(rect).and_then(|part| piece.in_file(part).intersection(file.header.extent()));
+            window.into_iter().for_each(|window| file.values.expect(window));
+        }
+    }
+
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         pixels.resize(rect, self.bands);
         pixels.valid.fill(true);
         // What no piece covers has no data.
         pixels.values.fill(f32::NAN);
-        let cells = rects::cells(rect, self.cell, self.cell).filter_map(|cell| self.index.get(&(cell.top, cell.left)));
-        let (mut near, mut own) = (cells.flatten().copied().collect::<Vec<_>>(), Pixels::default());
-        near.sort_unstable();
-        near.dedup();
-        near.into_iter().try_for_each(|piece| self.paint(piece, rect, pixels, &mut own))?;
+        let mut own = Pixels::default();
+        self.near(rect).into_iter().try_for_each(|piece| self.paint(piece, rect, pixels, &mut own))?;
         self.nodata.mark(pixels, self.bands);
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use seamline_model::{InputError, Rect};
+use seamline_model::InputError;
 
 use super::xml::{self, Piece, Vrt};
 use crate::place::Place;
@@ -49,17 +49,13 @@ impl Reader {
 
 /// What an outer VRT's piece shows of one of the inner VRT's own.
 fn seen_through(inner: &Piece, outer: &Piece) -> Option<Piece> {
-    let moved = |rect: Rect, [down, across]: [i64; 2]| {
-        let (top, left) = (rect.top.saturating_add_signed(down), rect.left.saturating_add_signed(across));
-        Rect { top, left, ..rect }
-    };
-    let shown = moved(outer.rect, outer.shift).intersection(inner.rect)?;
+    let shown = outer.in_file(outer.rect).intersection(inner.rect)?;
     let onward = |&(from, between): &(usize, usize)| {
         outer.bands.iter().filter(move |&&(band, _)| band == between).map(move |&(_, to)| (from, to))
     };
     Some(Piece {
         place: inner.place.clone(),
-        rect: moved(shown, outer.shift.map(|shift| -shift)),
+        rect: xml::moved(shown, outer.shift.map(|shift| -shift)),
         shift: [0, 1].map(|axis| inner.shift[axis] + outer.shift[axis]),
         nodata: if inner.nodata == Nodata::Unset { outer.nodata } else { inner.nodata },
         bands: Some(inner.bands.iter().flat_map(onward).collect::<Vec<_>>()).filter(|bands| !bands.is_empty())?,

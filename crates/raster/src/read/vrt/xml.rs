@@ -34,6 +34,17 @@ pub(super) struct Piece {
     pub bands: Vec<(usize, usize)>,
 }
 
+impl Piece {
+    /// Where some of the mosaic's pixels are in the file.
+    pub fn in_file(&self, rect: Rect) -> Rect {
+        moved(rect, self.shift)
+    }
+}
+
+pub(super) fn moved(rect: Rect, [down, across]: [i64; 2]) -> Rect {
+    Rect { top: rect.top.saturating_add_signed(down), left: rect.left.saturating_add_signed(across), ..rect }
+}
+
 pub(super) fn parse(text: &str, place: &Place) -> Result<Vrt, String> {
     let document = Document::parse(text).map_err(|error| format!("it is not XML ({error})"))?;
     let root = document.root_element();

@@ -39,6 +39,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 |---|---|
 | [Reading model folders](reading-model-folders.md) | How to read a tile of a file that is larger than memory |
 | [Reading rasters](reading-rasters.md) | What to do when a file's blocks are not our tiles |
+| [Reading what GDAL reads](reading-what-gdal-reads.md) | Sidecars, and the files that we misread without a word |
 | [Scores and nodata](scores-and-nodata.md) | How to round logits without a survey, and drop a pixel from the graph |
 | [Writing rasters](writing-rasters.md) | How to write a COG that is larger than memory |
 | [Making the mosaic](making-the-mosaic.md) | How to make 7 trillion scores on the clock |

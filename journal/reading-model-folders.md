@@ -103,3 +103,16 @@ On machines of one core a cold job took 2.9 times the larger of reading and solv
 disk's queue has taken the last row, which for a tile is when nearly all have been read, and the disk then idles through the sweeps. Round 0's strips, 256 small reads
 each, were not announced ahead at all. Now the runtime, which knows the next tile, names it (`Program::expect`), and a thread of its own makes the requests (8b1f5cd).
 On one core of a server with a quicker disk that gave 1.49 to 1.71 times for 1.58 to 1.81. It was not run on the machines that missed, so the diagnosis is unconfirmed.
+
+## What a cold read costs the processor
+On one core, reading and solving cannot overlap where both need it. One thread on 1.7 GB took 2.7 core-seconds cold, 2.0 cached, and 1.5 as a formula. `perf` gave the kernel's copy 15%, the filling of the cache
+about as much, and finding its pages 7%. Our own digest was 2.6%, so there was nothing of ours to cut. A throwaway C loop then read the file in the solver's order, three times each way:
+
+| | Core-seconds | Seconds |
+|---|---|---|
+| **As now: announce a tile, then `pread`** | 0.76, 0.68, 0.71 | 1.1, 1.2, 1.1 |
+| With `POSIX_FADV_NOREUSE` | 0.95, 0.75, 0.90 | 1.2, 1.2, 1.1 |
+| Dropping each tile from the cache afterwards | 0.80, 1.03, 0.93 | 1.4, 1.4, 1.4 |
+| `O_DIRECT` into one buffer for a tile, a row at a time | 0.64, 0.59, 0.62 | 2.2, 2.2, 2.2 |
+
+We had expected much more of `O_DIRECT`. It would save 4% of the job, for 23 MB a thread, a queue of requests of our own, and no cache in later rounds. We changed nothing.

@@ -86,3 +86,17 @@ succeed, five to spell its command line and five to run a job are now `jobs.succ
 **The test of the architecture held less than the page said.** It checked which crates depend on which, and that the pure ones deny two lints. Those lints
 name single types, so `std::fs::read`, a `TcpListener` or an `#[allow]` would have passed, and nothing at all held `job`, `io` or `sim` to their rows. No
 crate had strayed. The test now reads the code for whole modules of `std`, the dependencies for socket libraries, and the page's own table for its order.
+
+## `io` and `raster`
+3615898 takes 369 lines out and puts 348 back, some 30 of them for scenes on a web server. Labels, weights, certificates and exported graphs are the same bytes.
+
+| Was | Is |
+|---|---|
+| Two `Annotated` scenes, for arrays and for rasters, that each forwarded `Image` | One, of any two images |
+| Twice: writing a `.npz`, finding a folder's full path, the message for a changed input. Thrice: "is it a float?" | Once each |
+| Eight impls of `Value`; a trait `Offsets` with one method and one user | One line; part of `Decoder::in_place` |
+| The page cache's hints inside `blob` | `blob::cache` |
+| GeoTIFFs and pictures each built their own header; Zarr found, placed and read an array in one module | `read::file`; `zarr::{find, georef}` (5991856, 97b0dd4) |
+
+Left as it is: three parsers of formulas (`mosaic:`, `scenes:`, `regions:`), which share their shape and hardly a line.
+The wrong answers that we found are in [reading what GDAL reads](reading-what-gdal-reads.md). Most came from trying files, not from reading code.

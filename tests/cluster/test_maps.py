@@ -72,6 +72,16 @@ def test_a_mosaic_cannot_lead_a_node_out_of_its_roots(folders, strip, tmp_path):
             assert client.job().answer == expected.answer
 
 
+def test_a_sidecar_outside_the_roots_is_neither_read_nor_passed_over(folders, tmp_path):
+    (allowed := tmp_path / "allowed").mkdir()
+    model = rasters.write(allowed / "a.tif", rasters.speckled(1, 60, 70)[1])
+    without = jobs.label(model, *SETTINGS).answer
+    (tmp_path / "far.xml").write_text('<PAMDataset><PAMRasterBand band="2"><Offset>3</Offset></PAMRasterBand></PAMDataset>')
+    (allowed / "a.tif.aux.xml").symlink_to(tmp_path / "far.xml")
+    client = folders().up("--nodes", 1, roots=[allowed]).follow(model, *SETTINGS)
+    assert "not allowed" in client.end()[1] and client.job().answer == jobs.label(model, *SETTINGS).answer != without
+
+
 @pytest.mark.parametrize("out", ["b.vrt", "b.zarr"])
 def test_s3_to_s3_while_the_nodes_that_write_die_and_freeze(folders, strip, tmp_path, monkeypatch, out):
     (model, expected), is_writing, struck = strip, threading.Event(), []

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use clap::ValueEnum;
 use seamline_protocol::{MemoryStore, Mode};
 
 use crate::agenda::{MILLI, Micros, SECOND};
@@ -18,7 +19,7 @@ use crate::world::{Alarm, World};
 const SHORTAGE: Micros = 40 * SECOND;
 
 /// A kind of fault.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
     /// A process is killed. What it wrote and did not sync is still there, and still not synced.
     Kill,
@@ -94,35 +95,9 @@ pub struct Plots {
 
 impl Fault {
     /// Every kind.
-    pub const ALL: [Fault; 24] = {
-        use Fault::*;
-        [
-            Kill,
-            PowerCut,
-            Blackout,
-            Ambush,
-            Shortage,
-            Freeze,
-            Stall,
-            Wipe,
-            OldDisk,
-            Corrupt,
-            Disaster,
-            SickDisk,
-            Partition,
-            CutLinks,
-            FoulWeather,
-            ClockJump,
-            SickStore,
-            LostStore,
-            OldStore,
-            Join,
-            Leave,
-            Scrap,
-            Unreadable,
-            ChangedInput,
-        ]
-    };
+    pub fn all() -> impl Iterator<Item = Fault> {
+        Fault::value_variants().iter().copied()
+    }
 
     /// Whether nodes in this mode have to withstand it.
     pub fn can_strike(self, mode: Mode) -> bool {
@@ -237,7 +212,8 @@ impl World {
     /// Scraps the nodes that say that they have left. What they held gets no credit: they were to hand it over.
     pub(crate) fn see_off(&mut self) -> Result<(), Violation> {
         for number in 0..self.cluster.hosts.len() {
-            if self.cluster.hosts[number].process.as_ref().is_some_and(|process| process.node.has_left()) {
+            let is_needed = self.cluster.store.keeper.as_ref().is_some_and(|keeper| keeper.names(number));
+            if !is_needed && self.cluster.hosts[number].process.as_ref().is_some_and(|it| it.node.has_left()) {
                 self.cluster.kill(number);
                 self.copies.end_life(&mut self.cluster.hosts, number);
                 self.cluster.tell(format_args!("n{number} has left"));
@@ -288,7 +264,7 @@ impl World {
     }
 
     /// Destroys some of what a disk had synced, unless that goes beyond the scenario's [`Peril`].
-    fn damage(&mut self, fault: Fault, host: usize, length: Micros) -> Result<bool, Violation> {
+    pub(crate) fn damage(&mut self, fault: Fault, host: usize, length: Micros) -> Result<bool, Violation> {
         let (hosts, config) = (&self.cluster.hosts, &self.scenario.config);
         let (host, old) = match (fault, self.plots.old_disk.take_if(|_| fault == Fault::OldDisk)) {
             (Fault::OldDisk, None) => {

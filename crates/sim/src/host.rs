@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_protocol::{Config, Input, Node};
+use seamline_protocol::{Config, Epoch, Input, Node};
 
 use crate::agenda::{Micros, SECOND};
 use crate::disk::Disk;
@@ -99,6 +99,8 @@ pub struct Process {
     pub disk_free_at: Micros,
     /// Tasks under way.
     pub tasks: u32,
+    /// As of which roster it has said that it has caught up.
+    pub caught_up: Option<Epoch>,
     /// Clients' requests that it has not answered.
     pub tickets: BTreeSet<u64>,
 }
@@ -165,6 +167,7 @@ impl Process {
             stolen: 0,
             disk_free_at: now,
             tasks: 0,
+            caught_up: None,
             tickets: BTreeSet::new(),
         }
     }

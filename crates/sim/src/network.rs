@@ -61,6 +61,8 @@ pub struct Network {
     pub last_echo: Micros,
     dice: Dice,
     cut: BTreeSet<(usize, usize)>,
+    /// The machines on the far side of a cut that goes both ways.
+    afar: BTreeSet<usize>,
     sending_until: BTreeMap<(usize, Lane), Micros>,
     last_arrival: BTreeMap<(usize, usize, Lane), Micros>,
 }
@@ -68,8 +70,8 @@ pub struct Network {
 impl Network {
     /// A whole network in fair weather.
     pub fn new(dice: Dice) -> Network {
-        let (cut, sending_until, last_arrival) = Default::default();
-        Network { weather: Weather::FAIR, last_echo: 0, dice, cut, sending_until, last_arrival }
+        let (cut, afar, sending_until, last_arrival) = Default::default();
+        Network { weather: Weather::FAIR, last_echo: 0, dice, cut, afar, sending_until, last_arrival }
     }
 
     /// Loses all that `from` sends to `to`, and nothing that goes the other way.
@@ -77,14 +79,22 @@ impl Network {
         self.cut.insert((from, to));
     }
 
+    /// Moves a machine to the other of two sides, which do not hear each other.
+    pub fn cross(&mut self, machine: usize) {
+        if !self.afar.remove(&machine) {
+            self.afar.insert(machine);
+        }
+    }
+
     /// Mends every cut.
     pub fn heal(&mut self) {
         self.cut.clear();
+        self.afar.clear();
     }
 
     /// Whether `to` hears `from`.
     pub fn carries(&self, from: usize, to: usize) -> bool {
-        !self.cut.contains(&(from, to))
+        !self.cut.contains(&(from, to)) && self.afar.contains(&from) == self.afar.contains(&to)
     }
 
     /// Sends a message, and gives the times at which it arrives first and again, if it does.

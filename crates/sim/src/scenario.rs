@@ -34,6 +34,9 @@ pub const MIXED_SEEDS: u64 = 2_000_000_000;
 /// Seeds from this one on have a cramped cluster, and more jobs than it has room for, of several users and priorities.
 pub const CROWDED_SEEDS: u64 = 4_000_000_000;
 
+/// Those from this one on have a store that the nodes replace themselves, and cuts that open a host at a time.
+pub const ROSTER_SEEDS: u64 = 8_000_000_000;
+
 /// One run.
 pub struct Scenario {
     /// The settings that all nodes share.
@@ -52,6 +55,8 @@ pub struct Scenario {
     pub halfway_percent: u64,
     /// What may be lost for good.
     pub peril: Peril,
+    /// Whether the store has a [`Keeper`](crate::keeper::Keeper).
+    pub has_roster: bool,
 }
 
 /// A job is known to the store and to its replicas. Either may be lost; nothing is promised of losing both.
@@ -88,13 +93,15 @@ pub struct Job {
 impl Scenario {
     /// Draws the scenario of a seed.
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
+        let has_roster = seed >= ROSTER_SEEDS;
         let mode = match dice.below(20) {
+            _ if has_roster => Mode::Cluster { replicas: 3 },
             0 => Mode::Scratch,
             1 => Mode::Alone,
             2 => Mode::Cluster { replicas: dice.one_of(&[1, 2, 5]) },
             _ => Mode::Cluster { replicas: 3 },
         };
-        let is_crowded = seed >= CROWDED_SEEDS;
+        let is_crowded = (CROWDED_SEEDS..ROSTER_SEEDS).contains(&seed);
         let cramped = dice.percent(10) || is_crowded;
         let profile = Profile {
             name: String::new(),
@@ -112,21 +119,33 @@ impl Scenario {
             ..Config::new(profile, mode, 0)
         };
         let hosts = if let Mode::Cluster { replicas } = mode { replicas as usize + dice.below(5) } else { 1 };
-        let storm = dice.scale(4 * SECOND..=120 * SECOND);
+        let hosts = if has_roster { hosts + dice.below(4) } else { hosts };
+        let storm = dice.scale(if has_roster { 50 } else { 4 } * SECOND..=120 * SECOND);
         let jobs = dice.one_of(if is_crowded { &[3, 4, 6, 8, 10] } else { &[1, 1, 1, 2, 3] });
         let jobs = (0..jobs).map(|number| Job::draw(seed, dice, number, &config, hosts, storm)).collect();
         let share = dice.one_of(&[15, 30, 60]);
         // A cramped cluster that shrinks for good may rightly pause for good.
-        let is_fair =
-            |&fault: &Fault| fault.can_strike(mode) && !(cramped && matches!(fault, Fault::Leave | Fault::Scrap));
-        let faults = Fault::ALL.into_iter().filter(is_fair).filter(|_| dice.percent(share)).collect();
+        let is_fair = |&fault: &Fault| match fault {
+            Fault::Leave | Fault::Scrap if cramped => false,
+            // No roster outlasts losing its majority for good, or a witness that forgets unawares while all others
+            // who know are beyond a cut.
+            Fault::Scrap | Fault::OldDisk | Fault::Corrupt if has_roster => false,
+            _ => fault.can_strike(mode),
+        };
+        let faults = Fault::all().filter(is_fair).filter(|_| dice.percent(share)).collect();
         let (gap, peril) = (storm / dice.scale(2..=60), dice.one_of(&[Peril::Disks, Peril::Disks, Peril::Store]));
+        let peril = if has_roster { Peril::Store } else { peril };
         let halfway_percent = if (MIXED_SEEDS..CROWDED_SEEDS).contains(&seed) && Fault::PowerCut.can_strike(mode) {
             dice.one_of(&[0, 0, 10, 40])
         } else {
             0
         };
-        Scenario { config, hosts, jobs, storm, gap, faults, halfway_percent, peril }
+        Scenario { config, hosts, jobs, storm, gap, faults, halfway_percent, peril, has_roster }
+    }
+
+    /// The longest time between two visitors. What is taken back after a cut is soon made again, and few would see it.
+    pub fn visitor_gap(&self) -> Micros {
+        if self.has_roster { 400 * MILLI } else { self.storm / 20 }
     }
 
     /// Draws the host with this number. Once there are enough machines, some hosts share one.
@@ -166,6 +185,7 @@ fn program(seed: u64, dice: &mut Dice, heavy: bool) -> (&'static str, Arc<dyn Pr
     match seed {
         ..LEARNING_SEEDS if !heavy && dice.percent(15) => ("labeling", Arc::new(real::labeling(dice))),
         ..LEARNING_SEEDS => ("toy", Arc::new(Toy::draw(dice, heavy))),
+        ROSTER_SEEDS.. => ("toy", Arc::new(Toy::draw(dice, heavy))),
         CROWDED_SEEDS.. => ("contender", Arc::new(Toy::draw_contender(dice))),
         MIXED_SEEDS.. if !heavy && dice.percent(50) => real::other(dice),
         _ => ("learning toy", Arc::new(Toy::draw_learning(dice, heavy))),

@@ -4,6 +4,7 @@ use seamline_protocol::{MemoryStore, StoreOp, StoreReply};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::dice::Dice;
+use crate::keeper::Keeper;
 
 /// How long a node's client waits before it says that the store is unavailable.
 const PATIENCE: Micros = 3 * SECOND;
@@ -22,6 +23,8 @@ pub struct Store {
     /// Whether it answers only while most hosts are up, as the one that nodes keep themselves does. No other store
     /// can be replaced safely: a few nodes that never heard of a job could not tell its loss from a new cluster.
     pub fenced: bool,
+    /// Who replaces it, if the nodes do, on whichever side of a cut has most of the roster.
+    pub keeper: Option<Keeper>,
     /// Operations asked of it so far.
     pub operations: u64,
     /// Bytes that it was asked to write so far.
@@ -49,6 +52,11 @@ pub struct Fate {
 }
 
 impl Store {
+    /// How often it has been replaced by its keeper.
+    pub fn generation(&self) -> u64 {
+        self.keeper.as_ref().map_or(0, |keeper| keeper.generation)
+    }
+
     /// Decides the fate of an operation of a node that the store may not hear, or that may not hear the store.
     pub fn fate(&self, heard: bool, hears: bool, dice: &mut Dice) -> Fate {
         let usual = dice.among(2 * MILLI..=5 * MILLI);

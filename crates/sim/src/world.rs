@@ -12,6 +12,7 @@ use crate::copies::Copies;
 use crate::dice::Dice;
 use crate::faults::{Plots, Remedy};
 use crate::host::Host;
+use crate::keeper::{GREET_EVERY, Keeper};
 use crate::referee::{Known, Promise, Referee, Violation, require};
 use crate::scenario::{Peril, Scenario};
 
@@ -58,6 +59,14 @@ pub enum Alarm {
     Remedy(Remedy),
     /// This host loses power.
     Ambush(usize),
+    /// The store's keeper looks around.
+    Greetings,
+    /// A cut begins to open.
+    Drift,
+    Cross {
+        host: usize,
+        is_wiped: bool,
+    },
     Visitor,
     Ask(Box<Client>),
     /// The client with this ticket stops waiting.
@@ -92,6 +101,11 @@ impl World {
         cluster.alarm(SECOND, Alarm::Inspection);
         cluster.alarm(dice.among(0..=2 * scenario.gap), Alarm::Fault);
         cluster.alarm(0, Alarm::Visitor);
+        if scenario.has_roster {
+            cluster.store.keeper = Some(Keeper::new());
+            cluster.alarm(0, Alarm::Greetings);
+            cluster.alarm(dice.among(5 * SECOND..=25 * SECOND), Alarm::Drift);
+        }
 
         let known = vec![Known::default(); scenario.jobs.len()];
         let (copies, plots, questions) = Default::default();
@@ -163,6 +177,12 @@ impl World {
                 let length = self.dice.scale(10 * MILLI..=10 * SECOND);
                 self.cut_power(host, length)?;
             }
+            Alarm::Greetings => {
+                self.cluster.keep_store();
+                self.cluster.alarm(GREET_EVERY, Alarm::Greetings);
+            }
+            Alarm::Drift if self.storming => self.drift(),
+            Alarm::Cross { host, is_wiped } if self.storming => self.cross(host, is_wiped)?,
             Alarm::Visitor if self.storming => {
                 let number = self.dice.below(self.known.len());
                 let client = match (&self.scenario.jobs[number], self.dice.percent(10)) {
@@ -170,12 +190,17 @@ impl World {
                     (job, false) => Client::visitor(number, job, &self.known[number], &mut self.dice),
                 };
                 self.ask(client);
-                self.cluster.alarm(self.dice.among(0..=self.scenario.storm / 20), Alarm::Visitor);
+                self.cluster.alarm(self.dice.among(0..=self.scenario.visitor_gap()), Alarm::Visitor);
             }
             Alarm::Remedy(remedy) => self.apply(remedy),
             Alarm::Ask(client) => self.ask(*client),
             Alarm::Impatience(ticket) => self.give_up(ticket),
-            Alarm::Inspection | Alarm::Fault | Alarm::Ambush(_) | Alarm::Visitor => {}
+            Alarm::Inspection
+            | Alarm::Fault
+            | Alarm::Ambush(_)
+            | Alarm::Drift
+            | Alarm::Cross { .. }
+            | Alarm::Visitor => {}
         }
         Ok(())
     }

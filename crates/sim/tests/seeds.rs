@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use seamline_protocol::Bug;
-use seamline_sim::{CROWDED_SEEDS, Detail, Fault, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep, Tamper, Violation, run};
+use seamline_sim::{
+    CROWDED_SEEDS, Detail, Fault, LEARNING_SEEDS, MIXED_SEEDS, Promise, ROSTER_SEEDS, Sweep, Tamper, Violation, run,
+};
 
 const SEEDS: u64 = 2_000;
 
@@ -44,7 +46,7 @@ fn every_seed_keeps_every_promise_and_every_path_is_reached() {
     println!("{sweep}");
     assert!(sweep.failures.is_empty(), "some seeds failed: see above");
 
-    let faults = Fault::ALL.iter().map(|fault| format!("fault: {fault:?}"));
+    let faults = Fault::all().map(|fault| format!("fault: {fault:?}"));
     let wanted = faults.chain(PATHS.iter().map(|path| path.to_string()));
     let missed: Vec<_> = wanted.filter(|path| !sweep.reached.contains_key(path)).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
@@ -85,6 +87,18 @@ fn so_do_learning_marginals_and_region_graphs() {
     assert!(missed.is_empty(), "no seed reached {missed:?}");
 }
 
+#[test]
+fn a_store_that_is_founded_beyond_a_cut_takes_nothing_back() {
+    let sweep = Sweep::of(ROSTER_SEEDS..ROSTER_SEEDS + 300, 10, None);
+    println!("{sweep}");
+    assert!(sweep.failures.is_empty(), "some seeds failed: see above");
+    for path in
+        ["the store's keeper: Founded", "the store's keeper: HandedOver", "a host loses its disk and changes sides"]
+    {
+        assert!(sweep.reached.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
 /// Three that overflowed a disk with snapshots from beyond the frontier, one that kept part of a lost message, and
 /// one that wrote a ledger's rounds for ever.
 #[test]
@@ -101,13 +115,13 @@ fn a_seed_takes_the_same_course_each_time() {
     }
 }
 
-/// Some seed that passes without the bug must break this promise with it.
-fn is_caught(bug: Bug, promise: Promise) {
+/// Some seed after the `first` that passes without the bug must break this promise with it.
+fn is_caught(bug: Bug, promise: Promise, first: u64) {
     let plant: Tamper = Arc::new(move |node| node.plant(bug));
     let convicts = |(&seed, violation): (&u64, &Violation)| {
         violation.promise == promise && run(seed, Detail::Silent, None).is_ok()
     };
-    let caught = (0..20 * SEEDS).step_by(100).any(|first| {
+    let caught = (first..first + 20 * SEEDS).step_by(100).any(|first| {
         let sweep = Sweep::of(first..first + 100, usize::MAX, Some(plant.clone()));
         let proof = sweep.failures.iter().find(|&failure| convicts(failure));
         proof.inspect(|(seed, violation)| println!("{bug:?} is caught by seed {seed}: {violation}")).is_some()
@@ -117,20 +131,30 @@ fn is_caught(bug: Bug, promise: Promise) {
 
 #[test]
 fn acknowledging_before_the_sync_is_caught() {
-    is_caught(Bug::AcknowledgeBeforeSync, Promise::Durability);
+    is_caught(Bug::AcknowledgeBeforeSync, Promise::Durability, 0);
 }
 
 #[test]
 fn reporting_before_the_commit_is_caught() {
-    is_caught(Bug::ReportBeforeCommit, Promise::Durability);
+    is_caught(Bug::ReportBeforeCommit, Promise::Durability, 0);
 }
 
 #[test]
 fn counting_a_wiped_replica_is_caught() {
-    is_caught(Bug::CountWipedReplica, Promise::Durability);
+    is_caught(Bug::CountWipedReplica, Promise::Durability, 0);
 }
 
 #[test]
 fn using_a_stale_multiplier_is_caught() {
-    is_caught(Bug::StaleMultiplier, Promise::SameBits);
+    is_caught(Bug::StaleMultiplier, Promise::SameBits, 0);
+}
+
+#[test]
+fn confirming_on_the_small_side_is_caught() {
+    is_caught(Bug::IgnoreTheRoster, Promise::Durability, ROSTER_SEEDS);
+}
+
+#[test]
+fn trusting_a_blank_node_is_caught() {
+    is_caught(Bug::TrustABlankNode, Promise::Durability, ROSTER_SEEDS);
 }

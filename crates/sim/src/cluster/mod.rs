@@ -3,6 +3,7 @@
 //! It carries out what nodes ask for, holds them to the driver's side of their contract, and leaves faults, clients
 //! and the promises to whoever calls [`Cluster::advance`].
 
+mod agreement;
 mod outputs;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -95,6 +96,7 @@ enum Event<A> {
         op: StoreOp,
         host: usize,
         waiting: Option<(u64, u64)>,
+        generation: u64,
     },
     /// Something for one life of one host.
     Local {
@@ -226,7 +228,7 @@ impl<A> Cluster<A> {
             match self.agenda.take().expect("an alarm is always set") {
                 Event::Alarm(alarm) => return Notice::Alarm(alarm),
                 Event::Arrival { from, to, lane, packet } => self.receive(from, to, lane, packet),
-                Event::Effect { op, host, waiting } => self.take_effect(op, host, waiting),
+                Event::Effect { op, host, waiting, generation } => self.take_effect(op, host, waiting, generation),
                 Event::Local { host, life, what } => {
                     if self.hosts[host].process.as_ref().is_some_and(|process| process.life == life) {
                         self.happen(host, what);

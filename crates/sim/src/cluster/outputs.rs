@@ -1,13 +1,11 @@
-//! What becomes of each thing that a node asks for: packets, tasks, and operations on its disk and the store.
+//! What becomes of each thing that a node asks for: packets, tasks, and operations on its disk.
 
 use bytes::Bytes;
-use seamline_protocol::{Address, DiskOp, Input, Lane, Output, Packet, StoreOp, StoreReply};
+use seamline_protocol::{Address, DiskOp, Input, Lane, Output, Packet};
 
-use super::{Cluster, Deed, Event, Local, Notice, STORE};
+use super::{Cluster, Deed, Event, Local, Notice};
 use crate::agenda::{MILLI, Micros};
-use crate::chronicle::Detail;
 use crate::host::Host;
-use crate::store::Health;
 
 impl<A> Cluster<A> {
     pub(super) fn perform(&mut self, host: usize, output: Output) {
@@ -54,7 +52,7 @@ impl<A> Cluster<A> {
                 self.schedule(host, time, Local::Disk(number, op));
             }
             Output::Store(number, op) => self.use_store(host, number, op),
-            Output::CaughtUp(_) => {}
+            Output::CaughtUp(epoch) => self.process(host).caught_up = Some(epoch),
             Output::Log(line) => {
                 self.chronicle.read_log(&line);
                 self.tell(format_args!("n{host}: {line}"));
@@ -133,60 +131,4 @@ impl<A> Cluster<A> {
         }
         self.give(host, Input::Disk(number, outcome));
     }
-
-    fn store_is_backed(&self) -> bool {
-        let roster = || self.hosts.iter().filter(|host| host.enrolled && !host.retired);
-        let (up, all) = (roster().filter(|host| host.process.is_some()).count(), roster().count());
-        !self.store.fenced || up * 2 > all || all == 0
-    }
-
-    fn use_store(&mut self, host: usize, number: u64, op: StoreOp) {
-        if let Err(excess) = self.store.admit(&op) {
-            return self.breach(host, excess);
-        }
-        if matches!(op, StoreOp::Swap { .. }) {
-            self.notices.push_back(Notice::Did(host, Deed::Proposed));
-        }
-        let (now, life) = (self.now(), self.process(host).life);
-        let fate = self.store.fate(
-            self.store_is_backed() && self.network.carries(host, STORE),
-            self.network.carries(STORE, host),
-            &mut self.dice,
-        );
-        if let Some(delay) = fate.error {
-            self.schedule(host, now + delay, Local::Input(unavailable(number)));
-        }
-        if let Some(delay) = fate.effect {
-            self.agenda
-                .after(delay, Event::Effect { op, host, waiting: fate.error.is_none().then_some((life, number)) });
-        }
-    }
-
-    pub(super) fn take_effect(&mut self, op: StoreOp, host: usize, waiting: Option<(u64, u64)>) {
-        if let StoreOp::Swap { put, delete, .. } = &op
-            && self.chronicle.detail == Detail::Everything
-        {
-            let put: Vec<_> = put.iter().map(|(key, _)| key).collect();
-            self.trace(format_args!("the store weighs n{host}'s put {put:?}, delete {delete:?}"));
-        }
-        // A claim to the lead, or the leader's sign of life, changes one key.
-        let commits = matches!(&op, StoreOp::Swap { put, .. } if put.len() > 1);
-        self.hosts[host].enrolled = true;
-        let outcome = (self.store.health != Health::Down).then(|| self.store.content.apply(op));
-        match (&outcome, waiting) {
-            _ if !commits => {}
-            (Some(StoreReply::Swapped(true)), None) => self.chronicle.reach("a commit succeeds unheard"),
-            (Some(StoreReply::Swapped(false)), _) => self.chronicle.reach("a commit is fenced off"),
-            _ => {}
-        }
-        if let Some((life, number)) = waiting {
-            let input = outcome.map_or_else(|| unavailable(number), |reply| Input::Store(number, Ok(reply)));
-            let delay = self.dice.scale(100..=MILLI);
-            self.agenda.after(delay, Event::Local { host, life, what: Local::Input(input) });
-        }
-    }
-}
-
-fn unavailable(number: u64) -> Input {
-    Input::Store(number, Err("1 of the 3 machines that keep the store answers; it needs 2".into()))
 }

@@ -120,6 +120,8 @@ pub enum Bug {
     StaleMultiplier,
     /// The leader shows what most of the nodes that it hears have, though they are the small side of a cut.
     IgnoreTheRoster,
-    /// A new leader takes the word of a node that has lost its disk.
+    /// A node that has lost its disk says that it has caught up.
     TrustABlankNode,
+    /// Rulings do not say which store made them.
+    UnsignedRulings,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::entry::Sealed;
 use crate::link::Links;
 use crate::message::{LogAnswer, LogRequest, Message, Role, Subject};
-use crate::{Address, Bug, Config, DiskOp, JobId, Lane, Output, Roster, StoreOp};
+use crate::{Address, Generation, Bug, Config, DiskOp, JobId, Lane, Output, Roster, StoreOp};
 
 pub struct Context {
     pub config: Config,
@@ -72,6 +72,12 @@ impl Context {
 
     pub fn address(&self) -> &Address {
         &self.config.profile.address
+    }
+
+    /// The store in use. One that cannot be replaced needs no name.
+    pub fn generation(&self) -> Generation {
+        let roster = self.roster.as_ref().filter(|_| !self.has_bug(Bug::UnsignedRulings));
+        roster.map(|roster| roster.store).unwrap_or_default()
     }
 
     pub fn has_bug(&self, bug: Bug) -> bool {

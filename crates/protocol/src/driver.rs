@@ -28,6 +28,8 @@ pub enum Input {
     Store(u64, Result<StoreReply, String>),
     /// The store's roster, before any outcome of that store. One that cannot be replaced has none.
     Roster(Roster),
+    /// Other nodes have heard from this one at a later time than its disk knows of. It is blank again.
+    Outdated,
 }
 
 /// Something for the driver to do. None of it may block the node.
@@ -52,8 +54,8 @@ pub enum Output {
     Disk(u64, DiskOp),
     /// Do this in the store, and answer with [`Input::Store`]. An answer that takes too long is not waited for.
     Store(u64, StoreOp),
-    /// The node is not blank. It has on disk all that was committed before this roster took office.
-    CaughtUp(Epoch),
+    /// The node has on disk all that was committed before this roster took office. With `None`, it is blank.
+    CaughtUp(Option<Epoch>),
     /// Something that an operator would want in the log.
     Log(String),
 }

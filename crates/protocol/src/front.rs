@@ -135,7 +135,8 @@ fn unconfirmed(world: &World, situation: &Situation, request: &Request) -> Resul
             let mut jobs: Vec<_> =
                 world.witness.ledgers.keys().filter_map(|&job| status(world, situation, job)).collect();
             jobs.sort_by_key(|status| status.submitted);
-            Some(Reply::Jobs(jobs))
+            // Each job says that it is unconfirmed, but an empty list could not.
+            (!jobs.is_empty()).then_some(Reply::Jobs(jobs))
         }
         _ => None,
     };

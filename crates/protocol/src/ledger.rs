@@ -4,7 +4,7 @@
 //! the same [`Part`]s serve as the store's values, as news, and as each node's own record, from which a lost store is
 //! filled again.
 //!
-//! There is one exception. Where verdicts are large, old rounds *shed* their memos and directives, each copy in its
+//! There are two exceptions. A [`Ruling`] may be overruled. And where verdicts are large, old rounds *shed* their memos and directives, each copy in its
 //! own time. A run that needs them after all is [judged again](crate::leader).
 
 use std::sync::Arc;
@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::encoded_len;
 use crate::plan::{Plan, RunId};
-use crate::{JobId, JobState, JobStatus, Recomputed, Submission};
+use crate::ruling::{Cause, Ruling, Stop};
+use crate::{Generation, JobId, JobState, JobStatus, Recomputed, Submission};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Header {
@@ -46,7 +47,6 @@ impl SavedRound {
 /// What can happen to a job besides rounds. Each field only ever rises.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fate {
-    pub cancelled: bool,
     pub failure: Option<InputError>,
     /// All else is dropped. This much stays, or a node that was away would bring the job back.
     pub forgotten: bool,
@@ -59,7 +59,6 @@ pub struct Fate {
 /// How much of a [`Fate`] there is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FateVersion {
-    cancelled: bool,
     failed: bool,
     forgotten: bool,
     rewinds: u32,
@@ -70,7 +69,6 @@ pub struct FateVersion {
 impl FateVersion {
     /// It sorts after all others.
     pub const MAX: FateVersion = FateVersion {
-        cancelled: true,
         failed: true,
         forgotten: true,
         rewinds: u32::MAX,
@@ -79,8 +77,7 @@ impl FateVersion {
     };
 
     fn covers(&self, other: &FateVersion) -> bool {
-        self.cancelled >= other.cancelled
-            && self.failed >= other.failed
+        self.failed >= other.failed
             && self.forgotten >= other.forgotten
             && self.rewinds >= other.rewinds
             && self.caught_up >= other.caught_up
@@ -90,13 +87,12 @@ impl FateVersion {
 
 impl Fate {
     fn version(&self) -> FateVersion {
-        let Fate { cancelled, forgotten, rewinds, caught_up, .. } = *self;
+        let Fate { forgotten, rewinds, caught_up, .. } = *self;
         let (failed, recomputed) = (self.failure.is_some(), self.recomputed.len() as u32);
-        FateVersion { cancelled, failed, forgotten, rewinds, caught_up, recomputed }
+        FateVersion { failed, forgotten, rewinds, caught_up, recomputed }
     }
 
     fn merge(&mut self, other: &Fate) {
-        self.cancelled |= other.cancelled;
         self.failure = self.failure.take().or_else(|| other.failure.clone());
         self.forgotten |= other.forgotten;
         self.rewinds = self.rewinds.max(other.rewinds);
@@ -108,6 +104,7 @@ impl Fate {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Part {
     Header(Arc<Header>),
+    Ruling(Ruling),
     Round(Round, Arc<SavedRound>),
     Fate(Fate),
 }
@@ -116,6 +113,7 @@ pub enum Part {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PartName {
     Header,
+    Ruling(Ruling),
     /// And whether it is shed.
     Round(Round, bool),
     Fate(FateVersion),
@@ -125,6 +123,7 @@ impl Part {
     pub fn name(&self) -> PartName {
         match self {
             Part::Header(_) => PartName::Header,
+            Part::Ruling(ruling) => PartName::Ruling(*ruling),
             Part::Round(round, saved) => PartName::Round(*round, saved.is_shed),
             Part::Fate(fate) => PartName::Fate(fate.version()),
         }
@@ -161,6 +160,7 @@ pub struct Version {
     /// Tells apart two submissions with one key, the first of which was lost before it was confirmed.
     pub nonce: u32,
     pub header: bool,
+    pub ruling: Ruling,
     pub rounds: Round,
     pub fate: FateVersion,
 }
@@ -175,13 +175,14 @@ impl Version {
             return self.is_forgotten();
         }
         let is_same_job = self.header && self.nonce == other.nonce;
-        !other.header || (is_same_job && self.rounds >= other.rounds && self.fate.covers(&other.fate))
+        let has_rounds = self.rounds >= other.rounds || self.ruling.cause_at(self.rounds).is_some();
+        !other.header || (is_same_job && self.ruling >= other.ruling && has_rounds && self.fate.covers(&other.fate))
     }
 
     /// Whether a ledger of this version has something that the leader's should take.
     pub fn adds_to(&self, leader: &Version) -> bool {
         let rival = leader.header && self.nonce != leader.nonce && !self.is_forgotten();
-        !leader.covers(self) && (!rival || self.rounds > leader.rounds)
+        !leader.covers(self) && (!rival || (self.ruling.store, self.rounds) > (leader.ruling.store, leader.rounds))
     }
 }
 
@@ -190,17 +191,19 @@ pub struct Ledger {
     pub job: JobId,
     pub nonce: u32,
     pub header: Option<Arc<Header>>,
+    pub ruling: Ruling,
     pub rounds: Vec<Arc<SavedRound>>,
     pub fate: Fate,
 }
 
 impl Ledger {
     pub fn new(job: JobId, nonce: u32) -> Ledger {
-        Ledger { job, nonce, header: None, rounds: Vec::new(), fate: Fate::default() }
+        Ledger { job, nonce, header: None, ruling: Ruling::default(), rounds: Vec::new(), fate: Fate::default() }
     }
 
     pub fn version(&self) -> Version {
-        Version { nonce: self.nonce, header: self.header.is_some(), rounds: self.len(), fate: self.fate.version() }
+        let Ledger { nonce, ruling, .. } = *self;
+        Version { nonce, header: self.header.is_some(), ruling, rounds: self.len(), fate: self.fate.version() }
     }
 
     /// The number of saved rounds, round 0 included.
@@ -236,9 +239,11 @@ impl Ledger {
     pub fn since(&self, version: &Version) -> Delta {
         let version = if version.nonce == self.nonce { *version } else { Version::default() };
         let header = self.header.clone().filter(|_| !version.header).map(Part::Header);
+        let ruling = (self.ruling > version.ruling).then_some(Part::Ruling(self.ruling));
         let rounds = (version.rounds..self.len()).map(|round| Part::Round(round, self.rounds[round as usize].clone()));
         let fate = (self.fate.version() != version.fate).then(|| Part::Fate(self.fate.clone()));
-        Delta { job: self.job, nonce: self.nonce, parts: header.into_iter().chain(rounds).chain(fate).collect() }
+        let parts = header.into_iter().chain(ruling).chain(rounds).chain(fate).collect();
+        Delta { job: self.job, nonce: self.nonce, parts }
     }
 
     /// The parts that shed the rounds before `end`, where that is still to be done.
@@ -260,6 +265,7 @@ impl Ledger {
         for part in &delta.parts {
             match part {
                 Part::Header(header) => self.header = Some(header.clone()),
+                Part::Ruling(ruling) => self.ruling = self.ruling.max(*ruling),
                 Part::Round(round, saved) if *round == self.len() && self.header.is_some() => {
                     self.rounds.push(saved.clone());
                 }
@@ -270,21 +276,43 @@ impl Ledger {
                 Part::Fate(fate) => self.fate.merge(fate),
             }
         }
+        self.rounds.truncate(self.ruling.stop.map_or(usize::MAX, |stop| stop.rounds as usize));
         if self.fate.forgotten {
             self.forget();
         }
     }
 
     pub fn forget(&mut self) {
-        (self.header, self.rounds, self.fate) = (None, Vec::new(), Fate { forgotten: true, ..Fate::default() });
+        *self = Ledger { fate: Fate { forgotten: true, ..Fate::default() }, ..Ledger::new(self.job, self.nonce) };
+    }
+
+    /// Stops the job where it is, unless it has ended.
+    pub fn stop(&mut self, store: Generation, cause: Cause) {
+        if !self.has_ended() {
+            self.ruling = self.ruling.overruled(store, Some(Stop { rounds: self.len(), cause }));
+        }
+    }
+
+    /// Makes the ruling that of this store. A failure and its stop may have come from different ones, or not at all.
+    pub fn affirm(&mut self, store: Generation) {
+        let has_failed = self.fate.failure.is_some();
+        let stop = self.ruling.stop.filter(|stop| stop.cause == Cause::Cancelled || has_failed);
+        if self.header.is_some() && (self.ruling.store < store || stop != self.ruling.stop) {
+            self.ruling = self.ruling.overruled(store, stop);
+        }
+        if has_failed {
+            self.stop(store, Cause::Failed);
+        }
     }
 
     fn ending(&self, shown: &Version) -> Option<JobState> {
         let last = self.rounds[..shown.rounds.min(self.len()) as usize].last();
-        let failed = self.fate.failure.clone().filter(|_| shown.fate.failed).map(JobState::Failed);
-        let cancelled = shown.fate.cancelled.then_some(JobState::Cancelled);
         // A failure after the end only means that lost results cannot be made again.
-        last.and_then(|last| last.verdict.ending.clone()).map(JobState::Done).or(cancelled).or(failed)
+        let done = last.and_then(|last| last.verdict.ending.clone()).map(JobState::Done);
+        done.or_else(|| match shown.ruling.cause_at(shown.rounds)? {
+            Cause::Cancelled => Some(JobState::Cancelled),
+            Cause::Failed => self.fate.failure.clone().filter(|_| shown.fate.failed).map(JobState::Failed),
+        })
     }
 
     /// The job as of the version that clients may see, in `state` unless it has ended.

@@ -24,7 +24,7 @@
 //! | `holder`, `witness`, `blobs`, on `storage` | What a node keeps on disk: logs, ledgers, uploaded input |
 //! | `leader` | Saving rounds, placement, admission, and answers that must be up to date |
 //! | `election`, `follower` | Finding or becoming the leader, and the session with it |
-//! | `roster` | Whose majorities keep a new store from taking anything back |
+//! | `roster`, `ruling` | What keeps a new store, or the witnesses of an old one, from taking anything back |
 //! | `front`, `fetch` | Clients' requests, at any node |
 //! | `message`, on `link` | What nodes say, and its packets |
 //! | `node`, `context`, `world` | The order in which the roles act, their clock and ways out, and what they all believe |
@@ -52,6 +52,7 @@ mod node;
 mod plan;
 mod programs;
 mod roster;
+mod ruling;
 mod share;
 mod storage;
 mod view;
@@ -66,6 +67,6 @@ pub use driver::{DiskOp, DiskReply, Input, Lane, MemoryStore, Output, StoreOp, S
 pub use election::SEAT_KEY;
 pub use link::Packet;
 pub use node::Node;
-pub use roster::{Epoch, Roster, Voice, is_majority, vouch};
+pub use roster::{Epoch, Generation, Roster, Voice, is_majority, vouch};
 pub use share::{Claim, Priority};
 pub use worker::{Finished, Task};

@@ -5,20 +5,34 @@
 //!
 //! 1. A version of a ledger is shown only when a majority of the roster has it on disk.
 //! 2. A leader decides nothing until it has heard a majority of the roster. Majorities meet, so one of those is a
-//!    witness, unless it has lost its disk: a node that is *blank* [does not count](vouch) until it has caught up.
+//!    witness, unless it has forgotten. So a node on an empty disk, or one known to be old, is *blank*, and
+//!    [does not count](vouch) until it has caught up.
 //! 3. When the roster changes, the former one counts as well, until a majority of the new one has caught up.
 //!
 //! None of them depends on time.
+
+use serde::{Deserialize, Serialize};
 
 use crate::Address;
 
 /// Counts the rosters that a cluster has had.
 pub type Epoch = u64;
 
+/// Names a store. Of two, the greater is the cluster's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation {
+    /// One more than that of the store that it replaced.
+    pub number: u64,
+    /// A random number, which tells apart two stores founded at once.
+    pub founder: u64,
+}
+
 /// The roster of a store, as its keeper last recorded it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Roster {
-    /// Which one it is.
+    /// The store.
+    pub store: Generation,
+    /// Which of the cluster's rosters it is.
     pub epoch: Epoch,
     /// One node for each of its machines.
     pub members: Vec<Address>,
@@ -31,7 +45,7 @@ pub struct Roster {
 pub enum Voice {
     /// Nothing.
     Silent,
-    /// It has never caught up on the disk that it has now, so it may have forgotten anything.
+    /// It has not caught up since it lost its disk or got an old one back, so it may have forgotten anything.
     Blank,
     /// It has all that it ever said that it had.
     Remembers,

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::ledger::{Delta, FateVersion, Ledger, Part, PartName, Version};
 use crate::message::LedgerReport;
 use crate::storage::{Key, Storage};
-use crate::{Epoch, JobId, Output};
+use crate::{Bug, Epoch, JobId, Output};
 
 #[derive(Default)]
 pub struct Witness {
@@ -22,6 +22,8 @@ pub struct Witness {
     /// Ledgers of which the leader has to be told.
     pub changed: BTreeSet<JobId>,
     has_caught_up: bool,
+    /// Its disk was found to be an old one.
+    is_outdated: bool,
     /// What has been found on disk while starting.
     found: BTreeMap<(JobId, u32), BTreeMap<PartName, Part>>,
 }
@@ -33,7 +35,10 @@ impl Witness {
 
     /// Puts together what was found.
     pub fn start(&mut self, cx: &mut Context, storage: &mut Storage) {
-        if storage.is_durable(&Key::CaughtUp) {
+        if self.is_outdated {
+            storage.remove(&Key::CaughtUp);
+        }
+        if storage.is_durable(&Key::CaughtUp) || cx.has_bug(Bug::TrustABlankNode) {
             self.catch_up(cx, storage, 0);
         }
         for ((job, nonce), parts) in std::mem::take(&mut self.found) {
@@ -56,7 +61,14 @@ impl Witness {
             storage.put(Key::CaughtUp, Bytes::new());
         }
         self.has_caught_up = true;
-        cx.outputs.push_back(Output::CaughtUp(epoch));
+        cx.outputs.push_back(Output::CaughtUp(Some(epoch)));
+    }
+
+    /// Takes back the claim to have caught up, which the disk may have made in good faith.
+    pub fn outdate(&mut self, cx: &mut Context, storage: &mut Storage) {
+        (self.has_caught_up, self.is_outdated) = (false, true);
+        storage.remove(&Key::CaughtUp);
+        cx.outputs.push_back(Output::CaughtUp(None));
     }
 
     pub fn version(&self, job: JobId) -> Version {
@@ -111,6 +123,7 @@ impl Witness {
         let Some(ledger) = self.ledgers.get(&job) else { return };
         let durable = self.durable.entry(job).or_insert(Version { nonce: ledger.nonce, ..Version::default() });
         let (before, mut unbroken) = (*durable, true);
+        durable.rounds = durable.rounds.min(ledger.len());
         for part in ledger.since(&before).parts {
             let key = |part| Key::Ledger { job, nonce: ledger.nonce, part };
             let key = match part.name() {
@@ -127,6 +140,7 @@ impl Witness {
             match part.name() {
                 _ if !unbroken => {}
                 PartName::Header => durable.header = true,
+                PartName::Ruling(ruling) => durable.ruling = ruling,
                 PartName::Round(round, _) => durable.rounds = round + 1,
                 PartName::Fate(fate) => durable.fate = fate,
             }

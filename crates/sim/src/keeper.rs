@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_protocol::{Epoch, Roster, Voice, is_majority, vouch};
+use seamline_protocol::{Epoch, Generation, Roster, Voice, is_majority, vouch};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::host::Host;
@@ -91,7 +91,8 @@ impl Keeper {
     /// The roster, as the protocol is told it.
     pub fn roster(&self, hosts: &[Host]) -> Roster {
         let addresses = |list: &[usize]| list.iter().map(|&host| hosts[host].config.profile.address.clone()).collect();
-        Roster { epoch: self.epoch, members: addresses(&self.members), former: addresses(&self.former) }
+        let store = Generation { number: self.generation + 1, founder: 0 };
+        Roster { store, epoch: self.epoch, members: addresses(&self.members), former: addresses(&self.former) }
     }
 
     /// Whether either roster has this host.

@@ -1,6 +1,6 @@
 //! The charter: which store is the cluster's, where its members sit, and whose backing it needs.
 
-use seamline_protocol::{Epoch, Roster, Voice, is_majority, vouch};
+use seamline_protocol::{Epoch, Generation, Roster, Voice, is_majority, vouch};
 use serde::{Deserialize, Serialize};
 
 /// The members of a store, once there are so many machines.
@@ -55,15 +55,6 @@ pub struct Seat {
     pub ticket: Ticket,
     /// False while it is a learner.
     pub voter: bool,
-}
-
-/// Names a store. Of two, the greater is the cluster's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Generation {
-    /// One more than that of the store that it replaced.
-    pub number: u64,
-    /// Its founder's ticket, which tells apart two stores founded at once.
-    pub founder: Ticket,
 }
 
 /// What every node must know to find the store. Within a generation it is amended by transactions of the store itself.
@@ -131,7 +122,8 @@ impl Charter {
     /// What the protocol needs to know of it.
     pub fn to_roster(&self) -> Roster {
         let addresses = |hosts: &[Host]| hosts.iter().map(|host| host.address.as_str().into()).collect();
-        Roster { epoch: self.epoch, members: addresses(&self.roster), former: addresses(&self.former_roster) }
+        let (store, epoch) = (self.generation, self.epoch);
+        Roster { store, epoch, members: addresses(&self.roster), former: addresses(&self.former_roster) }
     }
 }
 

@@ -112,5 +112,5 @@ fn next_store(view: &View, charter: &Charter, offer: Ticket, now: Instant) -> Op
 
 /// The name of a store that this node founds, and its only seat.
 fn founding(number: u64, view: &View, ticket: Ticket) -> (Generation, Vec<Seat>) {
-    (Generation { number, founder: ticket }, vec![Seat { host: view.me.host.clone(), ticket, voter: true }])
+    (Generation { number, founder: ticket.0 }, vec![Seat { host: view.me.host.clone(), ticket, voter: true }])
 }

@@ -160,6 +160,7 @@ impl Committer {
 fn key(job: JobId, nonce: u32, part: &Part) -> String {
     match part {
         Part::Header(_) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/header"),
+        Part::Ruling(_) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/limit"),
         Part::Round(round, _) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/round/{round:010}"),
         Part::Fate(fate) if fate.forgotten => format!("{JOBS_PREFIX}-forgotten/{job}"),
         Part::Fate(_) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/state"),

@@ -14,8 +14,9 @@ use super::copies::{Copies, Copy};
 use super::line::Hold;
 use super::sums::Totals;
 use crate::context::Context;
-use crate::ledger::{Delta, Ledger, Version};
+use crate::ledger::{Delta, Ledger, Part, Version};
 use crate::plan::{Plan, RunId, Shard};
+use crate::ruling::Cause;
 use crate::view::{Slot, Standing};
 use crate::{JobId, JobState, Recomputed};
 
@@ -102,13 +103,29 @@ impl Job {
         }
         let now = ledger.version();
         self.unsettled |=
-            (now.header, now.nonce, now.fate) != (then.header, then.nonce, then.fate) || ledger.has_ended();
+            Version { rounds: then.rounds, ..now } != then || ledger.has_ended();
+    }
+
+    /// Drafts what a witness has kept. If the leader is `leading`, it may have shown the draft, which then has to stand.
+    pub fn restore(&mut self, offer: &Delta, leading: bool) {
+        let draft = &mut self.draft;
+        for part in offer.parts.iter().filter(|_| leading && offer.nonce == draft.nonce) {
+            if let Part::Ruling(theirs) = *part
+                && theirs > draft.ruling
+                && (draft.has_ended() || theirs.stop.is_some_and(|stop| stop.rounds < draft.len()))
+            {
+                draft.ruling = theirs.overruled(theirs.store, draft.ruling.stop);
+            }
+        }
+        draft.apply(offer);
+        self.verified = false;
     }
 
     pub fn fail(&mut self, cx: &mut Context, error: InputError) {
         if self.draft.fate.failure.is_none() && self.draft.header.is_some() {
             cx.log(format!("job {} fails: {error}", self.draft.job));
             self.draft.fate.failure = Some(error);
+            self.draft.stop(cx.generation(), Cause::Failed);
         }
     }
 

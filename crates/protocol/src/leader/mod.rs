@@ -202,7 +202,8 @@ impl Leader {
         };
         let witnessed = job.unshown.iter().take_while(is_witnessed).count();
         let Some(job) = self.jobs.get_mut(&id) else { return };
-        for version in job.unshown.drain(..witnessed) {
+        let is_affirmed = |version: &Version| version.ruling.store >= cx.generation() || version.is_forgotten();
+        for version in job.unshown.drain(..witnessed).filter(is_affirmed) {
             job.shown = if job.shown.covers(&version) { job.shown } else { version };
         }
     }
@@ -254,6 +255,7 @@ impl Leader {
     }
 
     fn commit(&mut self, cx: &mut Context) {
+        self.affirm(cx);
         let is_behind = |job: &Job| !job.committed.version().covers(&job.draft.version()) || job.has_to_shed();
         self.drafted.retain(|id| self.jobs.get(id).is_some_and(is_behind));
         let beat_is_due = !cx.config.is_alone() && self.committer.age(cx) >= 2 * cx.config.heartbeat;

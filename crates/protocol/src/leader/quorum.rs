@@ -33,7 +33,7 @@ impl Leader {
     pub(super) fn has_heard_the_roster(&self, cx: &Context) -> bool {
         let voice = |address: &Address| match self.peer_at(address) {
             None => Voice::Silent,
-            Some(peer) if peer.is_blank && !cx.has_bug(Bug::TrustABlankNode) => Voice::Blank,
+            Some(peer) if peer.is_blank => Voice::Blank,
             Some(_) => Voice::Remembers,
         };
         self.knows_the_roster(cx) && cx.roster.iter().flat_map(|roster| roster.lists()).all(|list| vouch(list, voice))

@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::ledger::{Header, Version};
 use crate::message::Message;
 use crate::plan::{Plan, job_memory};
+use crate::ruling::Cause;
 use crate::{Address, Best, JobId, JobStatus, Profile, Refusal, Reply, Request, Submission};
 
 const WAITING_MAX: usize = 4096;
@@ -139,7 +140,7 @@ impl Leader {
             _ => return Ok(None),
         };
         match (request, self.jobs.get_mut(&id).map(|job| &mut job.draft)) {
-            (Request::Cancel(_), Some(draft)) if !draft.has_ended() => draft.fate.cancelled = true,
+            (Request::Cancel(_), Some(draft)) => draft.stop(cx.generation(), Cause::Cancelled),
             (Request::Forget(_), Some(draft)) if draft.has_ended() => draft.forget(),
             (Request::Forget(_), Some(_)) => {
                 return Err(Refusal::Invalid(format!("job {id} has not ended; cancel it first")));

@@ -116,8 +116,7 @@ impl Leader {
             let job = self.jobs.entry(offer.job).or_insert_with(|| Job::new(cx, offer.job, offer.nonce));
             if self.peers.up[&place].known(offer.job).adds_to(&job.draft.version()) {
                 cx.log(format!("job {}: restoring the store from a witness", offer.job));
-                job.draft.apply(offer);
-                job.verified = false;
+                job.restore(offer, self.phase == Phase::Leading);
                 self.drafted.insert(offer.job);
             }
         }

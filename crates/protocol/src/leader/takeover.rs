@@ -96,6 +96,13 @@ impl Leader {
         self.is_stranger && cx.since(self.began) < 3 * cx.config.failure_timeout
     }
 
+    /// Has every draft that may have changed bear this store's [ruling](crate::ruling).
+    pub(super) fn affirm(&mut self, cx: &Context) {
+        for &id in self.drafted.iter().filter(|_| self.phase == Phase::Leading) {
+            self.jobs.entry(id).and_modify(|job| job.draft.affirm(cx.generation()));
+        }
+    }
+
     pub(super) fn begin_leading(&mut self, cx: &mut Context) {
         self.phase = Phase::Leading;
         for place in 0..self.board.view.members.len() as Place {
@@ -123,6 +130,8 @@ impl Leader {
             self.drafted.extend((starts_over || job.has_to_shed()).then_some(id));
         }
         self.reported.extend(self.jobs.keys());
+        self.drafted.extend(self.jobs.keys());
+        self.affirm(cx);
         self.has_news = true;
     }
 }

@@ -97,6 +97,7 @@ impl Node {
             Input::Finished(finished) => self.worker.finished(cx, &self.world, &mut self.programs, finished),
             Input::Disk(id, outcome) => self.disk_done(id, &outcome),
             Input::Store(id, outcome) => self.store_done(id, &outcome),
+            Input::Outdated => self.world.witness.outdate(cx, &mut self.storage),
             Input::Roster(roster) => {
                 if cx.roster.replace(roster) != cx.roster {
                     self.leader.iter_mut().for_each(Leader::roster_changed);

@@ -52,7 +52,7 @@ impl<A> Cluster<A> {
                 self.schedule(host, time, Local::Disk(number, op));
             }
             Output::Store(number, op) => self.use_store(host, number, op),
-            Output::CaughtUp(epoch) => self.process(host).caught_up = Some(epoch),
+            Output::CaughtUp(epoch) => self.process(host).caught_up = epoch,
             Output::Log(line) => {
                 self.chronicle.read_log(&line);
                 self.tell(format_args!("n{host}: {line}"));

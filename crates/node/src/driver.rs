@@ -30,7 +30,7 @@ pub(crate) trait Surroundings: Send + 'static {
     fn store(&mut self, number: u64, op: StoreOp, driver: Driver);
 
     /// Takes note of an [`Output::CaughtUp`].
-    fn catch_up(&mut self, epoch: Epoch);
+    fn catch_up(&mut self, epoch: Option<Epoch>);
 }
 
 enum Event {

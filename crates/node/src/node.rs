@@ -62,7 +62,8 @@ impl Node {
         let peers = net::for_peers(peers.merge(store.routes()).merge(registry.clone().routes()));
         let mut tasks = JoinSet::new();
         tasks.spawn(registry.clone().tend(driver.clone()));
-        tasks.spawn(pass_on_rosters(store.clone(), driver.clone()));
+        let informed = driver.clone();
+        tasks.spawn(store.clone().inform(move |input| informed.input(input)));
         let quotas = Arc::new(Quotas::new(config.memory_bytes));
         let host = http::Host {
             driver: driver.clone(),
@@ -92,15 +93,6 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.driver.stop();
-    }
-}
-
-/// A roster cannot take office until the leader has heard of it, which should not wait for its next transaction.
-async fn pass_on_rosters(store: Arc<Etcd>, driver: Driver) {
-    let mut known = None;
-    loop {
-        let roster = store.next_roster(known.as_ref()).await;
-        driver.input(Input::Roster(known.insert(roster).clone()));
     }
 }
 
@@ -167,7 +159,7 @@ impl Surroundings for Cluster {
         });
     }
 
-    fn catch_up(&mut self, epoch: Epoch) {
+    fn catch_up(&mut self, epoch: Option<Epoch>) {
         self.store.catch_up(epoch);
     }
 }

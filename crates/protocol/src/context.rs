@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::entry::Sealed;
 use crate::link::Links;
 use crate::message::{LogAnswer, LogRequest, Message, Role, Subject};
-use crate::{Address, Generation, Bug, Config, DiskOp, JobId, Lane, Output, Roster, StoreOp};
+use crate::{Address, Bug, Config, DiskOp, Generation, JobId, Lane, Output, Roster, StoreOp};
 
 pub struct Context {
     pub config: Config,

@@ -68,13 +68,8 @@ pub struct FateVersion {
 
 impl FateVersion {
     /// It sorts after all others.
-    pub const MAX: FateVersion = FateVersion {
-        failed: true,
-        forgotten: true,
-        rewinds: u32::MAX,
-        caught_up: u32::MAX,
-        recomputed: u32::MAX,
-    };
+    pub const MAX: FateVersion =
+        FateVersion { failed: true, forgotten: true, rewinds: u32::MAX, caught_up: u32::MAX, recomputed: u32::MAX };
 
     fn covers(&self, other: &FateVersion) -> bool {
         self.failed >= other.failed

@@ -158,3 +158,8 @@ fn confirming_on_the_small_side_is_caught() {
 fn trusting_a_blank_node_is_caught() {
     is_caught(Bug::TrustABlankNode, Promise::Durability, ROSTER_SEEDS);
 }
+
+#[test]
+fn an_old_stores_ruling_that_wins_is_caught() {
+    is_caught(Bug::UnsignedRulings, Promise::Durability, ROSTER_SEEDS);
+}

@@ -118,5 +118,5 @@ impl Surroundings for MemoryStore {
         driver.input(Input::Store(number, Ok(self.apply(op))));
     }
 
-    fn catch_up(&mut self, _: Epoch) {}
+    fn catch_up(&mut self, _: Option<Epoch>) {}
 }

@@ -8,9 +8,9 @@
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use seamline_protocol::is_majority;
+use seamline_protocol::{Generation, is_majority};
 
-use super::charter::{Charter, Generation, Host, Seat, Ticket};
+use super::charter::{Charter, Host, Seat, Ticket};
 use super::view::{PLEDGE, View};
 
 /// A seed that knows no store waits so long before it founds the first, in case a cluster is calling it.

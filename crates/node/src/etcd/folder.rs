@@ -1,12 +1,21 @@
-//! The store's part of a node's disk: the charter, the data of at most one member, and that member's log and keys.
+//! The store's part of a node's disk: the charter, the ages, and at most one member's data, log and keys.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use super::charter::{Charter, Ticket};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::charter::Ticket;
 use crate::disk::replace_file;
 use crate::trust::Identity;
+
+/// The name under which the charter is saved.
+pub const CHARTER: &str = "charter";
+
+/// That of the ages.
+pub const AGES: &str = "ages";
 
 /// `DATA/etcd`.
 #[derive(Clone, Debug)]
@@ -20,21 +29,21 @@ impl Folder {
         Ok(Folder(path))
     }
 
-    /// The charter last saved. A damaged one is none: the node will hear it again from the others.
-    pub fn charter(&self) -> Option<Charter> {
-        let text = fs::read_to_string(self.0.join("charter")).ok()?;
+    /// What was last saved under a name. A damaged file is none: the node will hear it again from the others.
+    pub fn load<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        let text = fs::read_to_string(self.0.join(name)).ok()?;
         let (checksum, json) = text.split_once('\n')?;
         (checksum == blake3::hash(json.as_bytes()).to_string()).then(|| serde_json::from_str(json).ok())?
     }
 
-    /// Replaces the charter, durably and all at once.
-    pub fn save_charter(&self, charter: &Charter) -> io::Result<()> {
-        let json = serde_json::to_string_pretty(charter)?;
-        let draft = self.0.join("charter.new");
+    /// Replaces it, durably and all at once.
+    pub fn save(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        let json = serde_json::to_string_pretty(value)?;
+        let draft = self.0.join(name).with_extension("new");
         let mut file = File::create(&draft)?;
         file.write_all(format!("{}\n{json}", blake3::hash(json.as_bytes())).as_bytes())?;
         file.sync_all()?;
-        fs::rename(draft, self.0.join("charter"))?;
+        fs::rename(draft, self.0.join(name))?;
         File::open(&self.0)?.sync_all()
     }
 

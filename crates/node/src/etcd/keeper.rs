@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use seamline_protocol::{StoreOp, StoreReply};
+use seamline_protocol::{Generation, StoreOp, StoreReply};
 use tokio::time::{sleep, timeout};
 
-use super::charter::{Charter, Generation, Host};
+use super::charter::{Charter, Host};
 use super::client::Client;
 use super::gateway::{CallError, Gateway};
 use super::seats::{Step, next_step};

@@ -4,13 +4,15 @@
 //! |---|---|
 //! | [`charter`] | which store is the cluster's, where its members sit, and whose backing it needs |
 //! | [`view`] | what a node knows, and the fence that keeps two stores from both committing |
+//! | [`ages`] | how an old disk gives itself away |
 //! | [`duty`], [`seats`] | what a node does about its own member, and what the keeper does about all of them |
 //! | [`steward`], [`supervisor`], [`keeper`] | the tasks that carry out those three |
 //! | [`relay`] | how the nodes outside the roster read the leader's seat |
 //! | [`client`], [`gateway`], [`process`], [`folder`] | etcd's sockets, program and files |
 //!
-//! The first four modules are free of I/O.
+//! The first five modules are free of I/O.
 
+mod ages;
 mod charter;
 mod client;
 mod duty;
@@ -33,7 +35,7 @@ use std::time::Duration;
 
 use axum::extract::Path;
 use axum::{Json, Router, routing};
-use seamline_protocol::{Epoch, Roster, SEAT_KEY, StoreOp, StoreReply};
+use seamline_protocol::{Epoch, Input, Roster, SEAT_KEY, StoreOp, StoreReply};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
@@ -44,6 +46,7 @@ use self::relay::Relay;
 use self::steward::Steward;
 pub use self::steward::StoreReport;
 use self::supervisor::Supervisor;
+use self::view::View;
 use crate::trust::Identity;
 use crate::{NodeConfig, machine};
 
@@ -83,7 +86,8 @@ enum Members {
 }
 
 impl Etcd {
-    /// Starts looking for the store, on the current runtime, where all calls to it will be made too. The caller holds the lock on the node's disk, and must serve [`Etcd::routes`].
+    /// Starts looking for the store, on the current runtime, where all calls to it will be made too.
+    /// The caller holds the lock on the node's disk, and must serve [`Etcd::routes`].
     pub fn start(node: &NodeConfig, config: EtcdConfig, identity: &Identity) -> io::Result<Etcd> {
         let http = match &config {
             EtcdConfig::Ours { .. } => identity.http(),
@@ -99,6 +103,7 @@ impl Etcd {
             EtcdConfig::Ours { seeds, program } => {
                 let steward = Arc::new(Steward::new(node, seeds, program.is_some(), http)?);
                 tasks.spawn(steward.clone().greet());
+                tasks.spawn(steward.clone().grow_older());
                 if let Some(program) = program {
                     tasks.spawn(Supervisor::new(steward.clone(), program, identity.clone()).run());
                 }
@@ -135,18 +140,34 @@ impl Etcd {
         steward.view().charter().map(Charter::to_roster)
     }
 
-    /// Waits until that is no longer the `known` one.
-    pub async fn next_roster(&self, known: Option<&Roster>) -> Roster {
-        let Members::Ours(steward) = &self.members else { return std::future::pending().await };
-        steward.watch(|view| view.charter().map(Charter::to_roster).filter(|roster| Some(roster) != known)).await
+    /// Tells the protocol of each new roster, and of a disk that turns out to be an old one.
+    pub async fn inform(self: Arc<Self>, tell: impl Fn(Input)) {
+        let Members::Ours(steward) = &self.members else { return };
+        let mut known = None;
+        loop {
+            let roster = |view: &View| view.charter().map(Charter::to_roster);
+            let is_news = |view: &View| view.is_outdated || roster(view) != known;
+            let (is_outdated, latest) =
+                steward.watch(|view| is_news(view).then(|| (view.is_outdated, roster(view)))).await;
+            known = latest;
+            known.clone().into_iter().for_each(|roster| tell(Input::Roster(roster)));
+            if is_outdated {
+                tracing::warn!(
+                    "this node's disk is older than the others remember, so it must catch up before it counts"
+                );
+                tell(Input::Outdated);
+                steward.watch(|view| (!view.is_outdated).then_some(())).await;
+            }
+        }
     }
 
-    /// Takes the protocol's word that this node has caught up, as of a roster.
-    pub fn catch_up(&self, epoch: Epoch) {
-        if let Members::Ours(steward) = &self.members
-            && steward.view().me.caught_up.replace(epoch) != Some(epoch)
-        {
-            steward.hurry.notify_one();
+    /// Takes the protocol's word on how far this node has caught up.
+    pub fn catch_up(&self, epoch: Option<Epoch>) {
+        let Members::Ours(steward) = &self.members else { return };
+        let mut view = steward.view();
+        if view.me.caught_up != epoch || view.is_outdated {
+            view.catch_up(epoch);
+            steward.changed.send_replace(());
         }
     }
 

@@ -63,7 +63,7 @@ pub fn spawn(program: &Path, folder: &Folder, listen: SocketAddr, charter: &Char
         .args(["--listen-client-urls", &listening.client_url(), "--advertise-client-urls", &seat.host.client_url()])
         .args(["--listen-peer-urls", &listening.peer_url(), "--initial-advertise-peer-urls", &seat.host.peer_url()])
         .args(["--initial-cluster", &members.join(",")])
-        .args(["--initial-cluster-token", &format!("{:016x}", charter.generation.founder.0)])
+        .args(["--initial-cluster-token", &format!("{:016x}", charter.generation.founder)])
         .args(["--initial-cluster-state", if is_founding { "new" } else { "existing" }])
         // etcd would read its settings, and a proxy's address, from our environment.
         .env_clear()

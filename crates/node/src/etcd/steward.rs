@@ -10,12 +10,13 @@ use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
+use seamline_protocol::Generation;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::charter::{Charter, Generation, Host, Ticket};
-use super::folder::Folder;
+use super::charter::{Charter, Host, Ticket};
+use super::folder::{AGES, CHARTER, Folder};
 use super::view::{Answer, Greeting, LEASE, Standing, View};
 use crate::NodeConfig;
 use crate::machine::{chance, random};
@@ -25,6 +26,9 @@ const GREET_EVERY: Duration = Duration::from_millis(500);
 const GREET_EVERY_MAX: Duration = Duration::from_secs(8);
 const GREET_LIMIT: Duration = Duration::from_millis(1500);
 const GREETING_BYTES_MAX: usize = 64 << 10;
+
+/// How often a node grows older. On a slow disk, that gets at most about a tenth of the disk's time.
+const AGE_EVERY: (Duration, u32) = (Duration::from_secs(1), 10);
 
 /// How long a transaction waits for a lease.
 const LEASE_WAIT: Duration = Duration::from_secs(1);
@@ -63,12 +67,12 @@ impl Steward {
         let host = Host { address: node.address.clone(), machine: node.machine.clone() };
         let me =
             Standing { host, offer: can_sit.then(|| Ticket(random())), sitting: None, leaving: false, caught_up: None };
-        let charter = folder.charter();
+        let charter = folder.load(CHARTER);
         if charter.is_none() {
             folder.wipe()?;
         }
         Ok(Steward {
-            view: Mutex::new(View::new(me, seeds, charter, Instant::now())),
+            view: Mutex::new(View::new(me, seeds, charter, folder.load(AGES).unwrap_or_default(), Instant::now())),
             cluster: node.cluster.clone(),
             listen: node.listen,
             changed: watch::Sender::new(()),
@@ -143,7 +147,7 @@ impl Steward {
             view.me.sitting.is_none() && view.charter().is_some_and(|old| !super::duty::outlives(old, charter))
         };
         let (folder, copy) = (self.folder.clone(), charter.clone());
-        let save = move || if is_outdated { folder.wipe() } else { Ok(()) }.and_then(|()| folder.save_charter(&copy));
+        let save = move || if is_outdated { folder.wipe() } else { Ok(()) }.and_then(|()| folder.save(CHARTER, &copy));
         // A node with a full disk must still find the store. If it restarts, it is one more node with an old disk.
         if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
             tracing::warn!(%error, "cannot save the store's charter");
@@ -151,6 +155,20 @@ impl Steward {
         self.view().adopt(charter.clone(), Instant::now());
         self.changed.send_replace(());
         self.hurry.notify_one();
+    }
+
+    /// Counts up the node's [age](super::ages), for ever. While its disk takes no writes, it stays as old as it is.
+    pub async fn grow_older(self: Arc<Self>) {
+        loop {
+            let (began, folder) = (Instant::now(), self.folder.clone());
+            let ages = self.view().next_ages(began);
+            if let Some(ages) = ages
+                && let Ok(Ok(ages)) = tokio::task::spawn_blocking(move || folder.save(AGES, &ages).map(|()| ages)).await
+            {
+                self.view().saved_ages(&ages);
+            }
+            sleep(AGE_EVERY.0.max(AGE_EVERY.1 * began.elapsed()).min(AGE_EVERY.1 * AGE_EVERY.0)).await;
+        }
     }
 
     /// Greets whoever is due, for ever. At most one greeting to an address is out at a time.

@@ -6,16 +6,17 @@
 //! stores are under lease at once. The lease is checked after etcd has answered, so a pause does no harm, and only the
 //! rates of monotonic clocks matter. Founding a store thus needs no agreement: a needless one never gets its lease.
 //!
-//! A node that has lost its disk may have known of a later store or roster, so its pledge [counts for less](vouch)
+//! A node on an empty or [an old](super::ages) disk may have known of a later store or roster, so its pledge [counts for less](vouch)
 //! until the protocol says that it has caught up.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use seamline_protocol::{Epoch, Voice, vouch};
+use seamline_protocol::{Epoch, Generation, Voice, vouch};
 use serde::{Deserialize, Serialize};
 
-use super::charter::{Charter, Generation, Host, ROSTER_MAX, Ticket};
+use super::ages::Ages;
+use super::charter::{Charter, Host, ROSTER_MAX, Ticket};
 
 /// How long a pledge counts, from when it was asked for.
 pub const LEASE: Duration = Duration::from_secs(4);
@@ -56,6 +57,8 @@ pub struct Greeting {
     pub charter: Option<Charter>,
     /// The time since that charter's store last had a quorum, if the sender ever heard that it had.
     pub quiet: Option<Duration>,
+    /// What it has heard of the roster's disks.
+    pub ages: Ages,
 }
 
 /// The answer to a greeting. All of it is about the store of the charter that it carries.
@@ -90,7 +93,10 @@ pub struct View {
     pub me: Standing,
     /// The addresses that it was started with.
     pub seeds: Vec<String>,
+    /// Its disk has turned out to be an old one, and the protocol has yet to take that in.
+    pub is_outdated: bool,
     charter: Option<Charter>,
+    ages: Ages,
     contacts: BTreeMap<String, Contact>,
     spares: Vec<String>,
     /// When the node started, or learned of this store.
@@ -104,12 +110,25 @@ pub struct View {
 }
 
 impl View {
-    /// The view of a node that has just started, with the charter from its disk.
-    pub fn new(me: Standing, seeds: Vec<String>, charter: Option<Charter>, now: Instant) -> View {
+    /// The view of a node that has just started, with the charter and the ages from its disk.
+    pub fn new(me: Standing, seeds: Vec<String>, charter: Option<Charter>, ages: Ages, now: Instant) -> View {
         let pledge = charter.as_ref().map(|charter| (charter.generation, now));
         let (contacts, spares) = Default::default();
         let (quorum_at, borrowed_lease, greetings) = (None, None, (now, [0; 2]));
-        View { me, seeds, charter, contacts, spares, since: now, quorum_at, borrowed_lease, pledge, greetings }
+        View {
+            me,
+            seeds,
+            is_outdated: false,
+            charter,
+            ages,
+            contacts,
+            spares,
+            since: now,
+            quorum_at,
+            borrowed_lease,
+            pledge,
+            greetings,
+        }
     }
 
     /// The greatest charter seen.
@@ -177,12 +196,13 @@ impl View {
     /// What this node says when it greets.
     pub fn greeting(&self, now: Instant) -> Greeting {
         let quiet = self.quorum_at.map(|at| now.saturating_duration_since(at));
-        Greeting { standing: self.me.clone(), charter: self.charter.clone(), quiet }
+        Greeting { standing: self.me.clone(), charter: self.charter.clone(), quiet, ages: self.ages.clone() }
     }
 
     /// Answers a greeting, whose charter has been adopted.
     pub fn answer(&mut self, greeting: &Greeting, now: Instant) -> Answer {
         self.note_spare(&greeting.standing);
+        self.note_ages(&greeting.ages);
         // Time on the way is not counted, so this must not be passed back and forth: only members tell it this way.
         if greeting.standing.sitting.is_some() && self.me.sitting.is_none() {
             self.note_quiet(greeting, now);
@@ -217,6 +237,32 @@ impl View {
         }
     }
 
+    fn note_ages(&mut self, theirs: &Ages) {
+        let me = self.me.host.address.as_str();
+        if theirs.of(me) > self.ages.of(me) {
+            (self.me.caught_up, self.is_outdated) = (None, true);
+        }
+        let is_named = |address: &str| self.charter.iter().flat_map(Charter::hosts).any(|host| host.address == address);
+        self.ages.merge(theirs, |address| address == me || is_named(address));
+    }
+
+    /// The ages to save next. Only a node that is in touch grows older, or an old disk could outgrow the evidence.
+    pub fn next_ages(&self, now: Instant) -> Option<Ages> {
+        let is_in_touch = self.is_insider() && self.me.caught_up.is_some() && !self.lease_left(now).is_zero();
+        is_in_touch.then(|| self.ages.clone().advanced(&self.me.host.address))
+    }
+
+    /// Takes those, once they are on disk.
+    pub fn saved_ages(&mut self, ages: &Ages) {
+        self.ages.merge(ages, |_| true);
+    }
+
+    /// Takes the protocol's word on how far the node has caught up, unless that was given in ignorance of an old disk.
+    pub fn catch_up(&mut self, epoch: Option<Epoch>) {
+        self.is_outdated &= epoch.is_some();
+        self.me.caught_up = epoch.filter(|_| !self.is_outdated);
+    }
+
     fn note_spare(&mut self, caller: &Standing) {
         let Some(charter) = self.charter.as_ref().filter(|_| self.me.sitting.is_some()) else { return };
         let stands_in = |host: &Host| host.machine == caller.host.machine && !self.is_gone(host, None);
@@ -231,6 +277,7 @@ impl View {
     pub fn answered(&mut self, address: &str, asked: Instant, answer: Answer) {
         let same_store = answer.greeting.charter.as_ref().map(|charter| charter.generation) == self.generation();
         self.note_quiet(&answer.greeting, asked);
+        self.note_ages(&answer.greeting.ages);
         let contact = self.contacts.entry(address.into()).or_default();
         if same_store {
             self.borrowed_lease = self.borrowed_lease.max(Some(asked + answer.lease_left.min(LEASE)));
@@ -302,7 +349,7 @@ impl View {
     pub fn immaturity(&self) -> Option<&'static str> {
         let charter = self.charter.as_ref()?;
         if self.me.caught_up.is_none() {
-            return Some("it has not caught up since it started on an empty disk");
+            return Some("it has not caught up since it started on an empty or an old disk");
         }
         let is_changing = self.is_insider() && !charter.former_roster.is_empty();
         (is_changing || (self.is_wanted(charter) && !self.me.leaving)).then_some("the store's roster is changing")
@@ -332,7 +379,7 @@ impl View {
         let (up, needed, down) = (all - down.len(), all / 2 + 1, down.join(", "));
         let but = match blank.join(", ") {
             blank if blank.is_empty() => blank,
-            blank => format!("; on an empty disk, which counts only once all are up: {blank}"),
+            blank => format!("; on an empty or an old disk, which counts only once all are up: {blank}"),
         };
         format!("{up} of the {all} machines that back the store are up, and it needs {needed}; down: {down}{but}")
     }

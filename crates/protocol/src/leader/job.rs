@@ -102,8 +102,7 @@ impl Job {
             (self.frontier, self.progress) = (ledger.len(), 0);
         }
         let now = ledger.version();
-        self.unsettled |=
-            Version { rounds: then.rounds, ..now } != then || ledger.has_ended();
+        self.unsettled |= Version { rounds: then.rounds, ..now } != then || ledger.has_ended();
     }
 
     /// Drafts what a witness has kept. If the leader is `leading`, it may have shown the draft, which then has to stand.

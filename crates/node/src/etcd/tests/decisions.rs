@@ -5,7 +5,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crate::etcd::charter::{Charter, Generation, Host, ROSTER_MAX, Ticket};
+use seamline_protocol::Generation;
+
+use crate::etcd::ages::Ages;
+use crate::etcd::charter::{Charter, Host, ROSTER_MAX, Ticket};
 use crate::etcd::duty::{Duty, duty, outlives};
 use crate::etcd::seats::{Member, Step, next_step};
 use crate::etcd::view::{Standing, View};
@@ -15,6 +18,7 @@ const TICK: Duration = Duration::from_millis(500);
 struct Node {
     view: View,
     on_disk: Option<Ticket>,
+    ages: Ages,
     up: bool,
     side: u64,
     /// No member can run there.
@@ -41,8 +45,9 @@ impl World {
             let me =
                 Standing { host, offer: Some(Ticket(world.draw())), sitting: None, leaving: false, caught_up: None };
             world.nodes.push(Node {
-                view: View::new(me, seeds.clone(), None, world.now),
+                view: View::new(me, seeds.clone(), None, Ages::default(), world.now),
                 on_disk: None,
+                ages: Ages::default(),
                 up: true,
                 side: 0,
                 disk_is_full: false,
@@ -66,7 +71,9 @@ impl World {
         let node = &mut self.nodes[i];
         let caught_up = node.view.me.caught_up.filter(|_| !wiped).map(|_| 0);
         let me = Standing { offer, sitting: None, caught_up, ..node.view.me.clone() };
-        node.view = View::new(me, node.view.seeds.clone(), node.view.charter().cloned().filter(|_| !wiped), self.now);
+        node.ages = if wiped { Ages::default() } else { node.ages.clone() };
+        let charter = node.view.charter().cloned().filter(|_| !wiped);
+        node.view = View::new(me, node.view.seeds.clone(), charter, node.ages.clone(), self.now);
         (node.up, node.on_disk) = (true, node.on_disk.filter(|_| !wiped));
     }
 
@@ -122,9 +129,14 @@ impl World {
 
     fn attend(&mut self, i: usize) {
         let offer = Some(Ticket(self.draw()));
-        let Node { view, on_disk, disk_is_full, .. } = &mut self.nodes[i];
+        let Node { view, on_disk, ages, disk_is_full, .. } = &mut self.nodes[i];
         if !view.lease_left(self.now).is_zero() {
-            view.me.caught_up = view.charter().map(|charter| charter.epoch);
+            view.catch_up(None);
+            view.catch_up(view.charter().map(|charter| charter.epoch));
+        }
+        if let Some(next) = view.next_ages(self.now).filter(|_| !*disk_is_full) {
+            view.saved_ages(&next);
+            *ages = next;
         }
         if *disk_is_full {
             (view.me.sitting, *on_disk) = (None, None);
@@ -267,6 +279,24 @@ fn a_wiped_node_makes_no_majority_until_everybody_is_up() {
     (0..2).for_each(|i| world.start(i, true));
     world.run(25);
     assert_eq!((world.leased().len(), world.store().unwrap().0), (5, 2));
+}
+
+#[test]
+fn nor_does_a_node_on_an_old_disk_however_long_it_waits() {
+    let mut world = World::new("abcde", 1);
+    let old = world.nodes[4].ages.clone();
+    world.run(2);
+    world.kill(&[0, 1, 4]);
+    world.run(5);
+    world.nodes[4].ages = old;
+    for side in [1, 0] {
+        world.nodes[4].side = side;
+        world.start(4, false);
+        assert_eq!((world.run(100), world.store()), (vec![], None));
+    }
+    world.start(0, false);
+    world.run(25);
+    assert_eq!(world.leased().len(), 4);
 }
 
 #[test]

@@ -127,13 +127,14 @@ impl Cluster {
 /// The protocol's part. With no ledgers, a node has caught up as soon as it can use the store.
 async fn keep_up(etcd: Arc<Etcd>, is_blank: bool) {
     if !is_blank {
-        etcd.catch_up(0);
+        etcd.catch_up(Some(0));
     }
     loop {
         if let (Members::Ours(steward), Some(roster)) = (&etcd.members, etcd.roster())
             && steward.leased().is_ok()
         {
-            etcd.catch_up(roster.epoch);
+            let is_outdated = steward.view().is_outdated;
+            etcd.catch_up((!is_outdated).then_some(roster.epoch));
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }

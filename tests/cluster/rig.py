@@ -95,6 +95,7 @@ class Cluster:
         A node may answer and hang up before a body that is too long has all been sent."""
         headers = {"Authorization": f"Bearer {self.token()}"} if headers is None else headers
         with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+            connection.connect()
             with contextlib.suppress(ConnectionError):
                 connection.request(method, "/v1/" + path, body if body is None or isinstance(body, bytes) else json.dumps(body), headers)
             response = connection.getresponse()

@@ -239,7 +239,7 @@ impl World {
         true
     }
 
-    fn kill(&mut self, host: usize, length: Micros) -> Result<bool, Violation> {
+    pub(crate) fn kill(&mut self, host: usize, length: Micros) -> Result<bool, Violation> {
         if self.cluster.hosts[host].leads() {
             self.cluster.chronicle.reach("the leader dies");
         }

@@ -226,17 +226,7 @@ impl Job {
         };
         let (source, start) = (Source::new(program, Box::new(cost)), dice.among(0..=storm / 4));
         let work = 3 * usual * u64::from(outline.tiles * (truth.last_round() + 1));
-        Job {
-            submission,
-            blobs,
-            source,
-            truth,
-            work,
-            start,
-            doomed: dice.percent(if seed < ROSTER_SEEDS { 8 } else { 50 }),
-            too_large,
-            heavy,
-        }
+        Job { submission, blobs, source, truth, work, start, doomed: dice.percent(8), too_large, heavy }
     }
 
     /// Its name in the cluster.

@@ -10,6 +10,7 @@ use crate::client::{Client, Role};
 use crate::cluster::{Cluster, Deed, Notice, Tamper};
 use crate::copies::Copies;
 use crate::dice::Dice;
+use crate::drift::Drift;
 use crate::faults::{Plots, Remedy};
 use crate::host::Host;
 use crate::keeper::{GREET_EVERY, Keeper};
@@ -61,12 +62,7 @@ pub enum Alarm {
     Ambush(usize),
     /// The store's keeper looks around.
     Greetings,
-    /// A cut begins to open.
-    Drift,
-    Cross {
-        host: usize,
-        is_wiped: bool,
-    },
+    Drift(Drift),
     Visitor,
     Ask(Box<Client>),
     /// The client with this ticket stops waiting.
@@ -104,7 +100,7 @@ impl World {
         if scenario.has_roster {
             cluster.store.keeper = Some(Keeper::new());
             cluster.alarm(0, Alarm::Greetings);
-            cluster.alarm(dice.among(5 * SECOND..=25 * SECOND), Alarm::Drift);
+            cluster.alarm(dice.among(5 * SECOND..=25 * SECOND), Alarm::Drift(Drift::Begin));
         }
 
         let known = vec![Known::default(); scenario.jobs.len()];
@@ -181,8 +177,7 @@ impl World {
                 self.cluster.keep_store();
                 self.cluster.alarm(GREET_EVERY, Alarm::Greetings);
             }
-            Alarm::Drift if self.storming => self.drift(),
-            Alarm::Cross { host, is_wiped } if self.storming => self.cross(host, is_wiped)?,
+            Alarm::Drift(stage) if self.storming => self.drift(stage)?,
             Alarm::Visitor if self.storming => {
                 let number = self.dice.below(self.known.len());
                 let client = match (&self.scenario.jobs[number], self.dice.percent(10)) {
@@ -195,12 +190,7 @@ impl World {
             Alarm::Remedy(remedy) => self.apply(remedy),
             Alarm::Ask(client) => self.ask(*client),
             Alarm::Impatience(ticket) => self.give_up(ticket),
-            Alarm::Inspection
-            | Alarm::Fault
-            | Alarm::Ambush(_)
-            | Alarm::Drift
-            | Alarm::Cross { .. }
-            | Alarm::Visitor => {}
+            Alarm::Inspection | Alarm::Fault | Alarm::Ambush(_) | Alarm::Drift(_) | Alarm::Visitor => {}
         }
         Ok(())
     }

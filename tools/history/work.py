@@ -51,7 +51,8 @@ class Work(NamedTuple):
     def config(self):
         tile = {} if self.source == "chunks" else {"tile": self.tile ** (2 if self.form() == "graph" else 1)}
         temperature = {"mosaic": 50, "uai": 1}.get(self.source, 20)
-        own = {"label": {"patience": self.rounds}, "marginals": {"temperature": temperature}, "learn": {"labels": models.LABELS}}
+        learning = {"labels": models.LABELS} | ({}, {"lag": 4}, {"lag": 12})[self.seed % 3]
+        own = {"label": {"patience": self.rounds}, "marginals": {"temperature": temperature}, "learn": learning}
         return {"tolerance": 0, "max_rounds": self.rounds, **tile, **own[self.goal]}
 
     def options(self, model, through=None):

@@ -1,0 +1,62 @@
+"""What the documents promise at the edges: of memory, of the jobs that are remembered, and of the roster."""
+import json
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import jobs
+import rig
+
+MEMORY = 128 << 20
+
+
+def largest_mosaic(cluster):
+    fits, too_large = 256, 65536
+    while too_large - fits > 64:
+        side = (fits + too_large) // 2
+        is_admitted = jobs.run("label", f"mosaic:{side}x{side}", "--tile", 64, "--dry-run", "--cluster", cluster.folder).returncode == 0
+        fits, too_large = (side, too_large) if is_admitted else (fits, side)
+    return f"mosaic:{fits}x{fits}", "--tile", 64
+
+
+def test_with_too_little_memory_left_a_job_pauses_and_no_node_exceeds_its_own(up):
+    cluster = up(4, "--memory", MEMORY, "--disk", "1TiB")
+    client = cluster.follow(*largest_mosaic(cluster), "--tolerance", 0, "--patience", 1000)
+    client.id()
+    cluster.kill(victim := cluster.workers()[-1])
+    client.wait_for("paused")
+    rig.until(lambda: "memory" in client.seen("paused")[-1]["reason"], "memory to be named")
+    cluster.start(victim)
+    client.wait_for("resumed")
+    client.advance()
+    for address in cluster.addresses():
+        assert json.loads(cluster.call(address, "GET", "node")[1])["peak_memory_bytes"] <= MEMORY
+
+
+def test_of_more_than_a_thousand_ended_jobs_the_busiest_user_loses_the_oldest(up):
+    cluster = up(3)
+    address, token = cluster.addresses()[0], rig.succeed("user", "add", "ada", "--cluster", cluster.folder).strip()
+
+    def run(key, headers=None):
+        submit = lambda: cluster.call(address, "POST", "jobs", {"key": str(key), "model": "mosaic:4x4"}, headers)
+        job = rig.until(lambda: json.loads(submit()[1]).get("job"), "a job")
+        cluster.call(address, "GET", f"jobs/{job}/events")
+        return job
+
+    adas, oldest = run(0, {"Authorization": f"Bearer {token}"}), run(0)
+    with ThreadPoolExecutor(16) as pool:
+        newest = list(pool.map(run, range(1, 1010)))[-900:]
+    kept = rig.until(lambda: names if len(names := {job["job"] for job in cluster.jobs()}) == 1000 else None, "a thousand jobs")
+    assert oldest not in kept and kept >= {adas, *newest}
+
+
+def test_the_way_back_from_losing_most_of_the_roster_for_good(relayed, work):
+    cluster = relayed("abcdefg")
+    client, survivors = cluster.follow(*work.arguments), ["n1", "n2", "n3"]
+    client.advance(5)
+    cluster.kill(*(name for name in cluster.pids if name not in survivors))
+    client.wait_for("paused")
+    cluster.kill(*survivors)
+    for name in survivors:
+        shutil.rmtree(cluster.disk(name) / "etcd")
+    cluster.start(*survivors)
+    cluster.finish(client, work.expected)

@@ -100,3 +100,16 @@ crate had strayed. The test now reads the code for whole modules of `std`, the d
 
 Left as it is: three parsers of formulas (`mosaic:`, `scenes:`, `regions:`), which share their shape and hardly a line.
 The wrong answers that we found are in [reading what GDAL reads](reading-what-gdal-reads.md). Most came from trying files, not from reading code.
+
+## The model and the grid solver
+882225a, f9163c6 and a7079e1. The digests of eleven scenes were the same before and after.
+
+| Was | Is |
+|---|---|
+| Six programs that wrapped another, each passing on three to seven methods by hand. Three of them dropped `expect` | `model::Wrapper`: each writes only what it changes (149 lines out, 127 in). A lint fails if `Program` gains a method that it does not pass on |
+| Three ways to find a tile's inbox; in labeling and in marginals, the same checks of a model, the same assembly of tiles and the same error | `inbox`, `Tiling::of`, `Tiling::assemble`, `InputError::changed_near` |
+| A tile's limits on memory, state and borders, between the steps of its round | `solve::limits` |
+| One loop of 65 lines and four closures that swept, looked, widened and cut | `settle::Work`, with a method for each |
+| *Link* for a pixel's edge, though it is a word of region graphs; a second `Rect::grown`; a gain that nobody read | *Arm*; gone; gone |
+
+Marginals now read ahead as labeling does. Learning does not: it cannot know which tiles have annotations before it reads them, and it never reads the features of the others.

@@ -30,7 +30,7 @@ pub(crate) struct Blanks {
 impl Blanks {
     pub fn find<W: Word>(sheet: &Sheet<'_, W>) -> Blanks {
         let all = 0..sheet.blocks.len();
-        let blocks: Vec<usize> = all.clone().filter(|&index| sheet.blocks[index].is_blank).collect();
+        let blocks: Vec<usize> = all.clone().filter(|&index| sheet.blocks[index].input.is_blank).collect();
         let mut watched = vec![false; all.len()];
         blocks.iter().flat_map(|&index| sheet.around(index)).for_each(|index| watched[index] = true);
 
@@ -68,7 +68,7 @@ impl Blanks {
 
 /// The number of blocks in the largest connected part of the `blank` ones.
 fn largest_area<W: Word>(sheet: &Sheet<'_, W>, blank: &[usize]) -> usize {
-    let mut is_new: Vec<bool> = sheet.blocks.iter().map(|block| block.is_blank).collect();
+    let mut is_new: Vec<bool> = sheet.blocks.iter().map(|block| block.input.is_blank).collect();
     let mut area = |start: usize| {
         let (mut waiting, mut size) = (vec![start], 0);
         while let Some(index) = waiting.pop() {

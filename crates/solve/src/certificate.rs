@@ -64,6 +64,10 @@ impl Certificate {
         let Some(both) = sheet.rect.intersection(self.window) else { return };
         for place in (both.top..both.bottom()).flat_map(|y| (both.left..both.right()).map(move |x| (y, x))) {
             let (y, x) = ((place.0 - top) as usize, (place.1 - left) as usize);
+            // An earlier round has written those of a block that has slept since.
+            if sheet.locate((y, x)).0.unread.is_some() {
+                continue;
+            }
             for side in Side::ALL {
                 let is_outer = [x == 0, y == 0, x + 1 == width, y + 1 == height][side as usize];
                 let (first, towards) = match side {

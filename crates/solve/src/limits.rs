@@ -4,7 +4,7 @@ use seamline_model::{Needs, Rect, TileId, Tiling};
 
 use crate::offers::Offers;
 use crate::routes::ROUTES_MAX;
-use crate::sheet::{BLOCKS_IN_PATCH, EDGE, LEVELS_MAX};
+use crate::sheet::{BLOCKS_IN_PATCH, EDGE, LEVELS_MAX, overhead_bytes};
 use crate::simd::{LANES, Word};
 use crate::units::Units;
 use crate::{codec, output, sparse};
@@ -41,7 +41,8 @@ impl<W: Word> Limits<'_, W> {
         let (pixels, blocks, rim) =
             (height * width, height.div_ceil(EDGE) * width.div_ceil(EDGE), 2 * (height + width));
         let edges = 2 * pixels + height * width.div_ceil(EDGE) + width * height.div_ceil(EDGE);
-        let state = (edges * sparse::bytes_max::<W>(lanes) + blocks * (lanes + 8)).min(self.state_bytes(pixels));
+        let state =
+            (edges * sparse::bytes_max::<W>(lanes) + blocks * overhead_bytes::<W>(lanes)).min(self.state_bytes(pixels));
         // In a thin model, most of a tile's rim faces no neighbour.
         let [across, along] = [self.tiling.columns(), self.tiling.rows()].map(|tiles| (tiles - 1).min(2) as usize);
         let borders = (across * height + along * width) * self.edge_bytes() + 4 * HEADER_BYTES;
@@ -50,7 +51,8 @@ impl<W: Word> Limits<'_, W> {
         let tables = if self.units.penalty.is_potts() { 0 } else { blocks * lanes * lanes * word };
         let reading = 2 * (BLOCKS_IN_PATCH + 2) * EDGE * EDGE * (lanes * 2 + 8);
         // The moves need a cut's node for each pixel, and are over before the state is made, in parts and then whole.
-        let (labels, passing) = (16 * pixels, (144 * pixels).max(2 * state));
+        // Blocks that are not read hold their part of the old one.
+        let (labels, passing) = (16 * pixels, (144 * pixels).max(2 * state) + state);
         Needs {
             workspace_bytes: (sheet + tables + reading + labels + passing + 4 * borders + (1 << 20)) as u64,
             state_bytes: state as u64,

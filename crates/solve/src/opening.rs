@@ -44,7 +44,7 @@ pub(crate) fn guess<W: Word>(
     side: Side,
 ) -> Result<Guess<W>, InputError> {
     let (reach, strip) = (reach(tile, side), strip(grid.shape(), tile, side));
-    let (mut sheet, _) = Loader::new(grid, units, strip, &[const { None }; 4]).load(Prior::default())?;
+    let mut sheet = Loader::new(grid, units, strip, &[const { None }; 4]).load(Prior::default())?;
     let middle: Vec<_> =
         sheet.along(side).map(|(y, x)| if side.is_upright() { (y, reach - 1) } else { (reach - 1, x) }).collect();
 
@@ -53,15 +53,16 @@ pub(crate) fn guess<W: Word>(
     }
     sheet.pass_forward(Seams::Open);
     let mut offers = sheet.messages(middle.iter().copied(), side);
+    let (mut labels, mut proposal) = (vec![0; strip.area()], vec![0; strip.area()]);
+    sheet.round(Way::Backward, &mut labels);
     sheet.pass_backward();
     let backward = sheet.messages(middle.iter().copied(), side);
 
-    let mut labels = vec![0; strip.area()];
-    sheet.round(&mut labels);
-    sheet.polish(&mut labels);
+    sheet.round(Way::Forward, &mut proposal);
+    sheet.improve(&mut labels, &mut proposal);
     let step = if side.is_upright() { 1 } else { strip.width };
     let hint = |&(y, x): &(usize, usize)| {
-        (!sheet.locate((y, x)).0.is_blank).then(|| [0, step].map(|step| labels[y * strip.width + x + step]))
+        (!sheet.locate((y, x)).0.input.is_blank).then(|| [0, step].map(|step| labels[y * strip.width + x + step]))
     };
     let hints = middle.iter().map(hint).collect();
 

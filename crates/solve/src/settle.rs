@@ -2,10 +2,13 @@
 //!
 //! After a few sweeps most blocks have no slack at all. From then on only those that have, and the ring around them,
 //! are swept and labeled. A block whose rest lane wins gets a wider palette, and what sweeps leave is tried with cuts.
+//!
+//! Sweeps close the bound's side of the gap sooner than the labeling's, so the looks round forward and backward by turns.
 
 use seamline_model::{InputError, Label, Round, Side};
 
 use crate::blanks::Blanks;
+use crate::penalty::Way;
 use crate::routes::{News, Routes, route};
 use crate::sheet::{Loader, Seams, Sheet, Slack};
 use crate::simd::Word;
@@ -15,15 +18,25 @@ use crate::wake::Orders;
 const OWN_PART: f64 = 0.7;
 
 /// The same in round 1 for a tile of more pixels than this, whose seams have less of the gap.
-const LARGE_PART: f64 = 0.8;
+const LARGE_PART: f64 = 0.85;
 const LARGE_PIXELS: usize = 128 * 128;
 
 /// A round's work, in sweeps of the whole tile. The first has more, since an ordinary tile has no other.
 const FIRST_BUDGET: u64 = 24;
 const BUDGET: u64 = 12;
 
-/// The sweeps before each look at the labeling. A look costs about two.
+/// The sweeps before each look at the labeling. A look costs about one.
 const SWEEPS: [usize; 12] = [3, 2, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5];
+
+/// The first round looks sooner, to find the blocks that need no more and those that need wider palettes.
+const FIRST_SWEEPS: usize = 2;
+
+/// The whole ring around the troubled blocks is woken at one look in this many. Between, only its blocks with slack are.
+const LOOKS_BETWEEN_RINGS: usize = 3;
+
+/// Sweeps have stalled when so many looks have taken off less than an eighth of the slack. What is left is then mostly
+/// at the seams, and waits for the neighbours' next offers.
+const STALLED_LOOKS: usize = 3;
 
 /// Noise loses half its slack in about two sweeps. So a first round that is far from its target looks less often.
 const SWEEPS_MAX: u32 = 6;
@@ -32,7 +45,7 @@ const SWEEPS_MAX: u32 = 6;
 const ROUNDS_BETWEEN_CUTS: Round = 8;
 const FIRST_CUTS: Round = 4;
 
-/// From this round on, slack is reason enough to widen a block.
+/// From this round on, slack is reason enough to widen a block, and a tile with unrest takes no short cuts.
 const STUCK_ROUND: Round = 6;
 
 /// Under a table, flows make a round about four times as dear. So they wait for this round, by which sweeps alone have
@@ -77,15 +90,17 @@ impl<'s, 'a, W: Word> Work<'s, 'a, W> {
         let budget = if self.labels.is_empty() { FIRST_BUDGET } else { BUDGET } * self.sheet.rect.area() as u64;
         // A tile that carries a flow for others spends its whole budget, whatever its own slack.
         let carries = self.orders.unrest > 0 && (!self.blanks.is_empty() || !news.is_empty());
-        let (mut cuts_paid, mut routes) = (false, Default::default());
+        let (mut cuts_paid, mut routes, mut slacks) = (false, Default::default(), Vec::new());
+        let is_thorough = carries || (self.orders.unrest > 0 && self.orders.round >= STUCK_ROUND);
+        self.wake_first(is_thorough)?;
         for look in 0..SWEEPS.len() {
             if carries && look == 1 && self.may_route(news) {
                 routes = route(self.sheet, news, &mut self.labels);
             }
             let goes_on = carries && look == 0;
-            self.sweep(self.sweeps_before(look, carries), if goes_on { Seams::Closed } else { Seams::Open });
-            let (proposal, regrets) = relabel(self.sheet, &mut self.labels);
-            self.sheet.measure(&self.labels, &mut self.slack);
+            let way = if look % 2 == 1 && !carries { Way::Backward } else { Way::Forward };
+            let seams = if goes_on { Seams::Closed } else { Seams::Open };
+            let (proposal, regrets) = self.sweep_and_look(self.sweeps_before(look, carries), seams, way);
             if self.is_settled() && !goes_on {
                 break;
             }
@@ -93,9 +108,10 @@ impl<'s, 'a, W: Word> Work<'s, 'a, W> {
             // The cause of slack in a blank area may lie anywhere in it.
             let blanks_too = carries || self.is_doubtful();
             let watched: Vec<bool> = self.blanks.watched.iter().map(|&is_watched| is_watched && blanks_too).collect();
-            let target = self.target();
-            wake_troubled(self.sheet, &self.slack, target, &watched);
-            if self.pixel_sweeps >= budget || look + 1 == SWEEPS.len() {
+            self.wake(&watched, is_thorough || (look + 1) % LOOKS_BETWEEN_RINGS == 0)?;
+            slacks.push(self.slack.total());
+            let is_stalled = look >= STALLED_LOOKS && 8 * slacks[look] > 7 * slacks[look - STALLED_LOOKS];
+            if (is_stalled && !is_thorough && !blanks_too) || self.pixel_sweeps >= budget || look + 1 == SWEEPS.len() {
                 cuts_paid = self.try_cuts(&proposal, cut_above);
                 break;
             }
@@ -104,6 +120,22 @@ impl<'s, 'a, W: Word> Work<'s, 'a, W> {
         let cut_above = if cuts_paid { 0 } else { self.slack.total() + self.slack.total() / 4 };
         let (is_settled, Work { labels, slack, pixel_sweeps, .. }) = (self.is_settled(), self);
         Ok(Solved { is_settled, labels, slack, routes, pixel_sweeps, cut_above })
+    }
+
+    /// Where blocks are still asleep from the last round, wakes those in trouble under the seams' new multipliers.
+    fn wake_first(&mut self, is_thorough: bool) -> Result<(), InputError> {
+        let awake = self.sheet.blocks.iter().zip(&self.blanks.watched);
+        let needed: Vec<bool> = awake.map(|(block, &is_watched)| is_thorough || block.is_awake || is_watched).collect();
+        if needed.contains(&false) {
+            self.sheet.measure(&self.labels, &mut self.slack);
+        }
+        self.wake(&needed, true)
+    }
+
+    fn wake(&mut self, needed: &[bool], whole_ring: bool) -> Result<(), InputError> {
+        let target = self.target();
+        wake_troubled(self.sheet, &self.slack, target, needed, whole_ring);
+        self.loader.read_awake(self.sheet)
     }
 
     /// The tile's own gap that it aims at.
@@ -132,19 +164,33 @@ impl<'s, 'a, W: Word> Work<'s, 'a, W> {
 
     fn sweeps_before(&self, look: usize, carries: bool) -> usize {
         let sweeps = if carries && look == 1 { BUDGET as usize - SWEEPS[0] } else { SWEEPS[look] };
-        if self.orders.round > 1 || look == 0 {
+        if self.orders.round > 1 {
             return sweeps;
+        } else if look == 0 {
+            return FIRST_SWEEPS;
         }
         let halvings = (self.slack.total() / self.target().max(1)).checked_ilog2().unwrap_or(0);
         sweeps.max((2 * halvings).min(SWEEPS_MAX) as usize)
     }
 
-    /// The seams are closed in all but the `last` of them.
-    fn sweep(&mut self, sweeps: usize, last: Seams) {
-        (1..sweeps).for_each(|_| self.sheet.sweep(Seams::Closed));
-        self.sheet.sweep(last);
-        let awake = self.sheet.blocks.iter().filter(|block| block.is_awake).map(|block| block.height * block.width);
+    /// The seams are closed in all but the `last` of the sweeps. Returns the rounding, and each block's regret.
+    fn sweep_and_look(&mut self, sweeps: usize, last: Seams, way: Way) -> (Vec<Label>, Vec<i64>) {
+        let Work { sheet, labels, .. } = self;
+        let mut proposal = if labels.is_empty() { vec![0; sheet.rect.area()] } else { labels.clone() };
+        (1..sweeps).for_each(|_| sheet.sweep(Seams::Closed));
+        sheet.pass_forward(last);
+        let halfway = (way == Way::Backward).then(|| sheet.round(way, &mut proposal));
+        sheet.pass_backward();
+        let regrets = halfway.unwrap_or_else(|| sheet.round(way, &mut proposal));
+        if labels.is_empty() {
+            labels.clone_from(&proposal);
+        } else {
+            sheet.improve(labels, &mut proposal);
+        }
+        sheet.measure(labels, &mut self.slack);
+        let awake = sheet.blocks.iter().filter(|block| block.is_awake).map(|block| block.height * block.width);
         self.pixel_sweeps += (sweeps * awake.sum::<usize>()) as u64;
+        (proposal, regrets)
     }
 
     /// Widens the blocks that are awake and whose rest lane was preferred by more than their part of the target.
@@ -175,20 +221,6 @@ impl<'s, 'a, W: Word> Work<'s, 'a, W> {
     }
 }
 
-/// Rounds the blocks that are awake, and takes what is better. Returns that rounding, and each block's regret.
-fn relabel<W: Word>(sheet: &Sheet<'_, W>, labels: &mut Vec<Label>) -> (Vec<Label>, Vec<i64>) {
-    let mut proposal = if labels.is_empty() { vec![0; sheet.rect.area()] } else { labels.clone() };
-    let regrets = sheet.round(&mut proposal);
-    // The very first labeling is either good enough or about to be replaced.
-    if labels.is_empty() {
-        labels.clone_from(&proposal);
-    } else {
-        sheet.polish(&mut proposal);
-        sheet.fuse(labels, &proposal);
-    }
-    (proposal, regrets)
-}
-
 /// Over a large area, cuts are dear.
 fn are_cuts_due(round: Round, blanks: &Blanks, look_promising: bool) -> bool {
     // Until a wide blank has heard from its shores, they would only perfect the wrong labeling.
@@ -197,8 +229,10 @@ fn are_cuts_due(round: Round, blanks: &Blanks, look_promising: bool) -> bool {
     (look_promising && !is_early) || (FIRST_CUTS..FIRST_CUTS + 2).contains(&(round % ROUNDS_BETWEEN_CUTS))
 }
 
-/// Wakes the `watched` blocks, and those with the most slack and their neighbours, until half the target is left.
-fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64, watched: &[bool]) {
+/// Wakes the `watched` blocks, and those with the most slack until half the target is left.
+///
+/// Their neighbours wake too: the `whole_ring` of them, or only those that have some slack.
+fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64, watched: &[bool], whole_ring: bool) {
     let mut troubled: Vec<usize> = (0..sheet.blocks.len()).filter(|&index| slack.blocks[index] > 0).collect();
     troubled.sort_by_key(|&index| slack.blocks[index]);
     let mut left = 0;
@@ -211,6 +245,7 @@ fn wake_troubled<W: Word>(sheet: &mut Sheet<'_, W>, slack: &Slack, target: i64, 
         Side::ALL
             .into_iter()
             .filter_map(|side| sheet.beside(index, side))
+            .filter(|&near| whole_ring || slack.blocks[near] > 0)
             .chain([index])
             .for_each(|near| awake[near] = true);
     }

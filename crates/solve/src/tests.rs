@@ -10,8 +10,9 @@ use seamline_model::{DenseGrid, Grid, InputError, Isa, Label, Program, Round, Sh
 use crate::blanks::Blanks;
 use crate::judge::Tally;
 use crate::offers::{Detail, EXACT_BITS, Offers};
+use crate::penalty::Way;
 use crate::seam::{Border, Seam};
-use crate::sheet::{Loader, Prior, Seams, Slack};
+use crate::sheet::{Loader, Prior, Seams, Sheet, Slack};
 use crate::simd::{LANES, Word};
 use crate::units::{Units, fits_narrow};
 use crate::{LabelConfig, Labeling, codec};
@@ -43,10 +44,10 @@ fn check_sweeps<W: Word>(grid: &DenseGrid, steps: &[(u16, u16)]) -> Result<(), T
     let (units, rect) = (Units::<W>::new(grid, Isa::best()), grid.shape.rect());
     let nothing = [const { None }; 4];
     let mut loader = Loader::new(grid, &units, rect, &nothing);
-    let (mut sheet, _) = loader.load(Prior::default())?;
+    let mut sheet = loader.load(Prior::default())?;
     let mut labels: Vec<Label> = vec![0; rect.area()];
     sheet.sweep(Seams::Open);
-    sheet.round(&mut labels);
+    sheet.round(Way::Forward, &mut labels);
     for &(awake, widened) in steps {
         let before = sheet.bound();
         for index in 0..sheet.blocks.len() {
@@ -60,6 +61,36 @@ fn check_sweeps<W: Word>(grid: &DenseGrid, steps: &[(u16, u16)]) -> Result<(), T
     }
     Ok(())
 }
+
+/// Keeps what fits in `bytes` a pixel, and loads that. The blocks that then wake are swept twice.
+///
+/// Under good labels, a block whose term of the bound claimed too much would have a slack below 0.
+fn check_unread<W: Word>(grid: &DenseGrid, bytes: usize, woken: u32) -> Result<(), TestCaseError> {
+    let (units, rect, nothing) = (Units::<W>::new(grid, Isa::best()), grid.shape.rect(), [const { None }; 4]);
+    let mut first = Loader::new(grid, &units, rect, &nothing).load(Prior::default())?;
+    let (mut labels, blocks) = (vec![0; rect.area()], first.blocks.len());
+    (0..8).for_each(|_| first.sweep(Seams::Open));
+    first.round(Way::Forward, &mut labels);
+    let [mut before, mut after] = [Slack::new(blocks), Slack::new(blocks)];
+    first.measure(&labels, &mut before);
+    let state = first.keep(&labels, &Blanks::find(&first).watched, &before, bytes * rect.area());
+
+    let mut loader = Loader::new(grid, &units, rect, &nothing);
+    let mut sheet = loader.load(Prior { state: &state, labels: Some(&labels) })?;
+    (0..blocks).for_each(|index| sheet.blocks[index].is_awake |= woken >> index & 1 == 1);
+    loader.read_awake(&mut sheet)?;
+    (0..2).for_each(|_| sheet.sweep(Seams::Open));
+    sheet.measure(&labels, &mut after);
+    let sums = |sheet: &Sheet<'_, W>, slack: &Slack| (sheet.input_hash(), sheet.ceiling(), slack.energy());
+    prop_assert_eq!(sums(&first, &before), sums(&sheet, &after));
+    prop_assert!(after.blocks.iter().all(|&slack| slack >= 0), "{:?}", after.blocks);
+    prop_assert!(sheet.blocks.iter().all(|block| block.is_awake == block.unread.is_none()));
+    prop_assert!(bytes < ROOMY || sheet.bound() >= first.bound());
+    Ok(())
+}
+
+/// Bytes a pixel that hold any messages.
+const ROOMY: usize = 10_000;
 
 /// One cut edge, with any two offers. The pixels' gains and the edge's new term must add up to its old term or more.
 fn check_handshake<W: Word>(grid: &DenseGrid, words: &[u32], first_takes: bool) -> Result<(), TestCaseError> {
@@ -170,6 +201,15 @@ proptest! {
     }
 
     #[test]
+    fn blocks_that_are_not_read_keep_the_bound_true(
+        grid in prop_oneof![grids(50), blanks().prop_map(|(grid, _)| grid)],
+        bytes in prop_oneof![Just(ROOMY), 2..40usize],
+        woken in any::<[u32; 2]>().prop_map(|[a, b]| a & b),
+    ) {
+        if fits_narrow(&grid) { check_unread::<u16>(&grid, bytes, woken)? } else { check_unread::<u32>(&grid, bytes, woken)? }
+    }
+
+    #[test]
     fn no_handshake_lowers_the_bound(grid in grids(3), words in vec(any::<u32>(), 512), first_takes: bool) {
         if fits_narrow(&grid) {
             check_handshake::<u16>(&grid, &words, first_takes)?;
@@ -223,10 +263,19 @@ fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
     let grid = DenseGrid { shape, scores, right: strengths.clone(), down: strengths, penalty: None };
     let (units, nothing) = (Units::<u16>::new(&grid, Isa::best()), [const { None }; 4]);
     let gap_after = |state: &[u8], sweeps| {
-        let (mut sheet, _) = Loader::new(&grid, &units, shape.rect(), &nothing).load(Prior { state, labels: None })?;
+        let mut loader = Loader::new(&grid, &units, shape.rect(), &nothing);
+        let mut sheet = loader.load(Prior { state, labels: None })?;
+        sheet.blocks.iter_mut().for_each(|block| block.is_awake = true);
+        loader.read_awake(&mut sheet)?;
         (0..sweeps).for_each(|_| sheet.sweep(Seams::Open));
-        let keep =
-            |bytes| sheet.keep(&Blanks::find(&sheet).watched, &Slack::new(sheet.blocks.len()), bytes * side * side);
+        let keep = |bytes| {
+            sheet.keep(
+                &vec![7; side * side],
+                &Blanks::find(&sheet).watched,
+                &Slack::new(sheet.blocks.len()),
+                bytes * side * side,
+            )
+        };
         assert!(keep(12).len() <= 12 * side * side && keep(1000).len() > 12 * side * side);
         Ok::<_, InputError>((8836 - (sheet.bound() >> units.shift), keep(12)))
     };

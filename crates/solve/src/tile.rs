@@ -23,6 +23,9 @@ use crate::{LabelConfig, codec, decode_labels, opening, output, wake};
 /// A tile whose gap is this many times the tolerance keeps the job from converging.
 const BAD_PATCH: f64 = 10.0;
 
+/// A tile that ends round 1 within this many times the tolerance still makes coarse offers: others will make up for it.
+const NEAR: f64 = 2.0;
+
 /// A tile that mends its seams is in doubt while they have more of the gap than a band of this many pixels is allowed.
 const SEAM_BAND: f64 = 4.0;
 
@@ -44,7 +47,7 @@ struct Note {
     /// See [`SEAM_BAND`].
     mends_seams: bool,
     unrest: u8,
-    input_digest: u64,
+    input_hash: u64,
     ceiling: i64,
     energy: i64,
     bound: i64,
@@ -90,8 +93,8 @@ impl<W: Word> Solver for TileSolver<W> {
         }
         let labels = decode_labels(&turn.record.output, rect);
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
-        let (mut sheet, input_digest) = loader.load(Prior { state: turn.state, labels: labels.as_deref() })?;
-        if before.is_labeled && input_digest != before.input_digest {
+        let mut sheet = loader.load(Prior { state: turn.state, labels: labels.as_deref() })?;
+        if before.is_labeled && sheet.input_hash() != before.input_hash {
             return Err(InputError::changed_near(&*self.grid, rect));
         }
         let blanks = Blanks::find(&sheet);
@@ -105,14 +108,16 @@ impl<W: Word> Solver for TileSolver<W> {
         let is_hard = before.is_labeled || !solved.is_settled;
         // Only a wide blank hands on the unrest of others.
         let unrest = if blanks.is_wide || orders.unrest == UNREST_MAX { orders.unrest } else { 0 };
-        let borders = self.borders(turn, &sheet, &blanks, &solved, unrest, is_hard);
+        let is_near =
+            !before.is_labeled && solved.slack.total() <= share(NEAR * orders.tolerance, solved.slack.energy());
+        let borders = self.borders(turn, &sheet, &blanks, &solved, unrest, is_hard && !is_near);
         let note = Note {
             is_labeled: true,
             unrest,
             mends_seams: orders.mends_seams,
             cut_above: solved.cut_above,
-            input_digest,
-            ceiling: sheet.ceiling,
+            input_hash: sheet.input_hash(),
+            ceiling: sheet.ceiling(),
             energy: solved.slack.energy(),
             bound: sheet.bound(),
             blank_slack: blanks.slack(&solved.slack),
@@ -122,7 +127,7 @@ impl<W: Word> Solver for TileSolver<W> {
             digest: Digest::of(&codec::encode(&rect), &solved.labels),
         };
         let state = if is_hard {
-            sheet.keep(&blanks.watched, &solved.slack, self.limits().state_bytes(rect.area()))
+            sheet.keep(&solved.labels, &blanks.watched, &solved.slack, self.limits().state_bytes(rect.area()))
         } else {
             Vec::new()
         };
@@ -217,13 +222,13 @@ impl<W: Word> TileSolver<W> {
         blanks: &Blanks,
         solved: &Solved,
         unrest: u8,
-        is_hard: bool,
+        is_exact: bool,
     ) -> Vec<Bytes> {
         let border = |(side, _): (Side, TileId)| {
             let strengths = sheet.strengths(sheet.along(side), side);
             let watched: Vec<bool> =
                 sheet.along(side).map(|(y, x)| blanks.watched[y / EDGE * sheet.columns() + x / EDGE]).collect();
-            let (bits, lows) = match is_hard || watched.contains(&true) {
+            let (bits, lows) = match is_exact || watched.contains(&true) {
                 true => (EXACT_BITS, Vec::new()),
                 false => (COARSE_BITS, sheet.least_offers(side)),
             };

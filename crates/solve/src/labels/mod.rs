@@ -6,8 +6,8 @@ mod expansion;
 
 use seamline_model::{Label, Side};
 
-use crate::sheet::{EDGE, Sheet};
-use crate::simd::{LANES, Word, ones};
+use crate::sheet::Sheet;
+use crate::simd::{LANES, Word};
 
 /// Labelings are compared this many pixels at a time, since most of them agree.
 const RUN: usize = 64;
@@ -18,6 +18,13 @@ struct Arm<W> {
     other: usize,
     strength: W,
     is_first: bool,
+}
+
+/// The pixels at which two labelings differ.
+fn differences(one: &[Label], other: &[Label]) -> Vec<usize> {
+    let runs = (0..).step_by(RUN).zip(one.chunks(RUN).zip(other.chunks(RUN))).filter(|(_, (one, other))| one != other);
+    let pixels = runs.flat_map(|(start, (run, _))| start..start + run.len());
+    pixels.filter(|&pixel| one[pixel] != other[pixel]).collect()
 }
 
 /// Pixels are numbered row by row.
@@ -67,28 +74,14 @@ impl<W: Word> Sheet<'_, W> {
         ((pixel as u32 / self.rect.width as u32) as usize, (pixel as u32 % self.rect.width as u32) as usize)
     }
 
-    /// Lets each pixel that is awake take a neighbour's label, until none gains by it.
-    pub fn polish(&self, labels: &mut [Label]) {
-        let (width, mut waiting) = (self.rect.width, Vec::new());
-        for block in self.blocks.iter().filter(|block| block.is_awake) {
-            for start in (block.top..block.top + block.height).map(|y| y * width + block.left) {
-                // At the sheet's ends this compares pixels that are no neighbours, which only costs a visit.
-                let run = |start: usize| labels.get(start..).and_then(|run| run.first_chunk::<EDGE>());
-                let mut unlike = (1u32 << block.width) - 1;
-                if let [Some(row), Some(a), Some(b), Some(c), Some(d)] =
-                    [start, start.wrapping_sub(1), start.wrapping_sub(width), start + 1, start + width].map(run)
-                {
-                    let [row, a, b, c, d] = [row, a, b, c, d].map(|run| u128::from_le_bytes(*run));
-                    let differences = ((row ^ a) | (row ^ b) | (row ^ c) | (row ^ d)).to_le_bytes();
-                    unlike &= if differences == [0; EDGE] {
-                        0
-                    } else {
-                        (0..EDGE).fold(0, |mask, x| mask | u32::from(differences[x] != 0) << x)
-                    };
-                }
-                waiting.extend(ones(unlike).map(|x| start + x));
-            }
-        }
+    /// Takes into `labels` what is better in `proposal`, once that has been polished where they differ.
+    pub fn improve(&self, labels: &mut [Label], proposal: &mut [Label]) {
+        self.polish(proposal, differences(labels, proposal));
+        self.fuse(labels, proposal);
+    }
+
+    /// Lets each pixel that is awake take a neighbour's label, from the `waiting` ones on, until none gains by it.
+    fn polish(&self, labels: &mut [Label], mut waiting: Vec<usize>) {
         while let Some(pixel) = waiting.pop() {
             let place = self.place(pixel);
             if !self.locate(place).0.is_awake {
@@ -117,10 +110,8 @@ impl<W: Word> Sheet<'_, W> {
     /// Takes from `proposal` each connected area in which it differs from `labels` and is better.
     pub fn fuse(&self, labels: &mut [Label], proposal: &[Label]) {
         let (mut is_seen, mut area) = (vec![false; labels.len()], Vec::new());
-        let runs = labels.chunks(RUN).zip(proposal.chunks(RUN)).enumerate().filter(|(_, (old, new))| old != new);
-        let (runs, pixels): (Vec<usize>, _) = (runs.map(|(run, _)| run * RUN).collect(), labels.len());
-        for start in runs.into_iter().flat_map(|run| run..pixels.min(run + RUN)) {
-            if labels[start] == proposal[start] || is_seen[start] {
+        for start in differences(labels, proposal) {
+            if is_seen[start] {
                 continue;
             }
             area.clear();

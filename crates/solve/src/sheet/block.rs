@@ -1,8 +1,8 @@
 //! Up to 16 x 16 pixels that share a palette, with one message on each edge that touches them.
 
-use seamline_model::{Label, Side};
+use seamline_model::{Label, Rect, Side};
+use serde::{Deserialize, Serialize};
 
-use super::EDGE;
 use super::palette::Palette;
 use crate::penalty::{Penalty, Way};
 use crate::simd::{LANES, Lanes, Prefetch, Word};
@@ -58,8 +58,28 @@ pub(crate) struct Block<W> {
     pub bound: i64,
     /// By [`Way`]: whether no edge ahead of a pixel has strength 0.
     pub is_even: [bool; 2],
-    pub is_blank: bool,
     pub is_awake: bool,
+    pub input: Input,
+    /// Until it first wakes, a block that was kept whole has no costs, and no strengths but those on its sides.
+    pub unread: Option<Unread>,
+}
+
+/// What is known of a block's part of the model.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Input {
+    /// The sum of the maxima of its pixels and of the edges to their right and below, in the model's units.
+    pub ceiling: i64,
+    /// Of all that was read, if that could ever change.
+    pub hash: u64,
+    pub is_blank: bool,
+}
+
+/// What stands in for the costs of a block that has not been read.
+pub(crate) struct Unread {
+    /// Of its labels, which cannot change while it sleeps.
+    pub energy: i64,
+    /// As it was kept, and will be again.
+    pub bytes: Vec<u8>,
 }
 
 /// The index into [`Block::edges`] of the edges that cross a side.
@@ -75,6 +95,36 @@ pub(crate) fn way_out(side: Side) -> Way {
 }
 
 impl<W: Word> Block<W> {
+    /// One without costs or seams, whose strengths and messages are 0. Its `place` is within the sheet.
+    pub fn empty(place: Rect, palette: Palette) -> Self {
+        let Rect { height, width, .. } = place;
+        let edges = [height * (width + 1), (height + 1) * width].map(|edges| Edges {
+            strengths: vec![W::ZERO; edges],
+            messages: vec![[W::ZERO; LANES]; edges * palette.vectors()],
+        });
+        Block {
+            top: place.top as usize,
+            left: place.left as usize,
+            height,
+            width,
+            palette,
+            table: None,
+            costs: Vec::new(),
+            edges,
+            rims: Default::default(),
+            bound: 0,
+            is_even: [false; 2],
+            is_awake: false,
+            input: Input::default(),
+            unread: None,
+        }
+    }
+
+    /// Its pixels, within the sheet.
+    pub fn place(&self) -> Rect {
+        Rect { top: self.top as u64, left: self.left as u64, height: self.height, width: self.width }
+    }
+
     #[inline(always)]
     pub fn vectors(&self) -> usize {
         self.palette.vectors()
@@ -86,10 +136,10 @@ impl<W: Word> Block<W> {
         [self.height, self.width, self.vectors()]
     }
 
-    /// Brings its costs and messages into the cache, in as many steps as a full block has pixels.
+    /// Brings its costs and messages into the cache, a pixel at a time.
     #[inline(always)]
     pub fn prefetch(&self) -> Prefetch {
-        Prefetch::new(&self.costs, &self.edges[0].messages, &self.edges[1].messages, EDGE * EDGE)
+        Prefetch::new(&self.costs, [&self.edges[0].messages, &self.edges[1].messages])
     }
 
     /// Whether every pixel has two edges ahead whose strength is above 0.

@@ -113,7 +113,7 @@ impl<W: Word> Block<W> {
             }
             level::<S, W>(belief, W::MAX);
             let (best, is_outer) = (find::<S, W>(belief, W::ZERO), self.outer_sides(pixel));
-            if let Some(&label) = self.palette.singles().get(best).filter(|_| self.is_blank) {
+            if let Some(&label) = self.palette.singles().get(best).filter(|_| self.input.is_blank) {
                 let cap = self.strength(pixel, Side::Right).wide();
                 deficits[label as usize] += i64::from(lead::<S, W>(belief, best)).min(cap);
             }

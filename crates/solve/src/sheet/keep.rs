@@ -4,17 +4,20 @@
 //! own again, but a blank's hold a flow that took many rounds to build. So a blank that does not fit is kept as
 //! a *sketch*: the few labels that stand out, such as the shore's and a decoy's, against the mean of all the others.
 //! A mean of flows is still a flow, and where those labels cost the same it is at least as good as they were.
+//!
+//! A block that is kept whole also keeps all that the others need of it while it sleeps, and so need not be read.
 
 use std::cmp::Reverse;
 
-use seamline_model::Label;
+use seamline_model::{Label, Rect, Side};
 
-use super::block::Block;
+use super::block::{Block, Input, Unread, axis};
+use super::palette::Palette;
 use super::{Sheet, Slack};
 use crate::penalty::level;
-use crate::simd::{LANES, Simd, Word, vectorised};
-use crate::sparse;
+use crate::simd::{LANES, Lanes, Word, vectorised};
 use crate::units::Units;
+use crate::{codec, sparse};
 
 /// Each block has a header, which is the length of what follows: 0 if it is not kept.
 const HEADER_BYTES: usize = size_of::<u32>();
@@ -25,9 +28,14 @@ const STEPS: i64 = 127;
 /// A block that is kept whole has this where a sketch has its number of lanes.
 const EXACT: u8 = 0;
 
+/// The most bytes that a block takes besides the messages of its edges: headers, palette, sums and sides' strengths.
+pub(crate) fn overhead_bytes<W>(lanes: usize) -> usize {
+    lanes + 64 + Side::ALL.len() * sparse::bytes_max::<W>(LANES)
+}
+
 impl<W: Word> Sheet<'_, W> {
     /// At most `bytes_max` bytes. The `watched` blocks, in and around blanks, come first, then those with the most slack around them.
-    pub fn keep(&self, watched: &[bool], slack: &Slack, bytes_max: usize) -> Vec<u8> {
+    pub fn keep(&self, labels: &[Label], watched: &[bool], slack: &Slack, bytes_max: usize) -> Vec<u8> {
         let Some(mut room) = bytes_max.checked_sub(self.blocks.len() * HEADER_BYTES) else { return Vec::new() };
         let mut order: Vec<usize> = (0..self.blocks.len()).collect();
         order.sort_by_cached_key(|&index| {
@@ -35,7 +43,7 @@ impl<W: Word> Sheet<'_, W> {
         });
         let (blanks, others) = order.split_at(order.partition_point(|&index| watched[index]));
         let mut kept = vec![Vec::new(); self.blocks.len()];
-        let exact = |&index: &usize| (index, vectorised!(self.units.isa, S => self.blocks[index].exact::<S>()));
+        let exact = |&index: &usize| (index, self.exact(&self.blocks[index], labels));
         let mut left = room;
         let fits = |(index, bytes): (usize, Vec<u8>)| {
             left = left.checked_sub(bytes.len())?;
@@ -63,21 +71,32 @@ impl<W: Word> Sheet<'_, W> {
         }
         state
     }
+
+    fn exact(&self, block: &Block<W>, labels: &[Label]) -> Vec<u8> {
+        if let Some(unread) = &block.unread {
+            return unread.bytes.clone();
+        }
+        let (mut bytes, mut strengths) = (block.heading(EXACT), [[W::ZERO; LANES]; 4]);
+        for (side, strengths) in Side::ALL.into_iter().zip(&mut strengths) {
+            let edges = strengths.iter_mut().zip(block.edges_along(side));
+            edges.for_each(|(strength, edge)| *strength = block.edges[axis(side)].strengths[edge]);
+        }
+        bytes.reserve(block.height * block.width * size_of::<Lanes<W>>());
+        vectorised!(self.units.isa, S => {
+            bytes.extend(codec::encode(&(block.input, block.bound, self.energy_inside(block, labels))));
+            for (messages, n) in [(&strengths[..], 1), (&block.edges[0].messages, block.vectors()), (&block.edges[1].messages, block.vectors())] {
+                sparse::write_all::<S, W>(messages, n, &mut bytes);
+            }
+        });
+        bytes.shrink_to_fit();
+        bytes
+    }
 }
 
 impl<W: Word> Block<W> {
     fn heading(&self, sketched: u8) -> Vec<u8> {
         let singles = self.palette.singles();
         [&[sketched, (singles.len() - 1) as u8], singles].concat()
-    }
-
-    #[inline(always)]
-    fn exact<S: Simd>(&self) -> Vec<u8> {
-        let mut bytes = self.heading(EXACT);
-        for edges in &self.edges {
-            sparse::write_all::<S, W>(&edges.messages, self.vectors(), &mut bytes);
-        }
-        bytes
     }
 
     /// Each message has a byte for each lane named: how far it lies above the mean.
@@ -113,34 +132,53 @@ impl<W: Word> Block<W> {
 }
 
 pub(super) struct KeptBlock<'a> {
-    pub singles: &'a [Label],
+    pub palette: Palette,
     /// The lanes of a sketch, or none.
     named: &'a [u8],
-    messages: &'a [u8],
+    /// What follows those.
+    body: &'a [u8],
+    bytes: &'a [u8],
 }
 
 impl<'a> KeptBlock<'a> {
     /// Takes the next block off the front of a state.
-    pub fn next(state: &mut &'a [u8]) -> Option<Self> {
+    pub fn next(state: &mut &'a [u8], labels: usize) -> Option<Self> {
         let (header, rest) = state.split_first_chunk::<HEADER_BYTES>()?;
         let (bytes, rest) = rest.split_at(u32::from_le_bytes(*header) as usize);
         *state = rest;
-        let (&[sketched, last], bytes) = bytes.split_first_chunk()?;
-        let (singles, bytes) = bytes.split_at(last as usize + 1);
-        let (named, messages) = bytes.split_at(sketched.into());
-        Some(KeptBlock { singles, named, messages })
+        let (&[sketched, last], rest) = bytes.split_first_chunk()?;
+        let (singles, rest) = rest.split_at(last as usize + 1);
+        let (named, body) = rest.split_at(sketched.into());
+        Some(KeptBlock { palette: Palette::new(singles.to_vec(), labels), named, body, bytes })
     }
 
-    #[inline(always)]
-    pub fn restore<S: Simd, W: Word>(mut self, block: &mut Block<W>, units: &Units<W>) {
-        let n = block.vectors();
-        if self.named.is_empty() {
-            for edges in &mut block.edges {
-                sparse::read_all(&mut self.messages, &mut edges.messages, n);
-            }
-            return;
+    /// The block as it fell asleep, if it was kept whole.
+    pub fn unread<W: Word>(&self, place: Rect) -> Option<Block<W>> {
+        if !self.named.is_empty() {
+            return None;
         }
-        for ((pixel, side), bytes) in block.edges_ahead().zip(self.messages.chunks_exact(self.named.len())) {
+        let ((input, bound, energy), mut rest): ((Input, _, _), _) =
+            postcard::take_from_bytes(self.body).expect("a state of this version");
+        let unread = Some(Unread { energy, bytes: self.bytes.to_vec() });
+        let mut block = Block { input, bound, unread, ..Block::empty(place, self.palette.clone()) };
+        let mut strengths = [[W::ZERO; LANES]; 4];
+        sparse::read_all(&mut rest, &mut strengths, 1);
+        for (side, strengths) in Side::ALL.into_iter().zip(strengths) {
+            let edges = block.edges_along(side).zip(strengths);
+            edges.for_each(|(edge, strength)| block.edges[axis(side)].strengths[edge] = strength);
+        }
+        for edges in &mut block.edges {
+            sparse::read_all(&mut rest, &mut edges.messages, self.palette.vectors());
+        }
+        Some(block)
+    }
+
+    /// Gives a block, once it has its seams, the messages of a sketch or the offers that it last made.
+    pub fn restore<W: Word>(&self, block: &mut Block<W>, units: &Units<W>) {
+        if self.named.is_empty() {
+            return block.recall_offers(&units.penalty);
+        }
+        vectorised!(units.isa, S => for ((pixel, side), bytes) in block.edges_ahead().zip(self.body.chunks_exact(self.named.len())) {
             let cap = units.penalty.cap(block.strength(pixel, side));
             let message = block.message_mut(pixel, side);
             message.fill([cap; LANES]);
@@ -149,6 +187,6 @@ impl<'a> KeptBlock<'a> {
                     W::of(((i64::from(byte) * cap.wide() + STEPS / 2) / STEPS) as u32);
             }
             level::<S, W>(message, cap);
-        }
+        })
     }
 }

@@ -136,7 +136,7 @@ impl<W: Word> Block<W> {
             let lowest = least(lanes, |x| labels.pick(x, belief[x]));
             (0..lanes).for_each(|x| belief[x] = labels.pick(x, belief[x] - lowest));
             let best = least(lanes, |x| if belief[x] == 0 { x as i32 } else { i32::MAX }) as usize;
-            if let Some(&label) = self.palette.singles().get(best).filter(|_| self.is_blank) {
+            if let Some(&label) = self.palette.singles().get(best).filter(|_| self.input.is_blank) {
                 let lead = least(lanes, |x| if x == best { i32::MAX } else { belief[x] });
                 deficits[label as usize] += i64::from(lead.min(self.edge_at(units, pixel, Side::Right).cap()));
             }

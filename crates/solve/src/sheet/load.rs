@@ -1,11 +1,14 @@
 //! Builds a sheet from the model, a few blocks at a time, so that dense scores never leave the cache.
+//!
+//! After round 1 the trouble is mostly in a few blocks. So one that was kept whole is not read until it wakes.
 
-use std::hash::Hasher;
+use std::mem::{swap, take};
 
+use bytemuck::cast_slice;
 use seamline_model::{Grid, InputError, Label, Patch, Rect, Side};
 use twox_hash::XxHash3_64;
 
-use super::block::{Block, Edges, Rim, axis};
+use super::block::{Block, Input, Rim, axis};
 use super::keep::KeptBlock;
 use super::palette::{Palette, Translation};
 use super::survey::{OVERRUN, Scores, Survey};
@@ -29,7 +32,7 @@ pub(crate) struct Prior<'a> {
 #[derive(Clone, Copy)]
 enum Wish<'a> {
     Any,
-    Same(&'a [Label]),
+    Same(&'a Palette),
     Wider(&'a Palette),
 }
 
@@ -49,31 +52,55 @@ impl<'a, W: Word> Loader<'a, W> {
         Loader { grid, units, rect, beyond, patch: Patch::default(), part: Rect::default() }
     }
 
-    /// The sheet, and a digest of what was read if that could ever change.
-    pub fn load(&mut self, prior: Prior<'_>) -> Result<(Sheet<'a, W>, u64), InputError> {
-        self.grid.expect(self.rect);
-        let mut sheet = Sheet { units: self.units, rect: self.rect, blocks: Vec::new(), ceiling: 0 };
-        let (mut state, mut digest) = (prior.state, XxHash3_64::new());
-        let columns = sheet.columns().min(BLOCKS_IN_PATCH);
-        let whole = Rect { top: 0, left: 0, ..self.rect };
-        for part in pieces(whole, BLOCKS_IN_PATCH / columns * EDGE, columns * EDGE) {
-            self.read(part)?;
-            if self.grid.can_change() {
-                digest.write(bytemuck::cast_slice(&self.patch.scores));
-                digest.write(bytemuck::cast_slice(&self.patch.across));
-                digest.write(bytemuck::cast_slice(&self.patch.along));
-            }
-            vectorised!(self.units.isa, S => for place in pieces(part, EDGE, EDGE) {
-                let kept = KeptBlock::next(&mut state);
-                let (mut block, ceiling) = self.block::<S>(place, kept.as_ref().map_or(Wish::Any, |kept| Wish::Same(kept.singles)), prior.labels);
-                if let Some(kept) = kept {
-                    kept.restore::<S, W>(&mut block, self.units);
-                }
-                sheet.blocks.push(block);
-                sheet.ceiling += ceiling;
-            });
+    /// The blocks that it reads are awake: the blank ones, and those whose kept term of the bound is of no use.
+    pub fn load(&mut self, prior: Prior<'_>) -> Result<Sheet<'a, W>, InputError> {
+        let (mut sheet, mut state) = (Sheet { units: self.units, rect: self.rect, blocks: Vec::new() }, prior.state);
+        if state.is_empty() {
+            self.grid.expect(self.rect);
         }
-        Ok((sheet, digest.finish()))
+        for part in self.parts() {
+            for place in pieces(part, EDGE, EDGE) {
+                let kept = KeptBlock::next(&mut state, self.units.labels);
+                let wish = kept.as_ref().map_or(Wish::Any, |kept| Wish::Same(&kept.palette));
+                let mut block = match kept.as_ref().and_then(|kept| kept.unread(place)) {
+                    Some(block) => block,
+                    None => self.block(part, place, wish, prior.labels)?,
+                };
+                self.join(&mut block);
+                kept.inspect(|kept| kept.restore(&mut block, self.units));
+                sheet.blocks.push(block);
+            }
+        }
+        // A block's term of the bound rests on the messages that it sent to its left and above.
+        for index in 0..sheet.blocks.len() {
+            let mut behind = [Side::Left, Side::Top].into_iter().filter_map(|side| sheet.beside(index, side));
+            let has_lost = behind.any(|other| sheet.blocks[other].unread.is_none());
+            let block = &mut sheet.blocks[index];
+            block.is_awake |= has_lost || block.input.is_blank;
+        }
+        self.read_awake(&mut sheet)?;
+        Ok(sheet)
+    }
+
+    /// Reads the blocks that have woken for the first time.
+    pub fn read_awake(&mut self, sheet: &mut Sheet<'_, W>) -> Result<(), InputError> {
+        let is_due = |block: &&mut Block<W>| block.is_awake && block.unread.is_some();
+        let mut due: Vec<_> = sheet.blocks.iter_mut().filter(is_due).collect();
+        let strip = |block: &Block<W>| (block.top, block.left / (BLOCKS_IN_PATCH * EDGE));
+        for run in due.chunk_by_mut(|a, b| strip(a) == strip(b) && a.left + EDGE == b.left) {
+            let part = Rect { width: run.iter().map(|block| block.width).sum(), ..run[0].place() };
+            for old in run {
+                let mut block = self.reread(part, old, Wish::Same(&old.palette), None)?;
+                block
+                    .edges
+                    .iter_mut()
+                    .zip(&mut old.edges)
+                    .for_each(|(new, old)| swap(&mut new.messages, &mut old.messages));
+                (block.rims, block.bound) = (take(&mut old.rims), old.bound);
+                **old = block;
+            }
+        }
+        Ok(())
     }
 
     /// Gives a block more lanes, first for the labels that are in use around it.
@@ -81,11 +108,9 @@ impl<'a, W: Word> Loader<'a, W> {
     /// A new lane starts with the rest lane's messages and costs at least as much, so the bound can only rise.
     pub fn widen(&mut self, sheet: &mut Sheet<'_, W>, index: usize, labels: &[Label]) -> Result<(), InputError> {
         let old = &sheet.blocks[index];
-        let place = Rect { top: old.top as u64, left: old.left as u64, height: old.height, width: old.width };
-        self.read(place)?;
+        let mut block = self.reread(old.place(), old, Wish::Wider(&old.palette), Some(labels))?;
+        self.join(&mut block);
         vectorised!(self.units.isa, S => {
-            let old = &sheet.blocks[index];
-            let (mut block, _) = self.block::<S>(place, Wish::Wider(&old.palette), Some(labels));
             let translation = Translation::new(&old.palette, &block.palette);
             for (new, edges) in block.edges.iter_mut().zip(&old.edges) {
                 // Lanes beyond the last label start as the rest too: with a table, the cap may be more than is due.
@@ -93,22 +118,54 @@ impl<'a, W: Word> Loader<'a, W> {
                 let messages = messages.map(|(edge, old)| (old, old[old.len() - 1][LANES - 1], edge));
                 translation.apply_all::<S>(messages, &mut new.messages);
             }
-            sheet.blocks[index] = block;
         });
+        sheet.blocks[index] = block;
         Ok(())
     }
 
-    fn read(&mut self, part: Rect) -> Result<(), InputError> {
-        self.part = part;
-        self.grid
-            .read(Rect { top: self.rect.top + part.top, left: self.rect.left + part.left, ..part }, &mut self.patch)?;
-        self.patch.scores.extend([0; OVERRUN]);
-        Ok(())
+    /// The parts of the sheet that are read at once, row by row.
+    fn parts(&self) -> impl Iterator<Item = Rect> + use<W> {
+        let columns = self.rect.width.div_ceil(EDGE).min(BLOCKS_IN_PATCH);
+        pieces(Rect { top: 0, left: 0, ..self.rect }, BLOCKS_IN_PATCH / columns * EDGE, columns * EDGE)
     }
 
-    /// A block with empty messages, and its part of the ceiling.
+    /// A block again, which must read as it did before.
+    fn reread(
+        &mut self,
+        part: Rect,
+        old: &Block<W>,
+        wish: Wish<'_>,
+        labels: Option<&[Label]>,
+    ) -> Result<Block<W>, InputError> {
+        // A survey spoils the scores that it looks at, so the patch cannot serve one block twice.
+        if part.left == old.left as u64 {
+            self.part = Rect::default();
+        }
+        let block = self.block(part, old.place(), wish, labels)?;
+        match block.input.hash == old.input.hash {
+            true => Ok(block),
+            false => Err(InputError::changed_near(self.grid, self.rect)),
+        }
+    }
+
+    /// A block with empty messages and no seams. It lies in `part`, which is read unless it is in the patch.
+    fn block(
+        &mut self,
+        part: Rect,
+        place: Rect,
+        wish: Wish<'_>,
+        labels: Option<&[Label]>,
+    ) -> Result<Block<W>, InputError> {
+        if std::mem::replace(&mut self.part, part) != part {
+            let rect = Rect { top: self.rect.top + part.top, left: self.rect.left + part.left, ..part };
+            self.grid.read(rect, &mut self.patch)?;
+            self.patch.scores.extend([0; OVERRUN]);
+        }
+        Ok(vectorised!(self.units.isa, S => self.survey::<S>(place, wish, labels)))
+    }
+
     #[inline(always)]
-    fn block<S: Simd>(&mut self, place: Rect, wish: Wish<'_>, labels: Option<&[Label]>) -> (Block<W>, i64) {
+    fn survey<S: Simd>(&mut self, place: Rect, wish: Wish<'_>, labels: Option<&[Label]>) -> Block<W> {
         let (units, Rect { height, width, .. }) = (self.units, place);
         let (y, x) = ((place.top - self.part.top) as usize, (place.left - self.part.left) as usize);
         let across = window(&self.patch.across, self.part.width + 1, (y, x), (height, width + 1));
@@ -119,53 +176,41 @@ impl<'a, W: Word> Loader<'a, W> {
         let edges = across.iter().chain(&down).filter(|&&strength| strength > 0).count().max(1) as u64;
         let cap = strength.div_ceil(edges) as u32 * units.penalty.step * units.penalty.largest.get();
 
+        let (can_change, mut hash) = (self.grid.can_change(), 0);
+        let mut see = |bytes: &[u8]| hash = if can_change { mix(hash, XxHash3_64::oneshot(bytes)) } else { 0 };
+        [&across, &down].into_iter().for_each(|strengths| see(cast_slice(strengths)));
         let old = if let Wish::Wider(old) = wish { Some(old) } else { None };
         let required = self.required(place, old.map(Palette::singles), labels);
         let stride = self.part.width * units.labels;
         let words = bytemuck::cast_slice_mut(&mut self.patch.scores[y * stride + x * units.labels..]);
-        let survey = Survey::new::<S>(Scores { words, stride, height, width, labels: units.labels }, cap);
+        let scores = Scores { words, stride, height, width, labels: units.labels };
+        let survey = Survey::new::<S>(scores, cap, |row| see(cast_slice(row)));
         let (top, left, is_blank) = (place.top as usize, place.left as usize, survey.is_blank);
         let labels = labels.map(|labels| |y: usize, x: usize| labels[(top + y) * self.rect.width + left + x]);
+        let lanes_before = old.map_or(0, |old| old.vectors() * LANES);
         let palette = match wish {
-            Wish::Same(singles) => Palette::new(singles.to_vec(), units.labels),
+            Wish::Same(palette) => palette.clone(),
             _ if is_blank => Palette::whole(units.labels),
-            _ => survey.choose::<S>(
-                &required,
-                old.map_or(0, |old| old.vectors() * LANES),
-                labels,
-                units.penalty.is_potts(),
-            ),
+            _ => survey.choose::<S>(&required, lanes_before, labels, units.penalty.is_potts()),
         };
-        let (costs, table) = (survey.costs::<S>(&palette), palette.merge::<S, W>(&units.penalty, units.labels));
         let ceiling = survey.ceiling - (own_strength * u64::from(units.penalty.floor)) as i64;
-
-        let edges = [across, down].map(|strengths| Edges {
-            messages: vec![[W::ZERO; LANES]; strengths.len() * palette.vectors()],
-            strengths: strengths.into_iter().map(|strength| units.strength(strength)).collect(),
-        });
         let mut block = Block {
-            top,
-            left,
-            height,
-            width,
-            palette,
-            costs,
-            edges,
-            table,
-            rims: Default::default(),
-            bound: 0,
-            is_even: [false; 2],
-            is_blank,
+            costs: survey.costs::<S>(&palette),
+            table: palette.merge::<S, W>(&units.penalty, units.labels),
+            input: Input { ceiling, hash, is_blank },
             is_awake: true,
+            ..Block::empty(place, palette)
         };
-        for side in Side::ALL.into_iter().filter(|&side| self.is_outer(place, side)) {
-            self.attach::<S>(&mut block, side);
+        for (edges, strengths) in block.edges.iter_mut().zip([across, down]) {
+            edges.strengths.iter_mut().zip(strengths).for_each(|(own, strength)| *own = units.strength(strength));
         }
-        block.is_even = [Way::Forward, Way::Backward].map(
-            #[inline(always)]
-            |way| block.has_all_edges(way),
-        );
-        (block, ceiling)
+        for side in
+            Side::ALL.into_iter().filter(|&side| self.is_outer(place, side) && self.beyond[side as usize].is_none())
+        {
+            block.edges_along(side).for_each(|edge| block.edges[axis(side)].strengths[edge] = W::ZERO);
+        }
+        block.is_even = [block.has_all_edges(Way::Forward), block.has_all_edges(Way::Backward)];
+        block
     }
 
     /// The labels that a block's palette must have: those that it had, and those in use in it and right beside it.
@@ -194,26 +239,26 @@ impl<'a, W: Word> Loader<'a, W> {
         }
     }
 
-    /// Joins an outer side of a block to what lies beyond it.
-    #[inline(always)]
-    fn attach<S: Simd>(&self, block: &mut Block<W>, side: Side) {
-        let Some(beyond) = &self.beyond[side as usize] else {
-            for i in 0..block.length(side) {
-                let edge = block.edge(block.pixel_along(side, i), side);
-                block.edges[axis(side)].strengths[edge] = W::ZERO;
-            }
-            return;
-        };
-        let (n, all) = (block.vectors(), self.units.vectors());
-        let translation = Translation::from_labels(self.units.labels, &block.palette);
-        let mut own: [Vec<Lanes<W>>; 3] = std::array::from_fn(|_| vec![[W::ZERO; LANES]; block.length(side) * n]);
-        for (own, theirs) in own.iter_mut().zip([&beyond.multipliers, &beyond.steering]) {
-            let theirs = theirs[block.offset(side) * all..].chunks_exact(all).take(block.length(side));
-            translation.apply_all::<S>(theirs.enumerate().map(|(edge, lanes)| (lanes, W::ZERO, edge)), own);
+    /// Joins a block's outer sides to the seams there.
+    fn join(&self, block: &mut Block<W>) {
+        let (n, all, place) = (block.vectors(), self.units.vectors(), block.place());
+        for side in Side::ALL.into_iter().filter(|&side| self.is_outer(place, side)) {
+            let Some(beyond) = &self.beyond[side as usize] else { continue };
+            let translation = Translation::from_labels(self.units.labels, &block.palette);
+            let mut own: [Vec<Lanes<W>>; 3] = std::array::from_fn(|_| vec![[W::ZERO; LANES]; block.length(side) * n]);
+            vectorised!(self.units.isa, S => for (own, theirs) in own.iter_mut().zip([&beyond.multipliers, &beyond.steering]) {
+                let theirs = theirs[block.offset(side) * all..].chunks_exact(all).take(block.length(side));
+                translation.apply_all::<S>(theirs.enumerate().map(|(edge, lanes)| (lanes, W::ZERO, edge)), own);
+            });
+            let [multipliers, steering, offers] = own;
+            block.rims[side as usize] = Some(Rim { multipliers, steering, offers });
         }
-        let [multipliers, steering, offers] = own;
-        block.rims[side as usize] = Some(Rim { multipliers, steering, offers });
     }
+}
+
+/// The hash of two things in a row, from theirs.
+pub(super) fn mix(first: u64, second: u64) -> u64 {
+    (first.rotate_left(23) ^ second).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
 /// Cuts a rectangle into pieces of at most `height` x `width`, row by row.

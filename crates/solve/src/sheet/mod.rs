@@ -35,6 +35,7 @@ use crate::simd::{LANES, Lanes, Word};
 use crate::units::Units;
 pub(crate) use block::{Block, way_out};
 pub(crate) use flow::AlongSeams;
+pub(crate) use keep::overhead_bytes;
 pub(crate) use levels::{LEVELS_MAX, level_sets};
 pub(crate) use load::{BLOCKS_IN_PATCH, Loader, Prior};
 pub(crate) use slack::Slack;
@@ -58,8 +59,6 @@ pub(crate) struct Sheet<'a, W> {
     pub rect: Rect,
     /// Row by row.
     pub blocks: Vec<Block<W>>,
-    /// The sum of the maxima of the pixels and of the edges to their right and below, in the model's units.
-    pub ceiling: i64,
 }
 
 impl<W: Word> Sheet<'_, W> {
@@ -112,6 +111,16 @@ impl<W: Word> Sheet<'_, W> {
     /// The lower bound that the last sweep reached.
     pub fn bound(&self) -> i64 {
         self.blocks.iter().map(|block| block.bound).sum()
+    }
+
+    /// The sum of the maxima of the pixels and of the edges to their right and below, in the model's units.
+    pub fn ceiling(&self) -> i64 {
+        self.blocks.iter().map(|block| block.input.ceiling).sum()
+    }
+
+    /// Of the model, as each block last read it.
+    pub fn input_hash(&self) -> u64 {
+        self.blocks.iter().fold(0, |hash, block| load::mix(hash, block.input.hash))
     }
 
     /// The strengths on one side of some pixels.

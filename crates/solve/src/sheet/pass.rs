@@ -17,7 +17,7 @@ use seamline_model::Side;
 
 use super::EDGE;
 use super::block::{Block, axis};
-use crate::penalty::Way;
+use crate::penalty::{VECTORS_MAX, Way};
 use crate::simd::{Lanes, Prefetch, Simd, Vector, Word};
 use crate::units::Units;
 
@@ -123,14 +123,14 @@ fn pass_fast<S: Simd, W: Word>(
     let (down_strengths, down) = (&down.strengths[..edges[1]], &mut down.messages[..edges[1] * n]);
     let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.shift))];
     let largest = if is_potts { W::of(1) } else { units.penalty.largest };
-    let mut constants = 0;
+    let (mut constants, shares) = (0, &mut [scale; VECTORS_MAX][..n]);
     by_diagonals(
         height,
         width,
         way,
         #[inline(always)]
         |y, x| {
-            next.step();
+            next.step::<W>(n);
             let pixel = y * width + x;
             let (left, right) = across[(pixel + y) * n..][..2 * n].split_at_mut(n);
             let (above, below) = down[pixel * n..][..(width + 1) * n].split_at_mut(width * n);
@@ -151,8 +151,8 @@ fn pass_fast<S: Simd, W: Word>(
             };
             let (costs, caps) = (&costs[pixel * n..][..n], [strengths[0] * largest, strengths[1] * largest]);
             constants += match if is_even { Split::Even } else { Split::of(caps) } {
-                Split::Even => offer::<S, W>(costs, scale, behind, [first, second], caps, Split::Even),
-                split => offer::<S, W>(costs, scale, behind, [first, second], caps, split),
+                Split::Even => offer::<S, W>(costs, scale, behind, shares, [first, second], caps, Split::Even),
+                split => offer::<S, W>(costs, scale, behind, shares, [first, second], caps, split),
             };
             if !is_potts && is_inner[0] {
                 constants += penalty.send::<S>(way, strengths[0], first).wide();
@@ -167,11 +167,14 @@ fn pass_fast<S: Simd, W: Word>(
 
 /// Replaces the two messages ahead of a pixel by its offers. On the way, one that may be below 0 lies half a word's
 /// range too high. The two add up to what the pixel has without them, so one mean and one difference make both.
+///
+/// Where the number of vectors is a constant, the `shares` never leave the registers.
 #[inline(always)]
 fn offer<S: Simd, W: Word>(
     costs: &[Lanes<u16>],
     [clip, unit]: [W::In<S>; 2],
     behind: [&[Lanes<W>]; 2],
+    shares: &mut [[W::In<S>; 2]],
     [across, down]: [&mut [Lanes<W>]; 2],
     caps: [W; 2],
     split: Split,
@@ -190,12 +193,12 @@ fn offer<S: Simd, W: Word>(
             Split::Down => (splat(middle).sub(from_across), own.add(from_across)),
         };
         (least_across, least_down) = (least_across.min(to_across), least_down.min(to_down));
-        (across[i], down[i]) = (to_across.lanes(), to_down.lanes());
+        shares[i] = [to_across, to_down];
     }
     let (least_across, least_down) = (least_across.least(), least_down.least());
     for i in 0..costs.len() {
-        across[i] = load(&across[i]).sub(splat(least_across)).min(splat(caps[0])).lanes();
-        down[i] = load(&down[i]).sub(splat(least_down)).min(splat(caps[1])).lanes();
+        across[i] = shares[i][0].sub(splat(least_across)).min(splat(caps[0])).lanes();
+        down[i] = shares[i][1].sub(splat(least_down)).min(splat(caps[1])).lanes();
     }
     least_across.wide() + least_down.wide() - middle.wide() * if split == Split::Even { 2 } else { 1 }
 }

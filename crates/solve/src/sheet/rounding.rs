@@ -3,6 +3,9 @@
 //! In the order of a forward pass, a pixel takes the label that is least in its own cost, plus what the edges charge
 //! against the labels already chosen to its left and above, plus the messages from its right and below. Ties go to
 //! the lowest label. Across a seam, the steering stands in for both.
+//!
+//! Half way through a sweep the messages point the other way, and the same can be done backward. The two ways go wrong
+//! in different places, so the better parts of both are far better than either.
 
 use std::array::from_fn;
 
@@ -16,32 +19,27 @@ use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, find, least, vecto
 use crate::units::Units;
 
 impl<W: Word> Sheet<'_, W> {
-    /// Labels the blocks that are awake. Call after a sweep.
+    /// Labels the blocks that are awake. Call after a pass that went against `way`.
     ///
     /// Returns each block's *regret*: by how much the rest lane would have been preferred to the labels chosen.
-    pub fn round(&self, labels: &mut [Label]) -> Vec<i64> {
+    pub fn round(&self, way: Way, labels: &mut [Label]) -> Vec<i64> {
         let (units, stride, mut regrets) = (self.units, self.rect.width, vec![0; self.blocks.len()]);
         // Any Potts row is a window on this.
         let unlike: [W; 2 * LABELS_MAX] = from_fn(|i| W::of((i != LABELS_MAX).into()));
-        vectorised!(units.isa, S => for (index, next) in self.tour(Way::Forward) {
+        vectorised!(units.isa, S => for (index, next) in self.tour(way) {
             let block = &self.blocks[index];
             let rounding = Rounding { block, units, unlike: &unlike, stride };
-            // As in a pass, each arm is a copy of the kernel.
-            let is_plain = units.penalty.is_potts() && block.rims.iter().all(Option::is_none);
-            regrets[index] = match (block.shape(), is_plain) {
-                ([EDGE, EDGE, 1], true) => rounding.run::<S>(labels, next, [EDGE, EDGE, 1], true),
-                ([EDGE, EDGE, 2], true) => rounding.run::<S>(labels, next, [EDGE, EDGE, 2], true),
-                ([EDGE, EDGE, 3], true) => rounding.run::<S>(labels, next, [EDGE, EDGE, 3], true),
-                ([EDGE, EDGE, 4], true) => rounding.run::<S>(labels, next, [EDGE, EDGE, 4], true),
-                ([EDGE, EDGE, n], true) => rounding.run::<S>(labels, next, [EDGE, EDGE, n], true),
-                ([EDGE, EDGE, 1], _) => rounding.run::<S>(labels, next, [EDGE, EDGE, 1], false),
-                ([EDGE, EDGE, 2], _) => rounding.run::<S>(labels, next, [EDGE, EDGE, 2], false),
-                (shape, _) => rounding.run::<S>(labels, next, shape, false),
+            regrets[index] = match way {
+                Way::Forward => rounding.choose::<S>(labels, next, Way::Forward),
+                Way::Backward => rounding.choose::<S>(labels, next, Way::Backward),
             };
         });
         regrets
     }
 }
+
+/// A lane for each pixel of a block and around it.
+type Frame = [[u8; 2 * EDGE]; EDGE + 2];
 
 #[derive(Clone, Copy)]
 struct Rounding<'a, W> {
@@ -53,71 +51,116 @@ struct Rounding<'a, W> {
 }
 
 impl<W: Word> Rounding<'_, W> {
+    /// As in a pass, each arm is a copy of the kernel.
+    #[inline(always)]
+    fn choose<S: Simd>(&self, labels: &mut [Label], next: Prefetch, way: Way) -> i64 {
+        let is_plain = self.units.penalty.is_potts() && self.block.rims.iter().all(Option::is_none);
+        match (self.block.shape(), is_plain) {
+            ([EDGE, EDGE, 1], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, 1], true),
+            ([EDGE, EDGE, 2], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, 2], true),
+            ([EDGE, EDGE, 3], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, 3], true),
+            ([EDGE, EDGE, 4], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, 4], true),
+            ([EDGE, EDGE, n], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, n], true),
+            ([EDGE, EDGE, 1], _) => self.run::<S>(labels, next, way, [EDGE, EDGE, 1], false),
+            (shape, _) => self.run::<S>(labels, next, way, shape, false),
+        }
+    }
+
     /// A block that `is_plain` has no table and no seam.
     #[inline(always)]
     fn run<S: Simd>(
         &self,
         labels: &mut [Label],
         mut next: Prefetch,
+        way: Way,
         [height, width, n]: [usize; 3],
         is_plain: bool,
     ) -> i64 {
-        let (Rounding { block, units, stride, .. }, load, splat) = (*self, W::In::<S>::load, W::In::<S>::splat);
-        let (costs, singles) = (&block.costs[..height * width * n], block.palette.singles());
-        let (across_strengths, across) = block.edges[0].first(height * (width + 1), n);
-        let (down_strengths, down) = block.edges[1].first((height + 1) * width, n);
+        let (Rounding { block, units, .. }, load, splat) = (*self, W::In::<S>::load, W::In::<S>::splat);
+        let (costs, singles) = (&block.costs[..height * width * n], block.palette.singles().len());
+        let edges = [block.edges[0].first(height * (width + 1), n), block.edges[1].first((height + 1) * width, n)];
         let steering = block.rims.each_ref().map(|rim| rim.as_ref().map(|rim| &rim.steering[..]));
         let (clip, unit, one) = (splat(units.clip), splat(W::of(1 << units.shift)), W::of(1));
-        let not_single = load(&from_fn(|i| if (n - 1) * LANES + i < singles.len() { W::ZERO } else { W::MAX }));
-        let (sums, mut regret) = (&mut [[W::ZERO; LANES]; VECTORS_MAX][..n], 0);
+        let not_single = load(&from_fn(|i| if (n - 1) * LANES + i < singles { W::ZERO } else { W::MAX }));
+        let (sums, mut regret, mut chosen) = (&mut [[W::ZERO; LANES]; VECTORS_MAX][..n], 0, self.frame(labels, way));
         by_diagonals(
             height,
             width,
-            Way::Forward,
+            way,
             #[inline(always)]
             |y, x| {
-                next.step();
-                let (pixel, here) = (y * width + x, (block.top + y) * stride + block.left + x);
+                next.step::<W>(n);
                 let seam = |side: Side, is_outer: bool, along: usize| {
                     steering[side as usize]
                         .filter(|_| is_outer && !is_plain)
                         .map(|steering| &steering[along * n..][..n])
                 };
-                // Beyond a side without a seam the strength is 0, and any label will do.
-                let (left, left_weight) = match seam(Side::Left, x == 0, y) {
-                    Some(steering) => (steering, one),
-                    None => (self.row(labels[here.saturating_sub(1)], n, is_plain), across_strengths[pixel + y]),
-                };
-                let (above, above_weight) = match seam(Side::Top, y == 0, x) {
-                    Some(steering) => (steering, one),
-                    None => (self.row(labels[here.saturating_sub(stride)], n, is_plain), down_strengths[pixel]),
-                };
-                let right = seam(Side::Right, x + 1 == width, y).unwrap_or(&across[(pixel + y + 1) * n..][..n]);
-                let below = seam(Side::Bottom, y + 1 == height, x).unwrap_or(&down[(pixel + width) * n..][..n]);
+                let pixel = y * width + x;
+                // Each side of the pixel: its seam if any, its edge, and the lane chosen beyond it.
+                let first = [
+                    (seam(Side::Left, x == 0, y), pixel + y, chosen[y + 1][x]),
+                    (seam(Side::Top, y == 0, x), pixel, chosen[y][x + 1]),
+                ];
+                let second = [
+                    (seam(Side::Right, x + 1 == width, y), pixel + y + 1, chosen[y + 1][x + 2]),
+                    (seam(Side::Bottom, y + 1 == height, x), pixel + width, chosen[y + 2][x + 1]),
+                ];
+                let (behind, ahead) = if way == Way::Forward { (first, second) } else { (second, first) };
+                let terms = [0, 1].map(
+                    #[inline(always)]
+                    |axis| {
+                        let ((strengths, messages), (seam, edge, lane)) = (edges[axis], behind[axis]);
+                        let charges = (self.row(way, lane, n, is_plain), strengths[edge]);
+                        let message = ahead[axis].0.unwrap_or(&messages[ahead[axis].1 * n..][..n]);
+                        (seam.map_or(charges, |steering| (steering, one)), message)
+                    },
+                );
                 for (i, costs) in costs[pixel * n..][..n].iter().enumerate() {
-                    let behind = load(&left[i]).mul(splat(left_weight)).add(load(&above[i]).mul(splat(above_weight)));
-                    let own = W::In::<S>::widen(costs).min(clip).mul(unit);
-                    sums[i] = own.add(load(&right[i])).add(load(&below[i])).add(behind).lanes();
+                    let mut sum = W::In::<S>::widen(costs).min(clip).mul(unit);
+                    for ((charges, weight), message) in terms {
+                        sum = sum.add(load(&charges[i]).mul(splat(weight))).add(load(&message[i]));
+                    }
+                    sums[i] = sum.lanes();
                 }
                 let best = least::<S, W>(sums);
                 let mut lane = find::<S, W>(sums, best);
-                if lane >= singles.len() {
+                if lane >= singles {
                     sums[n - 1] = load(&sums[n - 1]).or(not_single).lanes();
                     let second = least::<S, W>(sums);
                     (lane, regret) = (find::<S, W>(sums, second), regret + second.wide() - best.wide());
                 }
-                labels[here] = singles[lane];
+                chosen[y + 1][x + 1] = lane as u8;
             },
         );
+        self.write(&chosen, labels);
         regret
     }
 
-    /// The penalties between a label to the left or above and each lane.
+    fn write(&self, chosen: &Frame, labels: &mut [Label]) {
+        let (block, singles) = (self.block, self.block.palette.singles());
+        for (y, lanes) in chosen[1..=block.height].iter().enumerate() {
+            let row = &mut labels[(block.top + y) * self.stride + block.left..][..block.width];
+            row.iter_mut().zip(&lanes[1..]).for_each(|(label, &lane)| *label = singles[lane as usize]);
+        }
+    }
+
+    /// With the lanes of the pixels behind the block.
+    fn frame(&self, labels: &[Label], way: Way) -> Frame {
+        let (block, mut frame) = (self.block, [[0; 2 * EDGE]; EDGE + 2]);
+        let (row, column) = if way == Way::Forward { (0, 0) } else { (block.height + 1, block.width + 1) };
+        for (y, x) in (1..=block.width).map(|x| (row, x)).chain((1..=block.height).map(|y| (y, column))) {
+            // Where the sheet ends, a seam or a strength of 0 makes any label do.
+            let pixel = ((block.top + y) * self.stride + block.left + x).wrapping_sub(self.stride + 1);
+            frame[y][x] = labels.get(pixel).map_or(0, |&label| block.palette.lane(label) as u8);
+        }
+        frame
+    }
+
+    /// The penalties between a lane behind and each lane.
     #[inline(always)]
-    fn row(&self, chosen: Label, n: usize, is_plain: bool) -> &[Lanes<W>] {
-        let (penalty, lane) =
-            (self.block.table.as_ref().unwrap_or(&self.units.penalty), self.block.palette.lane(chosen));
-        let row = if is_plain { None } else { penalty.row(Way::Forward, lane as Label) };
-        &row.unwrap_or(self.unlike[LABELS_MAX - lane..].as_chunks().0)[..n]
+    fn row(&self, way: Way, lane: u8, n: usize, is_plain: bool) -> &[Lanes<W>] {
+        let penalty = self.block.table.as_ref().unwrap_or(&self.units.penalty);
+        let row = if is_plain { None } else { penalty.row(way, lane) };
+        &row.unwrap_or(self.unlike[LABELS_MAX - usize::from(lane)..].as_chunks().0)[..n]
     }
 }

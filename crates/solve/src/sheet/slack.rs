@@ -15,11 +15,12 @@ pub(crate) struct Slack {
     pub energies: Vec<i64>,
     /// With the slacks of the seams, these add up to the gap.
     pub blocks: Vec<i64>,
+    is_measured: bool,
 }
 
 impl Slack {
     pub fn new(blocks: usize) -> Slack {
-        Slack { energies: vec![0; blocks], blocks: vec![0; blocks] }
+        Slack { energies: vec![0; blocks], blocks: vec![0; blocks], is_measured: false }
     }
 
     /// The exact energy inside the sheet.
@@ -35,9 +36,10 @@ impl Slack {
 impl<W: Word> Sheet<'_, W> {
     /// Brings `slack` up to date after the blocks that are awake have been swept or labeled anew.
     pub fn measure(&self, labels: &[Label], slack: &mut Slack) {
+        let is_new = !std::mem::replace(&mut slack.is_measured, true);
         vectorised!(self.units.isa, S => for index in 0..self.blocks.len() {
             let reads = [Some(index), self.beside(index, Side::Left), self.beside(index, Side::Top)];
-            if reads.into_iter().flatten().any(|index| self.blocks[index].is_awake) {
+            if is_new || reads.into_iter().flatten().any(|index| self.blocks[index].is_awake) {
                 (slack.energies[index], slack.blocks[index]) = self.measure_block::<S>(index, labels);
             }
         })
@@ -89,7 +91,10 @@ impl<W: Word> Sheet<'_, W> {
     }
 
     #[inline(always)]
-    fn energy_inside(&self, block: &Block<W>, labels: &[Label]) -> i64 {
+    pub(super) fn energy_inside(&self, block: &Block<W>, labels: &[Label]) -> i64 {
+        if let Some(unread) = &block.unread {
+            return unread.energy;
+        }
         let (width, lanes) = (block.width, block.vectors() * LANES);
         let row = |y: usize| &labels[(block.top + y) * self.rect.width + block.left..][..width];
         let charges = |strengths: &[W], first: &[Label], second: &[Label]| -> i64 {

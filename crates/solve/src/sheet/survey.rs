@@ -51,13 +51,12 @@ pub(super) struct Scores<'a> {
     pub labels: usize,
 }
 
-/// A pixel's part in a sum: each label adds `weight` times what its cost lies below `mark`.
+/// A pixel's part in a sum: each label adds what its cost lies below `mark`.
 #[derive(Clone, Copy, Default)]
 struct Term {
     /// Where the pixel's words begin.
-    start: usize,
+    start: u32,
     mark: u16,
-    weight: u16,
 }
 
 /// A number for each label.
@@ -83,15 +82,18 @@ pub(super) struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
+    /// Shows `see` each row as it came, while that is in the nearest cache.
     #[inline(always)]
-    pub fn new<S: Simd>(scores: Scores<'a>, cap: u32) -> Self {
+    pub fn new<S: Simd>(scores: Scores<'a>, cap: u32, mut see: impl FnMut(&[u16])) -> Self {
         let Scores { stride, height, width, labels, .. } = scores;
         let padding = from_fn(|lane| if lane <= (labels - 1) % LANES { 0 } else { u16::MAX });
         let halvings = (0..).find(|halvings| cap.min(REACH_MAX) >> halvings <= CAP_MAX).unwrap_or(0);
         let (best, winners) = ([[0; EDGE]; EDGE], [[0; 2]; 2]);
         let mut survey = Survey { scores, padding, best, cap, halvings, winners, is_blank: false, ceiling: 0 };
         for y in 0..height {
-            survey.scores.words[y * stride..][..width * labels].iter_mut().for_each(|word| *word ^= FLIP);
+            let row = &mut survey.scores.words[y * stride..][..width * labels];
+            see(row);
+            row.iter_mut().for_each(|word| *word ^= FLIP);
             for x in 0..width {
                 let (last, others) = survey.pixel(y, x).split_last().expect("a label");
                 let mut best = S::Narrow::load(last).or(Vector::load(&padding));
@@ -124,28 +126,24 @@ impl<'a> Survey<'a> {
         [(0, 0), (0, CELL), (CELL, 0), (CELL, CELL)].into_iter().filter(move |&(y, x)| y < height && x < width)
     }
 
-    /// Sums a term for each pixel of a cell. Those of weight 0 cost no time.
+    /// Sums a term for each pixel of a cell, as many times as its weight says.
     #[inline(always)]
     fn sum<S: Simd>(&self, (top, left): (usize, usize), mut term: impl FnMut(usize, usize) -> (u16, u16)) -> Sums {
-        let (mut terms, mut count) = ([Term::default(); CELL * CELL], 0);
+        let (mut terms, mut count) = ([Term::default(); CELL * CELL * SLIVER_WEIGHT as usize], 0);
         for y in top..self.scores.height.min(top + CELL) {
             for x in left..self.scores.width.min(left + CELL) {
                 let (mark, weight) = term(y, x);
-                terms[count] = Term { start: self.start(y, x), mark, weight };
-                count += usize::from(weight > 0);
+                terms[count..][..SLIVER_WEIGHT.into()].fill(Term { start: self.start(y, x) as u32, mark });
+                count += usize::from(weight);
             }
         }
         let mut sums = [0; LABELS_MAX];
         for first in (0..self.scores.labels).step_by(OVERRUN) {
-            let mut span = [S::Narrow::splat(0); SPAN];
-            for term in &terms[..count] {
-                let (mark, weight) = (S::Narrow::splat(term.mark), Vector::splat(term.weight));
-                for (sum, words) in
-                    span.iter_mut().zip(self.scores.words[term.start + first..][..OVERRUN].as_chunks().0)
-                {
-                    *sum = mark.sub(mark.min(Vector::load(words))).halved(self.halvings).mul(weight).add(*sum);
-                }
-            }
+            // Most models need no halving, and get a copy of the loop without it.
+            let span = match self.halvings {
+                0 => self.sum_span::<S>(&terms[..count], first, 0),
+                halvings => self.sum_span::<S>(&terms[..count], first, halvings),
+            };
             let span = span.map(
                 #[inline(always)]
                 |sum| sum.lanes(),
@@ -153,6 +151,18 @@ impl<'a> Survey<'a> {
             sums[first..].iter_mut().zip(span.as_flattened()).for_each(|(sum, &word)| *sum = word.into());
         }
         sums
+    }
+
+    #[inline(always)]
+    fn sum_span<S: Simd>(&self, terms: &[Term], first: usize, halvings: u32) -> [S::Narrow; SPAN] {
+        let mut span = [S::Narrow::splat(0); SPAN];
+        for term in terms {
+            let (mark, words) = (S::Narrow::splat(term.mark), &self.scores.words[term.start as usize + first..]);
+            for (sum, words) in span.iter_mut().zip(words[..OVERRUN].as_chunks().0) {
+                *sum = mark.sub(mark.min(Vector::load(words))).halved(halvings).add(*sum);
+            }
+        }
+        span
     }
 
     /// Finds the cells' winners on some pixels, and tells whether the labels tie there, give or take `leeway` times.

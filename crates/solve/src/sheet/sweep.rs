@@ -133,6 +133,19 @@ impl<W: Word> Block<W> {
         }
     }
 
+    /// Finds what the last sweep offered to the seams from what it told the pixels.
+    pub(super) fn recall_offers(&mut self, penalty: &Penalty<W>) {
+        for side in Side::ALL {
+            let Some(mut rim) = self.rims[side as usize].take() else { continue };
+            for (i, offer) in rim.offers.as_flattened_mut().chunks_exact_mut(self.vectors() * LANES).enumerate() {
+                let pixel = self.pixel_along(side, i);
+                let (cap, told) = (penalty.cap(self.strength(pixel, side)), self.message(pixel, side).as_flattened());
+                offer.iter_mut().zip(told).for_each(|(offer, &told)| *offer = cap - told);
+            }
+            self.rims[side as usize] = Some(rim);
+        }
+    }
+
     /// Leaves with the seam on `side`, if there is one, a part of what a pass brought there.
     ///
     /// The pixel is told `cap - offer`; the sum of the caps is returned.

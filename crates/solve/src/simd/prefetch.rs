@@ -2,33 +2,35 @@
 //!
 //! A sheet is larger than a core's own cache, and no processor foresees a walk along diagonals.
 
+use super::Lanes;
+
 const LINE_BYTES: usize = 64;
 
-/// A walk through three arrays. Its addresses are hints and are never read, so they need not stay valid.
+/// A walk through a block's costs and its two arrays of messages. Its addresses are hints and are never read, so they
+/// need not stay valid.
 #[derive(Clone, Copy)]
 pub(crate) struct Prefetch {
     places: [*const u8; 3],
-    /// The bytes of each that have been asked for, that are due, and that a step adds.
-    done: usize,
-    due: usize,
-    stride: usize,
+    pixel: usize,
 }
 
 impl Prefetch {
-    /// Covers the arrays in `steps` steps. They are equally long, or nearly, but the first may be narrower.
     #[inline(always)]
-    pub fn new<A, B>(first: &[A], second: &[B], third: &[B], steps: usize) -> Prefetch {
-        let places = [first.as_ptr().cast(), second.as_ptr().cast(), third.as_ptr().cast()];
-        Prefetch { places, done: 0, due: 0, stride: size_of_val(second) / steps }
+    pub fn new<W>(costs: &[Lanes<u16>], [across, down]: [&[Lanes<W>]; 2]) -> Prefetch {
+        Prefetch { places: [costs.as_ptr().cast(), across.as_ptr().cast(), down.as_ptr().cast()], pixel: 0 }
     }
 
+    /// Asks for one more pixel of `n` vectors. A kernel gives its own block's number, which it knows as a constant,
+    /// since the next block's is mostly the same.
     #[inline(always)]
-    pub fn step(&mut self) {
-        self.due += self.stride;
-        while self.done < self.due {
-            self.places.iter().for_each(|place| hint(place.wrapping_add(self.done)));
-            self.done += LINE_BYTES;
+    pub fn step<W>(&mut self, n: usize) {
+        let sizes = [size_of::<Lanes<u16>>(), size_of::<Lanes<W>>(), size_of::<Lanes<W>>()];
+        for (place, size) in self.places.into_iter().zip(sizes) {
+            for line in 0..(n * size).div_ceil(LINE_BYTES) {
+                hint(place.wrapping_add(self.pixel * n * size + line * LINE_BYTES));
+            }
         }
+        self.pixel += 1;
     }
 }
 

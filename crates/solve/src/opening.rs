@@ -1,7 +1,7 @@
 //! Round 0: a first guess at each seam's multipliers, from a narrow strip that lies over it.
 //!
 //! The influence of noise reaches a few pixels, so the strip's middle edges see nearly what they would in the whole
-//! model. Of the multipliers that their two last messages allow, the guess is any in the middle half.
+//! model. The guess is any multiplier that their two last messages allow, so the code may choose the shortest.
 //!
 //! Good multipliers leave ties, which two tiles would break differently. So the strip's labels go with them, as hints.
 
@@ -81,7 +81,7 @@ pub(crate) fn guess<W: Word>(
         }
         level::<S, W>(room, W::MAX);
         for ((high, low), room) in high.iter_mut().zip(low).zip(&*room) {
-            let (middle, leeway) = (top.sub(load(high).add(load(low)).half()), load(room).halved(2));
+            let (middle, leeway) = (top.sub(load(high).add(load(low)).half()), load(room).half());
             (*high, *low) = (middle.add(leeway).lanes(), middle.sub(leeway).lanes());
         }
         high.as_flattened_mut()[units.labels..].fill(W::MAX);

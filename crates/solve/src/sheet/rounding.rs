@@ -41,6 +41,29 @@ impl<W: Word> Sheet<'_, W> {
 /// A lane for each pixel of a block and around it.
 type Frame = [[u8; 2 * EDGE]; EDGE + 2];
 
+/// One side of a pixel.
+struct Beside<'a, W> {
+    /// The steering, where that is a seam.
+    seam: Option<&'a [Lanes<W>]>,
+    edge: usize,
+    /// What the pixel there has chosen.
+    lane: u8,
+}
+
+impl<'a, W: Word> Beside<'a, W> {
+    /// What it charges each lane, as a vector and its weight, if it lies behind. `row` has that lane's penalties.
+    #[inline(always)]
+    fn charges(&self, row: &'a [Lanes<W>], strengths: &[W]) -> (&'a [Lanes<W>], W) {
+        self.seam.map_or((row, strengths[self.edge]), |steering| (steering, W::of(1)))
+    }
+
+    /// What it tells each lane, if it lies ahead.
+    #[inline(always)]
+    fn message(&self, messages: &'a [Lanes<W>], n: usize) -> &'a [Lanes<W>] {
+        self.seam.unwrap_or(&messages[self.edge * n..][..n])
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Rounding<'a, W> {
     block: &'a Block<W>,
@@ -78,9 +101,10 @@ impl<W: Word> Rounding<'_, W> {
     ) -> i64 {
         let (Rounding { block, units, .. }, load, splat) = (*self, W::In::<S>::load, W::In::<S>::splat);
         let (costs, singles) = (&block.costs[..height * width * n], block.palette.singles().len());
-        let edges = [block.edges[0].first(height * (width + 1), n), block.edges[1].first((height + 1) * width, n)];
+        let (across_strengths, across) = block.edges[0].first(height * (width + 1), n);
+        let (down_strengths, down) = block.edges[1].first((height + 1) * width, n);
         let steering = block.rims.each_ref().map(|rim| rim.as_ref().map(|rim| &rim.steering[..]));
-        let (clip, unit, one) = (splat(units.clip), splat(W::of(1 << units.shift)), W::of(1));
+        let (clip, unit) = (splat(units.clip), splat(W::of(1 << units.shift)));
         let not_single = load(&from_fn(|i| if (n - 1) * LANES + i < singles { W::ZERO } else { W::MAX }));
         let (sums, mut regret, mut chosen) = (&mut [[W::ZERO; LANES]; VECTORS_MAX][..n], 0, self.frame(labels, way));
         by_diagonals(
@@ -96,28 +120,30 @@ impl<W: Word> Rounding<'_, W> {
                         .map(|steering| &steering[along * n..][..n])
                 };
                 let pixel = y * width + x;
-                // Each side of the pixel: its seam if any, its edge, and the lane chosen beyond it.
                 let first = [
-                    (seam(Side::Left, x == 0, y), pixel + y, chosen[y + 1][x]),
-                    (seam(Side::Top, y == 0, x), pixel, chosen[y][x + 1]),
+                    Beside { seam: seam(Side::Left, x == 0, y), edge: pixel + y, lane: chosen[y + 1][x] },
+                    Beside { seam: seam(Side::Top, y == 0, x), edge: pixel, lane: chosen[y][x + 1] },
                 ];
                 let second = [
-                    (seam(Side::Right, x + 1 == width, y), pixel + y + 1, chosen[y + 1][x + 2]),
-                    (seam(Side::Bottom, y + 1 == height, x), pixel + width, chosen[y + 2][x + 1]),
+                    Beside {
+                        seam: seam(Side::Right, x + 1 == width, y),
+                        edge: pixel + y + 1,
+                        lane: chosen[y + 1][x + 2],
+                    },
+                    Beside {
+                        seam: seam(Side::Bottom, y + 1 == height, x),
+                        edge: pixel + width,
+                        lane: chosen[y + 2][x + 1],
+                    },
                 ];
                 let (behind, ahead) = if way == Way::Forward { (first, second) } else { (second, first) };
-                let terms = [0, 1].map(
-                    #[inline(always)]
-                    |axis| {
-                        let ((strengths, messages), (seam, edge, lane)) = (edges[axis], behind[axis]);
-                        let charges = (self.row(way, lane, n, is_plain), strengths[edge]);
-                        let message = ahead[axis].0.unwrap_or(&messages[ahead[axis].1 * n..][..n]);
-                        (seam.map_or(charges, |steering| (steering, one)), message)
-                    },
-                );
+                let rows = [self.row(way, behind[0].lane, n, is_plain), self.row(way, behind[1].lane, n, is_plain)];
+                let charges =
+                    [behind[0].charges(rows[0], across_strengths), behind[1].charges(rows[1], down_strengths)];
+                let messages = [ahead[0].message(across, n), ahead[1].message(down, n)];
                 for (i, costs) in costs[pixel * n..][..n].iter().enumerate() {
                     let mut sum = W::In::<S>::widen(costs).min(clip).mul(unit);
-                    for ((charges, weight), message) in terms {
+                    for ((charges, weight), message) in charges.into_iter().zip(messages) {
                         sum = sum.add(load(&charges[i]).mul(splat(weight))).add(load(&message[i]));
                     }
                     sums[i] = sum.lanes();

@@ -124,3 +124,55 @@ in rest lanes and labelings inside. Nothing that we tried paid for itself:
 | One sweep instead of three after a reload | More rounds |
 
 What should help is a round that reads only the blocks in trouble. A sleeping block needs no scores, only its term of the bound.
+
+## The third day
+The host was busier than ever, so choices were made by counting *work*: sweeps and looks, each weighted by its blocks' widths, and reads. The scenes were the three
+folders of `one_thread.py --seed 5`, one hot spot, and seven of logits, all of them other seeds than those reported in [the figures](../docs/performance.md#one-machine).
+
+**The gap was the labeling's, not the bound's.** We had always looked at their sum. Printed apart, after 9 sweeps at noise 17 the bound lacked 2,300 and the labeling
+over 4,000, against a target of 2,900. Seven more looks, half of that tile's work, then went by while the same forward rounding made the same mistakes in the same blotches.
+Half way through a sweep the messages point the other way, so a rounding can start from the other corner at no extra cost. It errs elsewhere, and fusing the two keeps the better of each.
+
+| One change at a time | Work on the mosaic | On five scenes of logits, in all rounds |
+|---|---|---|
+| Before | 573 | 1,112 |
+| **Looks round forward and backward by turns** | 492 | 1,020 |
+| Both ways at every look | 506 | 1,126 |
+| Troubled blocks wake only neighbours that have slack | 526 | 1,160, in more rounds |
+| **The same, but all their neighbours at every third look** | 516 | 1,000 |
+| Aiming at 0.9 of the tolerance, not 0.8 (we took 0.85) | 544 | 1,127 |
+| The first look after 1, **2** or 4 sweeps, not 3 | 604, 569, 571 | 1,111, 1,068, 1,148 |
+| No polishing | 607 | 1,153 |
+| Those in bold together, aiming at 0.87 | 437 | 884 |
+
+Polishing now starts only where two labelings differ, which took it from 5% of a hot tile's time to under 1%, and removed its vector tricks. The pass keeps its two shares
+in registers, and its prefetch has no loop. Rounding works on a small frame of lanes, since every label that it stored made the compiler load the block's fields again.
+
+**A round that reads only the blocks in trouble.** On logits a later round had slack in about 20 of a tile's 256 blocks, yet read, swept and kept them all. Now a block that
+was kept whole also keeps its terms of the bound, the energy and the ceiling, and the strengths on its sides. That is all that its neighbours need of it. It is measured
+under the seams' new multipliers, and read only if it wakes. The input's hash is now by block, so a widened block is checked too, which it was not before.
+Over five scenes of three or four rounds, that took 30 to 40% off the time.
+
+- **A trap that no test had met:** a sleeper's term rests on the messages that it sent to its left and above, and those lie in the *other* block. If that one comes back as a sketch, the
+  term is false. So such a block is read and swept. `blocks_that_are_not_read_keep_the_bound_true` holds it to that.
+- Yesterday, ending a round when its sweeps stall only gave more rounds. Now that rounds are cheap it saves 8%, if three looks take off less than an eighth. Two looks, or one, did worse.
+- A tile that carries a flow, or that still has unrest in round 6, reads everything as before. On 80 hard scenes, before that last rule, the time was the same (239 and 238 s), and so were the passes.
+- In a model of over 22 megapixels a tile keeps 12 bytes a pixel, and logits needed 6 to 23. The blocks that do not fit are read again, so the gain there is smaller. We have not measured it.
+
+**Borders.** With tiles of 64, a third of the hot tiles ended round 1 just short of their aim and so sent exact offers, at 2.5 times the bytes, which nobody ever read. Within twice the
+tolerance they now send coarse ones. And round 0's guess had been held to the middle half of its range out of caution. The whole range costs next to nothing, and since the tiles' offers
+answer the guess, they shrink with it. Some of the saving went into finer offers, which tighten the bound. A hot scene with tiles of 64:
+
+| | Bytes a cut edge | Gap, % |
+|---|---|---|
+| After the changes above | 30.9 | 0.080 |
+| Coarse offers from tiles near their aim | 26.1 | 0.086 |
+| That, with zstd at level 9 or 19 | 25.5, 25.0 | 0.086 |
+| That, with offers of 6 bits, not 7 | 21.8 in each of two rounds | 0.101 after the first |
+| That, with the guess anywhere in its range | 19.8 | 0.084 |
+| **And 6 bits for the guess and 9 for offers** | 21.5 | 0.073 |
+
+**What did not pay:** strips of 4 or 5 sweeps, half or twice the claims in a palette's rest lane (better for logits, worse for hot spots), and no cuts in round 1. Writing the two axes of the
+rounding kernel as `[0, 1].map(..)` doubled its time, since the compiler did not inline that.
+
+**What is left.** On an ordinary folder nearly half the time goes before the first sweep: the kernel's copy of the scores 23%, the survey 16%, their hash 5%. In a hot spot the pass is still 40%.

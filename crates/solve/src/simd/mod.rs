@@ -166,6 +166,12 @@ impl Simd for Plain {
     type Wide = <Portable as Simd>::Wide;
 }
 
+/// Calls `body`. As a closure of its own it is compiled apart from the copies for other instruction sets.
+#[inline(always)]
+pub(crate) fn apart<R>(body: impl FnOnce() -> R) -> R {
+    body()
+}
+
 /// `vectorised!(isa, S => expression)` evaluates the expression with the type `S` standing for the instruction set.
 ///
 /// Only code that is inlined into the expression is compiled for that set, so kernels are `#[inline(always)]`.
@@ -176,12 +182,18 @@ macro_rules! vectorised {
             simd::Level::Plain => {
                 #[allow(dead_code)]
                 type $S = simd::Plain;
-                $body
+                simd::apart(
+                    #[inline(never)]
+                    || $body,
+                )
             }
             simd::Level::Portable => {
                 #[allow(dead_code)]
                 type $S = simd::Portable;
-                $body
+                simd::apart(
+                    #[inline(never)]
+                    || $body,
+                )
             }
             #[cfg(not(target_arch = "x86_64"))]
             simd::Level::Avx2 | simd::Level::Avx512 => unreachable!("only x86-64 has these"),

@@ -8,24 +8,43 @@ use std::mem::transmute;
 
 use super::{Isa, LANES, Lanes, Level, Simd, Vector, ones};
 
-macro_rules! compiled_for {
-    ($name:ident, $level:ident, $features:literal) => {
-        /// Calls `body` from a function that may use this level's instructions.
-        #[inline(always)]
-        pub(crate) fn $name<R>(isa: Isa, body: impl FnOnce() -> R) -> R {
-            #[target_feature(enable = $features)]
-            fn call<R>(body: impl FnOnce() -> R) -> R {
-                body()
-            }
-            assert_eq!(isa.level(), Level::$level);
-            // SAFETY: an `Isa` of this level exists, so the processor has these features.
-            unsafe { call(body) }
-        }
-    };
+/// Work that can be compiled for wider instructions.
+///
+/// These are methods of the closure and not functions that take one, since rustc puts a method into the codegen unit of
+/// its type. As functions, all kernels fall into this module's unit, and one core compiles them while the others wait.
+trait Kernel<R>: FnOnce() -> R + Sized {
+    /// # Safety
+    /// The processor must have these features.
+    #[target_feature(enable = "avx2,bmi1,popcnt")]
+    unsafe fn on_avx2(self) -> R {
+        self()
+    }
+
+    /// # Safety
+    /// The processor must have these features.
+    #[target_feature(enable = "avx2,bmi1,popcnt,avx512f,avx512bw,avx512vl")]
+    unsafe fn on_avx512(self) -> R {
+        self()
+    }
 }
 
-compiled_for!(with_avx2, Avx2, "avx2,bmi1,popcnt");
-compiled_for!(with_avx512, Avx512, "avx2,bmi1,popcnt,avx512f,avx512bw,avx512vl");
+impl<R, F: FnOnce() -> R> Kernel<R> for F {}
+
+/// Calls `body` from a function that may use AVX2.
+#[inline(always)]
+pub(crate) fn with_avx2<R>(isa: Isa, body: impl FnOnce() -> R) -> R {
+    assert_eq!(isa.level(), Level::Avx2);
+    // SAFETY: an `Isa` of this level exists, so the processor has its features.
+    unsafe { body.on_avx2() }
+}
+
+/// Calls `body` from a function that may use AVX-512.
+#[inline(always)]
+pub(crate) fn with_avx512<R>(isa: Isa, body: impl FnOnce() -> R) -> R {
+    assert_eq!(isa.level(), Level::Avx512);
+    // SAFETY: as above.
+    unsafe { body.on_avx512() }
+}
 
 pub(crate) struct Avx2;
 

@@ -59,26 +59,27 @@ pub(super) fn pass<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way
     // Each arm is a copy of the kernel with its loops unrolled, its branches decided and its indices proven.
     let (shape, is_potts, is_even) = (block.shape(), units.penalty.is_potts(), block.is_even[way as usize]);
     macro_rules! kernels {
-        ($($shape:pat, $is_potts:pat, $is_even:pat => $known:expr;)*) => {
+        ($($shape:pat, $is_potts:literal, $is_even:pat => $known:expr;)*) => {
             match (shape, is_potts, is_even) {
-                $(($shape, $is_potts, $is_even) => pass_fast::<S, W>(block, units, way, next, $known),)*
+                $(($shape, $is_potts, $is_even) => pass_fast::<S, W, $is_potts>(block, units, way, next, $known),)*
             }
         };
     }
     kernels! {
-        [EDGE, EDGE, 1], true, true => ([EDGE, EDGE, 1], true, true);
-        [EDGE, EDGE, 2], true, true => ([EDGE, EDGE, 2], true, true);
-        [EDGE, EDGE, 3], true, true => ([EDGE, EDGE, 3], true, true);
-        [EDGE, EDGE, 4], true, true => ([EDGE, EDGE, 4], true, true);
-        [EDGE, EDGE, 5], true, true => ([EDGE, EDGE, 5], true, true);
-        [EDGE, EDGE, 6], true, true => ([EDGE, EDGE, 6], true, true);
-        [EDGE, EDGE, 1], true, _ => ([EDGE, EDGE, 1], true, false);
-        [EDGE, EDGE, 2], true, _ => ([EDGE, EDGE, 2], true, false);
-        [EDGE, EDGE, n], true, _ => ([EDGE, EDGE, n], true, false);
-        [height, width, 1], false, _ => ([height, width, 1], false, false);
-        [height, width, 2], false, _ => ([height, width, 2], false, false);
-        [height, width, 3], false, _ => ([height, width, 3], false, false);
-        _, _, _ => (shape, is_potts, false);
+        [EDGE, EDGE, 1], true, true => ([EDGE, EDGE, 1], true);
+        [EDGE, EDGE, 2], true, true => ([EDGE, EDGE, 2], true);
+        [EDGE, EDGE, 3], true, true => ([EDGE, EDGE, 3], true);
+        [EDGE, EDGE, 4], true, true => ([EDGE, EDGE, 4], true);
+        [EDGE, EDGE, 5], true, true => ([EDGE, EDGE, 5], true);
+        [EDGE, EDGE, 6], true, true => ([EDGE, EDGE, 6], true);
+        [EDGE, EDGE, 1], true, _ => ([EDGE, EDGE, 1], false);
+        [EDGE, EDGE, 2], true, _ => ([EDGE, EDGE, 2], false);
+        [EDGE, EDGE, n], true, _ => ([EDGE, EDGE, n], false);
+        [height, width, 1], false, _ => ([height, width, 1], false);
+        [height, width, 2], false, _ => ([height, width, 2], false);
+        [height, width, 3], false, _ => ([height, width, 3], false);
+        _, true, _ => (shape, false);
+        _, false, _ => (shape, false);
     }
 }
 
@@ -108,13 +109,14 @@ pub(super) fn by_diagonals(height: usize, width: usize, way: Way, mut visit: imp
     }
 }
 
+/// `IS_POTTS` is a constant so that the code for tables is never even expanded in the copies that have no use for it.
 #[inline(always)]
-fn pass_fast<S: Simd, W: Word>(
+fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
     block: &mut Block<W>,
     units: &Units<W>,
     way: Way,
     mut next: Prefetch,
-    ([height, width, n], is_potts, is_even): ([usize; 3], bool, bool),
+    ([height, width, n], is_even): ([usize; 3], bool),
 ) -> i64 {
     let penalty = block.table.as_ref().unwrap_or(&units.penalty);
     let (costs, [across, down]) = (&block.costs[..height * width * n], &mut block.edges);
@@ -122,7 +124,7 @@ fn pass_fast<S: Simd, W: Word>(
     let (across_strengths, across) = (&across.strengths[..edges[0]], &mut across.messages[..edges[0] * n]);
     let (down_strengths, down) = (&down.strengths[..edges[1]], &mut down.messages[..edges[1] * n]);
     let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.shift))];
-    let largest = if is_potts { W::of(1) } else { units.penalty.largest };
+    let largest = if IS_POTTS { W::of(1) } else { units.penalty.largest };
     let (mut constants, shares) = (0, &mut [scale; VECTORS_MAX][..n]);
     by_diagonals(
         height,
@@ -154,10 +156,10 @@ fn pass_fast<S: Simd, W: Word>(
                 Split::Even => offer::<S, W>(costs, scale, behind, shares, [first, second], caps, Split::Even),
                 split => offer::<S, W>(costs, scale, behind, shares, [first, second], caps, split),
             };
-            if !is_potts && is_inner[0] {
+            if !IS_POTTS && is_inner[0] {
                 constants += penalty.send::<S>(way, strengths[0], first).wide();
             }
-            if !is_potts && is_inner[1] {
+            if !IS_POTTS && is_inner[1] {
                 constants += penalty.send::<S>(way, strengths[1], second).wide();
             }
         },

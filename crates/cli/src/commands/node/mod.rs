@@ -86,7 +86,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         let mut terminated = signal(SignalKind::terminate()).map_err(failed)?;
         let mut interrupted = signal(SignalKind::interrupt()).map_err(failed)?;
         tracing::info!("starting as {} on {}, at {}", node.name, node.machine, node.address);
-        let node = Node::start(node, etcd, credentials).await.map_err(Failure::Failed)?;
+        let node = Node::start(node, etcd, credentials).map_err(Failure::Failed)?;
         let leave = async {
             asked_to_leave.recv().await;
             tracing::info!("leaving");

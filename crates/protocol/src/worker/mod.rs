@@ -158,7 +158,8 @@ impl Worker {
             (Owner::Runner(life), outcome) => (life, outcome),
         };
         let Some(run) = self.runs.get_mut(&of.run.job).filter(|run| run.id == of.run) else { return };
-        self.turns.charge(&run.header.submission.claim, of.run.job, took);
+        self.turns.charge(run.contender(cx.config.profile.threads), took);
+        run.served += took;
         if let Ok(Outcome::Advanced(paid, _)) = &outcome {
             run.note_speed(took, paid);
         }

@@ -63,14 +63,16 @@ pub struct Run {
     pub kept_bytes: u64,
     /// The sums of the rounds before this one have been sent to the leader.
     pub offered: Round,
+    /// The thread time that it has had here.
+    pub served: Duration,
     /// For round 0, round 1 and all later ones, which differ too much to share a guess.
     speeds: [Speed; 3],
 }
 
 impl Run {
     pub fn new(id: RunId, header: Arc<Header>) -> Run {
-        let (runners, wishes, rounds, resident, speeds) = Default::default();
-        Run { id, header, runners, wishes, rounds, resident, cargo_bytes: 0, kept_bytes: 0, offered: 0, speeds }
+        let (runners, wishes, rounds, resident, served, speeds) = Default::default();
+        Run { id, header, runners, wishes, rounds, resident, cargo_bytes: 0, kept_bytes: 0, offered: 0, served, speeds }
     }
 
     pub fn shards(&self) -> Vec<Shard> {

@@ -51,7 +51,7 @@ impl Worker {
         if self.bytes() > budget.room && self.spill(cx, budget.lanes) {
             return;
         }
-        let place = |(&job, run): (&JobId, &Run)| (self.turns.place(&run.header.submission.claim, job), job);
+        let place = |(&job, run): (&JobId, &Run)| (self.turns.place(run.contender(cx.config.profile.threads)), job);
         let mut jobs: Vec<_> = self.runs.iter().map(place).collect();
         jobs.sort_unstable();
         let has_lane = |worker: &Worker| worker.tasks.len() + worker.moving.len() < budget.lanes;
@@ -105,7 +105,7 @@ impl Worker {
         let beyond = run.next_to_begin(round);
         let (work, life) =
             run.with(shard, |runner| Some((runner.work(cx, world, share, limits, beyond)?, runner.life)))??;
-        self.turns.grant(&run.header.submission.claim, job, budget.lanes as u32);
+        self.turns.grant(run.contender(cx.config.profile.threads), budget.lanes as u32);
         self.start(cx, Out { of, owner: Owner::Runner(life), started: cx.now }, program, work);
         Some(())
     }

@@ -4,20 +4,44 @@
 //! goes first. So those who always have work get time in proportion to their weights, however many jobs they have. The
 //! clock of one who has no work is dragged along, a *credit* behind the others: a user who comes back with a small job
 //! goes first for that long, and nobody can save up more.
+//!
+//! One user's jobs that have had little time so far count as a single contender, and go in the order of submission. To
+//! run them side by side would only make all of them late.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::run::Run;
 use crate::{Claim, JobId, Priority};
 
 /// For each thread of the node.
 const USER_CREDIT: Duration = Duration::from_millis(500);
 const JOB_CREDIT: Duration = Duration::from_millis(50);
+const FRESH_MAX: Duration = Duration::from_secs(1);
+
+/// Together, a user's fresh jobs count as so many of the others.
+const FRESH_WEIGHT: u32 = 4;
 
 #[derive(Default)]
 pub struct Turns {
     claims: Clocks<Claim>,
-    jobs: BTreeMap<Claim, Clocks<JobId>>,
+    jobs: BTreeMap<Claim, Clocks<Option<JobId>>>,
+}
+
+/// A job that wants threads.
+pub struct Contender<'a> {
+    claim: &'a Claim,
+    /// `None` while it is fresh.
+    job: Option<JobId>,
+    submitted: Duration,
+}
+
+impl Run {
+    pub fn contender(&self, threads: u32) -> Contender<'_> {
+        let is_fresh = !self.header.plan.is_long && self.served < FRESH_MAX * threads;
+        let (claim, submitted) = (&self.header.submission.claim, self.header.submitted);
+        Contender { claim, job: (!is_fresh).then_some(self.id.job), submitted }
+    }
 }
 
 struct Clocks<K> {
@@ -28,31 +52,34 @@ struct Clocks<K> {
 
 impl Turns {
     /// A job's place in line. The least goes first.
-    pub fn place(&self, claim: &Claim, job: JobId) -> (Duration, Duration) {
-        (self.claims.of(claim), self.jobs.get(claim).map_or(Duration::ZERO, |jobs| jobs.of(&job)))
+    pub fn place(&self, Contender { claim, job, submitted }: Contender) -> [Duration; 3] {
+        [self.claims.of(claim), self.jobs.get(claim).map_or(Duration::ZERO, |jobs| jobs.of(&job)), submitted]
     }
 
     /// Notes that a job is given a thread, so that all before it in line had no use for one.
-    pub fn grant(&mut self, claim: &Claim, job: JobId, threads: u32) {
+    pub fn grant(&mut self, Contender { claim, job, .. }: Contender, threads: u32) {
         self.claims.drag(claim, USER_CREDIT * threads);
         if let Some(jobs) = self.jobs.get_mut(claim) {
             jobs.drag(&job, JOB_CREDIT * threads);
         }
     }
 
-    pub fn charge(&mut self, claim: &Claim, job: JobId, took: Duration) {
+    pub fn charge(&mut self, Contender { claim, job, .. }: Contender, took: Duration) {
         let weighted = match claim.priority {
             Priority::Low => took * 4,
             Priority::Normal => took,
             Priority::High => took / 4,
         };
         self.claims.advance(claim.clone(), weighted);
-        self.jobs.entry(claim.clone()).or_default().advance(job, took);
+        self.jobs
+            .entry(claim.clone())
+            .or_default()
+            .advance(job, if job.is_some() { took } else { took / FRESH_WEIGHT });
     }
 
     /// Forgets the jobs that are no longer here. What their users have had is remembered.
     pub fn keep(&mut self, is_here: impl Fn(&JobId) -> bool) {
-        self.jobs.values_mut().for_each(|jobs| jobs.ahead.retain(|job, _| is_here(job)));
+        self.jobs.values_mut().for_each(|jobs| jobs.ahead.retain(|job, _| job.as_ref().is_none_or(&is_here)));
     }
 }
 
@@ -86,10 +113,11 @@ mod tests {
     /// How many of so many tasks on one thread each job gets. Jobs are numbered as they are listed.
     fn share<const N: usize>(turns: &mut Turns, jobs: [(&str, Priority); N], tasks: u32) -> [u32; N] {
         let (claims, mut got) = (jobs.map(|(user, priority)| Claim { user: user.into(), priority }), [0u32; N]);
+        let job = |at: usize| Contender { claim: &claims[at], job: Some(JobId(at as u64)), submitted: Duration::ZERO };
         for _ in 0..tasks {
-            let first = (0..N).min_by_key(|&at| turns.place(&claims[at], JobId(at as u64))).unwrap();
-            turns.grant(&claims[first], JobId(first as u64), 1);
-            turns.charge(&claims[first], JobId(first as u64), TASK);
+            let first = (0..N).min_by_key(|&at| turns.place(job(at))).unwrap();
+            turns.grant(job(first), 1);
+            turns.charge(job(first), TASK);
             got[first] += 1;
         }
         got

@@ -23,6 +23,9 @@ use super::processes::Group;
 use crate::commands::node::Options;
 use crate::failure::Failure;
 
+/// More nodes than this on one host are a crowd.
+const FEW_NODES: usize = 32;
+
 /// Above the ports that services usually take, and below those that the system hands out.
 const PORTS: std::ops::Range<u16> = 10000..16384;
 const PORTS_PER_NODE: u16 = 3;
@@ -140,8 +143,7 @@ impl Folder {
             }
             ["logs", "pids"].iter().try_for_each(|name| fs::create_dir_all(self.path.join(name)))?;
             let log = OpenOptions::new().create(true).append(true).open(self.log(node))?;
-            let is_seed = self.nodes().iter().take(SEEDS_MAX).any(|seed| seed == node);
-            let group = Group::spawn(command, &self.data(node), log, is_seed)?;
+            let group = Group::spawn(command, &self.data(node), log, self.nodes().len() > FEW_NODES)?;
             replace(&self.path.join("pids").join(&node.name), &group.pid.to_string()).inspect_err(|_| group.kill())
         };
         spawn().map_err(|why| Failure::Failed(format!("{} cannot be started: {why}", node.name)))

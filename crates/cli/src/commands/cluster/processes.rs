@@ -25,14 +25,14 @@ impl Group {
     /// Starts a command in a process group of its own, which outlives the terminal and the parent.
     ///
     /// Linux shares the cores equally between sessions, whatever the niceness within each. If each of a thousand nodes
-    /// had one, etcd would get a thousandth of the host. So only a node that `backs_the_store` does.
-    pub fn spawn(mut command: Command, data: &Path, log: File, backs_the_store: bool) -> io::Result<Group> {
+    /// had one, their solvers would starve etcd and each other's heartbeats. So a node `in_a_crowd` stays in ours.
+    pub fn spawn(mut command: Command, data: &Path, log: File, in_a_crowd: bool) -> io::Result<Group> {
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        if backs_the_store {
+        if in_a_crowd {
+            command.process_group(0);
+        } else {
             // SAFETY: the closure makes one system call and allocates nothing.
             unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
-        } else {
-            command.process_group(0);
         }
         Ok(Group::new(command.spawn()?.id(), data))
     }

@@ -24,7 +24,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
-use pool::{Pool, Priority};
+use pool::Pool;
 
 const DURATION: Duration = Duration::from_secs(3);
 
@@ -85,8 +85,8 @@ async fn heartbeats_beside_bulk(lane: Lane) -> [f64; 2] {
 }
 
 /// The same of a 5 ms sleep and about 3 ms of work, while a solver thread never rests.
-async fn work_beside_solver(priority: Priority) -> [f64; 2] {
-    let (solvers, stop, data) = (Pool::new("solver", 1, priority), Arc::new(AtomicBool::new(false)), vec![1; 16 << 20]);
+async fn work_beside_solver(niceness: u8) -> [f64; 2] {
+    let (solvers, stop, data) = (Pool::new("solver", 1, niceness), Arc::new(AtomicBool::new(false)), vec![1; 16 << 20]);
     let stopped = stop.clone();
     solvers.spawn(move || while !stopped.load(Relaxed) {});
     let found = delays(async || {
@@ -122,10 +122,10 @@ fn main() {
             on_its_own(heartbeats_beside_bulk(lane))
         );
     }
-    for priority in [Priority::Normal, Priority::Background] {
+    for niceness in [0, 10] {
         println!(
-            "work beside a {priority:?} solver, median and longest: {:.2?} ms",
-            on_its_own(work_beside_solver(priority))
+            "work beside a solver of niceness {niceness}, median and longest: {:.2?} ms",
+            on_its_own(work_beside_solver(niceness))
         );
     }
 }

@@ -24,6 +24,8 @@ pub struct NodeConfig {
     pub replicas: u32,
     /// Threads for the solver.
     pub threads: usize,
+    /// How far they give way to the threads that keep the node in its cluster, and to etcd.
+    pub niceness: u8,
     /// The memory that it may use.
     pub memory_bytes: u64,
     /// The disk space that its jobs may count on, if not what is free under `data`.

@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seamline_protocol::{
-    Address, Config, Epoch, Input, Lane, Membership, Mode, Node, Output, Packet, Refusal, Reply, Request, StoreOp,
+    Address, Config, Epoch, Input, Lane, Membership, Node, Output, Packet, Refusal, Reply, Request, StoreOp,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::disk::Disk;
-use crate::pool::{Pool, Priority};
+use crate::pool::Pool;
 use crate::{machine, programs};
 
 /// The most inputs that are handled before their outputs are started, so that a flood cannot hold back a heartbeat.
@@ -51,19 +51,14 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    /// Starts the loop on a thread of its own. It runs until [`Driver::stop`].
-    pub fn start(config: Config, disk: Disk, surroundings: impl Surroundings) -> std::io::Result<Driver> {
+    /// Starts the loop on a thread of its own. It runs until [`Driver::stop`]. `niceness` is the solver's.
+    pub fn start(config: Config, disk: Disk, surroundings: impl Surroundings, niceness: u8) -> std::io::Result<Driver> {
         let (events, inbox) = mpsc::channel();
         let driver = Driver { events, threads: config.profile.threads as usize };
-        let in_cluster = matches!(config.mode, Mode::Cluster { .. });
         let state = Loop {
-            solvers: Pool::new(
-                "solver",
-                driver.threads,
-                if in_cluster { Priority::Background } else { Priority::Normal },
-            ),
-            disk_thread: Pool::new("disk", 1, Priority::Normal),
-            openers: Pool::new("open", 2, Priority::Normal),
+            solvers: Pool::new("solver", driver.threads, niceness),
+            disk_thread: Pool::new("disk", 1, 0),
+            openers: Pool::new("open", 2, 0),
             node: Node::new(config),
             driver: driver.clone(),
             disk: Arc::new(Mutex::new(disk)),

@@ -55,7 +55,8 @@ impl Node {
         let links = Links::new(&config.cluster, identity.client, traffic.clone());
         let surroundings =
             Cluster { links: links.clone(), store: store.clone(), runtime: store_thread.runtime.clone() };
-        let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings).map_err(no_thread)?;
+        let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings, config.niceness)
+            .map_err(no_thread)?;
 
         let inbound = driver.clone();
         let peers = net::routes(&config.cluster, move |packet, backlog| inbound.deliver(packet, backlog));

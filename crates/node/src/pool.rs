@@ -7,18 +7,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
-/// How a pool's threads compete for a core with the rest of the machine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Priority {
-    Normal,
-    /// They give way to the threads that keep a node in its cluster: on one core, the solver would otherwise delay
-    /// every heartbeat, and etcd too.
-    Background,
-}
-
-/// At this niceness Linux gives a thread a seventieth of an ordinary thread's share, and lets that one wake up at once.
-const BACKGROUND_NICENESS: i32 = 19;
-
 /// A thread that has had no work for this long ends, which also lets the allocator give its memory back.
 const IDLE_MAX: Duration = Duration::from_secs(10);
 
@@ -28,7 +16,7 @@ type Work = Box<dyn FnOnce() + Send>;
 pub(crate) struct Pool {
     name: &'static str,
     threads_max: usize,
-    priority: Priority,
+    niceness: u8,
     shared: Arc<Shared>,
 }
 
@@ -47,16 +35,17 @@ struct State {
 }
 
 impl Pool {
-    pub fn new(name: &'static str, threads_max: usize, priority: Priority) -> Pool {
-        Pool { name, threads_max: threads_max.max(1), priority, shared: Arc::default() }
+    /// Its threads are so much nicer than the process.
+    pub fn new(name: &'static str, threads_max: usize, niceness: u8) -> Pool {
+        Pool { name, threads_max: threads_max.max(1), niceness, shared: Arc::default() }
     }
 
     pub fn spawn(&self, work: impl FnOnce() + Send + 'static) {
         let mut state = self.shared.state.lock().unwrap();
         state.queue.push_back(Box::new(work));
         if state.queue.len() > state.idle && state.threads < self.threads_max {
-            let (shared, priority) = (self.shared.clone(), self.priority);
-            match std::thread::Builder::new().name(self.name.into()).spawn(move || shared.serve(priority)) {
+            let (shared, niceness) = (self.shared.clone(), self.niceness);
+            match std::thread::Builder::new().name(self.name.into()).spawn(move || shared.serve(niceness)) {
                 Ok(_) => state.threads += 1,
                 Err(error) => assert!(state.threads > 0, "cannot start a {} thread: {error}", self.name),
             }
@@ -77,10 +66,8 @@ impl Drop for Pool {
 }
 
 impl Shared {
-    fn serve(&self, priority: Priority) {
-        if priority == Priority::Background {
-            lower_priority();
-        }
+    fn serve(&self, niceness: u8) {
+        lower_priority(niceness);
         while let Some(work) = self.next() {
             // A node that lost work but still answered would hold up its jobs for ever. A dead one is replaced.
             if catch_unwind(AssertUnwindSafe(work)).is_err() {
@@ -102,9 +89,10 @@ impl Shared {
 }
 
 /// Only on Linux is niceness a thread's own; elsewhere it would slow the whole node.
-fn lower_priority() {
+fn lower_priority(niceness: u8) {
     if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(BACKGROUND_NICENESS)
+        && niceness > 0
+        && let Err(error) = rustix::process::nice(niceness.into())
     {
         tracing::warn!(%error, "the solver runs at normal priority");
     }
@@ -118,7 +106,7 @@ mod tests {
 
     #[test]
     fn work_runs_on_as_many_threads_as_allowed_and_no_more() {
-        let (pool, together) = (Pool::new("test", 3, Priority::Normal), Arc::new(Barrier::new(3)));
+        let (pool, together) = (Pool::new("test", 3, 0), Arc::new(Barrier::new(3)));
         let (done, threads) = mpsc::channel();
         for _ in 0..30 {
             let (done, together) = (done.clone(), together.clone());
@@ -129,12 +117,12 @@ mod tests {
 
     #[test]
     #[cfg(target_os = "linux")]
-    fn only_background_threads_are_nicer() {
+    fn only_the_pools_threads_are_nicer() {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
-        let (before, pool) = (niceness(), Pool::new("test", 1, Priority::Background));
+        let (before, pool) = (niceness(), Pool::new("test", 1, 10));
         let (done, result) = mpsc::channel();
         pool.spawn(move || done.send(niceness()).unwrap());
-        assert_eq!(result.recv().unwrap(), (before + BACKGROUND_NICENESS).min(19));
+        assert_eq!(result.recv().unwrap(), (before + 10).min(19));
         assert_eq!(niceness(), before);
     }
 }

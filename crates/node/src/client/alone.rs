@@ -60,7 +60,7 @@ impl Alone {
         if self.memory_bytes.is_none() {
             config.resident_bytes = RESIDENT_BYTES_PER_THREAD * u64::from(config.profile.threads);
         }
-        Driver::start(config, disk, MemoryStore::default())
+        Driver::start(config, disk, MemoryStore::default(), 0)
             .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))
     }
 

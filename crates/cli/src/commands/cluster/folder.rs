@@ -141,9 +141,11 @@ impl Folder {
             if self.plan.options.etcd.is_empty() {
                 command.args(self.nodes().iter().take(SEEDS_MAX).map(|seed| format!("--join={}", seed.address)));
             }
+            let in_a_crowd = self.nodes().len() > FEW_NODES;
+            command.args(in_a_crowd.then_some("--niceness=19"));
             ["logs", "pids"].iter().try_for_each(|name| fs::create_dir_all(self.path.join(name)))?;
             let log = OpenOptions::new().create(true).append(true).open(self.log(node))?;
-            let group = Group::spawn(command, &self.data(node), log, self.nodes().len() > FEW_NODES)?;
+            let group = Group::spawn(command, &self.data(node), log, in_a_crowd)?;
             replace(&self.path.join("pids").join(&node.name), &group.pid.to_string()).inspect_err(|_| group.kill())
         };
         spawn().map_err(|why| Failure::Failed(format!("{} cannot be started: {why}", node.name)))

@@ -57,6 +57,10 @@ pub struct Arguments {
     #[arg(long, env = "SEAMLINE_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new())]
     log_json: bool,
 
+    /// How far the solver gives way to heartbeats and etcd, as for `nice`. On a host with far more nodes than cores, 19
+    #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u8).range(..=19))]
+    niceness: u8,
+
     /// Stop when standard input closes, so that a launcher which is killed leaves no node behind
     #[arg(long)]
     until_stdin_closes: bool,
@@ -148,6 +152,7 @@ fn node_config(arguments: &Arguments) -> Result<NodeConfig, Failure> {
         data: arguments.data.clone(),
         replicas: options.replicas.map_or(3, NonZero::get),
         threads: super::threads_or_all(options.threads),
+        niceness: arguments.niceness,
         memory_bytes: options.memory_bytes(),
         disk_bytes: options.disk.map(|size| size.0),
     })

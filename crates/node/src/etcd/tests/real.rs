@@ -56,6 +56,7 @@ impl Cluster {
             address: address(i).to_string(),
             data: self.data(i),
             threads: 1,
+            niceness: 0,
             memory_bytes: 0,
             disk_bytes: None,
         };

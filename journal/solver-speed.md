@@ -151,7 +151,7 @@ in registers, and its prefetch has no loop. Rounding works on a small frame of l
 **A round that reads only the blocks in trouble.** On logits a later round had slack in about 20 of a tile's 256 blocks, yet read, swept and kept them all. Now a block that
 was kept whole also keeps its terms of the bound, the energy and the ceiling, and the strengths on its sides. That is all that its neighbours need of it. It is measured
 under the seams' new multipliers, and read only if it wakes. The input's hash is now by block, so a widened block is checked too, which it was not before.
-Over five scenes of three or four rounds, that took 30 to 40% off the time.
+Over five scenes of three or four rounds, that took 23 to 42% off the time, on the busy host.
 
 - **A trap that no test had met:** a sleeper's term rests on the messages that it sent to its left and above, and those lie in the *other* block. If that one comes back as a sketch, the
   term is false. So such a block is read and swept. `blocks_that_are_not_read_keep_the_bound_true` holds it to that.

@@ -85,6 +85,14 @@ fn check_unread<W: Word>(grid: &DenseGrid, bytes: usize, woken: u32) -> Result<(
     prop_assert_eq!(sums(&first, &before), sums(&sheet, &after));
     prop_assert!(after.blocks.iter().all(|&slack| slack >= 0), "{:?}", after.blocks);
     prop_assert!(sheet.blocks.iter().all(|block| block.is_awake == block.unread.is_none()));
+    for block in sheet.blocks.iter().filter(|block| block.unread.is_some()) {
+        let left = (0..block.height).filter(|_| block.left > 0).map(|y| (block.top + y, block.left - 1));
+        let above = (0..block.width).filter(|_| block.top > 0).map(|x| (block.top - 1, block.left + x));
+        let sent = |sheet: &Sheet<'_, W>| {
+            [sheet.messages(left.clone(), Side::Right), sheet.messages(above.clone(), Side::Bottom)]
+        };
+        prop_assert!(sent(&first) == sent(&sheet), "a sleeper's term rests on messages that are gone");
+    }
     prop_assert!(bytes < ROOMY || sheet.bound() >= first.bound());
     Ok(())
 }

@@ -67,7 +67,8 @@ Little here was dead; most of what went was said twice.
 
 ## `regions`
 dfbca21 takes 556 lines out and puts 661 back: the crate was dense rather than long. The check was 51 jobs of all three goals, on competition models,
-made-up ones and large maps, whose reports, files and admission figures are the same bytes before and after.
+made-up ones and large maps, whose reports, files and admission figures are the same bytes before and after. Three such jobs execute the same number of
+instructions to within 0.4%, by cachegrind.
 
 | Was | Is |
 |---|---|
@@ -80,7 +81,7 @@ made-up ones and large maps, whose reports, files and admission figures are the 
 | The order of elimination was chosen inside the marginals' `Program` | `marginals::packing` |
 
 ## Tests, tools and benchmarks
-There was no dead helper, and no test that could not fail. ad66905 takes 131 lines out and puts 109 back: five ways to demand that a command
+There was no dead helper, and we found no test that cannot fail. ad66905 takes 131 lines out and puts 109 back: five ways to demand that a command
 succeed, five to spell its command line and five to run a job are now `jobs.succeed`, `jobs.command` and `jobs.solve`.
 
 **The test of the architecture held less than the page said.** It checked which crates depend on which, and that the pure ones deny two lints. Those lints

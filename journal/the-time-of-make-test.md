@@ -24,3 +24,24 @@ What did not work:
 The whole of `.ci/run` on a fresh clone took 9 min 45 s, and 38 CPU-minutes: clippy 37 s, Python's packages 17 s, the
 tests' build 125 s, Rust tests 67 s, the release build 93 s, and 541 Python tests 245 s. Builds are still more than half
 of the CPU time. It has not been run whole on two cores; that sum suggests 20 to 25 minutes.
+
+## On two cores
+We had guessed 20 to 25 minutes, and feared that fault tests would starve. The whole was run twice under `taskset`, on two cores that other work also
+used, and nothing failed:
+
+| | Rust tests | Python tests |
+|---|---|---|
+| 86ae27c | 4 min 43 s | 1,092 in 23 min |
+| With the roster and the clients' quotas | 5 min 17 s | 1,148 in 25 min |
+
+The builds were made on six cores. They took 55 CPU-minutes with the profiles of that hour, so on two cores the whole is about an hour, half of it compiling.
+
+We looked for repeated set-up, and on two cores there is next to none: 90 of 2,730 s. Half of the time is in `tests/cluster`, much of it waiting for failure
+timeouts, and no single test but Ray's (157 s) takes over a minute. What a large machine wasted was different:
+
+- **The builds ran one after another,** though each ends in a long stretch on one or two cores, and pip waits for the network. They now run side by
+  side. The tests do not, since fault tests need their cores.
+- **Eight workers** left most of 32 cores to wait with them. There are now up to 16, which is still fewer for each core than on the small machine.
+- **Each worker solved the fault tests' two jobs again,** for up to a minute on a busy host. The first now does it for all.
+
+We had no quiet machine to time the whole on, so these three have no figure of their own.

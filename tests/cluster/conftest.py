@@ -1,6 +1,8 @@
 """Clusters of real processes with real etcd. See rig.py for what can be done to them."""
 import contextlib
+import fcntl
 import os
+import pickle
 from dataclasses import dataclass
 
 import pytest
@@ -30,15 +32,28 @@ def make_work(folder, rounds):
     return Work(arguments, expected)
 
 
+def shared_work(tmp_path_factory, rounds):
+    """Made once for all of pytest's workers, by the first that asks."""
+    own = tmp_path_factory.getbasetemp()
+    folder = (own.parent if "PYTEST_XDIST_WORKER" in os.environ else own) / f"work-{rounds}"
+    (folder / "model").mkdir(parents=True, exist_ok=True)
+    with open(folder / "made", "a+b") as made:
+        fcntl.flock(made, fcntl.LOCK_EX)
+        if not made.seek(0, os.SEEK_END):
+            made.write(pickle.dumps(vars(make_work(folder / "model", rounds))))
+        made.seek(0)
+        return Work(**pickle.load(made))
+
+
 @pytest.fixture(scope="session")
 def work(tmp_path_factory):
-    return make_work(tmp_path_factory.mktemp("model"), ROUNDS)
+    return shared_work(tmp_path_factory, ROUNDS)
 
 
 @pytest.fixture(scope="session")
 def long_work(tmp_path_factory):
     """For changes that take their time and do not hold the job up meanwhile."""
-    return make_work(tmp_path_factory.mktemp("model"), 4 * ROUNDS)
+    return shared_work(tmp_path_factory, 4 * ROUNDS)
 
 
 @pytest.fixture

@@ -52,16 +52,25 @@ pub(super) fn ahead(way: Way) -> [Side; 2] {
 
 /// Returns the sum of the constants taken off. Meanwhile `next` is brought into the cache.
 #[inline(always)]
-pub(super) fn pass<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way, next: Prefetch) -> i64 {
+pub(super) fn pass<S: Simd, W: Word, const IS_FORWARD: bool>(
+    block: &mut Block<W>,
+    units: &Units<W>,
+    next: Prefetch,
+) -> i64 {
+    // A closure, so that it is still a constant inside the others.
+    let way = || if IS_FORWARD { Way::Forward } else { Way::Backward };
     if S::PLAIN {
-        return pass_plain::<S, W>(block, units, way);
+        return pass_plain::<S, W>(block, units, way());
     }
     // Each arm is a copy of the kernel with its loops unrolled, its branches decided and its indices proven.
-    let (shape, is_potts, is_even) = (block.shape(), units.penalty.is_potts(), block.is_even[way as usize]);
+    let (shape, is_potts, is_even) = (block.shape(), units.penalty.is_potts(), block.is_even[way() as usize]);
     macro_rules! kernels {
         ($($shape:pat, $is_potts:literal, $is_even:pat => $known:expr;)*) => {
             match (shape, is_potts, is_even) {
-                $(($shape, $is_potts, $is_even) => pass_fast::<S, W, $is_potts>(block, units, way, next, $known),)*
+                $(($shape, $is_potts, $is_even) => S::apart(
+                    #[inline(always)]
+                    move || pass_fast::<S, W, $is_potts>(block, units, way(), next, $known),
+                ),)*
             }
         };
     }

@@ -46,7 +46,7 @@ impl<W: Word> Sheet<'_, W> {
                     block.read_side(side, held);
                 }
             }
-            pass::<S, W>(&mut self.blocks[index], units, Way::Forward, next);
+            pass::<S, W, true>(&mut self.blocks[index], units, next);
             let mut caps = 0;
             for (side, held) in ahead(Way::Forward).into_iter().zip(&held) {
                 match self.pair(index, side) {
@@ -63,7 +63,7 @@ impl<W: Word> Sheet<'_, W> {
     pub fn pass_backward(&mut self) {
         let units = self.units;
         vectorised!(units.isa, S => for (index, next) in self.tour(Way::Backward) {
-            let mut constants = pass::<S, W>(&mut self.blocks[index], units, Way::Backward, next);
+            let mut constants = pass::<S, W, false>(&mut self.blocks[index], units, next);
             for side in ahead(Way::Backward) {
                 match self.pair(index, side) {
                     Some([block, other]) if other.is_awake => constants += block.send::<S>(side, other, units),

@@ -84,6 +84,14 @@ pub(crate) trait Simd {
     const PLAIN: bool = false;
     type Narrow: Vector<u16>;
     type Wide: Vector<u32>;
+
+    /// Calls `body` from a function of its own that may use these instructions.
+    ///
+    /// LLVM's time grows with the square of a function's size, so a kernel with many copies should keep them apart.
+    #[inline]
+    fn apart<R>(body: impl FnOnce() -> R) -> R {
+        body()
+    }
 }
 
 /// [`LANES`] words in registers. Sums, differences and products wrap.
@@ -166,12 +174,6 @@ impl Simd for Plain {
     type Wide = <Portable as Simd>::Wide;
 }
 
-/// Calls `body`. As a closure of its own it is compiled apart from the copies for other instruction sets.
-#[inline(always)]
-pub(crate) fn apart<R>(body: impl FnOnce() -> R) -> R {
-    body()
-}
-
 /// `vectorised!(isa, S => expression)` evaluates the expression with the type `S` standing for the instruction set.
 ///
 /// Only code that is inlined into the expression is compiled for that set, so kernels are `#[inline(always)]`.
@@ -180,17 +182,15 @@ macro_rules! vectorised {
         use $crate::simd;
         match $isa.level() {
             simd::Level::Plain => {
-                #[allow(dead_code)]
                 type $S = simd::Plain;
-                simd::apart(
+                <$S as simd::Simd>::apart(
                     #[inline(never)]
                     || $body,
                 )
             }
             simd::Level::Portable => {
-                #[allow(dead_code)]
                 type $S = simd::Portable;
-                simd::apart(
+                <$S as simd::Simd>::apart(
                     #[inline(never)]
                     || $body,
                 )
@@ -199,20 +199,16 @@ macro_rules! vectorised {
             simd::Level::Avx2 | simd::Level::Avx512 => unreachable!("only x86-64 has these"),
             #[cfg(target_arch = "x86_64")]
             simd::Level::Avx2 => {
-                #[allow(dead_code)]
                 type $S = simd::x86::Avx2;
-                simd::x86::with_avx2(
-                    $isa,
+                <$S as simd::Simd>::apart(
                     #[inline(always)]
                     || $body,
                 )
             }
             #[cfg(target_arch = "x86_64")]
             simd::Level::Avx512 => {
-                #[allow(dead_code)]
                 type $S = simd::x86::Avx512;
-                simd::x86::with_avx512(
-                    $isa,
+                <$S as simd::Simd>::apart(
                     #[inline(always)]
                     || $body,
                 )

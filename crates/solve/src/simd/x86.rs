@@ -1,12 +1,12 @@
 //! AVX2 and AVX-512.
 //!
-//! Every `unsafe` here rests on one fact: [`Avx2`] and [`Avx512`] are named only by `vectorised!`, under an [`Isa`] of
+//! Every `unsafe` here rests on one fact: [`Avx2`] and [`Avx512`] are named only by `vectorised!`, under an `Isa` of
 //! that level, and such an `Isa` is made only after the processor has been asked.
 
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{Isa, LANES, Lanes, Level, Simd, Vector, ones};
+use super::{LANES, Lanes, Simd, Vector, ones};
 
 /// Work that can be compiled for wider instructions.
 ///
@@ -30,27 +30,17 @@ trait Kernel<R>: FnOnce() -> R + Sized {
 
 impl<R, F: FnOnce() -> R> Kernel<R> for F {}
 
-/// Calls `body` from a function that may use AVX2.
-#[inline(always)]
-pub(crate) fn with_avx2<R>(isa: Isa, body: impl FnOnce() -> R) -> R {
-    assert_eq!(isa.level(), Level::Avx2);
-    // SAFETY: an `Isa` of this level exists, so the processor has its features.
-    unsafe { body.on_avx2() }
-}
-
-/// Calls `body` from a function that may use AVX-512.
-#[inline(always)]
-pub(crate) fn with_avx512<R>(isa: Isa, body: impl FnOnce() -> R) -> R {
-    assert_eq!(isa.level(), Level::Avx512);
-    // SAFETY: as above.
-    unsafe { body.on_avx512() }
-}
-
 pub(crate) struct Avx2;
 
 impl Simd for Avx2 {
     type Narrow = Narrow;
     type Wide = WidePair;
+
+    #[inline(always)]
+    fn apart<R>(body: impl FnOnce() -> R) -> R {
+        // SAFETY: see the top of this file.
+        unsafe { body.on_avx2() }
+    }
 }
 
 pub(crate) struct Avx512;
@@ -58,6 +48,12 @@ pub(crate) struct Avx512;
 impl Simd for Avx512 {
     type Narrow = Narrow;
     type Wide = Wide;
+
+    #[inline(always)]
+    fn apart<R>(body: impl FnOnce() -> R) -> R {
+        // SAFETY: see the top of this file.
+        unsafe { body.on_avx512() }
+    }
 }
 
 /// Methods whose bodies are intrinsics, or casts between arrays and registers of one size.

@@ -210,7 +210,7 @@ fn touches(view: &View, change: &Change) -> Vec<JobId> {
         Change::Standing(new) => {
             let old = view.jobs.get(&new.run.job).map(|view| &view.standing);
             let same = old.is_some_and(|old| {
-                let gist = |of: &Standing| (of.run, of.frontier, of.foldable, of.sheddable, of.retired);
+                let gist = |of: &Standing| (of.run, of.frontier, of.shown, of.foldable, of.sheddable, of.retired);
                 gist(old) == gist(new)
             });
             if same { Vec::new() } else { vec![new.run.job] }

@@ -118,11 +118,16 @@ impl Watch {
     }
 }
 
-/// A job as this node knows it. A node that has had no view since it started goes by its own disk.
+/// What clients may see of a job. A node that has had no view since it started goes by its own disk.
+fn shown(world: &World, job: JobId) -> Option<Version> {
+    world.view.jobs.get(&job).map(|view| view.standing.shown).or_else(|| world.witness.shown(job))
+}
+
+/// A job as this node knows it.
 fn status(world: &World, situation: &Situation, job: JobId) -> Option<JobStatus> {
     let (ledger, standing) = (world.ledger(job)?, world.view.jobs.get(&job).map(|view| &view.standing));
     let state = situation.stranded.clone().map(JobState::Paused).or_else(|| Some(standing?.state.clone()))?;
-    let shown = standing.map_or(ledger.version(), |standing| standing.shown);
+    let shown = shown(world, job)?;
     let progress = standing.map_or(0.0, |standing| standing.progress_to_report());
     ledger.status(&shown, state, progress).filter(|_| shown.header && shown.nonce == ledger.nonce)
 }
@@ -145,11 +150,8 @@ fn unconfirmed(world: &World, situation: &Situation, request: &Request) -> Resul
 
 fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> Option<Update> {
     let (ledger, mut status) = (world.ledger(job)?, status(world, situation, job)?);
-    let shown = world.view.jobs.get(&job).map(|view| view.standing.shown).unwrap_or_default();
-    // Without a view, what is on our disk may never have been shown. It can wait: the job is paused.
-    let known = if shown.header { status.saved_round } else { cursor.round.min(status.saved_round) };
-    let last = known.min(cursor.round.saturating_add(REPORTS_MAX));
-    if last < status.saved_round || !shown.header {
+    let (shown, last) = (shown(world, job)?, status.saved_round.min(cursor.round.saturating_add(REPORTS_MAX)));
+    if last < status.saved_round {
         let state = situation.stranded.clone().map_or(JobState::Running, JobState::Paused);
         status = ledger.status(&Version { rounds: last + 1, ..Default::default() }, state, 0.0)?;
     }

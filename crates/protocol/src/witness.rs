@@ -17,6 +17,9 @@ use crate::{Bug, Epoch, JobId, Output};
 pub struct Witness {
     pub ledgers: BTreeMap<JobId, Ledger>,
     durable: BTreeMap<JobId, Version>,
+    /// What this node last knew clients to have been shown, and its number on disk. A ledger may hold more than that,
+    /// and a later store may yet make the rest void.
+    shown: BTreeMap<JobId, (u64, Version)>,
     /// Ledgers that are not all on disk.
     unsaved: BTreeSet<JobId>,
     /// Ledgers of which the leader has to be told.
@@ -31,6 +34,29 @@ pub struct Witness {
 impl Witness {
     pub fn found(&mut self, job: JobId, nonce: u32, value: &[u8]) {
         self.found.entry((job, nonce)).or_default().extend(decode::<Part>(value).map(|part| (part.name(), part)));
+    }
+
+    pub fn found_shown(&mut self, job: JobId, number: u64, value: &[u8]) {
+        let is_later = self.shown.get(&job).is_none_or(|(known, _)| *known < number);
+        self.shown.extend(decode(value).filter(|_| is_later).map(|version| (job, (number, version))));
+    }
+
+    pub fn shown(&self, job: JobId) -> Option<Version> {
+        self.shown.get(&job).map(|(_, version)| *version)
+    }
+
+    /// Notes what the leader says is shown, if it says anything, and drops the earlier notes.
+    pub fn note_shown(&mut self, storage: &mut Storage, job: JobId, shown: Option<Version>) {
+        let (mut number, known) = self.shown.get(&job).copied().unwrap_or_default();
+        if self.version(job).is_forgotten() {
+            self.shown.remove(&job);
+            number = u64::MAX;
+        } else if let Some(shown) = shown.filter(|shown| !known.covers(shown)) {
+            number += 1;
+            self.shown.insert(job, (number, shown));
+            storage.put(Key::Shown { job, number }, encode(&shown));
+        }
+        storage.remove_all(Key::Shown { job, number: 0 }, Key::Shown { job, number: number.saturating_sub(1) });
     }
 
     /// Puts together what was found.

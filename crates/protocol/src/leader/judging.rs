@@ -16,6 +16,9 @@ use crate::context::Context;
 use crate::ledger::SavedRound;
 use crate::view::{Change, View};
 
+/// So many rounds may always wait for their witnesses, which is enough that short rounds seldom do.
+const UNSHOWN_ROUNDS: Round = 4;
+
 impl Job {
     /// Moves the frontier of a rewound run through the rounds that are saved already.
     pub fn catch_up(
@@ -48,7 +51,10 @@ impl Job {
     /// Judges every new round that has become durable.
     pub fn judge(&mut self, cx: &mut Context, program: &dyn Program, copies: &mut Copies, view: &View) {
         let Some(header) = self.draft.header.clone() else { return };
+        // Logs are folded only as far as rounds are shown, so with too few witnesses they would fill the disks.
+        let end = self.shown.rounds.saturating_add(header.plan.window.max(UNSHOWN_ROUNDS));
         while !self.draft.has_ended()
+            && self.draft.len() < end
             && let Some((verdict, digest)) = self.verdict(cx, program, copies, view, self.draft.len())
         {
             let elapsed = cx.wall.saturating_sub(header.submitted);

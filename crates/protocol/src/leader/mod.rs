@@ -166,6 +166,7 @@ impl Leader {
 
     /// Takes a job as far as its copies and witnesses allow.
     fn advance(&mut self, cx: &mut Context, programs: &mut Programs, id: JobId) {
+        self.show(cx, id);
         let Some(job) = self.jobs.get_mut(&id) else { return };
         let (run, was) = (job.committed.run(), job.draft.version());
         let has_started = self.board.view.run(run).is_some_and(|view| !view.slots.is_empty());
@@ -185,7 +186,6 @@ impl Leader {
             let delta = job.draft.since(&job.committed.version());
             self.committed(&delta);
         }
-        self.show(cx, id);
         self.publish(id);
     }
 
@@ -194,18 +194,18 @@ impl Leader {
     fn show(&mut self, cx: &Context, id: JobId) {
         let Some(job) = self.jobs.get(&id) else { return };
         let able = self.peers.up.values().filter(|peer| peer.disk_error.is_none()).count();
-        let is_witnessed = |version: &&Version| {
+        let is_witnessed = |version: &Version| {
             let has_it = |peer: &Peer| peer.ledgers.get(&id).is_some_and(|report| report.durable.covers(version));
             self.peers.up.values().filter(|peer| has_it(peer)).count() * 2 > able
                 && self.is_carried(cx, has_it)
                 && self.peers.machines(&self.board.view, has_it) >= cx.config.quorum()
         };
-        let witnessed = job.unshown.iter().take_while(is_witnessed).count();
+        // An earlier one may never be witnessed, having been a rival's.
+        let witnessed = job.unshown.iter().rposition(is_witnessed).map_or(0, |last| last + 1);
         let Some(job) = self.jobs.get_mut(&id) else { return };
         let is_affirmed = |version: &Version| version.ruling.store >= cx.generation() || version.is_forgotten();
-        for version in job.unshown.drain(..witnessed).filter(is_affirmed) {
-            job.shown = if job.shown.covers(&version) { job.shown } else { version };
-        }
+        let latest = job.unshown.drain(..witnessed).next_back().filter(is_affirmed);
+        job.shown = latest.filter(|version| !job.shown.covers(version)).unwrap_or(job.shown);
     }
 
     fn publish(&mut self, id: JobId) {

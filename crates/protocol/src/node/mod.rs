@@ -159,6 +159,15 @@ impl Node {
         if !self.started && self.storage.is_ready() {
             self.started = true;
             self.world.witness.start(&mut self.cx, &mut self.storage);
+            // What was removed may have been found again, and of a forgotten job no news will come.
+            self.world
+                .witness
+                .ledgers
+                .keys()
+                .copied()
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|job| self.reconcile(job));
             self.follower.start(&self.cx);
             self.election.look(&mut self.cx, Duration::ZERO);
         }

@@ -101,10 +101,12 @@ impl Node {
     }
 
     /// Follows a change in a job's ledger, standing or slots.
-    fn reconcile(&mut self, job: JobId) {
+    pub(super) fn reconcile(&mut self, job: JobId) {
         let Node { cx, world, storage, worker, holder, .. } = self;
         let standing = world.ledger(job).and_then(|ledger| world.view.standing(ledger.run()));
+        let shown = standing.map(|standing| standing.shown).filter(|_| !cx.config.is_alone());
         world.witness.shed(storage, job, standing.map_or(0, |standing| standing.sheddable));
+        world.witness.note_shown(storage, job, shown);
         holder.reconcile(cx, world, storage, job);
         worker.reconcile(cx, world, job);
     }
@@ -156,7 +158,11 @@ impl Node {
                 Event::Durable(Key::Ledger { job, .. }, _) => _ = ledgers.insert(job),
                 Event::Lost(key @ Key::Entry { of, .. }) => holder.lost(of, key),
                 Event::Lost(Key::Ledger { job, .. }) => world.witness.lost(job),
-                Event::Durable(Key::CaughtUp, _) | Event::Lost(Key::CaughtUp) => {}
+                Event::Durable(Key::Shown { job, number }, value) if !self.started => {
+                    world.witness.found_shown(job, number, &value)
+                }
+                Event::Durable(Key::Shown { .. } | Key::CaughtUp, _)
+                | Event::Lost(Key::Shown { .. } | Key::CaughtUp) => {}
                 Event::Read(id, values) => holder.was_read(cx, world, storage, id, values),
             }
         }

@@ -34,6 +34,11 @@ pub enum Key {
         nonce: u32,
         part: PartName,
     },
+    /// The version of a ledger that was last known to be shown. The number only makes each a new name.
+    Shown {
+        job: JobId,
+        number: u64,
+    },
     /// An empty value, which says that this disk is not blank.
     CaughtUp,
 }
@@ -229,6 +234,9 @@ impl Storage {
     /// When the next batch is to be written, if there is one to write.
     pub fn due(&self, cx: &Context) -> Option<Duration> {
         let linger = if self.is_congested(cx) { Duration::ZERO } else { cx.linger() };
+        // These can wait for the next round's sync. To lose one only leaves an unconfirmed answer further behind.
+        let can_wait = self.queue.iter().all(|(key, _)| matches!(key, Key::Shown { .. }));
+        let linger = if can_wait { cx.config.heartbeat / 2 } else { linger };
         (self.batch.is_none() && self.is_ready() && !self.queue.is_empty()).then(|| self.last_write + linger)
     }
 

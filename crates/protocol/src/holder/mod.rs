@@ -128,7 +128,7 @@ impl Holder {
             }
             if !storage.is_known(&key) {
                 helped |= entry::follows(&entry.head, wanted);
-                storage.put(key, entry.bytes);
+                storage.put_entry(cx, key, entry.bytes);
             }
         }
         if helped {

@@ -16,7 +16,6 @@ use super::sums::Totals;
 use crate::context::Context;
 use crate::ledger::{Delta, Ledger, Part, Version};
 use crate::plan::{Plan, RunId, Shard};
-use crate::ruling::Cause;
 use crate::view::{Slot, Standing};
 use crate::{JobId, JobState, Recomputed};
 
@@ -120,11 +119,11 @@ impl Job {
         self.verified = false;
     }
 
+    /// The draft may still be short of rounds that were shown, so it is [stopped](Ledger::affirm) only later.
     pub fn fail(&mut self, cx: &mut Context, error: InputError) {
         if self.draft.fate.failure.is_none() && self.draft.header.is_some() {
             cx.log(format!("job {} fails: {error}", self.draft.job));
             self.draft.fate.failure = Some(error);
-            self.draft.stop(cx.generation(), Cause::Failed);
         }
     }
 

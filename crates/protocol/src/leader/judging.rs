@@ -54,6 +54,7 @@ impl Job {
         // Logs are folded only as far as rounds are shown, so with too few witnesses they would fill the disks.
         let end = self.shown.rounds.saturating_add(header.plan.window.max(UNSHOWN_ROUNDS));
         while !self.draft.has_ended()
+            && self.draft.fate.failure.is_none()
             && self.draft.len() < end
             && let Some((verdict, digest)) = self.verdict(cx, program, copies, view, self.draft.len())
         {

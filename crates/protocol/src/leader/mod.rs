@@ -242,6 +242,7 @@ impl Leader {
             self.begin_leading(cx);
         }
         if self.phase == Phase::Leading {
+            self.affirm(cx);
             self.place(cx);
             while let Some(id) = self.reported.pop_first() {
                 self.advance(cx, programs, id);

@@ -131,7 +131,6 @@ impl Leader {
         }
         self.reported.extend(self.jobs.keys());
         self.drafted.extend(self.jobs.keys());
-        self.affirm(cx);
         self.has_news = true;
     }
 }

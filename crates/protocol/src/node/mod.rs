@@ -265,7 +265,7 @@ impl Node {
     }
 
     fn disk_error(&self) -> Option<&String> {
-        self.storage.error().or(self.worker.spill_error())
+        self.storage.error().or(self.storage.overflow()).or(self.worker.spill_error())
     }
 
     fn report_due(&self) -> Option<Duration> {

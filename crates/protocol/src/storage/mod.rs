@@ -122,6 +122,8 @@ pub struct Storage {
     last_write: Duration,
     /// Why the last write failed, and its length. Nothing is written until a probe of that length succeeds.
     failure: Option<(String, u64)>,
+    /// Why an entry was last turned away, and when.
+    overflow: Option<(String, Duration)>,
 
     waiting_reads: VecDeque<(u64, Vec<Key>)>,
     readings: BTreeMap<u64, Reading>,
@@ -176,8 +178,22 @@ impl Storage {
         self.failure.as_ref().map(|(error, _)| error)
     }
 
+    pub fn overflow(&self) -> Option<&String> {
+        self.overflow.as_ref().map(|(why, _)| why)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.segments.values().map(|segment| segment.bytes).sum()
+    }
+
+    /// Puts an entry, unless that would leave too little of the node's disk for ledgers and for cleaning up. Jobs are
+    /// admitted by the sum of all disks, so it can come to that where many machines are lost.
+    pub fn put_entry(&mut self, cx: &Context, key: Key, value: Bytes) {
+        let limit = cx.config.profile.disk;
+        if self.bytes() + self.pending_bytes + value.len() as u64 <= limit - limit / 8 || cx.config.is_alone() {
+            return self.put(key, value);
+        }
+        self.overflow = Some((format!("the {limit} bytes that --disk allows it are nearly used up"), cx.now));
     }
 
     pub fn put(&mut self, key: Key, value: Bytes) {

@@ -12,6 +12,7 @@ impl Storage {
     /// Cleans up, looks for damage at a slow pace, and tries a failed disk again.
     pub fn tick(&mut self, cx: &mut Context) {
         self.sweeping &= !std::mem::take(&mut self.sweep_failed);
+        self.overflow.take_if(|(_, when)| cx.since(*when) > cx.config.failure_timeout);
         if !self.is_ready() {
             return;
         }

@@ -23,7 +23,33 @@ library's default where we had meant P-256, at about 9 ms a connection. With tha
 Seeds now ask a crowd for a respite, and bystanders read the seat without pestering etcd about its health: one store and one leader within 7 s, in both of two runs.
 In both, `cluster up` then gave up, because it wanted one survey in which all 1,000 answered within 1.5 s, 400 at a time. It now asks 64 at a time, and again only
 those that were not ready. With that, 1,000 nodes came up in 23 s and [finished both jobs through kills](../docs/performance.md#1000-nodes), in the one run that we made.
-The store was still replaced twice while the host was saturated, and the lead changed hands ten times after the first kills. We have not found out why.
+The store was still replaced twice while the host was saturated, and the lead changed hands ten times after the first kills.
+
+## Why the store was replaced
+We put the nodes' logs on one time line, beside the host's load, the time of a sync, and etcd's time on a core and waiting for one. The disk, our first suspect, never
+took over 0.2 s. There were two causes.
+
+**The leader starved its own store.** The first store was replaced during `cluster up`, with the host 58% idle. One thread served the leader's sockets, its greetings and
+its member's keeper, so that, as we read it, it lost its lease and the proof of a quorum behind a thousand handshakes. Meanwhile every node that missed the leader opened its own TLS connection to
+etcd, and a call was given up, connection and all, if a status took 750 ms. Now the store has a thread of its own, nodes outside the roster read the seat through a node
+within it, which makes one read for all who wait, and patience grows with each failure. These came together, so we do not know each one's part. The fence is unchanged.
+
+**Niceness did nothing.** Linux shares the cores equally between *sessions*, and `cluster up` gave each node one. So etcd's node got a thousandth of the host, and etcd
+waited nine seconds for each that it ran.
+
+| 1,000 nodes on 32 cores: up, the mosaic, and the mosaic with 21 kills | Runs | Stores | Leaders (2 are needed) | The mosaic, s | With kills |
+|---|---|---|---|---|---|
+| Before (4bdf6dc) | 1 | 4 | 9 | 29 | 58 |
+| One session for all | 1 | 4 | 6 | 23 | 25 |
+| And solvers at niceness 19 | 1 | 3 | 6 | 18 | 16 |
+| The store's changes; sessions only for the 21 seeds (91e543a) | 3 | 1 | 2 | 37, and **twice not in 180 s** | 27 |
+| **The store's changes; one session, niceness 19** (0b14af6) | 3 | 1 | 2 | 16, 13, 12 | 23, 20, 19 |
+
+The fourth row looked the cleverest: give the store's nodes a share each, and the rest one between them. In the run that ended, the store was indeed never late, but over 100 live nodes were
+taken for dead. We think that the 21 favoured solvers, which borrow work when idle, took most of the cores; the other two runs left no logs. Niceness 19 for every node
+was wrong too: on a machine of one core, a slow leader's own solver then stood still. So both apply only to more than 32 nodes on one host.
+
+Still weak: early in a job, when every node opens its connections at once, 2, 2 and 17 live nodes were late enough to be taken for dead. They came back within seconds.
 
 ## A link that stays dead
 Two workers that heard the leader but not each other held up their job in silence. We could have paused it with a reason, or moved shards apart, which takes a search

@@ -21,11 +21,24 @@ small jobs overdraw, which gives up the promise that admitted jobs fit. Instead 
 its *shards* take, so only jobs near the cluster's limit notice: the largest fell from 29,923 to 28,133 pixels square. A
 job that has lost a machine takes the reserve back before it pauses.
 
+## Why one run used all of its allowance
+
+Three later runs gave 0.98, 0.48 and 0.20, and their seeds' largest small jobs take 1.46, 1.02 and 0.61 core-seconds. A busy user always has four jobs in the cluster, and
+with equal turns the short ones leave at once, so soon all four are large. Each then has a quarter of about a sixth of eight threads, and takes over 4 s.
+
+To run one user's small jobs in the order of submission had been tried (6a1f644) and removed (8aa30e9), on runs with *different* seeds, where the seed decided more
+than the order. That was a wrong conclusion. With the same seeds, the three variants side by side on one host for 30 s, which slows them all:
+
+| The slowest 1%, of their allowance | 850234 | 304563 | 77120 |
+|---|---|---|---|
+| Equal turns | 2.28 | 0.96 | 0.31 |
+| **In the order of submission** (535af9c) | 1.31 | 0.62 | 0.30 |
+| And small jobs count twice against long ones | 1.22 | 0.67 | 0.26 |
+
+The third gains too little to give up equal shares between users. Whoever keeps enough jobs in the cluster can still exceed any allowance.
+
 ## What lost
 
-- **One user's small jobs in the order of submission**, not side by side (6a1f644, removed in 8aa30e9). On paper it
-  halves the time of a user's largest small job. On the quiet machine it gave 0.34, 0.34 and 0.64 against 0.21, 0.34 and
-  0.93, with fresh seeds each: the seed decided more than the order. The simpler stayed.
 - **Letting brief jobs borrow an eighth of a long one's disk.** The simulator's data is the worst, and a disk overflowed.
 - **A reserve of disk** like that of memory (16e7327). It refused the 40-gigapixel job: 2.8 TiB of 2.6.
 

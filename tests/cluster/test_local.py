@@ -97,3 +97,13 @@ def test_start_leaves_a_running_node_alone_and_a_disk_has_one_node(up):
 def test_bad_usage_is_named(tmp_path, arguments, complaint):
     process = jobs.run(*(tmp_path / "cluster" if word == "DIR" else word for word in arguments))
     assert process.returncode == 2 and complaint in process.stderr, process.stderr
+
+
+def test_a_crowd_shares_one_session_so_that_its_solvers_give_way(up):
+    cluster = up(33, "--memory", "512MiB")
+    assert all(os.getpgid(pid) == pid for pid in cluster.pids.values())
+    assert len(set(map(os.getsid, cluster.pids.values()))) == 1
+    # The last twelve are outside the roster, and learn of a new leader through it.
+    cluster.kill(cluster.leader())
+    rig.until(lambda: sum(node["trouble"] is None for node in cluster.nodes().values()) == 32, "all to follow the next")
+    assert cluster.follow(*SMALL).job().answer == jobs.label(*SMALL).answer

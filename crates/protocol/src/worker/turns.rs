@@ -131,6 +131,21 @@ mod tests {
     }
 
     #[test]
+    fn a_users_fresh_jobs_go_in_order_and_leave_an_old_one_a_part() {
+        let (mut turns, claim) = (Turns::default(), Claim { user: "ann".into(), priority: Priority::Normal });
+        let jobs = [Some(JobId(0)), None, None];
+        let job = |at: usize| Contender { claim: &claim, job: jobs[at], submitted: Duration::from_secs(at as u64) };
+        let mut got = [0; 3];
+        for _ in 0..500 {
+            let first = (0..3).min_by_key(|&at| turns.place(job(at))).unwrap();
+            turns.grant(job(first), 1);
+            turns.charge(job(first), TASK);
+            got[first] += 1;
+        }
+        assert_eq!(got, [100, 400, 0]);
+    }
+
+    #[test]
     fn a_newcomer_goes_first_but_only_for_its_credit() {
         let (mut turns, ann, bob) = (Turns::default(), ("ann", Priority::Normal), ("bob", Priority::Normal));
         share(&mut turns, [ann], 10_000);

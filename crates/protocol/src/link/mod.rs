@@ -130,7 +130,7 @@ impl Links {
         }
         let link = self.links.entry(key.clone()).or_default();
         if link.heard.0 != packet.incarnation {
-            link.heard = (packet.incarnation, 0);
+            (link.heard, link.first_heard) = ((packet.incarnation, 0), packet.number);
             link.partial.clear();
         }
         if packet.number > link.heard.1 {

@@ -35,6 +35,8 @@ pub struct Link {
     pub heard: (u64, u64),
     /// When the packet with that number came.
     pub heard_at: Duration,
+    /// The number of the first. A message that began before it went to an earlier life of this node, and has no use.
+    pub first_heard: u64,
     /// When a packet last came, or the link last had nothing to wait for.
     pub last_heard: Duration,
     pub last_large: Option<Duration>,
@@ -132,7 +134,10 @@ impl Link {
 
     /// The message that a fragment completes.
     pub fn assemble(&mut self, now: Duration, fragment: Fragment) -> Option<Message> {
-        if fragment.length > MESSAGE_BYTES_MAX || fragment.offset >= fragment.length {
+        if fragment.length > MESSAGE_BYTES_MAX
+            || fragment.offset >= fragment.length
+            || fragment.message < self.first_heard
+        {
             return None;
         }
         let partial = self.partial.entry(fragment.message).or_default();

@@ -214,6 +214,8 @@ pub struct Load {
     pub pace: Duration,
     /// The time for one tile that is awake, if known.
     pub tile_time: Option<Duration>,
+    /// For how long its oldest task has been running. A replay does not count, since that may be long.
+    pub task_age: Duration,
     /// It has shards whose pace it does not know yet.
     pub is_settling: bool,
     /// A few shards that it could do without, those last that are dear to run and cheap to move.

@@ -74,6 +74,9 @@ pub struct Trial {
     /// Makes one machine ten times slower.
     #[arg(long)]
     pub straggler: bool,
+    /// Leaves the leader's tasks a thousandth of its core, as when it is slow and leading takes the rest.
+    #[arg(long)]
+    pub starved_leader: bool,
     /// Freezes each machine for 2 s, about once in 100 s; in learning, once in 200 rounds.
     #[arg(long)]
     pub freezes: bool,
@@ -322,6 +325,9 @@ impl Course<'_> {
             Alarm::Submit => {
                 cluster.hosts.iter_mut().for_each(|host| host.load = Load::default());
                 (cluster.store.operations, cluster.store.written_bytes) = (0, 0);
+                for host in cluster.hosts.iter_mut().filter(|host| self.trial.starved_leader && host.leads()) {
+                    host.hardware.slowness_percent *= 1_000;
+                }
                 let workers: Vec<usize> = (0..nodes).filter(|&host| !cluster.hosts[host].leads()).collect();
                 let links = workers.iter().flat_map(|&from| workers.iter().map(move |&to| (from, to)));
                 let is_dead = |_: &_| self.trial.dead_links > 0 && self.dice.percent(self.trial.dead_links);

@@ -14,6 +14,7 @@ const SHORT_ROUNDS: Trial = Trial {
     uneven: false,
     hard: false,
     straggler: false,
+    starved_leader: false,
     freezes: false,
     kills: 0,
     massacre: 0,
@@ -51,6 +52,14 @@ fn a_machine_ten_times_slower_holds_nobody_up() {
     for trial in [SHORT_ROUNDS, LONG_ROUND] {
         let (even, slowed) = (seconds(trial.clone()), seconds(Trial { straggler: true, ..trial }));
         assert!(slowed <= 1.25 * even, "{even} s became {slowed} s");
+    }
+}
+
+#[test]
+fn nor_does_a_leader_that_has_no_time_to_compute() {
+    for trial in [SHORT_ROUNDS, LONG_ROUND] {
+        let (even, starved) = (seconds(trial.clone()), seconds(Trial { starved_leader: true, ..trial }));
+        assert!(starved <= 1.25 * even, "{even} s became {starved} s");
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! Within a round it has a *backlog*. The leader only names it to nodes that have none, and they borrow its tiles.
 //! Over many rounds it has a slow *pace*. Then shards move: the new runner starts from the log, with no handover.
+//!
+//! Neither helps a node that finishes no task at all. That happens to a slow leader, since leading goes first.
 
 use std::time::Duration;
 
@@ -23,6 +25,10 @@ const GAIN: f64 = 1.05;
 const REPLAY_SHARE: f64 = 0.25;
 /// One helper is worth its messages for about this much backlog.
 const BACKLOG_PER_HELPER: Duration = Duration::from_millis(100);
+/// The leader is starved if a task takes it as long as this many tiles take others,
+const STARVED_TILES: u32 = 100;
+/// and so many others run the job that its share will not be missed.
+const OTHERS_MIN: usize = 7;
 
 /// The nodes that have a backlog, for each appetite.
 #[derive(Default)]
@@ -66,10 +72,29 @@ impl Leader {
         if cx.since(self.last_paced) >= cx.config.heartbeat && self.peers.up.len() > 1 {
             self.last_paced = cx.now;
             let running = self.jobs.iter().filter(|(_, job)| job.state == JobState::Running && !job.draft.has_ended());
-            for id in running.filter(|(_, job)| job.frontier > 3).map(|(&id, _)| id).collect::<Vec<_>>() {
-                self.even_pace(cx, id);
+            for (id, frontier) in running.map(|(&id, job)| (id, job.frontier)).collect::<Vec<_>>() {
+                self.spare_if_starved(cx, id);
+                if frontier > 3 {
+                    self.even_pace(cx, id);
+                }
             }
         }
+    }
+
+    /// Takes a job's shards from the leader's own node. The task may just be a dear one, so this is done only once.
+    fn spare_if_starved(&mut self, cx: &mut Context, id: JobId) -> Option<()> {
+        let job = self.jobs.get_mut(&id).filter(|job| !job.spares_leader)?;
+        let (run, me) = (job.committed.run(), self.peers.places.get(cx.address())?);
+        let task_age = self.peers.up.get(me)?.loads.get(&run)?.task_age;
+        let others = self.peers.up.iter().filter(|(place, _)| *place != me);
+        let mut times: Vec<Duration> = others.filter_map(|(_, peer)| peer.loads.get(&run)?.tile_time).collect();
+        times.sort_unstable();
+        if times.len() >= OTHERS_MIN && task_age > (times[times.len() / 2] * STARVED_TILES).max(2 * cx.config.heartbeat)
+        {
+            cx.log(format!("job {id}: leading leaves this node no time to compute"));
+            (job.spares_leader, job.unsettled) = (true, true);
+        }
+        Some(())
     }
 
     fn find_needy(&mut self, cx: &Context) {
@@ -141,7 +166,7 @@ impl Leader {
     fn settled_loads(&self, cx: &Context, run: RunId) -> Vec<(Place, Load)> {
         let is_able = |peer: &Peer| is_prompt(cx, peer) && peer.can_run(run.job);
         let settled = self.peers.up.iter().filter(|(_, peer)| peer.view >= Some(peer.reassigned) && is_able(peer));
-        let settled = settled.filter(|(place, _)| Some(**place) != self.spared(cx));
+        let settled = settled.filter(|(place, _)| Some(**place) != self.spared(cx, run.job));
         let load = |(&place, peer): (&Place, &Peer)| (place, peer.loads.get(&run).cloned().unwrap_or_default());
         let mut loads: Vec<(Place, Load)> = settled.map(load).collect();
         loads.sort_by_key(|(_, load)| std::cmp::Reverse(load.pace));

@@ -46,6 +46,8 @@ pub struct Job {
     pub last_active: Duration,
     /// When it was last given runners, having had none.
     pub running_since: Duration,
+    /// The leader's own node gets no time for it.
+    pub spares_leader: bool,
     pub hold: Hold,
     /// The job for which it was paused.
     pub yielded_to: Option<JobId>,
@@ -76,6 +78,7 @@ impl Job {
             retired: false,
             last_active: cx.now,
             running_since: cx.now,
+            spares_leader: false,
             hold: Hold::None,
             yielded_to: None,
             progress: 0,

@@ -49,15 +49,16 @@ impl Leader {
         is_wanted.then(|| self.last_placed + gap(cx, self.peers.up.len()))
     }
 
-    /// The leader of a crowd may have no time to compute, and every round would wait for its shards.
-    pub(super) fn spared(&self, cx: &Context) -> Option<Place> {
-        self.peers.places.get(cx.address()).copied().filter(|_| self.peers.up.len() > CROWD)
+    /// The leader of a crowd, or a slow one, may have no time to compute, and every round would wait for its shards.
+    pub(super) fn spared(&self, cx: &Context, id: JobId) -> Option<Place> {
+        let has_no_time = self.peers.up.len() > CROWD || self.jobs.get(&id).is_some_and(|job| job.spares_leader);
+        self.peers.places.get(cx.address()).copied().filter(|_| has_no_time)
     }
 
     /// Says whether the job is left waiting for room. One that is [held](super::line) by another is not even tried.
     pub(super) fn place_job(&mut self, cx: &mut Context, pool: &mut Pool, id: JobId, held_by: Option<JobId>) -> bool {
         let no_disk = held_by.is_none().then(|| self.lack_of_disk(cx, id, |_| false)).flatten();
-        let spared = self.spared(cx);
+        let spared = self.spared(cx, id);
         let too_few = lack_of_machines(cx, &self.board.view, &self.peers).or_else(|| self.lack_of_backers(cx));
         let Some(job) = self.jobs.get_mut(&id) else { return false };
         let Some(plan) = job.plan() else { return false };

@@ -7,7 +7,7 @@ use super::run::Run;
 use super::runner::Wish;
 use super::schedule::directive_if_due;
 use super::task::Work;
-use super::{Out, Owner, Worker};
+use super::{Owner, Worker};
 use crate::Address;
 use crate::context::Context;
 use crate::message::{Appetite, Message};
@@ -83,7 +83,7 @@ impl Worker {
         let program = programs.get(cx, of.run.job, &header)?;
         if loan.tiles.iter().all(|&(index, _)| (index as usize) < tiles.len()) {
             let work = Work::Advance { first: tiles.start, loan, awake_max: usize::MAX, upcoming: None };
-            self.start(cx, Out { of, owner: Owner::Lender(lender), started: cx.now }, program, work);
+            self.start(cx, of, Owner::Lender(lender), program, work);
         }
         Some(())
     }

@@ -41,6 +41,7 @@ struct Out {
     of: ShardId,
     owner: Owner,
     started: Duration,
+    is_replay: bool,
 }
 
 enum Owner {
@@ -147,7 +148,7 @@ impl Worker {
     }
 
     pub fn finished(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, finished: Finished) {
-        let Some(Out { of, owner, started }) = self.tasks.remove(&finished.id) else { return };
+        let Some(Out { of, owner, started, .. }) = self.tasks.remove(&finished.id) else { return };
         let took = cx.since(started);
         let (life, outcome) = match (owner, finished.outcome) {
             (Owner::Lender(lender), Ok(Outcome::Advanced(paid, _))) => {
@@ -188,7 +189,11 @@ impl Worker {
 
     pub fn loads(&self, cx: &Context, world: &World) -> Vec<(RunId, Load)> {
         let threads = self.budget(cx).lanes as u32;
-        let load = |run: &Run| Some((run.id, run.load(cx, world.view.standing(run.id)?.frontier, threads)));
+        let ages = self.tasks.values().filter(|task| !task.is_replay).map(|task| cx.since(task.started));
+        let task_age = ages.max().unwrap_or_default();
+        let load = |run: &Run| {
+            Some((run.id, Load { task_age, ..run.load(cx, world.view.standing(run.id)?.frontier, threads) }))
+        };
         self.runs.values().filter_map(load).collect()
     }
 }

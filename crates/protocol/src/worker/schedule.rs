@@ -11,7 +11,7 @@ use super::spilling::Move;
 use super::task::{Task, Work};
 use super::{Out, Owner, Worker};
 use crate::context::Context;
-use crate::plan::{Plan, job_memory};
+use crate::plan::{Plan, ShardId, job_memory};
 use crate::programs::Programs;
 use crate::world::World;
 use crate::{JobId, Output, Profile};
@@ -106,13 +106,14 @@ impl Worker {
         let (work, life) =
             run.with(shard, |runner| Some((runner.work(cx, world, share, limits, beyond)?, runner.life)))??;
         self.turns.grant(run.contender(cx.config.profile.threads), budget.lanes as u32);
-        self.start(cx, Out { of, owner: Owner::Runner(life), started: cx.now }, program, work);
+        self.start(cx, of, Owner::Runner(life), program, work);
         Some(())
     }
 
-    pub(super) fn start(&mut self, cx: &mut Context, out: Out, program: Arc<dyn Program>, work: Work) {
+    pub(super) fn start(&mut self, cx: &mut Context, of: ShardId, owner: Owner, program: Arc<dyn Program>, work: Work) {
         let id = cx.new_id();
-        self.tasks.insert(id, out);
+        let is_replay = matches!(&work, Work::Restore { log, .. } if !log.is_empty());
+        self.tasks.insert(id, Out { of, owner, started: cx.now, is_replay });
         cx.outputs.push_back(Output::Run(Task { id, program, work }));
     }
 }

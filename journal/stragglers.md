@@ -72,6 +72,46 @@ moves just after a snapshot), and a node takes no more until it knows what the l
 Some stops remain, presumably where a hot shard lands on a slow machine. Handing the states over from the old runner would
 remove the replay altogether, at the price of a second way to start a shard. That is not built.
 
+## Tiles that work by turns
+Reading the code for the simplifying pass, we saw that a shard's pace was the lesser of its last two rounds, and that in a hard job a tile
+rests in every other round. So a shard of one tile seemed to cost nothing, and the leader balanced blind. The simulator's tiles never
+rested. Now `--hard` has them work by turns, and pace is the lesser of the last two *pairs* of rounds (b462950).
+
+`--nodes 25 --side 7680 --tile-micros 6000 --rounds 200 --hard`, as multiples of the ideal:
+
+| Seeds 0, 1, 2 | Undisturbed | `--freezes` |
+|---|---|---|
+| The lesser of two rounds | 1.62, 1.97, 1.89 | |
+| Of two pairs | 1.29, 1.24, 1.18 | 1.47, 1.40, 1.45 |
+
+On 64 real machines the cores were then about 2% idle in an undisturbed job. That leaves no slack to hide a freeze in, so the better the balance,
+the worse the ratio that issue 4 asks for.
+
+## What a freeze costs, and a remedy that lost
+We blamed the window. But with `--nodes 36 --side 9216 --tile-micros 13000 --rounds 200 --freezes`, a window of 8 took 109.6 s and one of 16 took 108.6,
+against 98.6 undisturbed. The limit is the neighbours: a shard that is three seams from a frozen one can be only three rounds ahead. And the
+thawed node, being no faster than the others, never catches up.
+
+So we let a node that has nothing to do borrow tiles from the neighbour that it waits for, with no word to the leader. In a second form it also does so when
+its own work is three rounds ahead (3a2acbb).
+
+| Seconds | Without | When idle | When ahead |
+|---|---|---|---|
+| Simulated, 25 equal machines, freezes | 106.8 | 106.6 | 104.3 |
+| Simulated, `--hard`, seeds 0 and 1 | 82, 94 | 78, 102 | 77, 108 |
+| The same with freezes | 94, 106 | 87, 115 | 91, 115 |
+| 64 real machines, 200 rounds with freezes, one run each | 135 | | 161 |
+
+We took it out. Our guess at the real loss is that a tile with its state is some 50 kB for a few milliseconds of work, and the node that is behind has to send it.
+
+## A slow leader
+One slow node had only ever been tried on a worker. When we slowed the leader of 31 machines tenfold, two jobs stood at 99% until we gave up. Leading took
+all of its tenth, and the solver, that afternoon at niceness 19, finished next to no task. Loans do not take the tile in hand, and a pace needs finished rounds.
+
+We did not want a rule that takes shards from *any* node whose task is overdue: it cannot tell a starved node from a dear tile, which would wander again.
+So only the leader, which among more than 32 nodes runs no shards anyway, gives up a job's shards, once, when a task has taken it as long as 100 tiles
+take others. The long job then took 27.7 s against 24.3 undisturbed. The niceness went back to 10 in the same hour.
+
 ## Work done ahead
 
 A task stops after about 25 ms of awake tiles, and threads go first to the oldest unsaved round, then to loans, then to

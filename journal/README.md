@@ -69,7 +69,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Testing the solver from outside](testing-the-solver-from-outside.md) | How to know the right answer to a hard scene |
 | [The simulator](the-simulator.md) | How to meet rare faults, and replay them |
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
-| [The small side](the-small-side.md) | What a leader that is cut off may confirm |
+| [The small side](the-small-side.md) | What a new store may not take back: the roster's majorities, old disks, and rulings |
 | [Auditing a huge answer](auditing-a-huge-answer.md) | How to check a proof of 115 TB |
 | [The baseline](baseline.md), [the full job](the-full-job.md) | What real machines showed |
 | [A newcomer's hour](a-newcomers-hour.md) | Which real image to show, and what following our own guides turned up |

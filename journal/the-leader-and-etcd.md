@@ -126,4 +126,5 @@ not bind, forgetting the former roster, founding without a majority, and restart
 random test caught the first four, and the transcript of a rejoining the fifth.
 
 **Not covered by the fence:** a majority of the roster that has lost its disks, or has old ones, while it is cut off from
-everybody who remembers. To those nodes it is the cluster's first day.
+everybody who remembers. To those nodes it is the cluster's first day. The fence also does not keep a new store from lacking what
+the old one confirmed: that took [four more fixes](the-small-side.md).

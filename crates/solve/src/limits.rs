@@ -51,8 +51,7 @@ impl<W: Word> Limits<'_, W> {
         let tables = if self.units.penalty.is_potts() { 0 } else { blocks * lanes * lanes * word };
         let reading = 2 * (BLOCKS_IN_PATCH + 2) * EDGE * EDGE * (lanes * 2 + 8);
         // The moves need a cut's node for each pixel, and are over before the state is made, in parts and then whole.
-        // Blocks that are not read hold their part of the old one.
-        let (labels, passing) = (16 * pixels, (144 * pixels).max(2 * state) + state);
+        let (labels, passing) = (16 * pixels, (144 * pixels).max(2 * state));
         Needs {
             workspace_bytes: (sheet + tables + reading + labels + passing + 4 * borders + (1 << 20)) as u64,
             state_bytes: state as u64,

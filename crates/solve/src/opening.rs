@@ -9,7 +9,7 @@ use seamline_model::{Grid, InputError, Rect, Shape, Side};
 
 use crate::penalty::{VECTORS_MAX, Way, level};
 use crate::seam::Border;
-use crate::sheet::{EDGE, Loader, Prior, Seams};
+use crate::sheet::{EDGE, Loader, Seams};
 use crate::simd::{LANES, Lanes, Vector, Word, vectorised};
 use crate::units::Units;
 
@@ -44,7 +44,7 @@ pub(crate) fn guess<W: Word>(
     side: Side,
 ) -> Result<Guess<W>, InputError> {
     let (reach, strip) = (reach(tile, side), strip(grid.shape(), tile, side));
-    let mut sheet = Loader::new(grid, units, strip, &[const { None }; 4]).load(Prior::default())?;
+    let mut sheet = Loader::new(grid, units, strip, &[const { None }; 4]).load(&[], None)?;
     let middle: Vec<_> =
         sheet.along(side).map(|(y, x)| if side.is_upright() { (y, reach - 1) } else { (reach - 1, x) }).collect();
 

@@ -12,7 +12,7 @@ use crate::judge::Tally;
 use crate::offers::{Detail, EXACT_BITS, Offers};
 use crate::penalty::Way;
 use crate::seam::{Border, Seam};
-use crate::sheet::{Loader, Prior, Seams, Sheet, Slack};
+use crate::sheet::{Loader, Seams, Sheet, Slack};
 use crate::simd::{LANES, Word};
 use crate::units::{Units, fits_narrow};
 use crate::{LabelConfig, Labeling, codec};
@@ -44,7 +44,7 @@ fn check_sweeps<W: Word>(grid: &DenseGrid, steps: &[(u16, u16)]) -> Result<(), T
     let (units, rect) = (Units::<W>::new(grid, Isa::best()), grid.shape.rect());
     let nothing = [const { None }; 4];
     let mut loader = Loader::new(grid, &units, rect, &nothing);
-    let mut sheet = loader.load(Prior::default())?;
+    let mut sheet = loader.load(&[], None)?;
     let mut labels: Vec<Label> = vec![0; rect.area()];
     sheet.sweep(Seams::Open);
     sheet.round(Way::Forward, &mut labels);
@@ -67,7 +67,7 @@ fn check_sweeps<W: Word>(grid: &DenseGrid, steps: &[(u16, u16)]) -> Result<(), T
 /// Under good labels, a block whose term of the bound claimed too much would have a slack below 0.
 fn check_unread<W: Word>(grid: &DenseGrid, bytes: usize, woken: u32) -> Result<(), TestCaseError> {
     let (units, rect, nothing) = (Units::<W>::new(grid, Isa::best()), grid.shape.rect(), [const { None }; 4]);
-    let mut first = Loader::new(grid, &units, rect, &nothing).load(Prior::default())?;
+    let mut first = Loader::new(grid, &units, rect, &nothing).load(&[], None)?;
     let (mut labels, blocks) = (vec![0; rect.area()], first.blocks.len());
     (0..8).for_each(|_| first.sweep(Seams::Open));
     first.round(Way::Forward, &mut labels);
@@ -76,7 +76,7 @@ fn check_unread<W: Word>(grid: &DenseGrid, bytes: usize, woken: u32) -> Result<(
     let state = first.keep(&labels, &Blanks::find(&first).watched, &before, bytes * rect.area());
 
     let mut loader = Loader::new(grid, &units, rect, &nothing);
-    let mut sheet = loader.load(Prior { state: &state, labels: Some(&labels) })?;
+    let mut sheet = loader.load(&state, Some(&labels))?;
     (0..blocks).for_each(|index| sheet.blocks[index].is_awake |= woken >> index & 1 == 1);
     loader.read_awake(&mut sheet)?;
     (0..2).for_each(|_| sheet.sweep(Seams::Open));
@@ -272,7 +272,7 @@ fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
     let (units, nothing) = (Units::<u16>::new(&grid, Isa::best()), [const { None }; 4]);
     let gap_after = |state: &[u8], sweeps| {
         let mut loader = Loader::new(&grid, &units, shape.rect(), &nothing);
-        let mut sheet = loader.load(Prior { state, labels: None })?;
+        let mut sheet = loader.load(state, None)?;
         sheet.blocks.iter_mut().for_each(|block| block.is_awake = true);
         loader.read_awake(&mut sheet)?;
         (0..sweeps).for_each(|_| sheet.sweep(Seams::Open));

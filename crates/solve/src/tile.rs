@@ -15,7 +15,7 @@ use crate::offers::{COARSE_BITS, Detail, EXACT_BITS, GUESS_BITS, Offers};
 use crate::routes::News;
 use crate::seam::{Border, Seam, UNREST_MAX};
 use crate::settle::{Solved, Work, share};
-use crate::sheet::{Beyond, EDGE, Loader, Prior, Sheet};
+use crate::sheet::{Beyond, EDGE, Loader, Sheet};
 use crate::simd::{LANES, Word};
 use crate::units::Units;
 use crate::{LabelConfig, codec, decode_labels, opening, output, wake};
@@ -93,7 +93,7 @@ impl<W: Word> Solver for TileSolver<W> {
         }
         let labels = decode_labels(&turn.record.output, rect);
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
-        let mut sheet = loader.load(Prior { state: turn.state, labels: labels.as_deref() })?;
+        let mut sheet = loader.load(turn.state, labels.as_deref())?;
         if before.is_labeled && sheet.input_hash() != before.input_hash {
             return Err(InputError::changed_near(&*self.grid, rect));
         }

@@ -1,5 +1,7 @@
 //! Up to 16 x 16 pixels that share a palette, with one message on each edge that touches them.
 
+use std::ops::Range;
+
 use seamline_model::{Label, Rect, Side};
 use serde::{Deserialize, Serialize};
 
@@ -78,8 +80,8 @@ pub(crate) struct Input {
 pub(crate) struct Unread {
     /// Of its labels, which cannot change while it sleeps.
     pub energy: i64,
-    /// As it was kept, and will be again.
-    pub bytes: Vec<u8>,
+    /// Where it lies in the sheet's old state. It is kept again as it is.
+    pub kept: Range<usize>,
 }
 
 /// The index into [`Block::edges`] of the edges that cross a side.

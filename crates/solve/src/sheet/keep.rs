@@ -8,6 +8,7 @@
 //! A block that is kept whole also keeps all that the others need of it while it sleeps, and so need not be read.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use seamline_model::{Label, Rect, Side};
 
@@ -74,7 +75,7 @@ impl<W: Word> Sheet<'_, W> {
 
     fn exact(&self, block: &Block<W>, labels: &[Label]) -> Vec<u8> {
         if let Some(unread) = &block.unread {
-            return unread.bytes.clone();
+            return self.state[unread.kept.clone()].to_vec();
         }
         let (mut bytes, mut strengths) = (block.heading(EXACT), [[W::ZERO; LANES]; 4]);
         for (side, strengths) in Side::ALL.into_iter().zip(&mut strengths) {
@@ -137,19 +138,20 @@ pub(super) struct KeptBlock<'a> {
     named: &'a [u8],
     /// What follows those.
     body: &'a [u8],
-    bytes: &'a [u8],
+    /// Within the state.
+    range: Range<usize>,
 }
 
 impl<'a> KeptBlock<'a> {
-    /// Takes the next block off the front of a state.
-    pub fn next(state: &mut &'a [u8], labels: usize) -> Option<Self> {
-        let (header, rest) = state.split_first_chunk::<HEADER_BYTES>()?;
-        let (bytes, rest) = rest.split_at(u32::from_le_bytes(*header) as usize);
-        *state = rest;
+    /// The block whose header is `at` a place in a state. That moves on to the next.
+    pub fn next(state: &'a [u8], at: &mut usize, labels: usize) -> Option<Self> {
+        let (length, start) = (u32::from_le_bytes(*state[*at..].first_chunk()?), *at + HEADER_BYTES);
+        *at = start + length as usize;
+        let (range, bytes) = (start..*at, &state[start..*at]);
         let (&[sketched, last], rest) = bytes.split_first_chunk()?;
         let (singles, rest) = rest.split_at(last as usize + 1);
         let (named, body) = rest.split_at(sketched.into());
-        Some(KeptBlock { palette: Palette::new(singles.to_vec(), labels), named, body, bytes })
+        Some(KeptBlock { palette: Palette::new(singles.to_vec(), labels), named, body, range })
     }
 
     /// The block as it fell asleep, if it was kept whole.
@@ -159,7 +161,7 @@ impl<'a> KeptBlock<'a> {
         }
         let ((input, bound, energy), mut rest): ((Input, _, _), _) =
             postcard::take_from_bytes(self.body).expect("a state of this version");
-        let unread = Some(Unread { energy, bytes: self.bytes.to_vec() });
+        let unread = Some(Unread { energy, kept: self.range.clone() });
         let mut block = Block { input, bound, unread, ..Block::empty(place, self.palette.clone()) };
         let mut strengths = [[W::ZERO; LANES]; 4];
         sparse::read_all(&mut rest, &mut strengths, 1);

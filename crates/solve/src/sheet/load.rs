@@ -20,14 +20,6 @@ use crate::units::Units;
 /// The blocks in one read of the model.
 pub(crate) const BLOCKS_IN_PATCH: usize = 8;
 
-/// What a tile brings from its last round.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Prior<'a> {
-    /// What [`Sheet::keep`] gave.
-    pub state: &'a [u8],
-    pub labels: Option<&'a [Label]>,
-}
-
 /// What a block's palette is to be.
 #[derive(Clone, Copy)]
 enum Wish<'a> {
@@ -52,19 +44,21 @@ impl<'a, W: Word> Loader<'a, W> {
         Loader { grid, units, rect, beyond, patch: Patch::default(), part: Rect::default() }
     }
 
+    /// From what the last round [kept](Sheet::keep), if anything, and its labels.
+    ///
     /// The blocks that it reads are awake: the blank ones, and those whose kept term of the bound is of no use.
-    pub fn load(&mut self, prior: Prior<'_>) -> Result<Sheet<'a, W>, InputError> {
-        let (mut sheet, mut state) = (Sheet { units: self.units, rect: self.rect, blocks: Vec::new() }, prior.state);
+    pub fn load(&mut self, state: &'a [u8], labels: Option<&[Label]>) -> Result<Sheet<'a, W>, InputError> {
+        let (mut sheet, mut at) = (Sheet { units: self.units, rect: self.rect, blocks: Vec::new(), state }, 0);
         if state.is_empty() {
             self.grid.expect(self.rect);
         }
         for part in self.parts() {
             for place in pieces(part, EDGE, EDGE) {
-                let kept = KeptBlock::next(&mut state, self.units.labels);
+                let kept = KeptBlock::next(state, &mut at, self.units.labels);
                 let wish = kept.as_ref().map_or(Wish::Any, |kept| Wish::Same(&kept.palette));
                 let mut block = match kept.as_ref().and_then(|kept| kept.unread(place)) {
                     Some(block) => block,
-                    None => self.block(part, place, wish, prior.labels)?,
+                    None => self.block(part, place, wish, labels)?,
                 };
                 self.join(&mut block);
                 kept.inspect(|kept| kept.restore(&mut block, self.units));

@@ -37,7 +37,7 @@ pub(crate) use block::{Block, way_out};
 pub(crate) use flow::AlongSeams;
 pub(crate) use keep::overhead_bytes;
 pub(crate) use levels::{LEVELS_MAX, level_sets};
-pub(crate) use load::{BLOCKS_IN_PATCH, Loader, Prior};
+pub(crate) use load::{BLOCKS_IN_PATCH, Loader};
 pub(crate) use slack::Slack;
 pub(crate) use sweep::Seams;
 
@@ -59,6 +59,8 @@ pub(crate) struct Sheet<'a, W> {
     pub rect: Rect,
     /// Row by row.
     pub blocks: Vec<Block<W>>,
+    /// What the last round kept.
+    state: &'a [u8],
 }
 
 impl<W: Word> Sheet<'_, W> {

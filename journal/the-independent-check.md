@@ -176,3 +176,52 @@ for 8 and 13 s, and the pause named the disks.
 | `rig.kill` scans the processes once for all victims | The same condition |
 | The map in `test_graph_faults` has less noise | Accepted. A better solver proved the old one optimal in round 7, and the test failed its own guard before any fault, which I reproduced. The new one runs 80 rounds through the same faults |
 | The Ctrl-C test's child installs Python's usual handler | As strict: a background shell had switched the signal off |
+
+# The third day: faults that are drawn, and aimed
+
+Once more by somebody who had not read the engine, but for the simulator's changes.
+
+## The problem: an hour of faults had found one hole, by luck
+
+Finding 5 had shown in one partition of dozens, and the same plan had passed before. The faults were a list written by hand, in which machines went by their
+numbers, so a cut met the leader and etcd's quorum only by chance. Random cuts on one machine never found it.
+
+| Option | Verdict |
+|---|---|
+| More of the same, for longer | An hour for each hit is too slow to judge a fix by |
+| One directed test for each suspected hole | Kept, as regression tests. They find only what somebody has thought of |
+| A driver that sends each fault to the machines | One cluster at a time, and a step that is late delays the rest |
+| **Timetables drawn from a seed, over a line-up by office** (`tools/history/faults.py`) | Chosen. Just before a fault, each machine asks who leads and who has a seat, and does its own part. The same timetables drive `soak.py` |
+
+Each kind is a story with drawn times, and the new ones go for the arguments in the documents. "A majority of the roster" invites cuts that creep, a machine
+at a time, or just after a death or a join. "Majorities meet" invites `amnesia`: let some lag, take away those who went on, and bring one back without its disk.
+With these, 2 of the first 5 creeping cuts took rounds back, and the first 7 faults of amnesia gave three new findings. The 217 faults of the rehearsal
+on separate machines, of all kinds, showed only the known hole, twice, and finding 10.
+
+Since no machine needs a driver, several clusters run side by side, each with its own clients and record. That gave 77 minutes of record in 27, and sizes
+that had never been tried: 3, 4, 6, 8, 9 and 25 machines. Power cuts, slow disks and loss are drawn apart from the timetables, so they also strike in the midst of other faults.
+
+## Findings of the third day
+
+5. Finding 5 is closed. It could also happen on six machines, and take back a job's end. [The small side](the-small-side.md) has this fix and the next three.
+7. **A cancelled job became done.** The old leader came back with the job's end, which nobody had been shown, after a new store had confirmed the cancel.
+8. **A node on an empty or an old disk completed a majority**, and the store that it helped to found took rounds back. One disk was lost, and the others who knew were
+   only down for 17 s. The first fix covered empty disks. `test_small_side` has both.
+9. A wiped node with no leader answered `GET /v1/jobs` with an empty list, in which nothing could say that it was not confirmed.
+10. **Event streams fell silent** on a live node that lagged, for as long as the client waited: 12 times in the rehearsal. The promise of a line every second had been
+    listed as not checked. My first check of it also blamed the streams that a power cut had left hanging, and now demands the same process throughout.
+11. **A forgotten job's files stayed for good** if all nodes restarted just after. I was measuring memory, and saw 364 MB under a job of 270 variables. `test_limits` has it.
+12. **A node that started on a full disk kept the 5 MB that it had measured then**, and paused and refused jobs after the disk was freed. Eighteen drawn faults
+    with full disks had passed, because my own story ended with a restart. I thought of it when I read the new rule about seven eighths of `--disk`.
+
+The checker had two faults of its own. It let a running job that learns give any round's weights, or none. And it would have called a round "saved during a shortage"
+that was saved before, and first seen 30 s later: one was seen after 27. Both changes were reviewed by somebody else.
+
+## Fault tests that their authors changed
+
+| Change | Verdict |
+|---|---|
+| The simulator replaces its store beyond creeping cuts | In new seeds only; the old draw the same dice. The new leave out old and corrupt disks, which only real processes test there |
+| The tiles of the simulator's hard job work by turns | Same limits and the same work in all. Accepted |
+| The fault tests' jobs are solved once for all of pytest's workers | The same jobs and guard. Accepted |
+| Mine: `soak.py` follows the timetables | The reviewer found two faults **weaker than before**: the seats stayed away for less time, and fewer of etcd's files were damaged. Put back |

@@ -1,6 +1,7 @@
-"""What the documents promise at the edges: of memory, of the jobs that are remembered, and of the roster."""
+"""What the documents promise at the edges: of memory, of disk, of the jobs that are remembered, and of the roster."""
 import json
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import jobs
@@ -18,6 +19,12 @@ def largest_mosaic(cluster):
     return f"mosaic:{fits}x{fits}", "--tile", 64
 
 
+def fullest_disk(cluster):
+    """In bytes, without etcd's. `du` goes on if a file is deleted under it."""
+    lines = subprocess.run(["du", "-sb", "--exclude=etcd", *map(cluster.disk, cluster.pids)], capture_output=True).stdout.splitlines()
+    return max(int(line.split()[0]) for line in lines)
+
+
 def test_with_too_little_memory_left_a_job_pauses_and_no_node_exceeds_its_own(up):
     cluster = up(4, "--memory", MEMORY, "--disk", "1TiB")
     client = cluster.follow(*largest_mosaic(cluster), "--tolerance", 0, "--patience", 1000)
@@ -30,6 +37,18 @@ def test_with_too_little_memory_left_a_job_pauses_and_no_node_exceeds_its_own(up
     client.advance()
     for address in cluster.addresses():
         assert json.loads(cluster.call(address, "GET", "node")[1])["peak_memory_bytes"] <= MEMORY
+
+
+def test_a_forgotten_jobs_files_go_though_every_node_restarts_at_once(up):
+    cluster = up(3)
+    client = cluster.follow("scenes:4x128x128,labels=180", "--labels", 180, "--tolerance", 0, goal="learn")
+    client.advance(20)
+    cluster.ask("cancel", client.id())
+    assert (before := fullest_disk(cluster)) > 16 << 20
+    cluster.ask("forget", client.id())
+    cluster.kill(*cluster.pids)
+    cluster.start(*cluster.pids)
+    rig.until(lambda: fullest_disk(cluster) < before / 8, "the files to go")
 
 
 def test_of_more_than_a_thousand_ended_jobs_the_busiest_user_loses_the_oldest(up):

@@ -195,10 +195,10 @@ numbers, so a cut met the leader and etcd's quorum only by chance. Random cuts o
 
 Each kind is a story with drawn times, and the new ones go for the arguments in the documents. "A majority of the roster" invites cuts that creep, a machine
 at a time, or just after a death or a join. "Majorities meet" invites `amnesia`: let some lag, take away those who went on, and bring one back without its disk.
-With these, 2 of the first 5 creeping cuts took rounds back, and the first 7 faults of amnesia gave three new findings. The 217 faults of the rehearsal
+With these, 2 of the first 5 creeping cuts took rounds back, and the first 7 faults with lost disks gave three new findings. The 217 faults of the rehearsal
 on separate machines, of all kinds, showed only the known hole, twice, and finding 10.
 
-Since no machine needs a driver, several clusters run side by side, each with its own clients and record. That gave 77 minutes of record in 27, and sizes
+Since no machine needs a driver, several clusters run side by side, each with its own clients and record. That gave 77 minutes of record in 26, and sizes
 that had never been tried: 3, 4, 6, 8, 9 and 25 machines. Power cuts, slow disks and loss are drawn apart from the timetables, so they also strike in the midst of other faults.
 
 ## Findings of the third day
@@ -211,7 +211,7 @@ that had never been tried: 3, 4, 6, 8, 9 and 25 machines. Power cuts, slow disks
 10. **Event streams fell silent** on a live node that lagged, for as long as the client waited: 12 times in the rehearsal. The promise of a line every second had been
     listed as not checked. My first check of it also blamed the streams that a power cut had left hanging, and now demands the same process throughout.
 11. **A forgotten job's files stayed for good** if all nodes restarted just after. I was measuring memory, and saw 364 MB under a job of 270 variables. `test_limits` has it.
-12. **A node that started on a full disk kept the 5 MB that it had measured then**, and paused and refused jobs after the disk was freed. Eighteen drawn faults
+12. **A node that started on a full disk kept the 5 MB that it had measured then**, and paused and refused jobs after the disk was freed. Thirteen drawn faults
     with full disks had passed, because my own story ended with a restart. I thought of it when I read the new rule about seven eighths of `--disk`.
 
 The checker had two faults of its own. It let a running job that learns give any round's weights, or none. And it would have called a round "saved during a shortage"

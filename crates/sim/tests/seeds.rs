@@ -103,7 +103,7 @@ fn a_store_that_is_founded_beyond_a_cut_takes_nothing_back() {
 /// one that wrote a ledger's rounds for ever.
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [4_000_002_377, 4_000_002_570, 4_000_002_582, 2_000_002_639, 1_000_000_075] {
+    for seed in [4_000_002_377, 4_000_002_570, 4_000_002_582, 2_000_002_639, 1_000_000_075, 5515, 7899, 11_640] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }

@@ -93,7 +93,9 @@ impl<W: Word> Solver for TileSolver<W> {
         }
         let labels = decode_labels(&turn.record.output, rect);
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
-        let mut sheet = loader.load(turn.state, labels.as_deref())?;
+        // Blocks can sleep on only with the labels that they were kept with.
+        let state = if labels.is_some() { turn.state } else { &[] };
+        let mut sheet = loader.load(state, labels.as_deref())?;
         if before.is_labeled && sheet.input_hash() != before.input_hash {
             return Err(InputError::changed_near(&*self.grid, rect));
         }

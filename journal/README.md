@@ -25,6 +25,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Making marginals converge](making-marginals-converge.md) | What goes wrong when all tiles step at once |
 | [What learning learns](what-learning-learns.md) | Why the likelihood alone made the model worse |
 | [The step under a lag](the-step-under-a-lag.md) | How to move the weights on a gradient that is four rounds old |
+| [A lag that follows the scenes](a-lag-that-follows-the-scenes.md) | How long a lag hides a freeze, and who can afford one |
 
 | Region graphs | |
 |---|---|

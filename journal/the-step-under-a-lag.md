@@ -47,3 +47,5 @@ The default stays 4: 8 takes about 1.7 times the rounds for every user, which is
 
 We weighed a default of 8 once more, and kept 4: rounds grow with the lag, and blending beats nested training by only 3.1 times on Landsat as it is. On the final
 engine a lag of 4 gave 1.13 and 1.10 with rounds of 0.9 s. We chose that size to lie just inside the bar's second; the miss with shorter rounds stands.
+
+The default [no longer is 4 for everybody](a-lag-that-follows-the-scenes.md).

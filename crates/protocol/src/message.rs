@@ -170,6 +170,8 @@ pub struct Report {
     pub appetite: Appetite,
     pub input_errors: Vec<(JobId, InputError)>,
     pub disk_error: Option<String>,
+    /// Whether it can still write ledgers, as it can while it merely has no room for copies.
+    pub can_witness: bool,
     pub disk_used: u64,
     pub leaving: bool,
     /// See [`Voice::Blank`](crate::Voice::Blank).

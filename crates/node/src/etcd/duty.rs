@@ -60,7 +60,8 @@ pub fn duty(view: &View, on_disk: Option<Ticket>, now: Instant) -> Option<Duty> 
     // Without word from a majority, this charter may be as old as the disk.
     let answers = |host: &Host| view.voice(host, view.heard(&host.address).is_some());
     let is_stopped_voter = on_disk.is_some() && view.me.sitting.is_none() && seat.is_some_and(|seat| seat.voter);
-    if is_stopped_voter && view.waited(now) >= ELECTION && charter.vouched(answers) {
+    // An old disk would roll the store back under its own name, and rulings could no longer be told apart.
+    if is_stopped_voter && !view.has_forgotten && view.waited(now) >= ELECTION && charter.vouched(answers) {
         return Some(Duty::RestartInPlace);
     }
     next_store(view, charter, offer, now).map(Duty::Found)

@@ -156,7 +156,8 @@ impl Etcd {
                     "this node's disk is older than the others remember, so it must catch up before it counts"
                 );
                 tell(Input::Outdated);
-                steward.watch(|view| (!view.is_outdated).then_some(())).await;
+                // It may be found out a second time before this task sees that the first was taken in.
+                steward.wait_for(Duration::from_millis(200), |view| (!view.is_outdated).then_some(())).await;
             }
         }
     }

@@ -95,6 +95,8 @@ pub struct View {
     pub seeds: Vec<String>,
     /// Its disk has turned out to be an old one, and the protocol has yet to take that in.
     pub is_outdated: bool,
+    /// It has turned out so, and the node has not caught up since. Unlike being blank, this is never a new node's state.
+    pub has_forgotten: bool,
     charter: Option<Charter>,
     ages: Ages,
     contacts: BTreeMap<String, Contact>,
@@ -119,6 +121,7 @@ impl View {
             me,
             seeds,
             is_outdated: false,
+            has_forgotten: false,
             charter,
             ages,
             contacts,
@@ -152,7 +155,11 @@ impl View {
             // The new store may give the number of a roster that never took office to another.
             self.me.caught_up = self.me.caught_up.map(|_| 0);
         }
-        self.spares.retain(|spare| charter.hosts().all(|host| host.address != *spare));
+        // A spare's sibling on the roster makes it useless, and it would keep another machine's from being noted.
+        let machine = |spare: &String| self.standing(spare).map(|standing| &standing.host.machine);
+        let is_covered =
+            |spare: &String| charter.hosts().any(|it| it.address == *spare || machine(spare) == Some(&it.machine));
+        self.spares = self.spares.iter().filter(|spare| !is_covered(spare)).cloned().collect();
         self.charter = Some(charter);
         let known = self.circle();
         self.contacts.retain(|address, _| known.contains(address));
@@ -240,7 +247,7 @@ impl View {
     fn note_ages(&mut self, theirs: &Ages) {
         let me = self.me.host.address.as_str();
         if theirs.of(me) > self.ages.of(me) {
-            (self.me.caught_up, self.is_outdated) = (None, true);
+            (self.me.caught_up, self.is_outdated, self.has_forgotten) = (None, true, true);
         }
         let is_named = |address: &str| self.charter.iter().flat_map(Charter::hosts).any(|host| host.address == address);
         self.ages.merge(theirs, |address| address == me || is_named(address));
@@ -261,6 +268,7 @@ impl View {
     pub fn catch_up(&mut self, epoch: Option<Epoch>) {
         self.is_outdated &= epoch.is_some();
         self.me.caught_up = epoch.filter(|_| !self.is_outdated);
+        self.has_forgotten &= self.me.caught_up.is_none();
     }
 
     fn note_spare(&mut self, caller: &Standing) {

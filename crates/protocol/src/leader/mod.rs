@@ -193,7 +193,7 @@ impl Leader {
     /// roster, and as many machines as a majority of replicas.
     fn show(&mut self, cx: &Context, id: JobId) {
         let Some(job) = self.jobs.get(&id) else { return };
-        let able = self.peers.up.values().filter(|peer| peer.disk_error.is_none()).count();
+        let able = self.peers.up.values().filter(|peer| peer.can_witness).count();
         let is_witnessed = |version: &Version| {
             let has_it = |peer: &Peer| peer.ledgers.get(&id).is_some_and(|report| report.durable.covers(version));
             self.peers.up.values().filter(|peer| has_it(peer)).count() * 2 > able

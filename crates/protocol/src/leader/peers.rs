@@ -92,6 +92,7 @@ pub struct Peer {
     pub reassigned: u64,
     pub input_errors: Vec<(JobId, InputError)>,
     pub disk_error: Option<String>,
+    pub can_witness: bool,
     pub disk_used: u64,
     pub leaving: bool,
     pub is_blank: bool,

@@ -41,7 +41,7 @@ impl Leader {
 
     /// Why nothing can be shown, if too few of the roster can witness it.
     pub(super) fn lack_of_backers(&self, cx: &Context) -> Option<String> {
-        let is_able = |address: &Address| self.peer_at(address).is_some_and(|peer| peer.disk_error.is_none());
+        let is_able = |address: &Address| self.peer_at(address).is_some_and(|peer| peer.can_witness);
         let list = cx.roster.as_ref()?.lists().find(|list| !is_majority(list, is_able))?;
         let (able, all) = (list.iter().filter(|address| is_able(address)).count(), list.len());
         let needed = all / 2 + 1;

@@ -64,6 +64,8 @@ impl Leader {
                     }
                 }
             };
+            // A refusal may be put off until the job turns up, and the answer then has more to wait for.
+            waiter.needs.take_if(|_| reply.is_err() && waiter.refusal.is_none());
             match reply.unwrap_or_else(|refusal| self.hedge(cx, refusal).map(Reply::Refused)) {
                 Some(reply) => cx.send(&waiter.from, Message::Answer(waiter.id, Box::new(reply))),
                 None if cx.since(waiter.since) < 2 * cx.config.failure_timeout => self.waiters.push(waiter),

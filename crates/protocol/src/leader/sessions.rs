@@ -94,7 +94,7 @@ impl Leader {
         (peer.report, peer.last_heard, peer.view, peer.disk_used) =
             (report.number, cx.now, report.view, report.disk_used);
         (peer.loads, peer.appetite) = (std::mem::take(&mut report.loads).into_iter().collect(), report.appetite);
-        peer.is_blank = report.is_blank;
+        (peer.is_blank, peer.can_witness) = (report.is_blank, report.can_witness);
         for ledger in &report.ledgers {
             peer.ledgers.insert(ledger.job, *ledger);
             peer.unequal.insert(ledger.job);

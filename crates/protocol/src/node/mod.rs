@@ -285,6 +285,7 @@ impl Node {
             appetite: self.worker.appetite(&self.world),
             input_errors: self.programs.errors(),
             disk_error: self.disk_error().cloned(),
+            can_witness: self.storage.error().is_none(),
             disk_used: self.storage.bytes() + self.blobs.bytes(),
             leaving: self.leaving,
             is_blank: self.world.witness.is_blank(),

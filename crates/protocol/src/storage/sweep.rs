@@ -12,6 +12,10 @@ impl Storage {
     /// Cleans up, looks for damage at a slow pace, and tries a failed disk again.
     pub fn tick(&mut self, cx: &mut Context) {
         self.sweeping &= !std::mem::take(&mut self.sweep_failed);
+        // A burst must not keep its memory for good.
+        self.events.shrink_to(64);
+        self.queue.shrink_to(64);
+        self.waiting_reads.shrink_to(64);
         self.overflow.take_if(|(_, when)| cx.since(*when) > cx.config.failure_timeout);
         if !self.is_ready() {
             return;

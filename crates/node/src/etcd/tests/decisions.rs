@@ -300,6 +300,20 @@ fn nor_does_a_node_on_an_old_disk_however_long_it_waits() {
 }
 
 #[test]
+fn a_member_on_an_old_disk_does_not_roll_its_store_back() {
+    let mut world = World::new("abcde", 1);
+    let old = world.nodes[1].ages.clone();
+    world.run(2);
+    world.kill(&[0, 1]);
+    world.nodes[1].ages = old;
+    world.run(5);
+    world.start(1, false);
+    let deeds = world.run(25);
+    assert!(deeds.iter().all(|deed| !deed.contains("in place")), "{deeds:?}");
+    assert_eq!(world.store().unwrap().0, 2);
+}
+
+#[test]
 fn a_node_that_is_wiped_and_changes_sides_does_not_revive_the_roster_that_it_helped_to_replace() {
     let mut world = World::new("abcde", 1);
     (3..5).for_each(|i| world.nodes[i].side = 1);

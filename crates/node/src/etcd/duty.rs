@@ -38,7 +38,7 @@ pub enum Duty {
 impl fmt::Display for Duty {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Duty::Wipe => write!(out, "wipe the member, whose seat is gone"),
+            Duty::Wipe => write!(out, "wipe the member, whose seat is gone or whose data is old"),
             Duty::TakeSeat => write!(out, "take a seat"),
             Duty::RestartInPlace => write!(out, "restart in place, there being no quorum"),
             Duty::Found(charter) => write!(out, "found store {}", charter.generation.number),
@@ -49,7 +49,9 @@ impl fmt::Display for Duty {
 /// Decides, for a node whose disk holds the data of the seat `on_disk`.
 pub fn duty(view: &View, on_disk: Option<Ticket>, now: Instant) -> Option<Duty> {
     let seat = view.charter().and_then(|charter| charter.seat_of(&view.me.host.address));
-    if on_disk.is_some() && on_disk != seat.map(|seat| seat.ticket) {
+    // Old data would roll the store back under its own name, and its rulings could no longer be told apart.
+    let is_old = view.has_forgotten && view.me.sitting.is_none();
+    if on_disk.is_some() && (is_old || on_disk != seat.map(|seat| seat.ticket)) {
         return Some(Duty::Wipe);
     }
     let offer = view.me.offer?;
@@ -60,8 +62,7 @@ pub fn duty(view: &View, on_disk: Option<Ticket>, now: Instant) -> Option<Duty> 
     // Without word from a majority, this charter may be as old as the disk.
     let answers = |host: &Host| view.voice(host, view.heard(&host.address).is_some());
     let is_stopped_voter = on_disk.is_some() && view.me.sitting.is_none() && seat.is_some_and(|seat| seat.voter);
-    // An old disk would roll the store back under its own name, and rulings could no longer be told apart.
-    if is_stopped_voter && !view.has_forgotten && view.waited(now) >= ELECTION && charter.vouched(answers) {
+    if is_stopped_voter && view.waited(now) >= ELECTION && charter.vouched(answers) {
         return Some(Duty::RestartInPlace);
     }
     next_store(view, charter, offer, now).map(Duty::Found)

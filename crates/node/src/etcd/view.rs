@@ -95,7 +95,7 @@ pub struct View {
     pub seeds: Vec<String>,
     /// Its disk has turned out to be an old one, and the protocol has yet to take that in.
     pub is_outdated: bool,
-    /// It has turned out so, and the node has not caught up since. Unlike being blank, this is never a new node's state.
+    /// It has turned out so in this life of the node. To catch up does not make its member's data any newer.
     pub has_forgotten: bool,
     charter: Option<Charter>,
     ages: Ages,
@@ -268,7 +268,6 @@ impl View {
     pub fn catch_up(&mut self, epoch: Option<Epoch>) {
         self.is_outdated &= epoch.is_some();
         self.me.caught_up = epoch.filter(|_| !self.is_outdated);
-        self.has_forgotten &= self.me.caught_up.is_none();
     }
 
     fn note_spare(&mut self, caller: &Standing) {

@@ -7,7 +7,7 @@ a pixel at noise 11, 14, 17 and 24, Venus cost 400 ns a pixel a pass, and an edg
 The development host ran at a load of 20 to 100, and had no cycle counters. There we trusted the shares of a profile and
 exact counts (sweeps, widths, bytes), and times only roughly.
 
-## Where it stands
+## Where it stood after the first day
 
 On a quiet AMD EPYC with AVX2 and no AVX-512: the whole process, in ns a pixel, alternating with the `baseline` commit.
 Medians of three runs (baseline) and six (a8ae4a4).
@@ -154,9 +154,12 @@ under the seams' new multipliers, and read only if it wakes. The input's hash is
 Over five scenes of three or four rounds, that took 23 to 42% off the time, on the busy host.
 
 - **A trap that no test had met:** a sleeper's term rests on the messages that it sent to its left and above, and those lie in the *other* block. If that one comes back as a sketch, the
-  term is false. So such a block is read and swept. `blocks_that_are_not_read_keep_the_bound_true` holds it to that.
+  term is false. So such a block is read and swept. `blocks_that_are_not_read_keep_the_bound_true` holds it to that. Its first form, which looked for a slack below 0, passed without the fix.
+- **Two mistakes reached main.** Unread blocks held a copy of their bytes, and the 16 MiB that this added to a tile's needs made small nodes refuse a small job; they now point into the old state.
+  And where the simulator garbles an output, a tile had a state but no labels, and panicked. We had run neither the cluster's tests nor the simulator before landing.
 - Yesterday, ending a round when its sweeps stall only gave more rounds. Now that rounds are cheap it saves 8%, if three looks take off less than an eighth. Two looks, or one, did worse.
-- A tile that carries a flow, or that still has unrest in round 6, reads everything as before. On 80 hard scenes, before that last rule, the time was the same (239 and 238 s), and so were the passes.
+- A tile that carries a flow, or that still has unrest in round 6, reads everything as before. On 80 hard scenes the same 79 passed before and after (one ran out of our 100 s), in 3,774 and 3,796 rounds.
+  Single scenes moved both ways: `strait` from 45 rounds to 21, `bay-wins-t64` from 126 to 231, and `strong-random-t64` now stalls at 0.11% where it had reached 0.09%.
 - In a model of over 22 megapixels a tile keeps 12 bytes a pixel, and logits needed 6 to 23. The blocks that do not fit are read again, so the gain there is smaller. We have not measured it.
 
 **Borders.** With tiles of 64, a third of the hot tiles ended round 1 just short of their aim and so sent exact offers, at 2.5 times the bytes, which nobody ever read. Within twice the
@@ -175,4 +178,4 @@ answer the guess, they shrink with it. Some of the saving went into finer offers
 **What did not pay:** strips of 4 or 5 sweeps, half or twice the claims in a palette's rest lane (better for logits, worse for hot spots), and no cuts in round 1. Writing the two axes of the
 rounding kernel as `[0, 1].map(..)` doubled its time, since the compiler did not inline that.
 
-**What is left.** On an ordinary folder nearly half the time goes before the first sweep: the kernel's copy of the scores 23%, the survey 16%, their hash 5%. In a hot spot the pass is still 40%.
+**What is left.** On an ordinary folder nearly half the time goes before the first sweep: the kernel's copy of the scores 23%, the survey 16%, their hash 5%. In a hot spot the pass is still 40%. That is on the Xeon. On the EPYC, over all three folders, the pass is 37%, the survey 12%, the copy 7% and rounding 5%.

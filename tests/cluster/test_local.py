@@ -1,6 +1,7 @@
 """`seamline cluster` and `seamline node` themselves, as CONTRACT.md gives them."""
 import os
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -107,3 +108,20 @@ def test_a_crowd_shares_one_session_so_that_its_solvers_give_way(up):
     cluster.kill(cluster.leader())
     rig.until(lambda: sum(node["trouble"] is None for node in cluster.nodes().values()) == 32, "all to follow the next")
     assert cluster.follow(*SMALL).job().answer == jobs.label(*SMALL).answer
+
+
+def test_a_node_that_started_on_a_full_disk_notices_when_it_is_freed(tmp_path):
+    """In a mount namespace, where a small file system can be had."""
+    script = """
+        mount -t tmpfs -o size=800m none . && cd "$PWD" && fallocate -l 600m filler
+        trap '"$0" cluster down c' EXIT
+        "$0" cluster up c --nodes 1 --threads 1
+        disk() { "$0" label mosaic:64x64 --cluster c --dry-run --json | grep -o '"disk_available_bytes":[0-9]*' | cut -d: -f2; }
+        before=$(disk)
+        rm filler
+        until [ "$(disk)" -gt $((before + 400000000)) ]; do sleep 0.2; done
+        "$0" label mosaic:64x64 --cluster c -o labels.npy
+    """
+    if subprocess.run(["unshare", "-m", "mount", "-t", "tmpfs", "none", tmp_path], capture_output=True).returncode:
+        pytest.skip("this takes the right to mount")
+    subprocess.run(["unshare", "-m", "timeout", str(rig.HANG_SECONDS), "bash", "-ec", script, jobs.binary()], cwd=tmp_path, check=True)

@@ -10,6 +10,10 @@ use seamline_protocol::{DiskOp, DiskReply};
 
 use crate::machine::free_disk_bytes;
 
+/// An empty folder of this name says how the files beside it are encoded: a name cannot be torn or have a byte flipped.
+/// The number goes up whenever an older disk would be misread.
+const FORMAT: &str = "format-2";
+
 /// Where a node's files are.
 pub(crate) enum Disk {
     /// Files that outlive the process.
@@ -30,6 +34,11 @@ impl Disk {
         let folder = std::path::absolute(data)?.join("files");
         let missing = folder.ancestors().take_while(|path| !path.exists()).count();
         fs::create_dir_all(&folder)?;
+        if !data.join(FORMAT).exists() && fs::read_dir(&folder)?.next().is_some() {
+            let fix = "fetch its results with that version, and then start on an empty folder";
+            return Err(io::Error::other(format!("another version of Seamline wrote it, in another format; {fix}")));
+        }
+        fs::create_dir_all(data.join(FORMAT))?;
         // Whoever made `data` just now may not have synced its name, hence two more than were missing.
         for path in folder.ancestors().take(missing.max(2) + 1) {
             File::open(path).map_or(Ok(()), |folder| folder.sync_all())?;
@@ -46,10 +55,12 @@ impl Disk {
         Disk::Scratch(HashMap::new())
     }
 
-    /// The bytes that the files may grow to: what they have now, and nine tenths of what is free.
+    /// The [bytes that the files may grow to](capacity_bytes).
     pub fn capacity_bytes(&self) -> io::Result<u64> {
-        let used: u64 = self.list()?.iter().map(|(_, bytes)| bytes).sum();
-        Ok(used + free_disk_bytes(&self.folder())? / 10 * 9)
+        match self {
+            Disk::Durable { folder, .. } => capacity_bytes(folder),
+            Disk::Scratch(_) => Ok(free_disk_bytes(&self.folder())? / 10 * 9),
+        }
     }
 
     /// Does an operation. An error names the file and the cause.
@@ -67,7 +78,7 @@ impl Disk {
         outcome.map_err(|error| format!("cannot {verb} {}: {error}", self.folder().join(name).display()))
     }
 
-    fn folder(&self) -> PathBuf {
+    pub fn folder(&self) -> PathBuf {
         match self {
             Disk::Durable { folder, .. } => folder.clone(),
             Disk::Scratch(_) => std::env::temp_dir(),
@@ -162,6 +173,12 @@ impl Disk {
     }
 }
 
+/// The bytes that a folder's files may grow to: what they have now, and nine tenths of what is free.
+pub(crate) fn capacity_bytes(folder: &Path) -> io::Result<u64> {
+    let used: u64 = fs::read_dir(folder)?.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum();
+    Ok(used + free_disk_bytes(folder)? / 10 * 9)
+}
+
 /// Replaces a file, durably and all at once, by one that only its owner can read.
 pub(crate) fn replace_file(path: &Path, content: impl AsRef<[u8]>) -> io::Result<()> {
     let folder = path.parent().ok_or(ErrorKind::InvalidInput)?;
@@ -202,6 +219,18 @@ mod tests {
             }
             assert!(ask(read("a", 0, 1)).is_err() && ask(DiskOp::Sync("a".into())).is_err());
         }
+    }
+
+    #[test]
+    fn files_of_another_format_are_refused_and_left_alone() {
+        let data = tempfile::tempdir().unwrap();
+        Disk::durable(data.path()).unwrap().perform(append("log", &["record"])).unwrap();
+        drop(Disk::durable(data.path()).unwrap());
+        fs::remove_dir(data.path().join(FORMAT)).unwrap();
+        for _ in 0..2 {
+            assert!(Disk::durable(data.path()).is_err_and(|error| error.to_string().contains("another version")));
+        }
+        assert_eq!(fs::read(data.path().join("files/log")).unwrap(), b"record");
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! One node of a cluster: the driver, with sockets to its peers and clients and a way to the store.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use crate::disk::Disk;
+use crate::disk::{Disk, capacity_bytes};
 use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig};
 use crate::net::{self, Links, Traffic};
@@ -26,6 +27,8 @@ const LISTEN_BACKLOG: u32 = 4096;
 
 /// How long a leaving node waits for its seat to move. After that it moves as a dead node's does.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
+
+const MEASURE_DISK_EVERY: Duration = Duration::from_secs(4);
 
 /// A running node. To drop it is to crash it, which is always safe.
 pub struct Node {
@@ -55,6 +58,7 @@ impl Node {
         let links = Links::new(&config.cluster, identity.client, traffic.clone());
         let surroundings =
             Cluster { links: links.clone(), store: store.clone(), runtime: store_thread.runtime.clone() };
+        let files = disk.folder();
         let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings, config.niceness)
             .map_err(no_thread)?;
 
@@ -63,6 +67,9 @@ impl Node {
         let peers = net::for_peers(peers.merge(store.routes()).merge(registry.clone().routes()));
         let mut tasks = JoinSet::new();
         tasks.spawn(registry.clone().tend(driver.clone()));
+        if config.disk_bytes.is_none() {
+            tasks.spawn(notice_freed_disk(files, disk_bytes, driver.clone()));
+        }
         let informed = driver.clone();
         tasks.spawn(store.clone().inform(move |input| informed.input(input)));
         let quotas = Arc::new(Quotas::new(config.memory_bytes));
@@ -94,6 +101,21 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.driver.stop();
+    }
+}
+
+/// A node that started on a full disk must not count on so little for life. To tell the leader takes a new session, so
+/// only a clear gain is passed on.
+async fn notice_freed_disk(files: PathBuf, mut bytes: u64, driver: Driver) {
+    loop {
+        tokio::time::sleep(MEASURE_DISK_EVERY).await;
+        let files = files.clone();
+        if let Ok(Ok(now)) = tokio::task::spawn_blocking(move || capacity_bytes(&files)).await
+            && now > bytes + bytes / 4
+        {
+            bytes = now;
+            driver.input(Input::DiskBytes(bytes));
+        }
     }
 }
 

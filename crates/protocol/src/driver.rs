@@ -30,6 +30,8 @@ pub enum Input {
     Roster(Roster),
     /// Other nodes have heard from this one at a later time than its disk knows of. It is blank again.
     Outdated,
+    /// Jobs may now use more disk than the node's profile said: so many bytes.
+    DiskBytes(u64),
 }
 
 /// Something for the driver to do. None of it may block the node.

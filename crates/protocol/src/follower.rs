@@ -83,7 +83,7 @@ impl Follower {
         }
     }
 
-    fn end_session(&mut self) {
+    pub fn end_session(&mut self) {
         (self.session, self.last_sent, self.is_current) = (None, None, false);
     }
 

@@ -158,7 +158,8 @@ fn lack_of_machines(cx: &Context, view: &View, peers: &Peers) -> Option<String> 
     (machines < replicas).then(|| match disk_error {
         Some((place, error)) => {
             let name = &view.members[place as usize].profile.name;
-            format!("{machines} machines are up with a disk that works; {replicas} replicas need {replicas} ({name}: {error})")
+            let machines = if machines == 1 { "1 machine is".into() } else { format!("{machines} machines are") };
+            format!("{machines} up with a disk that works; {replicas} replicas need {replicas} ({name}: {error})")
         }
         None if machines == 1 => format!("1 machine is up; {replicas} replicas need {replicas}"),
         None => format!("{machines} machines are up; {replicas} replicas need {replicas}"),

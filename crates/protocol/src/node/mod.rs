@@ -98,6 +98,11 @@ impl Node {
             Input::Disk(id, outcome) => self.disk_done(id, &outcome),
             Input::Store(id, outcome) => self.store_done(id, &outcome),
             Input::Outdated => self.world.witness.outdate(cx, &mut self.storage),
+            Input::DiskBytes(bytes) => {
+                cx.config.profile.disk = bytes;
+                // Only a session's first report carries the profile.
+                self.follower.end_session();
+            }
             Input::Roster(roster) => {
                 if cx.roster.replace(roster) != cx.roster {
                     self.leader.iter_mut().for_each(Leader::roster_changed);

@@ -28,7 +28,8 @@ Builds of the program, four at a time on eight cores each, after the first two c
 | And cold crates lightly optimised | 201 | 1,274 |
 | And `node` optimised for size | 187 | 1,224 |
 
-We took the last but one (cda8d06, a516928). `node` carries every packet, and we had no quiet machine on which to show that it loses nothing.
+We took the last but one, with a shorter list of cold crates, and with `node` in eight units so that nothing waits for it (cda8d06, a516928).
+The last we left: `node` carries every packet, and we had no quiet machine on which to show that it loses nothing.
 The wheel now shares all but four crates with the program, so after `make` it takes 40 s, where it took 136.
 
 **We had believed that the solver needs LTO**, having [once seen it 2.3 times slower without](the-time-of-make-test.md). It does not. Under callgrind, five jobs

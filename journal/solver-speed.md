@@ -178,4 +178,7 @@ answer the guess, they shrink with it. Some of the saving went into finer offers
 **What did not pay:** strips of 4 or 5 sweeps, half or twice the claims in a palette's rest lane (better for logits, worse for hot spots), and no cuts in round 1. Writing the two axes of the
 rounding kernel as `[0, 1].map(..)` doubled its time, since the compiler did not inline that.
 
+**The result**, on the EPYC: the mosaic takes 17% less time, and logits 35 to 40% less. That is 124 to 132 times alpha-expansion, where we had hoped for 130 on every seed.
+Logits of 180 or 21 labels still take 1.3 to 1.9 times the mosaic's time.
+
 **What is left.** On an ordinary folder nearly half the time goes before the first sweep: the kernel's copy of the scores 23%, the survey 16%, their hash 5%. In a hot spot the pass is still 40%. That is on the Xeon. On the EPYC, over all three folders, the pass is 37%, the survey 12%, the copy 7% and rounding 5%.

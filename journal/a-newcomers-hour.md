@@ -46,3 +46,24 @@ All ran. Before that we had run five of them and tried some sixty mistakes. Most
 **A miss.** The goal was five minutes from clone to picture. The picture takes under ten seconds, but `pip install .` took 5 min 5 s and
 24 core-minutes, with `CARGO_BUILD_JOBS=8` on a server under full load and with the crates already downloaded. On two cores it cannot be under five
 minutes. A published wheel would end that.
+
+## The second hour
+Somebody who had not read the engine followed the pages in a fresh clone at 932db76, and ran every fenced example again at 2bae626. The
+virtual environment was new; the machine was not, and had a compiler, etcd and the crates. `pip install .` now took 3 min 24 s, on eight jobs under load.
+This time we also did what the prose says, with nodes started by hand.
+
+The way back from a lost roster worked as written, three times: with four of seven nodes killed, and with two of three killed and new
+machines as seeds, started with the survivor or before it. The users and both jobs were kept. A script found each of the 130 commits that the repository named on `main`.
+
+| Found | Why no test had seen it | Now |
+|---|---|---|
+| The proof in grids.md failed in a scratch folder, where the index said to run it | The test lent `tools/` to every page | The page runs in the clone. The test lends scripts only to such pages, and holds them to `out/` |
+| The operator's audit ended in a traceback after the README's install, and then lacked a token | Tests have a release build and a cluster's folder | The guide sets both variables |
+| A conversion in graph-format.md wrote to the folder that the page had just made | It is only indented | Another name |
+| The README's and the tutorial's output had gone stale within hours, and so had the learned map | No test compares them | Made again. Still no test does |
+| The way back was two sentences in the middle of the store's theory, and the table of troubles said only to add machines | | It has steps, and a row in that table |
+| With no leader, `seamline nodes` and the page list dead machines as up, under a band that names them as down | We did not look into it | **Not mended**, only documented |
+| `cluster up` with new roots or threads reports success on a running cluster, and changes nothing until its nodes restart | The same | **Not mended**, only documented |
+| A node that has left stays on the page as down | The same | **Not mended**, only documented |
+
+Ray, S3, your own etcd and the launchers were read and not run.

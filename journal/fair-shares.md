@@ -1,6 +1,6 @@
 # Fair shares
 
-Issue 7 wants the slowest 1% of small jobs, beside a huge one, within 3 times their idle time plus 5 s. Nodes already took
+We want the slowest 1% of small jobs, beside a huge one, within 3 times their idle time plus 5 s. Nodes already took
 turns between *jobs*, so a user with ten got ten shares. The benchmark, `benches/fair_shares.py`, showed something worse.
 
 ## It was memory, not threads

@@ -85,7 +85,7 @@ rested. Now `--hard` has them work by turns, and pace is the lesser of the last 
 | Of two pairs | 1.29, 1.24, 1.18 | 1.47, 1.40, 1.45 |
 
 On 64 real machines the cores were then about 2% idle in an undisturbed job. That leaves no slack to hide a freeze in, so the better the balance,
-the worse the ratio that issue 4 asks for.
+the worse the ratio of a frozen run to a calm one.
 
 ## What a freeze costs, and a remedy that lost
 We blamed the window. But with `--nodes 36 --side 9216 --tile-micros 13000 --rounds 200 --freezes`, a window of 8 took 109.6 s and one of 16 took 108.6,

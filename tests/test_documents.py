@@ -1,5 +1,7 @@
 """Runs the examples in the documents: each page's fenced `sh` and `python` blocks, in order, in an empty folder.
 
+Only the pages that are to be run from the top of a clone find its scripts there, and they may write only into `out/`.
+
 A block that is only indented is not run. That is for what needs other machines, or the reader's own data.
 """
 import os
@@ -16,6 +18,7 @@ import jobs
 ROOT = Path(__file__).resolve().parent.parent
 EXAMPLE = re.compile(r"^```(sh|python)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 PAGES = [page for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))] if EXAMPLE.search(page.read_text())]
+IN_THE_CLONE = ("README.md", "tutorial.md", "grids.md")
 
 
 def script_of(page):
@@ -29,7 +32,8 @@ def script_of(page):
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
 def test_the_examples_run(page, tmp_path):
-    for name in ("examples", "tools"):
+    scripts = {"examples", "tools"} if page.name in IN_THE_CLONE else set()
+    for name in scripts:
         (tmp_path / name).symlink_to(ROOT / name)
     path = os.pathsep.join([str(Path(jobs.binary()).parent), str(Path(sys.executable).parent), os.environ["PATH"]])
     (tmp_path / "page.py").write_text(script_of(page))
@@ -38,6 +42,7 @@ def test_the_examples_run(page, tmp_path):
     finally:
         for cluster in [*tmp_path.glob("*/cluster.json"), *tmp_path.glob("out/*/cluster.json")]:
             jobs.run("cluster", "down", cluster.parent)
+    assert not scripts or {path.name for path in tmp_path.iterdir()} == scripts | {"page.py", "out"}
 
 
 def anchors(page):

@@ -45,7 +45,7 @@ const SWEEPS_MAX: u32 = 6;
 const ROUNDS_BETWEEN_CUTS: Round = 8;
 const FIRST_CUTS: Round = 4;
 
-/// From this round on, slack is reason enough to widen a block, and a tile with unrest takes no short cuts.
+/// From this round on, every block is swept, slack is reason enough to widen one, and a tile with unrest takes no short cuts.
 const STUCK_ROUND: Round = 6;
 
 /// Under a table, flows make a round about four times as dear. So they wait for this round, by which sweeps alone have
@@ -92,7 +92,8 @@ impl<'s, 'a, W: Word> Work<'s, 'a, W> {
         let carries = self.orders.unrest > 0 && (!self.blanks.is_empty() || !news.is_empty());
         let (mut cuts_paid, mut routes, mut slacks) = (false, Default::default(), Vec::new());
         let is_thorough = carries || (self.orders.unrest > 0 && self.orders.round >= STUCK_ROUND);
-        self.wake_first(is_thorough)?;
+        // Slack that lasts so long has to travel, and through blocks that have none of their own.
+        self.wake_first(carries || self.orders.round >= STUCK_ROUND)?;
         for look in 0..SWEEPS.len() {
             if carries && look == 1 && self.may_route(news) {
                 routes = route(self.sheet, news, &mut self.labels);
@@ -123,9 +124,9 @@ impl<'s, 'a, W: Word> Work<'s, 'a, W> {
     }
 
     /// Where blocks are still asleep from the last round, wakes those in trouble under the seams' new multipliers.
-    fn wake_first(&mut self, is_thorough: bool) -> Result<(), InputError> {
+    fn wake_first(&mut self, wakes_all: bool) -> Result<(), InputError> {
         let awake = self.sheet.blocks.iter().zip(&self.blanks.watched);
-        let needed: Vec<bool> = awake.map(|(block, &is_watched)| is_thorough || block.is_awake || is_watched).collect();
+        let needed: Vec<bool> = awake.map(|(block, &is_watched)| wakes_all || block.is_awake || is_watched).collect();
         if needed.contains(&false) {
             self.sheet.measure(&self.labels, &mut self.slack);
         }

@@ -1,6 +1,6 @@
 # The full job
 
-**The plan** was 16 machines, then 64, then 400. The figures are in [docs/performance.md](../docs/performance.md).
+**The plan** was 16 machines, then 64, then 400. The latest figures are in [docs/performance.md](../docs/performance.md).
 
 | Machines | What it showed | What we did |
 |---|---|---|
@@ -24,3 +24,36 @@ bottleneck. The machines were a different 64, and differ several-fold, but we di
 With TLS, fair shares and a new solver (af310e8) the job took 120 s on 96 machines, and one process gave the same digest. That is 0.29 µs a pixel a
 machine against 0.70, far more than the solver gained, which supports the guess that the first 64 were slow machines. We did not ask for 400 again:
 the refusal had been final for that size.
+
+## The third day: every row that 100 machines can show
+| Engine | Machines | Undisturbed | With faults | Sweeps | Border bytes a cut edge | One process |
+|---|---|---|---|---|---|---|
+| 1a6717b | 64 | 439 s | 537 s | 7.8 | 20.0 | 903 s, the same digest |
+| af310e8 | 96 | 120 s | | 7.3 | 7.8 | 961 s, the same digest |
+| 51f3923 | 95 | 156 s | 188 s | 5.1 | 6.5 | |
+| 543535b | 96 | 140 s | 162 s | 4.9 | 6.2 | |
+
+A third fewer sweeps, and slower. We take that for the machines: an hour earlier, before the solver's gain, these same ones took 0.41 µs a pixel each
+in the scaling runs, and now 0.34. One of them had stopped taking our files, hence the 95. The one change to the engine after 543535b
+(9c3314d) reaches only jobs of six rounds or more.
+
+**Admission stays as it is.** We looked for a tighter bound that is still true. But a tile of the worst data keeps 12 bytes a pixel, which is 480 GB, and three copies of
+that alone are twice the disks of 96 machines. Keeping less would change the bits and slow the blanks; admitting on a guess would give up promise 5.
+
+**Cold files.** The second day's read-ahead named the next tile *of the same task*. A task is 25 ms and so is a tile, so in round 1 it had mostly nothing to name.
+A task now knows the tile after its last, in the next shard if need be (4778d2f). The ratio on three machines went from 2.9, 2.8 and 3.0 to 1.7, 2.5 and 2.3, though these were faster machines,
+and it is still a miss. The profile bore out our first guess: the core never waits for the disk, and spends 60% of its time on the page cache. On one of those
+machines, reading 1.2 GB in a tile's pattern from a script cost:
+
+| | Seconds of the kernel | Wall |
+|---|---|---|
+| Advice and then reads, as we do | 0.72 to 1.17 | 0.79 to 1.42 |
+| The same, dropping the pages behind | 0.90, 0.97 | 0.98, 1.09 |
+| Plain sequential reads | 0.84 | 0.96 |
+| `O_DIRECT` | 0.35 | 1.04 |
+| `O_DIRECT` from 8 threads | 0.29 | 0.57 |
+
+So direct reads into a tile's buffer are the next thing to build. On our own host they had gained little, and we learned of the difference with 25 minutes left.
+
+**What we did not get.** Scaling and cold files have three runs each, the full job two, and freezes and the slow node one. Half an hour of machines goes fast when a run
+takes four minutes, and we spent some of it on [an idea that lost and a fault that we had not expected](stragglers.md).

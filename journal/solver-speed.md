@@ -182,3 +182,16 @@ rounding kernel as `[0, 1].map(..)` doubled its time, since the compiler did not
 Logits of 180 or 21 labels still take 1.3 to 1.9 times the mosaic's time.
 
 **What is left.** On an ordinary folder nearly half the time goes before the first sweep: the kernel's copy of the scores 23%, the survey 16%, their hash 5%. In a hot spot the pass is still 40%. That is on the Xeon. On the EPYC, over all three folders, the pass is 37%, the survey 12%, the copy 7% and rounding 5%.
+
+## What resting blocks cost
+The whole suite caught what our sample of hard scenes had not. A model of two labels in tiles of 5 pixels, which had converged in 55 rounds, now stalled at 0.22%
+after 224. Of eight such scenes, four had become two to four times slower. We first blamed the looser guess at the seams. To undo that passed the one test, in 199 rounds, and left
+the others as slow. Trying each change alone found the cause: a block with no slack of its own was no longer swept, and so passed no multiplier on.
+
+| Rounds on eight seeds | | | | | | | | |
+|---|---|---|---|---|---|---|---|---|
+| Before blocks could rest (af310e8) | 55 | 30 | 32 | 6 | 21 | 29 | 52 | 24 |
+| Resting (932db76) | stalled | 21 | 60 | 6 | 24 | 76 | 205 | 46 |
+| Resting only until round 6 (9c3314d) | 55 | 21 | 35 | 6 | 22 | 28 | 47 | 34 |
+
+The scenes are those of `test_two_labels_reach_the_minimum_cut` at strength 150, with the seeds 150 and 1 to 7. A job that ends within five rounds keeps the whole gain.

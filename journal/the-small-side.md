@@ -77,3 +77,18 @@ leader's side, with a cancel on the way and the leader killed as the cut heals, 
 We also stopped judging more than a window ahead of what is shown, expecting that to mend the disks. It mended neither seed. It stays, since logs cannot be folded beyond what is shown.
 
 The list of users had the first hole too: a revocation was confirmed by most nodes that are up. It now needs the roster's majority as well.
+
+## 5. What a second reader found
+
+Somebody who had not written any of this read it for twelve minutes, and found more than the seeds had, since the simulator has no etcd.
+
+| Finding | Fix (9425af3, 932db76, 543535b) |
+|---|---|
+| A member on an old disk could restart in place. That rolls the store back under its own name, so the ballot is no help | A node that is found out wipes its member |
+| A lost wake-up left a node blank for life | It looks again |
+| Siblings on one machine filled the list of spares, and kept new machines off the roster | They are dropped |
+| A node that merely had no room for copies did not count as a witness | It does |
+| A disk from before these changes was silently misread | It is refused |
+
+**Still open.** Deleting `DATA/etcd` by hand starts the generations again at 1, so hole 3 is open for older jobs until they catch up with their rulings.
+And about one simulated seed in 5,000 ends with a node a few kilobytes above the idle allowance for memory (2000001267, just before 9425af3). We do not know what it holds.

@@ -51,6 +51,10 @@ was wrong too: on a machine of one core, a slow leader's own solver then stood s
 
 Still weak: early in a job, when every node opens its connections at once, 2, 2 and 17 live nodes were late enough to be taken for dead. They came back within seconds.
 
+**What that short trial missed.** We chose by the mosaic alone. [The whole benchmark](../docs/performance.md#1000-nodes), run only on the final engine, kept one store through
+every job. But it replaced the store during `cluster up` in two runs of three, and an empty round now takes 0.8 s where it took 0.24. The suspects for that are the shared
+session, the niceness, the links' new windows and the roster's majorities. None was tried alone.
+
 ## A link that stays dead
 Two workers that heard the leader but not each other held up their job in silence. We could have paused it with a reason, or moved shards apart, which takes a search
 and may have no solution. Instead packets go by way of a third node. Only requests are watched, since whoever lacks data asks for it, so a healthy cluster pays

@@ -35,7 +35,7 @@ than the order. That was a wrong conclusion. With the same seeds, the three vari
 | **In the order of submission** (535af9c) | 1.31 | 0.62 | 0.30 |
 | And small jobs count twice against long ones | 1.22 | 0.67 | 0.26 |
 
-The third gains too little to give up equal shares between users. Whoever keeps enough jobs in the cluster can still exceed any allowance.
+Alone on the host, with the day's quicker solver too, the first three seeds then gave 0.73, 0.24 and 0.15 (543535b). The third variant gains too little to give up equal shares between users. Whoever keeps enough jobs in the cluster can still exceed any allowance.
 
 ## What lost
 

@@ -107,3 +107,15 @@ ideal here was far slower on real machines. Simulated seconds, one run each, at 
 
 We take the 8.6 s to be the failure timeout, twice: once to give up the leader, and once for its successor to give up waiting
 for nodes that are frozen or dead. While there is no leader every node reads the store twice a second.
+
+## The hundred thousand again, on the finished engine
+
+`seamline-sim sweep 100000` at 9c3314d: **7 seeds fail**, none of them among the first 40,000. All of 10,000 [with a roster](the-small-side.md) pass, from 8,000,020,000.
+No seed gave a wrong bit. They were found after the last check on machines had begun, and are not mended.
+
+| Seeds | What happens |
+|---|---|
+| 46603, 51518, 92533 | A node of 1.5 to 5 MB holds 7 to 36% more memory than it may, for a moment at least. The cause is not known |
+| 44815, 58089 | A node ends some 10 KB above the idle allowance |
+| 50768 | With `--replicas 1`, a new leader takes a shard for lost a moment before its holder joins. The job then stands still, and says that it runs |
+| 79549 | A store **without a roster** loses all its data as four new nodes join. One of those leads, and takes a confirmed job for a new one. Only a user's own etcd has no roster, and we [trust that to keep its data](../docs/guarantees.md#not-kept) |

@@ -31,7 +31,7 @@ the refusal had been final for that size.
 | 1a6717b | 64 | 439 s | 537 s | 7.8 | 20.0 | 903 s, the same digest |
 | af310e8 | 96 | 120 s | | 7.3 | 7.8 | 961 s, the same digest |
 | 51f3923 | 95 | 156 s | 188 s | 5.1 | 6.5 | |
-| 543535b | 96 | 140 s | 162 s | 4.9 | 6.2 | |
+| 543535b | 96 | 140 s | 162 s | 4.9 | 6.2 | 843 s at 9c3314d, the same digest |
 
 A third fewer sweeps, and slower. We take that for the machines: an hour earlier, before the solver's gain, these same ones took 0.41 µs a pixel each
 in the scaling runs, and now 0.34. One of them had stopped taking our files, hence the 95. The one change to the engine after 543535b

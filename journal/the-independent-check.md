@@ -217,6 +217,35 @@ that had never been tried: 3, 4, 6, 8, 9 and 25 machines. Power cuts, slow disks
 The checker had two faults of its own. It let a running job that learns give any round's weights, or none. And it would have called a round "saved during a shortage"
 that was saved before, and first seen 30 s later: one was seen after 27. Both changes were reviewed by somebody else.
 
+Findings 7 to 12 were mended the same afternoon. The regression tests are `test_small_side` for 5, 8 and 9, the simulator's seeds with a roster for 7,
+`streams_keep_talking` for 10, `test_limits` for 11 and `test_local` for 12. `test_history.py` now forges its record in 54 ways.
+
+## The whole check again, after the last fix
+
+On 9c3314d, with fresh seeds, once. The machines had one core each, and each cluster's clients had a machine of four. Faults are counted from each machine's own notes of what
+it did or found on waking, but loss and slow disks from their plan. A power cut of all counts once for each cluster that it struck. [The kinds](../docs/guarantees.md#the-last-check) are in the list of promises.
+
+| Machines | Timetable, beside power cuts, loss and slow disks | Seed | Seconds | Faults | Jobs | Requests | Breaches |
+|---|---|---|---|---|---|---|---|
+| 5 | None, and no recomputation allowed | 1684351 | 555 | 23 | 838 | 31,416 | 0 |
+| 7 | All kinds | 1684352 | 554 | 33 | 658 | 34,922 | 0 |
+| 7 | Cuts | 1684353 | 554 | 29 | 743 | 29,629 | 0 |
+| 9 | All kinds | 1684354 | 555 | 33 | 851 | 43,001 | 0 |
+| 5 | Disks and crashes, under models of up to 320 x 320 | 4757061 | 542 | 33 | 402 | 28,105 | 0 |
+| 7 | All kinds | 4757062 | 544 | 29 | 613 | 34,097 | 0 |
+| 6 | All kinds | 4757063 | 545 | 30 | 957 | 35,182 | 0 |
+| 3 | All kinds | 4757064 | 543 | 30 | 544 | 23,862 | 0 |
+| 7 | Disks, clocks, freezes and second faults | 4757065 | 543 | 37 | 1,177 | 43,077 | 0 |
+| 23 | All kinds | 5979152 | 523 | 27 | 879 | 74,057 | 0 |
+| | | | **5,458** | **304** | **7,662** | **377,348** | |
+
+Of the jobs that finished, 3,478 labeled, 1,642 found marginals and 1,845 learned; 425 used weights, 402 a warm start and 131 `--tighten`. The control without `fsync`
+broke `nothing_is_lost` 98 times in two power cuts. As on the first day it lost whole jobs, so `nothing_is_recomputed` has still failed only on a forgery.
+
+**What this does not show.** The hour is a sum: no cluster lived for more than ten minutes, so nothing that wears out slowly would be seen. The jobs are small. And the
+rehearsal found less than a few minutes of aimed faults did, so a clean run says most about the stories that we have thought of. A power cut of all machines costs about 10 s
+without a new round, and faults on top of each other cost up to 72 s, for 52 of which too few machines were up.
+
 ## Fault tests that their authors changed
 
 | Change | Verdict |

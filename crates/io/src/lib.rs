@@ -23,7 +23,7 @@ pub use mosaic::Mosaic;
 pub use npy::Element;
 pub use output::{
     BeliefFile, CertificateFile, Finished, GraphLabelFile, GraphMarginalFile, LabelFile, OutputError, Staged, colour,
-    export,
+    export, leftovers,
 };
 pub use scenes::{ImageFolder, Parcels, SceneSet, annotated};
 pub use size::Size;

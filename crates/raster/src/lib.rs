@@ -1,8 +1,7 @@
 //! Maps in and out: GeoTIFF, VRT mosaics and Zarr, at a path, `https://` or `s3://`, a window at a time.
 //!
 //! ```text
-//! name --describe--> Raster --open--> Image --Scored--> Grid          tiles --> Canvas --> piece --+
-//!                                                                                  Output::publish <--+
+//! name --describe--> Raster --open--> Image --Scored--> Grid          tiles --Encoder--> blocks --Output--> OUT
 //! ```
 //!
 //! | Module | Purpose |
@@ -36,7 +35,7 @@ use nodata::Nodata;
 pub use read::lent::{Array, Loan};
 pub use read::{Header, Raster};
 pub use scenes::RasterScenes;
-pub use write::{Canvas, Content, NO_CLASS, Output, Product, Provenance};
+pub use write::{Attempt, Block, Content, Encoder, NO_CLASS, Output, PieceWriter, Prepared, Product, Provenance, z_order};
 
 /// The kinds of raster file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ mod certificate;
 mod export;
 mod graph;
 mod labels;
+pub mod leftovers;
 mod picture;
 mod staged;
 

@@ -12,6 +12,7 @@ use rustix::fs::{Access, access, fstatvfs};
 use tempfile::{Builder, TempPath};
 
 use super::OutputError;
+use super::leftovers::hidden_prefix;
 use crate::Size;
 use crate::access::{Pinned, to_write};
 
@@ -66,9 +67,10 @@ impl Finished {
     pub fn publish(self) -> Result<(), OutputError> {
         let Finished(staged) = self;
         let folder = folder_of(&staged.target);
+        let prefix = hidden_prefix(&staged.path);
         staged.write(|file| {
             // A link cannot replace a file, so the rename needs a name to start from.
-            let named = nameless::link(file, folder).or_else(|_| copy(file, folder))?;
+            let named = nameless::link(file, folder, &prefix).or_else(|_| copy(file, folder, &prefix))?;
             named.persist(&*staged.target)?;
             // The result is in place. Not every folder can be opened or synced, and that is no reason to call it lost.
             let _ = File::open(folder).and_then(|folder| folder.sync_all());
@@ -93,15 +95,9 @@ fn folder_of(file: &Path) -> &Path {
     file.parent().expect("the path is absolute and names a file")
 }
 
-fn temporary_name() -> Builder<'static, 'static> {
-    let mut builder = Builder::new();
-    builder.prefix(".seamline-");
-    builder
-}
-
 /// For file systems on which a nameless file cannot be given a name.
-fn copy(mut file: &File, folder: &Path) -> io::Result<TempPath> {
-    let mut named = temporary_name().permissions(Permissions::from_mode(MODE)).tempfile_in(folder)?;
+fn copy(mut file: &File, folder: &Path, prefix: &str) -> io::Result<TempPath> {
+    let mut named = Builder::new().prefix(prefix).permissions(Permissions::from_mode(MODE)).tempfile_in(folder)?;
     file.rewind()?;
     io::copy(&mut file, named.as_file_mut())?;
     named.as_file().sync_all()?;
@@ -126,10 +122,10 @@ mod nameless {
         }
     }
 
-    pub fn link(file: &File, folder: &Path) -> io::Result<TempPath> {
+    pub fn link(file: &File, folder: &Path, prefix: &str) -> io::Result<TempPath> {
         let source = format!("/proc/self/fd/{}", file.as_raw_fd());
         let link = |name: &Path| Ok(linkat(CWD, &source, CWD, name, AtFlags::SYMLINK_FOLLOW)?);
-        Ok(temporary_name().make_in(folder, link)?.into_temp_path())
+        Ok(Builder::new().prefix(prefix).make_in(folder, link)?.into_temp_path())
     }
 }
 
@@ -141,7 +137,7 @@ mod nameless {
         tempfile::tempfile_in(folder)
     }
 
-    pub fn link(_: &File, _: &Path) -> io::Result<TempPath> {
+    pub fn link(_: &File, _: &Path, _: &str) -> io::Result<TempPath> {
         Err(ErrorKind::Unsupported.into())
     }
 }
@@ -157,7 +153,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut file = tempfile::NamedTempFile::new_in(&folder).unwrap().into_file();
         file.write_all(b"whole").unwrap();
-        assert!(nameless::link(&file, folder.path()).is_err());
+        assert!(nameless::link(&file, folder.path(), "").is_err());
 
         let path = folder.path().join("out");
         Staged { file, path: path.clone(), target: to_write(&path).unwrap() }.finish().unwrap().publish().unwrap();

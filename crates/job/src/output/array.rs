@@ -1,10 +1,10 @@
 //! The labels or the marginals of a grid as a plain array or a picture.
 
-use seamline_io::{BeliefFile, LabelFile, OutputError};
+use seamline_io::{BeliefFile, Finished, LabelFile, OutputError};
 use seamline_model::{Rect, TileId, Tiling};
 use serde_json::Value;
 
-use super::{Claimed, Destination, Sink};
+use super::{Claimed, Destination, Sink, garbled};
 use crate::{About, Goal, Map, Task};
 
 struct ArraySink {
@@ -35,7 +35,7 @@ impl Sink for ArraySink {
     }
 
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {
-        let (rect, labels, garbled) = (self.tiling.rect(tile), self.tiling.shape().labels, || self.to.garbled(tile));
+        let (rect, labels, garbled) = (self.tiling.rect(tile), self.tiling.shape().labels, || garbled(&self.to.path, tile));
         match &mut self.file {
             File::Labels(file) => file.write(rect, &self.map.decode_labels(output, rect).ok_or_else(garbled)?),
             File::Marginals(file) => {
@@ -44,13 +44,12 @@ impl Sink for ArraySink {
         }
     }
 
-    fn publish(self: Box<Self>, _: &Value) -> Result<String, OutputError> {
+    fn finish(self: Box<Self>, _: &Value) -> Result<(Finished, String), OutputError> {
         let (step, finished) = match self.file {
             File::Labels(file) => (file.step(), file.finish()?),
             File::Marginals(file) => (1, file.finish()?),
         };
-        finished.publish()?;
         let path = self.to.path.display();
-        Ok(if step > 1 { format!("wrote {path} (one row and column in {step})") } else { format!("wrote {path}") })
+        Ok((finished, if step > 1 { format!("{path} (one row and column in {step})") } else { path.to_string() }))
     }
 }

@@ -1,125 +1,267 @@
-//! How sure a labeling is of each pixel: the probability of its label, given its own scores and its neighbours' labels.
+//! How sure a labeling is of each pixel: the conditional probability of its label, given its neighbours' labels.
 //!
-//! It is low where the scores were overruled or nearly tied, and takes one more pass over the model. A marginal also
-//! weighs how unsure the neighbours are, at the price of a job of its own.
+//! With `x` the labeling, the local score of label `l` at pixel `p` is
+//!
+//! ```text
+//! s(l) = scores[p, l] - sum over the edges e at p of strength[e] * penalty(l, x at the other end of e)
+//! ```
+//!
+//! and the confidence is `1 / sum over l of exp(s(l) - s(x_p))`, in nats. These are the factors of Besag's
+//! pseudolikelihood (1975). It is low where the scores were overruled or nearly tied, and takes one more pass over the
+//! model. A marginal also weighs how unsure the neighbours are, at the price of a job of its own.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use seamline_io::OutputError;
 use seamline_model::math::exp_f32;
-use seamline_model::{Grid, Label, Patch, Rect, TileId, Tiling};
-use seamline_raster::{Canvas, Content, NO_CLASS, rects};
-use serde_json::Value;
+use seamline_model::{Grid, InputError, Isa, Label, Patch, Rect};
+use seamline_raster::{NO_CLASS, rects, z_order};
 
-use super::painter::Painter;
-use super::{Claimed, Destination, Sink};
-use crate::{About, Map, Task};
+use crate::About;
 
-/// Labels are gathered for a square of this side, and a pixel more all round.
-const SIDE: usize = 1024;
+/// A sum over the labels is made of this many partial sums, in the same order on every processor.
+const LANES: usize = 16;
 
-struct ConfidenceSink {
-    to: Destination,
+/// The model is read in squares of this side, which are the blocks of most files, and those in patches that fit a cache.
+const SQUARE: usize = 256;
+const PATCH: (usize, usize) = (16, 128);
+
+/// The local scores of so many pixels are made before any is summed.
+const RUN: usize = 16;
+
+/// The low bits of a confidence are noise, since scores are rounded to 1/256 nat or more. Without these it is within
+/// 0.00013 of the exact value, and its file is half the size.
+const DROPPED_BITS: u32 = 12;
+
+/// The conditional distributions of a grid's pixels.
+pub(super) struct Conditionals {
     grid: Arc<dyn Grid>,
-    map: Map,
-    tiling: Tiling,
+    classes: usize,
     /// The nats in one step of the grid's scores.
     step: f32,
-    /// The squares that are still to be written.
-    squares: VecDeque<Rect>,
-    /// The labels in the first square and its rim, and how many of the tiles that cover those have come.
-    labels: Vec<Label>,
-    tiles_come: usize,
-    painter: Painter,
+    /// The label that stands for a pixel without data.
+    hole: Option<Label>,
+    /// The penalty table by the other end's label and then the pixel's own, for an edge whose first end is the other
+    /// and for one whose first end is the pixel. `None` for Potts.
+    tables: Option<[Vec<f32>; 2]>,
+    isa: Isa,
 }
 
-pub(super) fn claim(to: &Destination, task: &Task, model: &About, tiling: Tiling, grid: Arc<dyn Grid>) -> Claimed {
-    let painter = Painter::new(to, task, model, Content::Confidence)?;
-    let of_piece = |&piece: &Rect| {
-        let mut squares: Vec<_> = rects::parts(piece, SIDE, SIDE).collect();
-        squares.sort_by_key(|square| Canvas::rank(square.top - piece.top, square.left - piece.left));
-        squares
-    };
-    Ok(Box::new(ConfidenceSink {
-        to: to.clone(),
-        grid,
-        map: model.map.clone(),
-        tiling,
-        step: 1.0 / (1u64 << model.fraction_bits.unwrap_or(0)) as f32,
-        squares: painter.pieces.iter().flat_map(of_piece).map(|square| painter.in_model(square)).collect(),
-        labels: Vec::new(),
-        tiles_come: 0,
-        painter,
-    }))
+/// Labels, and the pixels that they belong to.
+#[derive(Clone, Copy)]
+struct Labeling<'a> {
+    labels: &'a [Label],
+    rect: Rect,
 }
 
-impl ConfidenceSink {
-    fn rim(&self, square: Rect) -> Rect {
-        square.grown(1, self.tiling.shape().rect())
+impl Conditionals {
+    pub fn new(grid: Arc<dyn Grid>, model: &About) -> Result<Conditionals, InputError> {
+        let classes = grid.shape().labels;
+        let tables = grid.penalty().map(|table| {
+            let transposed = (0..table.len()).map(|i| table[i % classes * classes + i / classes] as f32);
+            [table.iter().map(|&penalty| penalty as f32).collect(), transposed.collect()]
+        });
+        let step = 1.0 / (1u64 << model.fraction_bits.unwrap_or(0)) as f32;
+        let hole = (model.map.has_holes && classes <= NO_CLASS.into()).then_some(NO_CLASS);
+        Ok(Conditionals { grid, classes, step, hole, tables, isa: seamline_io::chosen_isa()? })
     }
 
-    /// The confidence in each pixel of `part`, whose patch this is. `self.labels` are those of `rim`.
-    fn of_patch(&self, part: Rect, patch: &Patch, rim: Rect) -> Vec<f32> {
-        let (count, table) = (self.grid.shape().labels, self.grid.penalty());
-        let mut scores = vec![0; count];
-        let of_pixel = |i: usize| {
-            let (row, column) = (i / part.width, i % part.width);
-            let at = rects::index(rim, part.top + row as u64, part.left + column as u64);
-            if self.map.has_holes && self.labels[at] == NO_CLASS && count <= NO_CLASS.into() {
-                return f32::NAN;
-            }
-            scores.iter_mut().zip(&patch.scores[i * count..]).for_each(|(sum, &score)| *sum = i32::from(score));
-            // Each edge's strength, its other end, and whether that is the first. An edge to nowhere has strength 0.
-            let before =
-                [(patch.across[i + row], at.wrapping_sub(1), true), (patch.along[i], at.wrapping_sub(rim.width), true)];
-            let after =
-                [(patch.across[i + row + 1], at + 1, false), (patch.along[i + part.width], at + rim.width, false)];
-            for (strength, other, is_first) in before.into_iter().chain(after).filter(|edge| edge.0 > 0) {
-                let other = usize::from(self.labels[other]);
-                let Some(table) = table else {
-                    scores[other] += strength as i32;
-                    continue;
-                };
-                for (own, score) in scores.iter_mut().enumerate() {
-                    *score -=
-                        (strength * table[if is_first { other * count + own } else { own * count + other }]) as i32;
+    /// The confidence in each pixel of `rect`. The labels are those of `reach`, which holds its neighbours too.
+    pub fn of_labels(&self, rect: Rect, labels: &[Label], reach: Rect) -> Result<Vec<f32>, InputError> {
+        let labeling = Labeling { labels, rect: reach };
+        let mut squares: Vec<_> = rects::parts(rect, SQUARE, SQUARE).collect();
+        squares.sort_by_key(|square| z_order(square.top, square.left));
+        let mut confidence = vec![0.0; rect.area()];
+        let mut patch = Patch::default();
+        let mut of_patch = Vec::new();
+        self.grid.expect(rect);
+        for part in squares.into_iter().flat_map(|square| rects::parts(square, PATCH.0, PATCH.1)) {
+            self.grid.read(part, &mut patch)?;
+            of_patch.resize(part.area(), 0.0);
+            self.isa.run(
+                #[inline(always)]
+                || self.of_patch(part, &patch, labeling, &mut of_patch),
+            );
+            rects::copy((&of_patch, part), (&mut confidence, rect), 1);
+        }
+        seamline_learn::forget_blocks();
+        Ok(confidence)
+    }
+
+    #[inline(always)]
+    fn of_patch(&self, part: Rect, patch: &Patch, labeling: Labeling<'_>, confidence: &mut [f32]) {
+        // The lanes beyond the last label add nothing to a sum.
+        let padded = self.classes.next_multiple_of(LANES);
+        let mut local_scores = vec![f32::NEG_INFINITY; RUN * padded];
+        let mut own_labels = [0; RUN];
+        for (row, confidence) in confidence.chunks_exact_mut(part.width).enumerate() {
+            for (run, confidence) in confidence.chunks_mut(RUN).enumerate() {
+                for (i, scores) in local_scores.chunks_exact_mut(padded).take(confidence.len()).enumerate() {
+                    let scores = &mut scores[..self.classes];
+                    own_labels[i] = self.score_locally(part, patch, labeling, (row, run * RUN + i), scores);
+                }
+                for (i, confidence) in confidence.iter_mut().enumerate() {
+                    let scores = &local_scores[i * padded..][..padded];
+                    let is_hole = Some(own_labels[i]) == self.hole;
+                    *confidence = if is_hole { f32::NAN } else { self.probability(scores, own_labels[i]) };
                 }
             }
-            let chosen = scores[usize::from(self.labels[at])];
-            1.0 / scores.iter().map(|score| exp_f32((score - chosen) as f32 * self.step)).sum::<f32>()
-        };
-        (0..part.area()).map(of_pixel).collect()
+        }
+    }
+
+    /// Writes `s(l)` for one pixel of a patch, up to a constant, and gives its label. These are whole numbers below
+    /// 2^24, so they are exact.
+    #[inline(always)]
+    fn score_locally(
+        &self,
+        part: Rect,
+        patch: &Patch,
+        Labeling { labels, rect }: Labeling<'_>,
+        (row, column): (usize, usize),
+        scores: &mut [f32],
+    ) -> Label {
+        let pixel = row * part.width + column;
+        widen(&patch.scores[pixel * self.classes..][..self.classes], scores);
+        let at = rects::index(rect, part.top + row as u64, part.left + column as u64);
+        // Each edge's strength, its other end, and which of the tables is its. An edge to nowhere has strength 0.
+        let edges = [
+            (patch.across[pixel + row], at.wrapping_sub(1), 0),
+            (patch.along[pixel], at.wrapping_sub(rect.width), 0),
+            (patch.across[pixel + row + 1], at + 1, 1),
+            (patch.along[pixel + part.width], at + rect.width, 1),
+        ];
+        for (strength, other_end, table) in edges {
+            if strength == 0 {
+                continue;
+            }
+            let other = usize::from(labels[other_end]);
+            match &self.tables {
+                None => scores[other] += strength as f32,
+                Some(tables) => {
+                    for (score, penalty) in scores.iter_mut().zip(&tables[table][other * self.classes..]) {
+                        *score -= strength as f32 * penalty;
+                    }
+                }
+            }
+        }
+        labels[at]
+    }
+
+    #[inline(always)]
+    fn probability(&self, scores: &[f32], label: Label) -> f32 {
+        let chosen = scores[usize::from(label)];
+        let mut sums = [0.0f32; LANES];
+        for scores in scores.as_chunks::<LANES>().0 {
+            for lane in 0..LANES {
+                sums[lane] += exp_f32((scores[lane] - chosen) * self.step);
+            }
+        }
+        let probability = 1.0 / total(&sums);
+        f32::from_bits((probability.to_bits() + (1 << (DROPPED_BITS - 1))) >> DROPPED_BITS << DROPPED_BITS)
     }
 }
 
-impl Sink for ConfidenceSink {
-    fn tiles(&self) -> Vec<TileId> {
-        self.squares.iter().flat_map(|&square| self.tiling.covering(self.rim(square))).collect()
+/// In whole vectors, of which the last may overlap the one before.
+#[inline(always)]
+fn widen(from: &[i16], to: &mut [f32]) {
+    let convert = |from: &[i16], to: &mut [f32]| to.iter_mut().zip(from).for_each(|(to, &from)| *to = from.into());
+    let Some(last) = from.len().checked_sub(LANES) else { return convert(from, to) };
+    for (from, to) in from.as_chunks::<LANES>().0.iter().zip(to.as_chunks_mut::<LANES>().0) {
+        convert(from, to);
+    }
+    convert(&from[last..][..LANES], &mut to[last..][..LANES]);
+}
+
+/// Out of line, or the compiler would shape the loop that makes the sums after the way in which they are added up.
+#[inline(never)]
+fn total(sums: &[f32; LANES]) -> f32 {
+    let [a, b, c, d]: [f32; 4] = std::array::from_fn(|i| (sums[i] + sums[i + 8]) + (sums[i + 4] + sums[i + 12]));
+    (a + c) + (b + d)
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_model::Shape;
+
+    use super::*;
+    use crate::Form;
+
+    /// A grid of noise, with an asymmetric table or none.
+    struct Noise(Shape, Option<Vec<u32>>);
+
+    fn noise(seed: u64, range: u64) -> u32 {
+        (u64::from_le_bytes(*blake3::hash(&seed.to_le_bytes()).as_bytes().first_chunk().unwrap()) % range) as u32
     }
 
-    fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {
-        let (square, rect) = (self.squares[0], self.tiling.rect(tile));
-        let (rim, labels) =
-            (self.rim(square), self.map.decode_labels(output, rect).ok_or_else(|| self.to.garbled(tile))?);
-        self.labels.resize(rim.area(), 0);
-        rects::copy((&labels, rect), (&mut self.labels, rim), 1);
-        self.tiles_come += 1;
-        if self.tiles_come == self.tiling.covering(rim).count() {
-            let mut patch = Patch::default();
-            for part in rects::parts(square, 32, 256) {
-                let unread =
-                    |why| OutputError::Failed { path: self.painter.output.name(), cause: std::io::Error::other(why) };
-                self.grid.read(part, &mut patch).map_err(unread)?;
-                self.painter.paint(part, &self.of_patch(part, &patch, rim))?;
-            }
-            self.squares.pop_front();
-            self.tiles_come = 0;
+    impl Noise {
+        fn score(&self, y: u64, x: u64, label: usize) -> i16 {
+            noise((y * 1000 + x) * 1000 + label as u64, 1500) as i16 - 700
         }
-        Ok(())
+
+        /// That of the edge from the first pixel to the second.
+        fn strength(&self, first: (u64, u64), second: (u64, u64)) -> u32 {
+            let is_inside = |(y, x): (u64, u64)| y < self.0.height && x < self.0.width;
+            if is_inside(first) && is_inside(second) { noise(first.0 * 7919 + first.1 * 31 + second.0, 90) } else { 0 }
+        }
+
+        /// The module's formula, word for word.
+        fn confidence(&self, labels: &[Label], y: u64, x: u64) -> f64 {
+            let label = |(y, x): (u64, u64)| labels.get((y.wrapping_mul(self.0.width)).wrapping_add(x) as usize).map_or(0, |&it| usize::from(it));
+            let penalty = |a: usize, b: usize| self.1.as_ref().map_or(u32::from(a != b), |table| table[a * self.0.labels + b]);
+            let local = |own: usize| {
+                let before = [(y.wrapping_sub(1), x), (y, x.wrapping_sub(1))].map(|it| self.strength(it, (y, x)) * penalty(label(it), own));
+                let after = [(y + 1, x), (y, x + 1)].map(|it| self.strength((y, x), it) * penalty(own, label(it)));
+                (f64::from(self.score(y, x, own)) - f64::from(before.iter().chain(&after).sum::<u32>())) / 256.0
+            };
+            1.0 / (0..self.0.labels).map(|own| (local(own) - local(label((y, x)))).exp()).sum::<f64>()
+        }
     }
 
-    fn publish(self: Box<Self>, report: &Value) -> Result<String, OutputError> {
-        self.painter.publish(report)
+    impl Grid for Noise {
+        fn name(&self) -> &str {
+            "noise"
+        }
+        fn shape(&self) -> Shape {
+            self.0
+        }
+        fn penalty(&self) -> Option<&[u32]> {
+            self.1.as_deref()
+        }
+        fn strength_max(&self) -> u32 {
+            90
+        }
+        fn can_change(&self) -> bool {
+            false
+        }
+        fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
+            let pixels = |rows: u64, columns: u64| {
+                (rect.top..rect.bottom() + rows).flat_map(move |y| (rect.left..rect.right() + columns).map(move |x| (y, x)))
+            };
+            let scores = |(y, x)| (0..self.0.labels).map(move |label| self.score(y, x, label));
+            patch.scores = pixels(0, 0).flat_map(scores).collect();
+            patch.across = pixels(0, 1).map(|(y, x)| self.strength((y, x.wrapping_sub(1)), (y, x))).collect();
+            patch.along = pixels(1, 0).map(|(y, x)| self.strength((y.wrapping_sub(1), x), (y, x))).collect();
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn every_instruction_set_gives_the_same_bits_and_they_follow_the_formula() {
+        for (classes, has_table) in [(2, false), (5, true), (16, false), (37, false), (37, true)] {
+            let shape = Shape { height: 19, width: 133, labels: classes };
+            let table = has_table.then(|| (0..classes * classes).map(|i| noise(i as u64, 4)).collect());
+            let grid = Arc::new(Noise(shape, table));
+            let labels: Vec<Label> = (0..shape.pixels()).map(|i| noise(i, classes as u64) as Label).collect();
+            let about = About { fraction_bits: Some(8), ..About::new("noise".into(), Form::Grid(shape)) };
+            let on = |isa| {
+                let conditionals = Conditionals { isa, ..Conditionals::new(grid.clone(), &about).unwrap() };
+                conditionals.of_labels(shape.rect(), &labels, shape.rect()).unwrap()
+            };
+            let found = on(Isa::best());
+            assert!(Isa::available().into_iter().all(|isa| on(isa) == found));
+            for (i, &found) in (0..).zip(&found) {
+                let exact = grid.confidence(&labels, i / shape.width, i % shape.width);
+                assert!((f64::from(found) - exact).abs() <= 2.5e-4 * exact, "{found} for {exact}");
+            }
+        }
     }
 }

@@ -1,11 +1,11 @@
 //! The labels or the marginals of a region graph.
 
-use seamline_io::{GraphLabelFile, GraphMarginalFile, OutputError};
+use seamline_io::{Finished, GraphLabelFile, GraphMarginalFile, OutputError};
 use seamline_model::TileId;
 use seamline_model::graph::{Header, decode_labels, decode_marginals};
 use serde_json::Value;
 
-use super::{Claimed, Destination, Sink};
+use super::{Claimed, Destination, Sink, garbled};
 
 struct GraphSink {
     to: Destination,
@@ -34,18 +34,18 @@ impl Sink for GraphSink {
     }
 
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {
-        let garbled = || self.to.garbled(tile);
+        let garbled = || garbled(&self.to.path, tile);
         match &mut self.file {
             File::Labels(file) => file.write(&decode_labels(&self.header, output).ok_or_else(garbled)?),
             File::Marginals(file) => file.write(&decode_marginals(&self.header, output).ok_or_else(garbled)?),
         }
     }
 
-    fn publish(self: Box<Self>, _: &Value) -> Result<String, OutputError> {
-        match self.file {
-            File::Labels(file) => file.finish()?.publish()?,
-            File::Marginals(file) => file.finish()?.publish()?,
-        }
-        Ok(format!("wrote {}", self.to.path.display()))
+    fn finish(self: Box<Self>, _: &Value) -> Result<(Finished, String), OutputError> {
+        let finished = match self.file {
+            File::Labels(file) => file.finish()?,
+            File::Marginals(file) => file.finish()?,
+        };
+        Ok((finished, self.to.path.display().to_string()))
     }
 }

@@ -1,42 +1,45 @@
-//! From the tiles' outputs to a file. The task says what the outputs are, and OUT's ending picks the format.
+//! From the tiles' outputs to files. The task says what the outputs are, and a file's ending picks its format.
+//!
+//! ```text
+//! Destination --claim--> Draft --+-- a plain file:  tiles --> Sink ------------------------------+--prepare--> commit
+//!                                +-- a raster:      tiles --> Painter --> blocks --> PieceWriter +
+//! ```
+//!
+//! One process holds the [`Draft`] and publishes it. The [pieces](Piece) of its rasters can be painted anywhere.
 
 mod array;
 mod confidence;
+mod draft;
 mod graph;
 mod painter;
-mod raster;
 mod weights;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use seamline_io::OutputError;
+use seamline_io::{Finished, OutputError};
 use seamline_model::{Rect, TileId};
-use seamline_raster::Content;
+use seamline_raster::{Attempt, Content, Output, Product};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::{About, Form, Goal, Model, Task};
+use crate::{About, Form, Task};
+pub use draft::{Draft, Prepared};
+pub use painter::{Painter, Piece};
+pub use seamline_raster::{Block, PieceWriter};
 
 /// Where a result is to go, and how much of it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Destination {
     /// OUT.
     pub path: PathBuf,
+    /// A raster that says how sure the result is of each pixel.
+    pub confidence: Option<PathBuf>,
     /// Only these pixels, which lie inside the grid.
     pub window: Option<Rect>,
-    /// Only this piece of a result that another machine has claimed, and will publish.
-    pub piece: Option<Piece>,
 }
 
-/// One of the [pieces](Sink::pieces) of a result.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Piece {
-    attempt: u32,
-    rect: Rect,
-}
-
-/// A result on its way to a file. Nothing shows there until it is published.
+/// A file that one process writes, tile by tile. Nothing shows at its path until it is published.
 pub trait Sink: Send {
     /// The tiles whose outputs it needs, in the order that suits it.
     fn tiles(&self) -> Vec<TileId>;
@@ -44,71 +47,110 @@ pub trait Sink: Send {
     /// Takes the output of the next tile.
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError>;
 
-    /// The pieces that other machines could write, if it comes in pieces. Each is complete once its tiles have come.
-    fn pieces(&mut self) -> Result<Vec<Destination>, OutputError> {
-        Ok(Vec::new())
-    }
-
-    /// Leaves out a piece that another machine has written. This comes before [`Sink::tiles`].
-    fn skip(&mut self, _written: &Destination) {}
-
-    /// Puts the file in place, and returns a line that says so. `report` is the event that the result belongs to.
-    fn publish(self: Box<Self>, report: &Value) -> Result<String, OutputError>;
+    /// Gives the complete file, and its name for people. `report` is the event that the result belongs to.
+    fn finish(self: Box<Self>, report: &Value) -> Result<(Finished, String), OutputError>;
 }
 
 type Claimed = Result<Box<dyn Sink>, OutputError>;
 
 impl Destination {
-    /// All of a result.
-    pub fn whole(path: impl Into<PathBuf>) -> Destination {
-        Destination { path: path.into(), ..Destination::default() }
-    }
-
     /// Whether OUT is a GeoTIFF, a VRT or a Zarr store.
     pub fn is_raster(&self) -> bool {
-        seamline_raster::is_raster(&self.path.to_string_lossy())
+        is_raster(&self.path)
     }
 
-    /// Makes sure, before any work, that the result of this task can be written here.
-    pub fn claim(&self, task: &Task, model: &About) -> Claimed {
-        match (task, &model.form) {
-            (Task::LabelGrid(_) | Task::GridMarginals(_), Form::Grid(_)) => self.claim_for_grid(task, model),
+    /// The files that it names.
+    pub fn paths(&self) -> impl Iterator<Item = &Path> {
+        std::iter::once(&*self.path).chain(self.confidence.as_deref())
+    }
+
+    /// The same places, as a process in another folder must name them.
+    pub fn absolute(&self) -> Destination {
+        Destination {
+            path: absolute(&self.path),
+            confidence: self.confidence.as_deref().map(absolute),
+            window: self.window,
+        }
+    }
+
+    /// No output may take the place of an input, or of another output.
+    pub fn check_apart<'a>(outputs: impl Iterator<Item = &'a Path>, inputs: &[PathBuf]) -> Result<(), OutputError> {
+        let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| absolute(path));
+        let mut taken: Vec<_> = inputs.iter().map(|input| real(input)).collect();
+        for output in outputs {
+            if taken.iter().any(|other| other.starts_with(real(output))) {
+                let why = "is part of the model, or another output";
+                return Err(OutputError::Unusable(format!("{} {why}; name another output", output.display())));
+            }
+            taken.push(real(output));
+        }
+        Ok(())
+    }
+
+    /// OUT, unless it is a grid's raster.
+    fn sink(&self, task: &Task, model: &About) -> Result<Option<Box<dyn Sink>>, OutputError> {
+        let sink = match (task, &model.form) {
+            (Task::LabelGrid(_) | Task::GridMarginals(_), Form::Grid(_)) if self.is_raster() => return Ok(None),
+            (Task::LabelGrid(_) | Task::GridMarginals(_), Form::Grid(_)) => {
+                array::claim(self, task, model, task.tiling(model).expect("a job that has a program has tiles"))
+            }
             (Task::LearnScenes(config), Form::Scenes(survey)) => weights::claim_for_scenes(self, config, survey),
             (Task::LearnGraph(config), Form::AnnotatedGraph(survey)) => weights::claim_for_graph(self, config, survey),
             (Task::LabelGraph(_), Form::Graph(header)) => graph::claim_labels(self, header),
             (Task::GraphMarginals(_), Form::Graph(header)) => graph::claim_marginals(self, header),
             _ => Err(OutputError::Unusable(format!("{} is not a model that this task takes", model.name))),
-        }
+        };
+        sink.map(Some)
+    }
+}
+
+/// One of the rasters of a grid's result.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Layer {
+    path: PathBuf,
+    window: Option<Rect>,
+    is_confidence: bool,
+}
+
+impl Layer {
+    /// The model's pixels that it shows.
+    fn window(&self, model: &About) -> Result<Rect, OutputError> {
+        let no_grid = || OutputError::Unusable("--confidence is for the labels or marginals of a grid; leave it out".into());
+        Ok(self.window.unwrap_or(model.shape().ok_or_else(no_grid)?.rect()))
     }
 
-    /// The same for a raster that says how sure the result is of each pixel.
-    pub fn claim_confidence(&self, task: &Task, model: &Model) -> Claimed {
-        let opened = model.open().map_err(|why| OutputError::Unusable(why.to_string()))?;
-        let about = model.about();
-        match (task, opened.grid().zip(task.tiling(&about))) {
-            (Task::LabelGrid(_), Some((grid, tiling))) => confidence::claim(self, task, &about, tiling, grid.clone()),
-            (Task::GridMarginals(_), Some((_, tiling))) => {
-                raster::claim(self, task, &about, tiling, Content::Confidence)
-            }
-            _ => {
-                Err(OutputError::Unusable("--confidence is for the labels or marginals of a grid; leave it out".into()))
-            }
-        }
+    fn output(&self, task: &Task, model: &About, attempt: Attempt) -> Result<Output, OutputError> {
+        let Rect { top, left, height, width } = self.window(model)?;
+        let classes = model.shape().expect("it has a window").labels;
+        let content = match task {
+            _ if self.is_confidence => Content::Confidence,
+            Task::LabelGrid(_) => Content::Labels(classes),
+            _ => Content::Marginals(classes),
+        };
+        let map = &model.map;
+        let georef = map.georef.window(top, left);
+        let product = Product { height, width, content, has_holes: map.has_holes, georef, legend: map.legend.clone() };
+        let name = self.path.to_str().ok_or_else(|| OutputError::Unusable(format!("{:?} is not UTF-8", self.path)))?;
+        Output::join(name, product, attempt)
     }
+}
 
-    fn claim_for_grid(&self, task: &Task, model: &About) -> Claimed {
-        let tiling = task.tiling(model).expect("a job that has a program has tiles");
-        if !self.is_raster() {
-            return array::claim(self, task, model, tiling);
-        }
-        let labels = tiling.shape().labels;
-        let content = if task.goal() == Goal::Label { Content::Labels(labels) } else { Content::Marginals(labels) };
-        raster::claim(self, task, model, tiling, content)
-    }
+fn is_raster(path: &Path) -> bool {
+    seamline_raster::is_raster(&path.to_string_lossy())
+}
 
-    /// The error for an output that does not decode.
-    fn garbled(&self, tile: TileId) -> OutputError {
-        let why = format!("the output of tile {} makes no sense; is the cluster this version?", tile.0);
-        OutputError::Failed { path: self.path.display().to_string(), cause: std::io::Error::other(why) }
-    }
+fn is_url(path: &Path) -> bool {
+    let name = path.to_string_lossy();
+    name.contains("://") || name.starts_with("/vsi")
+}
+
+fn absolute(path: &Path) -> PathBuf {
+    if is_url(path) { path.into() } else { std::path::absolute(path).unwrap_or(path.into()) }
+}
+
+/// The error for an output that does not decode.
+fn garbled(file: &Path, tile: TileId) -> OutputError {
+    let why = format!("the output of tile {} makes no sense; is the cluster this version?", tile.0);
+    OutputError::Failed { path: file.display().to_string(), cause: std::io::Error::other(why) }
 }

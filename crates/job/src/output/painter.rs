@@ -1,111 +1,225 @@
-//! Takes a raster result through its pieces, one after another, and clears up if it is never published.
+//! From the outputs of some tiles to the compressed blocks of one piece of a raster.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 
 use seamline_io::OutputError;
-use seamline_model::Rect;
-use seamline_raster::{Canvas, Content, Output, Product, Provenance};
-use serde_json::{Value, json};
+use seamline_model::{InputError, Rect, TileId, Tiling};
+use seamline_raster::{Attempt, Block, Content, Encoder, Output, PieceWriter, rects, z_order};
+use serde::{Deserialize, Serialize};
 
-use super::Destination;
-use crate::{About, Task};
+use super::confidence::Conditionals;
+use super::{Layer, garbled};
+use crate::{About, Blobs, Spec, Task};
 
-pub(super) struct Painter {
-    pub output: Output,
-    /// The model's pixels that the result shows.
-    pub window: Rect,
-    /// The pieces that are still to be written here.
-    pub pieces: VecDeque<Rect>,
-    /// The first piece, and how many of its pixels are still to come.
-    canvas: Option<(Canvas, usize)>,
-    provenance: Provenance,
-    stage: Stage,
-    /// How many pieces other machines have written.
-    pub written_elsewhere: usize,
+/// For the confidence of labels, those of a square of this side are gathered, and of a pixel more all round.
+const SQUARE: usize = 1024;
+
+/// What painting takes besides a tile's values and the reading of the model: outputs on their way in, unfinished blocks,
+/// and finished ones on their way out.
+const OVERHEAD_BYTES: u64 = 28 << 20;
+
+/// A square of one of a draft's rasters. It names all that another machine needs in order to paint it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Piece {
+    pub(super) layer: Layer,
+    attempt: Attempt,
+    layout: [usize; 3],
+    pub(super) rect: Rect,
+    /// Whether the painter should store the blocks if it can, or else send them back.
+    pub store_if_possible: bool,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Stage {
-    Claimed,
-    Begun,
-    /// It is published, or that is for another machine to do.
-    Settled,
+/// Paints any number of one job's pieces, on any number of threads.
+pub struct Painter {
+    task: Task,
+    model: About,
+    tiling: Tiling,
+    /// The model, if the pieces are of the confidence in a labeling.
+    conditionals: Option<Conditionals>,
+    reading_bytes: u64,
+}
+
+/// One piece, while it is painted.
+pub struct Canvas<'a> {
+    painter: &'a Painter,
+    layer: &'a Layer,
+    output: Output,
+    encoder: Encoder,
+    /// The model's pixel at which the raster begins.
+    origin: (u64, u64),
+    /// The parts of the piece, as the model numbers its pixels, that are still to come. The next is the last.
+    squares: Vec<Rect>,
+    /// The labels in the next square and its rim, and how many of the tiles that cover those have come.
+    labels: Vec<u8>,
+    tiles_come: usize,
+}
+
+impl Piece {
+    pub(super) fn new(layer: &Layer, output: &Output, rect: Rect) -> Piece {
+        let layout = output.product.layout();
+        Piece { layer: layer.clone(), attempt: output.attempt, layout, rect, store_if_possible: output.is_in_many_files() }
+    }
+
+    /// Whether it shows confidence, rather than labels or marginals.
+    pub fn is_confidence(&self) -> bool {
+        self.layer.is_confidence
+    }
 }
 
 impl Painter {
-    /// Claims the result, or joins the `attempt` of a machine that has.
-    pub fn new(to: &Destination, task: &Task, model: &About, content: Content) -> Result<Painter, OutputError> {
-        let (map, window) = (&model.map, to.window.unwrap_or(model.shape().expect("it is a grid").rect()));
-        let (georef, legend) = (map.georef.window(window.top, window.left), map.legend.clone());
-        let product =
-            Product { height: window.height, width: window.width, content, has_holes: map.has_holes, georef, legend };
-        let name = to.path.to_str().ok_or_else(|| OutputError::Unusable(format!("{:?} is not UTF-8", to.path)))?;
-        let (output, stage) = match to.piece {
-            Some(piece) => (Output::join(name, product, piece.attempt)?, Stage::Settled),
-            None => (Output::claim(name, product)?, Stage::Claimed),
-        };
-        let is_wanted = |piece: &Rect| to.piece.is_none_or(|only| only.rect == *piece && output.is_in_pieces());
-        let pieces = output.pieces().into_iter().filter(is_wanted).collect();
-
-        let mut provenance = Provenance::new();
-        provenance.insert("made_by".into(), concat!("seamline ", env!("CARGO_PKG_VERSION")).into());
-        provenance.insert("input".into(), model.name.clone().into());
-        provenance.extend(map.reading.clone());
-        provenance.insert("config".into(), json!(task));
-        Ok(Painter { output, window, pieces, canvas: None, provenance, stage, written_elsewhere: 0 })
-    }
-
-    /// A piece's pixels, as the model numbers them.
-    pub fn in_model(&self, piece: Rect) -> Rect {
-        Rect { top: self.window.top + piece.top, left: self.window.left + piece.left, ..piece }
-    }
-
-    pub fn begin(&mut self) -> Result<(), OutputError> {
-        if self.stage == Stage::Claimed {
-            self.stage = Stage::Begun;
-            self.output.begin()?;
+    /// For a job's own result, or for its confidence. Only the confidence in a labeling opens the model.
+    pub fn new(spec: &Spec, is_confidence: bool, blobs: Arc<dyn Blobs>) -> Result<Painter, InputError> {
+        let model = spec.source.about();
+        let no_grid = || InputError::Invalid(format!("{} is not a grid, so it has no rasters", model.name));
+        let tiling = spec.task.tiling(&model).ok_or_else(no_grid)?;
+        let mut conditionals = None;
+        let mut reading_bytes = 0;
+        if is_confidence && matches!(spec.task, Task::LabelGrid(_)) {
+            let (opened, bytes) = spec.open(blobs)?;
+            conditionals = Some(Conditionals::new(opened.grid().ok_or_else(no_grid)?.clone(), &model)?);
+            reading_bytes = bytes;
         }
-        Ok(())
+        Ok(Painter { task: spec.task.clone(), model, tiling, conditionals, reading_bytes })
     }
 
-    /// Takes some pixels of the model, of which those in the first piece count.
-    pub fn paint<T: bytemuck::Pod>(&mut self, rect: Rect, values: &[T]) -> Result<(), OutputError> {
-        self.begin()?;
-        let piece = self.pieces[0];
-        let (mut canvas, missing) = match self.canvas.take() {
-            Some(begun) => begun,
-            None => (self.output.canvas(piece)?, piece.area()),
+    /// The memory that one thread takes while it paints.
+    pub fn workspace_bytes(&self) -> u64 {
+        let pixel_bytes = match self.task {
+            Task::LabelGrid(_) => 1,
+            _ => size_of::<f32>() * self.tiling.shape().labels,
         };
-        canvas.write(rect, (self.window.top, self.window.left), values)?;
-        let missing = missing - rect.intersection(self.in_model(piece)).map_or(0, Rect::area);
-        if missing == 0 && self.output.is_in_pieces() {
-            self.pieces.pop_front();
-            return canvas.finish();
-        }
-        self.canvas = Some((canvas, missing));
-        Ok(())
+        OVERHEAD_BYTES + self.reading_bytes + 2 * (self.tiling.rect(TileId(0)).area() * pixel_bytes) as u64
     }
 
-    /// Records all of `report` that is the same wherever the job ran.
-    pub fn publish(mut self, report: &Value) -> Result<String, OutputError> {
-        assert!(self.pieces.is_empty() || !self.output.is_in_pieces(), "a partial result must never be published");
-        let kept =
-            report.as_object().into_iter().flatten().filter(|(key, _)| !["event", "stats"].contains(&key.as_str()));
-        self.provenance.extend(kept.map(|(key, value)| (key.clone(), value.clone())));
-        self.output.publish(self.canvas.take().map(|(canvas, _)| canvas), &self.provenance)?;
-        self.stage = Stage::Settled;
-        let (name, pieces) = (self.output.name(), self.output.pieces().len());
-        Ok(match self.written_elsewhere {
-            0 => format!("wrote {name}"),
-            some => format!("wrote {name} ({some} of its {pieces} pieces by the nodes)"),
+    /// A piece comes over the network, so nothing in it is taken on trust.
+    fn output(&self, piece: &Piece) -> Result<Output, OutputError> {
+        let misfit = || OutputError::Unusable("the result has no such piece; is the client this version?".into());
+        let window = piece.layer.window(&self.model)?;
+        let shape = self.tiling.shape();
+        let fits = |start: u64, length: usize, end: u64| start < end && length as u64 <= end - start;
+        if !fits(window.top, window.height, shape.height) || !fits(window.left, window.width, shape.width) {
+            return Err(misfit());
+        }
+        let output = piece.layer.output(&self.task, &self.model, piece.attempt)?;
+        if output.product.layout() != piece.layout || !output.product.has_piece(piece.rect) {
+            return Err(misfit());
+        }
+        Ok(output)
+    }
+
+    /// Stores a piece's blocks from this machine. That fails unless it sees the publisher's storage, and may write there.
+    pub fn piece_writer(&self, piece: &Piece) -> Result<PieceWriter, OutputError> {
+        self.output(piece)?.piece_writer(piece.rect)
+    }
+
+    /// Starts on a piece.
+    pub fn canvas<'a>(&'a self, piece: &'a Piece) -> Result<Canvas<'a>, OutputError> {
+        let output = self.output(piece)?;
+        let window = piece.layer.window(&self.model)?;
+        let mut squares = vec![piece.rect];
+        if self.conditionals.is_some() {
+            squares = rects::parts(piece.rect, SQUARE, SQUARE).collect();
+            squares.sort_by_key(|square| std::cmp::Reverse(z_order(square.top, square.left)));
+        }
+        for square in &mut squares {
+            square.top += window.top;
+            square.left += window.left;
+        }
+        Ok(Canvas {
+            painter: self,
+            layer: &piece.layer,
+            encoder: output.encoder(piece.rect)?,
+            output,
+            origin: (window.top, window.left),
+            squares,
+            labels: Vec::new(),
+            tiles_come: 0,
         })
+    }
+
+    /// The pixels whose outputs decide those of a square.
+    fn reach(&self, square: Rect) -> Rect {
+        square.grown(self.conditionals.is_some().into(), self.tiling.shape().rect())
     }
 }
 
-impl Drop for Painter {
-    fn drop(&mut self) {
-        if self.stage == Stage::Begun {
-            self.output.abandon();
+impl Canvas<'_> {
+    /// The tiles whose outputs it needs, in order. A tile comes once for each square that it reaches.
+    pub fn tiles(&self) -> Vec<TileId> {
+        let tiling = self.painter.tiling;
+        let mut all = Vec::new();
+        for &square in self.squares.iter().rev() {
+            let mut tiles: Vec<_> = tiling.covering(self.painter.reach(square)).collect();
+            tiles.sort_by_cached_key(|&tile| {
+                let Rect { top, left, .. } = tiling.rect(tile);
+                z_order(top.saturating_sub(square.top), left.saturating_sub(square.left))
+            });
+            all.extend(tiles);
         }
+        all
+    }
+
+    /// Takes the output of the next tile, and gives `emit` each block that this completes.
+    pub fn add<E: From<OutputError> + From<InputError>>(
+        &mut self,
+        tile: TileId,
+        output: &[u8],
+        emit: &mut impl FnMut(Block) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let Painter { task, model, tiling, conditionals, .. } = self.painter;
+        let rect = tiling.rect(tile);
+        let garbled = || garbled(&self.layer.path, tile);
+        if let Task::LabelGrid(_) = task {
+            let labels = model.map.decode_labels(output, rect).ok_or_else(garbled)?;
+            return match conditionals {
+                Some(conditionals) => self.gather(conditionals, rect, &labels, emit),
+                None => self.encode(rect, &labels, emit),
+            };
+        }
+        let classes = tiling.shape().labels;
+        let mut values = model.map.decode_beliefs(output, rect, classes).ok_or_else(garbled)?;
+        if self.output.product.content == Content::Confidence {
+            let greatest = |beliefs: &[f32]| beliefs.iter().copied().fold(f32::NAN, f32::max);
+            values = values.chunks_exact(classes).map(greatest).collect();
+        }
+        self.encode(rect, &values, emit)
+    }
+
+    /// Keeps a tile's labels. Once a square and its rim are complete, their confidence is encoded.
+    fn gather<E: From<OutputError> + From<InputError>>(
+        &mut self,
+        conditionals: &Conditionals,
+        tile: Rect,
+        labels: &[u8],
+        emit: &mut impl FnMut(Block) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let square = *self.squares.last().expect("no more tiles come than were asked for");
+        let reach = self.painter.reach(square);
+        self.labels.resize(reach.area(), 0);
+        rects::copy((labels, tile), (&mut self.labels, reach), 1);
+        self.tiles_come += 1;
+        if self.tiles_come < self.painter.tiling.covering(reach).count() {
+            return Ok(());
+        }
+        self.squares.pop();
+        self.tiles_come = 0;
+        let confidence = conditionals.of_labels(square, &self.labels, reach)?;
+        self.encode(square, &confidence, emit)
+    }
+
+    fn encode<T: bytemuck::Pod, E: From<OutputError>>(
+        &mut self,
+        rect: Rect,
+        values: &[T],
+        emit: &mut impl FnMut(Block) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let blocks = self.encoder.add(rect, self.origin, values).map_err(|cause| self.output.failed(cause))?;
+        blocks.into_iter().try_for_each(emit)
+    }
+
+    /// Ends the piece, once all its tiles have come.
+    pub fn finish(self) {
+        assert!(self.encoder.is_complete(), "a partial result must never be published");
     }
 }

@@ -2,12 +2,12 @@
 
 use std::io::Write;
 
-use seamline_io::{OutputError, Staged};
+use seamline_io::{Finished, OutputError, Staged};
 use seamline_learn::LearnConfig;
 use seamline_model::TileId;
 use serde_json::{Value, json};
 
-use super::{Claimed, Destination, Sink};
+use super::{Claimed, Destination, Sink, garbled};
 use crate::{GraphSurvey, Survey};
 
 /// More than the text of any weights that a cluster can learn.
@@ -61,7 +61,7 @@ impl Sink for WeightsSink {
         Ok(())
     }
 
-    fn publish(self: Box<Self>, report: &Value) -> Result<String, OutputError> {
+    fn finish(self: Box<Self>, report: &Value) -> Result<(Finished, String), OutputError> {
         // Nothing here differs between two runs of one job, or between its ending and a fetch of the same round.
         let made_from = json!({
             "data": self.data,
@@ -70,9 +70,8 @@ impl Sink for WeightsSink {
             "objective": report["objective"],
             "weights_digest": report["weights_digest"],
         });
-        let text = (self.text)(&self.output, made_from).ok_or_else(|| self.to.garbled(TileId(0)))?;
+        let text = (self.text)(&self.output, made_from).ok_or_else(|| garbled(&self.to.path, TileId(0)))?;
         self.file.write(|mut file| file.write_all(text.as_bytes()))?;
-        self.file.finish()?.publish()?;
-        Ok(format!("wrote {}", self.to.path.display()))
+        Ok((self.file.finish()?, self.to.path.display().to_string()))
     }
 }

@@ -207,17 +207,26 @@ impl Place {
         }
     }
 
-    /// Makes or replaces the file, whole and durably, with what `content` holds. Folders are made as needed.
+    /// Makes or replaces the file, whole and durably, with what `content` holds.
     pub fn put(&self, content: &mut dyn io::Read) -> io::Result<()> {
+        self.stage(content)?.commit()
+    }
+
+    /// Does all of a [put](Place::put) but its last step.
+    pub fn stage(&self, content: &mut dyn io::Read) -> io::Result<StagedFile> {
         match self {
             Place::Path(path) => {
-                access::make_folders_for(path)?;
                 let file = seamline_io::Staged::create(path, 0).map_err(io::Error::other)?;
                 let written = file.write(|mut file: &File| io::copy(content, &mut file));
-                written.and_then(|_| file.finish()?.publish()).map_err(io::Error::other)
+                written.and_then(|_| file.finish()).map(StagedFile::Local).map_err(io::Error::other)
             }
-            Place::Url(url) => Remote::to_write(url)?.put(content),
+            Place::Url(url) => Remote::to_write(url)?.upload(content).map(StagedFile::Remote),
         }
+    }
+
+    /// Makes the folders that this file needs. A store has none.
+    pub fn make_folders(&self) -> io::Result<()> {
+        if let Place::Path(path) = self { access::make_folders_for(path) } else { Ok(()) }
     }
 
     /// Removes the file, if there is one.
@@ -232,13 +241,34 @@ impl Place {
     pub fn remove_all(&self) -> io::Result<()> {
         match self {
             Place::Path(path) => absent_is_fine(access::to_write(path).and_then(|path| fs::remove_dir_all(&*path))),
-            Place::Url(url) => Remote::to_write(url)?.remove_where(|_| true),
+            Place::Url(_) => self.remove_files(&self.files()?),
         }
     }
 
-    /// Removes those objects under a folder of a store whose relative paths are picked.
-    pub fn remove_where(&self, is_picked: impl Fn(&str) -> bool + Send + 'static) -> io::Result<()> {
-        Remote::to_write(&self.to_string())?.remove_where(is_picked)
+    /// The relative paths of all objects under a folder of a store.
+    pub fn files(&self) -> io::Result<Vec<String>> {
+        Remote::to_read(&self.to_string())?.files()
+    }
+
+    /// Removes some of the [files](Place::files) under a folder of a store.
+    pub fn remove_files(&self, files: &[String]) -> io::Result<()> {
+        Remote::to_write(&self.to_string())?.remove_files(files)
+    }
+}
+
+/// A file that is written and has no name yet. To drop it is to discard it.
+pub(crate) enum StagedFile {
+    Local(seamline_io::Finished),
+    Remote(remote::Upload),
+}
+
+impl StagedFile {
+    /// Puts it in its place, in one rename or one request.
+    pub fn commit(self) -> io::Result<()> {
+        match self {
+            StagedFile::Local(file) => file.publish().map_err(io::Error::other),
+            StagedFile::Remote(upload) => upload.complete(),
+        }
     }
 }
 

@@ -1,12 +1,12 @@
 //! Requests to a store, as plain blocking calls. `object_store` signs them, and retries them on time-outs and throttling.
 
 use std::fs::File;
-use std::future::ready;
 use std::io::{self, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, mpsc};
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path as Key;
 use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -21,6 +21,7 @@ const REQUESTS_MAX: usize = 8;
 
 /// The first parts of an upload. S3 takes 10,000 parts, so later ones are larger.
 const PART_BYTES: u64 = 8 << 20;
+const PARTS_AT_ONCE: usize = 4;
 
 /// A file or a folder in a store, which this process is allowed to use.
 #[derive(Clone)]
@@ -129,29 +130,28 @@ impl Remote {
         self.run(|it| it.store.list(Some(&it.key)).try_fold(None, later))
     }
 
-    /// The object appears only when all of it is there.
-    pub fn put(&self, content: &mut dyn Read) -> io::Result<()> {
+    /// Sends a large object, or keeps a small one at hand. It does not appear until it is [completed](Upload::complete).
+    pub fn upload(self, content: &mut dyn Read) -> io::Result<Upload> {
         let mut next = |parts: u64| {
             let mut part = Vec::new();
             (&mut *content).take(PART_BYTES << (parts / 1000)).read_to_end(&mut part).map(|_| part)
         };
         let first = next(0)?;
         if (first.len() as u64) < PART_BYTES {
-            return self.run(|it| async move { it.store.put(&it.key, first.into()).await.map(drop) });
+            return Ok(Upload { remote: self, whole: first, multipart: None });
         }
-        let mut upload = self.run(|it| async move { it.store.put_multipart(&it.key).await })?;
+        let multipart = self.run(|it| async move { it.store.put_multipart(&it.key).await })?;
+        let mut upload = Upload { remote: self, whole: Vec::new(), multipart: None };
+        let multipart = upload.multipart.insert(multipart);
         let parts = std::iter::once(Ok(first)).chain((1..).map(next));
         let mut parts = parts.take_while(|part| !part.as_ref().is_ok_and(Vec::is_empty));
-        let sent = parts.try_for_each(|part| {
-            let request = upload.put_part(part?.into());
-            self.run(|_| request)
-        });
-        match sent {
-            Ok(()) => self.run(|_| async move { upload.complete().await.map(drop) }),
-            Err(error) => {
-                let _ = self.run(|_| async move { upload.abort().await });
-                Err(error)
+        loop {
+            let batch = parts.by_ref().take(PARTS_AT_ONCE).map(|part| Ok(multipart.put_part(part?.into())));
+            let requests: Vec<_> = batch.collect::<io::Result<_>>()?;
+            if requests.is_empty() {
+                return Ok(upload);
             }
+            upload.remote.run(|_| try_join_all(requests))?;
         }
     }
 
@@ -159,13 +159,49 @@ impl Remote {
         self.run(|it| async move { it.store.delete(&it.key).await })
     }
 
-    pub fn remove_where(&self, is_picked: impl Fn(&str) -> bool + Send + 'static) -> io::Result<()> {
+    /// The relative paths of all objects under this folder.
+    pub fn files(&self) -> io::Result<Vec<String>> {
         let folder = format!("{}/", self.key);
-        let is_picked = move |key: &Key| ready(key.as_ref().strip_prefix(&folder).is_some_and(&is_picked));
-        self.run(|it| {
-            let keys = it.store.list(Some(&it.key)).map_ok(|file| file.location).try_filter(is_picked).boxed();
-            it.store.delete_stream(keys).try_for_each(|_| async { Ok(()) })
+        let keys: Vec<Key> = self.run(|it| it.store.list(Some(&it.key)).map_ok(|file| file.location).try_collect())?;
+        Ok(keys.iter().filter_map(|key| key.as_ref().strip_prefix(&folder)).map(str::to_owned).collect())
+    }
+
+    /// Removes some of this folder's [files](Remote::files).
+    pub fn remove_files(&self, files: &[String]) -> io::Result<()> {
+        let keys: Vec<_> = files.iter().map(|file| Ok(Key::parse(format!("{}/{file}", self.key))?)).collect();
+        self.run(|it| it.store.delete_stream(stream::iter(keys).boxed()).try_for_each(|_| async { Ok(()) }))
+    }
+}
+
+/// An object that has not appeared yet. To drop it is to take back what was sent.
+pub(crate) struct Upload {
+    remote: Remote,
+    whole: Vec<u8>,
+    multipart: Option<Box<dyn MultipartUpload>>,
+}
+
+impl Upload {
+    /// Makes the object appear, in one request.
+    pub fn complete(mut self) -> io::Result<()> {
+        let whole = std::mem::take(&mut self.whole);
+        let Some(mut multipart) = self.multipart.take() else {
+            return self.remote.run(|it| async move { it.store.put(&it.key, whole.into()).await.map(drop) });
+        };
+        self.remote.run(|_| async move {
+            let completed = multipart.complete().await.map(drop);
+            if completed.is_err() {
+                let _ = multipart.abort().await;
+            }
+            completed
         })
+    }
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        if let Some(mut multipart) = self.multipart.take() {
+            let _ = self.remote.run(|_| async move { multipart.abort().await });
+        }
     }
 }
 

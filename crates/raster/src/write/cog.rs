@@ -6,12 +6,16 @@ use std::fs::File;
 use std::io::{self, Cursor, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use seamline_io::access;
+use seamline_model::Rect;
 use tiff_core::{ByteOrder, ColorMap, Compression, PhotometricInterpretation, Tag, TagValue};
 use tiff_writer::{ImageBuilder, encoder};
 
-use super::pyramid::{Pyramid, predictor};
-use super::{Content, Product, Provenance, xml};
+use super::pyramid::{self, Pyramid, predictor};
+use super::{Block, BlockKind, Commit, Content, Product, Provenance, xml};
 use crate::Georef;
 use crate::place::Place;
 use crate::tags::*;
@@ -25,37 +29,98 @@ const LAYOUT: &str = "LAYOUT=IFDS_BEFORE_DATA\nBLOCK_ORDER=ROW_MAJOR\nBLOCK_LEAD
 /// With more bytes of blocks than this, 32-bit offsets might not reach.
 const CLASSIC_BYTES_MAX: u64 = 4_000_000_000;
 
-/// The bytes of a file.
-pub(super) struct Assembled {
-    next: Cursor<Vec<u8>>,
+/// The compressed blocks of a file, which come in any order and from many threads, and wait in a nameless file.
+pub(super) struct Cog {
+    product: Product,
     spool: File,
+    spooled: AtomicU64,
+    levels: Mutex<Vec<Level>>,
+    /// The overviews whose blocks span several pieces.
+    summit: Mutex<Pyramid>,
+}
+
+struct Level {
+    extent: Rect,
+    /// Where each block is in the spool, row by row.
+    blocks: Vec<Range<u64>>,
+}
+
+/// The bytes of a file.
+pub(super) struct Assembled<'a> {
+    next: Cursor<Vec<u8>>,
+    spool: &'a File,
     blocks: std::vec::IntoIter<Range<u64>>,
 }
 
-/// Old sidecars would show the wrong names, statistics, mask and overviews, so they go.
-pub(super) fn publish(pyramid: Pyramid, provenance: &Provenance, place: &Place) -> io::Result<()> {
-    let (sidecar, text) = (place.with_suffix(".aux.xml"), xml::sidecar(&pyramid.product));
-    place.put(&mut assemble(pyramid, provenance)?)?;
-    for stale in [".msk", ".ovr"].into_iter().chain(text.is_none().then_some(".aux.xml")) {
-        // Some users may write but not delete.
-        let _ = place.with_suffix(stale).remove();
+impl Cog {
+    /// The spool is put on the disk of `place`, where the result needs as much room.
+    pub fn new(product: &Product, place: &Place) -> io::Result<Cog> {
+        let side = product.content.block();
+        let level =
+            |extent: Rect| Level { extent, blocks: vec![0..0; extent.height.div_ceil(side) * extent.width.div_ceil(side)] };
+        let levels: Vec<_> = pyramid::extents(product).into_iter().map(level).collect();
+        let summit = Pyramid::new(product, product.extent(), pyramid::levels_within_pieces(product)..levels.len());
+        let spool = match place {
+            Place::Path(path) => tempfile::tempfile_in(access::to_write(path)?.parent().unwrap_or(path))?,
+            Place::Url(_) => tempfile::tempfile()?,
+        };
+        Ok(Cog { product: product.clone(), spool, spooled: 0.into(), levels: levels.into(), summit: summit.into() })
     }
-    text.map_or(Ok(()), |text| sidecar.put(&mut text.as_bytes()))
+
+    /// Keeps the block that begins at this pixel of its level.
+    pub fn store(&self, level: usize, top: u64, left: u64, bytes: &[u8]) -> io::Result<()> {
+        let start = self.spooled.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        self.spool.write_all_at(bytes, start)?;
+        let side = self.product.content.block();
+        let Level { extent, blocks } = &mut self.levels.lock().unwrap()[level];
+        blocks[top as usize / side * extent.width.div_ceil(side) + left as usize / side] =
+            start..start + bytes.len() as u64;
+        Ok(())
+    }
+
+    /// Takes a piece's [overview](BlockKind::Overview).
+    pub fn add_overview(&self, rect: Rect, pixels: &[u8]) -> io::Result<()> {
+        let blocks = self.summit.lock().unwrap().add(rect, pixels)?;
+        self.store_all(blocks)
+    }
+
+    fn store_all(&self, blocks: Vec<Block>) -> io::Result<()> {
+        for Block(block) in blocks {
+            if let BlockKind::Compressed { level, top, left, bytes } = block {
+                self.store(level, top, left, &bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn assemble(&self, provenance: &Provenance) -> io::Result<Assembled<'_>> {
+        let levels = self.levels.lock().unwrap();
+        let blocks: Vec<_> = levels.iter().rev().flat_map(|level| level.blocks.iter().cloned()).collect();
+        assert!(!blocks.iter().any(Range::is_empty), "a partial result must never be published");
+        // Offsets have a fixed size, so a first try tells where the blocks begin.
+        let head_before = |start| head(&self.product, &levels, provenance, start).map_err(io::Error::other);
+        let head = head_before(head_before(0)?.len() as u64)?;
+        Ok(Assembled { next: Cursor::new(head), spool: &self.spool, blocks: blocks.into_iter() })
+    }
 }
 
-pub(super) fn assemble(pyramid: Pyramid, provenance: &Provenance) -> io::Result<Assembled> {
-    assert!(pyramid.levels.iter().all(|level| level.quilt.is_complete()), "a partial result must never be published");
-    // Offsets have a fixed size, so a first try tells where the blocks begin.
-    let head = head(&pyramid, provenance, 0).and_then(|draft| head(&pyramid, provenance, draft.len() as u64));
-    let blocks: Vec<_> = pyramid.levels.into_iter().rev().flat_map(|level| level.blocks).collect();
-    Ok(Assembled {
-        next: Cursor::new(head.map_err(io::Error::other)?),
-        spool: pyramid.spool,
-        blocks: blocks.into_iter(),
-    })
+pub(super) fn prepare(cog: &Cog, provenance: &Provenance, place: &Place) -> io::Result<Commit> {
+    let file = place.stage(&mut cog.assemble(provenance)?)?;
+    let text = xml::sidecar(&cog.product);
+    let sidecar = text.map(|text| place.with_suffix(".aux.xml").stage(&mut text.as_bytes())).transpose()?;
+    let place = place.clone();
+    Ok(Box::new(move || {
+        file.commit()?;
+        // Old sidecars would show the wrong names, statistics, mask and overviews.
+        for stale in [".msk", ".ovr"].into_iter().chain(sidecar.is_none().then_some(".aux.xml")) {
+            // Some users may write but not delete.
+            let _ = place.with_suffix(stale).remove();
+        }
+        sidecar.map_or(Ok(()), |sidecar| sidecar.commit())
+    }))
 }
 
-impl Read for Assembled {
+impl Read for Assembled<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.next.position() == self.next.get_ref().len() as u64
             && let Some(block) = self.blocks.next()
@@ -72,9 +137,10 @@ impl Read for Assembled {
 }
 
 /// All that comes before the blocks, if those begin at `start`.
-fn head(pyramid: &Pyramid, provenance: &Provenance, start: u64) -> tiff_writer::Result<Vec<u8>> {
-    let blocks: u64 = pyramid.levels.iter().map(|level| level.blocks.len() as u64).sum();
-    let is_big = pyramid.spooled + 16 * blocks > CLASSIC_BYTES_MAX;
+fn head(product: &Product, levels: &[Level], provenance: &Provenance, start: u64) -> tiff_writer::Result<Vec<u8>> {
+    let blocks: u64 = levels.iter().map(|level| level.blocks.len() as u64).sum();
+    let block_bytes: u64 = levels.iter().flat_map(|level| &level.blocks).map(|block| block.end - block.start).sum();
+    let is_big = block_bytes + 16 * blocks > CLASSIC_BYTES_MAX;
     let numbers = |all: Vec<u64>| {
         if is_big { TagValue::Long8(all) } else { TagValue::Long(all.iter().map(|&it| it as u32).collect()) }
     };
@@ -82,16 +148,16 @@ fn head(pyramid: &Pyramid, provenance: &Provenance, start: u64) -> tiff_writer::
     encoder::write_header(&mut head, ORDER, is_big)?;
     write!(head, "GDAL_STRUCTURAL_METADATA_SIZE={:06} bytes\n{LAYOUT}", LAYOUT.len())?;
 
-    let (mut end, mut link) = (start + pyramid.spooled + 8 * blocks, None);
-    for level in &pyramid.levels {
+    let (mut end, mut link) = (start + block_bytes + 8 * blocks, None);
+    for level in levels {
         let sizes: Vec<_> = level.blocks.iter().map(|block| block.end - block.start).collect();
         end -= sizes.iter().map(|size| size + 8).sum::<u64>();
         let offsets =
             sizes.iter().scan(end + 4, |next, size| Some(std::mem::replace(next, *next + size + 8))).collect();
-        let image = image(&pyramid.product, level.quilt.extent.height, level.quilt.extent.width);
+        let image = image(product, level.extent.height, level.extent.width);
         let own = link
             .is_none()
-            .then(|| georef_tags(&pyramid.product.georef, xml::tiff_metadata(&pyramid.product, provenance)));
+            .then(|| georef_tags(&product.georef, xml::tiff_metadata(product, provenance)));
         let image = own.map_or(image.clone().overview(), |tags| tags.into_iter().fold(image, ImageBuilder::tag));
         let (mut tags, (of_offsets, of_sizes)) = (image.checked_build_tags(is_big)?, image.offset_tag_codes());
         for (code, all) in [(of_offsets, offsets), (of_sizes, sizes)] {
@@ -148,7 +214,7 @@ fn georef_tags(georef: &Georef, metadata: String) -> Vec<Tag> {
 mod tests {
     use std::io::Seek;
 
-    use seamline_model::{Pixels, Rect};
+    use seamline_model::Pixels;
 
     use super::*;
     use crate::{Legend, Raster};
@@ -161,14 +227,16 @@ mod tests {
         let (path, georef, legend) = (folder.path().join("big.tif"), Georef::default(), Legend::default());
         let product =
             Product { height: side, width: side, content: Content::Labels(9), has_holes: false, georef, legend };
-        let mut pyramid = Pyramid::new(product.clone(), &Place::Path(path.clone())).unwrap();
+        let cog = Cog::new(&product, &Place::Path(path.clone())).unwrap();
         let labels: Vec<u8> = (0..side * side).map(|i| (i / side / 500 + i % side / 600) as u8 % 9).collect();
-        pyramid.write(0, product.extent(), &labels).unwrap();
-        pyramid.spool.set_len(pyramid.spooled + PADDED).unwrap();
-        let blocks = pyramid.levels.iter_mut().flat_map(|level| &mut level.blocks);
-        pyramid.spooled = PADDED * blocks.map(|block| block.end = block.start + PADDED).count() as u64;
+        let mut pyramid = Pyramid::new(&product, product.extent(), 0..pyramid::extents(&product).len());
+        cog.store_all(pyramid.add(product.extent(), &labels).unwrap()).unwrap();
+        cog.spool.set_len(cog.spooled.load(Ordering::Relaxed) + PADDED).unwrap();
+        for block in cog.levels.lock().unwrap().iter_mut().flat_map(|level| &mut level.blocks) {
+            block.end = block.start + PADDED;
+        }
 
-        let (mut whole, mut file) = (assemble(pyramid, &Provenance::new()).unwrap(), File::create(&path).unwrap());
+        let (mut whole, mut file) = (cog.assemble(&Provenance::new()).unwrap(), File::create(&path).unwrap());
         let (mut part, zeros) = (vec![0; 1 << 16], vec![0; 1 << 16]);
         while let read @ 1.. = whole.read(&mut part).unwrap() {
             match &part[..read] {

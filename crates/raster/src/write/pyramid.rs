@@ -1,65 +1,73 @@
-//! An image and its overviews, made in one pass. A block that is complete is compressed into a nameless file, and its
-//! half-size copy goes up a level.
+//! An image and its overviews, made in one pass. A block that is complete is compressed, and its half-size copy goes
+//! up a level.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 
-use seamline_io::access;
 use seamline_model::Rect;
 use tiff_core::{ByteOrder, Compression, Predictor};
 use tiff_writer::compress::{BlockEncodingOptions, compress_block};
 
-use super::{Content, Product, Quilt};
-use crate::place::Place;
+use super::quilt::Quilt;
+use super::{Block, BlockKind, Content, Product};
 
+/// Some levels of some part of an image.
 pub(super) struct Pyramid {
-    pub product: Product,
-    /// From the full image up to one that is a single block.
-    pub levels: Vec<Level>,
-    /// The compressed blocks, in the order in which they were completed.
-    pub spool: File,
-    pub spooled: u64,
+    product: Product,
+    levels: Range<usize>,
+    quilts: Vec<Quilt>,
+    /// Whether the image has more levels than these.
+    goes_on: bool,
 }
 
-pub(super) struct Level {
-    pub quilt: Quilt,
-    /// Where each block is in the spool, row by row.
-    pub blocks: Vec<Range<u64>>,
+/// The extent of each level, from the full image up to one that is a single block.
+pub(super) fn extents(product: &Product) -> Vec<Rect> {
+    let next = |&extent: &Rect| (extent.height.max(extent.width) > product.content.block()).then(|| halved(extent));
+    std::iter::successors(Some(product.extent()), next).collect()
+}
+
+/// The number of levels in which no block lies in two pieces.
+pub(super) fn levels_within_pieces(product: &Product) -> usize {
+    extents(product).len().min((product.piece_side() / product.content.block()).ilog2() as usize + 1)
 }
 
 impl Pyramid {
-    /// The spool is put on the disk of `place`, where the result needs as much room.
-    pub fn new(product: Product, place: &Place) -> io::Result<Pyramid> {
-        let side = product.content.block();
-        let next = |&extent: &Rect| (extent.height.max(extent.width) > side).then(|| halved(extent));
-        let level = |extent: Rect| Level {
-            quilt: Quilt::new(extent, product.content),
-            blocks: vec![0..0; extent.height.div_ceil(side) * extent.width.div_ceil(side)],
-        };
-        let levels = std::iter::successors(Some(product.extent()), next).map(level).collect();
-        let spool = match place {
-            Place::Path(path) => tempfile::tempfile_in(access::to_write(path)?.parent().unwrap_or(path))?,
-            Place::Url(_) => tempfile::tempfile()?,
-        };
-        Ok(Pyramid { product, levels, spool, spooled: 0 })
+    /// `part` is given at full size.
+    pub fn new(product: &Product, part: Rect, levels: Range<usize>) -> Pyramid {
+        let parts = std::iter::successors(Some(part), |&part| Some(halved(part))).take(levels.end).skip(levels.start);
+        let quilts = parts.map(|part| Quilt::new(part, product.content.block(), product.content)).collect();
+        Pyramid { product: product.clone(), goes_on: levels.end < extents(product).len(), levels, quilts }
     }
 
-    pub fn write(&mut self, level: usize, rect: Rect, values: &[u8]) -> io::Result<()> {
-        let (content, has_overview) = (self.product.content, level + 1 < self.levels.len());
-        let Level { quilt, blocks } = &mut self.levels[level];
-        let (extent, side, mut halves) = (quilt.extent, content.block(), Vec::new());
+    /// Takes pixels of its first level, and gives the blocks that they complete.
+    pub fn add(&mut self, rect: Rect, values: &[u8]) -> io::Result<Vec<Block>> {
+        let mut blocks = Vec::new();
+        self.add_to(self.levels.start, rect, values, &mut blocks)?;
+        Ok(blocks)
+    }
+
+    fn add_to(&mut self, level: usize, rect: Rect, values: &[u8], blocks: &mut Vec<Block>) -> io::Result<()> {
+        let Some(quilt) = self.quilts.get_mut(level - self.levels.start) else {
+            blocks.push(Block(BlockKind::Overview { rect, pixels: values.to_vec().into() }));
+            return Ok(());
+        };
+        let has_overview = level + 1 < self.levels.end || self.goes_on;
+        let extent = quilt.extent;
+        let mut halves = Vec::new();
         quilt.add(rect, values, |block, values| {
-            let packed = compress(content, &values).map_err(io::Error::other)?;
-            self.spool.write_all(&packed)?;
-            let number = block.top as usize / side * extent.width.div_ceil(side) + block.left as usize / side;
-            blocks[number] = self.spooled..self.spooled + packed.len() as u64;
-            self.spooled += packed.len() as u64;
-            let part = block.intersection(extent).expect("a block has pixels");
-            halves.extend(has_overview.then(|| (halved(part), shrink(&self.product, part, &values))));
+            let bytes = compress(self.product.content, &values).map_err(io::Error::other)?.into();
+            blocks.push(Block(BlockKind::Compressed { level, top: block.top, left: block.left, bytes }));
+            if has_overview {
+                let part = block.intersection(extent).expect("a block has pixels");
+                halves.push((halved(part), shrink(&self.product, part, &values)));
+            }
             Ok(())
         })?;
-        halves.iter().try_for_each(|(rect, values)| self.write(level + 1, *rect, values))
+        halves.iter().try_for_each(|(rect, values)| self.add_to(level + 1, *rect, values, blocks))
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.quilts.iter().all(Quilt::is_complete)
     }
 }
 

@@ -10,6 +10,7 @@ use crate::rects;
 
 pub(super) struct Quilt {
     pub extent: Rect,
+    side: usize,
     content: Content,
     /// By first row and column: the values so far, and how many pixels are still to come.
     unfinished: HashMap<(u64, u64), (Vec<u8>, usize)>,
@@ -17,8 +18,8 @@ pub(super) struct Quilt {
 }
 
 impl Quilt {
-    pub fn new(extent: Rect, content: Content) -> Quilt {
-        Quilt { extent, content, unfinished: HashMap::new(), pixels_to_come: extent.area() }
+    pub fn new(extent: Rect, side: usize, content: Content) -> Quilt {
+        Quilt { extent, side, content, unfinished: HashMap::new(), pixels_to_come: extent.area() }
     }
 
     /// Gives `take` each block that this completes. A block is square, and blank where it overhangs.
@@ -28,7 +29,7 @@ impl Quilt {
         values: &[u8],
         mut take: impl FnMut(Rect, Vec<u8>) -> io::Result<()>,
     ) -> io::Result<()> {
-        let (side, shared) = (self.content.block(), |a: Rect, b| a.intersection(b).map_or(0, Rect::area));
+        let (side, shared) = (self.side, |a: Rect, b| a.intersection(b).map_or(0, Rect::area));
         self.pixels_to_come -= rect.area();
         for block in rects::cells(rect, side, side) {
             let key = (block.top, block.left);

@@ -1,33 +1,76 @@
-//! The index of a result in COG pieces. Each attempt has a folder of its own under `OUT.pieces`, so the result that is
+//! The index of a result in COG pieces. Each writer has a folder of its own under `OUT.pieces`, so the result that is
 //! there stays whole until the index is replaced.
 
 use std::io;
 
+use seamline_io::{access, leftovers};
 use seamline_model::Rect;
 
+use super::cog::Cog;
 use super::xml::{self, escape};
-use super::{Content, Output, Provenance};
+use super::{Attempt, Commit, Content, Output, Provenance};
 use crate::place::Place;
 
 /// As seen from the index.
-pub(super) fn folder(index: &Place, attempt: u32) -> String {
-    format!("{}.pieces/{attempt:08x}", index.file_name())
+pub(super) fn folder(index: &Place, attempt: Attempt) -> String {
+    format!("{}.pieces/{:08x}", index.file_name(), attempt.writer)
 }
 
-pub(super) fn piece_name(piece: Rect) -> String {
+fn piece_name(piece: Rect) -> String {
     format!("{}-{}.tif", piece.top, piece.left)
 }
 
-pub(super) fn publish(output: &Output, provenance: &Provenance) -> io::Result<()> {
-    output.place.put(&mut index(output, provenance).as_bytes())?;
-    // The result is in place, and what is left of others costs only room.
-    let _ = output.marker().remove();
-    let (own, all) = (output.folder(), output.folder().parent());
-    let is_attempt = |name: &&String| name.len() == 8 && u32::from_str_radix(name, 16).is_ok();
-    for other in all.folders().unwrap_or_default().iter().filter(is_attempt).map(|name| all.join(name)) {
-        if other != own {
-            let _ = other.remove_all();
+/// Where the blocks of a piece wait for each other.
+pub(super) fn spool(output: &Output, piece: Rect) -> io::Result<Cog> {
+    Cog::new(&output.product.window(piece), &output.place)
+}
+
+pub(super) fn put_piece(output: &Output, piece: Rect, cog: &Cog) -> io::Result<()> {
+    output.check_marker()?;
+    output.folder().join(&piece_name(piece)).put(&mut cog.assemble(&Provenance::new())?)
+}
+
+pub(super) fn prepare(output: &Output, provenance: &Provenance) -> io::Result<Commit> {
+    let index = output.place.stage(&mut index(output, provenance).as_bytes())?;
+    let output = output.clone();
+    Ok(Box::new(move || {
+        output.check_marker()?;
+        index.commit()?;
+        // The result is in place, and what is left of others costs only room.
+        let _ = remove_other_writers(&output);
+        if let Place::Path(own) = output.folder() {
+            let _ = leftovers::clear_folder(&own);
         }
+        let _ = output.marker().remove();
+        Ok(())
+    }))
+}
+
+fn remove_other_writers(output: &Output) -> io::Result<()> {
+    for name in output.folder().parent().folders()? {
+        let writer = u32::from_str_radix(&name, 16).ok().filter(|_| name.len() == 8);
+        if writer.is_some_and(|writer| writer != output.attempt.writer) {
+            let other = Output { attempt: Attempt::new(writer), ..output.clone() };
+            other.marker().remove()?;
+            remove_unless_published(&other)?;
+        }
+    }
+    Ok(())
+}
+
+fn remove_unless_published(output: &Output) -> io::Result<()> {
+    let index = output.place.text().map_err(io::Error::other)?.unwrap_or_default();
+    let is_published = String::from_utf8_lossy(&index).contains(&escape(&folder(&output.place, output.attempt)));
+    if is_published { Ok(()) } else { output.folder().remove_all() }
+}
+
+pub(super) fn abandon(output: &Output) -> io::Result<()> {
+    output.marker().remove()?;
+    output.await_late_writes();
+    remove_unless_published(output)?;
+    if let Place::Path(all) = output.folder().parent() {
+        // This fails unless it is empty.
+        let _ = access::to_write(all).and_then(|all| std::fs::remove_dir(&*all));
     }
     Ok(())
 }
@@ -67,7 +110,7 @@ fn band(output: &Output, number: usize) -> String {
         text += "</ColorTable>\n";
     }
     let folder = escape(&folder(&output.place, output.attempt));
-    for piece @ Rect { top, left, height, width } in output.pieces() {
+    for piece @ Rect { top, left, height, width } in product.pieces() {
         let name = piece_name(piece);
         text += &format!(
             "<SimpleSource><SourceFilename relativeToVRT=\"1\">{folder}/{name}</SourceFilename>\

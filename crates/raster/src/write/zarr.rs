@@ -1,11 +1,10 @@
 //! A result as a Zarr group that xarray, rioxarray and GDAL all open. That takes version 2.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
-use seamline_io::access;
-use serde_json::{Value, json};
+use bytes::Bytes;
+use serde_json::{Map, Value, json};
 use zarrs::array::{Array, ArrayBytes, CodecOptions};
 use zarrs::storage::ReadableStorageTraits;
 use zarrs::storage::store::MemoryStore;
@@ -15,20 +14,30 @@ use crate::place::Place;
 use crate::rects::interleave;
 
 /// The attribute of the group that says what made it.
-pub(super) const PROVENANCE: &str = "seamline";
+const PROVENANCE: &str = "seamline";
 
-/// Encodes the chunks of one array and puts them in its folder.
-pub(super) struct Chunks {
-    folder: Place,
+/// The names that the result's array may have.
+pub(super) const VARIABLES: [&str; 3] = ["labels", "marginals", "confidence"];
+
+/// Compresses the chunks of the result's array.
+pub(super) struct ChunkCodec {
     array: Array<MemoryStore>,
     content: Content,
 }
 
+/// All of a group but the chunks of the result's array.
+pub(super) struct Metadata {
+    /// The JSON files, by path, in the order in which to write them.
+    pub files: Map<String, Value>,
+    /// The one chunk of each coordinate, by path.
+    coordinates: Vec<(String, Bytes)>,
+}
+
 pub(super) fn variable(content: Content) -> &'static str {
     match content {
-        Content::Labels(_) => "labels",
-        Content::Marginals(_) => "marginals",
-        Content::Confidence => "confidence",
+        Content::Labels(_) => VARIABLES[0],
+        Content::Marginals(_) => VARIABLES[1],
+        Content::Confidence => VARIABLES[2],
     }
 }
 
@@ -38,110 +47,101 @@ fn array(shape: &[usize], chunks: &[usize], kind: &str, fill: Value) -> Value {
 }
 
 /// xarray takes the fill value for nodata.
-fn result_array(output: &Output) -> Value {
-    let product = &output.product;
-    let (&Product { height, width, content, .. }, side) = (product, product.content.block());
-    let mut array = match content {
+fn result_array(product: &Product) -> Value {
+    let &Product { height, width, content, .. } = product;
+    let side = product.chunk_side();
+    match content {
         Content::Labels(_) => {
             array(&[height, width], &[side, side], "|u1", json!(product.nodata().map(|_| super::NO_CLASS)))
         }
         Content::Marginals(classes) => array(&[classes, height, width], &[classes, side, side], "<f4", json!("NaN")),
         Content::Confidence => array(&[height, width], &[side, side], "<f4", json!("NaN")),
-    };
-    array["dimension_separator"] = zarr_in_store::separator(output).into();
-    array
+    }
 }
 
-fn encoder(metadata: &Value) -> io::Result<Array<MemoryStore>> {
+fn open(metadata: &Value) -> io::Result<Array<MemoryStore>> {
     Array::new_with_metadata(Arc::new(MemoryStore::new()), "/", serde_json::from_str(&metadata.to_string())?)
         .map_err(io::Error::other)
 }
 
-fn put_chunk(folder: &Place, array: &Array<MemoryStore>, indices: &[u64], values: &[u8]) -> io::Result<()> {
-    let (memory, key) = (Arc::new(MemoryStore::new()), array.chunk_key(indices));
+/// A chunk's bytes do not depend on its place, so each is stored as the first of an array in memory.
+fn encode(array: &Array<MemoryStore>, values: &[u8]) -> io::Result<Bytes> {
+    let memory = Arc::new(MemoryStore::new());
+    let first = vec![0; array.dimensionality()];
     let options = CodecOptions::default().with_concurrent_target(1).with_store_empty_chunks(true);
-    let stored = array.with_storage(memory.clone()).store_chunk_opt(indices, ArrayBytes::new_flen(values), &options);
+    let stored = array.with_storage(memory.clone()).store_chunk_opt(&first, ArrayBytes::new_flen(values), &options);
     stored.map_err(io::Error::other)?;
-    folder.join(key.as_str()).put(&mut &*memory.get(&key).map_err(io::Error::other)?.expect("it was just stored"))
+    Ok(memory.get(&array.chunk_key(&first)).map_err(io::Error::other)?.expect("it was just stored"))
 }
 
-impl Chunks {
-    pub fn new(output: &Output) -> io::Result<Chunks> {
-        let content = output.product.content;
-        Ok(Chunks { folder: output.folder().join(variable(content)), array: encoder(&result_array(output))?, content })
+impl ChunkCodec {
+    pub fn new(product: &Product) -> io::Result<ChunkCodec> {
+        Ok(ChunkCodec { array: open(&result_array(product))?, content: product.content })
     }
 
-    /// Writes the block that begins at this pixel.
-    pub fn put(&self, top: u64, left: u64, values: &[u8]) -> io::Result<()> {
-        let side = self.content.block();
-        let indices = [0, top / side as u64, left / side as u64];
-        let Content::Marginals(classes) = self.content else {
-            return put_chunk(&self.folder, &self.array, &indices[1..], values);
-        };
-        let planes = interleave(values, size_of::<f32>(), [classes, side * side, 1], [1, classes, 0]);
-        put_chunk(&self.folder, &self.array, &indices, &planes)
+    /// Takes a chunk pixel by pixel.
+    pub fn encode(&self, values: &[u8]) -> io::Result<Bytes> {
+        let Content::Marginals(classes) = self.content else { return encode(&self.array, values) };
+        let pixels = values.len() / self.content.pixel_bytes();
+        encode(&self.array, &interleave(values, size_of::<f32>(), [classes, pixels, 1], [1, classes, 0]))
     }
+}
+
+/// The path within the group of the chunk that begins at this pixel.
+pub(super) fn chunk_path(output: &Output, top: u64, left: u64) -> String {
+    let side = output.product.chunk_side() as u64;
+    let indices = [0, top / side, left / side].map(|index| index.to_string());
+    let first = if let Content::Marginals(_) = output.product.content { 0 } else { 1 };
+    format!("{}/{}", variable(output.product.content), indices[first..].join(zarr_in_store::separator(output)))
 }
 
 /// To replace a store is to remove a whole folder, so it must be one of our own results, or what is left of one.
 pub(super) fn check_replaceable(place: &Place) -> Result<(), String> {
     let attributes = place.join(".zattrs").text().map_err(|error| error.to_string())?;
     let attributes = attributes.and_then(|text| serde_json::from_slice::<Value>(&text).ok());
-    let is_ours = attributes.is_some_and(|attributes| attributes.get(PROVENANCE).is_some());
-    let is_taken = match place {
-        Place::Path(path) => path.read_dir().map_or(path.exists(), |mut entries| entries.next().is_some()),
-        Place::Url(_) => place.newest().map_err(|error| error.to_string())?.is_some(),
+    let is_replaceable = match place {
+        _ if attributes.is_some_and(|attributes| attributes.get(PROVENANCE).is_some()) => true,
+        Place::Path(path) => path.read_dir().map_or(!path.exists(), |mut entries| entries.next().is_none()),
+        Place::Url(_) => zarr_in_store::are_leftovers(&place.files().map_err(|error| error.to_string())?),
     };
-    if is_ours || !is_taken {
+    if is_replaceable { Ok(()) } else { Err("it is there already, and is no result of ours; remove it first".into()) }
+}
+
+impl Metadata {
+    pub fn new(output: &Output, provenance: &Provenance) -> io::Result<Metadata> {
+        let product = &output.product;
+        let mut group_attributes = json!({PROVENANCE: provenance});
+        if let Place::Url(_) = output.place {
+            group_attributes[zarr_in_store::ATTEMPT] = json!(output.attempt);
+        }
+        let mut files = Map::from_iter([(".zattrs".into(), group_attributes)]);
+        let mut chunks = Vec::new();
+        for (name, values, attributes) in coordinates(product) {
+            let shape = if name == "spatial_ref" { vec![] } else { vec![values.len()] };
+            let metadata = array(&shape, &shape, "<f8", json!("NaN"));
+            chunks.push((format!("{name}/0"), encode(&open(&metadata)?, bytemuck::cast_slice(&values))?));
+            files.extend([(format!("{name}/.zattrs"), attributes), (format!("{name}/.zarray"), metadata)]);
+        }
+        let name = variable(product.content);
+        let mut result = result_array(product);
+        result["dimension_separator"] = zarr_in_store::separator(output).into();
+        files.extend([(format!("{name}/.zattrs"), attributes(product)), (format!("{name}/.zarray"), result)]);
+        files.insert(".zgroup".into(), json!({"zarr_format": 2}));
+        files.insert(".zmetadata".into(), json!({"zarr_consolidated_format": 1, "metadata": files}));
+        Ok(Metadata { files, coordinates: chunks })
+    }
+
+    /// First comes `.zattrs`, by which the rest is known to be ours, and last `.zmetadata`, which readers go by.
+    pub fn write(&self, group: &Place) -> io::Result<()> {
+        let mut files = self.files.iter().map(|(name, content)| (name.clone(), format!("{content:#}").into()));
+        let attributes = files.next();
+        for (name, content) in attributes.into_iter().chain(self.coordinates.iter().cloned()).chain(files) {
+            let file = group.join(&name);
+            file.make_folders()?;
+            file.put(&mut &*content)?;
+        }
         Ok(())
-    } else {
-        Err("it is there already, and is no result of ours; remove it first".into())
     }
-}
-
-pub(super) fn publish(output: &Output, provenance: &Provenance) -> io::Result<()> {
-    let (group, product, mut files) = (output.folder(), &output.product, serde_json::Map::new());
-    let mut axes = Vec::new();
-    for (name, values, attributes) in coordinates(product) {
-        let shape = if name == "spatial_ref" { vec![] } else { vec![values.len()] };
-        let metadata = array(&shape, &shape, "<f8", json!("NaN"));
-        axes.push((group.join(name), encoder(&metadata)?, values));
-        files.extend([(format!("{name}/.zattrs"), attributes), (format!("{name}/.zarray"), metadata)]);
-    }
-    let name = variable(product.content);
-    files.extend([(format!("{name}/.zattrs"), attributes(product)), (format!("{name}/.zarray"), result_array(output))]);
-    files.extend([(".zattrs".into(), json!({PROVENANCE: provenance})), (".zgroup".into(), json!({"zarr_format": 2}))]);
-    files.insert(".zmetadata".into(), json!({"zarr_consolidated_format": 1, "metadata": files}));
-    let write = || {
-        axes.iter().try_for_each(|(folder, array, values)| {
-            put_chunk(folder, array, &vec![0; array.dimensionality()], bytemuck::cast_slice(values))
-        })?;
-        files.iter().try_for_each(|(name, content)| group.join(name).put(&mut format!("{content:#}").as_bytes()))
-    };
-    match (&group, &output.place) {
-        (Place::Path(new), Place::Path(old)) => {
-            write()?;
-            check_replaceable(&output.place).map_err(io::Error::other)?;
-            output.marker().remove()?;
-            swap(&access::to_write(new)?, &access::to_write(old)?)
-        }
-        _ => zarr_in_store::publish(output, &files, write),
-    }
-}
-
-/// Puts one folder in the place of another: in one step, where the file system can.
-fn swap(new: &Path, old: &Path) -> io::Result<()> {
-    use rustix::fs::{CWD, RenameFlags, renameat_with};
-    let aside = new.with_extension("old");
-    if renameat_with(CWD, new, CWD, old, RenameFlags::EXCHANGE).is_err() {
-        if old.exists() {
-            std::fs::rename(old, &aside)?;
-        }
-        std::fs::rename(new, old)?;
-    }
-    let _ = std::fs::File::open(old.parent().unwrap_or(old)).and_then(|folder| folder.sync_all());
-    let _ = [new, &aside].map(std::fs::remove_dir_all);
-    Ok(())
 }
 
 fn attributes(product: &Product) -> Value {

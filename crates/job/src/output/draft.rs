@@ -1,0 +1,145 @@
+//! All the files of a result, from when they are claimed until they are published or abandoned.
+
+use std::path::PathBuf;
+
+use seamline_io::{Finished, OutputError, leftovers};
+use seamline_raster::{Attempt, Output, PieceWriter, Provenance};
+use serde_json::{Value, json};
+
+use super::{Destination, Layer, Piece, Sink, is_url};
+use crate::{About, Task};
+
+/// A result on its way to its files. Nothing shows there until it is [committed](Prepared::commit).
+pub struct Draft {
+    /// OUT, unless it is a raster.
+    sink: Option<Box<dyn Sink>>,
+    /// The confidence, and then OUT.
+    rasters: Vec<(Layer, Output)>,
+    local_paths: Vec<PathBuf>,
+    provenance: Provenance,
+    /// Whether it has left anything that nobody will come back for.
+    abandons_when_dropped: bool,
+    can_be_taken_over: bool,
+}
+
+/// A result whose files are complete, and lack only their names.
+#[must_use = "nothing is published until it is committed"]
+pub struct Prepared {
+    draft: Draft,
+    rasters: Vec<seamline_raster::Prepared>,
+    file: Option<Finished>,
+    names: Vec<String>,
+}
+
+impl Destination {
+    /// Makes sure, before any work, that the result of this task can be written here.
+    pub fn claim(&self, task: &Task, model: &About) -> Result<Draft, OutputError> {
+        self.claim_as(None, task, model)
+    }
+
+    /// The same for a `writer` that outlives its processes: one may take over from another at any point, since all
+    /// write the same bytes. Such a draft must be [abandoned](Destination::abandon) on purpose.
+    pub fn claim_as(&self, writer: Option<u32>, task: &Task, model: &About) -> Result<Draft, OutputError> {
+        let sink = self.sink(task, model)?;
+        let rasters = self.rasters(writer, task, model)?;
+        for (_, output) in rasters.iter().rev() {
+            output.check()?;
+        }
+        let mut provenance = Provenance::new();
+        provenance.insert("made_by".into(), concat!("seamline ", env!("CARGO_PKG_VERSION")).into());
+        provenance.insert("input".into(), model.name.clone().into());
+        provenance.extend(model.map.reading.clone());
+        provenance.insert("config".into(), json!(task));
+        let local_paths = self.paths().filter(|path| !is_url(path)).map(PathBuf::from).collect();
+        let can_be_taken_over = writer.is_some();
+        Ok(Draft { sink, rasters, local_paths, provenance, abandons_when_dropped: false, can_be_taken_over })
+    }
+
+    /// Removes all that the processes of a writer have left unpublished here.
+    pub fn abandon(&self, writer: u32, task: &Task, model: &About) -> Result<(), OutputError> {
+        let rasters = self.rasters(Some(writer), task, model)?;
+        let outcomes: Vec<_> = rasters.iter().map(|(_, output)| output.abandon()).collect();
+        outcomes.into_iter().collect()
+    }
+
+    fn rasters(&self, writer: Option<u32>, task: &Task, model: &About) -> Result<Vec<(Layer, Output)>, OutputError> {
+        let layer = |path: &PathBuf, is_confidence| Layer { path: path.clone(), window: self.window, is_confidence };
+        let confidence = self.confidence.as_ref().map(|path| layer(path, true));
+        let map = (self.is_raster() && model.shape().is_some()).then(|| layer(&self.path, false));
+        let open = |layer: Layer| {
+            let output = layer.output(task, model, Attempt::new(writer))?;
+            Ok((Layer { path: output.name().into(), ..layer }, output))
+        };
+        confidence.into_iter().chain(map).map(open).collect()
+    }
+}
+
+impl Draft {
+    /// Removes what earlier writers have left, and makes room for the pieces. It must come before any writing.
+    pub fn begin(&mut self) -> Result<(), OutputError> {
+        self.abandons_when_dropped = !self.can_be_taken_over;
+        for path in &self.local_paths {
+            // What cannot be removed, such as another user's, costs only room.
+            let _ = leftovers::clear(path, "");
+        }
+        self.rasters.iter_mut().try_for_each(|(_, output)| output.begin())
+    }
+
+    /// The file that this process must fill by itself, if there is one.
+    pub fn sink(&mut self) -> Option<&mut (dyn Sink + 'static)> {
+        self.sink.as_deref_mut()
+    }
+
+    /// The pieces of its rasters. Each must be painted, and its blocks stored.
+    pub fn pieces(&self) -> Vec<Piece> {
+        let mut pieces = Vec::new();
+        for (layer, output) in &self.rasters {
+            pieces.extend(output.product.pieces().into_iter().map(|rect| Piece::new(layer, output, rect)));
+        }
+        pieces
+    }
+
+    /// Stores here the blocks of a piece whose painter cannot.
+    pub fn piece_writer(&self, piece: &Piece) -> impl FnOnce() -> Result<PieceWriter, OutputError> + Send + use<> {
+        let is_its = |(layer, _): &&(Layer, Output)| layer.is_confidence == piece.layer.is_confidence;
+        let output = self.rasters.iter().find(is_its).expect("it is one of this draft's pieces").1.clone();
+        let rect = piece.rect;
+        move || output.piece_writer(rect)
+    }
+
+    /// Completes every file, once the sink and all pieces are written. `report` is the event that the result belongs to.
+    pub fn prepare(mut self, report: &Value) -> Result<Prepared, OutputError> {
+        // The rest of a report is the same wherever the job ran.
+        for (key, value) in report.as_object().into_iter().flatten() {
+            if key != "event" && key != "stats" {
+                self.provenance.insert(key.clone(), value.clone());
+            }
+        }
+        let (file, name) = self.sink.take().map(|sink| sink.finish(report)).transpose()?.unzip();
+        let rasters = self.rasters.iter().map(|(_, output)| output.prepare(&self.provenance));
+        let rasters = rasters.collect::<Result<_, _>>()?;
+        let names = name.into_iter().chain(self.rasters.iter().rev().map(|(_, output)| output.name())).collect();
+        Ok(Prepared { draft: self, rasters, file, names })
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        if self.abandons_when_dropped {
+            for (_, output) in &self.rasters {
+                // If this fails too, the next writer of that output clears up.
+                let _ = output.abandon();
+            }
+        }
+    }
+}
+
+impl Prepared {
+    /// Puts the files in place, and gives their names. OUT comes last, so whoever sees it will find the confidence.
+    pub fn commit(mut self) -> Result<String, OutputError> {
+        self.rasters.into_iter().try_for_each(seamline_raster::Prepared::commit)?;
+        self.file.map(Finished::publish).transpose()?;
+        self.draft.abandons_when_dropped = false;
+        Ok(self.names.join(" and "))
+    }
+}

@@ -1,0 +1,95 @@
+//! From the pixels of one piece to compressed blocks. It touches no storage, so any machine can do it.
+
+use std::io;
+
+use bytes::Bytes;
+use seamline_model::Rect;
+use serde::{Deserialize, Serialize};
+
+use super::pyramid::{self, Pyramid};
+use super::quilt::Quilt;
+use super::{Output, zarr};
+use crate::{Format, rects};
+
+/// A part of a result, ready to be stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block(pub(super) BlockKind);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum BlockKind {
+    /// A COG's block or a Zarr chunk, by its first pixel. Level 0 is the full image, and each next is half as large.
+    Compressed { level: usize, top: u64, left: u64, bytes: Bytes },
+    /// The piece's part of the first overview whose blocks it shares with other pieces.
+    Overview { rect: Rect, pixels: Bytes },
+}
+
+/// Takes each pixel of a piece once. It holds the least if they come in [Z order](super::z_order).
+pub struct Encoder {
+    piece: Rect,
+    /// Where the first pixel of the file that the blocks are for lies in the result.
+    file_origin: (u64, u64),
+    pixel_bytes: usize,
+    layout: Layout,
+}
+
+enum Layout {
+    Cog(Pyramid),
+    Zarr(Quilt, Box<zarr::ChunkCodec>),
+}
+
+impl Encoder {
+    pub(super) fn new(output: &Output, piece: Rect) -> io::Result<Encoder> {
+        let product = &output.product;
+        let mut file_origin = (0, 0);
+        let layout = match output.format {
+            Format::Tiff => Layout::Cog(Pyramid::new(product, piece, 0..pyramid::levels_within_pieces(product))),
+            Format::Vrt => {
+                file_origin = (piece.top, piece.left);
+                let own = product.window(piece);
+                Layout::Cog(Pyramid::new(&own, own.extent(), 0..pyramid::extents(&own).len()))
+            }
+            Format::Zarr => {
+                let quilt = Quilt::new(piece, product.chunk_side(), product.content);
+                Layout::Zarr(quilt, zarr::ChunkCodec::new(product)?.into())
+            }
+        };
+        Ok(Encoder { piece, file_origin, pixel_bytes: product.content.pixel_bytes(), layout })
+    }
+
+    /// Takes the pixels of `rect`, and gives the blocks that they complete. What lies outside the piece is left out.
+    /// `rect` is in the coordinates of a larger image, in which the result begins at `origin`.
+    pub fn add<T: bytemuck::Pod>(&mut self, rect: Rect, origin: (u64, u64), values: &[T]) -> io::Result<Vec<Block>> {
+        let mut values: &[u8] = bytemuck::cast_slice(values);
+        assert_eq!(values.len(), rect.area() * self.pixel_bytes, "values for each pixel");
+        let piece = Rect { top: origin.0 + self.piece.top, left: origin.1 + self.piece.left, ..self.piece };
+        let Some(part) = rect.intersection(piece) else { return Ok(Vec::new()) };
+        let mut cut = Vec::new();
+        if part != rect {
+            cut.resize(part.area() * self.pixel_bytes, 0);
+            rects::copy((values, rect), (&mut cut, part), self.pixel_bytes);
+            values = &cut;
+        }
+        let top = part.top - origin.0 - self.file_origin.0;
+        let left = part.left - origin.1 - self.file_origin.1;
+        let part = Rect { top, left, ..part };
+        match &mut self.layout {
+            Layout::Cog(pyramid) => pyramid.add(part, values),
+            Layout::Zarr(quilt, codec) => {
+                let mut blocks = Vec::new();
+                quilt.add(part, values, |Rect { top, left, .. }, chunk| {
+                    blocks.push(Block(BlockKind::Compressed { level: 0, top, left, bytes: codec.encode(&chunk)? }));
+                    Ok(())
+                })?;
+                Ok(blocks)
+            }
+        }
+    }
+
+    /// Whether every pixel has come.
+    pub fn is_complete(&self) -> bool {
+        match &self.layout {
+            Layout::Cog(pyramid) => pyramid.is_complete(),
+            Layout::Zarr(quilt, _) => quilt.is_complete(),
+        }
+    }
+}

@@ -71,7 +71,8 @@ impl Spec {
         attempt(|| self.assemble(blobs)).map_err(InputError::Invalid)?
     }
 
-    fn assemble(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
+    /// The model, and the memory that reading it takes on each thread.
+    pub(crate) fn open(&self, blobs: Arc<dyn Blobs>) -> Result<(Opened, u64), InputError> {
         let (opened, reading_bytes): (Opened, u64) = match &self.source {
             Source::Shared(model) => (model.open()?, model.reading_bytes()),
             Source::Uploaded(upload) => upload.open(blobs)?,
@@ -81,6 +82,12 @@ impl Spec {
         if opened.grid().is_some_and(|grid| Some(grid.shape()) != about.shape()) {
             return Err(InputError::Invalid(format!("{} is not of the size that its description says", about.name)));
         }
+        Ok((opened, reading_bytes))
+    }
+
+    fn assemble(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
+        let (opened, reading_bytes) = self.open(blobs)?;
+        let about = self.source.about();
         let holed = opened.grid().cloned().filter(|_| about.map.has_holes);
         let mut program = self.task.program(opened, &about)?;
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {

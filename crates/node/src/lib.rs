@@ -9,6 +9,7 @@
 //! | [`trust`] | Who is a node and who is a user |
 //! | `programs` | From a job's spec to its program, on any node |
 //! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
+//! | `painting` | A node's part in writing a raster: one piece at a time on each thread |
 //! | `quota` | How much of a node they may take |
 //! | `client` | The other end, which outlasts any node; or a driver of its own, to run a job alone |
 
@@ -22,6 +23,7 @@ mod http;
 mod machine;
 mod net;
 mod node;
+mod painting;
 mod pool;
 mod programs;
 mod quota;

@@ -72,10 +72,11 @@ impl Node {
         }
         let informed = driver.clone();
         tasks.spawn(store.clone().inform(move |input| informed.input(input)));
-        let quotas = Arc::new(Quotas::new(config.memory_bytes));
+        let quotas = Arc::new(Quotas::new(config.memory_bytes, config.threads));
         let host = http::Host {
             driver: driver.clone(),
             quotas,
+            painters: Arc::default(),
             config,
             traffic: traffic.clone(),
             links,

@@ -23,21 +23,33 @@ pub(crate) struct Quotas {
     pub checks: Quota,
     /// Threads that decode outputs.
     pub decoders: Quota,
+    /// The mebibytes of the threads that paint rasters.
+    painters: Quota,
+    threads: usize,
 }
 
 impl Quotas {
     /// A body or an answer up to this size comes with its request, so that a busy user can still cancel a job.
     pub const SMALL_BYTES: usize = 16 << 10;
 
-    /// For a process that may use so much memory. All of this lies within what it keeps back from jobs.
-    pub fn new(memory_bytes: u64) -> Quotas {
+    /// For a process that may use so much memory and so many threads.
+    pub fn new(memory_bytes: u64, threads: usize) -> Quotas {
         Quotas {
             requests: Quota::new(1024),
             uploads: Quota::new(32),
             memory: Quota::new((memory_bytes / 16).clamp(24 << 20, 256 << 20) as usize),
             checks: Quota::new(4),
             decoders: Quota::new(4),
+            painters: Quota::new(((memory_bytes / 4) >> 20).clamp(2, 1 << 28) as usize),
+            threads: threads.max(1),
         }
+    }
+
+    /// A turn at painting with so much memory. One user's turns take at most all the threads, and an eighth of the memory
+    /// unless a single turn needs more.
+    pub async fn take_painter(&self, user: &str, bytes: u64) -> Share {
+        let for_one_thread = (self.painters.half / self.threads).max(1);
+        self.painters.take(user, for_one_thread.max(bytes.div_ceil(1 << 20) as usize)).await
     }
 }
 

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use futures_util::{Stream, stream};
 use seamline_job::Spec;
 use seamline_model::{Round, TileId};
-use seamline_protocol::{BlobId, Claim, JobId, Outline, Reply, Request, Submission};
+use seamline_protocol::{Best, BlobId, Claim, JobId, Outline, Reply, Request, Submission};
 use serde_json::Value;
 
 use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position, UsageView};
 use crate::driver::Driver;
+use crate::painting::Painters;
 use crate::quota::{Quotas, Share};
 use crate::tiles;
 use crate::trust::{Role, User};
@@ -33,6 +34,7 @@ macro_rules! ask {
 pub(crate) struct Service {
     pub driver: Driver,
     pub quotas: Arc<Quotas>,
+    pub painters: Arc<Painters>,
     pub user: User,
 }
 
@@ -109,8 +111,12 @@ impl Service {
         })
     }
 
+    pub async fn best_as_saved(&self, job: JobId) -> Result<Best, Error> {
+        ask!(self, Request::Fetch(job), Reply::Best(best) => best)
+    }
+
     pub async fn best(&self, job: JobId) -> Result<BestView, Error> {
-        let best = ask!(self, Request::Fetch(job), Reply::Best(best) => best)?;
+        let best = self.best_as_saved(job).await?;
         let report = serde_json::from_str(&best.report).expect("the judge writes JSON");
         let spec = Spec::decode(&best.spec)?;
         Ok(BestView {
@@ -150,10 +156,13 @@ impl Service {
         let share = self.quotas.memory.take_soon(&self.user.name, tiles.len() * output_bytes as usize).await?;
         // The protocol goes on gathering though the client has gone, and so must the share be held.
         let service = self.clone();
-        let gathering = async move {
-            ask!(service, Request::Outputs(job, round, tiles), Reply::Outputs(outputs) => (outputs, share))
-        };
+        let gathering = async move { Ok((service.gather_unmetered(job, round, tiles).await?, share)) };
         tokio::spawn(gathering).await.map_err(|why| Error::Unavailable(why.to_string()))?
+    }
+
+    /// For a caller who has the memory for the outputs already.
+    pub async fn gather_unmetered(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
+        ask!(self, Request::Outputs(job, round, tiles), Reply::Outputs(outputs) => outputs)
     }
 
     pub async fn put_blob(&self, content: Bytes) -> Result<BlobId, Error> {

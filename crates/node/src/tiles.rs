@@ -1,7 +1,7 @@
 //! A result on its way to a client: tile by tile, in the solver's own compact form, and never held whole.
 
 use bytes::{Buf, BufMut, Bytes};
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, stream};
 use seamline_model::TileId;
 
 use crate::api::Error;
@@ -17,8 +17,27 @@ pub(crate) fn batch(output_bytes: u64) -> usize {
     (BATCH_BYTES / output_bytes.max(1)).clamp(1, BATCH_TILES_MAX) as usize
 }
 
-/// Gives `sink` the output of each tile in turn. `outputs` gets those of a batch, each of `output_bytes` at most.
-/// The inner error is the sink's.
+/// Each tile with its output, in order and a batch at a time. `outputs` gets those of a batch, each of `output_bytes` at
+/// most.
+pub(crate) fn batches<Outputs>(
+    tiles: &[TileId],
+    output_bytes: u64,
+    outputs: impl Fn(Vec<TileId>) -> Outputs,
+) -> impl Stream<Item = Result<Vec<(TileId, Bytes)>, Error>>
+where
+    Outputs: Future<Output = Result<Vec<Bytes>, Error>>,
+{
+    let batches = stream::iter(tiles.iter().copied()).chunks(batch(output_bytes)).map(move |tiles| {
+        let outputs = outputs(tiles.clone());
+        async {
+            let outputs = outputs.await?;
+            if outputs.len() == tiles.len() { Ok(tiles.into_iter().zip(outputs).collect()) } else { Err(left_out()) }
+        }
+    });
+    batches.buffered(BATCHES_IN_FLIGHT)
+}
+
+/// Gives `sink` all the [`batches`], tile by tile. The inner error is the sink's.
 pub(crate) async fn read<Outputs, E>(
     tiles: &[TileId],
     output_bytes: u64,
@@ -28,17 +47,9 @@ pub(crate) async fn read<Outputs, E>(
 where
     Outputs: Future<Output = Result<Vec<Bytes>, Error>>,
 {
-    let batches = stream::iter(tiles.iter().copied()).chunks(batch(output_bytes)).map(|tiles| {
-        let outputs = outputs(tiles.clone());
-        async { (tiles, outputs.await) }
-    });
-    let mut batches = std::pin::pin!(batches.buffered(BATCHES_IN_FLIGHT));
-    while let Some((tiles, outputs)) = batches.next().await {
-        let outputs = outputs?;
-        if outputs.len() != tiles.len() {
-            return Err(left_out());
-        }
-        if let Err(error) = tiles.into_iter().zip(outputs).try_for_each(|(tile, output)| sink(tile, &output)) {
+    let mut batches = std::pin::pin!(batches(tiles, output_bytes, outputs));
+    while let Some(batch) = batches.next().await {
+        if let Err(error) = batch?.into_iter().try_for_each(|(tile, output)| sink(tile, &output)) {
             return Ok(Err(error));
         }
     }

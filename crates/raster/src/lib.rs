@@ -35,7 +35,9 @@ use nodata::Nodata;
 pub use read::lent::{Array, Loan};
 pub use read::{Header, Raster};
 pub use scenes::RasterScenes;
-pub use write::{Attempt, Block, Content, Encoder, NO_CLASS, Output, PieceWriter, Prepared, Product, Provenance, z_order};
+pub use write::{
+    Attempt, Block, Content, Encoder, NO_CLASS, Output, PieceWriter, Prepared, Product, Provenance, z_order,
+};
 
 /// The kinds of raster file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

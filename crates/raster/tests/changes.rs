@@ -5,23 +5,23 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use seamline_model::{InputError, Pixels, Rect};
-use seamline_raster::{Content, Output, Product, Provenance, Raster};
+use seamline_raster::{Attempt, Content, Output, Product, Provenance, Raster};
 
 const ALL: Rect = Rect { top: 0, left: 0, height: 3, width: 1500 };
 
 fn write(path: &Path, label: u8) {
     let (georef, legend) = Default::default();
     let product = Product { height: 3, width: 1500, content: Content::Labels(9), has_holes: false, georef, legend };
-    let (mut output, mut last) = (Output::claim(path.to_str().unwrap(), product).unwrap(), None);
+    let mut output = Output::join(path.to_str().unwrap(), product, Attempt::new(None)).unwrap();
     output.begin().unwrap();
-    for piece in output.pieces() {
-        let mut canvas = output.canvas(piece).unwrap();
-        canvas.write(ALL, (0, 0), &vec![label; ALL.area()]).unwrap();
-        if let Some(earlier) = last.replace(canvas) {
-            earlier.finish().unwrap();
+    for piece in output.product.pieces() {
+        let mut writer = output.piece_writer(piece).unwrap();
+        for block in output.encoder(piece).unwrap().add(ALL, (0, 0), &vec![label; ALL.area()]).unwrap() {
+            writer.add(block).unwrap();
         }
+        writer.finish().unwrap();
     }
-    output.publish(last, &Provenance::new()).unwrap();
+    output.prepare(&Provenance::new()).unwrap().commit().unwrap();
 }
 
 /// The last file under `path` that holds pixels.

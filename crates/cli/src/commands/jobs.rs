@@ -35,6 +35,9 @@ pub enum Command {
         /// Where it goes. The ending picks the format, as for the job itself
         #[arg(short, long, value_name = "OUT")]
         output: PathBuf,
+        /// For a grid, also write a map of how sure the answer is of each pixel. For labels, the model must be unchanged
+        #[arg(long, value_name = "MAP.tif")]
+        confidence: Option<PathBuf>,
         /// Only these pixels
         #[arg(long, value_name = "TOP,LEFT,HxW")]
         window: Option<Window>,
@@ -77,7 +80,7 @@ impl Command {
             Command::Cancel(Job { job, on }) => on.show(&on.connect()?.cancel(job)?),
             Command::Forget(Job { job, on }) => Ok(on.connect()?.forget(job)?),
             Command::Watch { job, from } => job.watch(from),
-            Command::Fetch { job, output, window } => job.fetch(output, window),
+            Command::Fetch { job, output, confidence, window } => job.fetch(output, confidence, window),
         }
     }
 }
@@ -117,15 +120,17 @@ impl Job {
         })
     }
 
-    fn fetch(&self, output: PathBuf, window: Option<Window>) -> Result<(), Failure> {
+    fn fetch(&self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
         let (client, mut reporter) = (self.on.connect()?, Reporter::new(self.on.json));
         let claim = |best: &BestView| {
             let window = window.map(|window| window.within(&best.model)).transpose()?;
-            Ok::<_, Failure>(Destination { window, ..Destination::whole(&output) }.claim(&best.task, &best.model)?)
+            let to = Destination { path: output.clone(), confidence: confidence.clone(), window };
+            Destination::check_apart(to.paths(), &[])?;
+            Ok::<_, Failure>(to.claim(&best.task, &best.model)?)
         };
-        let (best, sink) = client.read(self.job, claim, |done| reporter.step("writing", done))?;
-        let written = sink.publish(&best.report)?;
+        let (best, draft) = client.write(self.job, claim, |done| reporter.step("writing", done))?;
+        let written = draft.prepare(&best.report)?.commit()?;
         reporter.event(&best.report)?;
-        reporter.remark(format_args!("{written}, from {}", listing::of_round(&best.report)))
+        reporter.remark(format_args!("wrote {written}, from {}", listing::of_round(&best.report)))
     }
 }

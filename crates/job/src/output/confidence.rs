@@ -12,7 +12,7 @@
 
 use std::sync::Arc;
 
-use seamline_model::math::exp_f32;
+use seamline_model::math::Floats;
 use seamline_model::{Grid, InputError, Isa, Label, Patch, Rect};
 use seamline_raster::{NO_CLASS, rects, z_order};
 
@@ -29,14 +29,14 @@ const PATCH: (usize, usize) = (16, 128);
 const RUN: usize = 16;
 
 /// The low bits of a confidence are noise, since scores are rounded to 1/256 nat or more. Without these it is within
-/// 0.00013 of the exact value, and its file is half the size.
+/// 0.0002 of the exact value, and its file is half the size.
 const DROPPED_BITS: u32 = 12;
 
 /// The conditional distributions of a grid's pixels.
 pub(super) struct Conditionals {
     grid: Arc<dyn Grid>,
     classes: usize,
-    /// The nats in one step of the grid's scores.
+    /// The bits (nats / ln 2) in one step of the grid's scores.
     step: f32,
     /// The label that stands for a pixel without data.
     hole: Option<Label>,
@@ -60,7 +60,7 @@ impl Conditionals {
             let transposed = (0..table.len()).map(|i| table[i % classes * classes + i / classes] as f32);
             [table.iter().map(|&penalty| penalty as f32).collect(), transposed.collect()]
         });
-        let step = 1.0 / (1u64 << model.fraction_bits.unwrap_or(0)) as f32;
+        let step = std::f32::consts::LOG2_E / (1u64 << model.fraction_bits.unwrap_or(0)) as f32;
         let hole = (model.map.has_holes && classes <= NO_CLASS.into()).then_some(NO_CLASS);
         Ok(Conditionals { grid, classes, step, hole, tables, isa: seamline_io::chosen_isa()? })
     }
@@ -89,7 +89,7 @@ impl Conditionals {
 
     #[inline(always)]
     fn of_patch(&self, part: Rect, patch: &Patch, labeling: Labeling<'_>, confidence: &mut [f32]) {
-        // The lanes beyond the last label add nothing to a sum.
+        // The lanes beyond the last label add next to nothing to a sum.
         let padded = self.classes.next_multiple_of(LANES);
         let mut local_scores = vec![f32::NEG_INFINITY; RUN * padded];
         let mut own_labels = [0; RUN];
@@ -121,7 +121,7 @@ impl Conditionals {
     ) -> Label {
         let pixel = row * part.width + column;
         widen(&patch.scores[pixel * self.classes..][..self.classes], scores);
-        let at = rects::index(rect, part.top + row as u64, part.left + column as u64);
+        let at = ((part.top - rect.top) as usize + row) * rect.width + (part.left - rect.left) as usize + column;
         // Each edge's strength, its other end, and which of the tables is its. An edge to nowhere has strength 0.
         let edges = [
             (patch.across[pixel + row], at.wrapping_sub(1), 0),
@@ -152,7 +152,7 @@ impl Conditionals {
         let mut sums = [0.0f32; LANES];
         for scores in scores.as_chunks::<LANES>().0 {
             for lane in 0..LANES {
-                sums[lane] += exp_f32((scores[lane] - chosen) * self.step);
+                sums[lane] += rough_exp2((scores[lane] - chosen) * self.step);
             }
         }
         let probability = 1.0 / total(&sums);
@@ -160,15 +160,36 @@ impl Conditionals {
     }
 }
 
+/// `2^x` within 0.011%, at half the cost of our exact `exp`. It is 1 at 0, and stays between 2^-100 and 2^100.
+#[inline(always)]
+fn rough_exp2(x: f32) -> f32 {
+    // Adding this rounds to a whole number, and leaves that number plus the exponent's bias in the low bits.
+    const ROUNDER: f32 = (3u32 << 22) as f32 + 127.0;
+    let x = x.greater(-100.0).lesser(100.0);
+    let rounded = x + ROUNDER;
+    let fraction = x - (rounded - ROUNDER);
+    (1.0 + fraction * (0.693_282_9 + fraction * (0.242_211 + fraction * 0.055_009_1))) * rounded.bits_up()
+}
+
 /// In whole vectors, of which the last may overlap the one before.
 #[inline(always)]
 fn widen(from: &[i16], to: &mut [f32]) {
-    let convert = |from: &[i16], to: &mut [f32]| to.iter_mut().zip(from).for_each(|(to, &from)| *to = from.into());
-    let Some(last) = from.len().checked_sub(LANES) else { return convert(from, to) };
-    for (from, to) in from.as_chunks::<LANES>().0.iter().zip(to.as_chunks_mut::<LANES>().0) {
-        convert(from, to);
+    let Some(&last) = from.last_chunk() else {
+        return to.iter_mut().zip(from).for_each(|(to, &from)| *to = from.into());
+    };
+    for (&from, to) in from.as_chunks().0.iter().zip(to.as_chunks_mut().0) {
+        *to = widen_vector(from);
     }
-    convert(&from[last..][..LANES], &mut to[last..][..LANES]);
+    *to.last_chunk_mut().expect("it is as long") = widen_vector(last);
+}
+
+#[inline(always)]
+fn widen_vector(from: [i16; LANES]) -> [f32; LANES] {
+    let mut to = [0.0; LANES];
+    for lane in 0..LANES {
+        to[lane] = from[lane].into();
+    }
+    to
 }
 
 /// Out of line, or the compiler would shape the loop that makes the sums after the way in which they are added up.
@@ -205,10 +226,14 @@ mod tests {
 
         /// The module's formula, word for word.
         fn confidence(&self, labels: &[Label], y: u64, x: u64) -> f64 {
-            let label = |(y, x): (u64, u64)| labels.get((y.wrapping_mul(self.0.width)).wrapping_add(x) as usize).map_or(0, |&it| usize::from(it));
-            let penalty = |a: usize, b: usize| self.1.as_ref().map_or(u32::from(a != b), |table| table[a * self.0.labels + b]);
+            let label = |(y, x): (u64, u64)| {
+                labels.get((y.wrapping_mul(self.0.width)).wrapping_add(x) as usize).map_or(0, |&it| usize::from(it))
+            };
+            let penalty =
+                |a: usize, b: usize| self.1.as_ref().map_or(u32::from(a != b), |table| table[a * self.0.labels + b]);
             let local = |own: usize| {
-                let before = [(y.wrapping_sub(1), x), (y, x.wrapping_sub(1))].map(|it| self.strength(it, (y, x)) * penalty(label(it), own));
+                let before = [(y.wrapping_sub(1), x), (y, x.wrapping_sub(1))]
+                    .map(|it| self.strength(it, (y, x)) * penalty(label(it), own));
                 let after = [(y + 1, x), (y, x + 1)].map(|it| self.strength((y, x), it) * penalty(own, label(it)));
                 (f64::from(self.score(y, x, own)) - f64::from(before.iter().chain(&after).sum::<u32>())) / 256.0
             };
@@ -234,7 +259,8 @@ mod tests {
         }
         fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
             let pixels = |rows: u64, columns: u64| {
-                (rect.top..rect.bottom() + rows).flat_map(move |y| (rect.left..rect.right() + columns).map(move |x| (y, x)))
+                (rect.top..rect.bottom() + rows)
+                    .flat_map(move |y| (rect.left..rect.right() + columns).map(move |x| (y, x)))
             };
             let scores = |(y, x)| (0..self.0.labels).map(move |label| self.score(y, x, label));
             patch.scores = pixels(0, 0).flat_map(scores).collect();
@@ -260,7 +286,7 @@ mod tests {
             assert!(Isa::available().into_iter().all(|isa| on(isa) == found));
             for (i, &found) in (0..).zip(&found) {
                 let exact = grid.confidence(&labels, i / shape.width, i % shape.width);
-                assert!((f64::from(found) - exact).abs() <= 2.5e-4 * exact, "{found} for {exact}");
+                assert!((f64::from(found) - exact).abs() <= 3.6e-4 * exact, "{found} for {exact}");
             }
         }
     }

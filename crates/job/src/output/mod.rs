@@ -24,7 +24,7 @@ use serde_json::Value;
 
 use crate::{About, Form, Task};
 pub use draft::{Draft, Prepared};
-pub use painter::{Painter, Piece};
+pub use painter::{Canvas, Painter, Piece};
 pub use seamline_raster::{Block, PieceWriter};
 
 /// Where a result is to go, and how much of it.
@@ -116,7 +116,8 @@ struct Layer {
 impl Layer {
     /// The model's pixels that it shows.
     fn window(&self, model: &About) -> Result<Rect, OutputError> {
-        let no_grid = || OutputError::Unusable("--confidence is for the labels or marginals of a grid; leave it out".into());
+        let no_grid =
+            || OutputError::Unusable("--confidence is for the labels or marginals of a grid; leave it out".into());
         Ok(self.window.unwrap_or(model.shape().ok_or_else(no_grid)?.rect()))
     }
 

@@ -58,7 +58,13 @@ pub struct Canvas<'a> {
 impl Piece {
     pub(super) fn new(layer: &Layer, output: &Output, rect: Rect) -> Piece {
         let layout = output.product.layout();
-        Piece { layer: layer.clone(), attempt: output.attempt, layout, rect, store_if_possible: output.is_in_many_files() }
+        Piece {
+            layer: layer.clone(),
+            attempt: output.attempt,
+            layout,
+            rect,
+            store_if_possible: output.is_in_many_files(),
+        }
     }
 
     /// Whether it shows confidence, rather than labels or marginals.

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use reqwest::Method;
 use seamline_io::OutputError;
-use seamline_job::Sink;
+use seamline_job::Draft;
 use seamline_model::{Round, TileId};
 use serde_json::Value;
 use tokio::runtime::{Builder, Runtime};
@@ -28,6 +28,7 @@ use crate::trust::{Token, User};
 pub use alone::Alone;
 pub use interrupt::Interrupt;
 pub use order::Order;
+use pieces::{Dealer, Failure};
 use remote::Remote;
 
 /// A way to run jobs. On a cluster every call goes on through the death or freezing of any node.
@@ -46,8 +47,8 @@ impl Client {
     /// Runs jobs in this process, with no sockets and no other software.
     pub fn alone(settings: Alone) -> Result<Client, Error> {
         let driver = settings.start()?;
-        let quotas = Quotas::new(settings.memory_bytes()).into();
-        let service = Service { driver, quotas, user: User::first_operator() };
+        let quotas = Quotas::new(settings.memory_bytes(), settings.threads).into();
+        let service = Service { driver, quotas, painters: Default::default(), user: User::first_operator() };
         Client::new(Builder::new_current_thread().enable_time(), Place::Alone(settings, service))
     }
 
@@ -185,7 +186,7 @@ impl Client {
         Ok(Narrator::ending(&last).expect("a stream goes on to the job's last event")?)
     }
 
-    /// The best answer that a job has saved so far. It is kept while it is being [read](Client::read).
+    /// The best answer that a job has saved so far. It is kept while it is being [written](Client::write).
     pub fn best(&self, job: JobId) -> Result<BestView, Error> {
         match &self.place {
             Place::Alone(_, service) => self.wait(service.best(job)),
@@ -196,39 +197,45 @@ impl Client {
     }
 
     /// Writes the best answer that a job has saved, and tells `progress` which part is done. `claim` is asked for a
-    /// sink, and for another if a better round replaces the one being read. The sink is returned full, to be published.
-    pub fn read<E: From<Error> + From<OutputError>>(
+    /// draft, and for another if a better round replaces the one being read. The draft is returned full, to be published.
+    pub fn write<E: From<Error> + From<OutputError>>(
         &self,
         job: JobId,
-        mut claim: impl FnMut(&BestView) -> Result<Box<dyn Sink>, E>,
+        mut claim: impl FnMut(&BestView) -> Result<Draft, E>,
         mut progress: impl FnMut(f32),
-    ) -> Result<(BestView, Box<dyn Sink>), E> {
+    ) -> Result<(BestView, Draft), E> {
         loop {
             let best = self.best(job)?;
-            let mut sink = claim(&best)?;
-            if let Place::Cluster(remote) = &self.place {
-                let (pieces, mut done) = (sink.pieces()?, 0);
-                let count = pieces.len();
-                let written = |piece: &_| {
-                    done += 1;
-                    progress(done as f32 / count as f32);
-                    sink.skip(piece);
-                };
-                if count > 1 {
-                    self.wait(remote.deal(job, best.round, pieces, written))?;
-                }
+            let mut draft = claim(&best)?;
+            draft.begin()?;
+            match self.wait(self.fill(job, &best, &mut draft, &mut progress)) {
+                Ok(()) => return Ok((best, draft)),
+                Err(Failure::Cluster(Error::Superseded(_))) => {}
+                Err(Failure::Cluster(error)) => return Err(error.into()),
+                Err(Failure::Storage(error)) => return Err(error.into()),
             }
-            let (wanted, mut done) = (sink.tiles(), 0);
+        }
+    }
+
+    async fn fill(
+        &self,
+        job: JobId,
+        best: &BestView,
+        draft: &mut Draft,
+        mut progress: impl FnMut(f32),
+    ) -> Result<(), Failure> {
+        if let Some(sink) = draft.sink() {
+            let wanted = sink.tiles();
+            let mut done = 0;
             let outputs = |wanted| self.place.outputs(job, best.round, wanted);
-            match self.wait(tiles::read(&wanted, best.output_bytes, outputs, |tile, output| {
+            let written = tiles::read(&wanted, best.output_bytes, outputs, |tile, output| {
                 done += 1;
                 progress(done as f32 / wanted.len() as f32);
                 sink.write(tile, output)
-            })) {
-                Err(Error::Superseded(_)) => {}
-                written => return Ok(written?.map(|()| (best, sink))?),
-            }
+            });
+            written.await?.map_err(Failure::Storage)?;
         }
+        Dealer::new(&self.place, draft, job, best.round).run(progress).await
     }
 
     /// A tile's output as of a job's [best](Client::best) round, as it was saved.

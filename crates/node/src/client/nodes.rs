@@ -159,7 +159,7 @@ impl Nodes {
         }
     }
 
-    async fn ping(&self, node: &str) -> Option<NodeView> {
+    pub async fn ping(&self, node: &str) -> Option<NodeView> {
         let answer = timeout(PING_TIMEOUT, json(self.request(node, Method::GET, "node"))).await.ok()?;
         if let Err(refusal @ Error::Unauthorized(_)) = &answer {
             self.known.lock().unwrap().refusal = Some(refusal.clone());

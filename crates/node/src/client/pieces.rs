@@ -1,50 +1,268 @@
-//! Has the nodes write a large result, a piece each at a time.
+//! Deals the pieces of a result to all the threads of all the nodes, and stores the blocks that they send back.
 //!
-//! A piece comes out the same whoever writes it, and is put in place in one step, so it does no harm to ask twice. A
-//! node that fails at one is not asked again: it has died, is not allowed to write there, or does not see that storage.
+//! A piece comes out the same whoever paints it, so it does no harm to ask twice. The piece of a node that has died or
+//! frozen goes to another, and a node that cannot read the model is not asked again.
 
-use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
+use std::time::Instant;
 
-use futures_util::future::join_all;
+use futures_util::future::{FutureExt, LocalBoxFuture};
+use futures_util::stream::{self, FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use reqwest::Method;
-use seamline_job::Destination;
+use seamline_io::OutputError;
+use seamline_job::{Draft, Piece};
 use seamline_model::Round;
-use serde_json::Value;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
-use super::nodes::json;
-use super::remote::Remote;
+use super::Place;
+use super::nodes::{broken, send};
+use super::remote::{RETRY_AFTER_MAX, Remote, UNAVAILABLE_MAX};
 use crate::api::{Error, JobId};
+use crate::machine;
+use crate::painting::Painted;
 
-impl Remote {
-    /// Calls `written` for each piece that a node has written. The others are left to the caller.
-    pub(super) async fn deal(
-        &self,
-        job: JobId,
-        round: Round,
-        pieces: Vec<Destination>,
-        written: impl FnMut(&Destination),
-    ) -> Result<(), Error> {
-        let members = self.persist(async |node| self.nodes.members(node).await).await?;
-        let mut nodes: Vec<_> = members.into_iter().filter(|member| member.up).map(|member| member.address).collect();
-        let (waiting, written) = (RefCell::new(VecDeque::from(pieces)), RefCell::new(written));
-        let path = format!("jobs/{job}/rounds/{round}/pieces");
-        let next = || waiting.borrow_mut().pop_front();
-        let employ = async |node: String| {
-            while let Some(piece) = next() {
-                let request = json::<Value>(self.nodes.request(&node, Method::POST, &path).json(&piece));
-                if self.nodes.while_alive(&node, request).await.is_err() {
-                    waiting.borrow_mut().push_back(piece);
-                    return None;
-                }
-                written.borrow_mut()(&piece);
+/// The most pieces that are painted at a time. Each may have a block of 4 MiB on its way to this process.
+const WORKERS_MAX: usize = 256;
+
+/// One thread of one node.
+struct Worker {
+    node: String,
+    /// Until it has failed to.
+    stores: bool,
+}
+
+/// Why a piece, or a whole result, was not written.
+pub(super) enum Failure {
+    Cluster(Error),
+    /// This process could not store it.
+    Storage(OutputError),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        Failure::Cluster(error)
+    }
+}
+
+enum News {
+    /// A worker is back with its piece, and says whether it has stored that.
+    Returned(Worker, Piece, Result<bool, Failure>),
+    /// A worker whose node was in trouble may be tried again.
+    Rested(Worker),
+}
+
+pub(super) struct Dealer<'a> {
+    place: &'a Place,
+    draft: &'a Draft,
+    job: JobId,
+    round: Round,
+    waiting: VecDeque<Piece>,
+    /// The nodes that cannot paint this result, and what the last of them said.
+    unable: HashSet<String>,
+    last_complaint: Option<Error>,
+    last_progress: Instant,
+}
+
+impl<'a> Dealer<'a> {
+    pub fn new(place: &'a Place, draft: &'a Draft, job: JobId, round: Round) -> Dealer<'a> {
+        let waiting = draft.pieces().into();
+        let last_progress = Instant::now();
+        Dealer { place, draft, job, round, waiting, unable: HashSet::new(), last_complaint: None, last_progress }
+    }
+
+    /// Has every piece written, and tells `progress` which part of them is.
+    pub async fn run(mut self, mut progress: impl FnMut(f32)) -> Result<(), Failure> {
+        let total = self.waiting.len();
+        let mut written = 0;
+        while !self.waiting.is_empty() {
+            let mut workers = self.place.workers().await?;
+            workers.retain(|worker| !self.unable.contains(&worker.node));
+            if workers.is_empty() {
+                let complaint = self.last_complaint.clone();
+                self.put_up_with(complaint.unwrap_or(Error::Unavailable("no node is up".into())))?;
             }
-            Some(node)
-        };
-        // A piece may come back after the other nodes have run out of work.
-        while !nodes.is_empty() && !waiting.borrow().is_empty() {
-            nodes = join_all(nodes.into_iter().map(&employ)).await.into_iter().flatten().collect();
+            workers.truncate(WORKERS_MAX);
+            let mut count = || {
+                written += 1;
+                progress(written as f32 / total as f32);
+            };
+            self.employ(workers.into(), &mut count).await?;
+            if !self.waiting.is_empty() {
+                sleep(RETRY_AFTER_MAX).await;
+            }
         }
         Ok(())
+    }
+
+    /// Keeps these workers busy until no piece is waiting, or none of them is fit to work.
+    async fn employ(&mut self, mut idle: VecDeque<Worker>, count: &mut impl FnMut()) -> Result<(), Failure> {
+        let mut expected: FuturesUnordered<LocalBoxFuture<'a, News>> = FuturesUnordered::new();
+        let mut at_work = 0;
+        loop {
+            while !self.waiting.is_empty()
+                && let Some(worker) = idle.pop_front()
+            {
+                let piece = self.waiting.pop_front().expect("one is waiting");
+                expected.push(self.assign(worker, piece));
+                at_work += 1;
+            }
+            if at_work == 0 {
+                return Ok(());
+            }
+            let (worker, piece, outcome) = match expected.next().await.expect("some are at work") {
+                News::Returned(worker, piece, outcome) => (worker, piece, outcome),
+                News::Rested(worker) => {
+                    idle.push_back(worker);
+                    continue;
+                }
+            };
+            at_work -= 1;
+            match outcome {
+                Ok(is_stored) => {
+                    self.last_progress = Instant::now();
+                    count();
+                    idle.push_back(Worker {
+                        stores: worker.stores && (is_stored || !piece.store_if_possible),
+                        ..worker
+                    });
+                }
+                Err(Failure::Cluster(complaint @ Error::Unreadable(_))) => {
+                    self.waiting.push_front(piece);
+                    self.unable.insert(worker.node);
+                    self.last_complaint = Some(complaint);
+                }
+                Err(Failure::Cluster(error)) => {
+                    self.put_up_with(error)?;
+                    self.waiting.push_front(piece);
+                    expected.push(self.place.rest(worker).map(News::Rested).boxed_local());
+                }
+                Err(failure) => return Err(failure),
+            }
+        }
+    }
+
+    /// Gives the error back, unless it may pass and this client is still willing to wait for that.
+    fn put_up_with(&self, error: Error) -> Result<(), Failure> {
+        let is_patient = match self.place {
+            Place::Alone(..) => false,
+            Place::Cluster(remote) => remote.is_patient || self.last_progress.elapsed() < UNAVAILABLE_MAX,
+        };
+        if is_patient && matches!(error, Error::Unavailable(_)) { Ok(()) } else { Err(Failure::Cluster(error)) }
+    }
+
+    fn assign(&self, worker: Worker, piece: Piece) -> LocalBoxFuture<'a, News> {
+        let Dealer { place, draft, job, round, .. } = *self;
+        Box::pin(async move {
+            let mut asked = piece.clone();
+            asked.store_if_possible &= worker.stores;
+            let outcome = match place {
+                Place::Alone(_, service) => match service.paint(job, round, asked).await {
+                    Ok((words, _turn)) => receive(draft, &piece, words.map(Ok)).await,
+                    Err(error) => Err(Failure::Cluster(error)),
+                },
+                Place::Cluster(remote) => {
+                    let words = stream::once(remote.paint(&worker.node, job, round, asked)).try_flatten();
+                    receive(draft, &piece, words).await
+                }
+            };
+            News::Returned(worker, piece, outcome)
+        })
+    }
+}
+
+/// Listens to a painter, stores what it sends, and says whether it has stored the piece by itself.
+async fn receive(
+    draft: &Draft,
+    piece: &Piece,
+    words: impl Stream<Item = Result<Painted, Error>>,
+) -> Result<bool, Failure> {
+    let mut words = std::pin::pin!(words);
+    let mut writer = None;
+    while let Some(word) = words.try_next().await? {
+        match word {
+            Painted::Stored => {}
+            Painted::Block(block) => {
+                let begun = writer.take();
+                let begin = draft.piece_writer(piece);
+                let store = move || {
+                    let mut writer = begun.map_or_else(begin, Ok)?;
+                    writer.add(block).map(|()| writer)
+                };
+                writer = Some(store_blocking(store).await?);
+            }
+            Painted::Finished { is_stored } => {
+                if let Some(writer) = writer {
+                    store_blocking(move || writer.finish()).await?;
+                }
+                return Ok(is_stored);
+            }
+            Painted::Failed(error) => {
+                return Err(Failure::Cluster(serde_json::from_str(&error).unwrap_or(Error::Unreadable(error))));
+            }
+        }
+    }
+    Err(Failure::Cluster(Error::Unavailable("a node broke off in the middle of a piece".into())))
+}
+
+async fn store_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, OutputError> + Send + 'static,
+) -> Result<T, Failure> {
+    spawn_blocking(work).await.expect("storing does not panic").map_err(Failure::Storage)
+}
+
+impl Place {
+    /// Every node's first thread comes before any node's second, so that a few pieces go to as many nodes.
+    async fn workers(&self) -> Result<Vec<Worker>, Error> {
+        let mut nodes: Vec<(String, usize)> = match self {
+            Place::Alone(settings, _) => vec![(String::new(), settings.threads)],
+            Place::Cluster(remote) => {
+                let members = remote.persist(async |node| remote.nodes.members(node).await).await?;
+                members.into_iter().filter(|it| it.up).map(|it| (it.address, it.threads as usize)).collect()
+            }
+        };
+        nodes.sort_by_cached_key(|_| machine::random());
+        let mut workers = Vec::new();
+        for thread in 0..WORKERS_MAX {
+            let having_it = nodes.iter().filter(|(_, threads)| thread < *threads);
+            workers.extend(having_it.map(|(node, _)| Worker { node: node.clone(), stores: true }));
+        }
+        Ok(workers)
+    }
+
+    /// Gives a worker back once its node answers again.
+    async fn rest(&self, worker: Worker) -> Worker {
+        sleep(RETRY_AFTER_MAX).await;
+        while let Place::Cluster(remote) = self
+            && remote.nodes.ping(&worker.node).await.is_none()
+        {
+            sleep(RETRY_AFTER_MAX).await;
+        }
+        worker
+    }
+}
+
+impl Remote {
+    /// What a node says while it paints a piece, for as long as that node is alive.
+    async fn paint<'a>(
+        &'a self,
+        node: &'a str,
+        job: JobId,
+        round: Round,
+        piece: Piece,
+    ) -> Result<impl Stream<Item = Result<Painted, Error>>, Error> {
+        let request = self.nodes.request(node, Method::POST, &format!("jobs/{job}/rounds/{round}/pieces")).json(&piece);
+        let response = self.nodes.while_alive(node, send(request)).await?;
+        Ok(stream::try_unfold((response, Vec::new()), async move |(mut response, mut buffer)| {
+            loop {
+                if let Some(word) = Painted::take_frame(&mut buffer)? {
+                    return Ok(Some((word, (response, buffer))));
+                }
+                match self.nodes.while_alive(node, async { response.chunk().await.map_err(broken) }).await? {
+                    Some(chunk) => buffer.extend_from_slice(&chunk),
+                    None => return Ok(None),
+                }
+            }
+        }))
     }
 }

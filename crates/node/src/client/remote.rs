@@ -26,7 +26,7 @@ pub(super) const RETRY_AFTER_MAX: Duration = Duration::from_millis(500);
 const UNREACHED_MAX: Duration = Duration::from_secs(10);
 
 /// How long a command waits for a cluster that is alive but cannot serve it, unless it has a job to see through.
-const UNAVAILABLE_MAX: Duration = Duration::from_secs(60);
+pub(super) const UNAVAILABLE_MAX: Duration = Duration::from_secs(60);
 
 /// How long to look for a status that the store vouches for, before making do with one node's. It outlasts a change of
 /// leader.

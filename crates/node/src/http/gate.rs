@@ -36,8 +36,8 @@ pub(super) struct Paid {
 }
 
 impl Paid {
-    pub fn with(share: Share) -> Paid {
-        Paid { _share: Arc::new(share) }
+    pub fn with(share: impl Into<Arc<Share>>) -> Paid {
+        Paid { _share: share.into() }
     }
 }
 
@@ -98,7 +98,7 @@ impl Ticket {
         let ticket = Arc::new(self);
         let pieces = body.into_data_stream().map(move |piece| {
             let piece = piece?;
-            let paid = if paid.is_some() { paid.take() } else { ticket.pay(piece.len()).map_err(axum::Error::new)? };
+            let paid = if paid.is_some() { paid.clone() } else { ticket.pay(piece.len()).map_err(axum::Error::new)? };
             Ok::<_, axum::Error>(holding(piece, (paid, ticket.clone())))
         });
         Ok(Response::from_parts(head, Body::from_stream(pieces)))

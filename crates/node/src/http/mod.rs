@@ -22,6 +22,7 @@ use crate::api::{Error, MemberView, NodeView, UsageView};
 use crate::driver::Driver;
 use crate::etcd::{Etcd, StoreReport};
 use crate::net::{Links, Traffic};
+use crate::painting::Painters;
 use crate::quota::Quotas;
 use crate::service::Service;
 use crate::trust::{Registry, User};
@@ -33,6 +34,7 @@ pub(crate) struct Host {
     pub config: NodeConfig,
     pub driver: Driver,
     pub quotas: Arc<Quotas>,
+    pub painters: Arc<Painters>,
     pub traffic: Arc<Traffic>,
     pub links: Arc<Links>,
     pub store: Arc<Etcd>,
@@ -74,7 +76,7 @@ pub(crate) fn routes(host: Host) -> Router {
 
 impl Host {
     fn acting_for(&self, user: User) -> Service {
-        Service { driver: self.driver.clone(), quotas: self.quotas.clone(), user }
+        Service { driver: self.driver.clone(), quotas: self.quotas.clone(), painters: self.painters.clone(), user }
     }
 
     async fn describe(&self) -> NodeView {

@@ -1,23 +1,26 @@
 //! Reading what a job has saved.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::{Extension, Path, Query};
 use axum::response::IntoResponse;
-use seamline_io::OutputError;
-use seamline_job::{Destination, Task};
+use futures_util::StreamExt;
+use seamline_job::{Piece, Task};
 use seamline_model::{Rect, Round, TileId, Tiling};
 use serde::Deserialize;
 use tokio::runtime::Handle;
 
-use super::caller::{Acting, Looking};
+use super::caller::Looking;
 use super::extract::{Job, JsonBody};
 use super::gate::Paid;
 use crate::api::{BestView, Error, JobId, Window};
 use crate::quota::Share;
 use crate::service::Service;
 use crate::tiles;
+use crate::trust::Role;
 
 /// The most pixels that a node decodes for one request. A client that wants more takes tiles and decodes them itself.
 const WINDOW_PIXELS_MAX: usize = 2048 * 2048;
@@ -77,31 +80,23 @@ pub(super) fn garbled() -> Error {
     Error::Unavailable("an output is garbled".into())
 }
 
-/// Writes one piece of a result that the caller will publish.
+/// Paints one piece of a raster that the caller will publish.
 pub(super) async fn piece(
-    Acting(service): Acting,
+    Looking(service): Looking,
     Job(job): Job,
     Path((_, round)): Path<(String, Round)>,
-    JsonBody(to): JsonBody<Destination>,
-) -> Result<Json<()>, Error> {
-    let best = service.best(job).await?;
-    to.window.map(|window| Window(window).within(&best.model)).transpose()?;
-    if to.piece.is_none() || !to.is_raster() {
-        return Err(Error::Invalid("a node writes only pieces of a .vrt or a .zarr".into()));
-    }
-    let decoder = Decoder::wait(&service, job, round, &best).await;
-    let write = move |decoder: &Decoder| {
-        // A piece takes far more memory than a window.
-        static WRITER: std::sync::Mutex<()> = std::sync::Mutex::new(());
-        let (_alone, failed) = (WRITER.lock(), |why: OutputError| Error::Unreadable(why.to_string()));
-        let mut sink = to.claim(&best.task, &best.model).map_err(failed)?;
-        let wanted = sink.tiles();
-        if wanted.is_empty() {
-            return Err(Error::Invalid("the result has no such piece; is the client this version?".into()));
+    JsonBody(mut piece): JsonBody<Piece>,
+) -> Result<impl IntoResponse, Error> {
+    // A viewer may fetch any result, but may not have a node write a file or open a model.
+    if service.user.role < Role::User {
+        if piece.is_confidence() {
+            return Err(Error::Forbidden(format!("a map of confidence takes the role {}", Role::User)));
         }
-        decoder.read(&wanted, |tile, output| sink.write(tile, output).map_err(failed))
-    };
-    decoder.run(write).await.map(Json)
+        piece.store_if_possible = false;
+    }
+    let (words, turn) = service.paint(job, round, piece).await?;
+    let frames = words.map(|word| Ok::<_, Infallible>(word.to_frame()));
+    Ok((Extension(Paid::with(turn)), Body::from_stream(frames)))
 }
 
 #[derive(Deserialize)]

@@ -56,8 +56,10 @@ impl Cog {
     /// The spool is put on the disk of `place`, where the result needs as much room.
     pub fn new(product: &Product, place: &Place) -> io::Result<Cog> {
         let side = product.content.block();
-        let level =
-            |extent: Rect| Level { extent, blocks: vec![0..0; extent.height.div_ceil(side) * extent.width.div_ceil(side)] };
+        let level = |extent: Rect| Level {
+            extent,
+            blocks: vec![0..0; extent.height.div_ceil(side) * extent.width.div_ceil(side)],
+        };
         let levels: Vec<_> = pyramid::extents(product).into_iter().map(level).collect();
         let summit = Pyramid::new(product, product.extent(), pyramid::levels_within_pieces(product)..levels.len());
         let spool = match place {
@@ -155,9 +157,7 @@ fn head(product: &Product, levels: &[Level], provenance: &Provenance, start: u64
         let offsets =
             sizes.iter().scan(end + 4, |next, size| Some(std::mem::replace(next, *next + size + 8))).collect();
         let image = image(product, level.extent.height, level.extent.width);
-        let own = link
-            .is_none()
-            .then(|| georef_tags(&product.georef, xml::tiff_metadata(product, provenance)));
+        let own = link.is_none().then(|| georef_tags(&product.georef, xml::tiff_metadata(product, provenance)));
         let image = own.map_or(image.clone().overview(), |tags| tags.into_iter().fold(image, ImageBuilder::tag));
         let (mut tags, (of_offsets, of_sizes)) = (image.checked_build_tags(is_big)?, image.offset_tag_codes());
         for (code, all) in [(of_offsets, offsets), (of_sizes, sizes)] {

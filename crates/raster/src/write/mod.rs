@@ -194,7 +194,7 @@ impl Output {
         let cog = match self.format {
             Format::Tiff => self.cog.clone().map(Some).ok_or(io::Error::other("only its publisher can write a .tif")),
             Format::Vrt => self.check_marker().and_then(|()| vrt::spool(self, piece)).map(|cog| Some(cog.into())),
-            Format::Zarr => Ok(None),
+            Format::Zarr => self.check_marker().map(|()| None),
         };
         Ok(PieceWriter { output: self.clone(), piece, cog: cog.map_err(|cause| self.failed(cause))?, overview: None })
     }

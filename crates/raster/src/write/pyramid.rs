@@ -104,19 +104,33 @@ fn floats(values: &[u8]) -> Vec<f32> {
 
 /// The pixels of `part`, which are those at the top left of a block, at half their size.
 fn shrink(product: &Product, part: Rect, values: &[u8]) -> Vec<u8> {
-    let (side, half, bands) = (product.content.block(), halved(part), product.content.bands());
-    // At an odd edge the last row or column counts twice.
-    let squares = (0..half.height).flat_map(|y| (0..half.width).map(move |x| (2 * y, 2 * x))).map(|(y, x)| {
-        let (below, right) = ((y + 1).min(part.height - 1), (x + 1).min(part.width - 1));
-        [y * side + x, y * side + right, below * side + x, below * side + right]
-    });
+    let side = product.content.block();
     if let Content::Labels(_) = product.content {
         let blank = product.nodata().map(|_| super::NO_CLASS);
-        return squares.map(|square| commonest(square.map(|i| values[i]), blank)).collect();
+        return reduce(part, side, 1, values, |labels| commonest(labels, blank));
     }
-    let values = &floats(values);
-    let means = squares.flat_map(|square| (0..bands).map(move |band| mean(square.map(|i| values[i * bands + band]))));
-    means.flat_map(f32::to_ne_bytes).collect()
+    bytemuck::cast_slice(&reduce(part, side, product.content.bands(), &floats(values), mean)).to_vec()
+}
+
+/// One value of each band for every square of four pixels. At an odd edge the last row or column counts twice.
+fn reduce<T: Copy>(part: Rect, side: usize, bands: usize, values: &[T], of_four: impl Fn([T; 4]) -> T) -> Vec<T> {
+    let mut reduced = Vec::with_capacity(halved(part).area() * bands);
+    for y in (0..part.height).step_by(2) {
+        let upper = &values[y * side * bands..];
+        let lower = &values[(y + 1).min(part.height - 1) * side * bands..];
+        for x in (0..part.width).step_by(2) {
+            let (left, right) = (x * bands, (x + 1).min(part.width - 1) * bands);
+            for band in 0..bands {
+                reduced.push(of_four([
+                    upper[left + band],
+                    upper[right + band],
+                    lower[left + band],
+                    lower[right + band],
+                ]));
+            }
+        }
+    }
+    reduced
 }
 
 /// One of the four, so no class is invented. It is blank only if all are.

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Arg;
+use seamline_job::Destination;
 
 /// What any of them comes to.
 #[derive(Default)]
@@ -12,6 +13,13 @@ pub struct Files {
     pub certificate: Option<PathBuf>,
     pub confidence: Option<PathBuf>,
     pub validate: Option<String>,
+}
+
+impl Files {
+    /// Where the result goes, if anywhere.
+    pub fn destination(&self) -> Option<Destination> {
+        Some(Destination { path: self.output.clone()?, confidence: self.confidence.clone(), window: None })
+    }
 }
 
 /// The flags with which a job writes nothing.

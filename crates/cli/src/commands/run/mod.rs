@@ -130,7 +130,9 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
     let task = Task::checked(goal, &settings, &model)?;
     let validation = files.validate.as_ref().map(|scenes| Validation::check(scenes, &model.about())).transpose()?;
     let output = files.output.as_ref().filter(|_| !flags.on.detach && !flags.dry_run);
-    let outputs = output.map(|output| Outputs::claim(output, &files, memory, &model, &task)).transpose();
+    let destination = files.destination();
+    let claimed_here = destination.as_ref().filter(|_| output.is_some());
+    let outputs = claimed_here.map(|to| Outputs::claim(to, &files, memory, &model, &task)).transpose();
     // A refusal waits, to be told together with whatever falls short for the job itself.
     if let Err(failure @ Failure::BadInput(_)) = outputs {
         return Err(failure);

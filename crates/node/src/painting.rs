@@ -1,0 +1,204 @@
+//! Painting one piece of a raster for whoever publishes it.
+//!
+//! The blocks are stored from here if the publisher wishes it and that works. Otherwise they are sent to the publisher,
+//! so a node that may write nowhere still does all the computing.
+
+use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use futures_util::{Stream, StreamExt, stream};
+use seamline_io::OutputError;
+use seamline_job::{Block, Painter, Piece, Spec};
+use seamline_model::{InputError, Round};
+use seamline_protocol::JobId;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::sync::{OnceCell, mpsc};
+use tokio::task::spawn_blocking;
+
+use crate::api::Error;
+use crate::quota::Share;
+use crate::service::Service;
+use crate::tiles;
+
+/// A model may take seconds to open, so a painter is kept for this long after its last piece.
+const KEPT_FOR: Duration = Duration::from_secs(5);
+
+/// What a node says while it paints.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Painted {
+    /// The publisher must store this block.
+    Block(Block),
+    /// The node has stored a block. By saying so it finds out whether anybody still wants the piece.
+    Stored,
+    /// The last word on a whole piece.
+    Finished { is_stored: bool },
+    /// The last word otherwise: an [`Error`], as JSON.
+    Failed(String),
+}
+
+/// The painters in use, by job and by whether they paint its confidence.
+#[derive(Default)]
+pub(crate) struct Painters(Mutex<HashMap<(JobId, bool), Weak<OnceCell<Easel>>>>);
+
+/// A painter, and the most bytes in one of the outputs that it reads.
+struct Easel {
+    painter: Painter,
+    output_bytes: u64,
+}
+
+/// Why a piece was not finished. Only a failure to store it is worth another try on the same node.
+enum Stop {
+    Storage(OutputError),
+    Other(Error),
+}
+
+struct Order {
+    service: Service,
+    job: JobId,
+    round: Round,
+    piece: Piece,
+    said: mpsc::Sender<Painted>,
+}
+
+impl Service {
+    /// Starts on a piece of a job's result as of a round, once there is a thread and memory for it. Both are held for as
+    /// long as the work goes on or the [`Share`] is kept. To drop the stream ends the work.
+    pub async fn paint(
+        &self,
+        job: JobId,
+        round: Round,
+        piece: Piece,
+    ) -> Result<(impl Stream<Item = Painted> + use<>, Arc<Share>), Error> {
+        let cell = self.painters.of(job, piece.is_confidence());
+        let easel = cell.get_or_try_init(|| self.set_up(job, piece.is_confidence())).await?;
+        let turn = Arc::new(self.quotas.take_painter(&self.user.name, easel.painter.workspace_bytes()).await);
+        let (said, mut heard) = mpsc::channel(1);
+        let order = Order { service: self.clone(), job, round, piece, said };
+        let held = turn.clone();
+        let work = spawn_blocking(move || {
+            order.carry_out(cell.get().expect("it has been set up"));
+            drop(held);
+            cell
+        });
+        tokio::spawn(async move {
+            let _cell = work.await;
+            tokio::time::sleep(KEPT_FOR).await;
+        });
+        Ok((stream::poll_fn(move |context| heard.poll_recv(context)), turn))
+    }
+
+    async fn set_up(&self, job: JobId, is_confidence: bool) -> Result<Easel, Error> {
+        let best = self.best_as_saved(job).await?;
+        let turn = self.quotas.take_painter(&self.user.name, 0).await;
+        let blobs = Arc::new(self.driver.clone());
+        let open = move || {
+            let _turn = turn;
+            Painter::new(&Spec::decode(&best.spec)?, is_confidence, blobs)
+        };
+        let painter = spawn_blocking(open).await.map_err(|_| panicked())??;
+        Ok(Easel { painter, output_bytes: best.output_bytes })
+    }
+}
+
+impl Painters {
+    fn of(&self, job: JobId, is_confidence: bool) -> Arc<OnceCell<Easel>> {
+        let mut painters = self.0.lock().unwrap();
+        painters.retain(|_, cell| cell.strong_count() > 0);
+        let known = painters.entry((job, is_confidence)).or_default();
+        let cell = known.upgrade().unwrap_or_default();
+        *known = Arc::downgrade(&cell);
+        cell
+    }
+}
+
+impl Order {
+    fn carry_out(&self, easel: &Easel) {
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.store_or_send(easel))).unwrap_or_else(|_| Err(panicked()));
+        let _ = self.say(match outcome {
+            Ok(is_stored) => Painted::Finished { is_stored },
+            Err(error) => Painted::Failed(serde_json::to_string(&error).expect("an error is JSON")),
+        });
+    }
+
+    /// Says whether the piece was stored from here.
+    fn store_or_send(&self, easel: &Easel) -> Result<bool, Error> {
+        if self.piece.store_if_possible {
+            match self.store(easel) {
+                Ok(()) => return Ok(true),
+                Err(Stop::Storage(why)) => tracing::debug!(%why, "a piece is sent to its publisher"),
+                Err(Stop::Other(error)) => return Err(error),
+            }
+        }
+        match self.paint(easel, |block| self.say(Painted::Block(block))) {
+            Ok(()) => Ok(false),
+            Err(Stop::Storage(why)) => Err(Error::Unreadable(why.to_string())),
+            Err(Stop::Other(error)) => Err(error),
+        }
+    }
+
+    fn store(&self, easel: &Easel) -> Result<(), Stop> {
+        let mut writer = easel.painter.piece_writer(&self.piece)?;
+        self.paint(easel, |block| {
+            writer.add(block)?;
+            self.say(Painted::Stored)
+        })?;
+        Ok(writer.finish()?)
+    }
+
+    fn paint(&self, easel: &Easel, mut emit: impl FnMut(Block) -> Result<(), Stop>) -> Result<(), Stop> {
+        let mut canvas = easel.painter.canvas(&self.piece)?;
+        let wanted = canvas.tiles();
+        let outputs = |tiles| self.service.gather_unmetered(self.job, self.round, tiles);
+        let mut batches = std::pin::pin!(tiles::batches(&wanted, easel.output_bytes, outputs));
+        while let Some(batch) = Handle::current().block_on(batches.next()) {
+            for (tile, output) in batch.map_err(Stop::Other)? {
+                canvas.add(tile, &output, &mut emit)?;
+            }
+        }
+        canvas.finish();
+        Ok(())
+    }
+
+    fn say(&self, word: Painted) -> Result<(), Stop> {
+        self.said.blocking_send(word).map_err(|_| Stop::Other(Error::Stopped("nobody wants the piece".into())))
+    }
+}
+
+impl Painted {
+    /// Its length in four bytes, and then itself.
+    pub fn to_frame(&self) -> Vec<u8> {
+        let mut frame = postcard::to_extend(self, vec![0; 4]).expect("it is plain data");
+        let length = frame.len() as u32 - 4;
+        frame[..4].copy_from_slice(&length.to_le_bytes());
+        frame
+    }
+
+    /// Takes the first frame out of a buffer, if all of it is there.
+    pub fn take_frame(buffer: &mut Vec<u8>) -> Result<Option<Painted>, Error> {
+        let Some((length, rest)) = buffer.split_first_chunk() else { return Ok(None) };
+        let Some(frame) = rest.get(..u32::from_le_bytes(*length) as usize) else { return Ok(None) };
+        let garbled = |_| Error::Unreadable("a piece makes no sense; is the cluster this version?".into());
+        let painted = postcard::from_bytes(frame).map_err(garbled)?;
+        buffer.drain(..4 + frame.len());
+        Ok(Some(painted))
+    }
+}
+
+fn panicked() -> Error {
+    Error::Unreadable("a piece could not be painted; that is a bug in Seamline: please report it".into())
+}
+
+impl From<OutputError> for Stop {
+    fn from(error: OutputError) -> Stop {
+        Stop::Storage(error)
+    }
+}
+
+impl From<InputError> for Stop {
+    fn from(error: InputError) -> Stop {
+        Stop::Other(error.into())
+    }
+}

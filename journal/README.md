@@ -51,6 +51,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The leader](the-leader.md), [and etcd under it](the-leader-and-etcd.md) | Who commits, and what happens when it or its store is lost |
 | [Gradients and weights](gradients-and-weights.md) | How a runtime made for small tallies carries large sums and dense state |
 | [A crowd of nodes](a-crowd-of-nodes.md) | Why an overloaded leader made more work for itself, and how to get round a dead link |
+| [The engine's fingerprint](the-engines-fingerprint.md) | How a half-upgraded cluster gives the answer of one build, and not of neither |
 | [Placement](placement.md) | Who runs and who holds each shard |
 | [Stragglers](stragglers.md) | How not to wait for the slowest machine |
 | [The transport](the-transport-between-nodes.md) | How a frozen peer delays nobody else |

@@ -67,9 +67,9 @@ export function showMachines(table, nodes, usage) {
     const work = used && [used.shards, used.copies, share(used.memory_bytes, node.memory_bytes), size(used.disk_bytes)];
     const pace = used?.shards ? seconds(used.round_seconds) : "";
     const state = word(["down", "straggling", "leader", "up"][rank(node)]);
-    return element("tr", { title: node.machine }, ...cells(node.name, state, ...(work ?? ["", "", "", ""]), pace));
+    return element("tr", { title: node.machine }, ...cells(node.name, state, ...(work ?? ["", "", "", ""]), pace, node.engine));
   });
-  fill(table, ["Node", "State", "Shards", "Copies", "Memory set aside", "Disk", "A round"], rows);
+  fill(table, ["Node", "State", "Shards", "Copies", "Memory set aside", "Disk", "A round", "Engine"], rows);
 }
 
 export function showFigures(box, job) {

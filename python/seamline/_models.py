@@ -21,6 +21,13 @@ from ._results import Weights
 # The keywords that take a raster, and so an array too.
 RASTERS = ("guide", "pins")
 
+# The names that tell what an xarray's dimension is. Zarr stores are read by the same ones.
+DIMENSION_NAMES = {
+    "band": ("band", "bands", "class", "classes", "label", "labels", "channel", "channels"),
+    "y": ("y", "northing", "lat", "latitude", "row", "rows", "height"),
+    "x": ("x", "easting", "lon", "longitude", "col", "cols", "column", "columns", "width"),
+}
+
 # The flags that are no keywords, and what to do instead.
 NO_KEYWORDS = {
     "detach": "use Client.submit",
@@ -47,7 +54,8 @@ class Grid:
         """Writes it as a model folder, which the program takes too."""
         scores = last_bands(self.scores, "scores")
         height, width, _ = scores.shape
-        edges = {"right": (self.right, (height, width - 1)), "down": (self.down, (height - 1, width))}
+        right, down = first_bands(self.right), first_bands(self.down)
+        edges = {"right": (right, (height, width - 1)), "down": (down, (height - 1, width))}
         strengths = {name: it if np.ndim(it) else np.broadcast_to(it, shape) for name, (it, shape) in edges.items()}
         save_arrays(folder, scores=scores, penalty=self.penalty, **strengths)
 
@@ -62,6 +70,7 @@ class Scene:
     def save(self, folder: str | os.PathLike[str]) -> None:
         """Writes it as one scene's folder."""
         annotations = np.ma.filled(self.annotations, 255) if np.ma.isMA(self.annotations) else self.annotations
+        annotations = first_bands(annotations)
         save_arrays(folder, features=last_bands(self.features, "features"), annotations=annotations)
 
 
@@ -247,14 +256,28 @@ def numbers(value: Any, name: str) -> np.ndarray[Any, Any]:
 
 
 def first_bands(value: Any) -> Any:
-    """An xarray that names its y and x may have its axes in any order. A Dataset gives its one variable, or has one
-    for each band."""
+    """Puts an xarray's axes in the order (bands, y, x). A Dataset gives its one variable, or has one for each band."""
     if hasattr(value, "data_vars"):
         bands = [name for name, band in value.data_vars.items() if band.ndim >= 2]
         value = value[bands[0]] if len(bands) == 1 else value[bands].to_array("band")
-    if {"y", "x"} <= set(getattr(value, "dims", ())):
-        return value.transpose(..., "y", "x")
-    return value
+    dimensions = getattr(value, "dims", ())
+    is_unnamed = all(name == f"dim_{axis}" for axis, name in enumerate(dimensions))
+    if is_unnamed or len(dimensions) not in (2, 3):
+        return value
+    return value.transpose(*order_by_name(dimensions))
+
+
+def order_by_name(dimensions: Sequence[Any]) -> list[Any]:
+    """Two or three dimensions in the order (bands, y, x). All but one of them must have a name that tells its role."""
+    roles = list(DIMENSION_NAMES.values())[-len(dimensions) :]
+    found = [[name for name in dimensions if str(name).lower() in names] for names in roles]
+    unknown = [name for name in dimensions if not any(name in names for names in found)]
+    if len(unknown) > 1 or any(len(names) > 1 for names in found):
+        raise BadInput(
+            f"the dimensions {tuple(dimensions)} do not say which are the rows and the columns; "
+            "rename those to 'y' and 'x'"
+        )
+    return [(names or unknown)[0] for names in found]
 
 
 def last_bands(value: Any, name: str) -> np.ndarray[Any, Any]:

@@ -101,6 +101,12 @@ class Cluster:
             response = connection.getresponse()
             return response, response.read()
 
+    def get(self, path):
+        """What the first node answers the operator."""
+        response, body = self.call(self.addresses()[0], "GET", path)
+        assert response.status == 200, body
+        return json.loads(body)
+
     def down(self):
         succeed("cluster", "down", self.folder)
 

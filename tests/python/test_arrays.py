@@ -72,6 +72,22 @@ def test_an_xarray_keeps_its_coordinates_in_any_order(logits, expected):
     assert beliefs.dims == ("class", "y", "x") and np.allclose(beliefs.sum("class"), 1, atol=1e-2)
 
 
+@pytest.mark.parametrize("names", [("band", "lat", "lon"), ("crop", "Latitude", "Longitude"), ("class", "v", "easting")])
+def test_an_xarray_is_read_by_the_names_of_its_dimensions(logits, expected, names):
+    """With (lat, lon, band) and at most 256 rows, latitude was once taken for the classes."""
+    band, y, x = names
+    for order in ((y, x, band), (x, y, band)):
+        result = seamline.label(xarray.DataArray(logits, dims=names).transpose(*order), **READ)
+        assert_same(result, expected)
+        assert result.labels.dims == (y, x)
+
+
+@pytest.mark.parametrize("names", [("a", "b", "c"), ("u", "v", "band"), ("y", "lat", "x")])
+def test_an_xarray_whose_layout_is_ambiguous_is_refused(logits, names):
+    with pytest.raises(seamline.BadInput, match="rename those to 'y' and 'x'"):
+        seamline.label(xarray.DataArray(logits, dims=names), **READ)
+
+
 def test_a_dataset_has_the_scores_in_one_variable_or_one_for_each_class(logits):
     array = xarray.DataArray(logits, {"class": list("abcdef")}, ("class", "y", "x"))
     for dataset in (array.to_dataset(name="scores"), array.to_dataset("class")):

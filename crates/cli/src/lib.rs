@@ -22,10 +22,16 @@ pub use terminal::{Host, Line};
 
 /// Inference on huge graphical models, with a proof, and the same bits on one core or a thousand machines.
 #[derive(Parser)]
-#[command(name = "seamline", bin_name = "seamline", version, max_term_width = 120)]
+#[command(name = "seamline", bin_name = "seamline", version = version(), max_term_width = 120)]
 struct Arguments {
     #[command(subcommand)]
     command: commands::Command,
+}
+
+/// What `--version` prints after the program's name.
+fn version() -> &'static str {
+    static VERSION: OnceLock<String> = OnceLock::new();
+    VERSION.get_or_init(|| format!("{} (engine {})", env!("CARGO_PKG_VERSION"), seamline_job::engine()))
 }
 
 /// The words that start this program again, where it is not an executable of its own.

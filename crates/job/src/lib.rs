@@ -12,14 +12,16 @@
 //! | `model` | What a MODEL argument means, and what is known of it without opening it |
 //! | `task` | What is to be done with it, and the program that does that |
 //! | `spec` | Both together, as every node gets them |
+//! | `engine` | The fingerprint of this build, to which every job is pinned |
 //! | `upload` | A model in pieces, for nodes that cannot read its files |
-//! | `sourced` | Reports in the user's own units |
+//! | `sourced` | Reports in the user's own units, with the engine that made them |
 //! | `contained` | A panic that ends its job and not the node |
 //! | `masked` | Outputs that say which pixels have no data |
 //! | `output` | From the tiles' outputs to a file |
 //! | `sketch` | From some of them to a small picture |
 
 mod contained;
+mod engine;
 mod masked;
 mod model;
 mod output;
@@ -29,6 +31,7 @@ mod spec;
 mod task;
 mod upload;
 
+pub use engine::engine;
 pub use model::{
     About, Form, GraphModel, GraphSurvey, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey, Weighted,
     read_graph_weights, read_weights,

@@ -13,16 +13,19 @@ pub(crate) struct Sourced {
 }
 
 impl Sourced {
-    fn restore(&self, report: String) -> String {
-        let Some(bits) = self.fraction_bits else { return report };
+    /// Puts a report in the user's units, and names the engine. A result's provenance is taken from its report.
+    fn complete(&self, report: String) -> String {
         let mut event: Value = serde_json::from_str(&report).expect("the judge writes JSON");
-        let quantum = 1.0 / (1u64 << bits.min(63)) as f64;
-        for key in ["bound", "score"] {
-            if let Some(value) = event[key].as_f64() {
-                event[key] = (value * quantum).into();
-                event["quantum"] = quantum.into();
+        if let Some(bits) = self.fraction_bits {
+            let quantum = 1.0 / (1u64 << bits.min(63)) as f64;
+            for key in ["bound", "score"] {
+                if let Some(value) = event[key].as_f64() {
+                    event[key] = (value * quantum).into();
+                    event["quantum"] = quantum.into();
+                }
             }
         }
+        event["engine"] = crate::engine().into();
         event.to_string()
     }
 }
@@ -40,8 +43,8 @@ impl seamline_model::Wrapper for Sourced {
 
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
         let verdict = self.program.judge(round, memo, tally);
-        let restore = |report| self.restore(report);
-        Verdict { report: verdict.report.map(restore), ending: verdict.ending.map(restore), ..verdict }
+        let complete = |report| self.complete(report);
+        Verdict { report: verdict.report.map(complete), ending: verdict.ending.map(complete), ..verdict }
     }
 
     fn needs(&self) -> Needs {

@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 use crate::contained::{Contained, attempt};
 use crate::masked::Masked;
 use crate::sourced::Sourced;
-use crate::{About, Blobs, Goal, Model, Opened, Settings, Task, Upload};
+use crate::{About, Blobs, Goal, Model, Opened, Settings, Task, Upload, engine};
 
 /// A model and a task.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Spec {
+    /// The fingerprint of the only [engine](crate::engine) that may run the job.
+    pub engine: String,
     /// Where the model is.
     pub source: Source,
     /// What is to be done with it.
@@ -51,7 +53,7 @@ impl Source {
 impl Spec {
     /// Completes the settings with their defaults.
     pub fn new(source: Source, goal: Goal, settings: &Settings) -> Result<Spec, InputError> {
-        Ok(Spec { task: Task::new(goal, settings, &source.about())?, source })
+        Ok(Spec { engine: engine().into(), task: Task::new(goal, settings, &source.about())?, source })
     }
 
     /// The same spec always gives the same bytes.
@@ -67,7 +69,17 @@ impl Spec {
     }
 
     /// Opens the model, from `blobs` if it was uploaded, and makes the program.
+    ///
+    /// Another engine's job is as unreadable here as a file that is missing, so the cluster gives it to other nodes.
     pub fn program(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
+        if self.engine != engine() {
+            return Err(InputError::Unreadable(format!(
+                "the job was started by engine {}, and this node has engine {}; \
+                 start nodes of the job's build again, or cancel the job and submit it anew",
+                self.engine,
+                engine()
+            )));
+        }
         attempt(|| self.assemble(blobs)).map_err(InputError::Invalid)?
     }
 

@@ -131,7 +131,7 @@ fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
         name: config.name.clone(),
         machine: config.machine.clone(),
         address: config.address.as_str().into(),
-        contact: String::new(),
+        engine: seamline_job::engine().into(),
         threads: config.threads.max(1) as u32,
         memory: machine::memory_for_jobs(config.memory_bytes, OWN_MEMORY_BYTES),
         disk: disk_bytes,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{Stream, stream};
-use seamline_job::Spec;
+use seamline_job::{Spec, engine};
 use seamline_model::{Round, TileId};
 use seamline_protocol::{BlobId, Claim, JobId, Outline, Reply, Request, Submission};
 use serde_json::Value;
@@ -56,6 +56,9 @@ impl Service {
             return Err(Error::Invalid(format!("a job's key must have 1 to {KEY_BYTES_MAX} bytes")));
         }
         let claim = self.user.claim(request.priority)?;
+        if let Some(wanted) = request.engine.as_deref().filter(|&wanted| wanted != engine()) {
+            return Err(self.turn_away(wanted).await);
+        }
         let (driver, turn) = (self.driver.clone(), self.quotas.checks.take(&self.user.name, 1).await);
         let prepared = tokio::task::spawn_blocking(move || {
             let _turn = turn;
@@ -63,6 +66,20 @@ impl Service {
         })
         .await;
         prepared.unwrap_or_else(|_| Err(Error::Invalid("the job's description makes no sense".into())))
+    }
+
+    /// The answer to a request for another engine. If some node may have that engine, the client is to try the others.
+    async fn turn_away(&self, wanted: &str) -> Error {
+        let membership = self.driver.membership().await;
+        let own = engine();
+        if !membership.ready || membership.members.iter().any(|member| member.profile.engine == wanted) {
+            return Error::Unavailable(format!(
+                "the job needs a node with engine {wanted:.16}, and this one has {own}"
+            ));
+        }
+        Error::Refused(format!(
+            "the job needs engine {wanted:.16}, and no node has it; use the build that the nodes run, with engine {own}"
+        ))
     }
 
     pub async fn jobs(&self) -> Result<Vec<JobView>, Error> {

@@ -17,8 +17,8 @@ pub struct Profile {
     pub machine: String,
     /// Where its peers reach it.
     pub address: Address,
-    /// Anything else that drivers want to know of each other, such as the address for clients.
-    pub contact: String,
+    /// The fingerprint of its build of the solvers, for clients to see. It can open only that engine's jobs.
+    pub engine: String,
     /// How many tasks it runs at once, at least 1.
     pub threads: u32,
     /// The bytes of memory that jobs may use. The driver keeps back what the process itself needs.

@@ -107,7 +107,7 @@ impl Scenario {
             name: String::new(),
             machine: String::new(),
             address: "".into(),
-            contact: String::new(),
+            engine: String::new(),
             threads: 1,
             memory: if cramped { dice.scale(1 << 20..=CRAMPED_BYTES) } else { 1 << 30 },
             disk: if cramped { dice.scale(4 << 20..=64 << 20) } else { 8 << 30 },

@@ -258,8 +258,8 @@ impl Trial {
 
     fn host(&self, dice: &mut Dice, number: usize) -> Host {
         let name = format!("n{number}");
-        let (machine, address, contact) = (name.clone(), name.as_str().into(), name.clone());
-        let profile = Profile { name, machine, address, contact, threads: 1, memory: MEMORY, disk: DISK };
+        let (machine, address, engine) = (name.clone(), name.as_str().into(), name.clone());
+        let profile = Profile { name, machine, address, engine, threads: 1, memory: MEMORY, disk: DISK };
         let slowness_percent = match () {
             () if self.straggler && number == self.nodes / 2 => 1_000,
             () if self.hard => dice.among(30..=220),

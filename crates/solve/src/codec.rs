@@ -16,6 +16,11 @@ pub(crate) fn compress(bytes: &[u8]) -> Bytes {
     COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes)).expect("compression in memory").into_boxed_slice().into()
 }
 
+#[cfg(test)]
+pub(crate) fn set_compression_level(level: i32) {
+    COMPRESSOR.set(Compressor::new(level).expect("that level exists"));
+}
+
 /// The most bytes that [`compress`] gives.
 pub(crate) fn compressed_max(bytes: usize) -> usize {
     zstd::zstd_safe::compress_bound(bytes)

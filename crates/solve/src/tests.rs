@@ -5,7 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use seamline_model::{DenseGrid, Grid, InputError, Isa, Label, Program, Round, Shape, Side, Step, TileId, Turn, inbox};
+use seamline_model::{
+    DenseGrid, Grid, InputError, Isa, Label, Patch, Program, Record, Rect, Round, Shape, Side, Step, TileId, Turn,
+    inbox,
+};
 
 use crate::blanks::Blanks;
 use crate::judge::Tally;
@@ -290,5 +293,62 @@ fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
     let ((kept, state), (cold, _)) = (gap_after(&[], 100)?, gap_after(&[], 5)?);
     let (warm, _) = gap_after(&state, 5)?;
     assert!(10 * (warm - kept) < cold - kept, "a gap of {kept} is {warm} from its sketch, and {cold} from nothing");
+    Ok(())
+}
+
+/// A tall model of which only the top is ever read.
+struct Tall(DenseGrid);
+
+impl Grid for Tall {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn shape(&self) -> Shape {
+        Shape { height: 1 << 21, ..self.0.shape }
+    }
+
+    fn penalty(&self) -> Option<&[u32]> {
+        self.0.penalty()
+    }
+
+    fn strength_max(&self) -> u32 {
+        self.0.strength_max()
+    }
+
+    fn can_change(&self) -> bool {
+        false
+    }
+
+    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
+        self.0.read(rect, patch)
+    }
+}
+
+/// The noisier the scores, the longer a border. Some of these fit their limit only if they are compressed well.
+#[test]
+fn the_level_of_compression_changes_no_border() -> Result<(), InputError> {
+    let (shape, config) =
+        (Shape { height: 96, width: 32, labels: 180 }, LabelConfig { tile: 32, ..Default::default() });
+    let pixels = shape.pixels() as usize;
+    for spread in [4, 16, 64, 256, 1024] {
+        let score = |i: u64| ((i * i).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % spread;
+        let scores = (0..pixels as u64 * 180).map(|i| score(i) as i16).collect();
+        let grid =
+            DenseGrid { shape, scores, right: vec![99; pixels - 96], down: vec![99; pixels - 32], penalty: None };
+        let job = Labeling::new(Arc::new(Tall(grid)), config)?;
+        let first_border_at = |level| {
+            codec::set_compression_level(level);
+            let record = &Record::default();
+            let opening =
+                Turn { tile: TileId(0), round: 0, directive: &[], record, state: &[], inbox: &[], tally: &[] };
+            let own = job.advance(opening)?.expect("no tile sleeps in round 0").record;
+            let below = job.advance(Turn { tile: TileId(1), ..opening })?.expect("no tile sleeps in round 0").record;
+            let inbox = inbox(&job, TileId(0), |_| &below);
+            let step = job.advance(Turn { round: 1, record: &own, inbox: &inbox, ..opening })?;
+            Ok::<_, InputError>(codec::decompress(&step.expect("every tile works in round 1").record.borders[0]))
+        };
+        assert!(first_border_at(-1000)? == first_border_at(19)?, "with scores up to {spread}");
+    }
     Ok(())
 }

@@ -260,12 +260,14 @@ impl<W: Word> TileSolver<W> {
         if !self.config.multipliers {
             offers.fill([W::ZERO; LANES]);
         }
-        let mut encode = |listed_max| {
-            border.offers = Offers::new(&self.units, &offers, strengths, Detail { listed_max, bits, lows });
-            border.encode()
-        };
-        let (bytes, limits) = (encode(self.units.labels - 1), self.limits());
-        if bytes.len() <= limits.border_bytes(strengths.len()) { bytes } else { encode(limits.listed_labels()) }
+        let limits = self.limits();
+        let listing = |listed_max| Offers::new(&self.units, &offers, strengths, Detail { listed_max, bits, lows });
+        border.offers = listing(self.units.labels - 1);
+        // The length before compression decides, so that no answer depends on the compressor's release or level.
+        if codec::encode(&border).len() > limits.border_bytes(strengths.len()) {
+            border.offers = listing(limits.listed_labels());
+        }
+        border.encode()
     }
 }
 

@@ -59,8 +59,8 @@ pub fn of_node(node: &MemberView) -> String {
     };
     let (memory, disk) = (Size(node.memory_bytes), Size(node.disk_bytes));
     format!(
-        "{:<24}{state:<8}{} threads, {memory} of memory, {disk} of disk, on {}",
-        node.name, node.threads, node.machine
+        "{:<24}{state:<8}{} threads, {memory} of memory, {disk} of disk, engine {}, on {}",
+        node.name, node.threads, node.engine, node.machine
     )
 }
 

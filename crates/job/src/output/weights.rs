@@ -66,6 +66,7 @@ impl Sink for WeightsSink {
         let made_from = json!({
             "data": self.data,
             "config": self.config,
+            "engine": report["engine"],
             "round": report.get("best_round").unwrap_or(&report["round"]),
             "objective": report["objective"],
             "weights_digest": report["weights_digest"],

@@ -34,10 +34,12 @@ pub struct JobRequest {
     pub rounds_ahead: Option<NonZero<Round>>,
     /// How much it counts when there is not enough for all, if not as much as its user's jobs usually do.
     pub priority: Option<Priority>,
+    /// The fingerprint of the engine that must run it. By default, that of the node which takes the request.
+    pub engine: Option<String>,
 }
 
 impl JobRequest {
-    /// A request with a new key.
+    /// A request with a new key, for this build's engine: the answer is then the one that this process would give.
     pub fn new(goal: Goal, model: Input, config: Settings) -> JobRequest {
         JobRequest {
             key: crate::machine::random_key(),
@@ -48,6 +50,7 @@ impl JobRequest {
             shards: None,
             rounds_ahead: None,
             priority: None,
+            engine: Some(seamline_job::engine().into()),
         }
     }
 

@@ -43,6 +43,8 @@ pub struct MemberView {
     pub machine: String,
     /// Its `host:port`.
     pub address: String,
+    /// The fingerprint of its engine. It runs only the jobs of that engine.
+    pub engine: String,
     /// Whether the leader hears from it.
     pub up: bool,
     /// Whether it leads.
@@ -95,6 +97,7 @@ impl MemberView {
             name: member.profile.name,
             machine: member.profile.machine,
             address: member.profile.address.to_string(),
+            engine: member.profile.engine,
             up: member.up,
             leader: membership.leader == Some(place),
             threads: member.profile.threads,

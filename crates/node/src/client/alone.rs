@@ -51,7 +51,7 @@ impl Alone {
             name: "this process".into(),
             machine: "this machine".into(),
             address: "alone".into(),
-            contact: String::new(),
+            engine: seamline_job::engine().into(),
             threads: self.threads.clamp(1, 4096) as u32,
             memory: machine::memory_for_jobs(self.memory_bytes(), OWN_MEMORY_BYTES),
             disk: self.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(|error| self.unusable(&error))?,
@@ -73,7 +73,7 @@ impl Alone {
         match fs::read(&path) {
             Ok(saved) if saved == job => Ok(()),
             Ok(_) => Err(Error::Invalid(format!(
-                "{} holds a job with other settings, or whose input has changed since (see {}); \
+                "{} holds a job with other settings, of another engine, or whose input has changed since (see {}); \
                  repeat that job's command, or name an empty folder",
                 folder.display(),
                 path.display()

@@ -195,7 +195,7 @@ fn assign_runners(
     let own = slots.iter_mut().filter_map(|slot| slot.runner.take()).filter(|&place| can_run(place)).count() as u64;
     let available = pool.free_memory_of(plan, &candidates).saturating_add(own * plan.shard_memory());
     Err(match peers.up.values().find_map(|peer| peer.input_error(id)) {
-        Some(error) => format!("too few nodes can read the input: {error}"),
+        Some(error) => format!("too few nodes can open the job: {error}"),
         None => shortage("memory", plan.memory_needed(peers.up.len()), available),
     })
 }

@@ -6,8 +6,8 @@ use crate::{BlobId, Mode, Profile};
 const NOW: Duration = Duration::ZERO;
 
 fn links(address: &str, incarnation: u64) -> Links {
-    let (name, machine, contact) = Default::default();
-    let profile = Profile { name, machine, address: address.into(), contact, threads: 1, memory: 1 << 30, disk: 0 };
+    let (name, machine, engine) = Default::default();
+    let profile = Profile { name, machine, address: address.into(), engine, threads: 1, memory: 1 << 30, disk: 0 };
     Links::new(&Config::new(profile, Mode::Cluster { replicas: 3 }, incarnation))
 }
 

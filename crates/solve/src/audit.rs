@@ -28,7 +28,7 @@ pub enum AuditError {
     /// The model could not be read.
     #[error(transparent)]
     Input(#[from] InputError),
-    /// From some round on tiles follow the judge, who hears from all of them.
+    /// From some round on tiles follow the controller, who hears from all of them.
     #[error("it or a neighbour worked in round {0}, and after round {1} a tile depends on the whole grid")]
     TooLate(Round, Round),
     /// The job did not commit what this model and this version give.
@@ -53,9 +53,9 @@ pub fn audit(labeling: &Labeling, tile: TileId, saved: &[(TileId, Bytes)]) -> Re
     if let Some((tile, _)) = saved.iter().find(|(tile, output)| cone.record(*tile).output != output) {
         return Err(AuditError::Differs(*tile));
     }
-    let tally = labeling.solver.tally(tile, cone.record(tile), &cone.inbox(tile));
-    let ceiling = tally.ceiling << shift;
-    Ok(Audit { ceiling, score: ceiling - tally.energy, bound: ceiling - tally.bound, certificate })
+    let sums = labeling.solver.tally(tile, cone.record(tile), &cone.inbox(tile));
+    let ceiling = sums.ceiling << shift;
+    Ok(Audit { ceiling, score: ceiling - sums.energy, bound: ceiling - sums.bound, certificate })
 }
 
 struct Cone<'a> {
@@ -83,8 +83,8 @@ impl Cone<'_> {
             for (&tile, _) in self.last_rounds.iter().filter(|&(_, &last)| last >= round) {
                 let Step { record, state, .. } = self.steps.get(&tile).unwrap_or(&nothing);
                 let inbox = &if round == 0 { Vec::new() } else { self.inbox(tile) };
-                let tally = &if round == 0 { Bytes::new() } else { self.labeling.tally(tile, record, inbox) };
-                let turn = Turn { tile, round, directive: &[], record, state, inbox, tally };
+                let sums = &if round == 0 { Bytes::new() } else { self.labeling.tally(tile, record, inbox) };
+                let turn = Turn { tile, round, directive: &[], record, state, inbox, tally: sums };
                 steps.extend(self.labeling.solver.advance(turn, Some(certificate))?.map(|step| (tile, step)));
             }
             self.steps.extend(steps);

@@ -2,14 +2,14 @@
 //!
 //! Tiles do not keep their messages, so the job is replayed up to the round of its best bound. An edge inside a tile
 //! gives its first pixel the last backward message, and its second the complement of that. A cut edge gives each end
-//! that end's offer, so that each tile's terms of the bound are those that it committed.
+//! that end's seam message, so that each tile's terms of the bound are those that it committed.
 
 use seamline_model::{InputError, Lockstep, Program, Rect, Round, Side, Step, Turn};
 
 use crate::Labeling;
 use crate::penalty::Way;
-use crate::sheet::Sheet;
 use crate::simd::{Word, vectorised};
+use crate::subproblem::Subproblem;
 
 /// Score that is moved from each edge to its first and its second pixel, in units of `2^-shift`.
 pub struct Certificate {
@@ -58,14 +58,14 @@ impl Certificate {
         Certificate { shift: labeling.solver.shift(), right, down, window, labels }
     }
 
-    /// Writes the multipliers of those of a sheet's pixels that lie in the window.
-    pub(crate) fn take_in<W: Word>(&mut self, sheet: &Sheet<'_, W>) {
-        let Rect { top, left, height, width } = sheet.rect;
-        let Some(both) = sheet.rect.intersection(self.window) else { return };
+    /// Writes the multipliers of those of a subproblem's pixels that lie in the window.
+    pub(crate) fn take_in<W: Word>(&mut self, subproblem: &Subproblem<'_, W>) {
+        let Rect { top, left, height, width } = subproblem.rect;
+        let Some(both) = subproblem.rect.intersection(self.window) else { return };
         for place in (both.top..both.bottom()).flat_map(|y| (both.left..both.right()).map(move |x| (y, x))) {
             let (y, x) = ((place.0 - top) as usize, (place.1 - left) as usize);
             // An earlier round has written those of a block that has slept since.
-            if sheet.locate((y, x)).0.unread.is_some() {
+            if subproblem.locate((y, x)).0.unread.is_some() {
                 continue;
             }
             for side in Side::ALL {
@@ -75,11 +75,11 @@ impl Certificate {
                     Side::Top if !is_outer => ((y - 1, x), Side::Bottom),
                     _ => ((y, x), side),
                 };
-                let mut message = sheet.messages([first].into_iter(), towards);
-                let (block, pixel) = sheet.locate((y, x));
-                let (penalty, strength) = (&sheet.units.penalty, block.strength(pixel, side));
+                let mut message = subproblem.messages([first].into_iter(), towards);
+                let (block, pixel) = subproblem.locate((y, x));
+                let (penalty, strength) = (&subproblem.units.penalty, block.strength(pixel, side));
                 if towards != side {
-                    vectorised!(sheet.units.isa, S => penalty.complement::<S>(Way::Forward, strength, &mut message));
+                    vectorised!(subproblem.units.isa, S => penalty.complement::<S>(Way::Forward, strength, &mut message));
                 }
                 let cap = if is_outer { penalty.cap(strength).get() as i32 } else { 0 };
                 for (score, cost) in self.end(place, side).iter_mut().zip(message.as_flattened()) {

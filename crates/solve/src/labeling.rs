@@ -8,7 +8,7 @@ use seamline_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::judge::{self, Judge, Tally};
+use crate::controller::{self, Controller, PartialSums};
 use crate::tile::{Solver, TileSolver};
 use crate::{codec, decode_labels, opening, units};
 
@@ -23,7 +23,7 @@ pub struct LabelConfig {
     pub tolerance: f64,
     /// The round after which it must.
     pub max_rounds: u32,
-    /// The rounds without progress after which it has stalled, if not as many as the judge thinks right.
+    /// The rounds without progress after which it has stalled, if not as many as the controller thinks right.
     pub patience: Option<u32>,
     /// The height and width of a tile, in pixels.
     pub tile: u64,
@@ -40,7 +40,7 @@ impl Default for LabelConfig {
 /// A grid and the config to label it with.
 pub struct Labeling {
     grid: Arc<dyn Grid>,
-    judge: Judge,
+    controller: Controller,
     pub(crate) solver: Box<dyn Solver>,
 }
 
@@ -56,17 +56,17 @@ impl Labeling {
         }
         let tiling = Tiling::of(&*grid, config.tile)?;
         let solver = solver(&grid, tiling, config, Isa::best());
-        Ok(Labeling { judge: Judge { config, tiling, shift: solver.shift() }, grid, solver })
+        Ok(Labeling { controller: Controller { config, tiling, shift: solver.shift() }, grid, solver })
     }
 
     /// The same job on other instructions.
     pub fn with_isa(self, isa: Isa) -> Labeling {
-        Labeling { solver: solver(&self.grid, self.judge.tiling, self.judge.config, isa), ..self }
+        Labeling { solver: solver(&self.grid, self.controller.tiling, self.controller.config, isa), ..self }
     }
 
     /// Its tiles.
     pub fn tiling(&self) -> Tiling {
-        self.judge.tiling
+        self.controller.tiling
     }
 
     /// All labels, row by row, from every tile's output. For grids that fit in memory.
@@ -95,7 +95,7 @@ impl Program for Labeling {
     }
 
     fn lag(&self) -> Round {
-        judge::LAG
+        controller::LAG
     }
 
     fn needs(&self) -> Needs {
@@ -128,10 +128,10 @@ impl Program for Labeling {
     }
 
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        codec::encode(&codec::decode::<Tally>(left).merge(codec::decode(right)))
+        codec::encode(&codec::decode::<PartialSums>(left).merge(codec::decode(right)))
     }
 
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        self.judge.verdict(round, codec::decode(memo), codec::decode(tally))
+    fn judge(&self, round: Round, state: &[u8], sums: &[u8]) -> Verdict {
+        self.controller.verdict(round, codec::decode(state), codec::decode(sums))
     }
 }

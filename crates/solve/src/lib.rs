@@ -4,13 +4,13 @@
 //!
 //! | Module | What it decides |
 //! |---|---|
-//! | `labeling`, `judge` | The job: its limits, its reports and when it ends |
+//! | `labeling`, `controller` | The job: its limits, its reports and when it ends |
 //! | `tile`, `opening`, `limits` | A tile's round, the record that it leaves, and the most that it may hold, keep and send |
-//! | `wake`, `settle`, `blanks` | Whether a tile sleeps, how long it sweeps, and where a small gap is not enough |
-//! | `seam`, `offers`, `sparse` | What crosses a seam, and the multipliers that follow from it |
+//! | `wake`, `schedule`, `blanks` | Whether a tile sleeps, how long it sweeps, and where a small gap is not enough |
+//! | `seam`, `seam_messages`, `sparse` | What crosses a seam, and the multipliers that follow from it |
 //! | `routes`, `network` | How a label flows through a blank, across tiles and inside one |
 //! | `output`, `certificate`, `audit` | What a client gets, and how it can check that |
-//! | `sheet`, `labels` | Message passing inside a tile, and the labeling that comes of it |
+//! | `subproblem`, `labels` | Message passing inside a tile, and the labeling that comes of it |
 //! | `penalty`, `units`, `simd` | One message, the integers that it is in, and the instructions that make it |
 //!
 //! ```
@@ -35,21 +35,21 @@ mod audit;
 mod blanks;
 mod certificate;
 mod codec;
-mod judge;
+mod controller;
 mod labeling;
 mod labels;
 mod limits;
 mod network;
-mod offers;
 mod opening;
 mod output;
 mod penalty;
 mod routes;
+mod schedule;
 mod seam;
-mod settle;
-mod sheet;
+mod seam_messages;
 mod simd;
 mod sparse;
+mod subproblem;
 mod tile;
 mod units;
 mod wake;

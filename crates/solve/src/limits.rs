@@ -2,10 +2,10 @@
 
 use seamline_model::{Needs, Rect, TileId, Tiling};
 
-use crate::offers::Offers;
 use crate::routes::ROUTES_MAX;
-use crate::sheet::{BLOCKS_IN_PATCH, EDGE, LEVELS_MAX, overhead_bytes};
+use crate::seam_messages::SeamMessages;
 use crate::simd::{LANES, Word};
+use crate::subproblem::{BLOCKS_IN_PATCH, EDGE, LEVELS_MAX, overhead_bytes};
 use crate::units::Units;
 use crate::{codec, output, sparse};
 
@@ -22,7 +22,7 @@ const KEPT_BYTES_MAX: u64 = 256;
 /// more may send more in proportion.
 const BORDER_BYTES_MAX: usize = 80;
 
-/// The most bytes of an edge besides its offer, and of a border besides its edges.
+/// The most bytes of an edge besides its seam message, and of a border besides its edges.
 const EDGE_BYTES: usize = 10 + ROUTES_MAX;
 const HEADER_BYTES: usize = 80;
 
@@ -46,14 +46,14 @@ impl<W: Word> Limits<'_, W> {
         // In a thin model, most of a tile's rim faces no neighbour.
         let [across, along] = [self.tiling.columns(), self.tiling.rows()].map(|tiles| (tiles - 1).min(2) as usize);
         let borders = (across * height + along * width) * self.edge_bytes() + 4 * HEADER_BYTES;
-        let sheet = pixels * lanes * 2 + edges * (lanes + 1) * word + blocks * 1024 + 8 * rim * lanes * word;
+        let subproblem = pixels * lanes * 2 + edges * (lanes + 1) * word + blocks * 1024 + 8 * rim * lanes * word;
         // A merged table has two ways, and leads for each.
         let tables = if self.units.penalty.is_potts() { 0 } else { blocks * lanes * lanes * word };
         let reading = 2 * (BLOCKS_IN_PATCH + 2) * EDGE * EDGE * (lanes * 2 + 8);
         // The moves need a cut's node for each pixel, and are over before the state is made, in parts and then whole.
         let (labels, passing) = (16 * pixels, (144 * pixels).max(2 * state));
         Needs {
-            workspace_bytes: (sheet + tables + reading + labels + passing + 4 * borders + (1 << 20)) as u64,
+            workspace_bytes: (subproblem + tables + reading + labels + passing + 4 * borders + (1 << 20)) as u64,
             state_bytes: state as u64,
             border_bytes: (4 * codec::compressed_max(borders.div_ceil(4))) as u64,
             output_bytes: output::bytes_max(pixels) as u64 + 128,
@@ -73,15 +73,15 @@ impl<W: Word> Limits<'_, W> {
         edges * self.edge_bytes() + HEADER_BYTES
     }
 
-    /// A border is sure to fit if no offer lists more labels than this.
+    /// A border is sure to fit if no seam message lists more labels than this.
     pub fn listed_labels(&self) -> usize {
-        (self.edge_bytes() - EDGE_BYTES) / Offers::bytes_max::<W>(0) - 1
+        (self.edge_bytes() - EDGE_BYTES) / SeamMessages::bytes_max::<W>(0) - 1
     }
 
     /// For each edge of a border, before compression's own overhead.
     fn edge_bytes(&self) -> usize {
         let allowed = self.state_bytes(BORDER_BYTES_MAX) / KEPT_BYTES_MIN as usize;
-        let bytes = EDGE_BYTES + Offers::bytes_max::<W>(self.units.labels - 1);
+        let bytes = EDGE_BYTES + SeamMessages::bytes_max::<W>(self.units.labels - 1);
         if self.units.penalty.is_potts() { bytes.min(allowed) } else { bytes + SETS_BYTES }
     }
 }

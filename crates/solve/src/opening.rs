@@ -9,8 +9,8 @@ use seamline_model::{Grid, InputError, Rect, Shape, Side};
 
 use crate::penalty::{VECTORS_MAX, Way, level};
 use crate::seam::Border;
-use crate::sheet::{EDGE, Loader, Seams};
 use crate::simd::{LANES, Lanes, Vector, Word, vectorised};
+use crate::subproblem::{EDGE, Loader, Seams};
 use crate::units::Units;
 
 /// How far a strip reaches to each side: it is one block wide.
@@ -19,7 +19,7 @@ const REACH: usize = EDGE / 2;
 /// More sweeps of the strips save about as many in the tiles as they cost.
 const SWEEPS: usize = 6;
 
-/// The first side's border, and the highest and the lowest offers that will do.
+/// The first side's border, and the highest and the lowest seam messages that will do.
 pub(crate) type Guess<W> = (Border, [Vec<Lanes<W>>; 2]);
 
 fn reach(tile: Rect, side: Side) -> usize {
@@ -44,33 +44,33 @@ pub(crate) fn guess<W: Word>(
     side: Side,
 ) -> Result<Guess<W>, InputError> {
     let (reach, strip) = (reach(tile, side), strip(grid.shape(), tile, side));
-    let mut sheet = Loader::new(grid, units, strip, &[const { None }; 4]).load(&[], None)?;
+    let mut subproblem = Loader::new(grid, units, strip, &[const { None }; 4]).load(&[], None)?;
     let middle: Vec<_> =
-        sheet.along(side).map(|(y, x)| if side.is_upright() { (y, reach - 1) } else { (reach - 1, x) }).collect();
+        subproblem.along(side).map(|(y, x)| if side.is_upright() { (y, reach - 1) } else { (reach - 1, x) }).collect();
 
     for _ in 1..SWEEPS {
-        sheet.sweep(Seams::Open);
+        subproblem.sweep(Seams::Open);
     }
-    sheet.pass_forward(Seams::Open);
-    let mut offers = sheet.messages(middle.iter().copied(), side);
+    subproblem.pass_forward(Seams::Open);
+    let mut seam_messages = subproblem.messages(middle.iter().copied(), side);
     let (mut labels, mut proposal) = (vec![0; strip.area()], vec![0; strip.area()]);
-    sheet.round(Way::Backward, &mut labels);
-    sheet.pass_backward();
-    let backward = sheet.messages(middle.iter().copied(), side);
+    subproblem.round(Way::Backward, &mut labels);
+    subproblem.pass_backward();
+    let backward = subproblem.messages(middle.iter().copied(), side);
 
-    sheet.round(Way::Forward, &mut proposal);
-    sheet.improve(&mut labels, &mut proposal);
+    subproblem.round(Way::Forward, &mut proposal);
+    subproblem.improve(&mut labels, &mut proposal);
     let step = if side.is_upright() { 1 } else { strip.width };
     let hint = |&(y, x): &(usize, usize)| {
-        (!sheet.locate((y, x)).0.input.is_blank).then(|| [0, step].map(|step| labels[y * strip.width + x + step]))
+        (!subproblem.locate((y, x)).0.input.is_blank).then(|| [0, step].map(|step| labels[y * strip.width + x + step]))
     };
     let hints = middle.iter().map(hint).collect();
 
-    let strengths = sheet.strengths(middle.into_iter(), side);
+    let strengths = subproblem.strengths(middle.into_iter(), side);
     let n = units.vectors();
     let mut lows = backward;
     vectorised!(units.isa, S => for ((high, low), &strength) in
-        offers.chunks_exact_mut(n).zip(lows.chunks_exact_mut(n)).zip(&strengths)
+        seam_messages.chunks_exact_mut(n).zip(lows.chunks_exact_mut(n)).zip(&strengths)
     {
         // The forward message allows no multiplier below its complement, and the backward one none above itself.
         let (cap, load, room) = (units.penalty.cap(W::of(strength)), W::In::<S>::load, &mut [[W::ZERO; LANES]; VECTORS_MAX][..n]);
@@ -86,5 +86,5 @@ pub(crate) fn guess<W: Word>(
         }
         high.as_flattened_mut()[units.labels..].fill(W::MAX);
     });
-    Ok((Border { strengths, hints, ..Border::default() }, [offers, lows]))
+    Ok((Border { strengths, hints, ..Border::default() }, [seam_messages, lows]))
 }

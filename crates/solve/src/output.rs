@@ -14,7 +14,7 @@ struct Receipt {
     round: Round,
     /// Of the note and the borders.
     hash: [u8; 16],
-    /// The gap inside the tile, for people to look at.
+    /// The gap inside the tile, for people to see.
     gap: f32,
 }
 

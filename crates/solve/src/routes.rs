@@ -14,8 +14,8 @@ use seamline_model::{Label, Side};
 use serde::{Deserialize, Serialize};
 
 use crate::network::{Network, is_open};
-use crate::sheet::{AlongSeams, Sheet, level_sets};
 use crate::simd::Word;
+use crate::subproblem::{AlongSeams, Subproblem, level_sets};
 
 /// The labels that a tile routes in a round.
 pub(crate) const ROUTES_MAX: usize = 3;
@@ -85,13 +85,14 @@ fn scent(deficit: i64) -> u8 {
 
 /// Moves the labels that are most wanted, here or beyond, through the blocks that are awake or that a scent reaches.
 /// These must then be swept. Where `labels` gain by following a scent, they do.
-pub(crate) fn route<W: Word>(sheet: &mut Sheet<'_, W>, news: &News, labels: &mut [Label]) -> [Routes; 4] {
+pub(crate) fn route<W: Word>(subproblem: &mut Subproblem<'_, W>, news: &News, labels: &mut [Label]) -> [Routes; 4] {
     for (side, _, scents) in news.scents() {
-        for block in sheet.blocks.iter_mut().filter(|block| block.rims[side as usize].is_some()) {
+        for block in subproblem.blocks.iter_mut().filter(|block| block.rims[side as usize].is_some()) {
             block.is_awake |= scents[block.offset(side)..][..block.length(side)].iter().any(|&scent| scent > 1);
         }
     }
-    let deficits = if sheet.units.penalty.is_potts() { sheet.make_way() } else { sheet.make_way_for_sets() };
+    let deficits =
+        if subproblem.units.penalty.is_potts() { subproblem.make_way() } else { subproblem.make_way_for_sets() };
     let mut strongest = deficits.map(scent);
     for (_, Cargo { label, .. }, scents) in news.scents() {
         let beyond = scents.iter().max().map_or(0, |scent| scent - 1);
@@ -103,17 +104,20 @@ pub(crate) fn route<W: Word>(sheet: &mut Sheet<'_, W>, news: &News, labels: &mut
 
     let mut along = Side::ALL.map(|_| Vec::new());
     for label in wanted {
-        for (level, set) in (0..).zip(level_sets(sheet.units, label)) {
+        for (level, set) in (0..).zip(level_sets(subproblem.units, label)) {
             let cargo = Cargo { label, level };
-            let scents = discharge(sheet, cargo, &set, news);
+            let scents = discharge(subproblem, cargo, &set, news);
             let proposal: Vec<_> = labels
                 .iter()
                 .zip(&scents)
                 .map(|(&old, &scent)| if scent > 1 && !set.contains(&old) { label } else { old })
                 .collect();
-            sheet.fuse(labels, &proposal);
+            subproblem.fuse(labels, &proposal);
             for (side, along) in Side::ALL.into_iter().zip(&mut along) {
-                along.push((cargo, sheet.along(side).map(|(y, x)| scents[y * sheet.rect.width + x]).collect()));
+                along.push((
+                    cargo,
+                    subproblem.along(side).map(|(y, x)| scents[y * subproblem.rect.width + x]).collect(),
+                ));
             }
         }
     }
@@ -131,13 +135,13 @@ struct Exit {
 }
 
 /// Moves one cargo's surplus, and returns its scent at each pixel.
-fn discharge<W: Word>(sheet: &mut Sheet<'_, W>, cargo: Cargo, set: &[Label], news: &News) -> Vec<u8> {
-    let is_potts = sheet.units.penalty.is_potts();
+fn discharge<W: Word>(subproblem: &mut Subproblem<'_, W>, cargo: Cargo, set: &[Label], news: &News) -> Vec<u8> {
+    let is_potts = subproblem.units.penalty.is_potts();
     let ((before, rooms), floors) =
-        if is_potts { (sheet.network(cargo.label), Default::default()) } else { sheet.network_of_set(set) };
+        if is_potts { (subproblem.network(cargo.label), Default::default()) } else { subproblem.network_of_set(set) };
     let mut exits = Vec::new();
     for (side, _, scents) in news.scents().filter(|&(_, other, _)| other == cargo) {
-        for (edge, (pixel, &scent)) in sheet.along(side).zip(scents).enumerate() {
+        for (edge, (pixel, &scent)) in subproblem.along(side).zip(scents).enumerate() {
             let (side, scent) = (side as usize, scent.saturating_sub(1));
             exits.push(Exit { scent, pixel, side, edge, room: rooms[side][edge] });
         }
@@ -151,11 +155,11 @@ fn discharge<W: Word>(sheet: &mut Sheet<'_, W>, cargo: Cargo, set: &[Label], new
     let mut left: AlongSeams = rooms.each_ref().map(|rooms| vec![0; rooms.len()]);
     exits.iter().for_each(|exit| left[exit.side][exit.edge] = rooms[exit.side][exit.edge] - exit.room);
     if is_potts {
-        sheet.carry(cargo.label, [&before, &network], &left);
+        subproblem.carry(cargo.label, [&before, &network], &left);
     } else {
-        sheet.carry_set(set, [&before, &network], &left, &floors);
+        subproblem.carry_set(set, [&before, &network], &left, &floors);
     }
-    let cap = |exit: &Exit| sheet.strengths([exit.pixel].into_iter(), Side::ALL[exit.side])[0] as i32;
+    let cap = |exit: &Exit| subproblem.strengths([exit.pixel].into_iter(), Side::ALL[exit.side])[0] as i32;
     network
         .scents(scent, exits.iter().filter(|exit| is_open(exit.room, cap(exit))).map(|exit| (exit.pixel, exit.scent)))
 }

@@ -1,32 +1,32 @@
 //! What crosses a seam, and the multipliers that both sides derive from it.
 //!
-//! Each end of a cut edge makes an offer: `a` by the first pixel, `b` by the second. The edge's term of the bound is
+//! Each end of a cut edge sends a message: `a` by the first pixel, `b` by the second. The edge's term of the bound is
 //!
 //! ```text
 //! c = min over x, y of  a(x) + w * penalty(x, y) + b(y)
 //! ```
 //!
-//! Each offer has one writer, so the bound holds for *any* two records, however long either tile has slept. At the
-//! start of a round one side *takes* all that the edge believes, and the other *gives* it:
+//! Each seam message has one writer, so the bound holds for *any* two records, however long either tile has slept. At
+//! the start of a round one side *takes* all that the edge believes, and the other *gives* it:
 //!
 //! ```text
-//! taker's multiplier = send(giver's offer)
+//! taker's multiplier = send(giver's seam message)
 //! giver's multiplier = send(-taker's multiplier)
 //! ```
 //!
 //! The edge's term stays `c` and neither pixel loses anything, so the bound cannot fall, whoever is awake. Tiles take
-//! by turns, as the squares of a chessboard, so what one offers has crossed whole within two rounds.
+//! by turns, as the squares of a chessboard, so what one sends has crossed whole within two rounds.
 
 use bytes::Bytes;
 use seamline_model::{Label, Round, Side};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
-use crate::offers::Offers;
 use crate::penalty::{VECTORS_MAX, level};
 use crate::routes::Routes;
-use crate::sheet::{Beyond, way_out};
+use crate::seam_messages::SeamMessages;
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, least, vectorised};
+use crate::subproblem::{Beyond, way_out};
 use crate::units::Units;
 
 /// One tile's side of a seam.
@@ -35,7 +35,7 @@ pub(crate) struct Border {
     /// Sent by the first side only.
     pub strengths: Vec<u32>,
     /// In round 0 the first side sends a guess, and the second nothing.
-    pub offers: Offers,
+    pub seam_messages: SeamMessages,
     /// None in round 0.
     pub labels: Vec<Label>,
     /// In round 0, a guess at the labels of each edge's first and second pixel, except in a blank area.
@@ -94,11 +94,11 @@ pub(crate) struct SeamSums {
     /// What the edges charge the two labelings.
     pub energy: i64,
     /// The seam's part of the gap.
-    pub slack: i64,
+    pub local_gap: i64,
     /// The part of that on watched edges.
-    pub doubt: i64,
-    /// This side's offers at its labels.
-    pub offered: i64,
+    pub suspect_gap: i64,
+    /// This side's seam messages at its labels.
+    pub sent: i64,
 }
 
 /// Both sides of a seam, seen from the tile that has it on `side`.
@@ -125,11 +125,12 @@ impl<'a, W: Word> Seam<'a, W> {
         (self.other.routes, self.own.routes)
     }
 
-    /// Calls `visit` with each edge's number and strength, this side's offer and the other's.
+    /// Calls `visit` with each edge's number and strength, this side's seam message and the other's.
     #[inline(always)]
     fn each_edge(&self, mut visit: impl FnMut(usize, W, &mut [Lanes<W>], &mut [Lanes<W>])) {
         let mut buffers = [[[W::ZERO; LANES]; VECTORS_MAX]; 2];
-        let [mut read_own, mut read_other] = [&self.own, &self.other].map(|side| side.offers.reader(self.units.labels));
+        let [mut read_own, mut read_other] =
+            [&self.own, &self.other].map(|side| side.seam_messages.reader(self.units.labels));
         let [own, other] = buffers.each_mut().map(|buffer| &mut buffer[..self.units.vectors()]);
         let first = if self.side.is_first() { &self.own } else { &self.other };
         for (i, &strength) in first.strengths.iter().enumerate() {
@@ -140,18 +141,18 @@ impl<'a, W: Word> Seam<'a, W> {
         }
     }
 
-    /// Turns an offer that leaves through `side` into its message. Returns the constant taken off.
+    /// Turns a message to the edge on `side` into the one from it. Returns the constant taken off.
     #[inline(always)]
-    fn send<S: Simd>(&self, side: Side, strength: W, offer: &mut [Lanes<W>]) -> i64 {
-        level::<S, W>(offer, W::MAX).wide() + self.units.penalty.send::<S>(way_out(side), strength, offer).wide()
+    fn send<S: Simd>(&self, side: Side, strength: W, outgoing: &mut [Lanes<W>]) -> i64 {
+        level::<S, W>(outgoing, W::MAX).wide() + self.units.penalty.send::<S>(way_out(side), strength, outgoing).wide()
     }
 
     pub fn sums(&self) -> SeamSums {
-        let (own, other) = (self.own.offers.floor, self.other.offers.floor);
-        let mut sums = SeamSums { bound: own + other, offered: own, ..SeamSums::default() };
+        let (own, other) = (self.own.seam_messages.floor, self.other.seam_messages.floor);
+        let mut sums = SeamSums { bound: own + other, sent: own, ..SeamSums::default() };
         vectorised!(self.units.isa, S => self.each_edge(#[inline(always)] |i, strength, own, other| {
             let (x, y) = (self.own.labels[i], self.other.labels[i]);
-            let offered = [own.as_flattened()[x as usize].wide(), other.as_flattened()[y as usize].wide()];
+            let sent = [own.as_flattened()[x as usize].wide(), other.as_flattened()[y as usize].wide()];
             let (first, second) = if self.side.is_first() { (x, y) } else { (y, x) };
             let energy = self.units.penalty.charge(strength, first, second);
             let constant = self.send::<S>(self.side.opposite(), strength, other);
@@ -159,12 +160,12 @@ impl<'a, W: Word> Seam<'a, W> {
                 *belief = W::In::<S>::load(belief).add(Vector::load(message)).lanes();
             }
             let bound = constant + least::<S, W>(own).wide();
-            let slack = offered[0] + energy + offered[1] - bound;
+            let local_gap = sent[0] + energy + sent[1] - bound;
             sums.bound += bound;
             sums.energy += energy;
-            sums.slack += slack;
-            sums.doubt += if self.own.watched[i] || self.other.watched[i] { slack } else { 0 };
-            sums.offered += offered[0];
+            sums.local_gap += local_gap;
+            sums.suspect_gap += if self.own.watched[i] || self.other.watched[i] { local_gap } else { 0 };
+            sums.sent += sent[0];
         }));
         sums
     }
@@ -179,8 +180,8 @@ impl<'a, W: Word> Seam<'a, W> {
         };
         let leaders =
             if matches!(Steering::of(round), Steering::ByLabels) { &[] } else { &self.other.routes.leaders[..] };
-        // Round 0 leaves one offer, which the other side must take.
-        let takes = self.own.offers.is_empty() || (is_turn_to_take && !self.other.offers.is_empty());
+        // Round 0 leaves one seam message, which the other side must take.
+        let takes = self.own.seam_messages.is_empty() || (is_turn_to_take && !self.other.seam_messages.is_empty());
         let (penalty, way_in) = (&self.units.penalty, way_out(self.side.opposite()));
         let first = if self.side.is_first() { &self.own } else { &self.other };
         let (mut multipliers, mut steering) = (Vec::new(), Vec::new());

@@ -8,12 +8,12 @@ use proptest::prelude::*;
 use seamline_model::{DenseGrid, Grid, InputError, Isa, Label, Program, Round, Shape, Side, Step, TileId, Turn, inbox};
 
 use crate::blanks::Blanks;
-use crate::judge::Tally;
-use crate::offers::{Detail, EXACT_BITS, Offers};
+use crate::controller::PartialSums;
 use crate::penalty::Way;
 use crate::seam::{Border, Seam};
-use crate::sheet::{Loader, Seams, Sheet, Slack};
+use crate::seam_messages::{Detail, EXACT_BITS, SeamMessages};
 use crate::simd::{LANES, Word};
+use crate::subproblem::{Loader, LocalGaps, Seams, Subproblem};
 use crate::units::{Units, fits_narrow};
 use crate::{LabelConfig, Labeling, codec};
 
@@ -44,78 +44,81 @@ fn check_sweeps<W: Word>(grid: &DenseGrid, steps: &[(u16, u16)]) -> Result<(), T
     let (units, rect) = (Units::<W>::new(grid, Isa::best()), grid.shape.rect());
     let nothing = [const { None }; 4];
     let mut loader = Loader::new(grid, &units, rect, &nothing);
-    let mut sheet = loader.load(&[], None)?;
+    let mut subproblem = loader.load(&[], None)?;
     let mut labels: Vec<Label> = vec![0; rect.area()];
-    sheet.sweep(Seams::Open);
-    sheet.round(Way::Forward, &mut labels);
+    subproblem.sweep(Seams::Open);
+    subproblem.round(Way::Forward, &mut labels);
     for &(awake, widened) in steps {
-        let before = sheet.bound();
-        for index in 0..sheet.blocks.len() {
-            sheet.blocks[index].is_awake = awake >> index & 1 == 1;
-            if (awake & widened) >> index & 1 == 1 && !sheet.blocks[index].palette.is_whole() {
-                loader.widen(&mut sheet, index, &labels)?;
+        let before = subproblem.bound();
+        for index in 0..subproblem.blocks.len() {
+            subproblem.blocks[index].is_awake = awake >> index & 1 == 1;
+            if (awake & widened) >> index & 1 == 1 && !subproblem.blocks[index].palette.is_whole() {
+                loader.widen(&mut subproblem, index, &labels)?;
             }
         }
-        sheet.sweep(Seams::Open);
-        prop_assert!(sheet.bound() >= before, "the bound fell from {before} to {}", sheet.bound());
+        subproblem.sweep(Seams::Open);
+        prop_assert!(subproblem.bound() >= before, "the bound fell from {before} to {}", subproblem.bound());
     }
     Ok(())
 }
 
 /// Keeps what fits in `bytes` a pixel, and loads that. The blocks that then wake are swept twice.
 ///
-/// Under good labels, a block whose term of the bound claimed too much would have a slack below 0.
+/// Under good labels, a block whose term of the bound claimed too much would have a local gap below 0.
 fn check_unread<W: Word>(grid: &DenseGrid, bytes: usize, woken: u32) -> Result<(), TestCaseError> {
     let (units, rect, nothing) = (Units::<W>::new(grid, Isa::best()), grid.shape.rect(), [const { None }; 4]);
     let mut first = Loader::new(grid, &units, rect, &nothing).load(&[], None)?;
     let (mut labels, blocks) = (vec![0; rect.area()], first.blocks.len());
     (0..8).for_each(|_| first.sweep(Seams::Open));
     first.round(Way::Forward, &mut labels);
-    let [mut before, mut after] = [Slack::new(blocks), Slack::new(blocks)];
+    let [mut before, mut after] = [LocalGaps::new(blocks), LocalGaps::new(blocks)];
     first.measure(&labels, &mut before);
     let state = first.keep(&labels, &Blanks::find(&first).watched, &before, bytes * rect.area());
 
     let mut loader = Loader::new(grid, &units, rect, &nothing);
-    let mut sheet = loader.load(&state, Some(&labels))?;
-    (0..blocks).for_each(|index| sheet.blocks[index].is_awake |= woken >> index & 1 == 1);
-    loader.read_awake(&mut sheet)?;
-    (0..2).for_each(|_| sheet.sweep(Seams::Open));
-    sheet.measure(&labels, &mut after);
-    let sums = |sheet: &Sheet<'_, W>, slack: &Slack| (sheet.input_hash(), sheet.ceiling(), slack.energy());
-    prop_assert_eq!(sums(&first, &before), sums(&sheet, &after));
-    prop_assert!(after.blocks.iter().all(|&slack| slack >= 0), "{:?}", after.blocks);
-    prop_assert!(sheet.blocks.iter().all(|block| block.is_awake == block.unread.is_none()));
-    for block in sheet.blocks.iter().filter(|block| block.unread.is_some()) {
+    let mut subproblem = loader.load(&state, Some(&labels))?;
+    (0..blocks).for_each(|index| subproblem.blocks[index].is_awake |= woken >> index & 1 == 1);
+    loader.read_awake(&mut subproblem)?;
+    (0..2).for_each(|_| subproblem.sweep(Seams::Open));
+    subproblem.measure(&labels, &mut after);
+    let sums = |subproblem: &Subproblem<'_, W>, local_gap: &LocalGaps| {
+        (subproblem.input_hash(), subproblem.ceiling(), local_gap.energy())
+    };
+    prop_assert_eq!(sums(&first, &before), sums(&subproblem, &after));
+    prop_assert!(after.blocks.iter().all(|&local_gap| local_gap >= 0), "{:?}", after.blocks);
+    prop_assert!(subproblem.blocks.iter().all(|block| block.is_awake == block.unread.is_none()));
+    for block in subproblem.blocks.iter().filter(|block| block.unread.is_some()) {
         let left = (0..block.height).filter(|_| block.left > 0).map(|y| (block.top + y, block.left - 1));
         let above = (0..block.width).filter(|_| block.top > 0).map(|x| (block.top - 1, block.left + x));
-        let sent = |sheet: &Sheet<'_, W>| {
-            [sheet.messages(left.clone(), Side::Right), sheet.messages(above.clone(), Side::Bottom)]
+        let sent = |subproblem: &Subproblem<'_, W>| {
+            [subproblem.messages(left.clone(), Side::Right), subproblem.messages(above.clone(), Side::Bottom)]
         };
-        prop_assert!(sent(&first) == sent(&sheet), "a sleeper's term rests on messages that are gone");
+        prop_assert!(sent(&first) == sent(&subproblem), "a sleeper's term rests on messages that are gone");
     }
-    prop_assert!(bytes < ROOMY || sheet.bound() >= first.bound());
+    prop_assert!(bytes < ROOMY || subproblem.bound() >= first.bound());
     Ok(())
 }
 
 /// Bytes a pixel that hold any messages.
 const ROOMY: usize = 10_000;
 
-/// One cut edge, with any two offers. The pixels' gains and the edge's new term must add up to its old term or more.
+/// One cut edge, with any two seam messages. The pixels' gains and the edge's new term must add up to its old term or
+/// more.
 fn check_handshake<W: Word>(grid: &DenseGrid, words: &[u32], first_takes: bool) -> Result<(), TestCaseError> {
     let (units, labels) = (Units::<W>::new(grid, Isa::best()), grid.shape.labels);
     let strength = units.strength(grid.strength_max());
     let cap = units.penalty.cap(strength);
-    let offers = [0, 1].map(|end| {
-        let mut offer = vec![[cap; LANES]; units.vectors()];
+    let seam_messages = [0, 1].map(|end| {
+        let mut outgoing = vec![[cap; LANES]; units.vectors()];
         let words = words[end * labels..][..labels].iter().map(|word| W::of(word % (cap.get() + 1)));
-        offer.as_flattened_mut().iter_mut().zip(words).for_each(|(lane, word)| *lane = word);
-        offer
+        outgoing.as_flattened_mut().iter_mut().zip(words).for_each(|(lane, word)| *lane = word);
+        outgoing
     });
-    let borders = offers.each_ref().map(|offer| {
+    let borders = seam_messages.each_ref().map(|outgoing| {
         let (strengths, detail) =
             (vec![strength.get()], Detail { listed_max: labels - 1, bits: EXACT_BITS, lows: &[] });
-        let offers = Offers::new(&units, offer, &strengths, detail);
-        Border { strengths, offers, labels: vec![0], watched: vec![false], ..Border::default() }.encode()
+        let seam_messages = SeamMessages::new(&units, outgoing, &strengths, detail);
+        Border { strengths, seam_messages, labels: vec![0], watched: vec![false], ..Border::default() }.encode()
     });
     let seams = [
         Seam::new(&units, Side::Right, &borders[0], &borders[1]),
@@ -123,12 +126,13 @@ fn check_handshake<W: Word>(grid: &DenseGrid, words: &[u32], first_takes: bool) 
     ];
     let multipliers = [seams[0].handshake(first_takes, 2).multipliers, seams[1].handshake(!first_takes, 2).multipliers];
 
-    let [a, b, m, n] = [&offers[0], &offers[1], &multipliers[0], &multipliers[1]].map(|lanes| lanes.as_flattened());
+    let [a, b, m, n] =
+        [&seam_messages[0], &seam_messages[1], &multipliers[0], &multipliers[1]].map(|lanes| lanes.as_flattened());
     let least = |term: &dyn Fn(usize, usize) -> i64| {
         let charge = |x, y| units.penalty.charge(strength, x as Label, y as Label);
         (0..labels).flat_map(|x| (0..labels).map(move |y| charge(x, y) + term(x, y))).min().expect("two labels")
     };
-    let gain = |offer: &[W], multiplier: &[W]| (0..labels).map(|x| offer[x].wide() + multiplier[x].wide()).min();
+    let gain = |outgoing: &[W], multiplier: &[W]| (0..labels).map(|x| outgoing[x].wide() + multiplier[x].wide()).min();
     let before = least(&|x, y| a[x].wide() + b[y].wide());
     let after = least(&|x, y| -m[x].wide() - n[y].wide()) + [gain(a, m), gain(b, n)].iter().flatten().sum::<i64>();
     prop_assert_eq!(seams[0].sums().bound, before);
@@ -176,9 +180,10 @@ fn trace(job: &Labeling, rounds: Round) -> Vec<(Vec<Trace>, i128)> {
     let tiles = || (0..job.tiles()).map(TileId);
     let mut last = vec![(Step::default(), Vec::new(), Bytes::new()); tiles().len()];
     let mut run = |round| {
-        let advance = |(tile, (Step { record, state, .. }, inbox, tally)): (TileId, &(Step, Vec<Bytes>, Bytes))| {
-            let step =
-                job.advance(Turn { tile, round, directive: &[], record, state, inbox, tally }).expect("a valid model");
+        let advance = |(tile, (Step { record, state, .. }, inbox, sums)): (TileId, &(Step, Vec<Bytes>, Bytes))| {
+            let step = job
+                .advance(Turn { tile, round, directive: &[], record, state, inbox, tally: sums })
+                .expect("a valid model");
             Trace { inbox: inbox.clone(), had_state: !state.is_empty(), step }
         };
         let traces: Vec<Trace> = tiles().zip(&last).map(advance).collect();
@@ -190,7 +195,7 @@ fn trace(job: &Labeling, rounds: Round) -> Vec<(Vec<Trace>, i128)> {
             let own = &mut last[tile.0 as usize];
             (own.2, own.1) = (job.tally(tile, &own.0.record, &inbox), inbox);
         }
-        (traces, last.iter().map(|(_, _, tally)| codec::decode::<Tally>(tally).bound).sum())
+        (traces, last.iter().map(|(_, _, sums)| codec::decode::<PartialSums>(sums).bound).sum())
     };
     (0..=rounds).map(&mut run).collect()
 }
@@ -272,20 +277,20 @@ fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
     let (units, nothing) = (Units::<u16>::new(&grid, Isa::best()), [const { None }; 4]);
     let gap_after = |state: &[u8], sweeps| {
         let mut loader = Loader::new(&grid, &units, shape.rect(), &nothing);
-        let mut sheet = loader.load(state, None)?;
-        sheet.blocks.iter_mut().for_each(|block| block.is_awake = true);
-        loader.read_awake(&mut sheet)?;
-        (0..sweeps).for_each(|_| sheet.sweep(Seams::Open));
+        let mut subproblem = loader.load(state, None)?;
+        subproblem.blocks.iter_mut().for_each(|block| block.is_awake = true);
+        loader.read_awake(&mut subproblem)?;
+        (0..sweeps).for_each(|_| subproblem.sweep(Seams::Open));
         let keep = |bytes| {
-            sheet.keep(
+            subproblem.keep(
                 &vec![7; side * side],
-                &Blanks::find(&sheet).watched,
-                &Slack::new(sheet.blocks.len()),
+                &Blanks::find(&subproblem).watched,
+                &LocalGaps::new(subproblem.blocks.len()),
                 bytes * side * side,
             )
         };
         assert!(keep(12).len() <= 12 * side * side && keep(1000).len() > 12 * side * side);
-        Ok::<_, InputError>((8836 - (sheet.bound() >> units.shift), keep(12)))
+        Ok::<_, InputError>((8836 - (subproblem.bound() >> units.shift), keep(12)))
     };
     let ((kept, state), (cold, _)) = (gap_after(&[], 100)?, gap_after(&[], 5)?);
     let (warm, _) = gap_after(&state, 5)?;

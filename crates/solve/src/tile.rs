@@ -1,4 +1,4 @@
-//! A round of one tile: wake or sleep, take the multipliers, sweep, label, and make new offers.
+//! A round of one tile: wake or sleep, take the multipliers, sweep, label, and send new seam messages.
 
 use std::sync::Arc;
 
@@ -9,24 +9,25 @@ use serde::{Deserialize, Serialize};
 
 use crate::blanks::Blanks;
 use crate::certificate::Certificate;
-use crate::judge::{Tally, TileGap};
+use crate::controller::{PartialSums, TileGap};
 use crate::limits::Limits;
-use crate::offers::{COARSE_BITS, Detail, EXACT_BITS, GUESS_BITS, Offers};
 use crate::routes::News;
+use crate::schedule::{Solved, Work, share};
 use crate::seam::{Border, Seam, UNREST_MAX};
-use crate::settle::{Solved, Work, share};
-use crate::sheet::{Beyond, EDGE, Loader, Sheet};
+use crate::seam_messages::{COARSE_BITS, Detail, EXACT_BITS, GUESS_BITS, SeamMessages};
 use crate::simd::{LANES, Word};
+use crate::subproblem::{Beyond, EDGE, Loader, Subproblem};
 use crate::units::Units;
 use crate::{LabelConfig, codec, decode_labels, opening, output, wake};
 
 /// A tile whose gap is this many times the tolerance keeps the job from converging.
 const BAD_PATCH: f64 = 10.0;
 
-/// A tile that ends round 1 within this many times the tolerance still makes coarse offers: others will make up for it.
+/// A tile that ends round 1 within this many times the tolerance still sends coarse messages: others will make up for
+/// it.
 const NEAR: f64 = 2.0;
 
-/// A tile that mends its seams is in doubt while they have more of the gap than a band of this many pixels is allowed.
+/// A tile that mends its seams is suspect while they have more of the gap than a band of this many pixels is allowed.
 const SEAM_BAND: f64 = 4.0;
 
 /// [`TileSolver`] without its choice of word.
@@ -35,7 +36,7 @@ pub(crate) trait Solver: Send + Sync {
     fn needs(&self) -> Needs;
     /// A tile that is awake also writes its multipliers into `certificate`.
     fn advance(&self, turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError>;
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Tally;
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> PartialSums;
 }
 
 /// A record's note. Energies are in the job's units.
@@ -51,8 +52,8 @@ struct Note {
     ceiling: i64,
     energy: i64,
     bound: i64,
-    /// The slack in and around blank blocks, and how much of that, with the seams', is no cause for doubt.
-    blank_slack: i64,
+    /// The local gap in and around blank blocks, and how much of that, with the seams', is not suspect.
+    blank_gap: i64,
     blank_allowance: i64,
     border_bytes: u64,
     pixel_sweeps: u64,
@@ -95,88 +96,89 @@ impl<W: Word> Solver for TileSolver<W> {
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
         // Blocks can sleep on only with the labels that they were kept with.
         let state = if labels.is_some() { turn.state } else { &[] };
-        let mut sheet = loader.load(state, labels.as_deref())?;
-        if before.is_labeled && sheet.input_hash() != before.input_hash {
+        let mut subproblem = loader.load(state, labels.as_deref())?;
+        if before.is_labeled && subproblem.input_hash() != before.input_hash {
             return Err(InputError::changed_near(&*self.grid, rect));
         }
-        let blanks = Blanks::find(&sheet);
-        let work = Work::new(&mut sheet, &mut loader, &blanks, orders, labels.unwrap_or_default());
-        let solved = work.settle(&news, before.cut_above)?;
+        let blanks = Blanks::find(&subproblem);
+        let work = Work::new(&mut subproblem, &mut loader, &blanks, orders, labels.unwrap_or_default());
+        let solved = work.solve(&news, before.cut_above)?;
         if let Some(certificate) = certificate {
-            certificate.take_in(&sheet);
+            certificate.take_in(&subproblem);
         }
 
-        // Most tiles never wake again, so only one that has shown itself hard pays for exact offers and kept messages.
-        let is_hard = before.is_labeled || !solved.is_settled;
+        // Most tiles never wake again, so only one that has shown itself hard pays for exact seam messages and kept
+        // messages.
+        let is_hard = before.is_labeled || !solved.is_solved;
         // Only a wide blank hands on the unrest of others.
         let unrest = if blanks.is_wide || orders.unrest == UNREST_MAX { orders.unrest } else { 0 };
         let is_near =
-            !before.is_labeled && solved.slack.total() <= share(NEAR * orders.tolerance, solved.slack.energy());
-        let borders = self.borders(turn, &sheet, &blanks, &solved, unrest, is_hard && !is_near);
+            !before.is_labeled && solved.local_gap.total() <= share(NEAR * orders.tolerance, solved.local_gap.energy());
+        let borders = self.borders(turn, &subproblem, &blanks, &solved, unrest, is_hard && !is_near);
         let note = Note {
             is_labeled: true,
             unrest,
             mends_seams: orders.mends_seams,
             cut_above: solved.cut_above,
-            input_hash: sheet.input_hash(),
-            ceiling: sheet.ceiling(),
-            energy: solved.slack.energy(),
-            bound: sheet.bound(),
-            blank_slack: blanks.slack(&solved.slack),
-            blank_allowance: blanks.allowance(&solved.slack, orders.tolerance),
+            input_hash: subproblem.input_hash(),
+            ceiling: subproblem.ceiling(),
+            energy: solved.local_gap.energy(),
+            bound: subproblem.bound(),
+            blank_gap: blanks.local_gap(&solved.local_gap),
+            blank_allowance: blanks.allowance(&solved.local_gap, orders.tolerance),
             border_bytes: before.border_bytes + length(&borders),
             pixel_sweeps: before.pixel_sweeps + solved.pixel_sweeps,
             digest: Digest::of(&codec::encode(&rect), &solved.labels),
         };
         let state = if is_hard {
-            sheet.keep(&solved.labels, &blanks.watched, &solved.slack, self.limits().state_bytes(rect.area()))
+            subproblem.keep(&solved.labels, &blanks.watched, &solved.local_gap, self.limits().state_bytes(rect.area()))
         } else {
             Vec::new()
         };
-        let gap = solved.slack.total() as f32 / (note.energy - solved.slack.total()).max(1) as f32;
+        let gap = solved.local_gap.total() as f32 / (note.energy - solved.local_gap.total()).max(1) as f32;
         let record = output::record(turn.round, borders, codec::encode(&note), gap, &solved.labels);
         Ok(Some(Step { record, state: state.into_boxed_slice().into(), ..Step::default() }))
     }
 
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Tally {
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> PartialSums {
         let note: Note = codec::decode(&record.note);
         if !note.is_labeled {
-            return Tally::default();
+            return PartialSums::default();
         }
-        let (mut energy, mut bound, mut doubt) = (note.energy, note.bound, note.blank_slack);
-        let (mut unrest, mut seam_slack) = (0, 0);
+        let (mut energy, mut bound, mut suspect_gap) = (note.energy, note.bound, note.blank_gap);
+        let (mut unrest, mut seam_gap) = (0, 0);
         // Doubled, since each seam counts half.
-        let (mut slack, mut local_energy) = (2 * (note.energy - note.bound), 2 * note.energy);
+        let (mut local_gap, mut local_energy) = (2 * (note.energy - note.bound), 2 * note.energy);
         for (side, seam) in self.seams(tile, record, inbox) {
             let sums = seam.sums();
             if side.is_first() {
                 (energy, bound) = (energy + sums.energy, bound + sums.bound);
             }
-            slack += sums.slack - 2 * sums.offered;
+            local_gap += sums.local_gap - 2 * sums.sent;
             local_energy += sums.energy;
-            seam_slack += sums.slack;
-            doubt += sums.doubt;
+            seam_gap += sums.local_gap;
+            suspect_gap += sums.suspect_gap;
             unrest = unrest.max(seam.unrest());
         }
-        let doubts_blank = doubt > note.blank_allowance;
-        if !doubts_blank {
-            doubt = 0;
+        let is_blank_suspect = suspect_gap > note.blank_allowance;
+        if !is_blank_suspect {
+            suspect_gap = 0;
         }
-        let worst = TileGap { tile, slack: (slack + 1) / 2, bound: (local_energy - slack) / 2 };
+        let worst = TileGap { tile, local_gap: (local_gap + 1) / 2, bound: (local_energy - local_gap) / 2 };
         let few_edges = 4 * self.units.penalty.cap(self.units.strength(self.grid.strength_max())).wide();
-        if worst.slack > share(BAD_PATCH * self.config.tolerance, worst.bound).saturating_add(few_edges) {
-            doubt = worst.slack;
+        if worst.local_gap > share(BAD_PATCH * self.config.tolerance, worst.bound).saturating_add(few_edges) {
+            suspect_gap = worst.local_gap;
         }
         let seam_tolerance = self.config.tolerance * SEAM_BAND / self.tiling.edge() as f64;
-        if note.mends_seams && seam_slack / 2 > share(seam_tolerance, worst.bound) {
-            doubt = doubt.max(seam_slack);
+        if note.mends_seams && seam_gap / 2 > share(seam_tolerance, worst.bound) {
+            suspect_gap = suspect_gap.max(seam_gap);
         }
-        Tally {
+        PartialSums {
             ceiling: note.ceiling.into(),
             energy: energy.into(),
             bound: bound.into(),
-            doubt: (doubt >> self.units.shift).into(),
-            doubts_blank,
+            suspect_gap: (suspect_gap >> self.units.shift).into(),
+            is_blank_suspect,
             unrest,
             worst,
             border_bytes: note.border_bytes,
@@ -205,10 +207,10 @@ impl<W: Word> TileSolver<W> {
         for (side, _) in self.tiling.neighbours(tile) {
             borders.push(match side.is_first() {
                 true => {
-                    let (border, [offers, lows]) =
+                    let (border, [seam_messages, lows]) =
                         opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
                     let strengths = border.strengths.clone();
-                    self.seal(border, offers, &strengths, GUESS_BITS, &lows)
+                    self.seal(border, seam_messages, &strengths, GUESS_BITS, &lows)
                 }
                 false => Bytes::new(),
             });
@@ -220,48 +222,51 @@ impl<W: Word> TileSolver<W> {
     fn borders(
         &self,
         turn: Turn<'_>,
-        sheet: &Sheet<'_, W>,
+        subproblem: &Subproblem<'_, W>,
         blanks: &Blanks,
         solved: &Solved,
         unrest: u8,
         is_exact: bool,
     ) -> Vec<Bytes> {
         let border = |(side, _): (Side, TileId)| {
-            let strengths = sheet.strengths(sheet.along(side), side);
-            let watched: Vec<bool> =
-                sheet.along(side).map(|(y, x)| blanks.watched[y / EDGE * sheet.columns() + x / EDGE]).collect();
+            let strengths = subproblem.strengths(subproblem.along(side), side);
+            let watched: Vec<bool> = subproblem
+                .along(side)
+                .map(|(y, x)| blanks.watched[y / EDGE * subproblem.columns() + x / EDGE])
+                .collect();
             let (bits, lows) = match is_exact || watched.contains(&true) {
                 true => (EXACT_BITS, Vec::new()),
-                false => (COARSE_BITS, sheet.least_offers(side)),
+                false => (COARSE_BITS, subproblem.least_seam_messages(side)),
             };
             let border = Border {
                 strengths: if side.is_first() { strengths.clone() } else { Vec::new() },
-                labels: sheet.along(side).map(|(y, x)| solved.labels[y * sheet.rect.width + x]).collect(),
+                labels: subproblem.along(side).map(|(y, x)| solved.labels[y * subproblem.rect.width + x]).collect(),
                 routes: solved.routes[side as usize].clone(),
                 watched,
                 unrest,
                 round: turn.round,
                 ..Border::default()
             };
-            self.seal(border, sheet.offers(side), &strengths, bits, &lows)
+            self.seal(border, subproblem.seam_messages(side), &strengths, bits, &lows)
         };
         self.tiling.neighbours(turn.tile).map(border).collect()
     }
 
-    /// A border with its offers. They list every label that stands out, unless that takes too many bytes.
+    /// A border with its seam messages. They list every label that stands out, unless that takes too many bytes.
     fn seal(
         &self,
         mut border: Border,
-        mut offers: Vec<[W; LANES]>,
+        mut seam_messages: Vec<[W; LANES]>,
         strengths: &[u32],
         bits: u32,
         lows: &[[W; LANES]],
     ) -> Bytes {
         if !self.config.multipliers {
-            offers.fill([W::ZERO; LANES]);
+            seam_messages.fill([W::ZERO; LANES]);
         }
         let mut encode = |listed_max| {
-            border.offers = Offers::new(&self.units, &offers, strengths, Detail { listed_max, bits, lows });
+            border.seam_messages =
+                SeamMessages::new(&self.units, &seam_messages, strengths, Detail { listed_max, bits, lows });
             border.encode()
         };
         let (bytes, limits) = (encode(self.units.labels - 1), self.limits());

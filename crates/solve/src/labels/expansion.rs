@@ -16,8 +16,8 @@ use std::cmp::Reverse;
 use seamline_model::{LABELS_MAX, Label};
 
 use super::cut::Cut;
-use crate::sheet::Sheet;
 use crate::simd::Word;
+use crate::subproblem::Subproblem;
 
 /// A cut over a blank is dear, and noise puts every label somewhere in it. So only this many, those with the most
 /// votes, may fill any blank that they reach. The others are tried around the blocks where they have this many votes.
@@ -27,7 +27,7 @@ const VOTES_MIN: u16 = 16;
 /// The votes of a pixel that a seam steers to a label, which may stand for a large area beyond.
 const SEAM_VOTES: u16 = 4;
 
-impl<W: Word> Sheet<'_, W> {
+impl<W: Word> Subproblem<'_, W> {
     /// Tries, in the blocks that are awake, each label that is in use close by in `labels` or in `rival`.
     pub fn expand(&self, labels: &mut [Label], rival: &[Label]) {
         let (awake, mut cut) = (self.awake(), Cut::new(labels.len()));

@@ -1,18 +1,18 @@
-//! Moves that improve a sheet's labeling. Each lowers the *steered energy*: the energy inside the sheet, plus the
-//! steering of its border pixels. A pixel only ever takes a label that has a lane of its own in its block.
+//! Moves that improve a subproblem's labeling. Each lowers the *steered energy*: the energy inside the subproblem, plus
+//! the steering of its border pixels. A pixel only ever takes a label that has a lane of its own in its block.
 
 mod cut;
 mod expansion;
 
 use seamline_model::{Label, Side};
 
-use crate::sheet::Sheet;
 use crate::simd::{LANES, Word};
+use crate::subproblem::Subproblem;
 
 /// Labelings are compared this many pixels at a time, since most of them agree.
 const RUN: usize = 64;
 
-/// One of a pixel's edges inside the sheet.
+/// One of a pixel's edges inside the subproblem.
 #[derive(Clone, Copy)]
 struct Arm<W> {
     other: usize,
@@ -28,7 +28,7 @@ fn differences(one: &[Label], other: &[Label]) -> Vec<usize> {
 }
 
 /// Pixels are numbered row by row.
-impl<W: Word> Sheet<'_, W> {
+impl<W: Word> Subproblem<'_, W> {
     /// A pixel's cost and steering for a label, if it may take it.
     #[inline(always)]
     fn steered_cost(&self, (y, x): (usize, usize), label: Label) -> Option<i64> {
@@ -45,7 +45,7 @@ impl<W: Word> Sheet<'_, W> {
         Some(cost)
     }
 
-    /// By [`Side`]. Where the sheet ends, the arm leads back to the pixel with strength 0.
+    /// By [`Side`]. Where the subproblem ends, the arm leads back to the pixel with strength 0.
     #[inline(always)]
     fn arms(&self, (y, x): (usize, usize)) -> [Arm<W>; 4] {
         let ((block, pixel), width) = (self.locate((y, x)), self.rect.width);
@@ -74,14 +74,15 @@ impl<W: Word> Sheet<'_, W> {
         ((pixel as u32 / self.rect.width as u32) as usize, (pixel as u32 % self.rect.width as u32) as usize)
     }
 
-    /// Takes into `labels` what is better in `proposal`, once that has been polished where they differ.
+    /// Takes into `labels` what is better in `proposal`, once that has been improved by ICM where they differ.
     pub fn improve(&self, labels: &mut [Label], proposal: &mut [Label]) {
-        self.polish(proposal, differences(labels, proposal));
+        self.icm(proposal, differences(labels, proposal));
         self.fuse(labels, proposal);
     }
 
-    /// Lets each pixel that is awake take a neighbour's label, from the `waiting` ones on, until none gains by it.
-    fn polish(&self, labels: &mut [Label], mut waiting: Vec<usize>) {
+    /// Iterated conditional modes (Besag 1986): lets each pixel that is awake take a neighbour's label, from the
+    /// `waiting` ones on, until none gains by it.
+    fn icm(&self, labels: &mut [Label], mut waiting: Vec<usize>) {
         while let Some(pixel) = waiting.pop() {
             let place = self.place(pixel);
             if !self.locate(place).0.is_awake {

@@ -1,13 +1,14 @@
 //! What an edge charges for a pair of labels, and the message that it sends.
 //!
-//! An edge of strength `w` that is offered the costs `a` by one end tells the other end
+//! An edge of strength `w` that is sent the costs `a` by one end tells the other end
 //!
 //! ```text
 //! message(y) = min over x of  a(x) + w * penalty(x, y)
 //! ```
 //!
-//! Penalties are shifted so that the least is 0. The edge's *cap* is `w` times the largest; an offer has least value
-//! 0 and is cut off at the cap, which loses nothing. The message of a Potts edge is then the offer itself.
+//! Penalties are shifted so that the least is 0. The edge's *cap* is `w` times the largest; an outgoing message has
+//! least value 0 and is cut off at the cap, which loses nothing. The message of a Potts edge is then the outgoing
+//! message itself.
 //!
 //! Lanes beyond the last label act as labels that pay the largest penalty against everything.
 
@@ -115,19 +116,20 @@ impl<W: Word> Penalty<W> {
         }
     }
 
-    /// Turns an offer into its message, in place. Returns the constant taken off to leave a least value of 0.
+    /// Turns a message to the edge into the one from it, in place. Returns the constant taken off to leave a least
+    /// value of 0.
     #[inline(always)]
-    pub fn send<S: Simd>(&self, way: Way, strength: W, offer: &mut [Lanes<W>]) -> W {
+    pub fn send<S: Simd>(&self, way: Way, strength: W, outgoing: &mut [Lanes<W>]) -> W {
         let Some(table) = &self.table else { return W::ZERO };
         let rows = &table.rows[way as usize];
         if S::PLAIN {
-            rows.send_plain(strength, offer);
-        } else if !rows.send::<S>(strength, offer, table.tree.as_ref().map(|_| ROWS_BEFORE_TREE))
+            rows.send_plain(strength, outgoing);
+        } else if !rows.send::<S>(strength, outgoing, table.tree.as_ref().map(|_| ROWS_BEFORE_TREE))
             && let Some(tree) = &table.tree
         {
-            tree.send(strength, self.cap(strength), offer);
+            tree.send(strength, self.cap(strength), outgoing);
         }
-        level::<S, W>(offer, W::MAX)
+        level::<S, W>(outgoing, W::MAX)
     }
 
     /// Turns a message into the largest that can go the other `way` without the edge ever charging less than 0.
@@ -141,7 +143,7 @@ impl<W: Word> Penalty<W> {
     }
 }
 
-/// Makes an offer of any costs: takes off their least value, which it returns, and cuts them off at `cap`.
+/// Makes an outgoing message of any costs: takes off their least value, which it returns, and cuts them off at `cap`.
 #[inline(always)]
 pub(crate) fn level<S: Simd, W: Word>(costs: &mut [Lanes<W>], cap: W) -> W {
     let least = least::<S, W>(costs);

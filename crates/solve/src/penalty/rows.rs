@@ -52,24 +52,25 @@ impl<W: Word> Rows<W> {
         &self.penalties[sender * self.vectors..][..self.vectors]
     }
 
-    /// Turns an offer into its message, unless that takes more than `rows_max` rows. Returns whether it did.
+    /// Turns a message to the edge into the one from it, unless that takes more than `rows_max` rows. Returns whether
+    /// it did.
     ///
-    /// Where the offer's length is a constant, the message never leaves the registers.
+    /// Where the outgoing message's length is a constant, the message never leaves the registers.
     #[inline(always)]
-    pub fn send<S: Simd>(&self, strength: W, offer: &mut [Lanes<W>], rows_max: Option<u32>) -> bool {
-        let (n, load, splat) = (offer.len(), W::In::<S>::load, W::In::<S>::splat);
+    pub fn send<S: Simd>(&self, strength: W, outgoing: &mut [Lanes<W>], rows_max: Option<u32>) -> bool {
+        let (n, load, splat) = (outgoing.len(), W::In::<S>::load, W::In::<S>::splat);
         let mut message = [splat(strength * self.largest); VECTORS_MAX];
-        let (message, strength, costs) = (&mut message[..n], splat(strength), offer.as_flattened());
+        let (message, strength, costs) = (&mut message[..n], splat(strength), outgoing.as_flattened());
         if n <= DENSE_VECTORS_MAX {
             for (row, &cost) in self.penalties.chunks_exact(n).zip(&costs[..self.labels]) {
                 lower::<S, W>(message, row, strength, cost);
             }
         } else {
-            let best = find::<S, W>(offer, W::ZERO);
+            let best = find::<S, W>(outgoing, W::ZERO);
             let mut contenders = [0u64; VECTORS_MAX / 4];
-            for (i, (lead, offer)) in self.leads[best * n..][..n].iter().zip(&*offer).enumerate() {
+            for (i, (lead, outgoing)) in self.leads[best * n..][..n].iter().zip(&*outgoing).enumerate() {
                 let lead = load(lead).mul(strength);
-                contenders[i / 4] |= u64::from(!lead.min(load(offer)).equal(lead)) << (i % 4 * LANES);
+                contenders[i / 4] |= u64::from(!lead.min(load(outgoing)).equal(lead)) << (i % 4 * LANES);
             }
             if rows_max.is_some_and(|max| contenders.iter().map(|mask| mask.count_ones()).sum::<u32>() > max) {
                 return false;
@@ -81,16 +82,16 @@ impl<W: Word> Rows<W> {
                 }
             }
         }
-        for (lanes, message) in offer.iter_mut().zip(message) {
+        for (lanes, message) in outgoing.iter_mut().zip(message) {
             *lanes = message.lanes();
         }
         true
     }
 
     /// The plain twin of [`Rows::send`] and of the tree's: every pair of labels.
-    pub fn send_plain(&self, strength: W, offer: &mut [Lanes<W>]) {
-        let costs = offer.as_flattened().to_vec();
-        let message = offer.as_flattened_mut();
+    pub fn send_plain(&self, strength: W, outgoing: &mut [Lanes<W>]) {
+        let costs = outgoing.as_flattened().to_vec();
+        let message = outgoing.as_flattened_mut();
         message.fill(W::MAX);
         for (sender, &cost) in costs.iter().enumerate() {
             for (message, &penalty) in message.iter_mut().zip(self.row(sender).as_flattened()) {

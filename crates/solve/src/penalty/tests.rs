@@ -40,13 +40,13 @@ proptest! {
     #[test]
     fn fast_messages_equal_plain_ones((labels, table) in any_table(), costs in vec(0..900u16, 80), strength in 0..200u16) {
         let penalty = Penalty::<u16>::new(Some(&table), labels);
-        let mut offer = costs.as_chunks().0[..labels.div_ceil(LANES)].to_vec();
-        level::<Plain, u16>(&mut offer, penalty.cap(strength));
+        let mut outgoing = costs.as_chunks().0[..labels.div_ceil(LANES)].to_vec();
+        level::<Plain, u16>(&mut outgoing, penalty.cap(strength));
         for way in [Way::Forward, Way::Backward] {
-            let mut plain = offer.clone();
+            let mut plain = outgoing.clone();
             let plain_constant = penalty.send::<Plain>(way, strength, &mut plain);
             for isa in Isa::available() {
-                let mut fast = offer.clone();
+                let mut fast = outgoing.clone();
                 let constant = vectorised!(isa, S => penalty.send::<S>(way, strength, &mut fast));
                 prop_assert_eq!((constant, &fast), (plain_constant, &plain));
             }

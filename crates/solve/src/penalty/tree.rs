@@ -83,8 +83,8 @@ impl Tree {
         }
     }
 
-    pub fn send<W: Word>(&self, strength: W, cap: W, offer: &mut [Lanes<W>]) {
-        let (labels, padding) = offer.as_flattened_mut().split_at_mut(self.labels);
+    pub fn send<W: Word>(&self, strength: W, cap: W, outgoing: &mut [Lanes<W>]) {
+        let (labels, padding) = outgoing.as_flattened_mut().split_at_mut(self.labels);
         let mut values = [2 * u64::from(cap.get()); NODES_MAX];
         for (value, cost) in values.iter_mut().zip(&*labels) {
             *value = 2 * u64::from(cost.get());

@@ -1,6 +1,6 @@
 //! Asks for memory a little at a time, ahead of its use.
 //!
-//! A sheet is larger than a core's own cache, and no processor foresees a walk along diagonals.
+//! A subproblem is larger than a core's own cache, and no processor foresees a walk along diagonals.
 
 use super::Lanes;
 

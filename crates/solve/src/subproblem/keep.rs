@@ -14,7 +14,7 @@ use seamline_model::{Label, Rect, Side};
 
 use super::block::{Block, Input, Unread, axis};
 use super::palette::Palette;
-use super::{Sheet, Slack};
+use super::{LocalGaps, Subproblem};
 use crate::penalty::level;
 use crate::simd::{LANES, Lanes, Word, vectorised};
 use crate::units::Units;
@@ -34,13 +34,14 @@ pub(crate) fn overhead_bytes<W>(lanes: usize) -> usize {
     lanes + 64 + Side::ALL.len() * sparse::bytes_max::<W>(LANES)
 }
 
-impl<W: Word> Sheet<'_, W> {
-    /// At most `bytes_max` bytes. The `watched` blocks, in and around blanks, come first, then those with the most slack around them.
-    pub fn keep(&self, labels: &[Label], watched: &[bool], slack: &Slack, bytes_max: usize) -> Vec<u8> {
+impl<W: Word> Subproblem<'_, W> {
+    /// At most `bytes_max` bytes. The `watched` blocks, in and around blanks, come first, then those with the most
+    /// local gap around them.
+    pub fn keep(&self, labels: &[Label], watched: &[bool], local_gap: &LocalGaps, bytes_max: usize) -> Vec<u8> {
         let Some(mut room) = bytes_max.checked_sub(self.blocks.len() * HEADER_BYTES) else { return Vec::new() };
         let mut order: Vec<usize> = (0..self.blocks.len()).collect();
         order.sort_by_cached_key(|&index| {
-            (!watched[index], -self.around(index).map(|near| slack.blocks[near]).sum::<i64>())
+            (!watched[index], -self.around(index).map(|near| local_gap.blocks[near]).sum::<i64>())
         });
         let (blanks, others) = order.split_at(order.partition_point(|&index| watched[index]));
         let mut kept = vec![Vec::new(); self.blocks.len()];
@@ -175,10 +176,10 @@ impl<'a> KeptBlock<'a> {
         Some(block)
     }
 
-    /// Gives a block, once it has its seams, the messages of a sketch or the offers that it last made.
+    /// Gives a block, once it has its seams, the messages of a sketch or the seam messages that it last made.
     pub fn restore<W: Word>(&self, block: &mut Block<W>, units: &Units<W>) {
         if self.named.is_empty() {
-            return block.recall_offers(&units.penalty);
+            return block.recover_seam_messages(&units.penalty);
         }
         vectorised!(units.isa, S => for ((pixel, side), bytes) in block.edges_ahead().zip(self.body.chunks_exact(self.named.len())) {
             let cap = units.penalty.cap(block.strength(pixel, side));

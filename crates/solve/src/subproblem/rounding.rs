@@ -13,12 +13,12 @@ use seamline_model::{LABELS_MAX, Label, Side};
 
 use super::block::Block;
 use super::pass::by_diagonals;
-use super::{EDGE, Sheet};
+use super::{EDGE, Subproblem};
 use crate::penalty::{VECTORS_MAX, Way};
 use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, find, least, vectorised};
 use crate::units::Units;
 
-impl<W: Word> Sheet<'_, W> {
+impl<W: Word> Subproblem<'_, W> {
     /// Labels the blocks that are awake. Call after a pass that went against `way`.
     ///
     /// Returns each block's *regret*: by how much the rest lane would have been preferred to the labels chosen.
@@ -69,7 +69,7 @@ struct Rounding<'a, W> {
     block: &'a Block<W>,
     units: &'a Units<W>,
     unlike: &'a [W; 2 * LABELS_MAX],
-    /// The width of the sheet.
+    /// The width of the subproblem.
     stride: usize,
 }
 
@@ -175,7 +175,7 @@ impl<W: Word> Rounding<'_, W> {
         let (block, mut frame) = (self.block, [[0; 2 * EDGE]; EDGE + 2]);
         let (row, column) = if way == Way::Forward { (0, 0) } else { (block.height + 1, block.width + 1) };
         for (y, x) in (1..=block.width).map(|x| (row, x)).chain((1..=block.height).map(|y| (y, column))) {
-            // Where the sheet ends, a seam or a strength of 0 makes any label do.
+            // Where the subproblem ends, a seam or a strength of 0 makes any label do.
             let pixel = ((block.top + y) * self.stride + block.left + x).wrapping_sub(self.stride + 1);
             frame[y][x] = labels.get(pixel).map_or(0, |&label| block.palette.lane(label) as u8);
         }

@@ -1,4 +1,4 @@
-//! Builds a sheet from the model, a few blocks at a time, so that dense scores never leave the cache.
+//! Builds a subproblem from the model, a few blocks at a time, so that dense scores never leave the cache.
 //!
 //! After round 1 the trouble is mostly in a few blocks. So one that was kept whole is not read until it wakes.
 
@@ -11,8 +11,8 @@ use twox_hash::XxHash3_64;
 use super::block::{Block, Input, Rim, axis};
 use super::keep::KeptBlock;
 use super::palette::{Palette, Translation};
-use super::survey::{OVERRUN, Scores, Survey};
-use super::{Beyond, EDGE, Sheet};
+use super::screening::{OVERRUN, Scores, Screening};
+use super::{Beyond, EDGE, Subproblem};
 use crate::penalty::Way;
 use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
 use crate::units::Units;
@@ -32,10 +32,10 @@ pub(crate) struct Loader<'a, W> {
     grid: &'a dyn Grid,
     units: &'a Units<W>,
     rect: Rect,
-    /// By [`Side`]. The edges that cross a side with nothing beyond it are left out of the sheet.
+    /// By [`Side`]. The edges that cross a side with nothing beyond it are left out of the subproblem.
     beyond: &'a [Option<Beyond<W>>; 4],
     patch: Patch,
-    /// The part of the sheet that is in `patch`.
+    /// The part of the subproblem that is in `patch`.
     part: Rect,
 }
 
@@ -44,11 +44,12 @@ impl<'a, W: Word> Loader<'a, W> {
         Loader { grid, units, rect, beyond, patch: Patch::default(), part: Rect::default() }
     }
 
-    /// From what the last round [kept](Sheet::keep), if anything, and its labels.
+    /// From what the last round [kept](Subproblem::keep), if anything, and its labels.
     ///
     /// The blocks that it reads are awake: the blank ones, and those whose kept term of the bound is of no use.
-    pub fn load(&mut self, state: &'a [u8], labels: Option<&[Label]>) -> Result<Sheet<'a, W>, InputError> {
-        let (mut sheet, mut at) = (Sheet { units: self.units, rect: self.rect, blocks: Vec::new(), state }, 0);
+    pub fn load(&mut self, state: &'a [u8], labels: Option<&[Label]>) -> Result<Subproblem<'a, W>, InputError> {
+        let (mut subproblem, mut at) =
+            (Subproblem { units: self.units, rect: self.rect, blocks: Vec::new(), state }, 0);
         if state.is_empty() {
             self.grid.expect(self.rect);
         }
@@ -62,24 +63,24 @@ impl<'a, W: Word> Loader<'a, W> {
                 };
                 self.join(&mut block);
                 kept.inspect(|kept| kept.restore(&mut block, self.units));
-                sheet.blocks.push(block);
+                subproblem.blocks.push(block);
             }
         }
         // A block's term of the bound rests on the messages that it sent to its left and above.
-        for index in 0..sheet.blocks.len() {
-            let mut behind = [Side::Left, Side::Top].into_iter().filter_map(|side| sheet.beside(index, side));
-            let has_lost = behind.any(|other| sheet.blocks[other].unread.is_none());
-            let block = &mut sheet.blocks[index];
+        for index in 0..subproblem.blocks.len() {
+            let mut behind = [Side::Left, Side::Top].into_iter().filter_map(|side| subproblem.beside(index, side));
+            let has_lost = behind.any(|other| subproblem.blocks[other].unread.is_none());
+            let block = &mut subproblem.blocks[index];
             block.is_awake |= has_lost || block.input.is_blank;
         }
-        self.read_awake(&mut sheet)?;
-        Ok(sheet)
+        self.read_awake(&mut subproblem)?;
+        Ok(subproblem)
     }
 
     /// Reads the blocks that have woken for the first time.
-    pub fn read_awake(&mut self, sheet: &mut Sheet<'_, W>) -> Result<(), InputError> {
+    pub fn read_awake(&mut self, subproblem: &mut Subproblem<'_, W>) -> Result<(), InputError> {
         let is_due = |block: &&mut Block<W>| block.is_awake && block.unread.is_some();
-        let mut due: Vec<_> = sheet.blocks.iter_mut().filter(is_due).collect();
+        let mut due: Vec<_> = subproblem.blocks.iter_mut().filter(is_due).collect();
         let strip = |block: &Block<W>| (block.top, block.left / (BLOCKS_IN_PATCH * EDGE));
         for run in due.chunk_by_mut(|a, b| strip(a) == strip(b) && a.left + EDGE == b.left) {
             let part = Rect { width: run.iter().map(|block| block.width).sum(), ..run[0].place() };
@@ -100,8 +101,13 @@ impl<'a, W: Word> Loader<'a, W> {
     /// Gives a block more lanes, first for the labels that are in use around it.
     ///
     /// A new lane starts with the rest lane's messages and costs at least as much, so the bound can only rise.
-    pub fn widen(&mut self, sheet: &mut Sheet<'_, W>, index: usize, labels: &[Label]) -> Result<(), InputError> {
-        let old = &sheet.blocks[index];
+    pub fn widen(
+        &mut self,
+        subproblem: &mut Subproblem<'_, W>,
+        index: usize,
+        labels: &[Label],
+    ) -> Result<(), InputError> {
+        let old = &subproblem.blocks[index];
         let mut block = self.reread(old.place(), old, Wish::Wider(&old.palette), Some(labels))?;
         self.join(&mut block);
         vectorised!(self.units.isa, S => {
@@ -113,11 +119,11 @@ impl<'a, W: Word> Loader<'a, W> {
                 translation.apply_all::<S>(messages, &mut new.messages);
             }
         });
-        sheet.blocks[index] = block;
+        subproblem.blocks[index] = block;
         Ok(())
     }
 
-    /// The parts of the sheet that are read at once, row by row.
+    /// The parts of the subproblem that are read at once, row by row.
     fn parts(&self) -> impl Iterator<Item = Rect> + use<W> {
         let columns = self.rect.width.div_ceil(EDGE).min(BLOCKS_IN_PATCH);
         pieces(Rect { top: 0, left: 0, ..self.rect }, BLOCKS_IN_PATCH / columns * EDGE, columns * EDGE)
@@ -131,7 +137,7 @@ impl<'a, W: Word> Loader<'a, W> {
         wish: Wish<'_>,
         labels: Option<&[Label]>,
     ) -> Result<Block<W>, InputError> {
-        // A survey spoils the scores that it looks at, so the patch cannot serve one block twice.
+        // Screening spoils the scores that it looks at, so the patch cannot serve one block twice.
         if part.left == old.left as u64 {
             self.part = Rect::default();
         }
@@ -155,11 +161,11 @@ impl<'a, W: Word> Loader<'a, W> {
             self.grid.read(rect, &mut self.patch)?;
             self.patch.scores.extend([0; OVERRUN]);
         }
-        Ok(vectorised!(self.units.isa, S => self.survey::<S>(place, wish, labels)))
+        Ok(vectorised!(self.units.isa, S => self.screening::<S>(place, wish, labels)))
     }
 
     #[inline(always)]
-    fn survey<S: Simd>(&mut self, place: Rect, wish: Wish<'_>, labels: Option<&[Label]>) -> Block<W> {
+    fn screening<S: Simd>(&mut self, place: Rect, wish: Wish<'_>, labels: Option<&[Label]>) -> Block<W> {
         let (units, Rect { height, width, .. }) = (self.units, place);
         let (y, x) = ((place.top - self.part.top) as usize, (place.left - self.part.left) as usize);
         let across = window(&self.patch.across, self.part.width + 1, (y, x), (height, width + 1));
@@ -178,18 +184,18 @@ impl<'a, W: Word> Loader<'a, W> {
         let stride = self.part.width * units.labels;
         let words = bytemuck::cast_slice_mut(&mut self.patch.scores[y * stride + x * units.labels..]);
         let scores = Scores { words, stride, height, width, labels: units.labels };
-        let survey = Survey::new::<S>(scores, cap, |row| see(cast_slice(row)));
-        let (top, left, is_blank) = (place.top as usize, place.left as usize, survey.is_blank);
+        let screening = Screening::new::<S>(scores, cap, |row| see(cast_slice(row)));
+        let (top, left, is_blank) = (place.top as usize, place.left as usize, screening.is_blank);
         let labels = labels.map(|labels| |y: usize, x: usize| labels[(top + y) * self.rect.width + left + x]);
         let lanes_before = old.map_or(0, |old| old.vectors() * LANES);
         let palette = match wish {
             Wish::Same(palette) => palette.clone(),
             _ if is_blank => Palette::whole(units.labels),
-            _ => survey.choose::<S>(&required, lanes_before, labels, units.penalty.is_potts()),
+            _ => screening.choose::<S>(&required, lanes_before, labels, units.penalty.is_potts()),
         };
-        let ceiling = survey.ceiling - (own_strength * u64::from(units.penalty.floor)) as i64;
+        let ceiling = screening.ceiling - (own_strength * u64::from(units.penalty.floor)) as i64;
         let mut block = Block {
-            costs: survey.costs::<S>(&palette),
+            costs: screening.costs::<S>(&palette),
             table: palette.merge::<S, W>(&units.penalty, units.labels),
             input: Input { ceiling, hash, is_blank },
             is_awake: true,
@@ -244,8 +250,8 @@ impl<'a, W: Word> Loader<'a, W> {
                 let theirs = theirs[block.offset(side) * all..].chunks_exact(all).take(block.length(side));
                 translation.apply_all::<S>(theirs.enumerate().map(|(edge, lanes)| (lanes, W::ZERO, edge)), own);
             });
-            let [multipliers, steering, offers] = own;
-            block.rims[side as usize] = Some(Rim { multipliers, steering, offers });
+            let [multipliers, steering, seam_messages] = own;
+            block.rims[side as usize] = Some(Rim { multipliers, steering, seam_messages });
         }
     }
 }

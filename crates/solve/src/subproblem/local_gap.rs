@@ -1,29 +1,29 @@
 //! Where a labeling's gap lies.
 //!
 //! The messages rewrite the energy as the bound plus terms that are never below 0, so the gap is a sum of local
-//! *slacks*. Where the slack of an area is 0, no change inside it can improve the labeling.
+//! *local gaps*. Where the local gap of an area is 0, no change inside it can improve the labeling.
 
 use seamline_model::{Label, Side};
 
-use super::Sheet;
+use super::Subproblem;
 use super::block::Block;
 use crate::penalty::{VECTORS_MAX, level};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, vectorised};
 
-/// A labeling's energy and slack, by block. A block's energy includes the edges to its left and above, but no seam.
-pub(crate) struct Slack {
+/// A labeling's energy and local gap, by block. A block's energy includes the edges to its left and above, but no seam.
+pub(crate) struct LocalGaps {
     pub energies: Vec<i64>,
-    /// With the slacks of the seams, these add up to the gap.
+    /// With the local gaps of the seams, these add up to the gap.
     pub blocks: Vec<i64>,
     is_measured: bool,
 }
 
-impl Slack {
-    pub fn new(blocks: usize) -> Slack {
-        Slack { energies: vec![0; blocks], blocks: vec![0; blocks], is_measured: false }
+impl LocalGaps {
+    pub fn new(blocks: usize) -> LocalGaps {
+        LocalGaps { energies: vec![0; blocks], blocks: vec![0; blocks], is_measured: false }
     }
 
-    /// The exact energy inside the sheet.
+    /// The exact energy inside the subproblem.
     pub fn energy(&self) -> i64 {
         self.energies.iter().sum()
     }
@@ -33,14 +33,14 @@ impl Slack {
     }
 }
 
-impl<W: Word> Sheet<'_, W> {
-    /// Brings `slack` up to date after the blocks that are awake have been swept or labeled anew.
-    pub fn measure(&self, labels: &[Label], slack: &mut Slack) {
-        let is_new = !std::mem::replace(&mut slack.is_measured, true);
+impl<W: Word> Subproblem<'_, W> {
+    /// Brings `local_gap` up to date after the blocks that are awake have been swept or labeled anew.
+    pub fn measure(&self, labels: &[Label], local_gap: &mut LocalGaps) {
+        let is_new = !std::mem::replace(&mut local_gap.is_measured, true);
         vectorised!(self.units.isa, S => for index in 0..self.blocks.len() {
             let reads = [Some(index), self.beside(index, Side::Left), self.beside(index, Side::Top)];
             if is_new || reads.into_iter().flatten().any(|index| self.blocks[index].is_awake) {
-                (slack.energies[index], slack.blocks[index]) = self.measure_block::<S>(index, labels);
+                (local_gap.energies[index], local_gap.blocks[index]) = self.measure_block::<S>(index, labels);
             }
         })
     }
@@ -59,12 +59,12 @@ impl<W: Word> Sheet<'_, W> {
             match (&block.rims[side as usize], self.beside(index, side)) {
                 (Some(rim), _) => {
                     let n = block.vectors();
-                    for ((_, pixel), (offer, steering)) in
-                        pixels.zip(rim.offers.chunks_exact(n).zip(rim.steering.chunks_exact(n)))
+                    for ((_, pixel), (outgoing, steering)) in
+                        pixels.zip(rim.seam_messages.chunks_exact(n).zip(rim.steering.chunks_exact(n)))
                     {
                         let mut least = W::In::<S>::splat(W::MAX);
-                        for (offer, steering) in offer.iter().zip(steering) {
-                            least = least.min(W::In::<S>::load(offer).add(Vector::load(steering)));
+                        for (outgoing, steering) in outgoing.iter().zip(steering) {
+                            least = least.min(W::In::<S>::load(outgoing).add(Vector::load(steering)));
                         }
                         messages += at(block, pixel, steering) - least.least().wide();
                     }
@@ -114,32 +114,32 @@ impl<W: Word> Sheet<'_, W> {
         (costs << self.units.shift) + edges
     }
 
-    /// `[edge][vector]` over all labels: what the last sweep offered to the seam on one side.
-    pub fn offers(&self, side: Side) -> Vec<[W; LANES]> {
-        let mut offers = self.messages(self.along(side), side);
-        for (offer, pixel) in offers.chunks_exact_mut(self.units.vectors()).zip(self.along(side)) {
+    /// `[edge][vector]` over all labels: what the last sweep sent to the seam on one side.
+    pub fn seam_messages(&self, side: Side) -> Vec<[W; LANES]> {
+        let mut seam_messages = self.messages(self.along(side), side);
+        for (outgoing, pixel) in seam_messages.chunks_exact_mut(self.units.vectors()).zip(self.along(side)) {
             let (block, pixel) = self.locate(pixel);
             let cap = self.units.penalty.cap(block.strength(pixel, side));
-            offer.as_flattened_mut().iter_mut().for_each(|word| *word = cap - *word);
-            offer.as_flattened_mut()[self.units.labels..].fill(cap);
+            outgoing.as_flattened_mut().iter_mut().for_each(|word| *word = cap - *word);
+            outgoing.as_flattened_mut()[self.units.labels..].fill(cap);
         }
-        offers
+        seam_messages
     }
 
-    /// The same for the lowest offers that lose nothing against the multipliers that the round began with. What lies
-    /// between the two is the belief that the seam is given, which counts only if the other side disagrees.
-    pub fn least_offers(&self, side: Side) -> Vec<[W; LANES]> {
+    /// The same for the lowest seam messages that lose nothing against the multipliers that the round began with. What
+    /// lies between the two is the belief that the seam is given, which counts only if the other side disagrees.
+    pub fn least_seam_messages(&self, side: Side) -> Vec<[W; LANES]> {
         let (mut all, mut buffer) = (Vec::new(), [[W::ZERO; LANES]; VECTORS_MAX]);
         vectorised!(self.units.isa, S => for (block, (y, x)) in self.along(side).map(|pixel| self.locate(pixel)) {
             let (Some(rim), n) = (&block.rims[side as usize], block.vectors()) else { continue };
             let (edge, lows) = (if side.is_upright() { y } else { x }, &mut buffer[..n]);
-            let (offer, load) = (&rim.offers[edge * n..][..n], W::In::<S>::load);
-            for ((belief, offer), multiplier) in lows.iter_mut().zip(offer).zip(&rim.multipliers[edge * n..]) {
-                *belief = load(offer).add(load(multiplier)).lanes();
+            let (outgoing, load) = (&rim.seam_messages[edge * n..][..n], W::In::<S>::load);
+            for ((belief, outgoing), multiplier) in lows.iter_mut().zip(outgoing).zip(&rim.multipliers[edge * n..]) {
+                *belief = load(outgoing).add(load(multiplier)).lanes();
             }
             level::<S, W>(lows, W::MAX);
-            for (low, offer) in lows.iter_mut().zip(offer) {
-                *low = load(offer).sub(load(offer).min(load(low))).lanes();
+            for (low, outgoing) in lows.iter_mut().zip(outgoing) {
+                *low = load(outgoing).sub(load(outgoing).min(load(low))).lanes();
             }
             let start = all.len();
             all.resize(start + self.units.vectors(), [W::ZERO; LANES]);

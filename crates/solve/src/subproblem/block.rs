@@ -36,14 +36,14 @@ pub(crate) struct Rim<W> {
     pub multipliers: Vec<Lanes<W>>,
     /// What a labeling is charged for the world beyond the seam.
     pub steering: Vec<Lanes<W>>,
-    /// What the last sweep offered to the seam.
-    pub offers: Vec<Lanes<W>>,
+    /// What the last sweep sent to the seam.
+    pub seam_messages: Vec<Lanes<W>>,
 }
 
 pub(crate) struct Block<W> {
-    /// The first row within the sheet.
+    /// The first row within the subproblem.
     pub top: usize,
-    /// The first column within the sheet.
+    /// The first column within the subproblem.
     pub left: usize,
     pub height: usize,
     pub width: usize,
@@ -80,7 +80,7 @@ pub(crate) struct Input {
 pub(crate) struct Unread {
     /// Of its labels, which cannot change while it sleeps.
     pub energy: i64,
-    /// Where it lies in the sheet's old state. It is kept again as it is.
+    /// Where it lies in the subproblem's old state. It is kept again as it is.
     pub kept: Range<usize>,
 }
 
@@ -97,7 +97,7 @@ pub(crate) fn way_out(side: Side) -> Way {
 }
 
 impl<W: Word> Block<W> {
-    /// One without costs or seams, whose strengths and messages are 0. Its `place` is within the sheet.
+    /// One without costs or seams, whose strengths and messages are 0. Its `place` is within the subproblem.
     pub fn empty(place: Rect, palette: Palette) -> Self {
         let Rect { height, width, .. } = place;
         let edges = [height * (width + 1), (height + 1) * width].map(|edges| Edges {
@@ -122,7 +122,7 @@ impl<W: Word> Block<W> {
         }
     }
 
-    /// Its pixels, within the sheet.
+    /// Its pixels, within the subproblem.
     pub fn place(&self) -> Rect {
         Rect { top: self.top as u64, left: self.left as u64, height: self.height, width: self.width }
     }
@@ -176,7 +176,7 @@ impl<W: Word> Block<W> {
         if side.is_upright() { self.height } else { self.width }
     }
 
-    /// Where the block's side begins along the sheet's.
+    /// Where the block's side begins along the subproblem's.
     #[inline(always)]
     pub fn offset(&self, side: Side) -> usize {
         if side.is_upright() { self.top } else { self.left }

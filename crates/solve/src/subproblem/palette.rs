@@ -214,12 +214,12 @@ impl<W: Word> Translation<W> {
     }
 }
 
-/// Sends offers over the edges between two blocks.
+/// Sends outgoing messages over the edges between two blocks.
 pub(crate) struct Crossing<'a, W> {
     units: &'a Units<W>,
     sender: &'a Palette,
-    /// A Potts message is the offer itself. Under a table, neither block's own has the other's lanes, so the message
-    /// goes by way of all labels, and this is from those.
+    /// A Potts edge passes its message on unchanged. Under a table, neither block's own has the other's lanes, so the
+    /// message goes by way of all labels, and this is from those.
     pub translation: Translation<W>,
 }
 
@@ -235,14 +235,14 @@ impl<'a, W: Word> Crossing<'a, W> {
 
     /// As [`Penalty::send`], from the sender's lanes to the receiver's.
     #[inline(always)]
-    pub fn send<S: Simd>(&self, way: Way, strength: W, offer: &[Lanes<W>], message: &mut [Lanes<W>]) -> W {
+    pub fn send<S: Simd>(&self, way: Way, strength: W, outgoing: &[Lanes<W>], message: &mut [Lanes<W>]) -> W {
         let Units { penalty, labels, .. } = self.units;
         if penalty.is_potts() {
-            self.translation.apply::<S>(offer, strength, message);
+            self.translation.apply::<S>(outgoing, strength, message);
             return W::ZERO;
         }
         let all = &mut [[W::ZERO; LANES]; VECTORS_MAX][..self.units.vectors()];
-        self.sender.expand(offer, *labels, penalty.cap(strength), all);
+        self.sender.expand(outgoing, *labels, penalty.cap(strength), all);
         let constant = penalty.send::<S>(way, strength, all);
         self.translation.apply::<S>(all, W::ZERO, message);
         constant
@@ -269,10 +269,10 @@ mod tests {
     }
 
     /// The definition: each lane gets the least over every pair of labels that it and a sender's lane stand for.
-    fn by_pairs(penalty: &Penalty<u16>, [sender, receiver]: [&Palette; 2], offer: &[Lanes<u16>]) -> Vec<i64> {
+    fn by_pairs(penalty: &Penalty<u16>, [sender, receiver]: [&Palette; 2], outgoing: &[Lanes<u16>]) -> Vec<i64> {
         let mut message = vec![i64::MAX; receiver.lane_of[..LABELS].iter().max().map_or(0, |&last| last as usize + 1)];
         for (x, y) in (0..LABELS as Label).flat_map(|x| (0..LABELS as Label).map(move |y| (x, y))) {
-            let through = offer.as_flattened()[sender.lane(x)].wide() + penalty.charge(STRENGTH, x, y);
+            let through = outgoing.as_flattened()[sender.lane(x)].wide() + penalty.charge(STRENGTH, x, y);
             message[receiver.lane(y)] = through.min(message[receiver.lane(y)]);
         }
         message
@@ -288,20 +288,20 @@ mod tests {
             let shape = Shape { height: 1, width: 1, labels: LABELS };
             let grid = DenseGrid { shape, scores: vec![0; LABELS], right: vec![], down: vec![], penalty };
             let units = Units::<u16>::new(&grid, Isa::best());
-            let mut offer = vec![[u16::MAX; LANES]; sender.vectors()];
-            offer.as_flattened_mut().iter_mut().zip(costs).for_each(|(word, cost)| *word = cost);
-            level::<Portable, u16>(&mut offer, units.penalty.cap(STRENGTH));
+            let mut outgoing = vec![[u16::MAX; LANES]; sender.vectors()];
+            outgoing.as_flattened_mut().iter_mut().zip(costs).for_each(|(word, cost)| *word = cost);
+            level::<Portable, u16>(&mut outgoing, units.penalty.cap(STRENGTH));
             let is_right = |receiver, message: &[Lanes<u16>], constant: u16| {
-                let expected = by_pairs(&units.penalty, [&sender, receiver], &offer);
+                let expected = by_pairs(&units.penalty, [&sender, receiver], &outgoing);
                 expected.iter().zip(message.as_flattened()).all(|(&expected, &word)| expected == (word + constant).wide())
             };
 
             let mut across = vec![[0; LANES]; receiver.vectors()];
             let crossing = Crossing::new(&sender, &receiver, &units);
-            let constant = vectorised!(units.isa, S => crossing.send::<S>(Way::Forward, STRENGTH, &offer, &mut across));
+            let constant = vectorised!(units.isa, S => crossing.send::<S>(Way::Forward, STRENGTH, &outgoing, &mut across));
             prop_assert!(is_right(&receiver, &across, constant));
 
-            let (mut inside, table) = (offer.clone(), sender.merge::<Portable, u16>(&units.penalty, LABELS));
+            let (mut inside, table) = (outgoing.clone(), sender.merge::<Portable, u16>(&units.penalty, LABELS));
             let constant = table.as_ref().unwrap_or(&units.penalty).send::<Portable>(Way::Forward, STRENGTH, &mut inside);
             prop_assert!(is_right(&sender, &inside, constant));
         }

@@ -1,18 +1,19 @@
 //! A rectangle of the model in memory, as blocks, and message passing over it.
 //!
-//! A sheet owns the edges inside it. To each edge of a seam it makes an *offer* `a`: a vector over its own pixel's
-//! labels that it takes off that pixel and leaves with the edge. After a sweep, [`Sheet::bound`] is at most
+//! A subproblem owns the edges inside it. To each edge of a seam it sends a *seam message* `a`: a vector over its own
+//! pixel's labels that it takes off that pixel and leaves with the edge. After a sweep, [`Subproblem::bound`] is at
+//! most
 //!
 //! ```text
-//! energy inside the sheet(x)  -  sum over seam edges of a(x at the edge)        for every labeling x
+//! energy inside the subproblem(x)  -  sum over seam edges of a(x at the edge)        for every labeling x
 //! ```
 //!
 //! | Module | Purpose |
 //! |---|---|
-//! | `load`, `survey` | From the model's scores to blocks, each with the labels that matter in it |
+//! | `load`, `screening` | From the model's scores to blocks, each with the labels that matter in it |
 //! | `block`, `palette` | What a block holds, and how its lanes stand for all the labels |
 //! | `sweep`, `pass` | TRW-S over the blocks that are awake, and inside one |
-//! | `rounding`, `slack` | A labeling from the messages, and where its gap lies |
+//! | `rounding`, `local_gap` | A labeling from the messages, and where its gap lies |
 //! | `flow`, `levels`, `signed` | A maximum flow in place of many sweeps: under Potts, and under a table |
 //! | `keep` | What is left of it between rounds |
 
@@ -21,12 +22,12 @@ mod flow;
 mod keep;
 mod levels;
 mod load;
+mod local_gap;
 mod palette;
 mod pass;
 mod rounding;
+mod screening;
 mod signed;
-mod slack;
-mod survey;
 mod sweep;
 
 use seamline_model::{Label, Rect, Side};
@@ -38,7 +39,7 @@ pub(crate) use flow::AlongSeams;
 pub(crate) use keep::overhead_bytes;
 pub(crate) use levels::{LEVELS_MAX, level_sets};
 pub(crate) use load::{BLOCKS_IN_PATCH, Loader};
-pub(crate) use slack::Slack;
+pub(crate) use local_gap::LocalGaps;
 pub(crate) use sweep::Seams;
 
 /// The height and width of a block.
@@ -54,7 +55,7 @@ pub(crate) struct Beyond<W> {
     pub labels: Vec<Label>,
 }
 
-pub(crate) struct Sheet<'a, W> {
+pub(crate) struct Subproblem<'a, W> {
     pub units: &'a Units<W>,
     pub rect: Rect,
     /// Row by row.
@@ -63,7 +64,7 @@ pub(crate) struct Sheet<'a, W> {
     state: &'a [u8],
 }
 
-impl<W: Word> Sheet<'_, W> {
+impl<W: Word> Subproblem<'_, W> {
     /// Blocks in a row.
     pub fn columns(&self) -> usize {
         self.rect.width.div_ceil(EDGE)

@@ -37,7 +37,7 @@ pub(super) fn read<W: Word>(words: &[W], costs: &mut [i32]) {
     (0..costs.len()).for_each(|lane| costs[lane] = words[lane].get() as i32);
 }
 
-/// Makes an offer of any costs, and returns the least, which it has taken off.
+/// Makes an outgoing message of any costs, and returns the least, which it has taken off.
 #[inline(always)]
 pub(super) fn write<W: Word>(costs: &[i32], cap: i32, words: &mut [W]) -> i32 {
     let (least, words) = (least(costs.len(), |lane| costs[lane]), &mut words[..costs.len()]);
@@ -66,10 +66,10 @@ impl<W: Word> Edge<'_, W> {
     /// As [`Penalty::send`].
     #[inline(always)]
     pub fn send<S: Simd>(&self, way: Way, costs: &mut [i32]) {
-        let offer = &mut [[W::ZERO; LANES]; VECTORS_MAX][..costs.len() / LANES];
-        let least = write(costs, self.cap(), offer.as_flattened_mut());
-        let constant = least + self.penalty.send::<S>(way, self.strength, offer).get() as i32;
-        read(offer.as_flattened(), costs);
+        let outgoing = &mut [[W::ZERO; LANES]; VECTORS_MAX][..costs.len() / LANES];
+        let least = write(costs, self.cap(), outgoing.as_flattened_mut());
+        let constant = least + self.penalty.send::<S>(way, self.strength, outgoing).get() as i32;
+        read(outgoing.as_flattened(), costs);
         costs.iter_mut().for_each(|cost| *cost += constant);
     }
 

@@ -1,9 +1,9 @@
-//! Looks at a block's scores, to choose its palette and turn them into costs.
+//! Screens a block's scores, to choose its palette and turn them into costs.
 //!
 //! Noise lets any label win a pixel; what counts under smoothing is beating the label that would otherwise be there. So
 //! each label has a *claim*: the sum, over the pixels, of what it gains on that one. The largest claims get lanes of
-//! their own, until the rest lane has little left. The choice only affects how tight the bound is, and a block in which the
-//! rest lane wins is surveyed again.
+//! their own, until the rest lane has little left. The choice only affects how tight the bound is, and a block in which
+//! the rest lane wins is screened again.
 
 use std::array::from_fn;
 
@@ -62,7 +62,7 @@ struct Term {
 /// A number for each label.
 type Sums = [u32; LABELS_MAX];
 
-pub(super) struct Survey<'a> {
+pub(super) struct Screening<'a> {
     /// Flipped, so that less is better.
     scores: Scores<'a>,
     /// All ones in the lanes of a pixel's last vector that lie beyond its last label.
@@ -81,7 +81,7 @@ pub(super) struct Survey<'a> {
     pub ceiling: i64,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> Screening<'a> {
     /// Shows `see` each row as it came, while that is in the nearest cache.
     #[inline(always)]
     pub fn new<S: Simd>(scores: Scores<'a>, cap: u32, mut see: impl FnMut(&[u16])) -> Self {
@@ -89,24 +89,24 @@ impl<'a> Survey<'a> {
         let padding = from_fn(|lane| if lane <= (labels - 1) % LANES { 0 } else { u16::MAX });
         let halvings = (0..).find(|halvings| cap.min(REACH_MAX) >> halvings <= CAP_MAX).unwrap_or(0);
         let (best, winners) = ([[0; EDGE]; EDGE], [[0; 2]; 2]);
-        let mut survey = Survey { scores, padding, best, cap, halvings, winners, is_blank: false, ceiling: 0 };
+        let mut screening = Screening { scores, padding, best, cap, halvings, winners, is_blank: false, ceiling: 0 };
         for y in 0..height {
-            let row = &mut survey.scores.words[y * stride..][..width * labels];
+            let row = &mut screening.scores.words[y * stride..][..width * labels];
             see(row);
             row.iter_mut().for_each(|word| *word ^= FLIP);
             for x in 0..width {
-                let (last, others) = survey.pixel(y, x).split_last().expect("a label");
+                let (last, others) = screening.pixel(y, x).split_last().expect("a label");
                 let mut best = S::Narrow::load(last).or(Vector::load(&padding));
                 others.iter().for_each(|lanes| best = best.min(Vector::load(lanes)));
-                survey.best[y][x] = best.least();
-                survey.ceiling += i64::from((survey.best[y][x] ^ FLIP) as i16);
+                screening.best[y][x] = best.least();
+                screening.ceiling += i64::from((screening.best[y][x] ^ FLIP) as i16);
             }
         }
         // Every fourth pixel, with every row and column among them, clears nearly all blocks of being blank.
         let is_sampled =
             |y: usize, x: usize| (x + [0, 2, 1, 3][y % 4]).is_multiple_of(4) || height * width < CELL * CELL;
-        survey.is_blank = survey.looks_blank::<S>(is_sampled, 3) && survey.looks_blank::<S>(|_, _| true, 1);
-        survey
+        screening.is_blank = screening.looks_blank::<S>(is_sampled, 3) && screening.looks_blank::<S>(|_, _| true, 1);
+        screening
     }
 
     #[inline(always)]

@@ -1,9 +1,9 @@
-//! The code in which a side's offers cross a seam.
+//! The code in which a side's seam messages cross a seam.
 //!
-//! An offer is told by its *depths*: how far below the edge's cap each label lies. Most labels share one depth, nearly
-//! always 0, and the others are listed. Like numbers are kept together, so that they compress.
+//! A seam message is told by its *depths*: how far below the edge's cap each label lies. Most labels share one depth,
+//! nearly always 0, and the others are listed. Like numbers are kept together, so that they compress.
 //!
-//! The code may lower an offer. That leaves more with the pixel, so the tile's bound still holds. Where it is told
+//! The code may lower a seam message. That leaves more with the pixel, so the tile's bound still holds. Where it is told
 //! that a label may lie anywhere in a range, it lists as few labels as it can, and those in round numbers.
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,8 @@ use crate::simd::{LANES, Lanes, Simd, Vector, Word, ones, vectorised};
 use crate::sparse;
 use crate::units::Units;
 
-/// The bits of round 0's guesses, and of the offers of a tile that settles at once, or nearly. Fewer show in the gap.
+/// The bits of round 0's guesses, and of the seam messages of a tile that is solved at once, or nearly. Fewer show in
+/// the gap.
 pub(crate) const GUESS_BITS: u32 = 6;
 pub(crate) const COARSE_BITS: u32 = 9;
 /// From kept state the bound must not fall, so nothing is rounded.
@@ -22,7 +23,7 @@ pub(crate) const EXACT_BITS: u32 = u32::BITS;
 /// The common depth is a multiple of this part of the cap, if labels have a choice.
 const COMMONS: u64 = 8;
 
-/// How much of each offer is told.
+/// How much of each seam message is told.
 #[derive(Clone, Copy)]
 pub(crate) struct Detail<'a, W> {
     /// The most labels that are listed. The others are those that lie closest together, since in a blank a label may
@@ -30,13 +31,13 @@ pub(crate) struct Detail<'a, W> {
     pub listed_max: usize,
     /// Depths are rounded up to about this many bits of the side's largest cap.
     pub bits: u32,
-    /// Laid out as the offers: how low each word may go at no cost. Empty if every word matters.
+    /// Laid out as the seam messages: how low each word may go at no cost. Empty if every word matters.
     pub lows: &'a [Lanes<W>],
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Offers {
-    /// The sum of the offers' least values. They are taken off, so that no rounding touches the best label.
+pub(crate) struct SeamMessages {
+    /// The sum of the seam messages' least values. They are taken off, so that no rounding touches the best label.
     pub floor: i64,
     /// Depths are in units of `2^grain`.
     grain: u32,
@@ -48,22 +49,27 @@ pub(crate) struct Offers {
     depths: Vec<u32>,
 }
 
-impl Offers {
+impl SeamMessages {
     /// The most bytes for one edge. A cap is less than an eighth of a word, so a depth's varint is no longer than one.
     pub fn bytes_max<W>(listed_max: usize) -> usize {
         (size_of::<W>() + 1) * (listed_max + 1)
     }
 
     /// From `[edge][vector]` over all labels.
-    pub fn new<W: Word>(units: &Units<W>, offers: &[Lanes<W>], strengths: &[u32], detail: Detail<'_, W>) -> Offers {
+    pub fn new<W: Word>(
+        units: &Units<W>,
+        seam_messages: &[Lanes<W>],
+        strengths: &[u32],
+        detail: Detail<'_, W>,
+    ) -> SeamMessages {
         let cap = |strength: u32| units.penalty.cap(W::of(strength));
         let cap_max = cap(strengths.iter().copied().max().unwrap_or(0)).get();
         let grain = (u32::BITS - cap_max.leading_zeros()).saturating_sub(detail.bits);
-        let mut code = Offers { grain, ..Offers::default() };
+        let mut code = SeamMessages { grain, ..SeamMessages::default() };
         let (n, mut buffers) = (units.vectors(), [[[W::ZERO; LANES]; VECTORS_MAX]; 2]);
         let [depths, deepest] = buffers.each_mut().map(|buffer| &mut buffer[..n]);
-        vectorised!(units.isa, S => for (edge, (offer, &strength)) in offers.chunks_exact(n).zip(strengths).enumerate() {
-            depths.copy_from_slice(offer);
+        vectorised!(units.isa, S => for (edge, (outgoing, &strength)) in seam_messages.chunks_exact(n).zip(strengths).enumerate() {
+            depths.copy_from_slice(outgoing);
             let floor = level::<S, W>(depths, W::MAX);
             code.floor += floor.wide();
             let (top, splat) = (cap(strength) + W::of((1 << grain) - 1), W::In::<S>::splat);
@@ -102,21 +108,21 @@ impl Offers {
         self.commons.is_empty()
     }
 
-    /// Gives edge after edge its offer, from its cap. Lanes beyond the last label get the cap.
+    /// Gives edge after edge its seam message, from its cap. Lanes beyond the last label get the cap.
     #[inline(always)]
     pub fn reader<W: Word>(&self, labels: usize) -> impl FnMut(W, &mut [Lanes<W>]) {
         let (mut edges, mut listed) = (self.commons.iter().zip(&self.counts), self.steps.iter().zip(&self.depths));
         #[inline(always)]
-        move |cap, offer| {
+        move |cap, outgoing| {
             let Some((&common, &count)) = edges.next() else { return };
-            let (offer, word) =
-                (offer.as_flattened_mut(), |depth: u32| W::of(cap.get().saturating_sub(depth << self.grain)));
-            offer[..labels].fill(word(common));
-            offer[labels..].fill(cap);
+            let (outgoing, word) =
+                (outgoing.as_flattened_mut(), |depth: u32| W::of(cap.get().saturating_sub(depth << self.grain)));
+            outgoing[..labels].fill(word(common));
+            outgoing[labels..].fill(cap);
             let mut label = 0;
             for (&step, &depth) in listed.by_ref().take(count.into()) {
                 label += usize::from(step);
-                offer[label] = word(depth);
+                outgoing[label] = word(depth);
             }
         }
     }
@@ -163,8 +169,8 @@ mod tests {
 
     proptest! {
         #[test]
-        fn an_offer_is_only_ever_lowered(
-            offer in vec(prop_oneof![Just(CAP), 0..=CAP], LABELS),
+        fn a_seam_message_is_only_ever_lowered(
+            outgoing in vec(prop_oneof![Just(CAP), 0..=CAP], LABELS),
             listed_max in prop_oneof![Just(LABELS - 1), 0..LABELS],
             leeway in prop_oneof![Just(0), 0..CAP],
             bits in prop_oneof![Just(EXACT_BITS), 1..16u32],
@@ -172,13 +178,13 @@ mod tests {
             let shape = Shape { height: 1, width: 1, labels: LABELS };
             let grid = DenseGrid { shape, scores: vec![0; LABELS], right: vec![], down: vec![], penalty: None };
             let mut lanes = vec![[CAP; 16]; 3];
-            lanes.as_flattened_mut()[..LABELS].copy_from_slice(&offer);
+            lanes.as_flattened_mut()[..LABELS].copy_from_slice(&outgoing);
             let lows: Vec<_> = lanes.iter().map(|lanes| lanes.map(|word| word.saturating_sub(leeway))).collect();
-            let code = Offers::new(&Units::new(&grid, Isa::best()), &lanes, &[CAP.into()], Detail { listed_max, bits, lows: &lows });
-            prop_assert!(codec::encode(&code).len() <= Offers::bytes_max::<u16>(listed_max) + 8);
+            let code = SeamMessages::new(&Units::new(&grid, Isa::best()), &lanes, &[CAP.into()], Detail { listed_max, bits, lows: &lows });
+            prop_assert!(codec::encode(&code).len() <= SeamMessages::bytes_max::<u16>(listed_max) + 8);
             code.reader(LABELS)(CAP, &mut lanes);
             let is_exact = listed_max == LABELS - 1 && bits == EXACT_BITS;
-            for (&told, &word) in lanes.as_flattened().iter().zip(&offer) {
+            for (&told, &word) in lanes.as_flattened().iter().zip(&outgoing) {
                 let told = told + code.floor as u16;
                 prop_assert!(told <= word && (word - told <= leeway || !is_exact));
             }

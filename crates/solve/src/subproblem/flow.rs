@@ -15,7 +15,7 @@ use std::array::from_fn;
 
 use seamline_model::{LABELS_MAX, Label, Side};
 
-use super::Sheet;
+use super::Subproblem;
 use super::block::Block;
 use crate::network::Network;
 use crate::penalty::{VECTORS_MAX, level};
@@ -25,7 +25,7 @@ use crate::units::Units;
 /// A number for each edge of each seam, by [`Side`].
 pub(crate) type AlongSeams = [Vec<i32>; 4];
 
-impl<W: Word> Sheet<'_, W> {
+impl<W: Word> Subproblem<'_, W> {
     /// Gets the losers out of the way. Returns each label's deficit in the blank blocks, up to a cap a pixel.
     ///
     /// A backward pass drives the surplus of every losing label as far as it can. So the losers fill each edge one way,
@@ -56,7 +56,7 @@ impl<W: Word> Sheet<'_, W> {
     }
 
     /// Writes into the messages the flow that turned one network into another. What has left through a seam comes off
-    /// the multiplier, so that it is part of every later offer. The blocks that are awake must then be swept.
+    /// the multiplier, so that it is part of every later outgoing message. The blocks that are awake must then be swept.
     pub fn carry(&mut self, label: Label, [before, after]: [&Network; 2], left: &AlongSeams) {
         vectorised!(self.units.isa, S => for index in 0..self.blocks.len() {
             let Some(lane) = self.flowing_lane(index, label) else { continue };
@@ -82,7 +82,7 @@ impl<W: Word> Sheet<'_, W> {
     }
 }
 
-/// Each of these needs a block that [faces its neighbours](Sheet::face_neighbours).
+/// Each of these needs a block that [faces its neighbours](Subproblem::face_neighbours).
 impl<W: Word> Block<W> {
     /// One vector of what each of a pixel's edges tells it. An inner edge holds only its first pixel's message.
     #[inline(always)]

@@ -6,7 +6,7 @@
 
 use seamline_model::Side;
 
-use super::Sheet;
+use super::Subproblem;
 use super::block::{Block, axis, way_out};
 use super::palette::Crossing;
 use super::pass::{ahead, pass};
@@ -24,7 +24,7 @@ pub(crate) enum Seams {
     Closed,
 }
 
-impl<W: Word> Sheet<'_, W> {
+impl<W: Word> Subproblem<'_, W> {
     /// One pass forward and one back.
     pub fn sweep(&mut self, seams: Seams) {
         self.pass_forward(seams);
@@ -35,7 +35,7 @@ impl<W: Word> Sheet<'_, W> {
     pub fn pass_forward(&mut self, seams: Seams) {
         let (units, mut held) = (self.units, [Vec::new(), Vec::new()]);
         vectorised!(units.isa, S => for (index, next) in self.tour(Way::Forward) {
-            self.blocks[index].take_back_offers();
+            self.blocks[index].restore_multipliers();
             for side in ahead(Way::Backward) {
                 if let Some([block, other]) = self.pair(index, side).filter(|[_, other]| !other.is_awake) {
                     block.take_debt::<S>(side, other, units);
@@ -52,7 +52,7 @@ impl<W: Word> Sheet<'_, W> {
                 match self.pair(index, side) {
                     Some([block, other]) if other.is_awake => _ = block.send::<S>(side, other, units),
                     Some([block, _]) => block.write_side(side, held),
-                    None => caps += self.blocks[index].offer_to_seam::<S>(side, seams, &units.penalty),
+                    None => caps += self.blocks[index].send_to_seam::<S>(side, seams, &units.penalty),
                 }
             }
             self.blocks[index].bound = -caps;
@@ -68,7 +68,7 @@ impl<W: Word> Sheet<'_, W> {
                 match self.pair(index, side) {
                     Some([block, other]) if other.is_awake => constants += block.send::<S>(side, other, units),
                     Some([block, other]) => constants += block.pay_debt::<S>(side, other, units),
-                    None => _ = self.blocks[index].offer_to_seam::<S>(side, Seams::Open, &units.penalty),
+                    None => _ = self.blocks[index].send_to_seam::<S>(side, Seams::Open, &units.penalty),
                 }
             }
             self.blocks[index].bound += constants;
@@ -80,7 +80,7 @@ impl<W: Word> Sheet<'_, W> {
     #[inline(always)]
     pub(super) fn face_neighbours<S: Simd>(&mut self, index: usize) {
         let units = self.units;
-        self.blocks[index].take_back_offers();
+        self.blocks[index].restore_multipliers();
         for side in ahead(Way::Backward) {
             if let Some([block, other]) = self.pair(index, side) {
                 block.take_debt::<S>(side, other, units);
@@ -122,9 +122,9 @@ impl<W: Word> Block<W> {
         }
     }
 
-    /// Takes back what the last sweep offered to the seams.
+    /// Takes back what the last sweep sent to the seams.
     #[inline(always)]
-    fn take_back_offers(&mut self) {
+    fn restore_multipliers(&mut self) {
         for side in Side::ALL {
             if let Some(rim) = self.rims[side as usize].take() {
                 self.write_side(side, &rim.multipliers);
@@ -133,14 +133,16 @@ impl<W: Word> Block<W> {
         }
     }
 
-    /// Finds what the last sweep offered to the seams from what it told the pixels.
-    pub(super) fn recall_offers(&mut self, penalty: &Penalty<W>) {
+    /// Finds what the last sweep sent to the seams from what it told the pixels.
+    pub(super) fn recover_seam_messages(&mut self, penalty: &Penalty<W>) {
         for side in Side::ALL {
             let Some(mut rim) = self.rims[side as usize].take() else { continue };
-            for (i, offer) in rim.offers.as_flattened_mut().chunks_exact_mut(self.vectors() * LANES).enumerate() {
+            for (i, outgoing) in
+                rim.seam_messages.as_flattened_mut().chunks_exact_mut(self.vectors() * LANES).enumerate()
+            {
                 let pixel = self.pixel_along(side, i);
                 let (cap, told) = (penalty.cap(self.strength(pixel, side)), self.message(pixel, side).as_flattened());
-                offer.iter_mut().zip(told).for_each(|(offer, &told)| *offer = cap - told);
+                outgoing.iter_mut().zip(told).for_each(|(outgoing, &told)| *outgoing = cap - told);
             }
             self.rims[side as usize] = Some(rim);
         }
@@ -148,24 +150,27 @@ impl<W: Word> Block<W> {
 
     /// Leaves with the seam on `side`, if there is one, a part of what a pass brought there.
     ///
-    /// The pixel is told `cap - offer`; the sum of the caps is returned.
+    /// The pixel is told `cap - outgoing`; the sum of the caps is returned.
     #[inline(always)]
-    fn offer_to_seam<S: Simd>(&mut self, side: Side, seams: Seams, penalty: &Penalty<W>) -> i64 {
+    fn send_to_seam<S: Simd>(&mut self, side: Side, seams: Seams, penalty: &Penalty<W>) -> i64 {
         let Some(mut rim) = self.rims[side as usize].take() else { return 0 };
         let (n, mut caps) = (self.vectors(), 0);
-        for (i, (offer, multiplier)) in rim.offers.chunks_exact_mut(n).zip(rim.multipliers.chunks_exact(n)).enumerate()
+        for (i, (outgoing, multiplier)) in
+            rim.seam_messages.chunks_exact_mut(n).zip(rim.multipliers.chunks_exact(n)).enumerate()
         {
             let pixel = self.pixel_along(side, i);
             let cap = penalty.cap(self.strength(pixel, side));
             let (load, all) = (W::In::<S>::load, W::In::<S>::splat(cap));
-            for ((offer, multiplier), message) in offer.iter_mut().zip(multiplier).zip(self.message_mut(pixel, side)) {
+            for ((outgoing, multiplier), message) in
+                outgoing.iter_mut().zip(multiplier).zip(self.message_mut(pixel, side))
+            {
                 let (brought, before) = (load(message), all.sub(load(multiplier)));
                 let left = match (side.is_first(), seams) {
                     (true, Seams::Closed) => before,
                     (true, Seams::Open) => brought.add(before).half(),
                     (false, _) => brought,
                 };
-                (*offer, *message) = (left.lanes(), all.sub(left).lanes());
+                (*outgoing, *message) = (left.lanes(), all.sub(left).lanes());
             }
             caps += cap.wide();
         }
@@ -173,7 +178,7 @@ impl<W: Word> Block<W> {
         caps
     }
 
-    /// Sends the offers that a pass made through `side` to the block there. Returns the constants taken off.
+    /// Sends the outgoing messages that a pass made through `side` to the block there. Returns the constants taken off.
     #[inline(always)]
     fn send<S: Simd>(&self, side: Side, receiver: &mut Block<W>, units: &Units<W>) -> i64 {
         let (facing, n) = (receiver.edges_along(side.opposite()), receiver.vectors());
@@ -181,17 +186,17 @@ impl<W: Word> Block<W> {
         let (own, theirs) = (&self.edges[axis(side)], &mut receiver.edges[axis(side)].messages);
         if units.penalty.is_potts() {
             let (edges, m) = (self.edges_along(side).zip(facing), self.vectors());
-            let offers = edges.map(
+            let outgoing = edges.map(
                 #[inline(always)]
                 |(edge, other)| (own.message(edge, m), own.strengths[edge], other),
             );
-            crossing.translation.apply_all::<S>(offers, theirs);
+            crossing.translation.apply_all::<S>(outgoing, theirs);
             return 0;
         }
         let mut constants = 0;
         for (edge, other) in self.edges_along(side).zip(facing) {
-            let (offer, message) = (own.message(edge, self.vectors()), &mut theirs[other * n..][..n]);
-            constants += crossing.send::<S>(way_out(side), own.strengths[edge], offer, message).wide();
+            let (outgoing, message) = (own.message(edge, self.vectors()), &mut theirs[other * n..][..n]);
+            constants += crossing.send::<S>(way_out(side), own.strengths[edge], outgoing, message).wide();
         }
         constants
     }
@@ -220,9 +225,9 @@ impl<W: Word> Block<W> {
         let (own, theirs) = (&self.edges[axis(side)], &sleeper.edges[axis(side)]);
         let (sent, mut constants) = (&mut [[W::ZERO; LANES]; VECTORS_MAX][..sleeper.vectors()], 0);
         for (edge, other) in self.edges_along(side).zip(sleeper.edges_along(side.opposite())) {
-            let (strength, offer) = (own.strengths[edge], own.message(edge, self.vectors()));
+            let (strength, outgoing) = (own.strengths[edge], own.message(edge, self.vectors()));
             let cap = units.penalty.cap(strength);
-            constants += crossing.send::<S>(Way::Backward, strength, offer, sent).wide() - cap.wide();
+            constants += crossing.send::<S>(Way::Backward, strength, outgoing, sent).wide() - cap.wide();
             let mut excess = W::In::<S>::splat(W::MAX);
             for (sent, owed) in sent.iter().zip(theirs.message(other, sleeper.vectors())) {
                 excess = excess.min(W::In::<S>::load(sent).add(Vector::splat(cap)).sub(Vector::load(owed)));

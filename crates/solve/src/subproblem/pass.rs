@@ -4,14 +4,15 @@
 //!
 //! ```text
 //! share_across = floor(b / 2),    share_down = b - share_across
-//! offer_e      = share_e - message_e,    less its least value, cut off at the edge's cap
+//! outgoing_e   = share_e - message_e,    less its least value, cut off at the edge's cap
 //! ```
 //!
 //! Both shares are least at the belief's best label, so this is an exact block
 //! step on the dual: it never lowers the bound. After a pass no pixel holds anything and no edge charges less than 0,
 //! so the least values that were taken off add up to a lower bound on the energy.
 //!
-//! An inner edge turns its offer into a message at once. An edge that leaves the block keeps the offer.
+//! An inner edge turns the message that it gets into its own at once. An edge that leaves the block keeps the outgoing
+//! message.
 
 use seamline_model::Side;
 
@@ -162,8 +163,8 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
             };
             let (costs, caps) = (&costs[pixel * n..][..n], [strengths[0] * largest, strengths[1] * largest]);
             constants += match if is_even { Split::Even } else { Split::of(caps) } {
-                Split::Even => offer::<S, W>(costs, scale, behind, shares, [first, second], caps, Split::Even),
-                split => offer::<S, W>(costs, scale, behind, shares, [first, second], caps, split),
+                Split::Even => send_ahead::<S, W>(costs, scale, behind, shares, [first, second], caps, Split::Even),
+                split => send_ahead::<S, W>(costs, scale, behind, shares, [first, second], caps, split),
             };
             if !IS_POTTS && is_inner[0] {
                 constants += penalty.send::<S>(way, strengths[0], first).wide();
@@ -176,12 +177,12 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
     constants
 }
 
-/// Replaces the two messages ahead of a pixel by its offers. On the way, one that may be below 0 lies half a word's
-/// range too high. The two add up to what the pixel has without them, so one mean and one difference make both.
+/// Replaces the two messages ahead of a pixel by its outgoing messages. On the way, one that may be below 0 lies half a
+/// word's range too high. The two add up to what the pixel has without them, so one mean and one difference make both.
 ///
 /// Where the number of vectors is a constant, the `shares` never leave the registers.
 #[inline(always)]
-fn offer<S: Simd, W: Word>(
+fn send_ahead<S: Simd, W: Word>(
     costs: &[Lanes<u16>],
     [clip, unit]: [W::In<S>; 2],
     behind: [&[Lanes<W>]; 2],
@@ -240,10 +241,10 @@ fn pass_plain<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way
                 if side.is_upright() { across } else { b - across }
             };
             let message = block.message_mut(pixel, side);
-            let offer: Vec<i64> =
+            let outgoing: Vec<i64> =
                 belief.iter().zip(message.as_flattened()).map(|(&b, m)| share(b) - m.wide()).collect();
-            let least = offer.iter().copied().min().unwrap_or(0);
-            for (message, cost) in message.as_flattened_mut().iter_mut().zip(offer) {
+            let least = outgoing.iter().copied().min().unwrap_or(0);
+            for (message, cost) in message.as_flattened_mut().iter_mut().zip(outgoing) {
                 *message = W::of((cost - least).min(units.penalty.cap(strength).wide()) as u32);
             }
             constants += least + if is_inner { penalty.send::<S>(way, strength, message).wide() } else { 0 };

@@ -7,7 +7,8 @@
 //! A(y) = min over x in S of  w * penalty(x, y) - m(x),        B(y) = the same over x not in S
 //! ```
 //!
-//! Taking `t` off `m` in all of `S` adds `t` to `A`. The second pixel then gains `t` in `S` and loses nothing elsewhere if
+//! Taking `t` off `m` in all of `S` adds `t` to `A`. The second pixel then gains `t` in `S` and loses nothing elsewhere
+//! if
 //!
 //! ```text
 //! -min over y not in S of (A - B)(y)  <=  t  <=  min over y in S of (B - A)(y)
@@ -20,7 +21,7 @@ use seamline_model::{LABELS_MAX, Label, Side};
 
 use super::block::{Block, way_out};
 use super::signed::{Edge, Mask, least, read, write};
-use super::{AlongSeams, Sheet};
+use super::{AlongSeams, Subproblem};
 use crate::network::Network;
 use crate::simd::{LANES, Simd, Word, vectorised};
 use crate::units::Units;
@@ -56,8 +57,8 @@ macro_rules! with_lanes {
     };
 }
 
-impl<W: Word> Sheet<'_, W> {
-    /// As [`Sheet::make_way`].
+impl<W: Word> Subproblem<'_, W> {
+    /// As [`Subproblem::make_way`].
     pub fn make_way_for_sets(&mut self) -> [i64; LABELS_MAX] {
         let (units, mut deficits) = (self.units, [0; LABELS_MAX]);
         vectorised!(units.isa, S => for index in self.awake() {
@@ -69,7 +70,7 @@ impl<W: Word> Sheet<'_, W> {
         deficits
     }
 
-    /// As [`Sheet::network`]. A set crosses only between blocks of the same palette, whose lanes mean the same.
+    /// As [`Subproblem::network`]. A set crosses only between blocks of the same palette, whose lanes mean the same.
     pub fn network_of_set(&mut self, set: &[Label]) -> ((Network, AlongSeams), Floors) {
         let (units, mut network) = (self.units, Network::new(self.rect.height, self.rect.width));
         let mut exits = Side::ALL.map(|side| vec![0; self.along(side).count()]);
@@ -85,7 +86,7 @@ impl<W: Word> Sheet<'_, W> {
         ((network, exits), floors)
     }
 
-    /// As [`Sheet::carry`].
+    /// As [`Subproblem::carry`].
     pub fn carry_set(&mut self, set: &[Label], networks: [&Network; 2], left: &AlongSeams, floors: &Floors) {
         vectorised!(self.units.isa, S => for block in &mut self.blocks {
             let Some(set) = Set::new(block, self.units, set) else { continue };

@@ -1,7 +1,7 @@
 //! Computes the engine's fingerprint: a hash of everything that this crate's programs are built from.
 //!
 //! That is the source of this crate and of the workspace's crates below it, the locked release of every library that
-//! they use, and the flags for C code. Nobody has to remember to raise a version, and a change that stays within the
+//! they use, the features chosen for those, and the flags for C code. Nobody has to remember to raise a version, and a change that stays within the
 //! cluster's runtime or the commands leaves the fingerprint as it is.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +26,7 @@ fn main() {
     let mut add = |text: &str| {
         hasher.update(&(text.len() as u64).to_le_bytes()).update(text.as_bytes());
     };
+    add(&read(&root.join("Cargo.toml")));
     add(&read(&root.join(".cargo/config.toml")));
     for name in needed_by(env!("CARGO_PKG_NAME"), &packages) {
         for package in &packages[name] {

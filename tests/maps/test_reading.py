@@ -199,6 +199,12 @@ def test_zarr_as_xarray_writes_it(tmp_path, version, encoding):
     assert_holes(grid(tmp_path, tmp_path / "a.zarr"), holes)
 
 
+@pytest.mark.parametrize("names", [{"x": "easting", "y": "v", "class": "class"}, {"y": "lat", "x": "u", "class": "k"}])
+def test_zarr_in_which_only_one_of_y_and_x_has_a_known_name(tmp_path, names):
+    rasters.as_xarray(SCORES).transpose(*names).rename(names).to_zarr(tmp_path / "a.zarr")
+    assert (grid(tmp_path, tmp_path / "a.zarr")[0] == steps(SCORES)).all()
+
+
 @pytest.mark.parametrize("version", [2, 3])
 def test_zarr_in_another_order_packed_and_among_other_variables(tmp_path, version):
     data = rasters.as_xarray(np.rint(SCORES * 64) / 64).transpose("x", "y", "class").expand_dims("time")

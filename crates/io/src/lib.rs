@@ -7,6 +7,7 @@ pub mod access;
 mod blob;
 mod folder;
 pub mod graph;
+pub mod memory;
 mod mosaic;
 mod npy;
 mod output;

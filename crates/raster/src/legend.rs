@@ -35,7 +35,8 @@ impl Legend {
         let place = Place::parse(name).map_err(InputError::Invalid)?;
         let text = place.text()?.ok_or_else(|| place.invalid("there is no such legend; check the name"))?;
         let fix = r##"write it as {"classes": [{"name": "oak", "color": "#1b7837", "group": "plants/trees"}, ...]}"##;
-        let legend: Legend = serde_json::from_slice(&text).map_err(|why| place.invalid(format!("{why}; {fix}")))?;
+        let legend: Legend =
+            serde_json::from_slice(&text.bytes).map_err(|why| place.invalid(format!("{why}; {fix}")))?;
         if legend.classes.len() != classes {
             let found = legend.classes.len();
             return Err(

@@ -1,6 +1,7 @@
 //! Bytes at an offset: all that the readers ask of the place where input is kept.
 
 mod cache;
+mod writes;
 
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
@@ -13,6 +14,7 @@ use seamline_model::InputError;
 
 use crate::access;
 use cache::Runs;
+use writes::Watch;
 
 /// The most that is fetched ahead of its use. Much more might be evicted again before it is read.
 const EXPECTED_BYTES_MAX: usize = 64 << 20;
@@ -88,16 +90,20 @@ impl Files for Directory {
             Err(error) => return Err(unreadable(&name, &error)),
         }
         let file = access::open(&path).map_err(|error| unreadable(&name, &error))?;
+        let watch = Watch::new(&file);
         let opened = file.metadata().map_err(|error| unreadable(&name, &error))?;
         cache::forbid_readahead(&file);
-        Ok(Some(Arc::new(OpenFile { name, file: file.into(), opened, is_cold: false.into() })))
+        Ok(Some(Arc::new(OpenFile { name, path, file: file.into(), opened, watch, is_cold: false.into() })))
     }
 }
 
 struct OpenFile {
     name: String,
+    path: PathBuf,
     file: Arc<File>,
     opened: Metadata,
+    /// `None` where the system has none to give.
+    watch: Option<Watch>,
     /// Whether a read has had to wait for the disk. Until then, hints would only cost time.
     is_cold: AtomicBool,
 }
@@ -144,10 +150,22 @@ impl Blob for OpenFile {
     }
 
     /// The change time moves at every write, replacement and removal, and unlike the other times it cannot be set back.
+    /// But `chmod`, `chown` and `ln` move it too, so it only says when to look closer.
     fn check_unchanged(&self) -> Result<(), InputError> {
-        let stamp = |file: &Metadata| (file.len(), file.ctime(), file.ctime_nsec(), file.mtime(), file.mtime_nsec());
+        let content = |file: &Metadata| (file.dev(), file.ino(), file.len(), file.mtime(), file.mtime_nsec());
+        let change_time = |file: &Metadata| (file.ctime(), file.ctime_nsec());
+        let attributes = |file: &Metadata| (file.mode(), file.uid(), file.gid(), file.nlink());
         let now = self.file.metadata().map_err(|error| unreadable(&self.name, &error))?;
-        if stamp(&now) == stamp(&self.opened) { Ok(()) } else { Err(changed(&self.name)) }
+        if content(&now) == content(&self.opened) && change_time(&now) == change_time(&self.opened) {
+            return Ok(());
+        }
+        let is_still_there = self.path.metadata().is_ok_and(|named| content(&named) == content(&self.opened));
+        let was_written = match &self.watch {
+            Some(watch) => watch.saw_a_write(),
+            // Nothing else would explain the change time.
+            None => attributes(&now) == attributes(&self.opened),
+        };
+        if is_still_there && !was_written { Ok(()) } else { Err(changed(&self.name)) }
     }
 }
 

@@ -35,8 +35,18 @@ pub struct Whole {
 impl Whole {
     /// Cuts it into tiles of at most `tile` variables, across few regions. Nothing else decides the tiles.
     pub fn cut(&self, tile: u64) -> MemoryGraph {
+        self.cut_within(tile, u64::MAX).expect("there is no limit")
+    }
+
+    /// The same, unless the pieces would not fit in `memory_bytes` beside the whole.
+    fn cut_within(&self, tile: u64, memory_bytes: u64) -> Result<MemoryGraph, InputError> {
         let tile_of = partition::partition(&self.graph, tile.clamp(1, self.graph.own as u64) as usize);
-        MemoryGraph::split(&self.name, &self.graph, self.fraction_bits, &tile_of)
+        let mut budget = Budget::new(memory_bytes);
+        MemoryGraph::try_split(&self.name, &self.graph, self.fraction_bits, &tile_of, |piece| {
+            let features = size_of_val(&piece.features.variables[..]) + size_of_val(&piece.features.regions[..]);
+            let bytes = piece.extent().bytes() + (size_of::<Piece>() + features) as u64;
+            budget.take(bytes, 1, || format!("{} in tiles of {tile} variables", self.name))
+        })
     }
 }
 

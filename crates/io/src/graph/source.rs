@@ -210,7 +210,7 @@ impl Held {
             true => read_uai(Path::new(&path), evidence.as_deref(), memory_bytes)?,
             false => chunks::read_whole(&path, memory_bytes)?,
         };
-        let (graph, mut hasher) = (whole.cut(tile), blake3::Hasher::new());
+        let (graph, mut hasher) = (whole.cut_within(tile, memory_bytes)?, blake3::Hasher::new());
         for piece in graph.pieces() {
             hasher.update(&postcard::to_stdvec(&**piece).expect("a piece can be encoded"));
         }

@@ -182,6 +182,8 @@ fn scope(tokens: &mut Tokens, factor: u64, sizes: &[u32], budget: &mut Budget) -
         format!("{}: the table of factor {factor}, with {entries} entries,", tokens.place())
     };
     budget.take(entries.saturating_add(arity + size_of::<Region>() as u64 / 4), size_of::<Score>(), what)?;
+    // No entry depends on a variable with one label. Without those, a scope is at most log2(entries) long.
+    scope.retain(|&variable| sizes[variable as usize] > 1);
     Ok(scope)
 }
 

@@ -6,8 +6,9 @@ use seamline_model::InputError;
 use super::Element;
 use crate::Blob;
 
-/// NumPy itself refuses longer headers.
+/// NumPy itself refuses longer headers, and more axes.
 const TEXT_BYTES_MAX: usize = 10_000;
+const AXES_MAX: usize = 64;
 
 pub struct Header {
     pub shape: Vec<u64>,
@@ -41,6 +42,9 @@ impl Header {
             return Err(not_numbers("records, or its header is damaged"));
         }
         let header = NpyHeader::from_reader(start).map_err(|_| damaged())?;
+        if header.shape().len() > AXES_MAX {
+            return Err(damaged());
+        }
         let DType::Plain(kind) = header.dtype() else { return Err(not_numbers("records")) };
         let element = Element::of(&kind).ok_or_else(|| not_numbers(&format!("values of type {kind}")))?;
 

@@ -1,7 +1,7 @@
 //! An input that changes under a job is named, whether it was open at the time or not.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -71,6 +71,32 @@ fn a_change_to_an_open_file_fails_the_next_read() {
         patch(&*grid, grid.shape().rect());
         change(&folder.path().join(name));
         assert_names(grid.read(grid.shape().rect(), &mut Patch::default()), name);
+    }
+}
+
+fn forbid_others(path: &Path) {
+    fs::set_permissions(path, fs::Permissions::from_mode(0o600)).unwrap();
+}
+
+fn link(path: &Path) {
+    fs::hard_link(path, path.with_extension("link")).unwrap();
+}
+
+#[test]
+fn new_permissions_and_links_are_no_change_and_hide_none() {
+    for (harmless, change) in
+        [forbid_others, link].into_iter().flat_map(|f| [poke, replace, poke_unseen].map(|g| (f, g)))
+    {
+        let folder = folder(1);
+        let (model, path) = (describe(&folder), folder.path().join("scores.npy"));
+        let grid = model.open(&Directory::new(folder.path())).unwrap();
+        harmless(&path);
+        patch(&*grid, grid.shape().rect());
+        model.open(&Directory::new(folder.path())).unwrap();
+        if cfg!(target_os = "linux") {
+            change(&path);
+            assert_names(grid.read(grid.shape().rect(), &mut Patch::default()), "scores.npy");
+        }
     }
 }
 

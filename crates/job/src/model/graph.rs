@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::packed::Packed;
-use super::weighted::read_text;
+use super::weighted::read_json;
 use crate::task::complete;
 use crate::{About, Form, Goal, Reading, Settings};
 
@@ -43,7 +43,7 @@ pub struct GraphSurvey {
 
 /// Reads a file of weights for region graphs.
 pub fn read_graph_weights(path: &Path) -> Result<GraphWeights, InputError> {
-    GraphWeights::from_json(&path.display().to_string(), read_text(path)?.as_bytes())
+    read_json(path, GraphWeights::from_json)
 }
 
 impl GraphModel {

@@ -1,9 +1,10 @@
 //! A grid that learned weights make of an image.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use seamline_io::{Directory, ImageFolder};
+use seamline_io::{Directory, ImageFolder, access, memory};
 use seamline_learn::Weights;
 use seamline_model::{Image, InputError, Shape};
 use seamline_raster::{Raster, with_holes};
@@ -36,19 +37,21 @@ pub enum ImageSource {
 
 /// Reads a weights file.
 pub fn read_weights(path: &Path) -> Result<Weights, InputError> {
-    Weights::from_json(&path.display().to_string(), read_text(path)?.as_bytes())
+    read_json(path, Weights::from_json)
 }
 
-pub(super) fn read_text(path: &Path) -> Result<String, InputError> {
-    const BYTES_MAX: u64 = 64 << 20;
-    seamline_io::access::open(path)
-        .and_then(|file| std::io::read_to_string(std::io::Read::take(file, BYTES_MAX)))
-        .map_err(|error| {
-            InputError::Unreadable(format!(
-                "{} cannot be read: {error}; give weights that `learn` wrote",
-                path.display()
-            ))
-        })
+/// Gives `parse` the name and the text of a weights file.
+pub(super) fn read_json<T>(path: &Path, parse: fn(&str, &[u8]) -> Result<T, InputError>) -> Result<T, InputError> {
+    let name = path.display().to_string();
+    let unreadable =
+        |error| InputError::Unreadable(format!("{name} cannot be read: {error}; give weights that `learn` wrote"));
+    let file = access::open(path).map_err(unreadable)?;
+    let size = file.metadata().map_err(unreadable)?.len();
+    let mut reservation = memory::reserve(size, &name)?;
+    let mut text = Vec::with_capacity(size as usize);
+    file.take(size).read_to_end(&mut text).map_err(unreadable)?;
+    reservation.grow(memory::parsed_bytes(&text), &name)?;
+    parse(&name, &text)
 }
 
 impl Weighted {

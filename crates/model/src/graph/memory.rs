@@ -1,5 +1,6 @@
 //! A graph that fits in memory, cut into pieces.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -29,8 +30,26 @@ pub struct MemoryGraph {
 impl MemoryGraph {
     /// Cuts a whole graph. `tile_of` has each variable's tile, and leaves out no tile below its largest.
     pub fn split(name: &str, whole: &Piece, fraction_bits: u32, tile_of: &[u32]) -> MemoryGraph {
+        let Ok(graph) = MemoryGraph::try_split(name, whole, fraction_bits, tile_of, |_| Ok::<(), Infallible>(()));
+        graph
+    }
+
+    /// The same, but `admit` sees each piece and may stop it. Every tile that a region touches gets a copy of it, so
+    /// the pieces can be far larger than the whole.
+    pub fn try_split<E>(
+        name: &str,
+        whole: &Piece,
+        fraction_bits: u32,
+        tile_of: &[u32],
+        mut admit: impl FnMut(&Piece) -> Result<(), E>,
+    ) -> Result<MemoryGraph, E> {
         let cutter = Cutter::new(whole, tile_of);
-        let mut pieces: Vec<Piece> = (0..cutter.own.len()).map(|tile| cutter.piece(tile)).collect();
+        let mut pieces = Vec::new();
+        for tile in 0..cutter.own.len() {
+            let piece = cutter.piece(tile);
+            admit(&piece)?;
+            pieces.push(piece);
+        }
         // Factors that were merged into one variable's scores had a higher ceiling than their sum has.
         pieces[0].ceiling += whole.ceiling - pieces.iter().map(|piece| piece.ceiling).sum::<i128>();
         let header = Header {
@@ -43,7 +62,7 @@ impl MemoryGraph {
             region_features: width(&whole.features.regions, whole.regions.len()) as u32,
             largest: pieces.iter().map(Piece::extent).fold(Extent::default(), Extent::max),
         };
-        MemoryGraph { name: name.to_owned(), header, pieces: pieces.into_iter().map(Arc::new).collect() }
+        Ok(MemoryGraph { name: name.to_owned(), header, pieces: pieces.into_iter().map(Arc::new).collect() })
     }
 
     /// Cuts a whole graph into runs of `tile` variables, whatever that does to the cut.

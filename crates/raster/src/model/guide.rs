@@ -4,7 +4,7 @@
 //! is `1 / (1 + d^2 / 4m)^2`: 1 for equal pixels, 0.64 for an ordinary pair, 0.02 across an edge five times as sharp.
 //! This is GrabCut's contrast term with a longer tail, and like it, it does not depend on the image's units.
 
-use seamline_io::{Size, access};
+use seamline_io::memory;
 use seamline_model::{Image, InputError, Patch, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +36,11 @@ impl Guide {
             Rect { top, left, height, width }
         };
         let windows: Vec<_> = rects::parts(extent, height, width).map(middle).collect();
-        let sums = side_by_side(&windows, readers(&raster)?, |&window| {
+        // The sample is read before any job is admitted.
+        let reader_bytes = raster.reading_bytes.saturating_add(raster.header.pixels_bytes(WINDOW * WINDOW));
+        let readers = (memory::allowance() / 2 / reader_bytes).clamp(1, READERS_MAX);
+        let _reservation = memory::reserve(readers * reader_bytes, raster.name())?;
+        let sums = side_by_side(&windows, readers as usize, |&window| {
             let mut pixels = Pixels::default();
             image.read(window, &mut pixels)?;
             let across = (1..window.area()).filter(|i| i % window.width != 0).map(|i| (i - 1, i));
@@ -64,20 +68,6 @@ impl Guide {
             (f64::from(strength) / (unlikeness * unlikeness) + 0.5) as u32
         });
         Ok(())
-    }
-}
-
-/// How many threads may read the sample. A node does that before the job is admitted, beside its other jobs.
-fn readers(raster: &Raster) -> Result<usize, InputError> {
-    let room = access::memory_bytes().map_or(u64::MAX, |bytes| bytes / 4);
-    match (room / raster.reading_bytes.max(1)).min(READERS_MAX) {
-        0 => Err(InputError::TooLarge(format!(
-            "a block of {} needs {} of memory, and a node spares {}; write it with smaller tiles",
-            raster.name(),
-            Size(raster.reading_bytes),
-            Size(room)
-        ))),
-        readers => Ok(readers as usize),
     }
 }
 

@@ -32,7 +32,10 @@ const FRACTION_BITS_MAX: u32 = 8;
 const EDGE_STEPS_WANTED: f64 = 1800.0;
 
 /// An image is read in stripes of about this many values, which stay in the processor's cache.
-const STRIPE_VALUES: usize = 1 << 16;
+pub(crate) const STRIPE_VALUES: usize = 1 << 16;
+
+/// The solvers ask for no more pixels at a time than about this.
+const PATCH_PIXELS: usize = 1 << 14;
 
 /// What the bands of a raster hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,7 +119,9 @@ impl Scored {
 
     /// The memory that reading takes on each thread.
     pub fn reading_bytes(&self) -> u64 {
-        self.rasters().map(|raster| raster.reading_bytes).max().unwrap_or(0) + 16 * STRIPE_VALUES as u64
+        let guide = self.guide.as_ref().map_or(0, |guide| guide.raster.header.pixels_bytes(PATCH_PIXELS));
+        let decoding = self.rasters().map(|raster| raster.reading_bytes).max().unwrap_or(0);
+        decoding.saturating_add(guide + 16 * STRIPE_VALUES as u64)
     }
 
     /// Opens the model, whose rasters must be as they were.

@@ -4,6 +4,7 @@ mod object;
 mod remote;
 mod store;
 
+use std::borrow::Cow;
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -11,15 +12,20 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use seamline_io::{Directory, Files, Size, access};
+use seamline_io::memory::{self, Reservation};
+use seamline_io::{Directory, Files, access};
 use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use object::{Object, ReadAt, Stamp};
-use remote::Remote;
+use remote::{Remote, Whole};
 
-/// A legend, a VRT or a Zarr's metadata is held whole, and anybody can give an image such a name.
-const TEXT_BYTES_MAX: u64 = 256 << 20;
+/// A file that is held whole, such as a legend or a Zarr's metadata.
+pub(crate) struct Text {
+    pub bytes: Bytes,
+    /// Enough for the bytes, and for what a parser makes of them.
+    pub reservation: Reservation,
+}
 
 /// Nanoseconds since 1970, by the clock of whoever keeps the file.
 pub(crate) type Moment = i64;
@@ -122,12 +128,14 @@ impl Place {
     }
 
     /// The [text](Place::text) of a file that is only looked for.
-    pub fn sidecar_text(&self) -> Result<Option<String>, InputError> {
-        let text = match self {
-            Place::Path(_) => self.text()?,
-            Place::Url(url) => self.look_for(url, |remote| remote.get(TEXT_BYTES_MAX))?.map(|(text, _)| text),
-        };
-        Ok(text.map(|text| String::from_utf8_lossy(&text).into_owned()))
+    pub fn sidecar_text(&self) -> Result<Option<Text>, InputError> {
+        match self {
+            Place::Path(_) => self.text(),
+            Place::Url(url) => {
+                let found = self.look_for(url, |remote| remote.get(self.room_for_text()))?;
+                found.transpose()?.map(|(bytes, _, reservation)| self.make_text(bytes, reservation)).transpose()
+            }
+        }
     }
 
     /// To those who may not list it, a store says "denied" of what it does not have. Our own refusal is still an error.
@@ -143,21 +151,33 @@ impl Place {
     }
 
     /// The whole of a file that describes others.
-    pub fn text(&self) -> Result<Option<Bytes>, InputError> {
-        Ok(self.get(TEXT_BYTES_MAX)?.map(|(text, _)| text))
+    pub fn text(&self) -> Result<Option<Text>, InputError> {
+        let found = self.get(self.room_for_text())?;
+        found.map(|(bytes, _, reservation)| self.make_text(bytes, reservation)).transpose()
     }
 
-    /// The whole file and when it was written, in one request.
-    pub fn get(&self, bytes_max: u64) -> Result<Option<(Bytes, Moment)>, InputError> {
-        let too_large = || self.invalid(format!("it is larger than {}; is it what its name says?", Size(bytes_max)));
+    fn room_for_text(&self) -> impl FnOnce(u64) -> Result<Reservation, InputError> {
+        let place = self.clone();
+        move |size| memory::reserve(size, place)
+    }
+
+    fn make_text(&self, bytes: Bytes, mut reservation: Reservation) -> Result<Text, InputError> {
+        reservation.grow(memory::parsed_bytes(&bytes), self)?;
+        Ok(Text { bytes, reservation })
+    }
+
+    /// The whole file and when it was written, in one request, and what `admit` gave for its size.
+    pub fn get<T>(&self, admit: impl FnOnce(u64) -> Result<T, InputError>) -> Result<Option<Whole<T>>, InputError> {
         match self {
-            Place::Path(_) => match self.open()? {
-                Some(file) if file.size() > bytes_max => Err(too_large()),
-                file => file.map(|file| Ok((file.read(0..file.size())?, file.modified()))).transpose(),
-            },
-            Place::Url(url) => Remote::to_read(url)
-                .and_then(|remote| remote.get(bytes_max))
-                .map_err(|why| if why.kind() == ErrorKind::FileTooLarge { too_large() } else { self.unreadable(why) }),
+            Place::Path(_) => {
+                let Some(file) = self.open()? else { return Ok(None) };
+                let admitted = admit(file.size())?;
+                Ok(Some((file.read(0..file.size())?, file.modified(), admitted)))
+            }
+            Place::Url(url) => {
+                let found = Remote::to_read(url).and_then(|remote| remote.get(admit));
+                found.map_err(|why| self.unreadable(why))?.transpose()
+            }
         }
     }
 
@@ -179,7 +199,8 @@ impl Place {
 
     /// The folders that the page of this one links to, as the index of any usual web server does.
     pub fn linked_folders(&self) -> Result<Vec<String>, InputError> {
-        let page = self.sidecar_text()?.unwrap_or_default();
+        let Some(page) = self.sidecar_text()? else { return Ok(Vec::new()) };
+        let page = page.as_str();
         let names = page.split("href=\"").skip(1).filter_map(|rest| rest.split_once('"')?.0.strip_suffix('/'));
         let names = names.map(|name| name.trim_start_matches("./"));
         Ok(names
@@ -239,6 +260,13 @@ impl Place {
     /// Removes those objects under a folder of a store whose relative paths are picked.
     pub fn remove_where(&self, is_picked: impl Fn(&str) -> bool + Send + 'static) -> io::Result<()> {
         Remote::to_write(&self.to_string())?.remove_where(is_picked)
+    }
+}
+
+impl Text {
+    /// What is not UTF-8 is replaced.
+    pub fn as_str(&self) -> Cow<'_, str> {
+        String::from_utf8_lossy(&self.bytes)
     }
 }
 

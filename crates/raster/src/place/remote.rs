@@ -22,6 +22,9 @@ const REQUESTS_MAX: usize = 8;
 /// The first parts of an upload. S3 takes 10,000 parts, so later ones are larger.
 const PART_BYTES: u64 = 8 << 20;
 
+/// A file's bytes, when it was written, and whatever made room for it.
+pub(super) type Whole<T> = (Bytes, Moment, T);
+
 /// A file or a folder in a store, which this process is allowed to use.
 #[derive(Clone)]
 pub(super) struct Remote {
@@ -72,19 +75,17 @@ impl Remote {
         receiver.recv().map_err(|_| io::Error::other("the store's answer made no sense"))?.map_err(explain)
     }
 
-    pub fn get(&self, bytes_max: u64) -> io::Result<Option<(Bytes, Moment)>> {
-        let found = self.run(|it| async move {
-            let answer = it.store.get(&it.key).await?;
-            let modified = modified(&answer.meta);
-            if answer.meta.size > bytes_max {
-                return Ok(Err(ErrorKind::FileTooLarge.into()));
-            }
-            Ok(Ok((answer.bytes().await?, modified)))
-        });
-        found
-            .flatten()
-            .map(Some)
-            .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(None) } else { Err(error) })
+    /// The whole file, if `admit` accepts its size.
+    pub fn get<T, E>(&self, admit: impl FnOnce(u64) -> Result<T, E>) -> io::Result<Option<Result<Whole<T>, E>>> {
+        let answer = match self.run(|it| async move { it.store.get(&it.key).await }) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            answer => answer?,
+        };
+        let modified = modified(&answer.meta);
+        match admit(answer.meta.size) {
+            Ok(admitted) => Ok(Some(Ok((self.run(|_| answer.bytes())?, modified, admitted)))),
+            Err(refusal) => Ok(Some(Err(refusal))),
+        }
     }
 
     /// Each range, and the version of the file that it came from.

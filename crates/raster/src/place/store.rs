@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
+use futures_util::TryStreamExt;
 use ini::Ini;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{
@@ -21,6 +22,8 @@ use seamline_io::access;
 /// A store that says nothing for this long is asked again, unless `SEAMLINE_STORE_TIMEOUT` gives other seconds.
 const SILENCE_SECONDS: f64 = 10.0;
 const SHORT_BYTES_MAX: u64 = 1 << 20;
+/// No memory can be set aside for an answer that gives no length, such as a listing.
+const UNDECLARED_BYTES_MAX: usize = 8 << 20;
 const REDIRECTS_MAX: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -137,7 +140,14 @@ impl HttpService for Connector {
             return Ok(answer);
         }
         let (mut head, body) = answer.into_parts();
-        let body = body.bytes().await.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, error))?;
+        let (mut parts, mut body) = (body.bytes_stream(), Vec::new());
+        while let Some(part) = parts.try_next().await.map_err(|it| HttpError::new(HttpErrorKind::Interrupted, it))? {
+            body.extend_from_slice(&part);
+            if body.len() > UNDECLARED_BYTES_MAX {
+                let why = io::Error::other("the server sends a long answer without saying how long");
+                return Err(HttpError::new(HttpErrorKind::Unknown, why));
+            }
+        }
         // `object_store` insists on a length, which a server need not give for what it makes up, such as an index.
         head.headers.entry(CONTENT_LENGTH).or_insert(body.len().into());
         Ok(HttpResponse::from_parts(head, body.into()))

@@ -11,6 +11,7 @@ use crate::rects;
 /// A block must be decoded whole, so one that is larger than this is refused.
 pub(super) const BLOCK_BYTES_MAX: u64 = 2 << 30;
 
+/// Also the least room that a block takes in the scratch space, which bounds how many that must keep track of.
 const KEPT_AT_ONCE: usize = 256 << 10;
 
 /// How a raster is cut.
@@ -135,7 +136,8 @@ impl<D: Decoder> Blocks<D> {
                     file.read_runs(offset, 0, into.len(), into)
                 })?;
             } else {
-                let kept = self.corner.block(number, block.area() * pixel_bytes, |kept| self.keep(block, kept))?;
+                let room = (block.area() * pixel_bytes).max(KEPT_AT_ONCE);
+                let kept = self.corner.block(number, room, |kept| self.keep(block, kept))?;
                 read_rows(&|y, into| kept.read_at((rects::index(block, y, part.left) * pixel_bytes) as u64, into))?;
             }
         }

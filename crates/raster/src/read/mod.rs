@@ -145,6 +145,11 @@ impl Header {
         Err(place.invalid(format!("it has {height} rows, {width} columns and {bands} bands; {limits}")))
     }
 
+    /// The memory that it takes to read so many pixels as floats.
+    pub(crate) fn pixels_bytes(&self, pixels: usize) -> u64 {
+        (pixels * self.bands * size_of::<f32>()) as u64
+    }
+
     pub(crate) fn extent(&self) -> Rect {
         Rect { top: 0, left: 0, height: self.height as usize, width: self.width as usize }
     }
@@ -162,6 +167,8 @@ impl Source {
         });
         let mut source = match source {
             Err(InputError::Invalid(_)) if version.is_some() => return Err(place.changed()),
+            // It was opened once, so what stops it now is this machine's trouble.
+            Err(InputError::TooLarge(why)) if version.is_some() => return Err(InputError::Unreadable(why)),
             source => source?,
         };
         source.header.is_whole &= source.scales.iter().all(|&scale| scale == [1.0, 0.0]);

@@ -30,6 +30,7 @@ pub(super) fn is_picture(place: &Place) -> bool {
 
 pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
     let object = Arc::new(place.open()?.ok_or_else(|| Version::missing(place, known))?);
+    let _reservation = seamline_io::memory::reserve(2 * object.size().min(HEAD_BYTES), place)?;
     let head = object.read(0..object.size().min(HEAD_BYTES))?;
     let layout = layout(&head).map_err(|why| damaged(place, &*why))?.check(place)?;
     // Only grey with alpha has two bands.
@@ -58,7 +59,10 @@ fn damaged(place: &Place, why: &dyn Error) -> InputError {
 
 /// A palette's indices are left as they are, as GDAL leaves them: in a picture of pins they are the classes.
 fn png(file: &[u8]) -> Option<Outcome<png::Reader<Cursor<&[u8]>>>> {
-    file.starts_with(b"\x89PNG").then(|| Ok(png::Decoder::new(Cursor::new(file)).read_info()?))
+    let mut decoder = png::Decoder::new_with_limits(Cursor::new(file), png::Limits { bytes: HEAD_BYTES as usize });
+    decoder.set_ignore_text_chunk(true);
+    decoder.set_ignore_iccp_chunk(true);
+    file.starts_with(b"\x89PNG").then(|| Ok(decoder.read_info()?))
 }
 
 fn layout(head: &[u8]) -> Outcome<Layout> {

@@ -8,11 +8,11 @@
 //!
 //! As in GDAL, a file of such a name that is plainly something else is passed over.
 
-use roxmltree::{Document, Node};
+use roxmltree::Node;
 use seamline_model::InputError;
 use serde::Serialize;
 
-use super::xml::{children, number, numbers, text_of};
+use super::xml::{children, document, number, numbers, text_of};
 use crate::Georef;
 use crate::place::Place;
 
@@ -39,8 +39,8 @@ impl Notes {
     /// Takes in what lies beside the raster at `place`.
     pub fn with_sidecars(mut self, place: &Place) -> Result<Notes, InputError> {
         let auxiliary = place.with_suffix(".aux.xml");
-        if let Some(text) = auxiliary.sidecar_text()?.filter(|text| text.contains("<PAMDataset")) {
-            self.overrule(&text).map_err(|why| auxiliary.invalid(format!("{why}; mend it or remove it")))?;
+        if let Some(text) = auxiliary.sidecar_text()?.filter(|text| text.as_str().contains("<PAMDataset")) {
+            self.overrule(&text.as_str()).map_err(|why| auxiliary.invalid(format!("{why}; mend it or remove it")))?;
         }
         if self.georef.transform.is_none() {
             self.georef.transform = transform_beside(place)?;
@@ -49,7 +49,7 @@ impl Notes {
     }
 
     fn overrule(&mut self, text: &str) -> Result<(), String> {
-        let document = Document::parse(text).map_err(|error| format!("it is not XML ({error})"))?;
+        let document = document(text)?;
         let root = document.root_element();
         if let Some(crs) = text_of(root, "SRS").or_else(|| crs_of_arcgis(root)) {
             (self.georef.crs, self.georef.keys) = (Some(crs.to_owned()), None);
@@ -109,10 +109,11 @@ fn transform_beside(place: &Place) -> Result<Option<[f64; 6]>, InputError> {
     for file in world_files(place) {
         let Some(text) = file.sidecar_text()? else { continue };
         // Some programs write the decimal comma of their country.
-        let values = text.split_whitespace().map_while(|word| word.replace(',', ".").parse().ok());
+        let text = text.as_str();
+        let values = text.split_whitespace().take(6).map_while(|word| word.replace(',', ".").parse().ok());
         match values.collect::<Vec<f64>>()[..] {
             [] => continue,
-            [a, d, b, e, x, y, ..] => return Ok(Some([x - 0.5 * a - 0.5 * b, a, b, y - 0.5 * d - 0.5 * e, d, e])),
+            [a, d, b, e, x, y] => return Ok(Some([x - 0.5 * a - 0.5 * b, a, b, y - 0.5 * d - 0.5 * e, d, e])),
             _ => return Err(file.invalid("a world file has six numbers; mend it or remove it")),
         }
     }

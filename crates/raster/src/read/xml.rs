@@ -2,7 +2,32 @@
 
 use std::str::FromStr;
 
-use roxmltree::Node;
+use quick_xml::events::Event;
+use roxmltree::{Document, Node};
+
+const DEPTH_MAX: usize = 64;
+const NAMESPACES_MAX: usize = 32;
+
+/// The parser recurses into each element, and copies all the namespaces in scope for each that declares one. So both
+/// are limited first, which leaves its memory in proportion to the text.
+pub(super) fn document(text: &str) -> Result<Document<'_>, String> {
+    let not_xml = |error: &dyn std::fmt::Display| format!("it is not XML ({error})");
+    let (mut reader, mut namespaces) = (quick_xml::Reader::from_str(text), Vec::new());
+    loop {
+        let event = reader.read_event().map_err(|error| not_xml(&error))?;
+        if let Event::Start(tag) | Event::Empty(tag) = &event {
+            namespaces.push(tag.windows(5).filter(|word| word == b"xmlns").count());
+            if namespaces.len() > DEPTH_MAX || namespaces.iter().sum::<usize>() > NAMESPACES_MAX {
+                return Err("its elements lie too deep in each other, or have too many namespaces".into());
+            }
+        }
+        match event {
+            Event::End(_) | Event::Empty(_) => drop(namespaces.pop()),
+            Event::Eof => return Document::parse(text).map_err(|error| not_xml(&error)),
+            _ => {}
+        }
+    }
+}
 
 pub(super) fn children<'a, 'x>(node: Node<'a, 'x>, tag: &str) -> impl Iterator<Item = Node<'a, 'x>> {
     node.children().filter(move |child| child.has_tag_name(tag))

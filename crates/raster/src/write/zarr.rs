@@ -86,7 +86,7 @@ impl Chunks {
 /// To replace a store is to remove a whole folder, so it must be one of our own results, or what is left of one.
 pub(super) fn check_replaceable(place: &Place) -> Result<(), String> {
     let attributes = place.join(".zattrs").text().map_err(|error| error.to_string())?;
-    let attributes = attributes.and_then(|text| serde_json::from_slice::<Value>(&text).ok());
+    let attributes = attributes.and_then(|text| serde_json::from_slice::<Value>(&text.bytes).ok());
     let is_ours = attributes.is_some_and(|attributes| attributes.get(PROVENANCE).is_some());
     let is_taken = match place {
         Place::Path(path) => path.read_dir().map_or(path.exists(), |mut entries| entries.next().is_some()),

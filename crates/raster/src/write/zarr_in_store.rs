@@ -25,7 +25,7 @@ fn own_chunks(output: &Output) -> impl Fn(&str) -> bool + use<> {
 /// The metadata of the result that is there, by file.
 fn published(output: &Output) -> io::Result<Option<Value>> {
     let text = output.place.join(".zmetadata").text().map_err(io::Error::other)?;
-    Ok(text.and_then(|text| serde_json::from_slice::<Value>(&text).ok()?.get("metadata").cloned()))
+    Ok(text.and_then(|text| serde_json::from_slice::<Value>(&text.bytes).ok()?.get("metadata").cloned()))
 }
 
 /// Chooses the names of the chunks, and stops any earlier attempt by taking its marker.

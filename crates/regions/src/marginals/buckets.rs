@@ -56,7 +56,9 @@ impl Buckets {
             waiting.entry(turn(item.scope[item.scope.len() - 1])).or_default().push(item);
         };
         for (i, region) in piece.regions.iter().enumerate().filter(|(_, region)| region.owner == piece.tile) {
-            let is_closed = !matches!(region.table, Table::Dense(_)) && size(&region.scope) > tabulated_max;
+            // Variables with one label add nothing to a table's size, but eliminating them takes a cluster each.
+            let is_large = size(&region.scope) > tabulated_max || region.scope.len() > usize::BITS as usize;
+            let is_closed = !matches!(region.table, Table::Dense(_)) && is_large;
             if is_closed && matches!(region.table, Table::Robust { .. }) {
                 stars.push(i);
             } else {

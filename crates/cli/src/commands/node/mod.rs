@@ -74,6 +74,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let node = node_config(&arguments)?;
     let etcd = etcd_config(&arguments, &node)?;
     let credentials = confine(&arguments)?;
+    let _limit = seamline_io::memory::Limit::new(node.memory_bytes);
     crate::allocator::keep_within(node.memory_bytes);
     if arguments.until_stdin_closes {
         std::thread::spawn(|| {

@@ -125,6 +125,7 @@ impl<Named: clap::Args + Into<Files>, Answer: clap::Args + Serialize> Arguments<
 
 fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(), Failure> {
     let (start, memory) = (Instant::now(), flags.resources.memory());
+    let _limit = seamline_io::memory::Limit::new(memory.0);
     let reading = Reading { memory_bytes: Some(memory.0), ..flags.reading.clone() };
     let model = describe(&files.model, &reading, goal, &settings)?;
     let task = Task::checked(goal, &settings, &model)?;

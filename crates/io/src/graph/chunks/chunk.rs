@@ -8,6 +8,7 @@ use seamline_model::InputError;
 use super::column::{Column, Rule};
 use super::npz;
 use crate::Blob;
+use crate::graph::Budget;
 use crate::npy::Array;
 
 /// In a shape that is asked for, any length from 1.
@@ -70,11 +71,16 @@ impl Unclaimed<'_> {
 
 impl Chunk {
     /// Reads the headers and the variables' numbers.
-    pub fn open(index: u32, file: Arc<dyn Blob>) -> Result<Chunk, InputError> {
+    pub fn open(index: u32, file: Arc<dyn Blob>, budget: &Budget) -> Result<Chunk, InputError> {
         let mut rest = Unclaimed { file: file.name(), arrays: npz::arrays(&file)? };
+        // Any array may be read whole, and all pass through doubles.
+        let values = |array: &Array| array.shape().iter().fold(1u64, |values, &length| values.saturating_mul(length));
+        let largest = rest.arrays.values().map(values).max().unwrap_or(0);
+        budget.clone().take(largest, size_of::<f64>(), || file.name().to_owned())?;
         let lengths = ["variables", "scores", "labels", "features"].map(|name| rest.arrays.get(name)?.shape().first());
         let count = lengths.into_iter().flatten().next().copied().filter(|&count| (1..=file.size()).contains(&count));
         let count = count.ok_or_else(|| rest.invalid("it has no variables"))?;
+        budget.clone().take(count, size_of::<f64>(), || file.name().to_owned())?;
         let numbers = match rest.take("variables", &[count], Rule::Index)? {
             Some(column) => rising(&column, count as usize)?,
             None => (0..count as u32).collect(),

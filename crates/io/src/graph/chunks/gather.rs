@@ -10,11 +10,13 @@ use seamline_model::{InputError, TileId};
 use super::choose::{Chosen, Selection, choose, sorted};
 use super::chunk::{Chunk, Tables};
 use super::column::{Column, read_optional};
+use crate::graph::Budget;
 use crate::graph::fixed::round_up;
 
 /// A piece in the making.
 struct Gathering<'a> {
     header: &'a Header,
+    budget: Budget,
     piece: Piece,
     /// The numbers of the piece's own variables, and of its ghosts.
     numbers: [Vec<u32>; 2],
@@ -23,7 +25,12 @@ struct Gathering<'a> {
 }
 
 /// The piece of `tile`, given its chunk among those of its neighbours; or, without a tile, all the chunks as one.
-pub fn gather(chunks: &[Arc<Chunk>], tile: Option<TileId>, header: &Header) -> Result<Piece, InputError> {
+pub fn gather(
+    chunks: &[Arc<Chunk>],
+    tile: Option<TileId>,
+    header: &Header,
+    budget: Budget,
+) -> Result<Piece, InputError> {
     let is_own = |chunk: &&Arc<Chunk>| tile.is_none_or(|tile| tile.0 == chunk.index);
     let own = sorted(chunks.iter().filter(is_own).flat_map(|chunk| chunk.numbers.iter().copied()));
     let selections = choose(chunks, &own)?;
@@ -31,7 +38,14 @@ pub fn gather(chunks: &[Arc<Chunk>], tile: Option<TileId>, header: &Header) -> R
     let ghosts = sorted(mentioned.filter(|number| own.binary_search(number).is_err()));
 
     let piece = Piece { tile: tile.unwrap_or_default(), own: own.len(), ..Piece::default() };
-    let mut gathering = Gathering { header, piece, numbers: [own, ghosts], is_whole: tile.is_none() };
+    let mut gathering = Gathering { header, budget, piece, numbers: [own, ghosts], is_whole: tile.is_none() };
+    // Features that a file lacks are zeros, so these need not be in any file.
+    let regions: usize = selections.iter().map(|group| group.rows.len()).sum();
+    let features = [(gathering.piece.own, header.variable_features), (regions, header.region_features)];
+    for (rows, width) in features {
+        let what = || format!("the features of {}", chunks[0].file.name());
+        gathering.budget.take(rows as u64 * u64::from(width), size_of::<f32>(), what)?;
+    }
     gathering.add_variables(chunks)?;
     gathering.add_scores(chunks.iter().filter(is_own))?;
     selections.iter().try_for_each(|group| gathering.add_regions(group))?;
@@ -168,7 +182,12 @@ impl Gathering<'_> {
                 let why = format_args!("has shape {room:?}, but region {} has label counts {sizes:?}", rows[at]);
                 return Err(tables.invalid(which(at), why));
             }
-            let table = made.entry((which(at), sizes)).or_insert_with_key(|(which, sizes)| {
+            let key = (which(at), sizes);
+            if !made.contains_key(&key) {
+                self.budget
+                    .take(key.1.iter().product(), size_of::<Score>(), || tables.array.blob().name().to_owned())?;
+            }
+            let table = made.entry(key).or_insert_with_key(|(which, sizes)| {
                 let values = &values[wanted.partition_point(|&it| (it as usize) < *which) * tables.width()..];
                 let entries: Vec<Score> =
                     corner(sizes, room).map(|at| round_up(values[at], self.header.fraction_bits)).collect();

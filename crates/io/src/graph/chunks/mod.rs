@@ -49,6 +49,8 @@ pub struct Chunks {
 /// The chunks as a graph.
 struct Reader {
     chunks: Chunks,
+    /// For one piece.
+    budget: Budget,
     /// Those opened last, newest first.
     open: Mutex<VecDeque<Arc<Chunk>>>,
 }
@@ -89,10 +91,11 @@ pub fn count(path: &str) -> Result<u32, InputError> {
 pub fn read_whole(path: &str, memory_bytes: u64) -> Result<Whole, InputError> {
     let mut graph = Chunks::survey(path, memory_bytes, true)?;
     graph.header.tiles = 1;
+    let budget = Budget::new(memory_bytes);
     let chunks = (0..graph.stamps.len() as u32)
-        .map(|index| graph.open_chunk(index).map(Arc::new))
+        .map(|index| graph.open_chunk(index, &budget).map(Arc::new))
         .collect::<Result<Vec<_>, _>>()?;
-    let whole = gather::gather(&chunks, None, &graph.header);
+    let whole = gather::gather(&chunks, None, &graph.header, budget);
     chunks.iter().try_for_each(|chunk| chunk.file.check_unchanged())?;
     Ok(Whole { name: graph.path, graph: whole?, fraction_bits: graph.header.fraction_bits })
 }
@@ -100,7 +103,8 @@ pub fn read_whole(path: &str, memory_bytes: u64) -> Result<Whole, InputError> {
 impl Chunks {
     /// Checks everything, with one chunk and its neighbours in memory at a time.
     pub fn describe(path: &str, memory_bytes: u64) -> Result<Chunks, InputError> {
-        let mut reader = Reader { chunks: Chunks::survey(path, memory_bytes, false)?, open: Mutex::default() };
+        let chunks = Chunks::survey(path, memory_bytes, false)?;
+        let mut reader = Reader { chunks, budget: Budget::new(memory_bytes), open: Mutex::default() };
         for tile in (0..reader.chunks.header.tiles).map(TileId) {
             reader.chunks.header.largest = reader.chunks.header.largest.max(reader.gather(tile)?.extent());
         }
@@ -112,7 +116,7 @@ impl Chunks {
         let stamps = (0..count(path)?).map(|index| stamp(&*open_file(path, &file_name(index))?));
         let stamps: Vec<u32> = stamps.collect::<Result<_, _>>()?;
         let mut graph = Chunks { path: path.to_owned(), header: Header::default(), seams: Seams::default(), stamps };
-        let (chunks, open) = (graph.stamps.len() as u32, |index| graph.open_chunk(index));
+        let (chunks, open) = (graph.stamps.len() as u32, |index| graph.open_chunk(index, &Budget::new(memory_bytes)));
         (graph.header, graph.seams) = survey::survey(chunks, open, &mut Budget::new(memory_bytes), is_whole)?;
         Ok(graph)
     }
@@ -123,17 +127,18 @@ impl Chunks {
         if tiles == 0 || self.seams.tiles() != tiles || self.stamps.len() != tiles as usize {
             return Err(InputError::Invalid(format!("the description of {} is damaged; submit it again", self.path)));
         }
-        self.open_chunk(tiles - 1)?;
-        Ok(Arc::new(Reader { chunks: self.clone(), open: Mutex::default() }))
+        let budget = Budget::new(crate::access::memory_bytes().unwrap_or(u64::MAX));
+        self.open_chunk(tiles - 1, &budget)?;
+        Ok(Arc::new(Reader { chunks: self.clone(), budget, open: Mutex::default() }))
     }
 
-    fn open_chunk(&self, index: u32) -> Result<Chunk, InputError> {
+    fn open_chunk(&self, index: u32, budget: &Budget) -> Result<Chunk, InputError> {
         let file = open_file(&self.path, &file_name(index))?;
         if stamp(&*file)? != self.stamps[index as usize] {
             let fix = "start a new job; if this is a copy, make it with its times (cp -p, rsync -a)";
             return Err(InputError::Changed(format!("{} has changed since the job began; {fix}", file.name())));
         }
-        Chunk::open(index, file)
+        Chunk::open(index, file, budget)
     }
 }
 
@@ -142,7 +147,7 @@ impl Reader {
         if let Some(chunk) = self.open.lock().unwrap().iter().find(|chunk| chunk.index == index) {
             return Ok(chunk.clone());
         }
-        let chunk = Arc::new(self.chunks.open_chunk(index)?);
+        let chunk = Arc::new(self.chunks.open_chunk(index, &self.budget)?);
         let mut open = self.open.lock().unwrap();
         open.truncate(OPEN_MAX - 1);
         open.push_front(chunk.clone());
@@ -153,7 +158,7 @@ impl Reader {
         let mut near = [self.chunks.seams.of(tile), &[tile]].concat();
         near.sort_unstable();
         let chunks = near.iter().map(|near| self.chunk(near.0)).collect::<Result<Vec<_>, _>>()?;
-        let piece = gather::gather(&chunks, Some(tile), &self.chunks.header);
+        let piece = gather::gather(&chunks, Some(tile), &self.chunks.header, self.budget.clone());
         chunks.iter().try_for_each(|chunk| chunk.file.check_unchanged())?;
         piece
     }

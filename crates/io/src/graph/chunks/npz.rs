@@ -10,12 +10,15 @@ use zip::{CompressionMethod, ZipArchive};
 use crate::Blob;
 use crate::npy::Array;
 
+/// The list of arrays is held whole. This is enough for thousands of them.
+const DIRECTORY_BYTES_MAX: u64 = 4 << 20;
+
 /// Opens each array in `file`, by its name without `.npy`.
 pub fn arrays(file: &Arc<dyn Blob>) -> Result<BTreeMap<String, Array>, InputError> {
     let invalid = |why: &dyn std::fmt::Display| {
         InputError::Invalid(format!("{}: {why}; write it with numpy.savez, not savez_compressed", file.name()))
     };
-    let reader = BufReader::with_capacity(1024, Cursor { blob: &**file, at: 0 });
+    let reader = BufReader::with_capacity(1024, Cursor { blob: &**file, at: 0, bytes_read: 0 });
     let mut archive = ZipArchive::new(reader).map_err(|error| invalid(&error))?;
     let mut arrays = BTreeMap::new();
     for index in 0..archive.len() {
@@ -58,11 +61,16 @@ impl Blob for Member {
 struct Cursor<'a> {
     blob: &'a dyn Blob,
     at: u64,
+    bytes_read: u64,
 }
 
 impl Read for Cursor<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let count = self.blob.size().saturating_sub(self.at).min(into.len() as u64);
+        self.bytes_read += count;
+        if self.bytes_read > DIRECTORY_BYTES_MAX {
+            return Err(io::Error::other("its list of arrays is damaged or far too long"));
+        }
         if count > 0 {
             self.blob.read_at(self.at, &mut into[..count as usize]).map_err(io::Error::other)?;
         }

@@ -37,11 +37,18 @@ pub fn survey(
     budget.take(header.variables.div_ceil(Budget::COPIES as u64), 4, || "the index of the variables".to_owned())?;
     let mut chunk_of = vec![NO_CHUNK; header.variables as usize];
     (0..chunks).try_for_each(|index| claim_variables(&open(index)?, &mut chunk_of))?;
-    let mut pairs = Vec::new();
+    let mut pairs = BTreeSet::new();
     for index in 0..chunks {
-        pairs.extend(seams_of(&open(index)?, &chunk_of)?);
+        let chunk = open(index)?;
+        for span in spans_of(&chunk, &chunk_of)? {
+            for pair in span.iter().flat_map(|&one| span.iter().map(move |&other| (one, other))) {
+                if pairs.insert(pair) {
+                    budget.take(1, size_of::<(u64, u64)>(), || format!("the seams of {}", chunk.file.name()))?;
+                }
+            }
+        }
     }
-    Ok((header, Seams::new(chunks, pairs)))
+    Ok((header, Seams::new(chunks, Vec::from_iter(pairs))))
 }
 
 fn measure(chunk: &Chunk, header: &mut Header, budget: &mut Budget) -> Result<(), InputError> {
@@ -50,6 +57,8 @@ fn measure(chunk: &Chunk, header: &mut Header, budget: &mut Budget) -> Result<()
     budget.take(sizes.iter().map(|&size| u64::from(size)).sum(), size_of::<Score>(), what)?;
     budget.take(sizes.len() as u64, size_of::<Variable>(), what)?;
     budget.take(chunk.groups.iter().map(|group| group.scopes.len() as u64).sum(), 2 * size_of::<Region>(), what)?;
+    let lists = chunk.groups.iter().flat_map(|group| group.children.iter().chain([&group.scopes]));
+    budget.take(lists.map(|column| (column.len() * column.width()) as u64).sum(), size_of::<u32>(), what)?;
     let tables = chunk.score_columns().skip(chunk.scores.iter().len());
     budget.take(tables.map(|column| (column.len() * column.width()) as u64).sum(), size_of::<Score>(), what)?;
 
@@ -77,8 +86,8 @@ fn claim_variables(chunk: &Chunk, chunk_of: &mut [u32]) -> Result<(), InputError
     Ok(())
 }
 
-/// Checks a chunk's scopes, and gives the pairs of chunks that they join.
-fn seams_of(chunk: &Chunk, chunk_of: &[u32]) -> Result<BTreeSet<(u32, u32)>, InputError> {
+/// Checks a chunk's scopes, and gives the sets of chunks that they join.
+fn spans_of(chunk: &Chunk, chunk_of: &[u32]) -> Result<BTreeSet<Vec<u32>>, InputError> {
     let mut spans = BTreeSet::new();
     for group in &chunk.groups {
         for (row, scope) in group.scopes.read_all()?.chunks_exact(group.scopes.width()).enumerate() {
@@ -104,5 +113,5 @@ fn seams_of(chunk: &Chunk, chunk_of: &[u32]) -> Result<BTreeSet<(u32, u32)>, Inp
             spans.insert(span);
         }
     }
-    Ok(spans.iter().flat_map(|span| span.iter().flat_map(|&one| span.iter().map(move |&other| (one, other)))).collect())
+    Ok(spans)
 }

@@ -23,6 +23,9 @@ const LZMA: u16 = 34925;
 /// Strips are taken together until they make about this much.
 const STRIPS_BYTES: usize = 1 << 20;
 
+/// What it takes to list one chunk of a block.
+const CHUNK_LIST_BYTES: u64 = 96;
+
 pub(in crate::read) struct TiffImage {
     layout: Layout,
     pub object: Arc<Object>,
@@ -218,7 +221,12 @@ impl Decoder for TiffImage {
 
     fn reading_bytes(&self) -> u64 {
         let copies = if self.is_plain() { 2 } else { 5 };
-        if self.is_in_place { 0 } else { copies * self.layout.block_bytes() }
+        // A chunk may be far longer than its values. Those of a far file are all fetched at once.
+        let longest = self.chunks.iter().map(|chunk| chunk.end - chunk.start).max().unwrap_or(0);
+        let in_block = (self.planes * (self.layout.block.0 / self.chunk.0)) as u64;
+        let at_once = if self.object.near().is_some() && self.is_plain() { 1 } else { in_block };
+        let packed = longest.saturating_mul(at_once).saturating_add(in_block * CHUNK_LIST_BYTES);
+        if self.is_in_place { 0 } else { packed.saturating_add(copies * self.layout.block_bytes()) }
     }
 
     fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {

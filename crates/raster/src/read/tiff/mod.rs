@@ -4,9 +4,11 @@ mod image;
 mod mask;
 mod tags;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use seamline_io::memory::{self, Reservation};
 use seamline_model::InputError;
 use tiff_reader::source::TiffSource;
 use tiff_reader::{OpenOptions, TiffError, TiffFile};
@@ -20,10 +22,17 @@ pub(super) use mask::Mask;
 /// The parser asks for a few bytes at a time, and gets them from one read of this many.
 const PAGE_BYTES: u64 = 32 << 10;
 
+/// What the parser and our table of tiles make of a byte of the header, at most.
+const BYTES_PER_HEADER_BYTE: u64 = 16;
+
 pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
     let object = Arc::new(place.open()?.ok_or_else(|| Version::missing(place, known))?);
     let tiff = parse(&object)?;
-    let notes = tags::notes(&tiff.ifds()[0]).with_sidecars(place)?;
+    let notes = {
+        let _reservation = memory::reserve(tags::notes_bytes(&tiff.ifds()[0]), place)?;
+        tags::notes(&tiff.ifds()[0])
+    };
+    let notes = notes.with_sidecars(place)?;
     let (image, mask) = (TiffImage::new(&object, &tiff, 0, notes.nodata)?, Mask::inside(&object, &tiff, &corner)?);
     file::open(&object, image, notes, mask, known, corner)
 }
@@ -31,8 +40,15 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
 /// The file has at least one image.
 fn parse(object: &Arc<Object>) -> Result<Arc<TiffFile>, InputError> {
     let options = OpenOptions { block_cache_bytes: 0, ..OpenOptions::default() };
-    let paged = Arc::new(Paged { object: object.clone(), page: Mutex::default() });
-    let file = TiffFile::from_source_with_options(paged, options).map_err(|error| explain(&object.place, error))?;
+    let paged = Arc::new(Paged {
+        object: object.clone(),
+        page: Mutex::default(),
+        header: Mutex::default(),
+        is_parsed: false.into(),
+    });
+    let file =
+        TiffFile::from_source_with_options(paged.clone(), options).map_err(|error| explain(&object.place, error))?;
+    paged.is_parsed.store(true, Ordering::Relaxed);
     file.ifd(0).map_err(|error| explain(&object.place, error))?;
     Ok(Arc::new(file))
 }
@@ -51,6 +67,9 @@ struct Paged {
     object: Arc<Object>,
     /// The bytes that were read last, and their offset.
     page: Mutex<(u64, Bytes)>,
+    /// The parser holds nothing but what it has read, so each read is paid for. Tags may all point at the same bytes.
+    header: Mutex<Reservation>,
+    is_parsed: AtomicBool,
 }
 
 impl TiffSource for Paged {
@@ -59,13 +78,16 @@ impl TiffSource for Paged {
     }
 
     fn read_exact_at(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, TiffError> {
+        let ours = |error| TiffError::Io(std::io::Error::other(error), String::new());
+        if !self.is_parsed.load(Ordering::Relaxed) {
+            let parsed_bytes = (bytes as u64).min(self.len()) * BYTES_PER_HEADER_BYTE;
+            self.header.lock().unwrap().grow(parsed_bytes, &self.object.place).map_err(ours)?;
+        }
         let (mut start, mut page) = self.page.lock().unwrap().clone();
         let end = offset.saturating_add(bytes as u64);
         if offset < start || end > start + page.len() as u64 {
             let range = offset..end.max(self.len().min(offset.saturating_add(PAGE_BYTES)));
-            let read =
-                self.object.read(range).map_err(|error| TiffError::Io(std::io::Error::other(error), String::new()));
-            (start, page) = (offset, read?);
+            (start, page) = (offset, self.object.read(range).map_err(ours)?);
             if page.len() as u64 <= PAGE_BYTES {
                 *self.page.lock().unwrap() = (start, page.clone());
             }

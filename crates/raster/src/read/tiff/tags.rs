@@ -5,6 +5,7 @@ use tiff_reader::Ifd;
 
 use crate::georef::{GeoKeys, Georef};
 use crate::read::sidecars::Notes;
+use crate::read::xml::document;
 use crate::tags::*;
 
 fn text(ifd: &Ifd, tag: u16) -> Option<&str> {
@@ -32,13 +33,19 @@ fn georef(ifd: &Ifd) -> Georef {
     Georef::of_geotiff(transform, GeoKeys { directory, doubles: doubles(ifd, KEY_DOUBLES), text })
 }
 
+/// The most memory that [`notes`] takes.
+pub(super) fn notes_bytes(ifd: &Ifd) -> u64 {
+    // Twice, since a name is parsed again.
+    text(ifd, GDAL_METADATA).map_or(0, |metadata| 2 * seamline_io::memory::parsed_bytes(metadata.as_bytes()))
+}
+
 pub(super) fn notes(ifd: &Ifd) -> Notes {
     let count = usize::from(ifd.samples_per_pixel());
     let nodata = text(ifd, GDAL_NODATA).and_then(|text| text.trim().parse().ok());
     let last_extra = ifd.extra_samples().unwrap_or_default().pop();
     let has_alpha = matches!(last_extra, Some(ExtraSample::AssociatedAlpha | ExtraSample::UnassociatedAlpha));
     let mut notes = Notes { georef: georef(ifd), nodata, has_alpha, ..Notes::new(count) };
-    let Some(Ok(metadata)) = text(ifd, GDAL_METADATA).map(roxmltree::Document::parse) else { return notes };
+    let Some(Ok(metadata)) = text(ifd, GDAL_METADATA).map(document) else { return notes };
     for item in metadata.root_element().children() {
         let band = item.attribute("sample").and_then(|band| band.parse::<usize>().ok()).filter(|&band| band < count);
         let value = item.text().unwrap_or_default().trim();
@@ -55,6 +62,6 @@ pub(super) fn notes(ifd: &Ifd) -> Notes {
 /// GDAL escapes these values twice.
 fn unescape(text: &str) -> String {
     let xml = format!("<a>{text}</a>");
-    let parsed = roxmltree::Document::parse(&xml).ok();
+    let parsed = document(&xml).ok();
     parsed.as_ref().and_then(|xml| xml.root_element().text()).unwrap_or(text).to_owned()
 }

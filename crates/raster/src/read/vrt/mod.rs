@@ -6,10 +6,12 @@ mod xml;
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
+use seamline_io::memory::Reservation;
 use seamline_model::{InputError, Pixels, Rect};
 
 use super::scratch::Corner;
 use super::{Header, Source, Values, Version};
+use crate::model::STRIPE_VALUES;
 use crate::place::{Place, Stamp};
 use crate::{Format, Georef, Nodata, rects, side_by_side};
 use xml::{Piece, Vrt};
@@ -32,6 +34,7 @@ struct Mosaic {
     cell: usize,
     index: HashMap<(u64, u64), Vec<usize>>,
     corner: Corner,
+    _reservation: Reservation,
     /// The pieces that were read last, newest first.
     open: Mutex<VecDeque<(usize, Arc<Source>)>>,
 }
@@ -39,7 +42,7 @@ struct Mosaic {
 pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
     let text = place.text()?.ok_or_else(|| Version::missing(place, known))?;
     let mut reader = nested::Reader::default();
-    let Vrt { mut header, scales, nodata, pieces } = reader.read(&text, place, 0)?;
+    let Vrt { mut header, scales, nodata, pieces } = reader.read(text, place, 0)?;
     let mut version = Version::confirm(place, Stamp::of(reader.texts.finalize().as_bytes()), known)?;
 
     // A VRT of one file is the usual way to give that a georeference.
@@ -49,7 +52,12 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
         let check = |piece: &Piece| {
             let file = open_piece(piece, None, corner.clone())?;
             check_piece(piece, &file.header, place, Some(&header.georef).filter(|_| !is_one_file))?;
-            Ok::<_, InputError>((file.version.stamp, file.reading_bytes))
+            // A file may have far more bands than the mosaic takes of it, and all are read.
+            let pixels = STRIPE_VALUES / header.bands;
+            Ok::<_, InputError>((
+                file.version.stamp,
+                file.reading_bytes.saturating_add(file.header.pixels_bytes(pixels)),
+            ))
         };
         let checked = side_by_side(&pieces, CHECKS_AT_ONCE, check)?;
         reading_bytes = checked.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
@@ -60,12 +68,24 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
 
     let (cell, mut index) =
         (header.height.max(header.width) as usize / CELLS_ALONG_MAX + 1024, HashMap::<_, Vec<_>>::new());
+    let mut reservation = reader.reservation;
     for (number, piece) in pieces.iter().enumerate() {
+        reservation.grow((rects::cells(piece.rect, cell, cell).count() * 2 * size_of::<usize>()) as u64, place)?;
         rects::cells(piece.rect, cell, cell)
             .for_each(|cell| index.entry((cell.top, cell.left)).or_default().push(number));
     }
     let (bands, stamps) = (header.bands, version.parts.clone());
-    let mosaic = Mosaic { bands, nodata, pieces, stamps, cell, index, corner, open: Mutex::default() };
+    let mosaic = Mosaic {
+        bands,
+        nodata,
+        pieces,
+        stamps,
+        cell,
+        index,
+        corner,
+        _reservation: reservation,
+        open: Mutex::default(),
+    };
     // Keys say a CRS exactly to the GeoTIFF that we write. This also shows early if a machine lacks the files.
     if !mosaic.pieces.is_empty() {
         let first = &mosaic.file(0)?.header.georef;

@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 
-use roxmltree::{Document, Node};
+use roxmltree::Node;
 use seamline_model::Rect;
 
 use crate::place::Place;
-use crate::read::xml::{children, number, numbers, text_of};
+use crate::read::xml::{children, document, number, numbers, text_of};
 use crate::read::{Header, SIDE_MAX, is_true_alpha};
 use crate::{Georef, Nodata};
 
@@ -35,6 +35,11 @@ pub(super) struct Piece {
 }
 
 impl Piece {
+    /// The memory that it takes in a list that may be half empty.
+    pub fn bytes(&self) -> u64 {
+        (2 * size_of::<Piece>() + self.place.to_string().len() + 2 * size_of_val(&self.bands[..])) as u64
+    }
+
     /// Where some of the mosaic's pixels are in the file.
     pub fn in_file(&self, rect: Rect) -> Rect {
         moved(rect, self.shift)
@@ -46,7 +51,7 @@ pub(super) fn moved(rect: Rect, [down, across]: [i64; 2]) -> Rect {
 }
 
 pub(super) fn parse(text: &str, place: &Place) -> Result<Vrt, String> {
-    let document = Document::parse(text).map_err(|error| format!("it is not XML ({error})"))?;
+    let document = document(text)?;
     let root = document.root_element();
     let mut bands: Vec<_> = children(root, "VRTRasterBand").collect();
     if let Some(kind) = bands

@@ -3,11 +3,11 @@
 use seamline_model::InputError;
 use serde_json::Value;
 
-use super::variable::{metadata, read_json};
+use super::variable::{Json, metadata, read_json};
 use crate::place::Place;
 
 /// Each with its metadata: one array, or one for each band as GDAL wrote them before version 3.8. None if there is no store.
-pub(super) fn arrays(store: &Place) -> Result<Vec<(Place, Value)>, InputError> {
+pub(super) fn arrays(store: &Place) -> Result<Vec<(Place, Json)>, InputError> {
     if let Some(array) = metadata(store)? {
         return Ok(vec![(store.clone(), array)]);
     }
@@ -20,7 +20,7 @@ pub(super) fn arrays(store: &Place) -> Result<Vec<(Place, Value)>, InputError> {
         arrays.extend(metadata(&place)?.map(|array| (place, array)));
     }
     // Coordinates and masks have fewer dimensions than the raster.
-    let rank = |array: &Value| array["shape"].as_array().map_or(0, Vec::len).min(3);
+    let rank = |array: &Json| array.value["shape"].as_array().map_or(0, Vec::len).min(3);
     let most = arrays.iter().map(|(_, array)| rank(array)).max().unwrap_or(0).max(2);
     arrays.retain(|(_, array)| rank(array) == most);
     arrays.sort_by_key(|(place, _)| (place.file_name().len(), place.file_name()));
@@ -35,16 +35,16 @@ pub(super) fn arrays(store: &Place) -> Result<Vec<(Place, Value)>, InputError> {
 }
 
 /// The names in a group: from a listing, or where there is none, from its consolidated metadata.
-fn members(store: &Place, v3: Option<Value>) -> Result<Vec<String>, InputError> {
+fn members(store: &Place, v3: Option<Json>) -> Result<Vec<String>, InputError> {
     let names = store.folders().map_err(|why| store.unreadable(why))?;
     if !names.is_empty() {
         return Ok(names);
     }
-    let all = match v3 {
-        Some(group) => group["consolidated_metadata"].clone(),
-        None => read_json(&store.join(".zmetadata"))?.unwrap_or_default(),
+    let (json, pointer) = match v3 {
+        Some(group) => (group, "/consolidated_metadata/metadata"),
+        None => (read_json(&store.join(".zmetadata"))?.unwrap_or_default(), "/metadata"),
     };
-    let keys = all["metadata"].as_object().into_iter().flat_map(|members| members.keys());
+    let keys = json.value.pointer(pointer).and_then(Value::as_object).into_iter().flat_map(|members| members.keys());
     let name = |key: &String| key.strip_suffix("/.zarray").unwrap_or(key).to_owned();
     Ok(keys.map(name).filter(|name| !name.contains('/') && !name.starts_with('.')).collect())
 }

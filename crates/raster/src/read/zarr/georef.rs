@@ -1,13 +1,14 @@
 //! Where a Zarr array lies. Zarr itself does not say, so every tool has a way of its own.
 
 use seamline_model::InputError;
+use serde::Deserialize;
 use serde_json::Value;
 use zarrs::array::ArraySubset;
 
 use super::variable::Variable;
 use crate::Georef;
 use crate::georef::PIXELS_APART_MAX;
-use crate::read::xml::{children, text_of};
+use crate::read::xml::{children, document, text_of};
 
 /// The attributes that may hold a CRS: CF's and rioxarray's, GDAL's, GeoZarr's, and those that people write by hand.
 const CRS_POINTERS: [&str; 9] =
@@ -26,13 +27,14 @@ struct Centres {
 /// `y` and `x` are the names of its dimensions.
 pub(super) fn of(variable: &Variable, [y, x]: [&str; 2]) -> Result<Georef, InputError> {
     let mapping = variable.sibling(variable.attribute("grid_mapping").as_str().unwrap_or("spatial_ref"))?;
-    let own = mapping.iter().chain([variable]).map(|array| array.array.attributes().clone().into());
-    let attributes: Vec<Value> = own.chain([variable.group_attributes()?]).collect();
-    let crs = match attributes.iter().find_map(crs) {
+    let group = variable.group_attributes()?;
+    let own = mapping.iter().chain([variable]).map(|array| &array.attributes);
+    let attributes: Vec<&Value> = own.chain([&group.value]).collect();
+    let crs = match attributes.iter().copied().find_map(crs) {
         None => crs_beside(variable)?,
         crs => crs,
     };
-    let stated = attributes.iter().find_map(transform);
+    let stated = attributes.iter().copied().find_map(transform);
     let centres = |name| variable.sibling(name)?.map_or(Ok(None), |coordinate| Centres::read(&coordinate));
     let transform = match (centres(y)?, centres(x)?) {
         (Some(rows), Some(columns)) => fitted(stated, &rows, &columns),
@@ -53,9 +55,9 @@ fn crs(attributes: &Value) -> Option<String> {
 fn crs_beside(variable: &Variable) -> Result<Option<String>, InputError> {
     let Some(group) = variable.group() else { return Ok(None) };
     let file = group.join("pam.aux.xml");
-    let Some(text) = file.sidecar_text()?.filter(|text| text.contains("<PAMDataset")) else { return Ok(None) };
-    let document =
-        roxmltree::Document::parse(&text).map_err(|why| file.invalid(format!("{why}; mend it or remove it")))?;
+    let Some(text) = file.sidecar_text()?.filter(|text| text.as_str().contains("<PAMDataset")) else { return Ok(None) };
+    let text = text.as_str();
+    let document = document(&text).map_err(|why| file.invalid(format!("{why}; mend it or remove it")))?;
     let own = format!("/{}", variable.place.file_name());
     let is_own = |name: &str| name.split(" (").next().is_some_and(|name| name.ends_with(&own));
     let mut views =
@@ -68,7 +70,7 @@ fn transform(attributes: &Value) -> Option<[f64; 6]> {
         return text.split_whitespace().map(|word| word.parse().ok()).collect::<Option<Vec<f64>>>()?.try_into().ok();
     }
     let affine = ["spatial:transform", "proj:transform", "transform"].iter().find_map(|name| attributes.get(name))?;
-    let [a, b, x, d, e, y] = *serde_json::from_value::<Vec<f64>>(affine.clone()).ok()?.first_chunk()?;
+    let [a, b, x, d, e, y] = *Vec::<f64>::deserialize(affine).ok()?.first_chunk()?;
     Some([x, a, b, y, d, e])
 }
 
@@ -84,6 +86,7 @@ impl Centres {
         let (&[count @ 1..=u64::MAX], Some(element)) = (coordinate.array.shape(), coordinate.element()) else {
             return Ok(None);
         };
+        let _reservation = coordinate.reserve(1)?;
         let at = |i: u64| {
             let subset = ArraySubset::new_with_ranges(std::slice::from_ref(&(i..i + 1)));
             coordinate.read(&subset, None).map(|value| element.value_of(&value))

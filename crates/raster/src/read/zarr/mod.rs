@@ -3,6 +3,7 @@
 //! `NAME.zarr` is an array, or a group with one raster in it; `NAME.zarr/VARIABLE` picks one of several. Dimensions go
 //! by their names, or else are (classes, y, x).
 
+mod bounded;
 mod find;
 mod georef;
 mod store;
@@ -47,7 +48,7 @@ struct Chunks {
 pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
     let arrays = find::arrays(store)?;
     let place = arrays.first().ok_or_else(|| Version::missing(store, known))?.0.clone();
-    let metadata: Vec<_> = arrays.iter().map(|(_, metadata)| metadata).collect();
+    let metadata: Vec<_> = arrays.iter().map(|(_, metadata)| &metadata.value).collect();
     let mut version = Version::confirm(&place, Stamp::of(&metadata), known)?;
     for (array, _) in arrays.iter().filter(|_| known.is_none()) {
         version.newest = version.newest.max(array.newest().map_err(|why| array.unreadable(why))?);
@@ -85,9 +86,19 @@ impl Values for Zarr {
 impl Axes {
     fn find(shape: &[u64], names: &[String]) -> Option<Axes> {
         let named = |known: &[&str]| names.iter().position(|name| known.contains(&&*name.to_ascii_lowercase()));
-        let mut backwards = (0..shape.len()).rev().filter(|&axis| Some(axis) != named(&NAMES_OF_BAND));
-        let last_two = backwards.next().and_then(|x| Some((backwards.next()?, x)));
-        let (y, x) = named(&NAMES_OF_Y).zip(named(&NAMES_OF_X)).or(last_two)?;
+        let unnamed = |axis: &usize| Some(*axis) != named(&NAMES_OF_BAND);
+        let before = |end: usize| (0..end).rev().filter(unnamed);
+        let after = |start: usize| (start + 1..shape.len()).filter(unnamed);
+        // What has no known name goes by its place: y comes just before x, and both come last.
+        let (y, x) = match (named(&NAMES_OF_Y), named(&NAMES_OF_X)) {
+            (Some(y), Some(x)) => (y, x),
+            (Some(y), None) => (y, after(y).chain(before(y)).min_by_key(|&axis| shape[axis] == 1)?),
+            (None, Some(x)) => (before(x).chain(after(x)).min_by_key(|&axis| shape[axis] == 1)?, x),
+            (None, None) => {
+                let x = before(shape.len()).next()?;
+                (before(x).next()?, x)
+            }
+        };
         let mut others = (0..shape.len()).filter(|&axis| axis != y && axis != x && shape[axis] != 1);
         Some(Axes { y, x, band: others.next() }).filter(|_| others.next().is_none())
     }
@@ -114,7 +125,8 @@ impl Chunks {
         let layout = Layout { extent: size.extent(), bands, element, block }.check(place)?;
         let chunk_values = chunk.iter().fold(1u64, |values, &side| values.saturating_mul(side));
         let chunk_bytes = Layout { bands: 1, block: (1, chunk_values as usize), ..layout }.check(place)?.block_bytes();
-        let reading_bytes = layout.block_bytes() + 2 * chunk_bytes;
+        let packed_bytes = first.packed_bytes_max(layout.block_bytes() / element.size() as u64)?;
+        let reading_bytes = packed_bytes.saturating_add(layout.block_bytes() + chunk_bytes);
         Ok(Chunks { variables, axes, layout, reading_bytes, newest })
     }
 }

@@ -5,28 +5,46 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use seamline_io::Element;
+use seamline_io::memory::{self, Reservation};
 use seamline_model::InputError;
 use serde_json::{Value, json};
 use zarrs::array::{Array, ArrayBytes, ArrayMetadata, ArrayShardedExt, ArraySubset, CodecOptions};
 use zarrs::plugin::ExtensionName;
 
+use super::bounded;
 use super::store::Store;
 use crate::place::{Moment, Place};
 
-/// A coordinate is read before any job is admitted, so it is of no use to us if its chunks are longer.
-const COORDINATE_CHUNK_MAX: u64 = 1 << 24;
+/// Besides its attributes, an array's metadata says little. `zarrs` copies it for every read.
+const METADATA_BYTES_MAX: usize = 16 << 10;
+
+/// The longest name of a class that a type of fixed length may have room for.
+const CHARACTERS_MAX: u64 = 1024;
 
 pub(super) struct Variable {
     pub place: Place,
     pub array: Array<Store>,
+    pub attributes: Value,
+    _reservation: Reservation,
 }
 
-/// The JSON in a file. Python writes some numbers that JSON does not have, and those become strings.
-pub(super) fn read_json(place: &Place) -> Result<Option<Value>, InputError> {
-    let Some(bytes) = place.text()? else { return Ok(None) };
-    let parsed =
-        serde_json::from_slice(&bytes).or_else(|_| serde_json::from_str(&quoted(&String::from_utf8_lossy(&bytes))));
-    parsed.map(Some).map_err(|error| place.invalid(format!("it is not JSON ({error}); write the store again")))
+/// The JSON in a file, and the memory that it takes.
+#[derive(Default)]
+pub(super) struct Json {
+    pub value: Value,
+    reservation: Reservation,
+}
+
+/// Python writes some numbers that JSON does not have, and those become strings.
+pub(super) fn read_json(place: &Place) -> Result<Option<Json>, InputError> {
+    let Some(mut text) = place.text()? else { return Ok(None) };
+    let mut parsed = serde_json::from_slice(&text.bytes);
+    if parsed.is_err() {
+        text.reservation.grow(8 * text.bytes.len() as u64, place)?;
+        parsed = serde_json::from_str(&quoted(&text.as_str()));
+    }
+    let value = parsed.map_err(|error| place.invalid(format!("it is not JSON ({error}); write the store again")))?;
+    Ok(Some(Json { value, reservation: text.reservation }))
 }
 
 fn quoted(text: &str) -> String {
@@ -38,25 +56,46 @@ fn quoted(text: &str) -> String {
 }
 
 /// The metadata of the array at `place`, with its attributes, or `None` if there is no array.
-pub(super) fn metadata(place: &Place) -> Result<Option<Value>, InputError> {
+pub(super) fn metadata(place: &Place) -> Result<Option<Json>, InputError> {
     if let Some(node) = read_json(&place.join("zarr.json"))? {
-        return Ok(Some(node).filter(|node| node["node_type"] == "array"));
+        return Ok(Some(node).filter(|node| node.value["node_type"] == "array"));
     }
-    let Some(Value::Object(mut array)) = read_json(&place.join(".zarray"))? else { return Ok(None) };
-    array.extend(read_json(&place.join(".zattrs"))?.map(|attributes| ("attributes".to_owned(), attributes)));
-    Ok(Some(array.into()))
+    let Some(mut array) = read_json(&place.join(".zarray"))?.filter(|it| it.value.is_object()) else { return Ok(None) };
+    if let Some(attributes) = read_json(&place.join(".zattrs"))? {
+        array.value["attributes"] = attributes.value;
+        array.reservation.absorb(attributes.reservation);
+    }
+    Ok(Some(array))
+}
+
+/// Whether a value of this type is a number or a short text. `zarrs` allocates one as soon as it opens the array.
+fn is_small(data_type: &Value) -> bool {
+    let text = data_type.to_string();
+    let mut sizes = text.split(|it: char| !it.is_ascii_digit()).filter(|digits| !digits.is_empty());
+    sizes.all(|digits| digits.parse::<u64>().is_ok_and(|size| size <= 4 * CHARACTERS_MAX))
 }
 
 impl Variable {
-    pub fn new(place: Place, mut metadata: Value) -> Result<Variable, InputError> {
+    pub fn new(place: Place, Json { value: mut metadata, reservation }: Json) -> Result<Variable, InputError> {
+        bounded::register();
         // In v2 xarray gives text no fill value, and `zarrs` would take 0.
         if metadata["dtype"].as_str().is_some_and(|kind| kind.contains('U')) {
             metadata["fill_value"] = "".into();
         }
-        let store = Arc::new(Store::new(&place, None));
-        let metadata = serde_json::from_str(&metadata.to_string()).map_err(|error| store.explain(error))?;
+        let attributes = metadata.as_object_mut().and_then(|all| all.remove("attributes")).unwrap_or_default();
+        let text = metadata.to_string();
+        let is_regular = metadata.get("chunk_grid").is_none_or(|grid| grid["name"] == "regular");
+        if text.len() > METADATA_BYTES_MAX
+            || !is_regular
+            || !is_small(&metadata["dtype"])
+            || !is_small(&metadata["data_type"])
+        {
+            return Err(place.invalid("it is no array of numbers in chunks of one size; write it again with xarray"));
+        }
+        let store = Arc::new(Store::new(&place, None, 0));
+        let metadata = serde_json::from_str(&text).map_err(|error| store.explain(error))?;
         let array = Array::new_with_metadata(store.clone(), "/", metadata).map_err(|error| store.explain(error))?;
-        Ok(Variable { place, array })
+        Ok(Variable { place, array, attributes, _reservation: reservation })
     }
 
     /// An array that is a whole store is in none.
@@ -64,36 +103,56 @@ impl Variable {
         (!self.place.file_name().to_ascii_lowercase().ends_with(".zarr")).then(|| self.place.parent())
     }
 
-    pub fn group_attributes(&self) -> Result<Value, InputError> {
-        let Some(group) = self.group() else { return Ok(Value::Null) };
-        Ok(match self.array.metadata() {
-            ArrayMetadata::V2(_) => read_json(&group.join(".zattrs"))?,
-            ArrayMetadata::V3(_) => {
-                read_json(&group.join("zarr.json"))?.and_then(|node| node.get("attributes").cloned())
-            }
+    pub fn group_attributes(&self) -> Result<Json, InputError> {
+        let Some(group) = self.group() else { return Ok(Json::default()) };
+        if let ArrayMetadata::V2(_) = self.array.metadata() {
+            return Ok(read_json(&group.join(".zattrs"))?.unwrap_or_default());
         }
-        .unwrap_or_default())
+        let mut node = read_json(&group.join("zarr.json"))?.unwrap_or_default();
+        node.value = node.value.get_mut("attributes").map(Value::take).unwrap_or_default();
+        Ok(node)
     }
 
     /// A coordinate in the same group. One of a type that we do not know is only of no use to us.
     pub fn sibling(&self, name: &str) -> Result<Option<Variable>, InputError> {
         let Some(group) = self.group().filter(|_| !name.is_empty() && !name.contains('/')) else { return Ok(None) };
         let place = group.join(name);
-        let sibling = metadata(&place)?.and_then(|metadata| Variable::new(place, metadata).ok());
-        Ok(sibling.filter(|sibling| {
-            sibling.chunk().is_ok_and(|chunk| chunk.iter().all(|&side| side <= COORDINATE_CHUNK_MAX))
-        }))
+        Ok(metadata(&place)?.and_then(|metadata| Variable::new(place, metadata).ok()))
     }
 
-    /// The shape of the least that can be decoded.
+    /// The shape of what one file holds: a chunk, or a shard of them.
+    fn file_shape(&self) -> Result<Vec<u64>, InputError> {
+        let shape = self.array.chunk_shape(&vec![0; self.array.dimensionality()]);
+        Ok(shape.map_err(|why| self.place.invalid(why))?.iter().map(|side| side.get()).collect())
+    }
+
+    /// The shape of the least that can be decoded. A shard that is compressed as a whole must be decoded as a whole.
     pub fn chunk(&self) -> Result<Vec<u64>, InputError> {
-        let first = || self.array.chunk_shape(&vec![0; self.array.dimensionality()]);
-        let chunk = self.array.effective_subchunk_shape().map_or_else(first, Ok);
-        Ok(chunk.map_err(|why| self.place.invalid(why))?.iter().map(|side| side.get()).collect())
+        match self.array.effective_subchunk_shape() {
+            Some(chunk) if self.array.codecs().bytes_to_bytes_codecs().is_empty() => {
+                Ok(chunk.iter().map(|side| side.get()).collect())
+            }
+            _ => self.file_shape(),
+        }
+    }
+
+    /// The most that is fetched at once to read so many values: those or a whole chunk, a little longer if they could
+    /// not be compressed, and a shard's index.
+    pub fn packed_bytes_max(&self, values: u64) -> Result<u64, InputError> {
+        let count = |shape: Vec<u64>| shape.into_iter().fold(1, u64::saturating_mul);
+        let (in_chunk, in_file) = (count(self.chunk()?), count(self.file_shape()?));
+        let value_bytes = self.array.data_type().fixed_size().unwrap_or(4 * CHARACTERS_MAX as usize) as u64;
+        let bytes = values.max(in_chunk).saturating_mul(value_bytes);
+        Ok([bytes / 64, (in_file / in_chunk).saturating_mul(64), 4096].into_iter().fold(bytes, u64::saturating_add))
+    }
+
+    /// Sets aside what it takes to read so many values before a job is admitted, as a coordinate is.
+    pub fn reserve(&self, values: u64) -> Result<Reservation, InputError> {
+        memory::reserve(self.packed_bytes_max(values)?.saturating_mul(3), &self.place)
     }
 
     pub fn attribute(&self, name: &str) -> &Value {
-        self.array.attributes().get(name).unwrap_or(&Value::Null)
+        &self.attributes[name]
     }
 
     /// The type that the values mean. What came from netCDF may store unsigned ones as signed.
@@ -145,7 +204,7 @@ impl Variable {
 
     /// The values of a box, in the order of the dimensions.
     pub fn read(&self, subset: &ArraySubset, newest: Option<Moment>) -> Result<Vec<u8>, InputError> {
-        let store = Arc::new(Store::new(&self.place, newest));
+        let store = Arc::new(Store::new(&self.place, newest, self.packed_bytes_max(subset.num_elements())?));
         // The job's own threads keep the cores busy.
         let options = CodecOptions::default().with_concurrent_target(1);
         let values = self.array.with_storage(store.clone()).retrieve_array_subset_opt::<ArrayBytes>(subset, &options);
@@ -159,10 +218,13 @@ impl Variable {
     /// The values of a coordinate, if they are text.
     pub fn texts(self) -> Option<Vec<String>> {
         let all = self.array.subset_all();
+        let _reservation = self.reserve(all.num_elements()).ok()?;
+        let store = Store::new(&self.place, None, self.packed_bytes_max(all.num_elements()).ok()?);
+        let array = self.array.with_storage(Arc::new(store));
         let of_fixed_length = |_| {
-            let texts: Vec<Vec<char>> = self.array.retrieve_array_subset(&all).ok()?;
+            let texts: Vec<Vec<char>> = array.retrieve_array_subset(&all).ok()?;
             Some(texts.iter().map(|text| text.iter().take_while(|&&it| it != '\0').collect()).collect())
         };
-        self.array.retrieve_array_subset(&all).map_or_else(of_fixed_length, Some)
+        array.retrieve_array_subset(&all).map_or_else(of_fixed_length, Some)
     }
 }

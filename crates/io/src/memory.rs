@@ -1,0 +1,116 @@
+//! The memory for reading that no job's admission covers: descriptions, headers and samples.
+//!
+//! A job's tiles are admitted against `--memory` before they run. But a model must be parsed before anybody knows what
+//! it needs, and a few kilobytes can ask a parser for gigabytes. So the whole process has one allowance for such work,
+//! a quarter of its memory. Whatever an input gives a size to is [reserved](reserve) before it is allocated, and stays
+//! reserved for as long as it is held. That bounds any number of files, threads and users together.
+
+use std::fmt::Display;
+use std::sync::{Condvar, Mutex};
+use std::time::Duration;
+
+use seamline_model::InputError;
+
+use crate::Size;
+
+/// How long a reservation waits for others to end. They may be waiting too, so it cannot wait for ever.
+const WAIT_MAX: Duration = Duration::from_secs(2);
+
+static POOL: Mutex<Pool> = Mutex::new(Pool { allowed: 0, reserved: 0 });
+static RELEASED: Condvar = Condvar::new();
+
+struct Pool {
+    /// The sum of all [`Limit`]s, or 0 if there is none.
+    allowed: u128,
+    reserved: u128,
+}
+
+/// The `--memory` of a running command. Those of several commands in one process, as in Python, add up.
+pub struct Limit(u64);
+
+/// A part of the allowance, until it is dropped.
+#[derive(Debug, Default)]
+pub struct Reservation(u64);
+
+impl Pool {
+    fn allowance(&self) -> u64 {
+        if self.allowed > 0 {
+            return u64::try_from(self.allowed / 4).unwrap_or(u64::MAX);
+        }
+        let system = rustix::system::sysinfo();
+        system.totalram * u64::from(system.mem_unit) / 4
+    }
+
+    fn has_room_for(&self, bytes: u64) -> bool {
+        self.reserved + u128::from(bytes) <= u128::from(self.allowance())
+    }
+}
+
+impl Limit {
+    /// Without any, the machine's memory is the limit.
+    pub fn new(memory_bytes: u64) -> Limit {
+        POOL.lock().unwrap().allowed += u128::from(memory_bytes);
+        Limit(memory_bytes)
+    }
+}
+
+impl Drop for Limit {
+    fn drop(&mut self) {
+        POOL.lock().unwrap().allowed -= u128::from(self.0);
+    }
+}
+
+/// The most that can be reserved at one time.
+pub fn allowance() -> u64 {
+    POOL.lock().unwrap().allowance()
+}
+
+/// Sets memory aside for reading the file called `name`, or refuses that file.
+pub fn reserve(bytes: u64, name: impl Display) -> Result<Reservation, InputError> {
+    let mut reservation = Reservation::default();
+    reservation.grow(bytes, name)?;
+    Ok(reservation)
+}
+
+/// The most that a JSON or XML text can take once it is parsed. Every value, element or attribute needs one of a few
+/// characters, and costs a node of a tree in a vector that may be half empty.
+pub fn parsed_bytes(text: &[u8]) -> u64 {
+    let cost = |byte: &u8| match byte {
+        b'[' | b'{' => 480,
+        b',' | b':' | b'<' | b'=' => 160,
+        _ => 3,
+    };
+    text.iter().map(cost).sum()
+}
+
+impl Reservation {
+    /// Adds to it, as [`reserve`] would.
+    pub fn grow(&mut self, bytes: u64, name: impl Display) -> Result<(), InputError> {
+        let total = self.0.saturating_add(bytes);
+        let should_wait = |pool: &mut Pool| total <= pool.allowance() && !pool.has_room_for(bytes);
+        let (mut pool, _) = RELEASED.wait_timeout_while(POOL.lock().unwrap(), WAIT_MAX, should_wait).unwrap();
+        if !pool.has_room_for(bytes) {
+            let needed = Size(u64::try_from(pool.reserved + u128::from(bytes)).unwrap_or(u64::MAX));
+            return Err(InputError::TooLarge(format!(
+                "memory: opening {name} needs at least {needed}, and {} are available for that, a quarter of --memory; \
+                 allow more, or check that the file is what its name says",
+                Size(pool.allowance())
+            )));
+        }
+        pool.reserved += u128::from(bytes);
+        self.0 = total;
+        Ok(())
+    }
+
+    /// Makes one of two.
+    pub fn absorb(&mut self, mut other: Reservation) {
+        self.0 += std::mem::take(&mut other.0);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        POOL.lock().unwrap().reserved -= u128::from(self.0);
+        RELEASED.notify_all();
+    }
+}

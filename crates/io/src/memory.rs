@@ -92,8 +92,8 @@ impl Reservation {
         if !pool.has_room_for(bytes) {
             let needed = Size(u64::try_from(pool.reserved + u128::from(bytes)).unwrap_or(u64::MAX));
             return Err(InputError::TooLarge(format!(
-                "memory: opening {name} needs at least {needed}, and {} are available for that, a quarter of --memory; \
-                 allow more, or check that the file is what its name says",
+                "memory: {name} is larger than can be opened here: it needs at least {needed}, and {} are available \
+                 for that, a quarter of --memory; allow more, or write it in smaller files or tiles",
                 Size(pool.allowance())
             )));
         }

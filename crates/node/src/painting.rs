@@ -41,7 +41,10 @@ pub(crate) enum Painted {
 
 /// The painters in use, by job and by whether they paint its confidence.
 #[derive(Default)]
-pub(crate) struct Painters(Mutex<HashMap<(JobId, bool), Weak<OnceCell<Easel>>>>);
+pub(crate) struct Painters(Mutex<HashMap<(JobId, bool), Weak<SharedEasel>>>);
+
+/// The first request to need it sets it up, while the others wait.
+type SharedEasel = OnceCell<Easel>;
 
 /// A painter, and the most bytes in one of the outputs that it reads.
 struct Easel {
@@ -104,7 +107,7 @@ impl Service {
 }
 
 impl Painters {
-    fn of(&self, job: JobId, is_confidence: bool) -> Arc<OnceCell<Easel>> {
+    fn of(&self, job: JobId, is_confidence: bool) -> Arc<SharedEasel> {
         let mut painters = self.0.lock().unwrap();
         painters.retain(|_, cell| cell.strong_count() > 0);
         let known = painters.entry((job, is_confidence)).or_default();

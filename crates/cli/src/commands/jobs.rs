@@ -7,10 +7,11 @@ use seamline_node::Client;
 use seamline_node::api::{BestView, JobId, JobView, Window};
 use serde_json::json;
 
+use super::publish;
 use super::users::Login;
 use crate::failure::Failure;
 use crate::report::{Reporter, listing};
-use crate::terminal;
+use crate::{signals, terminal};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -122,14 +123,16 @@ impl Job {
 
     fn fetch(&self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
         let (client, mut reporter) = (self.on.connect()?, Reporter::new(self.on.json));
+        let whole = Destination { path: output, confidence, window: None };
+        Destination::check_apart(whole.paths(), &[])?;
         let claim = |best: &BestView| {
             let window = window.map(|window| window.within(&best.model)).transpose()?;
-            let to = Destination { path: output.clone(), confidence: confidence.clone(), window };
-            Destination::check_apart(to.paths(), &[])?;
-            Ok::<_, Failure>(to.claim(&best.task, &best.model)?)
+            Ok::<_, Failure>(Destination { window, ..whole.clone() }.claim(&best.task, &best.model)?)
         };
-        let (best, draft) = client.write(self.job, claim, |done| reporter.step("writing", done))?;
-        let written = draft.prepare(&best.report)?.commit()?;
+        let (best, written) = signals::while_writing(&whole, || {
+            let (best, draft) = client.write(self.job, claim, |done| reporter.step("writing", done))?;
+            publish(draft, &best.report).map(|written| (best, written))
+        })?;
         reporter.event(&best.report)?;
         reporter.remark(format_args!("wrote {written}, from {}", listing::of_round(&best.report)))
     }

@@ -17,6 +17,8 @@ pub struct Draft {
     rasters: Vec<(Layer, Output)>,
     local_paths: Vec<PathBuf>,
     provenance: Provenance,
+    /// How many of its pieces other machines have stored, for people to know.
+    pub stored_elsewhere: usize,
     /// Whether it has left anything that nobody will come back for.
     abandons_when_dropped: bool,
     can_be_taken_over: bool,
@@ -52,7 +54,15 @@ impl Destination {
         provenance.insert("config".into(), json!(task));
         let local_paths = self.paths().filter(|path| !is_url(path)).map(PathBuf::from).collect();
         let can_be_taken_over = writer.is_some();
-        Ok(Draft { sink, rasters, local_paths, provenance, abandons_when_dropped: false, can_be_taken_over })
+        Ok(Draft {
+            sink,
+            rasters,
+            local_paths,
+            provenance,
+            stored_elsewhere: 0,
+            abandons_when_dropped: false,
+            can_be_taken_over,
+        })
     }
 
     /// Removes all that the processes of a writer have left unpublished here.
@@ -140,6 +150,10 @@ impl Prepared {
         self.rasters.into_iter().try_for_each(seamline_raster::Prepared::commit)?;
         self.file.map(Finished::publish).transpose()?;
         self.draft.abandons_when_dropped = false;
-        Ok(self.names.join(" and "))
+        let names = self.names.join(" and ");
+        Ok(match self.draft.stored_elsewhere {
+            0 => names,
+            some => format!("{names} ({some} of its {} pieces by the nodes)", self.draft.pieces().len()),
+        })
     }
 }

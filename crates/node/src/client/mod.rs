@@ -33,10 +33,13 @@ use remote::Remote;
 
 /// A way to run jobs. On a cluster every call goes on through the death or freezing of any node.
 pub struct Client {
-    runtime: Runtime,
+    runtime: Abandoning,
     place: Place,
     interrupt: Interrupt,
 }
+
+/// A runtime that waits for no thread when it is dropped. One may be minutes deep in the retries of a request to a store.
+struct Abandoning(Option<Runtime>);
 
 enum Place {
     Alone(Alone, Service),
@@ -62,7 +65,7 @@ impl Client {
 
     fn new(runtime: &mut Builder, place: Place) -> Result<Client, Error> {
         let runtime = runtime.build().map_err(|error| Error::Unavailable(format!("cannot start: {error}")))?;
-        Ok(Client { runtime, place, interrupt: Interrupt::default() })
+        Ok(Client { runtime: Abandoning(Some(runtime)), place, interrupt: Interrupt::default() })
     }
 
     /// Lets another thread end any call.
@@ -235,7 +238,8 @@ impl Client {
             });
             written.await?.map_err(Failure::Storage)?;
         }
-        Dealer::new(&self.place, draft, job, best.round).run(progress).await
+        draft.stored_elsewhere = Dealer::new(&self.place, draft, job, best.round).run(progress).await?;
+        Ok(())
     }
 
     /// A tile's output as of a job's [best](Client::best) round, as it was saved.
@@ -265,6 +269,20 @@ impl Drop for Place {
     fn drop(&mut self) {
         if let Place::Alone(_, service) = self {
             service.driver.stop();
+        }
+    }
+}
+
+impl Abandoning {
+    fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
+        self.0.as_ref().expect("it is there until it is dropped").block_on(work)
+    }
+}
+
+impl Drop for Abandoning {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
         }
     }
 }

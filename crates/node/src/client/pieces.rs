@@ -71,10 +71,12 @@ impl<'a> Dealer<'a> {
         Dealer { place, draft, job, round, waiting, unable: HashSet::new(), last_complaint: None, last_progress }
     }
 
-    /// Has every piece written, and tells `progress` which part of them is.
-    pub async fn run(mut self, mut progress: impl FnMut(f32)) -> Result<(), Failure> {
+    /// Has every piece written, and tells `progress` which part of them is. Gives the number that nodes have stored.
+    pub async fn run(mut self, mut progress: impl FnMut(f32)) -> Result<usize, Failure> {
         let total = self.waiting.len();
+        let is_cluster = matches!(self.place, Place::Cluster(_));
         let mut written = 0;
+        let mut stored_by_nodes = 0;
         while !self.waiting.is_empty() {
             let mut workers = self.place.workers().await?;
             workers.retain(|worker| !self.unable.contains(&worker.node));
@@ -83,7 +85,8 @@ impl<'a> Dealer<'a> {
                 self.put_up_with(complaint.unwrap_or(Error::Unavailable("no node is up".into())))?;
             }
             workers.truncate(WORKERS_MAX);
-            let mut count = || {
+            let mut count = |is_stored: bool| {
+                stored_by_nodes += usize::from(is_stored && is_cluster);
                 written += 1;
                 progress(written as f32 / total as f32);
             };
@@ -92,11 +95,11 @@ impl<'a> Dealer<'a> {
                 sleep(RETRY_AFTER_MAX).await;
             }
         }
-        Ok(())
+        Ok(stored_by_nodes)
     }
 
     /// Keeps these workers busy until no piece is waiting, or none of them is fit to work.
-    async fn employ(&mut self, mut idle: VecDeque<Worker>, count: &mut impl FnMut()) -> Result<(), Failure> {
+    async fn employ(&mut self, mut idle: VecDeque<Worker>, count: &mut impl FnMut(bool)) -> Result<(), Failure> {
         let mut expected: FuturesUnordered<LocalBoxFuture<'a, News>> = FuturesUnordered::new();
         let mut at_work = 0;
         loop {
@@ -121,7 +124,7 @@ impl<'a> Dealer<'a> {
             match outcome {
                 Ok(is_stored) => {
                     self.last_progress = Instant::now();
-                    count();
+                    count(is_stored);
                     idle.push_back(Worker {
                         stores: worker.stores && (is_stored || !piece.store_if_possible),
                         ..worker

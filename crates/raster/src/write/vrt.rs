@@ -59,8 +59,9 @@ fn remove_other_writers(output: &Output) -> io::Result<()> {
 }
 
 fn remove_unless_published(output: &Output) -> io::Result<()> {
-    let index = output.place.text().map_err(io::Error::other)?.unwrap_or_default();
-    let is_published = String::from_utf8_lossy(&index).contains(&escape(&folder(&output.place, output.attempt)));
+    let index = output.place.text().map_err(io::Error::other)?;
+    let own = escape(&folder(&output.place, output.attempt));
+    let is_published = index.is_some_and(|index| String::from_utf8_lossy(&index.bytes).contains(&own));
     if is_published { Ok(()) } else { output.folder().remove_all() }
 }
 

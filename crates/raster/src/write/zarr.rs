@@ -98,7 +98,7 @@ pub(super) fn chunk_path(output: &Output, top: u64, left: u64) -> String {
 /// To replace a store is to remove a whole folder, so it must be one of our own results, or what is left of one.
 pub(super) fn check_replaceable(place: &Place) -> Result<(), String> {
     let attributes = place.join(".zattrs").text().map_err(|error| error.to_string())?;
-    let attributes = attributes.and_then(|text| serde_json::from_slice::<Value>(&text).ok());
+    let attributes = attributes.and_then(|text| serde_json::from_slice::<Value>(&text.bytes).ok());
     let is_replaceable = match place {
         _ if attributes.is_some_and(|attributes| attributes.get(PROVENANCE).is_some()) => true,
         Place::Path(path) => path.read_dir().map_or(!path.exists(), |mut entries| entries.next().is_none()),

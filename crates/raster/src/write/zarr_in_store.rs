@@ -33,7 +33,7 @@ fn published(store: &Place) -> io::Result<Option<Map<String, Value>>> {
 }
 
 fn read_json(file: &Place) -> io::Result<Option<Value>> {
-    Ok(file.text().map_err(io::Error::other)?.and_then(|text| serde_json::from_slice(&text).ok()))
+    Ok(file.text().map_err(io::Error::other)?.and_then(|text| serde_json::from_slice(&text.bytes).ok()))
 }
 
 fn own_attempts(output: &Output) -> [Attempt; 2] {

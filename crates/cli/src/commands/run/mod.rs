@@ -21,7 +21,7 @@ use super::users::Login;
 use super::{describe, heeding, threads_or_all};
 use crate::failure::Failure;
 use crate::report::{Reporter, listing};
-use crate::terminal;
+use crate::{signals, terminal};
 use files::Files;
 use outputs::Outputs;
 use validation::Validation;
@@ -125,6 +125,7 @@ impl<Named: clap::Args + Into<Files>, Answer: clap::Args + Serialize> Arguments<
 
 fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(), Failure> {
     let (start, memory) = (Instant::now(), flags.resources.memory());
+    let _limit = seamline_io::memory::Limit::new(memory.0);
     let reading = Reading { memory_bytes: Some(memory.0), ..flags.reading.clone() };
     let model = describe(&files.model, &reading, goal, &settings)?;
     let task = Task::checked(goal, &settings, &model)?;
@@ -154,7 +155,7 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
     if flags.on.cluster.is_some() {
         reporter.event(&json!({"event": "submitted", "job": job.to_string()}))?;
     }
-    let Some(outputs) = outputs else {
+    let Some((outputs, to)) = outputs.zip(claimed_here) else {
         if let Some(output) = &files.output {
             terminal::note(format!("--detach writes nothing; `seamline fetch {job} -o {}` will", output.display()));
         }
@@ -162,10 +163,12 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
     };
 
     let mut done = follow(&client, job, &mut reporter)?;
-    let outputs = outputs.fill(&client, job, &mut reporter)?;
-    // Unless validation needs the client, it ends here, which frees the job's memory for the certificate.
-    let validation = validation.zip(output).zip(Some(client));
-    let written = outputs.publish(&done, &mut reporter)?;
+    let (written, validation) = signals::while_writing(to, || {
+        let outputs = outputs.fill(&client, job, &mut reporter)?;
+        // Unless validation needs the client, it ends here, which frees the job's memory for the certificate.
+        let validation = validation.zip(output).zip(Some(client));
+        outputs.publish(&done, &mut reporter).map(|written| (written, validation))
+    })?;
     if let Some(((validation, weights), client)) = validation {
         done["validation"] = validation.run(weights, &client, &mut reporter)?;
     }

@@ -10,6 +10,7 @@ use serde_json::Value;
 
 use super::certificate::Certificate;
 use super::files::Files;
+use crate::commands::publish;
 use crate::failure::Failure;
 use crate::report::Reporter;
 
@@ -45,12 +46,12 @@ impl Outputs {
     /// Puts the files in place, and returns a line that says so.
     pub fn publish(self, done: &Value, reporter: &mut Reporter) -> Result<String, Failure> {
         let Some(certificate) = self.certificate else {
-            return Ok(format!("wrote {}", self.draft.prepare(done)?.commit()?));
+            return Ok(format!("wrote {}", publish(self.draft, done)?));
         };
         reporter.step("certifying", 0.0);
         let path = certificate.path.clone();
         let proof = certificate.finish(done)?;
-        let written = self.draft.prepare(done)?.commit()?;
+        let written = publish(self.draft, done)?;
         proof.publish()?;
         Ok(format!("wrote {written} and {}", path.display()))
     }

@@ -56,6 +56,7 @@ mod ruling;
 mod share;
 mod storage;
 mod view;
+pub mod voters;
 mod witness;
 mod worker;
 mod world;

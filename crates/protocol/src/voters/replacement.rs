@@ -1,0 +1,142 @@
+//! How the node of etcd's leader keeps the voters healthy, one change at a time.
+//!
+//! Nothing here bears on safety. etcd orders the changes, and a node that is added starts empty under a new number.
+
+use std::time::Duration;
+
+use super::MemberId;
+
+/// The voters of a cluster with so many machines or more. Two may fail at once, and one may miss a cold start.
+pub const VOTERS_MAX: usize = 5;
+
+/// A voter that might still come back is not removed from so few. A quorum of two would outlast no further failure.
+pub const VOTERS_MIN: usize = 3;
+
+/// A member whose node has been silent for so long is removed.
+pub const SILENCE_MAX: Duration = Duration::from_secs(3);
+
+/// What is known of a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    /// It runs, and follows a leader.
+    Serving,
+    /// It runs, and has no leader yet.
+    Starting,
+    /// Its node answers, and does not run it.
+    Stopped,
+    /// Its node has asked to be relieved.
+    Leaving,
+    /// Its node has not answered for so long.
+    Silent(Duration),
+}
+
+/// A member of etcd.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// Its number.
+    pub id: MemberId,
+    /// Its node.
+    pub node: Candidate,
+    /// A learner gets the log, and has no vote.
+    pub is_learner: bool,
+    /// How it is.
+    pub health: Health,
+}
+
+/// A node that could run a member.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    /// Its `host:port`.
+    pub address: String,
+    /// Its failure domain.
+    pub machine: String,
+}
+
+/// A change of membership.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Remove this member for good.
+    Remove(MemberId),
+    /// Have this node add itself as a learner, with no data.
+    AddLearner(Candidate),
+    /// Give this learner its vote. etcd refuses until it has caught up.
+    Promote(MemberId),
+}
+
+/// The next change, if one is due. The `candidates` are nodes that are up, the most welcome first.
+pub fn next_change(members: &[Member], candidates: &[Candidate]) -> Option<Change> {
+    let voters = members.iter().filter(|member| !member.is_learner).count();
+    for member in members {
+        let can_be_spared = member.is_learner || voters > VOTERS_MIN;
+        let is_surplus = member.is_learner && voters >= VOTERS_MAX;
+        if member.health == Health::Stopped || (member.is_gone() && can_be_spared) || is_surplus {
+            return Some(Change::Remove(member.id));
+        }
+    }
+    if let Some(learner) = members.iter().find(|member| member.is_learner) {
+        return (learner.health == Health::Serving).then_some(Change::Promote(learner.id));
+    }
+    if voters >= VOTERS_MAX {
+        return None;
+    }
+    let is_taken = |node: &Candidate| {
+        let shares_machine = |member: &Member| member.node.machine == node.machine && !member.is_gone();
+        members.iter().any(|member| member.node.address == node.address || shares_machine(member))
+    };
+    candidates.iter().find(|node| !is_taken(node)).cloned().map(Change::AddLearner)
+}
+
+impl Member {
+    fn is_gone(&self) -> bool {
+        match self.health {
+            Health::Leaving => true,
+            Health::Silent(silence) => silence >= SILENCE_MAX,
+            Health::Serving | Health::Starting | Health::Stopped => false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEAD: Health = Health::Silent(SILENCE_MAX);
+
+    fn node(number: u64, machine: u64) -> Candidate {
+        Candidate { address: format!("node{number}"), machine: format!("machine{machine}") }
+    }
+
+    fn voters(healths: &[Health]) -> Vec<Member> {
+        let voter = |(id, &health)| Member { id, node: node(id, id), is_learner: false, health };
+        (0..).zip(healths).map(voter).collect()
+    }
+
+    #[test]
+    fn a_voter_that_has_stopped_is_removed_added_as_a_learner_and_promoted() {
+        let mut members = voters(&[Health::Serving, Health::Serving, Health::Stopped]);
+        let candidates = [node(0, 0), node(2, 2)];
+        assert_eq!(next_change(&members, &candidates), Some(Change::Remove(2)));
+        members.pop();
+        assert_eq!(next_change(&members, &candidates), Some(Change::AddLearner(node(2, 2))));
+        members.push(Member { id: 7, node: node(2, 2), is_learner: true, health: Health::Starting });
+        assert_eq!(next_change(&members, &candidates), None);
+        members[2].health = Health::Serving;
+        assert_eq!(next_change(&members, &candidates), Some(Change::Promote(7)));
+    }
+
+    #[test]
+    fn a_dead_voter_is_removed_unless_fewer_than_three_would_be_left() {
+        let briefly_silent = Health::Silent(SILENCE_MAX / 2);
+        let serving = Health::Serving;
+        assert_eq!(next_change(&voters(&[serving, serving, serving, briefly_silent]), &[]), None);
+        assert_eq!(next_change(&voters(&[serving, serving, serving, DEAD]), &[]), Some(Change::Remove(3)));
+        assert_eq!(next_change(&voters(&[serving, serving, DEAD]), &[]), None);
+    }
+
+    #[test]
+    fn a_machine_has_one_live_voter_and_a_cluster_has_five() {
+        let members = voters(&[Health::Serving, Health::Serving, DEAD]);
+        assert_eq!(next_change(&members, &[node(8, 1), node(9, 2)]), Some(Change::AddLearner(node(9, 2))));
+        assert_eq!(next_change(&voters(&[Health::Serving; 5]), &[node(9, 9)]), None);
+    }
+}

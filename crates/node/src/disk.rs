@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, IoSlice, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -33,7 +34,7 @@ impl Disk {
     pub fn durable(data: &Path) -> io::Result<Disk> {
         let folder = std::path::absolute(data)?.join("files");
         let missing = folder.ancestors().take_while(|path| !path.exists()).count();
-        fs::create_dir_all(&folder)?;
+        create_private_folder(&folder)?;
         if !data.join(FORMAT).exists() && fs::read_dir(&folder)?.next().is_some() {
             let fix = "fetch its results with that version, and then start on an empty folder";
             return Err(io::Error::other(format!("another version of Seamline wrote it, in another format; {fix}")));
@@ -177,6 +178,12 @@ impl Disk {
 pub(crate) fn capacity_bytes(folder: &Path) -> io::Result<u64> {
     let used: u64 = fs::read_dir(folder)?.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum();
     Ok(used + free_disk_bytes(folder)? / 10 * 9)
+}
+
+/// Makes a folder that only its owner can enter, and likewise any that are missing above it.
+pub fn create_private_folder(path: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    fs::set_permissions(path, fs::Permissions::from_mode(0o700))
 }
 
 /// Replaces a file, durably and all at once, by one that only its owner can read.

@@ -1,4 +1,4 @@
-//! Transactions on a store of several members, any of which may be dead, frozen or merely slow.
+//! Transactions on an etcd of several members, any of which may be dead, frozen or merely slow.
 //!
 //! A time limit cannot tell a frozen member from a slow disk, and a proposal sent on to a leader that then dies is
 //! dropped without a word. So while a call is out, the member is asked for its status, which needs no disk. The call is
@@ -59,7 +59,7 @@ impl Client {
     }
 
     /// Waits for a call to a member, for as long as that is worth it.
-    pub async fn attend<T>(
+    async fn attend<T>(
         &self,
         member: &Gateway,
         call: impl Future<Output = Result<T, CallError>>,

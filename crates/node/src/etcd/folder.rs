@@ -1,89 +1,155 @@
-//! The store's part of a node's disk: the charter, the ages, and at most one member's data, log and keys.
+//! What a node keeps on its disk about its cluster and etcd:
+//!
+//! ```text
+//! identity                  which cluster the disk belongs to
+//! create                    the operator's order to create a cluster, until the node has an identity
+//! superseded                why the node has stopped for good, if it has
+//! etcd/nodes                the addresses of other nodes
+//! etcd/*.pem, etcd.log      the member's key and certificates, and its messages
+//! etcd/IDENTITY/directory   where the members of that identity's etcd are
+//! etcd/IDENTITY/data/       the member's own data
+//! ```
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::path::{Path, PathBuf};
 
+use seamline_protocol::ClusterIdentity;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::charter::Ticket;
-use crate::disk::replace_file;
+use super::directory::Directory;
+use crate::disk::{create_private_folder, replace_file};
 use crate::trust::Identity;
 
-/// The name under which the charter is saved.
-pub const CHARTER: &str = "charter";
-
-/// That of the ages.
-pub const AGES: &str = "ages";
-
-/// `DATA/etcd`.
+/// A node's `--data` folder.
 #[derive(Clone, Debug)]
 pub struct Folder(PathBuf);
 
+/// What came of an order to create a cluster.
+#[derive(Debug)]
+pub enum Creation {
+    /// The node on this folder will create one.
+    Ordered,
+    /// The folder belongs to this cluster already, and was left alone.
+    Exists(ClusterIdentity),
+}
+
+/// Orders the node that runs on `data`, now or later, to create a cluster. Nothing else ever makes a node do so.
+pub fn order_creation(data: &Path) -> io::Result<Creation> {
+    let folder = Folder::open(data)?;
+    if let Some(identity) = folder.identity() {
+        return Ok(Creation::Exists(identity));
+    }
+    replace_file(&folder.order(), "").map(|()| Creation::Ordered)
+}
+
 impl Folder {
-    /// Opens it under a node's data folder, making it if need be.
+    /// Opens it, and makes it if need be.
     pub fn open(data: &Path) -> io::Result<Folder> {
-        let path = data.join("etcd");
-        fs::create_dir_all(&path)?;
-        Ok(Folder(path))
+        create_private_folder(&data.join("etcd"))?;
+        Ok(Folder(std::path::absolute(data)?))
     }
 
-    /// What was last saved under a name. A damaged file is none: the node will hear it again from the others.
-    pub fn load<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
-        let text = fs::read_to_string(self.0.join(name)).ok()?;
-        let (checksum, json) = text.split_once('\n')?;
-        (checksum == blake3::hash(json.as_bytes()).to_string()).then(|| serde_json::from_str(json).ok())?
+    pub fn identity(&self) -> Option<ClusterIdentity> {
+        load(&self.0.join("identity"))
     }
 
-    /// Replaces it, durably and all at once.
-    pub fn save(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
-        let json = serde_json::to_string_pretty(value)?;
-        let draft = self.0.join(name).with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(format!("{}\n{json}", blake3::hash(json.as_bytes())).as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, self.0.join(name))?;
-        File::open(&self.0)?.sync_all()
+    /// Saves the identity, and drops any order to create another.
+    pub fn save_identity(&self, identity: &ClusterIdentity) -> io::Result<()> {
+        save(&self.0.join("identity"), identity)?;
+        self.drop_order()
     }
 
-    /// Where the member that took its seat with this ticket keeps its data.
-    pub fn member_data(&self, ticket: Ticket) -> PathBuf {
-        self.0.join(format!("seat-{:016x}", ticket.0))
+    pub fn has_order(&self) -> bool {
+        self.order().exists()
     }
 
-    /// The file of the member's key and certificate, and that of the authority's.
-    pub fn identity(&self) -> [PathBuf; 2] {
-        ["member.pem", "ca.pem"].map(|name| self.0.join(name))
+    pub fn drop_order(&self) -> io::Result<()> {
+        if self.has_order() {
+            fs::remove_file(self.order())?;
+            fs::File::open(&self.0)?.sync_all()?;
+        }
+        Ok(())
     }
 
-    /// Writes those two.
-    pub fn save_identity(&self, identity: &Identity) -> io::Result<()> {
-        let [own, authority] = self.identity();
-        replace_file(&own, &identity.own_pem)?;
-        replace_file(&authority, &identity.authority_pem)
+    fn order(&self) -> PathBuf {
+        self.0.join("create")
     }
 
-    /// Where the member's own messages go.
-    pub fn member_log(&self) -> PathBuf {
-        self.0.join("etcd.log")
+    /// The file that says why the node has stopped for good.
+    pub fn superseded(&self) -> PathBuf {
+        self.0.join("superseded")
     }
 
-    /// The seat whose data is here, if any.
-    pub fn seat(&self) -> Option<Ticket> {
-        fs::read_dir(&self.0).ok()?.flatten().find_map(|entry| {
-            u64::from_str_radix(entry.file_name().to_str()?.strip_prefix("seat-")?, 16).ok().map(Ticket)
-        })
+    pub fn nodes(&self) -> Vec<String> {
+        load(&self.0.join("etcd/nodes")).unwrap_or_default()
     }
 
-    /// Deletes the member's data. It is renamed first, so that a crash cannot leave a part that passes for the whole.
-    pub fn wipe(&self) -> io::Result<()> {
-        let waste = self.0.join("waste");
+    pub fn save_nodes(&self, addresses: &[String]) -> io::Result<()> {
+        save(&self.0.join("etcd/nodes"), &addresses)
+    }
+
+    pub fn directory(&self, identity: &ClusterIdentity) -> Directory {
+        load(&self.home(identity).join("directory")).unwrap_or_default()
+    }
+
+    pub fn save_directory(&self, identity: &ClusterIdentity, directory: &Directory) -> io::Result<()> {
+        create_private_folder(&self.home(identity))?;
+        save(&self.home(identity).join("directory"), directory)
+    }
+
+    /// The data folder of this node's member of that identity's etcd.
+    pub fn member_data(&self, identity: &ClusterIdentity) -> PathBuf {
+        self.home(identity).join("data")
+    }
+
+    /// Deletes a member's data. It is renamed first, so that a crash cannot leave a part that passes for the whole.
+    pub fn wipe_member(&self, identity: &ClusterIdentity) -> io::Result<()> {
+        let waste = self.home(identity).join("waste");
         let _ = fs::remove_dir_all(&waste);
-        while let Some(ticket) = self.seat() {
-            fs::rename(self.member_data(ticket), &waste)?;
+        if self.member_data(identity).exists() {
+            fs::rename(self.member_data(identity), &waste)?;
             fs::remove_dir_all(&waste)?;
         }
         Ok(())
     }
+
+    /// The folders that are left from identities before this one. Each may have a member's data in `data`.
+    pub fn former_homes(&self, identity: &ClusterIdentity) -> Vec<PathBuf> {
+        let paths = fs::read_dir(self.0.join("etcd")).into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.filter(|path| path.is_dir() && *path != self.home(identity)).collect()
+    }
+
+    fn home(&self, identity: &ClusterIdentity) -> PathBuf {
+        self.0.join("etcd").join(identity.to_string())
+    }
+
+    /// Writes the file of the member's key and certificate, and that of the authority's, and gives their paths.
+    pub fn save_certificates(&self, certificates: &Identity) -> io::Result<[PathBuf; 2]> {
+        let [own, authority] = ["etcd/member.pem", "etcd/ca.pem"].map(|name| self.0.join(name));
+        replace_file(&own, &certificates.own_pem)?;
+        replace_file(&authority, &certificates.authority_pem)?;
+        Ok([own, authority])
+    }
+
+    /// Where the member's own messages go.
+    pub fn member_log(&self) -> PathBuf {
+        self.0.join("etcd/etcd.log")
+    }
+}
+
+/// What was last saved in a file. A damaged file is none: the node will hear the same again from the others.
+fn load<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    let text = fs::read_to_string(path).ok()?;
+    let (checksum, json) = text.split_once('\n')?;
+    if checksum != blake3::hash(json.as_bytes()).to_string() {
+        return None;
+    }
+    serde_json::from_str(json).ok()
+}
+
+fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let json = serde_json::to_string_pretty(value)?;
+    replace_file(path, format!("{}\n{json}", blake3::hash(json.as_bytes())))
 }

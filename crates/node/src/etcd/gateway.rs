@@ -8,7 +8,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
-use super::seats::Member;
+/// The most keys in one answer.
+const PAGE_KEYS: usize = 2000;
 
 /// Why a call failed.
 #[derive(Debug, thiserror::Error)]
@@ -25,12 +26,39 @@ pub enum CallError {
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
 pub struct Status {
+    /// Who is speaking.
+    pub header: Header,
     /// The leader that it follows, or 0.
     #[serde(deserialize_with = "number")]
     pub leader: u64,
     /// Its raft term.
     #[serde(deserialize_with = "number")]
     pub raft_term: u64,
+    /// How much of the log it has applied.
+    #[serde(deserialize_with = "number")]
+    pub raft_applied_index: u64,
+}
+
+/// The part that every answer has.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Header {
+    /// The member that answers.
+    #[serde(deserialize_with = "number")]
+    pub member_id: u64,
+    #[serde(deserialize_with = "number")]
+    raft_term: u64,
+}
+
+/// A member, as etcd lists it.
+#[derive(Deserialize)]
+pub struct Listed {
+    #[serde(rename = "ID", deserialize_with = "number")]
+    pub id: u64,
+    #[serde(rename = "peerURLs")]
+    pub peer_urls: Vec<String>,
+    #[serde(rename = "isLearner", default)]
+    pub is_learner: bool,
 }
 
 /// One member's client URL.
@@ -46,33 +74,43 @@ impl Gateway {
         Gateway { http: http.clone(), url: url.trim_end_matches('/').into() }
     }
 
-    /// Does an operation on the keys under `prefix`, linearizably. Also gives the raft term in which it was answered.
+    /// Does an operation on the keys under `prefix`. Also gives the Raft term in which it was answered.
     ///
-    /// Values are compared, never revisions: a store that was rolled back or replaced issues its revisions again.
+    /// Values are compared, never revisions: an etcd that was rolled back or replaced issues its revisions again.
     pub async fn apply(&self, prefix: &str, op: &StoreOp) -> Result<(StoreReply, u64), CallError> {
-        let encode = |bytes: &[u8]| BASE64_STANDARD.encode(bytes);
-        let full = |key: &str| encode(format!("{prefix}{key}").as_bytes());
-        // No byte of UTF-8 is 0xff, so this end lies beyond every key that starts so, and before all others.
-        let end = |start: &str| encode(&[prefix.as_bytes(), start.as_bytes(), &[0xff]].concat());
-        let range = |start: &str| json!({"key": full(start), "range_end": end(start)});
+        let keys = Keys(prefix);
         match op {
-            StoreOp::Read(start) => {
-                let reply: Reply = self.call("kv/range", range(start)).await?;
-                let short = |key: &[u8]| String::from_utf8_lossy(key.get(prefix.len()..).unwrap_or_default()).into();
-                let values = reply.kvs.into_iter().map(|pair| (short(&pair.key), pair.value)).collect();
-                Ok((StoreReply::Values(values), reply.header.raft_term))
-            }
+            StoreOp::Read(start) => self.read(keys, start, Vec::new()).await,
+            StoreOp::ReadIf { key, expect, prefix } => self.read(keys, prefix, vec![keys.compare(key, Some(expect))]).await,
             StoreOp::Swap { key, expect, put, delete } => {
-                let compare = match expect {
-                    Some(value) => json!({"key": full(key), "target": "VALUE", "value": encode(value)}),
-                    None => json!({"key": full(key), "target": "VERSION", "version": "0"}),
-                };
-                let deletes = delete.iter().map(|start| json!({"request_delete_range": range(start)}));
-                let puts =
-                    put.iter().map(|(key, value)| json!({"request_put": {"key": full(key), "value": encode(value)}}));
+                let deletes = delete.iter().map(|start| {
+                    json!({"request_delete_range": {"key": keys.full(start), "range_end": keys.end(start)}})
+                });
+                let puts = put.iter().map(|(key, value)| {
+                    json!({"request_put": {"key": keys.full(key), "value": BASE64_STANDARD.encode(value)}})
+                });
                 let success: Value = deletes.chain(puts).collect();
-                let reply: Reply = self.call("kv/txn", json!({"compare": [compare], "success": success})).await?;
+                let compare = keys.compare(key, expect.as_ref());
+                let reply: TxnReply = self.call("kv/txn", json!({"compare": [compare], "success": success})).await?;
                 Ok((StoreReply::Swapped(reply.succeeded), reply.header.raft_term))
+            }
+        }
+    }
+
+    /// Reads the keys that begin with `start`, in pages, each of them under the same comparisons.
+    async fn read(&self, keys: Keys<'_>, start: &str, compare: Vec<Value>) -> Result<(StoreReply, u64), CallError> {
+        let mut values: Vec<(String, Bytes)> = Vec::new();
+        loop {
+            let from = values.last().map_or(start.to_owned(), |(last, _)| format!("{last}\0"));
+            let range = json!({"key": keys.full(&from), "range_end": keys.end(start), "limit": PAGE_KEYS});
+            let request = json!({"compare": compare, "success": [{"request_range": range}]});
+            let mut reply: TxnReply = self.call("kv/txn", request).await?;
+            let Some(Response { response_range: page }) = reply.responses.pop() else {
+                return Ok((StoreReply::Swapped(false), reply.header.raft_term));
+            };
+            values.extend(page.kvs.into_iter().map(|pair| (keys.short(&pair.key), pair.value)));
+            if !page.more {
+                return Ok((StoreReply::Values(values), reply.header.raft_term));
             }
         }
     }
@@ -83,15 +121,14 @@ impl Gateway {
     }
 
     /// The members, as far as this one has applied the log.
-    pub async fn members(&self) -> Result<Vec<Member>, CallError> {
-        let list: MemberList = self.call("cluster/member/list", json!({})).await?;
-        let member = |it: Listed| Member { id: it.id, peer_url: it.peer_urls.concat(), voter: !it.is_learner };
-        Ok(list.members.into_iter().map(member).collect())
+    pub async fn members(&self) -> Result<Vec<Listed>, CallError> {
+        self.call("cluster/member/list", json!({})).await.map(|list: MemberList| list.members)
     }
 
-    /// Adds a member that has no vote.
-    pub async fn add_learner(&self, peer_url: &str) -> Result<(), CallError> {
-        self.call::<Value>("cluster/member/add", json!({"peerURLs": [peer_url], "isLearner": true})).await.map(drop)
+    /// Adds a member that has no vote, and gives all the members.
+    pub async fn add_learner(&self, peer_url: &str) -> Result<Vec<Listed>, CallError> {
+        let request = json!({"peerURLs": [peer_url], "isLearner": true});
+        self.call("cluster/member/add", request).await.map(|list: MemberList| list.members)
     }
 
     /// Gives a learner its vote. etcd refuses while the learner lags.
@@ -123,21 +160,54 @@ impl Gateway {
     }
 }
 
+/// The keys under one prefix, as the gateway wants them.
+#[derive(Clone, Copy)]
+struct Keys<'a>(&'a str);
+
+impl Keys<'_> {
+    fn full(self, key: &str) -> String {
+        BASE64_STANDARD.encode(format!("{}{key}", self.0))
+    }
+
+    /// No byte of UTF-8 is 0xff, so this lies beyond every key that begins with `start`, and before all later ones.
+    fn end(self, start: &str) -> String {
+        BASE64_STANDARD.encode([self.0.as_bytes(), start.as_bytes(), &[0xff]].concat())
+    }
+
+    fn short(self, key: &[u8]) -> String {
+        String::from_utf8_lossy(key.get(self.0.len()..).unwrap_or_default()).into()
+    }
+
+    fn compare(self, key: &str, expect: Option<&Bytes>) -> Value {
+        match expect {
+            Some(value) => json!({"key": self.full(key), "target": "VALUE", "value": BASE64_STANDARD.encode(value)}),
+            None => json!({"key": self.full(key), "target": "VERSION", "version": "0"}),
+        }
+    }
+}
+
 // The gateway leaves out every field that has its default value, and writes numbers as strings.
 
 #[derive(Deserialize)]
-struct Reply {
+struct TxnReply {
     header: Header,
     #[serde(default)]
     succeeded: bool,
     #[serde(default)]
-    kvs: Vec<Pair>,
+    responses: Vec<Response>,
 }
 
 #[derive(Deserialize)]
-struct Header {
-    #[serde(default, deserialize_with = "number")]
-    raft_term: u64,
+struct Response {
+    #[serde(default)]
+    response_range: Page,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Page {
+    kvs: Vec<Pair>,
+    more: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -152,16 +222,6 @@ struct Pair {
 #[derive(Deserialize)]
 struct MemberList {
     members: Vec<Listed>,
-}
-
-#[derive(Deserialize)]
-struct Listed {
-    #[serde(rename = "ID", deserialize_with = "number")]
-    id: u64,
-    #[serde(rename = "peerURLs")]
-    peer_urls: Vec<String>,
-    #[serde(rename = "isLearner", default)]
-    is_learner: bool,
 }
 
 fn number<'de, D: Deserializer<'de>>(text: D) -> Result<u64, D::Error> {

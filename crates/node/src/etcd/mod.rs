@@ -1,64 +1,70 @@
-//! Agreement from etcd: the user's own, or three members that the nodes start, supervise and replace.
+//! etcd, the cluster's one authority: the user's own, or up to five members that the nodes start and replace.
 //!
 //! | Module | Purpose |
 //! |---|---|
-//! | [`charter`] | which store is the cluster's, where its members sit, and whose backing it needs |
-//! | [`view`] | what a node knows, and the fence that keeps two stores from both committing |
-//! | [`ages`] | how an old disk gives itself away |
-//! | [`duty`], [`seats`] | what a node does about its own member, and what the keeper does about all of them |
-//! | [`steward`], [`supervisor`], [`keeper`] | the tasks that carry out those three |
-//! | [`relay`] | how the nodes outside the roster read the leader's seat |
-//! | [`client`], [`gateway`], [`process`], [`folder`] | etcd's sockets, program and files |
-//!
-//! The first five modules are free of I/O.
+//! | `peers`, `directory` | How a node finds its cluster, and etcd's members |
+//! | `duties` | Carries out the [rules for voters](seamline_protocol::voters): the cold start, and replacement |
+//! | `founding`, `salvage` | `seamline cluster create` and `seamline cluster recover` |
+//! | `supervisor`, `process`, `wal` | This node's own member: its state, its program and its log |
+//! | `client`, `gateway` | Transactions, on any member and on one |
+//! | `folder` | The files |
 
-mod ages;
-mod charter;
 mod client;
-mod duty;
+mod directory;
+mod duties;
 mod folder;
+mod founding;
 mod gateway;
-mod keeper;
+mod peers;
 mod process;
-mod relay;
-mod seats;
-mod steward;
+mod salvage;
 mod supervisor;
 #[cfg(test)]
 mod tests;
-mod view;
+mod wal;
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use axum::extract::Path;
-use axum::{Json, Router, routing};
-use seamline_protocol::{Epoch, Input, Roster, SEAT_KEY, StoreOp, StoreReply};
+use axum::routing::post;
+use axum::{Json, Router};
+use bytes::Bytes;
+use seamline_protocol::{ClusterIdentity, EtcdHealth, Input, SEAT_KEY, StoreOp, StoreReply};
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
-pub use self::charter::{Charter, ROSTER_MAX as SEEDS_MAX, SEATS};
 use self::client::Client;
-pub use self::process::find_program;
-use self::relay::Relay;
-use self::steward::Steward;
-pub use self::steward::StoreReport;
-use self::supervisor::Supervisor;
-use self::view::View;
+use self::directory::client_url;
+use self::duties::Duties;
+pub use self::folder::{Creation, order_creation};
+use self::folder::Folder;
+use self::peers::Peers;
+pub use self::process::Program;
+use self::supervisor::{MemberState, Supervisor};
+use crate::driver::Driver;
 use crate::trust::Identity;
 use crate::{NodeConfig, machine};
 
-/// Where a node's agreement comes from.
+/// How long an operation waits for etcd to have a leader, before it fails with the reason.
+const LEADER_WAIT: Duration = Duration::from_secs(1);
+
+/// How often a node notes which nodes there are, and how much less often for each that there is.
+const NOTE_EVERY: Duration = Duration::from_secs(1);
+const NOTE_PAUSE_PER_NODE: Duration = Duration::from_millis(20);
+
+/// Where a node's etcd comes from.
 #[derive(Clone, Debug)]
 pub enum EtcdConfig {
     /// Members that the nodes run.
     Ours {
-        /// The addresses of a few nodes, the same on every node, and at most [`SEEDS_MAX`].
+        /// The addresses of a few nodes, through which a node with an empty disk finds the cluster.
         seeds: Vec<String>,
-        /// The etcd program. A node without it never takes a seat.
-        program: Option<PathBuf>,
+        /// A node without the program never runs a member.
+        program: Option<Program>,
     },
     /// An etcd that somebody else looks after.
     Theirs {
@@ -69,142 +75,239 @@ pub enum EtcdConfig {
     },
 }
 
-/// The cluster's store, as one node uses it. Dropping it kills the node's member.
-#[derive(Debug)]
-pub struct Etcd {
-    client: Client,
-    members: Members,
-    relay: Relay,
-    runtime: Handle,
-    _tasks: JoinSet<()>,
+/// What `GET /v1/etcd` says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EtcdReport {
+    /// The cluster's identity, unless the node has yet to join one.
+    pub identity: Option<String>,
+    /// How often the cluster has been recovered.
+    pub recoveries: u32,
+    /// The addresses of the voters' nodes, as last heard. There are none with the user's own etcd.
+    pub voters: Vec<String>,
+    /// Whether this node runs a voter that has found a quorum.
+    pub is_voter: bool,
+    /// Why the node cannot use the cluster's own etcd.
+    pub trouble: Option<String>,
 }
 
-#[derive(Debug)]
-enum Members {
-    Ours(Arc<Steward>),
-    Theirs(Vec<String>),
+/// etcd, as one node uses it and takes part in it.
+pub(crate) struct Etcd {
+    peers: Arc<Peers>,
+    client: Client,
+    /// The client URLs of the user's own etcd.
+    foreign_urls: Option<Vec<String>>,
+    cluster: String,
+    http: reqwest::Client,
+    /// The nonce of the identity that the protocol has been given, or 0.
+    told: AtomicU64,
+    recovering: tokio::sync::Mutex<()>,
+    /// All work is done here. The member is killed when the thread that started it ends.
+    runtime: Handle,
 }
 
 impl Etcd {
-    /// Starts looking for the store, on the current runtime, where all calls to it will be made too.
-    /// The caller holds the lock on the node's disk, and must serve [`Etcd::routes`].
-    pub fn start(node: &NodeConfig, config: EtcdConfig, identity: &Identity) -> io::Result<Etcd> {
-        let http = match &config {
-            EtcdConfig::Ours { .. } => identity.http(),
-            EtcdConfig::Theirs { tls, .. } => {
-                reqwest::Client::builder().no_proxy().tls_backend_preconfigured((**tls).clone())
+    /// Reads the node's disk, on which the caller holds the lock. Nothing runs until [`Etcd::start`].
+    pub fn open(node: &NodeConfig, config: EtcdConfig, certificates: &Identity, runtime: Handle) -> io::Result<Etcd> {
+        let build = |builder: reqwest::ClientBuilder| {
+            builder.pool_idle_timeout(Duration::from_secs(10)).build().map_err(io::Error::other)
+        };
+        let http = build(certificates.http())?;
+        let (seeds, program, foreign_urls, etcd_http) = match config {
+            EtcdConfig::Ours { seeds, program } => (seeds, program, None, http.clone()),
+            EtcdConfig::Theirs { urls, tls } => {
+                let builder = reqwest::Client::builder().no_proxy().tls_backend_preconfigured((*tls).clone());
+                (Vec::new(), None, Some(urls), build(builder)?)
             }
         };
-        let http = http.pool_idle_timeout(Duration::from_secs(10)).build().map_err(io::Error::other)?;
-        let client = Client::new(http.clone(), format!("seamline/{}/", node.cluster), machine::random() as u16);
-        let mut tasks = JoinSet::new();
-        let members = match config {
-            EtcdConfig::Theirs { urls, .. } => Members::Theirs(urls),
-            EtcdConfig::Ours { seeds, program } => {
-                let steward = Arc::new(Steward::new(node, seeds, program.is_some(), http)?);
-                tasks.spawn(steward.clone().greet());
-                tasks.spawn(steward.clone().grow_older());
-                if let Some(program) = program {
-                    tasks.spawn(Supervisor::new(steward.clone(), program, identity.clone()).run());
-                }
-                Members::Ours(steward)
-            }
-        };
-        Ok(Etcd { client, members, relay: Relay::new(), runtime: Handle::current(), _tasks: tasks })
+        let folder = Folder::open(&node.data)?;
+        let supervisor = Arc::new(Supervisor::new(node, program, folder.clone(), certificates.clone(), &http));
+        let peers = Arc::new(Peers::new(node, seeds, supervisor, folder, http.clone()));
+        if foreign_urls.is_some() {
+            peers.trouble.send_replace(None);
+        }
+        Ok(Etcd {
+            peers,
+            client: Client::new(etcd_http, prefix(&node.cluster), machine::random() as u16),
+            foreign_urls,
+            cluster: node.cluster.clone(),
+            http,
+            told: AtomicU64::new(0),
+            recovering: Default::default(),
+            runtime,
+        })
     }
 
-    /// The routes through which nodes talk about the store. Nobody else may reach them.
+    /// Starts the tasks, which end when the set is dropped. The caller must serve [`Etcd::routes`].
+    pub fn start(self: &Arc<Self>, driver: &Driver, tasks: &mut JoinSet<()>) {
+        let _entered = self.runtime.enter();
+        tasks.spawn(self.clone().tell_identities(driver.clone()));
+        tasks.spawn(self.clone().note_nodes(driver.clone()));
+        let etcd = self.clone();
+        tasks.spawn(async move { founding::create_when_ordered(&etcd).await });
+        if !self.is_foreign() {
+            let supervisor = self.peers.supervisor.clone();
+            tasks.spawn(async move { supervisor.watch().await });
+            tasks.spawn(Duties::new(self.peers.clone()).run());
+        }
+    }
+
+    /// The routes through which nodes talk about etcd. Nobody else may reach them.
     pub fn routes(self: &Arc<Self>) -> Router {
-        let Members::Ours(steward) = &self.members else { return Router::new() };
-        let (store, ours) = (self.clone(), steward.cluster.clone());
-        let seat = async move |Path(cluster): Path<String>| {
-            Json(match cluster == ours {
-                true => store.relay.answer(store.perform(StoreOp::Read(SEAT_KEY.into()), false)).await,
-                false => Err("a node of the roster now belongs to another cluster".into()),
-            })
+        let route = |name: &str| format!("/v1/peer/{}/{name}", self.cluster);
+        let [a, b, c, d] = std::array::from_fn(|_| self.clone());
+        let greet = async move |Json(greeting)| Json(a.run(async |etcd| etcd.peers.answer(greeting).await).await);
+        let join = async move |Json(invitation)| {
+            Json(b.run(async |etcd| duties::join(&etcd.peers, &etcd.http, invitation).await).await)
         };
-        steward.clone().routes().route(&format!("{}/{{cluster}}", relay::PATH), routing::get(seat))
+        let bootstrap =
+            async move |Json(order)| Json(c.run(async move |etcd| founding::bootstrap(&etcd.peers, &order).await).await);
+        Router::new()
+            .route(&route("greet"), post(greet))
+            .route(&route("join"), post(join))
+            .route(&route("bootstrap"), post(bootstrap))
+            .route(&route("addresses"), post(async move || Json(d.peers.addresses())))
     }
 
-    /// What this node knows of the store, if the cluster runs its own.
-    pub fn report(&self) -> Option<StoreReport> {
-        match &self.members {
-            Members::Ours(steward) => Some(steward.report()),
-            Members::Theirs(_) => None,
+    /// Does some work in a task of its own, so that a caller who hangs up cannot leave it half done.
+    async fn run<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(Arc<Etcd>) -> F,
+    ) -> T {
+        match self.runtime.spawn(work(self.clone())).await {
+            Ok(outcome) => outcome,
+            // The node is stopping.
+            Err(_) => std::future::pending().await,
         }
     }
 
-    /// The nodes whose majority could replace the store, if the cluster runs its own.
-    pub fn roster(&self) -> Option<Roster> {
-        let Members::Ours(steward) = &self.members else { return None };
-        steward.view().charter().map(Charter::to_roster)
+    /// What this node knows.
+    pub fn report(&self) -> EtcdReport {
+        let (identity, directory) = (self.peers.identity(), self.peers.directory());
+        let is_listed = |id| directory.voters().any(|voter| voter.id == id);
+        EtcdReport {
+            recoveries: identity.as_ref().map_or(0, |identity| identity.recoveries),
+            identity: identity.map(|identity| identity.to_string()),
+            voters: directory.voters().map(|voter| voter.address.clone()).collect(),
+            is_voter: matches!(self.peers.supervisor.state(), MemberState::Running { id, .. } if is_listed(id)),
+            trouble: self.peers.trouble.borrow().clone(),
+        }
     }
 
-    /// Tells the protocol of each new roster, and of a disk that turns out to be an old one.
-    pub async fn inform(self: Arc<Self>, tell: impl Fn(Input)) {
-        let Members::Ours(steward) = &self.members else { return };
-        let mut known = None;
+    /// Does one of the protocol's operations. After an error, which is for people, a swap may still take effect.
+    pub async fn apply(&self, op: &StoreOp) -> Result<StoreReply, String> {
+        if self.peers.identity.borrow().as_ref().is_some_and(|identity| identity.nonce != self.told.load(Relaxed)) {
+            return Err("this node is reading its disk, to take part in the cluster".into());
+        }
+        self.transact(op).await
+    }
+
+    async fn transact(&self, op: &StoreOp) -> Result<StoreReply, String> {
+        if let Some(urls) = &self.foreign_urls {
+            return self.client.apply(urls, op).await.map_err(|error| error.to_string());
+        }
+        let mut trouble = self.peers.trouble.subscribe();
+        let _ = timeout(LEADER_WAIT, trouble.wait_for(Option::is_none)).await.map(drop);
+        if let Some(reason) = trouble.borrow().clone() {
+            return Err(reason);
+        }
+        let urls: Vec<String> = self.peers.directory().voters().map(|voter| client_url(&voter.address)).collect();
+        let outcome = self.client.apply(&urls, op).await;
+        outcome.map_err(|error| trouble.borrow().clone().unwrap_or_else(|| error.to_string()))
+    }
+
+    /// The value of the leader's key. It may be stale.
+    async fn seat(&self) -> Result<Option<Bytes>, String> {
+        match self.transact(&StoreOp::Read(SEAT_KEY.into())).await? {
+            StoreReply::Values(values) => Ok(values.into_iter().find(|(key, _)| key == SEAT_KEY).map(|pair| pair.1)),
+            StoreReply::Swapped(_) => unreachable!("it was a read"),
+        }
+    }
+
+    fn is_foreign(&self) -> bool {
+        self.foreign_urls.is_some()
+    }
+
+    /// Takes note of the identity that the protocol has found in etcd.
+    pub async fn meet(&self, identity: &ClusterIdentity) {
+        self.peers.meet(identity).await;
+    }
+
+    /// Carries out `seamline cluster recover`, and says whether the cluster needed it.
+    pub async fn recover(self: &Arc<Self>, addresses: Vec<String>) -> Result<bool, String> {
+        self.run(async |etcd| {
+            let _one_at_a_time = etcd.recovering.lock().await;
+            founding::recover(&etcd, addresses).await
+        })
+        .await
+    }
+
+    /// Waits until the cluster turns out to have been recovered without this node, and gives its new identity.
+    pub async fn superseded(&self) -> ClusterIdentity {
+        let mut successor = self.peers.superseded_by.subscribe();
+        let successor = successor.wait_for(Option::is_some).await.expect("the sender lives");
+        successor.clone().expect("it was waited for")
+    }
+
+    /// Hands over this node's vote, if it has one and enough others can vote. Waits for that at most `limit`.
+    pub async fn leave(&self, limit: Duration) {
+        self.peers.begin_to_leave();
+        let relieved = async {
+            while self.peers.directory().at(&self.peers.address).is_some() {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let _ = timeout(limit, relieved).await;
+    }
+
+    /// Gives the protocol each identity that the disk gets, and before it whatever older members have left there.
+    async fn tell_identities(self: Arc<Self>, driver: Driver) {
+        let mut identities = self.peers.identity.subscribe();
         loop {
-            let roster = |view: &View| view.charter().map(Charter::to_roster);
-            let is_news = |view: &View| view.is_outdated || roster(view) != known;
-            let (is_outdated, latest) =
-                steward.watch(|view| is_news(view).then(|| (view.is_outdated, roster(view)))).await;
-            known = latest;
-            known.clone().into_iter().for_each(|roster| tell(Input::Roster(roster)));
-            if is_outdated {
-                tracing::warn!(
-                    "this node's disk is older than the others remember, so it must catch up before it counts"
-                );
-                tell(Input::Outdated);
-                // It may be found out a second time before this task sees that the first was taken in.
-                steward.wait_for(Duration::from_millis(200), |view| (!view.is_outdated).then_some(())).await;
+            let identity = identities.borrow_and_update().clone();
+            let Some(identity) = identity else {
+                let _ = identities.changed().await;
+                continue;
+            };
+            let former_homes = self.peers.folder.former_homes(&identity);
+            for data in former_homes.iter().map(|home| home.join("data")).filter(|data| data.exists()) {
+                match salvage::salvage(&self.peers.supervisor, &self.http, &prefix(&self.cluster), &data).await {
+                    Ok(values) => driver.input(Input::Salvaged(values)),
+                    Err(error) => tracing::warn!(%error, "nothing can be salvaged from {}", data.display()),
+                }
+            }
+            self.told.store(identity.nonce, Relaxed);
+            driver.input(Input::Identity(identity));
+            tokio::select! {
+                _ = identities.changed() => {}
+                () = self.clear_away(former_homes) => {}
             }
         }
     }
 
-    /// Takes the protocol's word on how far this node has caught up.
-    pub fn catch_up(&self, epoch: Option<Epoch>) {
-        let Members::Ours(steward) = &self.members else { return };
-        let mut view = steward.view();
-        if view.me.caught_up != epoch || view.is_outdated {
-            view.catch_up(epoch);
-            steward.changed.send_replace(());
+    /// Deletes the data of older members once the recovery is complete, and never returns.
+    async fn clear_away(&self, former_homes: Vec<std::path::PathBuf>) {
+        for home in former_homes {
+            while !matches!(self.seat().await.map(|seat| EtcdHealth::of(seat.as_deref())), Ok(EtcdHealth::Serving)) {
+                sleep(NOTE_EVERY).await;
+            }
+            let _ = tokio::task::spawn_blocking(move || std::fs::remove_dir_all(home)).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn note_nodes(self: Arc<Self>, driver: Driver) {
+        loop {
+            let members = driver.membership().await.members;
+            let pause = NOTE_EVERY + NOTE_PAUSE_PER_NODE * members.len() as u32;
+            if members.iter().any(|member| member.up) {
+                self.peers.note_nodes(members.iter().map(|member| member.profile.address.to_string()).collect()).await;
+            }
+            sleep(pause).await;
         }
     }
+}
 
-    /// Does an operation. After an error, which is a message for people, a swap may still take effect.
-    pub async fn apply(self: &Arc<Self>, op: &StoreOp) -> Result<StoreReply, String> {
-        let is_bystander = matches!(&self.members, Members::Ours(steward) if !steward.view().is_insider());
-        self.perform(op.clone(), is_bystander && matches!(op, StoreOp::Read(key) if key == SEAT_KEY)).await
-    }
-
-    async fn perform(self: &Arc<Self>, op: StoreOp, by_relay: bool) -> Result<StoreReply, String> {
-        let store = self.clone();
-        let call = self.runtime.spawn(async move { store.call(&op, by_relay).await });
-        call.await.unwrap_or_else(|_| Err("the node is stopping".into()))
-    }
-
-    async fn call(&self, op: &StoreOp, by_relay: bool) -> Result<StoreReply, String> {
-        let steward = match &self.members {
-            Members::Theirs(urls) => return self.client.apply(urls, op).await.map_err(|error| error.to_string()),
-            Members::Ours(steward) => steward,
-        };
-        let (store, urls) = steward.open().await?;
-        let reply = match by_relay {
-            true => self.relay.ask(steward).await,
-            false => self.client.apply(&urls, op).await.map_err(|error| error.to_string()),
-        };
-        // The fence. A lease that holds now shows that no later store had been used when this one answered.
-        if steward.leased()?.0 != store {
-            return Err("the store has been replaced".into());
-        }
-        reply
-    }
-
-    /// Hands over this node's seat, if it has one and another machine can take it. Waits for that at most `limit`.
-    pub async fn leave(&self, limit: Duration) {
-        if let Members::Ours(steward) = &self.members {
-            steward.leave(limit).await;
-        }
-    }
+/// What all of a cluster's keys begin with.
+fn prefix(cluster: &str) -> String {
+    format!("seamline/{cluster}/")
 }

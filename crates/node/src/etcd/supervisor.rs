@@ -1,125 +1,242 @@
-//! Carries out a node's [duties](super::duty) towards its own member.
+//! This node's own member of etcd: the process, and what can be said about it. Others decide when it starts.
 
 use std::io;
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::process::ExitStatus;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use seamline_protocol::ClusterIdentity;
+use seamline_protocol::voters::{Log, MemberId};
+use serde::{Deserialize, Serialize};
 use tokio::process::Child;
-use tokio::task::JoinSet;
-use tokio::time::{sleep_until, timeout};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
-use super::charter::Ticket;
-use super::duty::{Duty, duty};
-use super::steward::Steward;
-use super::{keeper, process};
-use crate::machine::random;
+use super::directory::client_url;
+use super::folder::Folder;
+use super::gateway::{Gateway, Status};
+use super::process::{Place, Program, Start};
+use super::wal::Wal;
+use crate::NodeConfig;
 use crate::trust::Identity;
 
-/// After its member has failed, a node offers no other for so long. The seat may then go to a healthier machine.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const STATUS_LIMIT: Duration = Duration::from_secs(1);
+
+/// A member that has given no status for so long hangs, and is killed.
+const HANG: Duration = Duration::from_secs(30);
+
+/// After its member has failed, a node runs no other for so long. A healthier machine may then take its place.
 const REST: Duration = Duration::from_secs(3);
 
-/// A running member. Dropping it kills the process.
-struct Running {
-    child: Child,
-    /// Ends if the member hangs.
-    keeper: JoinSet<()>,
+/// What a node says of its member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberState {
+    /// The node has no member's data, or none that etcd can start on.
+    Absent,
+    /// It has this log, and does not run it.
+    Stopped(Log),
+    /// The process runs and does not answer. That is so until it has found a quorum.
+    Starting,
+    /// It answers.
+    Running { id: MemberId, has_leader: bool, leads: bool },
 }
 
-/// Runs the node's member whenever it should have one.
+impl MemberState {
+    pub fn has_leader(&self) -> bool {
+        matches!(self, MemberState::Running { has_leader: true, .. })
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self, MemberState::Starting | MemberState::Running { .. })
+    }
+}
+
 pub struct Supervisor {
-    steward: Arc<Steward>,
-    program: PathBuf,
-    identity: Identity,
-    running: Option<Running>,
-    on_disk: Option<Ticket>,
+    /// The member, at the address that the node listens on, so that trouble in the network cannot pass for a hang.
+    pub gateway: Gateway,
+    program: Option<Program>,
+    folder: Folder,
+    listen: String,
+    address: String,
+    certificates: Identity,
+    state: Mutex<MemberState>,
+    rest_until: Mutex<Instant>,
+    slot: tokio::sync::Mutex<Slot>,
+}
+
+/// Whoever holds this may start and stop the member.
+#[derive(Default)]
+struct Slot {
+    identity: Option<ClusterIdentity>,
+    child: Option<Child>,
+    /// For how long the child has given no status. It is added up try by try, so a pause of the machine hardly counts.
+    silence: Duration,
 }
 
 impl Supervisor {
-    /// One that runs etcd from `program`.
-    pub fn new(steward: Arc<Steward>, program: PathBuf, identity: Identity) -> Supervisor {
-        Supervisor { on_disk: steward.folder.seat(), steward, program, identity, running: None }
-    }
-
-    /// Supervises for ever.
-    pub async fn run(mut self) {
-        let mut changed = self.steward.changed.subscribe();
-        loop {
-            // Only duties of the roster come with time alone, and a thousand nodes on one host should sleep.
-            let patience = Duration::from_millis(if self.steward.view().is_insider() { 100 } else { 2000 });
-            let outcome = tokio::select! {
-                _ = timeout(patience, changed.changed()) => Ok(()),
-                error = failure(&mut self.running) => Err(error),
-            };
-            let outcome = if outcome.is_ok() { self.attend().await } else { outcome };
-            if let Err(error) = outcome {
-                let log = self.steward.folder.member_log();
-                tracing::warn!(%error, log = %log.display(), "this node's etcd has stopped");
-                let rested = Instant::now() + REST;
-                self.steward.view().me.offer = None;
-                self.stop().await;
-                sleep_until(rested.into()).await;
-                self.steward.view().me.offer = Some(Ticket(random()));
-            }
+    pub fn new(
+        node: &NodeConfig,
+        program: Option<Program>,
+        folder: Folder,
+        certificates: Identity,
+        http: &reqwest::Client,
+    ) -> Supervisor {
+        let identity = folder.identity();
+        let log = identity.as_ref().and_then(|identity| Wal::read(&folder.member_data(identity)).ok()?.log().ok());
+        Supervisor {
+            gateway: Gateway::new(http, &client_url(&node.listen.to_string())),
+            program,
+            folder,
+            listen: node.listen.to_string(),
+            address: node.address.clone(),
+            certificates,
+            state: Mutex::new(log.map_or(MemberState::Absent, MemberState::Stopped)),
+            rest_until: Mutex::new(Instant::now()),
+            slot: tokio::sync::Mutex::new(Slot { identity, ..Slot::default() }),
         }
     }
 
-    async fn attend(&mut self) -> io::Result<()> {
-        let steward = self.steward.clone();
-        let disk = steward.disk.lock().await;
-        if self.running.is_none() && self.on_disk.is_some() {
-            self.on_disk = steward.folder.seat();
-        }
-        let Some(duty) = duty(&steward.view(), self.on_disk, Instant::now()) else { return Ok(()) };
-        tracing::info!("etcd: {duty}");
-        match duty {
-            Duty::Wipe => {
-                self.stop().await;
-                self.on_disk = None;
-                let folder = steward.folder.clone();
-                tokio::task::spawn_blocking(move || folder.wipe()).await?
-            }
-            Duty::TakeSeat | Duty::RestartInPlace => self.start(),
-            Duty::Found(charter) => {
-                drop(disk);
-                steward.learn(Some(&charter)).await;
-                Ok(())
-            }
-        }
+    pub fn state(&self) -> MemberState {
+        self.state.lock().unwrap().clone()
     }
 
-    /// Starts the member of this node's seat. The charter cannot change meanwhile, since the caller holds the disk.
-    fn start(&mut self) -> io::Result<()> {
-        let steward = &self.steward;
-        let greeting = steward.view().greeting(Instant::now());
-        let charter = greeting.charter.expect("a duty to start comes from a charter");
-        let seat = charter.seat_of(&greeting.standing.host.address).expect("a duty to start comes from a seat");
-        steward.folder.save_identity(&self.identity)?;
-        let child = process::spawn(&self.program, &steward.folder, steward.listen, &charter, seat)?;
-        let mut keeper = JoinSet::new();
-        keeper.spawn(keeper::keep(steward.clone(), charter.generation));
-        (self.running, self.on_disk) = (Some(Running { child, keeper }), Some(seat.ticket));
-        let me = &mut steward.view().me;
-        (me.sitting, me.offer) = (Some(seat.ticket), Some(Ticket(random())));
+    fn set_state(&self, state: MemberState) {
+        *self.state.lock().unwrap() = state;
+    }
+
+    /// Whether this node could start a member now.
+    pub fn is_able(&self) -> bool {
+        self.program.is_some() && Instant::now() >= *self.rest_until.lock().unwrap()
+    }
+
+    /// Reads the log of this node's member, which may be running.
+    pub async fn read_log(&self, identity: &ClusterIdentity) -> Option<Log> {
+        let data = self.folder.member_data(identity);
+        spawn_blocking(move || Wal::read(&data)?.log()).await.ok()?.ok()
+    }
+
+    /// Stops the member, and runs only members of this identity's etcd from now on.
+    pub async fn switch_to(&self, identity: &ClusterIdentity) {
+        let mut slot = self.slot.lock().await;
+        slot.stop().await;
+        slot.identity = Some(identity.clone());
+        self.set_state(MemberState::Absent);
+    }
+
+    /// Starts the member on its data, if that still has the `log` for which a cold start was allowed.
+    pub async fn restart(&self, identity: &ClusterIdentity, log: Log) -> io::Result<()> {
+        let mut slot = self.slot_of(identity).await?;
+        if self.state() != MemberState::Stopped(log) {
+            return Err(io::Error::other("the member has changed meanwhile"));
+        }
+        self.spawn(&mut slot, identity, Start::Restart)
+    }
+
+    /// Starts a member with no data, in place of any that the node had.
+    pub async fn start_afresh(&self, identity: &ClusterIdentity, start: Start<'_>) -> io::Result<()> {
+        let mut slot = self.slot_of(identity).await?;
+        slot.stop().await;
+        self.set_state(MemberState::Absent);
+        let (folder, wiped) = (self.folder.clone(), identity.clone());
+        spawn_blocking(move || folder.wipe_member(&wiped)).await??;
+        self.spawn(&mut slot, identity, start)
+    }
+
+    /// Starts an etcd that is none of the cluster's, on a copy of old data, at an `address` that nobody else knows.
+    pub fn spawn_alone(&self, data: &std::path::Path, address: &str) -> io::Result<Child> {
+        let certificates = self.folder.save_certificates(&self.certificates)?;
+        let place = Place { listen: address, address, data, certificates, log: &data.with_extension("log") };
+        self.program()?.spawn(&place, Start::Alone)
+    }
+
+    fn program(&self) -> io::Result<&Program> {
+        self.program.as_ref().ok_or_else(|| io::Error::other("this node has no etcd program"))
+    }
+
+    async fn slot_of(&self, identity: &ClusterIdentity) -> io::Result<tokio::sync::MutexGuard<'_, Slot>> {
+        let slot = self.slot.lock().await;
+        if slot.identity.as_ref() != Some(identity) {
+            return Err(io::Error::other("the cluster has been recovered meanwhile"));
+        }
+        Ok(slot)
+    }
+
+    fn spawn(&self, slot: &mut Slot, identity: &ClusterIdentity, start: Start) -> io::Result<()> {
+        let spawned = self.folder.save_certificates(&self.certificates).and_then(|certificates| {
+            let (data, log) = (&self.folder.member_data(identity), &self.folder.member_log());
+            self.program()?.spawn(&Place { listen: &self.listen, address: &self.address, data, certificates, log }, start)
+        });
+        slot.child = Some(spawned.inspect_err(|_| self.rest())?);
+        slot.silence = Duration::ZERO;
+        self.set_state(MemberState::Starting);
         Ok(())
     }
 
-    async fn stop(&mut self) {
-        if let Some(mut running) = self.running.take() {
-            let _ = running.child.kill().await;
+    fn rest(&self) {
+        *self.rest_until.lock().unwrap() = Instant::now() + REST;
+    }
+
+    /// Keeps [`Supervisor::state`] up to date, for ever.
+    pub async fn watch(&self) {
+        loop {
+            let Some(pid) = self.slot.lock().await.pid() else {
+                sleep(LOOK_EVERY).await;
+                continue;
+            };
+            let asked = Instant::now();
+            let status = timeout(STATUS_LIMIT, self.gateway.status()).await.ok().and_then(Result::ok);
+            let mut slot = self.slot.lock().await;
+            if slot.pid() == Some(pid) {
+                slot.silence += asked.elapsed().min(STATUS_LIMIT) + LOOK_EVERY;
+                self.examine(&mut slot, status).await;
+            }
+            drop(slot);
+            sleep(LOOK_EVERY).await;
         }
-        self.steward.view().me.sitting = None;
+    }
+
+    async fn examine(&self, slot: &mut Slot, status: Option<Status>) {
+        let exit = slot.child.as_mut().and_then(|child| child.try_wait().ok()?);
+        if exit.is_some() || (status.is_none() && slot.silence > HANG) {
+            self.bury(slot, exit).await;
+        } else if let Some(Status { header, leader, .. }) = status {
+            slot.silence = Duration::ZERO;
+            let id = header.member_id;
+            self.set_state(MemberState::Running { id, has_leader: leader != 0, leads: leader == id });
+        } else {
+            self.set_state(MemberState::Starting);
+        }
+    }
+
+    /// Deals with a member that has exited, or hangs.
+    async fn bury(&self, slot: &mut Slot, exit: Option<ExitStatus>) {
+        slot.stop().await;
+        let log_file = self.folder.member_log();
+        match exit {
+            Some(exit) if exit.success() => tracing::info!("etcd: this node's member was removed, and has stopped"),
+            Some(exit) => tracing::warn!(log = %log_file.display(), "etcd: this node's member has ended with {exit}"),
+            None => tracing::warn!(log = %log_file.display(), "etcd: this node's member hung, and was killed"),
+        }
+        // etcd exits with an error on data that it cannot use. The others must not wait for that data.
+        if exit.is_some_and(|exit| exit.code().is_some_and(|code| code != 0)) {
+            self.rest();
+            self.set_state(MemberState::Absent);
+            sleep(REST).await;
+        }
+        let identity = slot.identity.as_ref().expect("a member runs under an identity");
+        self.set_state(self.read_log(identity).await.map_or(MemberState::Absent, MemberState::Stopped));
     }
 }
 
-/// Waits until the member has exited or hangs.
-async fn failure(running: &mut Option<Running>) -> io::Error {
-    let Some(Running { child, keeper }) = running else { return std::future::pending().await };
-    tokio::select! {
-        status = child.wait() => match status {
-            Ok(status) if status.success() => io::Error::other("it was removed from the store, or told to stop"),
-            other => other.map_or_else(|error| error, |status| io::Error::other(status.to_string())),
-        },
-        _ = keeper.join_next() => io::Error::other("it does not answer"),
+impl Slot {
+    fn pid(&self) -> Option<u32> {
+        self.child.as_ref()?.id()
+    }
+
+    async fn stop(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            let _ = child.kill().await;
+        }
     }
 }

@@ -1,0 +1,210 @@
+//! Carries out the [rules for voters](seamline_protocol::voters): the cold start, and the replacement of members.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use seamline_protocol::ClusterIdentity;
+use seamline_protocol::voters::{self, Candidate, Change, Health, Member, MemberId, Report};
+use tokio::time::{sleep, timeout};
+
+use super::directory::{Directory, Listing, client_url, node_address, peer_url};
+use super::gateway::{Gateway, Listed};
+use super::peers::{Greeting, Peers};
+use super::process::Start;
+use super::supervisor::MemberState;
+
+/// The pause between two rounds of greetings, and what each node of the cluster adds to it for those without a member.
+const PAUSE: Duration = Duration::from_millis(250);
+const PAUSE_PER_NODE: Duration = Duration::from_millis(20);
+
+/// The pause while a change of membership is under way.
+const SHORT_PAUSE: Duration = Duration::from_millis(30);
+
+/// The longest wait for etcd, or for a node that has been asked to join it.
+const CALL_LIMIT: Duration = Duration::from_secs(3);
+
+/// How many nodes besides the members are greeted while etcd cannot be found.
+const SEARCH_WIDTH: usize = 6;
+
+/// The state of the loop that every node runs when the cluster has its own etcd.
+pub struct Duties {
+    peers: Arc<Peers>,
+    /// Counted from the first greeting that failed, so that a node which was frozen itself accuses nobody.
+    silent_since: BTreeMap<MemberId, Instant>,
+    /// The most nodes that any answering node knows.
+    crowd: u32,
+}
+
+impl Duties {
+    pub fn new(peers: Arc<Peers>) -> Duties {
+        Duties { peers, silent_since: BTreeMap::new(), crowd: 0 }
+    }
+
+    /// Runs for ever.
+    pub async fn run(mut self) {
+        loop {
+            let pause = self.round().await;
+            sleep(pause).await;
+        }
+    }
+
+    /// Greets the members, does what is due, and says how long to pause.
+    async fn round(&mut self) -> Duration {
+        let peers = self.peers.clone();
+        let identity = peers.identity();
+        let before = peers.supervisor.state();
+        // The list comes before the greetings, so that a node's word is never older than the member that it is about.
+        let listed = match &identity {
+            Some(identity) if before.has_leader() => self.list_members(identity).await,
+            _ => None,
+        };
+        let answers = self.greet().await;
+        self.crowd = answers.iter().map(|answer| answer.callers as u32).fold(self.crowd, u32::max);
+
+        let has_leader = answers.iter().any(|answer| answer.member.has_leader());
+        if !has_leader {
+            peers.trouble.send_replace(Some(peers.explain(&answers)));
+        }
+        match (identity.filter(|identity| peers.identity().as_ref() == Some(identity)), before, listed) {
+            (Some(identity), MemberState::Stopped(log), _) if !has_leader => {
+                self.cold_start(&identity, log, &answers).await
+            }
+            (_, MemberState::Running { leads: true, .. }, Some(members)) => return self.replace(members, &answers).await,
+            _ => {}
+        }
+        self.silent_since.clear();
+        if peers.directory().at(&peers.address).is_some() { PAUSE } else { self.bystanders_pause() }
+    }
+
+    fn bystanders_pause(&self) -> Duration {
+        PAUSE + PAUSE_PER_NODE * self.crowd
+    }
+
+    /// Greets the members, and other nodes in case the members have moved or the cluster has been recovered.
+    async fn greet(&self) -> Vec<Greeting> {
+        let peers = self.peers.clone();
+        let mut addresses: Vec<String> = peers.directory().members.into_iter().map(|member| member.address).collect();
+        addresses.push(peers.address.clone());
+        if peers.trouble.borrow().is_some() {
+            addresses.extend(peers.some_addresses(SEARCH_WIDTH));
+        } else {
+            let peers = peers.clone();
+            tokio::spawn(async move { peers.greet(peers.some_addresses(1)).await });
+        }
+        peers.greet(addresses).await
+    }
+
+    /// Asks this node's own member for all the members, and puts them in the directory.
+    async fn list_members(&self, identity: &ClusterIdentity) -> Option<Vec<Listing>> {
+        let gateway = &self.peers.supervisor.gateway;
+        let index = timeout(CALL_LIMIT, gateway.status()).await.ok()?.ok()?.raft_applied_index;
+        let members = listings(&self.peers, timeout(CALL_LIMIT, gateway.members()).await.ok()?.ok()?);
+        self.peers.learn(identity, &Directory { index, members: members.clone() }).await;
+        Some(members)
+    }
+
+    async fn cold_start(&self, identity: &ClusterIdentity, log: voters::Log, answers: &[Greeting]) {
+        let directory = self.peers.directory();
+        let mut reports = Vec::new();
+        for answer in answers.iter().filter(|answer| answer.address != self.peers.address) {
+            if let MemberState::Stopped(log) = &answer.member {
+                reports.push(Report::Stopped(log.clone()));
+            }
+            reports.extend(answer.running_log.clone().map(Report::Running));
+            let lost = directory.at(&answer.address).filter(|listed| answer.has_lost(listed));
+            reports.extend(lost.map(|listed| Report::Lost(listed.id)));
+        }
+        if let Err(wait) = voters::cold_start(&log, &reports) {
+            tracing::debug!(?wait, ?log, ?reports, "etcd: this node's member stays stopped");
+            return;
+        }
+        tracing::info!(position = ?log.position, "etcd: a cold start, so this node's member starts on its own data");
+        if let Err(error) = self.peers.supervisor.restart(identity, log).await {
+            tracing::warn!(%error, "etcd: this node's member cannot start");
+        }
+    }
+
+    /// Makes the next change of membership, if one is due. Only the node of etcd's leader does this.
+    async fn replace(&mut self, listed: Vec<Listing>, answers: &[Greeting]) -> Duration {
+        self.silent_since.retain(|id, _| listed.iter().any(|member| member.id == *id));
+        let mut members = Vec::new();
+        for Listing { id, address, machine, is_learner } in listed {
+            let health = self.health(id, answers.iter().find(|answer| answer.address == address));
+            members.push(Member { id, node: Candidate { address, machine }, is_learner, health });
+        }
+        let Some(change) = voters::next_change(&members, &self.peers.candidates(self.bystanders_pause())) else {
+            return if members.iter().any(|member| member.is_learner) { SHORT_PAUSE } else { PAUSE };
+        };
+
+        let gateway = &self.peers.supervisor.gateway;
+        let machine_of = |id| members.iter().find(|member| member.id == id).map_or("", |member| &member.node.machine);
+        let (what, is_made) = match change {
+            Change::Remove(id) => (format!("remove the member on {}", machine_of(id)), succeeds(gateway.remove(id)).await),
+            Change::Promote(id) => {
+                (format!("promote the learner on {}", machine_of(id)), succeeds(gateway.promote(id)).await)
+            }
+            Change::AddLearner(node) => {
+                let invitation = self.peers.greeting();
+                let joined = self.peers.call::<Result<(), String>>(&node.address, "join", &invitation, CALL_LIMIT).await;
+                (format!("add a learner on {}", node.machine), matches!(joined, Ok(Ok(()))))
+            }
+        };
+        if !is_made {
+            tracing::debug!("etcd: not yet: {what}");
+            return PAUSE / 2;
+        }
+        tracing::info!("etcd: {what}");
+        SHORT_PAUSE
+    }
+
+    fn health(&mut self, member: MemberId, answer: Option<&Greeting>) -> Health {
+        let Some(answer) = answer else {
+            return Health::Silent(self.silent_since.entry(member).or_insert_with(Instant::now).elapsed());
+        };
+        self.silent_since.remove(&member);
+        match answer.member {
+            MemberState::Absent | MemberState::Stopped(_) => Health::Stopped,
+            MemberState::Running { id, .. } if id != member => Health::Stopped,
+            _ if answer.is_leaving => Health::Leaving,
+            MemberState::Running { has_leader: true, .. } => Health::Serving,
+            MemberState::Running { .. } | MemberState::Starting => Health::Starting,
+        }
+    }
+}
+
+/// Accepts the invitation of the node of etcd's leader: adds this node as a learner, and starts it with no data.
+///
+/// The node that adds a member is the one that starts it, once and at once. So no empty disk can ever start a member
+/// that has voted.
+pub async fn join(peers: &Peers, http: &reqwest::Client, invitation: Greeting) -> Result<(), String> {
+    peers.hear(&invitation).await;
+    let identity = peers.identity().filter(|identity| invitation.identity.as_ref() == Some(identity));
+    let identity = identity.ok_or("this node has another identity")?;
+    if !peers.supervisor.is_able() {
+        return Err("this node cannot run etcd now".into());
+    }
+    let leader = Gateway::new(http, &client_url(&invitation.address));
+    let added = timeout(CALL_LIMIT, leader.add_learner(&peer_url(&peers.address))).await;
+    let members = listings(peers, added.map_err(|why| why.to_string())?.map_err(|why| why.to_string())?);
+    // First, so that the loss of the old member's data is not mistaken for the loss of a voter's.
+    peers.learn(&identity, &Directory { index: invitation.directory.index + 1, members: members.clone() }).await;
+    peers.supervisor.start_afresh(&identity, Start::Join(&members)).await.map_err(|error| {
+        tracing::warn!(%error, "etcd: this node's learner cannot start");
+        error.to_string()
+    })
+}
+
+fn listings(peers: &Peers, members: Vec<Listed>) -> Vec<Listing> {
+    let listing = |member: Listed| {
+        let address = node_address(&member.peer_urls.concat());
+        Listing { id: member.id, machine: peers.machine_at(&address), address, is_learner: member.is_learner }
+    };
+    let mut listings: Vec<Listing> = members.into_iter().map(listing).collect();
+    listings.sort_by(|a, b| a.address.cmp(&b.address));
+    listings
+}
+
+async fn succeeds<E>(call: impl Future<Output = Result<(), E>>) -> bool {
+    matches!(timeout(CALL_LIMIT, call).await, Ok(Ok(())))
+}

@@ -1,0 +1,205 @@
+//! The two ways in which a cluster gets an identity and a new etcd. Each takes an operator's order.
+//!
+//! Both end alike. One node draws the identity, tells the other nodes which of them are the first voters, and writes
+//! the identity into the etcd that those start. If it dies on the way, the cluster pauses, and can be recovered.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use seamline_protocol::voters::VOTERS_MAX;
+use seamline_protocol::{ClusterIdentity, EtcdHealth, SEAT_KEY, StoreOp, StoreReply};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::Etcd;
+use super::directory::{Directory, Listing};
+use super::peers::{Greeting, Peers};
+use super::process::Start;
+use crate::machine::random;
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const BOOTSTRAP_LIMIT: Duration = Duration::from_secs(10);
+const CALLS_AT_ONCE: usize = 64;
+
+/// How long `recover` waits for a quorum, which outlasts an election and a cold start.
+const QUORUM_WAIT: Duration = Duration::from_secs(10);
+
+/// How long a new etcd may take to commit its first transaction.
+const FOUNDING_LIMIT: Duration = Duration::from_secs(60);
+
+/// What the founding node tells the others.
+#[derive(Serialize, Deserialize)]
+pub struct Bootstrap {
+    identity: ClusterIdentity,
+    /// The first voters. There are none in the user's own etcd.
+    directory: Directory,
+}
+
+/// Creates a cluster once the operator has ordered it, unless this node finds one to join first.
+pub async fn create_when_ordered(etcd: &Etcd) {
+    let mut last_reason = String::new();
+    while etcd.peers.identity().is_none() {
+        if etcd.peers.folder.has_order()
+            && let Err(reason) = create(etcd).await
+            && reason != last_reason
+        {
+            tracing::info!("the cluster is not created yet: {reason}");
+            last_reason = reason;
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+async fn create(etcd: &Etcd) -> Result<(), String> {
+    let peers = &etcd.peers;
+    let identity = ClusterIdentity::new(random());
+    if etcd.is_foreign() {
+        // If it holds a cluster already, the protocol meets that one, and the order is dropped.
+        if etcd.transact(&identity.founding(None)).await? == StoreReply::Swapped(true) {
+            peers.meet(&identity).await;
+        }
+        return Ok(());
+    }
+
+    // Every seed must say that its disk is empty. One that has a cluster makes this node join that, by its answer.
+    let mut nodes = vec![peers.greeting()];
+    for seed in &peers.seeds {
+        let answer = peers.greet_one(seed.clone()).await.ok_or_else(|| format!("the seed {seed} does not answer"))?;
+        if answer.identity.is_some() {
+            return Ok(());
+        }
+        if answer.has_order && answer.address < peers.address {
+            return Err(format!("{seed} has the same order, and comes first"));
+        }
+        nodes.push(answer);
+    }
+    found(etcd, &identity, &nodes, None).await
+}
+
+/// Gives the survivors a new identity and a new etcd, and returns true, unless the cluster needs none.
+///
+/// The search for survivors starts from the nodes that this one knows, and from the operator's `addresses`.
+pub async fn recover(etcd: &Etcd, addresses: Vec<String>) -> Result<bool, String> {
+    let seat = read_seat(etcd).await;
+    let health = seat.as_ref().ok().map(|seat| EtcdHealth::of(seat.as_deref()));
+    if matches!(health, Some(EtcdHealth::Serving)) {
+        return Ok(false);
+    }
+    if etcd.is_foreign() {
+        seat.as_ref().map_err(|why| format!("your etcd must answer, even if it is a new and empty one: {why}"))?;
+    }
+
+    let survivors = find_survivors(&etcd.peers, addresses).await;
+    let old = etcd.peers.identity().ok_or("no node that answers has a cluster on its disk")?;
+    if etcd.peers.superseded_by.borrow().is_some() {
+        return Err("the cluster has been recovered without this node".into());
+    }
+    if health.is_none() && survivors.iter().any(|node| node.member.has_leader()) {
+        return Err("this node cannot reach etcd, but a voter says that it has a leader".into());
+    }
+    let is_here = |address: &str| survivors.iter().any(|node| node.address == address);
+    if matches!(health, Some(EtcdHealth::Recovering)) && old.survivors.iter().all(|address| is_here(address)) {
+        return Ok(true);
+    }
+
+    let identity = old.successor(random(), survivors.iter().map(|node| node.address.as_str().into()).collect());
+    tracing::warn!("recovering the cluster {old} as {identity}, from {} nodes", survivors.len());
+    let replaces = if etcd.is_foreign() { seat? } else { None };
+    found(etcd, &identity, &survivors, replaces).await.map(|()| true)
+}
+
+/// The value of the leader's key, as a transaction has confirmed it. An error means that no quorum answered in time.
+async fn read_seat(etcd: &Etcd) -> Result<Option<Bytes>, String> {
+    let started = Instant::now();
+    loop {
+        let confirmed = async {
+            let seat = etcd.seat().await?;
+            // A leader changes the key all the time, so a comparison that fails shows a quorum just as well.
+            let put = seat.iter().map(|value| (SEAT_KEY.into(), value.clone())).collect();
+            let rewrite = StoreOp::Swap { key: SEAT_KEY.into(), expect: seat.clone(), put, delete: Vec::new() };
+            match etcd.transact(&rewrite).await? {
+                StoreReply::Swapped(true) => Ok(seat),
+                _ => etcd.seat().await,
+            }
+        };
+        match confirmed.await {
+            Err(_) if started.elapsed() < QUORUM_WAIT => sleep(RETRY_AFTER).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Greets every node that any reachable node knows of. Greetings also bring all to the latest identity among them.
+async fn find_survivors(peers: &Peers, addresses: Vec<String>) -> Vec<Greeting> {
+    let mut known = BTreeSet::new();
+    let mut unasked: BTreeSet<String> = peers.addresses().into_iter().chain(addresses).collect();
+    while !unasked.is_empty() {
+        known.extend(unasked.iter().cloned());
+        let lists = stream::iter(unasked).map(|address: String| async move {
+            peers.call::<Vec<String>>(&address, "addresses", &(), QUORUM_WAIT / 2).await.unwrap_or_default()
+        });
+        let named = lists.buffer_unordered(CALLS_AT_ONCE).concat().await;
+        unasked = named.into_iter().filter(|address| !known.contains(address)).collect();
+    }
+    // A node that is left out must stop for good, so each gets a second chance to answer.
+    let mut survivors = peers.greet(known.clone()).await;
+    survivors.extend(peers.greet(known).await);
+    let identity = peers.identity();
+    survivors.retain(|node| node.identity == identity);
+    survivors.sort_by(|a, b| a.address.cmp(&b.address));
+    survivors.dedup_by(|a, b| a.address == b.address);
+    survivors
+}
+
+async fn found(etcd: &Etcd, identity: &ClusterIdentity, nodes: &[Greeting], replaces: Option<Bytes>) -> Result<(), String> {
+    let peers = &etcd.peers;
+    let order = Bootstrap { identity: identity.clone(), directory: first_voters(nodes) };
+    if order.directory.members.is_empty() && !etcd.is_foreign() {
+        return Err("none of the nodes that answer can run etcd".into());
+    }
+    bootstrap(peers, &order).await?;
+    let others: BTreeSet<String> = nodes.iter().map(|node| node.address.clone()).filter(|it| *it != peers.address).collect();
+    let order = &order;
+    // A node that misses this learns of the identity from a greeting, and as a voter it is replaced.
+    let tell = |address: String| async move {
+        let _ = peers.call::<Result<(), String>>(&address, "bootstrap", order, BOOTSTRAP_LIMIT).await;
+    };
+    stream::iter(others).for_each_concurrent(CALLS_AT_ONCE, tell).await;
+
+    // A comparison that fails means that an earlier try has worked.
+    let started = Instant::now();
+    loop {
+        match etcd.transact(&identity.founding(replaces.clone())).await {
+            Err(_) if started.elapsed() < FOUNDING_LIMIT => sleep(RETRY_AFTER).await,
+            outcome => return outcome.map(drop),
+        }
+    }
+}
+
+/// One node on each machine that can run etcd, up to the greatest number of voters.
+fn first_voters(nodes: &[Greeting]) -> Directory {
+    let mut members: Vec<Listing> = Vec::new();
+    for node in nodes.iter().filter(|node| node.is_able && !node.is_leaving) {
+        if members.len() < VOTERS_MAX && members.iter().all(|member| member.machine != node.machine) {
+            let (address, machine) = (node.address.clone(), node.machine.clone());
+            members.push(Listing { id: 0, address, machine, is_learner: false });
+        }
+    }
+    Directory { index: 0, members }
+}
+
+/// Adopts a new identity, and starts a member if this node is one of the first voters.
+pub async fn bootstrap(peers: &Peers, Bootstrap { identity, directory }: &Bootstrap) -> Result<(), String> {
+    if !peers.meet(identity).await {
+        return Err("this node cannot take that identity".into());
+    }
+    peers.learn(identity, directory).await;
+    if directory.at(&peers.address).is_none() || peers.supervisor.state().is_running() {
+        return Ok(());
+    }
+    let token = identity.to_string();
+    let start = Start::Bootstrap(&directory.members, &token);
+    peers.supervisor.start_afresh(identity, start).await.map_err(|error| error.to_string())
+}

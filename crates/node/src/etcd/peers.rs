@@ -1,0 +1,354 @@
+//! How nodes find their cluster and its etcd. They greet each other, and each learns what the other knows.
+//!
+//! A greeting carries the cluster's identity, the [`Directory`] of etcd's members, and the state of the sender's own
+//! member. None of that is agreed on here: an identity comes from the operator, and a directory from etcd.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, stream};
+use seamline_protocol::voters::{Candidate, Log, needed_for_cold_start};
+use seamline_protocol::{ClusterIdentity, Meeting};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+
+use super::directory::{Directory, Listing};
+use super::folder::Folder;
+use super::supervisor::{MemberState, Supervisor};
+use crate::NodeConfig;
+use crate::machine::random;
+
+const GREETING_LIMIT: Duration = Duration::from_secs(2);
+const GREETINGS_AT_ONCE: usize = 64;
+
+/// A node that has been heard within this time is taken to be up.
+const FRESH: Duration = Duration::from_secs(2);
+
+/// What a node says of itself, both when it greets and when it answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub address: String,
+    pub machine: String,
+    /// None while its disk is empty.
+    pub identity: Option<ClusterIdentity>,
+    pub directory: Directory,
+    pub member: MemberState,
+    /// The log of a member that runs without a leader, in an answer to a node whose own member is stopped.
+    pub running_log: Option<Log>,
+    /// It could start a member now.
+    pub is_able: bool,
+    pub is_leaving: bool,
+    /// It has the order to create a cluster.
+    pub has_order: bool,
+    /// How many nodes have greeted it. The more there are, the less often each should.
+    pub callers: usize,
+}
+
+/// What this node knows of the others.
+pub struct Peers {
+    pub address: String,
+    pub seeds: Vec<String>,
+    pub folder: Folder,
+    pub supervisor: Arc<Supervisor>,
+    /// The identity on this node's disk.
+    pub identity: watch::Sender<Option<ClusterIdentity>>,
+    /// The identity of a recovery that has left this node out.
+    pub superseded_by: watch::Sender<Option<ClusterIdentity>>,
+    /// Why etcd cannot be used, if no member that was last greeted had a leader.
+    pub trouble: watch::Sender<Option<String>>,
+    machine: String,
+    cluster: String,
+    http: reqwest::Client,
+    known: Mutex<Known>,
+    /// Held while the identity or the directory changes, so that the disk follows in order.
+    changing: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Known {
+    directory: Directory,
+    /// Nodes that the protocol has named.
+    nodes: Vec<String>,
+    /// The nodes of this identity that have been heard, by address.
+    heard: BTreeMap<String, Heard>,
+    is_leaving: bool,
+}
+
+struct Heard {
+    machine: String,
+    is_willing: bool,
+    at: Instant,
+}
+
+impl Peers {
+    pub fn new(node: &NodeConfig, seeds: Vec<String>, supervisor: Arc<Supervisor>, folder: Folder, http: reqwest::Client) -> Peers {
+        let identity = folder.identity();
+        let directory = identity.as_ref().map(|identity| folder.directory(identity)).unwrap_or_default();
+        Peers {
+            address: node.address.clone(),
+            machine: node.machine.clone(),
+            cluster: node.cluster.clone(),
+            known: Mutex::new(Known { directory, nodes: folder.nodes(), ..Known::default() }),
+            identity: watch::Sender::new(identity),
+            superseded_by: watch::Sender::new(None),
+            trouble: watch::Sender::new(Some("this node has just started, and is looking for etcd".into())),
+            changing: Default::default(),
+            seeds,
+            supervisor,
+            folder,
+            http,
+        }
+    }
+
+    pub fn identity(&self) -> Option<ClusterIdentity> {
+        self.identity.borrow().clone()
+    }
+
+    pub fn directory(&self) -> Directory {
+        self.known.lock().unwrap().directory.clone()
+    }
+
+    /// Asks to be relieved of this node's member.
+    pub fn begin_to_leave(&self) {
+        self.known.lock().unwrap().is_leaving = true;
+    }
+
+    /// Every address that this node knows, its own included.
+    pub fn addresses(&self) -> BTreeSet<String> {
+        let known = self.known.lock().unwrap();
+        let members = known.directory.members.iter().map(|member| &member.address);
+        let others = self.seeds.iter().chain(&known.nodes).chain(known.heard.keys());
+        members.chain(others).chain([&self.address]).cloned().collect()
+    }
+
+    /// At most `count` of those, drawn at random.
+    pub fn some_addresses(&self, count: usize) -> Vec<String> {
+        let mut addresses: Vec<String> = self.addresses().into_iter().collect();
+        let first = random() as usize % addresses.len();
+        addresses.rotate_left(first);
+        addresses.truncate(count);
+        addresses
+    }
+
+    /// Remembers the cluster's nodes, so that they can be found when there is no leader to list them.
+    pub async fn note_nodes(&self, addresses: Vec<String>) {
+        if addresses == self.known.lock().unwrap().nodes {
+            return;
+        }
+        self.known.lock().unwrap().nodes = addresses.clone();
+        let folder = self.folder.clone();
+        warn_if_unsaved(spawn_blocking(move || folder.save_nodes(&addresses)).await, "the list of nodes");
+    }
+
+    /// The nodes that would run a member, among those heard within `pause` or a little more, the latest first.
+    pub fn candidates(&self, pause: Duration) -> Vec<Candidate> {
+        let known = self.known.lock().unwrap();
+        let is_welcome = |heard: &Heard| heard.is_willing && heard.at.elapsed() < pause + FRESH;
+        let mut willing: Vec<_> = known.heard.iter().filter(|(_, heard)| is_welcome(heard)).collect();
+        willing.sort_by_key(|(_, heard)| std::cmp::Reverse(heard.at));
+        let candidate = |(address, heard): (&String, &Heard)| Candidate {
+            address: address.clone(),
+            machine: heard.machine.clone(),
+        };
+        willing.into_iter().map(candidate).collect()
+    }
+
+    /// The machine of the node at an address, as far as it is known.
+    pub fn machine_at(&self, address: &str) -> String {
+        let known = self.known.lock().unwrap();
+        let heard = known.heard.get(address).map(|heard| heard.machine.as_str());
+        let listed = known.directory.at(address).map(|member| member.machine.as_str());
+        heard.or(listed).unwrap_or(address).to_owned()
+    }
+
+    pub fn greeting(&self) -> Greeting {
+        let known = self.known.lock().unwrap();
+        let identity = self.identity();
+        Greeting {
+            address: self.address.clone(),
+            machine: self.machine.clone(),
+            has_order: identity.is_none() && self.folder.has_order(),
+            identity,
+            directory: known.directory.clone(),
+            member: self.supervisor.state(),
+            running_log: None,
+            is_able: self.supervisor.is_able(),
+            is_leaving: known.is_leaving,
+            callers: known.heard.len(),
+        }
+    }
+
+    pub async fn answer(&self, greeting: Greeting) -> Greeting {
+        self.hear(&greeting).await;
+        let mut answer = self.greeting();
+        let is_wanted = matches!(greeting.member, MemberState::Stopped(_));
+        if is_wanted
+            && answer.member.is_running()
+            && !answer.member.has_leader()
+            && let Some(identity) = &answer.identity
+        {
+            answer.running_log = self.supervisor.read_log(identity).await;
+        }
+        answer
+    }
+
+    /// Greets these addresses, and gives one answer for each node that has the same identity as this one then has.
+    pub async fn greet(&self, addresses: impl IntoIterator<Item = String>) -> Vec<Greeting> {
+        let addresses: BTreeSet<String> = addresses.into_iter().collect();
+        let calls = stream::iter(addresses).map(|address| self.greet_one(address)).buffer_unordered(GREETINGS_AT_ONCE);
+        let mut answers: Vec<Greeting> = calls.filter_map(std::future::ready).collect().await;
+        let identity = self.identity();
+        answers.retain(|answer| answer.identity == identity);
+        answers.sort_by(|a, b| a.address.cmp(&b.address));
+        answers.dedup_by(|a, b| a.address == b.address);
+        answers
+    }
+
+    pub async fn greet_one(&self, address: String) -> Option<Greeting> {
+        let greeting = self.greeting();
+        let answer = if address == self.address {
+            greeting
+        } else {
+            self.call(&address, "greet", &greeting, GREETING_LIMIT).await.ok()?
+        };
+        self.hear(&answer).await;
+        Some(answer)
+    }
+
+    /// Calls one of the [routes](super::Etcd::routes) of another node.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        route: &str,
+        body: &impl Serialize,
+        limit: Duration,
+    ) -> reqwest::Result<T> {
+        let url = format!("https://{address}/v1/peer/{}/{route}", self.cluster);
+        self.http.post(url).timeout(limit).json(body).send().await?.error_for_status()?.json().await
+    }
+
+    pub async fn hear(&self, greeting: &Greeting) {
+        let Some(identity) = &greeting.identity else { return };
+        if !self.meet(identity).await {
+            return;
+        }
+        let is_willing = greeting.is_able && !greeting.is_leaving;
+        let heard = Heard { machine: greeting.machine.clone(), is_willing, at: Instant::now() };
+        self.known.lock().unwrap().heard.insert(greeting.address.clone(), heard);
+        self.learn(identity, &greeting.directory).await;
+        if greeting.member.has_leader() {
+            self.trouble.send_if_modified(|trouble| trouble.take().is_some());
+        }
+    }
+
+    /// Does what meeting an identity calls for, and says whether this node now has that identity.
+    pub async fn meet(&self, other: &ClusterIdentity) -> bool {
+        if self.identity.borrow().as_ref() == Some(other) {
+            return true;
+        }
+        let _changing = self.changing.lock().await;
+        match ClusterIdentity::meet(self.identity().as_ref(), other, &self.address.as_str().into()) {
+            Meeting::Same => true,
+            Meeting::Ignore => false,
+            Meeting::Stop => {
+                self.superseded_by.send_replace(Some(other.clone()));
+                false
+            }
+            Meeting::Adopt => {
+                let adopted = self.adopt(other).await;
+                adopted.inspect_err(|error| tracing::warn!(%error, "cannot save the cluster's identity")).is_ok()
+            }
+        }
+    }
+
+    async fn adopt(&self, identity: &ClusterIdentity) -> io::Result<()> {
+        let (folder, saved) = (self.folder.clone(), identity.clone());
+        spawn_blocking(move || folder.save_identity(&saved)).await??;
+        self.supervisor.switch_to(identity).await;
+        let mut known = self.known.lock().unwrap();
+        known.directory = Directory::default();
+        self.identity.send_replace(Some(identity.clone()));
+        tracing::info!("this node now belongs to the cluster {identity}");
+        Ok(())
+    }
+
+    /// Takes a directory of that identity's etcd, if it is newer than the one known.
+    pub async fn learn(&self, identity: &ClusterIdentity, directory: &Directory) {
+        let is_newer = |known: &Directory| {
+            !directory.members.is_empty() && (directory.index > known.index || known.members.is_empty())
+        };
+        if !is_newer(&self.known.lock().unwrap().directory) {
+            return;
+        }
+        let _changing = self.changing.lock().await;
+        let known = self.directory();
+        if self.identity.borrow().as_ref() != Some(identity) || !is_newer(&known) {
+            return;
+        }
+        self.known.lock().unwrap().directory = directory.clone();
+        if directory.members != known.members {
+            let (folder, identity, directory) = (self.folder.clone(), identity.clone(), directory.clone());
+            let saved = spawn_blocking(move || folder.save_directory(&identity, &directory)).await;
+            warn_if_unsaved(saved, "the list of etcd's members");
+        }
+    }
+
+    /// Why a node that got these answers, none with a leader, cannot use etcd.
+    pub fn explain(&self, answers: &[Greeting]) -> String {
+        if self.identity().is_none() {
+            return format!(
+                "this node has an empty disk, and none of its seeds ({}) answers with a cluster to join; \
+                 a new cluster needs `seamline cluster create` on one machine",
+                self.seeds.join(", ")
+            );
+        }
+        let directory = self.directory();
+        let (mut running, mut silent, mut lost) = (0, Vec::new(), Vec::new());
+        for voter in directory.voters() {
+            match answers.iter().find(|answer| answer.address == voter.address) {
+                None => silent.push(voter.machine.as_str()),
+                Some(answer) if answer.has_lost(voter) => lost.push(voter.machine.as_str()),
+                Some(answer) => running += usize::from(answer.member.is_running()),
+            }
+        }
+        let voters = directory.voters().count();
+        let mut reason = match voters {
+            0 => "no node that answers knows where etcd is".to_owned(),
+            _ if running > voters / 2 => format!("etcd has no leader, though {running} of its {voters} voters run"),
+            _ => format!(
+                "etcd has no quorum: {running} of its {voters} voters run, and it needs {} \
+                 (after a restart, {} must be back with their disks)",
+                voters / 2 + 1,
+                needed_for_cold_start(voters)
+            ),
+        };
+        for (what, machines) in [("no answer from", silent), ("etcd's data is gone from", lost)] {
+            if !machines.is_empty() {
+                reason += &format!("; {what} {}", machines.join(", "));
+            }
+        }
+        reason + "; if voters are gone for good, run `seamline cluster recover`"
+    }
+}
+
+impl Greeting {
+    /// Whether this node, where the directory lists a member, no longer has that member's data.
+    pub fn has_lost(&self, listed: &Listing) -> bool {
+        match &self.member {
+            MemberState::Absent => true,
+            MemberState::Stopped(log) => listed.id != 0 && log.member != listed.id,
+            MemberState::Starting | MemberState::Running { .. } => false,
+        }
+    }
+}
+
+/// A node with a full disk must still find its cluster, so it carries on with what it has in memory.
+fn warn_if_unsaved(outcome: Result<io::Result<()>, tokio::task::JoinError>, what: &str) {
+    if let Ok(Err(error)) = outcome {
+        tracing::warn!(%error, "cannot save {what}");
+    }
+}

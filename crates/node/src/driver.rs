@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seamline_protocol::{
-    Address, Config, Epoch, Input, Lane, Membership, Node, Output, Packet, Refusal, Reply, Request, StoreOp,
+    Address, ClusterIdentity, Config, Input, Lane, Membership, Node, Output, Packet, Refusal, Reply, Request, StoreOp,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -29,8 +29,8 @@ pub(crate) trait Surroundings: Send + 'static {
     /// Starts an operation of the store, whose outcome goes to the `driver` under this number.
     fn store(&mut self, number: u64, op: StoreOp, driver: Driver);
 
-    /// Takes note of an [`Output::CaughtUp`].
-    fn catch_up(&mut self, epoch: Option<Epoch>);
+    /// Takes note of an [`Output::Met`].
+    fn met(&mut self, identity: ClusterIdentity);
 }
 
 enum Event {
@@ -219,7 +219,7 @@ impl<S: Surroundings> Loop<S> {
                 self.disk_thread.spawn(move || driver.input(Input::Disk(number, disk.lock().unwrap().perform(op))));
             }
             Output::Store(number, op) => self.surroundings.store(number, op, driver),
-            Output::CaughtUp(epoch) => self.surroundings.catch_up(epoch),
+            Output::Met(identity) => self.surroundings.met(identity),
             Output::Log(line) => tracing::info!("{line}"),
         }
     }

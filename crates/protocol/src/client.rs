@@ -139,6 +139,30 @@ pub enum Request {
     PutBlob(Bytes),
     /// [`Reply::Blob`], from whichever node has it. Drivers read uploaded input this way too, and cache it.
     GetBlob(BlobId),
+    /// [`Reply::Users`].
+    Users,
+    /// Replace the users with their next version: [`Reply::Users`], once it is committed.
+    SetUsers(Users),
+    /// What the cluster holds, once a recovery is over and its jobs are rebuilt: [`Reply::Recovery`].
+    Recovery,
+}
+
+/// The table of users. The protocol keeps it safe, and does not look inside.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Users {
+    /// How often it has been changed.
+    pub version: u64,
+    /// Its content.
+    pub table: Bytes,
+}
+
+/// What a recovery has kept.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// Every job that a survivor knew. Those with a [`JobStatus::recovered_at`] cannot be vouched for.
+    pub jobs: Vec<JobStatus>,
+    /// The version of the newest table of users that a survivor had.
+    pub users_version: u64,
 }
 
 /// The answer to a [`Request`].
@@ -156,6 +180,8 @@ pub enum Reply {
     Outputs(Vec<Bytes>),
     Stored(BlobId),
     Blob(Bytes),
+    Users(Users),
+    Recovery(Recovery),
     Refused(Refusal),
 }
 
@@ -223,9 +249,12 @@ pub struct JobStatus {
     pub report: Option<String>,
     /// The part of the next round that is done, from 0 to 1.
     pub progress: f32,
-    /// Whether the store vouched for this after the request was made, so that no client has seen a later round.
+    /// Whether etcd vouched for this after the request was made, so that no client has seen a later round.
     /// If not, it is what one node knows: true, but perhaps behind. Updates never are; their cursor keeps the order.
     pub confirmed: bool,
+    /// The cluster was recovered while the job ran, and it went on from this round. Before that, clients may have
+    /// been shown later rounds, or an end.
+    pub recovered_at: Option<Round>,
     /// The number of tiles.
     pub tiles: u32,
     /// The number of shards.
@@ -305,7 +334,7 @@ pub struct Estimate {
 /// The cluster as one node last heard of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    /// Every node that the leader has known.
+    /// Every node that the leader has known. Without a leader, only this node is said to be up.
     pub members: Vec<Member>,
     /// The leader's place among them, unless this node has not heard from it for a failure timeout.
     pub leader: Option<usize>,

@@ -32,7 +32,7 @@ pub struct Profile {
 pub enum Mode {
     /// One process whose disk dies with it: nothing is written that only a restart would read.
     Scratch,
-    /// One process that can be started again on the same disk. Its store may be empty each time.
+    /// One process that can be started again on the same disk. That disk takes the place of etcd.
     Alone,
     /// One of many. All must name the same number of replicas.
     Cluster {
@@ -48,8 +48,6 @@ pub struct Config {
     pub profile: Profile,
     /// Whether it has peers.
     pub mode: Mode,
-    /// The cluster's name. Packets from any other cluster are refused.
-    pub cluster: String,
     /// A random number, new at every start. What a node said in one life counts for nothing in the next.
     pub incarnation: u64,
     /// The longest that a node and the leader stay silent. Retries and housekeeping are paced by it too.
@@ -76,7 +74,6 @@ impl Config {
         Config {
             profile,
             mode,
-            cluster: String::new(),
             incarnation,
             heartbeat: Duration::from_millis(500),
             failure_timeout: Duration::from_secs(4),
@@ -118,10 +115,12 @@ pub enum Bug {
     CountWipedReplica,
     /// A restored shard overlooks the last borders in its log, and goes on from those before.
     StaleMultiplier,
-    /// The leader shows what most of the nodes that it hears have, though they are the small side of a cut.
-    IgnoreTheRoster,
-    /// A node that has lost its disk says that it has caught up.
-    TrustABlankNode,
-    /// Rulings do not say which store made them.
-    UnsignedRulings,
+    /// A node that finds etcd empty starts the cluster afresh.
+    FoundAnEmptyEtcd,
+    /// Nobody halts an etcd that has gone backwards.
+    TrustAnOldEtcd,
+    /// A new leader believes a read of etcd, though it may be stale.
+    TrustAStaleRead,
+    /// A recovery does not wait for all of its survivors.
+    RecoverWithoutWaiting,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::entry::Sealed;
 use crate::link::Links;
 use crate::message::{LogAnswer, LogRequest, Message, Role, Subject};
-use crate::{Address, Bug, Config, DiskOp, Generation, JobId, Lane, Output, Roster, StoreOp};
+use crate::{Address, Bug, ClusterIdentity, Config, DiskOp, JobId, Lane, Output, StoreOp};
 
 pub struct Context {
     pub config: Config,
@@ -25,8 +25,8 @@ pub struct Context {
     pub is_busy: bool,
     /// How long the node takes over a round of its quickest job, if it knows.
     pub pace: Duration,
-    /// That of the store, if it has one.
-    pub roster: Option<Roster>,
+    /// That of the cluster, once the node has one.
+    pub identity: Option<ClusterIdentity>,
     pub bug: Option<Bug>,
     /// Files that are to go, each with the operation that is out for it. One that fails is tried again.
     deleting: BTreeMap<String, Option<u64>>,
@@ -45,7 +45,7 @@ impl Context {
             wire_bytes: BTreeMap::new(),
             is_busy: false,
             pace: Duration::ZERO,
-            roster: None,
+            identity: None,
             bug: None,
             deleting: BTreeMap::new(),
             last_id: 0,
@@ -72,12 +72,6 @@ impl Context {
 
     pub fn address(&self) -> &Address {
         &self.config.profile.address
-    }
-
-    /// The store in use. One that cannot be replaced needs no name.
-    pub fn generation(&self) -> Generation {
-        let roster = self.roster.as_ref().filter(|_| !self.has_bug(Bug::UnsignedRulings));
-        roster.map(|roster| roster.store).unwrap_or_default()
     }
 
     pub fn has_bug(&self, bug: Bug) -> bool {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, Program};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Epoch, Finished, JobId, Packet, Reply, Request, Roster, Task};
+use crate::{Address, ClusterIdentity, Finished, JobId, Packet, Reply, Request, Task};
 
 /// Something that happened.
 pub enum Input {
@@ -26,10 +26,10 @@ pub enum Input {
     Disk(u64, Result<DiskReply, String>),
     /// The outcome of the [`Output::Store`] with this number. After an error a transaction may still take effect.
     Store(u64, Result<StoreReply, String>),
-    /// The store's roster, before any outcome of that store. One that cannot be replaced has none.
-    Roster(Roster),
-    /// Other nodes have heard from this one at a later time than its disk knows of. It is blank again.
-    Outdated,
+    /// The node's disk has this identity now. Until it has one, a node of a cluster takes no part.
+    Identity(ClusterIdentity),
+    /// The keys and values that a voter's old etcd holds. A survivor gives them before the recovery's identity.
+    Salvaged(Vec<(String, Bytes)>),
     /// Jobs may now use more disk than the node's profile said: so many bytes.
     DiskBytes(u64),
 }
@@ -56,8 +56,8 @@ pub enum Output {
     Disk(u64, DiskOp),
     /// Do this in the store, and answer with [`Input::Store`]. An answer that takes too long is not waited for.
     Store(u64, StoreOp),
-    /// The node has on disk all that was committed before this roster took office. With `None`, it is blank.
-    CaughtUp(Option<Epoch>),
+    /// Etcd has another identity than this node. [`ClusterIdentity::meet`] says what to do.
+    Met(ClusterIdentity),
     /// Something that an operator would want in the log.
     Log(String),
 }
@@ -104,11 +104,21 @@ pub enum DiskReply {
     Data(Bytes),
 }
 
-/// An operation on a linearizable map. No leases, watches or revisions are needed.
+/// An operation on etcd, as a map whose swaps are linearizable. No leases, watches or revisions are needed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreOp {
-    /// Every key with this prefix, and its value: [`StoreReply::Values`]. A long answer may be read in pages.
+    /// Every key with this prefix, and its value: [`StoreReply::Values`]. The answer may be stale.
     Read(String),
+    /// The same, but from a state in which `key` has the value `expect`, or else `Swapped(false)`. A long answer may be
+    /// read in pages, each under the same comparison.
+    ReadIf {
+        /// The key to compare.
+        key: String,
+        /// Its value.
+        expect: Bytes,
+        /// The prefix to read.
+        prefix: String,
+    },
     /// Makes all these changes at once if `key` has the value `expect`, and none otherwise. It stays within etcd's
     /// default limits, and names no key twice among its changes.
     Swap {
@@ -132,7 +142,7 @@ pub enum StoreReply {
     Swapped(bool),
 }
 
-/// The store as a plain map: all that one process needs, and the definition of what any other store must do.
+/// The store as a plain map: the definition of what etcd must do.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryStore(std::collections::BTreeMap<String, Bytes>);
 
@@ -140,7 +150,8 @@ impl MemoryStore {
     /// Does an operation.
     pub fn apply(&mut self, op: StoreOp) -> StoreReply {
         match op {
-            StoreOp::Read(prefix) => {
+            StoreOp::ReadIf { key, expect, .. } if self.0.get(&key) != Some(&expect) => StoreReply::Swapped(false),
+            StoreOp::Read(prefix) | StoreOp::ReadIf { prefix, .. } => {
                 let found = self.0.range(prefix.clone()..).take_while(|(key, _)| key.starts_with(&prefix));
                 StoreReply::Values(found.map(|(key, value)| (key.clone(), value.clone())).collect())
             }

@@ -1,9 +1,11 @@
-//! Finding the leader, and taking its place.
+//! Finding the leader, taking its place, and noticing an etcd that nobody may lead.
 //!
-//! The leader's [`Seat`] is one key of the store. Every transaction of the leader compares that key with the value
-//! that it last wrote and writes a new one, so a deposed leader can commit nothing, and neither can one whose store has
-//! been rolled back. There are no leases: a node that has heard nothing from the leader, and sees the seat stand still
-//! as well, swaps itself in.
+//! The leader's [`Seat`] is one key of etcd. Every transaction of the leader compares that key with the value that it
+//! last wrote and writes a new one, so a deposed leader can commit nothing, and neither can one whose etcd has gone
+//! backwards. There are no leases: a node that has heard nothing from the leader, and sees the seat stand still as
+//! well, swaps itself in.
+//!
+//! A read may be stale. So whatever a node concludes from one, it acts by a swap that compares the value that it read.
 
 use std::time::Duration;
 
@@ -13,50 +15,102 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::follower::CROWD;
-use crate::{Address, Epoch, StoreOp, StoreReply};
+use crate::identity::IDENTITY_KEY;
+use crate::{Address, Bug, ClusterIdentity, Output, StoreOp, StoreReply};
 
-/// The key of the store that names the leader. Any node may read it.
+/// The key of etcd that names the leader. Any node may read it.
 pub const SEAT_KEY: &str = "leader";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+const ADVICE: &str = "Restore its latest data, or run `seamline cluster recover`";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Seat {
-    /// Names one node's time as leader. It is random, since a counter would repeat after a rollback.
+    /// The nonce of the cluster's identity.
+    pub cluster: u64,
+    /// Counts the transactions of all leaders under this identity.
+    pub serial: u64,
+    /// Names one node's time as leader. It is random, and 0 before the first leader.
     pub term: u64,
-    /// Counts the term's transactions.
-    pub beat: u64,
     pub address: Address,
     pub incarnation: u64,
     /// How many nodes the leader hears.
     pub nodes: u32,
-    /// The latest roster that a leader has counted witnesses against. No successor may go by an earlier one.
-    pub epoch: Epoch,
     /// It hears too few. It may be the one that is cut off, so a node that cannot hear it may try its luck.
     pub weak: bool,
-    /// The store may have been lost lately, and witnesses may still turn up. A successor must not forget that.
-    pub unsure: bool,
     /// It is leaving, and this node is to take over without waiting for its silence.
     pub heir: Option<Address>,
+    /// Etcd has yet to be given what the survivors of a recovery hold.
+    pub recovering: bool,
+    /// How etcd was found to have gone backwards. Nobody leads until the cluster is recovered.
+    pub halted: Option<String>,
+}
+
+/// What the value of [`SEAT_KEY`] says of an etcd that answers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EtcdHealth {
+    /// It holds no cluster.
+    Empty,
+    /// It has gone backwards, and this is the evidence.
+    Halted(String),
+    /// A recovery waits for its survivors.
+    Recovering,
+    /// It is the cluster's authority.
+    Serving,
+}
+
+impl EtcdHealth {
+    /// Reads the value of [`SEAT_KEY`], if there is one.
+    pub fn of(value: Option<&[u8]>) -> EtcdHealth {
+        match value.and_then(decode::<Seat>) {
+            None => EtcdHealth::Empty,
+            Some(Seat { halted: Some(evidence), .. }) => EtcdHealth::Halted(evidence),
+            Some(Seat { recovering: true, .. }) => EtcdHealth::Recovering,
+            Some(_) => EtcdHealth::Serving,
+        }
+    }
 }
 
 pub enum Outcome {
     /// This is who leads.
     Follow(Seat),
     /// We do, after this leader.
-    Won(Seat, Option<Seat>),
+    Won { seat: Seat, last: Seat },
+}
+
+/// An operation that is out.
+enum Pending {
+    ReadSeat,
+    ReadIdentity,
+    Claim { seat: Seat, last: Seat },
+    Halt,
+}
+
+/// What a node brings to the choice of a leader.
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    /// The time since it heard any leader.
+    pub silence: Duration,
+    /// A node without a view would make a poorer leader.
+    pub has_view: bool,
+    pub leads: bool,
 }
 
 #[derive(Default)]
 pub struct Election {
-    /// The store operation that is out, when it was sent, and the seat that it claims.
-    pending: Option<(u64, Duration, Option<Seat>)>,
+    /// The operation that is out, with its number and the time when it was sent.
+    pending: Option<(u64, Duration, Pending)>,
     last_look: Duration,
     /// The seat's last value, and when that was first seen.
     seen: Option<(Bytes, Duration)>,
     /// The term that it names, and when that was first seen.
     term: (u64, Duration),
     has_seen_a_takeover: bool,
-    /// Why the store did not answer, if it did not.
-    pub store_error: Option<String>,
+    /// The highest serial that this node knows etcd to have committed.
+    highest_serial: u64,
+    /// A term of this node's in which it found that etcd lacks something confirmed, and what that was.
+    loss: Option<(u64, String)>,
+    /// Why etcd can have no leader, if that is known.
+    pub trouble: Option<String>,
     /// No claim is made before this time.
     abstain_until: Duration,
 }
@@ -65,61 +119,111 @@ impl Election {
     /// Reads the seat, unless that was done less than a `pause` ago.
     pub fn look(&mut self, cx: &mut Context, pause: Duration) {
         if self.pending.take_if(|(_, sent, _)| cx.since(*sent) > cx.config.failure_timeout).is_some() {
-            self.store_error = Some("the store does not answer".into());
+            self.trouble.get_or_insert_with(|| "etcd does not answer".into());
         }
         if self.pending.is_none() && cx.since(self.last_look) >= pause {
-            self.pending = Some((cx.store(StoreOp::Read(SEAT_KEY.into())), cx.now, None));
+            self.send(cx, StoreOp::Read(SEAT_KEY.into()), Pending::ReadSeat);
             self.last_look = cx.now;
         }
     }
 
+    /// Etcd has committed the transaction with this serial.
+    pub fn note_serial(&mut self, serial: u64) {
+        self.highest_serial = self.highest_serial.max(serial);
+    }
+
+    /// As leader in some term, this node has found that etcd lacks something that was confirmed. That only counts if
+    /// the term still lasts: a leader that has been replaced unawares is merely behind.
+    pub fn note_loss(&mut self, term: u64, evidence: String) {
+        self.loss = Some((term, evidence));
+    }
+
     /// This node has stopped leading. If the seat is still its own, others get the first chance at it.
-    pub fn step_down(&mut self, cx: &mut Context, store_error: Option<String>) {
-        self.store_error = store_error;
-        self.abstain_until = if cx.config.is_alone() { cx.now } else { cx.now + cx.config.failure_timeout * 3 / 2 };
+    pub fn step_down(&mut self, cx: &mut Context, trouble: Option<String>) {
+        self.trouble = trouble;
+        self.abstain_until = cx.now + cx.config.failure_timeout * 3 / 2;
         self.look(cx, Duration::ZERO);
     }
 
-    /// `silence` is the time since any leader was heard. A node without a view would make a poorer leader.
     pub fn store_done(
         &mut self,
         cx: &mut Context,
         id: u64,
         outcome: &Result<StoreReply, String>,
-        silence: Duration,
-        has_view: bool,
-        leads: bool,
+        candidate: Candidate,
     ) -> Option<Outcome> {
-        let (.., claim) = self.pending.take_if(|(pending, ..)| *pending == id)?;
-        self.store_error = outcome.as_ref().err().cloned();
-        match (outcome.as_ref().ok()?, claim) {
-            (StoreReply::Swapped(true), Some(seat)) => {
-                Some(Outcome::Won(seat, self.seen.take().and_then(|(value, _)| decode(&value))))
+        let Some((.., pending)) = self.pending.take_if(|(pending, ..)| *pending == id) else {
+            // An error that comes too late still knows more than "etcd does not answer".
+            if let (Err(error), Some(trouble)) = (outcome, &mut self.trouble) {
+                trouble.clone_from(error);
             }
-            (StoreReply::Values(values), None) => {
-                let value = values.iter().find(|(key, _)| key == SEAT_KEY).map(|(_, value)| value.clone());
-                if self.seen.as_ref().map(|(seen, _)| seen) != value.as_ref() {
-                    self.seen = value.clone().map(|value| (value, cx.now));
-                }
-                let seat: Option<Seat> = value.as_deref().and_then(decode);
-                if let Some(seat) = seat.as_ref().filter(|seat| seat.term != self.term.0) {
-                    self.has_seen_a_takeover = self.term.0 != 0;
-                    self.term = (seat.term, cx.now);
-                }
-                if !leads && seat.as_ref().is_none_or(|seat| self.is_vacant(cx, seat, silence, has_view)) {
-                    self.claim(cx, value);
-                    return None;
-                }
-                seat.map(Outcome::Follow)
+            return None;
+        };
+        match (pending, outcome) {
+            (_, Err(error)) => self.trouble = Some(error.clone()),
+            (Pending::Claim { seat, last }, Ok(StoreReply::Swapped(true))) => return Some(Outcome::Won { seat, last }),
+            (Pending::ReadSeat, Ok(StoreReply::Values(values))) => {
+                return self.read_seat(cx, value_of(values, SEAT_KEY), candidate);
             }
-            _ => {
-                self.look(cx, Duration::ZERO);
-                None
+            (Pending::ReadIdentity, Ok(StoreReply::Values(values))) => {
+                if let Some(identity) = value_of(values, IDENTITY_KEY).and_then(|it| decode::<ClusterIdentity>(it)) {
+                    cx.outputs.push_back(Output::Met(identity));
+                }
             }
+            _ => self.look(cx, Duration::ZERO),
         }
+        None
     }
 
-    fn is_vacant(&self, cx: &Context, seat: &Seat, silence: Duration, has_view: bool) -> bool {
+    fn read_seat(&mut self, cx: &mut Context, value: Option<&Bytes>, candidate: Candidate) -> Option<Outcome> {
+        let Some((value, seat)) = value.and_then(|value| Some((value, decode::<Seat>(value)?))) else {
+            match &cx.identity {
+                Some(identity) if cx.has_bug(Bug::FoundAnEmptyEtcd) => {
+                    self.send(cx, identity.founding(None), Pending::Halt)
+                }
+                Some(_) => self.trouble = Some(format!("etcd is empty, and has lost this cluster's jobs. {ADVICE}")),
+                None => self.trouble = Some("etcd holds no cluster yet; `seamline cluster create` makes one".into()),
+            }
+            return None;
+        };
+        if cx.identity.as_ref().is_none_or(|identity| identity.nonce != seat.cluster) {
+            self.trouble = Some(format!("etcd has the identity {:016x}, which is not this node's", seat.cluster));
+            self.send(cx, StoreOp::Read(IDENTITY_KEY.into()), Pending::ReadIdentity);
+            return None;
+        }
+        if let Some(evidence) = &seat.halted {
+            self.trouble = Some(format!("etcd has gone backwards: {evidence}. {ADVICE}"));
+            return None;
+        }
+        if let Some(evidence) = self.evidence_of_loss(&seat).filter(|_| !cx.has_bug(Bug::TrustAnOldEtcd)) {
+            self.swap(cx, value, &Seat { halted: Some(evidence), ..seat }, Pending::Halt);
+            return None;
+        }
+
+        self.note_serial(seat.serial);
+        self.trouble = seat.recovering.then(|| "the cluster is being recovered, and waits for its survivors".into());
+        if self.seen.as_ref().is_none_or(|(seen, _)| seen != value) {
+            self.seen = Some((value.clone(), cx.now));
+        }
+        if seat.term != self.term.0 {
+            self.has_seen_a_takeover = self.term.0 != 0;
+            self.term = (seat.term, cx.now);
+        }
+        if !candidate.leads && self.is_vacant(cx, &seat, candidate) {
+            self.claim(cx, value, seat);
+            return None;
+        }
+        (seat.term != 0).then_some(Outcome::Follow(seat))
+    }
+
+    fn evidence_of_loss(&self, seat: &Seat) -> Option<String> {
+        if seat.serial < self.highest_serial {
+            return Some(format!("it is at transaction {}, and had committed {}", seat.serial, self.highest_serial));
+        }
+        self.loss.as_ref().filter(|(term, _)| *term == seat.term).map(|(_, evidence)| evidence.clone())
+    }
+
+    fn is_vacant(&self, cx: &Context, seat: &Seat, Candidate { silence, has_view, .. }: Candidate) -> bool {
         let (heartbeat, timeout) = (cx.config.heartbeat, cx.config.failure_timeout);
         let timeout = if has_view { timeout } else { timeout + heartbeat };
         // A leader that takes over a crowd has the most to do at first, and a successor would have it all to do again.
@@ -130,19 +234,38 @@ impl Election {
             self.seen.as_ref().is_some_and(|(_, since)| cx.since(*since) + 3 * heartbeat >= timeout.max(5 * heartbeat));
         // A new leader is weak until nodes join it, so we try that first.
         let is_out_of_reach = seat.weak && silence >= 2 * timeout && cx.since(self.term.1) >= timeout;
-        let ours = cx.config.is_alone() || seat.incarnation == cx.config.incarnation;
-        let is_heir = seat.heir.as_ref() == Some(cx.address());
-        cx.now >= self.abstain_until && (ours || is_heir || (still && silence >= timeout) || is_out_of_reach)
+        let is_ours_to_take =
+            seat.term == 0 || seat.incarnation == cx.config.incarnation || seat.heir.as_ref() == Some(cx.address());
+        cx.now >= self.abstain_until && (is_ours_to_take || (still && silence >= timeout) || is_out_of_reach)
     }
 
-    fn claim(&mut self, cx: &mut Context, expect: Option<Bytes>) {
-        let (address, incarnation) = (cx.address().clone(), cx.config.incarnation);
-        let last = expect.as_deref().and_then(decode::<Seat>);
-        let (nodes, epoch, unsure) = last.map_or((0, 0, true), |seat| (seat.nodes, seat.epoch, seat.unsure));
-        let term = cx.new_nonce();
-        let seat = Seat { term, beat: 0, address, incarnation, nodes, epoch, weak: false, unsure, heir: None };
-        let swap =
-            StoreOp::Swap { key: SEAT_KEY.into(), expect, put: vec![(SEAT_KEY.into(), encode(&seat))], delete: vec![] };
-        self.pending = Some((cx.store(swap), cx.now, Some(seat)));
+    fn claim(&mut self, cx: &mut Context, value: &Bytes, last: Seat) {
+        let seat = Seat {
+            serial: last.serial + 1,
+            term: cx.new_nonce(),
+            address: cx.address().clone(),
+            incarnation: cx.config.incarnation,
+            weak: false,
+            heir: None,
+            ..last.clone()
+        };
+        self.swap(cx, value, &seat.clone(), Pending::Claim { seat, last });
     }
+
+    fn swap(&mut self, cx: &mut Context, expect: &Bytes, seat: &Seat, purpose: Pending) {
+        let put = vec![(SEAT_KEY.into(), encode(seat))];
+        self.send(
+            cx,
+            StoreOp::Swap { key: SEAT_KEY.into(), expect: Some(expect.clone()), put, delete: vec![] },
+            purpose,
+        );
+    }
+
+    fn send(&mut self, cx: &mut Context, op: StoreOp, purpose: Pending) {
+        self.pending = Some((cx.store(op), cx.now, purpose));
+    }
+}
+
+fn value_of<'a>(values: &'a [(String, Bytes)], wanted: &str) -> Option<&'a Bytes> {
+    values.iter().find(|(key, _)| key == wanted).map(|(_, value)| value)
 }

@@ -23,7 +23,7 @@ use crate::{Address, JobId};
 /// The least time between two reports of a node, or two broadcasts of the leader, for each node in the cluster. It
 /// holds the leader to 5,000 reports a second, and costs a small cluster nothing.
 const GAP_PER_NODE: Duration = Duration::from_micros(200);
-/// So many nodes may all turn to the store, or to the leader, at one moment.
+/// So many nodes may all turn to etcd, or to the leader, at one moment.
 pub const CROWD: usize = 32;
 
 pub fn gap(cx: &Context, nodes: usize) -> Duration {
@@ -49,7 +49,7 @@ struct Session {
 
 #[derive(Default)]
 pub struct Follower {
-    /// The leader's address and term, from the store.
+    /// The leader's address and term, from etcd.
     leader: Option<(Address, u64)>,
     session: Option<Session>,
     last_heard: Duration,
@@ -104,7 +104,7 @@ impl Follower {
         if expected && self.session.is_none() {
             (self.session, self.last_sent) = (Some(Session { ticket, ..Session::default() }), None);
             self.last_heard = cx.now;
-            world.witness.changed = world.witness.ledgers.keys().copied().collect();
+            world.mirror.changed = world.mirror.ledgers.keys().copied().collect();
             holder.changed = holder.shards().collect();
             holder.changed.clone().into_iter().for_each(|of| holder.reported(of, None));
         }
@@ -148,8 +148,9 @@ impl Follower {
             *next = copy.next;
             report.copies.push(copy);
         }
-        session.ledgers.append(&mut world.witness.changed);
-        report.ledgers = session.ledgers.iter().map(|&job| world.witness.report(job)).collect();
+        session.ledgers.append(&mut world.mirror.changed);
+        report.ledgers = session.ledgers.iter().map(|&job| (job, world.mirror.version(job))).collect();
+        report.users_version = world.mirror.users.version;
         for (job, version) in session.lacking.drain(..) {
             report.offers.extend(world.ledger(job).map(|ledger| ledger.since(&version.unwrap_or_default())));
         }
@@ -210,7 +211,7 @@ fn touches(view: &View, change: &Change) -> Vec<JobId> {
         Change::Standing(new) => {
             let old = view.jobs.get(&new.run.job).map(|view| &view.standing);
             let same = old.is_some_and(|old| {
-                let gist = |of: &Standing| (of.run, of.frontier, of.shown, of.foldable, of.sheddable, of.retired);
+                let gist = |of: &Standing| (of.run, of.frontier, of.saved, of.foldable, of.sheddable, of.retired);
                 gist(old) == gist(new)
             });
             if same { Vec::new() } else { vec![new.run.job] }

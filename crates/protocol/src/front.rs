@@ -17,6 +17,7 @@ pub struct Situation<'a> {
     pub leader: Option<&'a Address>,
     /// Why nothing can be saved, if the node has been without a leader for long.
     pub stranded: Option<String>,
+    pub is_alone: bool,
 }
 
 struct Question {
@@ -112,23 +113,26 @@ impl Watch {
         match update(world, situation, self.job, self.cursor) {
             Some(update) if is_due || is_news(&update) => Some(Ok(Reply::Update(update))),
             None if is_forgotten => Some(Err(Refusal::NoSuchJob(self.job))),
-            None if is_due => Some(Err(Refusal::Unavailable("this node has not caught up yet".into()))),
+            None if is_due => Some(Err(Refusal::Unavailable(
+                situation.stranded.clone().unwrap_or_else(|| "this node has not caught up yet".into()),
+            ))),
             _ => None,
         }
     }
 }
 
-/// What clients may see of a job. A node that has had no view since it started goes by its own disk.
-fn shown(world: &World, job: JobId) -> Option<Version> {
-    world.view.jobs.get(&job).map(|view| view.standing.shown).or_else(|| world.witness.shown(job))
+/// What clients may see of a job. A mirror holds only what etcd has committed, but a process alone commits to its disk.
+fn shown(world: &World, situation: &Situation, job: JobId) -> Version {
+    if situation.is_alone { world.mirror.saved_version(job) } else { world.mirror.version(job) }
 }
 
 /// A job as this node knows it.
 fn status(world: &World, situation: &Situation, job: JobId) -> Option<JobStatus> {
     let (ledger, standing) = (world.ledger(job)?, world.view.jobs.get(&job).map(|view| &view.standing));
-    let state = situation.stranded.clone().map(JobState::Paused).or_else(|| Some(standing?.state.clone()))?;
-    let shown = shown(world, job)?;
-    let progress = standing.map_or(0.0, |standing| standing.progress_to_report());
+    let state = situation.stranded.clone().map(JobState::Paused).or_else(|| Some(standing?.state_to_report()))?;
+    let shown = shown(world, situation, job);
+    let in_step = standing.filter(|standing| standing.saved == shown.rounds);
+    let progress = in_step.map_or(0.0, |standing| standing.progress_to_report());
     ledger.status(&shown, state, progress).filter(|_| shown.header && shown.nonce == ledger.nonce)
 }
 
@@ -138,7 +142,7 @@ fn unconfirmed(world: &World, situation: &Situation, request: &Request) -> Resul
         Request::Status(job) if situation.stranded.is_some() => status(world, situation, *job).map(Reply::Status),
         Request::Jobs if situation.stranded.is_some() => {
             let mut jobs: Vec<_> =
-                world.witness.ledgers.keys().filter_map(|&job| status(world, situation, job)).collect();
+                world.mirror.ledgers.keys().filter_map(|&job| status(world, situation, job)).collect();
             jobs.sort_by_key(|status| status.submitted);
             // Each job says that it is unconfirmed, but an empty list could not.
             (!jobs.is_empty()).then_some(Reply::Jobs(jobs))
@@ -150,20 +154,21 @@ fn unconfirmed(world: &World, situation: &Situation, request: &Request) -> Resul
 
 fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> Option<Update> {
     let (ledger, mut status) = (world.ledger(job)?, status(world, situation, job)?);
-    let (shown, last) = (shown(world, job)?, status.saved_round.min(cursor.round.saturating_add(REPORTS_MAX)));
+    let (shown, last) =
+        (shown(world, situation, job), status.saved_round.min(cursor.round.saturating_add(REPORTS_MAX)));
     if last < status.saved_round {
         let state = situation.stranded.clone().map_or(JobState::Running, JobState::Paused);
         status = ledger.status(&Version { rounds: last + 1, ..Default::default() }, state, 0.0)?;
     }
-    // A node that is behind the watcher has nothing to say, unless that is a pause or an end.
-    if last < cursor.round && status.state == JobState::Running {
+    // A node that is behind the watcher has nothing to say, unless that is a pause, an end or a recovery.
+    if last < cursor.round && status.state == JobState::Running && status.recovered_at.is_none() {
         return None;
     }
     let rounds = ledger.rounds.iter().take(last as usize + 1).skip(cursor.round as usize + 1);
     let reports = rounds.filter_map(|round| round.verdict.report.clone()).collect();
     let notes = ledger.fate.recomputed.iter().take(shown.fate.recomputed as usize);
     let recomputed: Vec<_> = notes.skip(cursor.recomputed as usize).copied().collect();
-    let state = hash64(&[&encode(&(&status.state, status.progress))]) as u32;
+    let state = hash64(&[&encode(&(&status.state, status.progress, status.recovered_at))]) as u32;
     let cursor =
         Cursor { round: last.max(cursor.round), recomputed: cursor.recomputed + recomputed.len() as u32, state };
     Some(Update { reports, recomputed, status, cursor })

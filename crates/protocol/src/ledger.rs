@@ -1,12 +1,12 @@
 //! All that is agreed about a job: what was submitted, each saved round's verdict, and how it stopped.
 //!
 //! A ledger only grows, and since rounds are deterministic two copies never disagree about one. So copies merge, and
-//! the same [`Part`]s serve as the store's values, as news, and as each node's own record, from which a lost store is
-//! filled again.
+//! the same [`Part`]s serve as etcd's values, as news, and as each node's [mirror](crate::mirror).
 //!
-//! There are two exceptions. A [`Ruling`] may be overruled. And where verdicts are large, old rounds *shed* their memos and directives, each copy in its
+//! There is one exception. Where verdicts are large, old rounds *shed* their memos and directives, each copy in its
 //! own time. A run that needs them after all is [judged again](crate::leader).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::encoded_len;
 use crate::plan::{Plan, RunId};
-use crate::ruling::{Cause, Ruling, Stop};
-use crate::{Generation, JobId, JobState, JobStatus, Recomputed, Submission};
+use crate::{JobId, JobState, JobStatus, Recomputed, Submission};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Header {
@@ -44,10 +43,21 @@ impl SavedRound {
     }
 }
 
+/// A job was unfinished when the cluster was recovered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Recovered {
+    /// Which of the cluster's recoveries it was.
+    pub recoveries: u32,
+    /// The last round that the survivors held.
+    pub round: Round,
+}
+
 /// What can happen to a job besides rounds. Each field only ever rises.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fate {
+    pub cancelled: bool,
     pub failure: Option<InputError>,
+    pub recovered: Option<Recovered>,
     /// All else is dropped. This much stays, or a node that was away would bring the job back.
     pub forgotten: bool,
     /// How often the job has been started again from round 0, and how often it has caught up with its saved rounds.
@@ -59,7 +69,9 @@ pub struct Fate {
 /// How much of a [`Fate`] there is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FateVersion {
+    cancelled: bool,
     failed: bool,
+    recovered: Option<Recovered>,
     forgotten: bool,
     rewinds: u32,
     caught_up: u32,
@@ -68,11 +80,20 @@ pub struct FateVersion {
 
 impl FateVersion {
     /// It sorts after all others.
-    pub const MAX: FateVersion =
-        FateVersion { failed: true, forgotten: true, rewinds: u32::MAX, caught_up: u32::MAX, recomputed: u32::MAX };
+    pub const MAX: FateVersion = FateVersion {
+        cancelled: true,
+        failed: true,
+        recovered: Some(Recovered { recoveries: u32::MAX, round: Round::MAX }),
+        forgotten: true,
+        rewinds: u32::MAX,
+        caught_up: u32::MAX,
+        recomputed: u32::MAX,
+    };
 
     fn covers(&self, other: &FateVersion) -> bool {
-        self.failed >= other.failed
+        self.cancelled >= other.cancelled
+            && self.failed >= other.failed
+            && self.recovered >= other.recovered
             && self.forgotten >= other.forgotten
             && self.rewinds >= other.rewinds
             && self.caught_up >= other.caught_up
@@ -82,13 +103,15 @@ impl FateVersion {
 
 impl Fate {
     fn version(&self) -> FateVersion {
-        let Fate { forgotten, rewinds, caught_up, .. } = *self;
+        let Fate { cancelled, recovered, forgotten, rewinds, caught_up, .. } = *self;
         let (failed, recomputed) = (self.failure.is_some(), self.recomputed.len() as u32);
-        FateVersion { failed, forgotten, rewinds, caught_up, recomputed }
+        FateVersion { cancelled, failed, recovered, forgotten, rewinds, caught_up, recomputed }
     }
 
     fn merge(&mut self, other: &Fate) {
         self.failure = self.failure.take().or_else(|| other.failure.clone());
+        self.cancelled |= other.cancelled;
+        self.recovered = self.recovered.max(other.recovered);
         self.forgotten |= other.forgotten;
         self.rewinds = self.rewinds.max(other.rewinds);
         self.caught_up = self.caught_up.max(other.caught_up);
@@ -99,16 +122,15 @@ impl Fate {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Part {
     Header(Arc<Header>),
-    Ruling(Ruling),
     Round(Round, Arc<SavedRound>),
-    Fate(Fate),
+    /// It follows so many rounds. So a copy that lacks some of those cannot show an end at the wrong round.
+    Fate(Round, Fate),
 }
 
 /// A part's name. What it names never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PartName {
     Header,
-    Ruling(Ruling),
     /// And whether it is shed.
     Round(Round, bool),
     Fate(FateVersion),
@@ -118,9 +140,8 @@ impl Part {
     pub fn name(&self) -> PartName {
         match self {
             Part::Header(_) => PartName::Header,
-            Part::Ruling(ruling) => PartName::Ruling(*ruling),
             Part::Round(round, saved) => PartName::Round(*round, saved.is_shed),
-            Part::Fate(fate) => PartName::Fate(fate.version()),
+            Part::Fate(_, fate) => PartName::Fate(fate.version()),
         }
     }
 }
@@ -152,10 +173,9 @@ impl Delta {
 /// How much of a ledger there is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
-    /// Tells apart two submissions with one key, the first of which was lost before it was confirmed.
+    /// Tells apart two submissions with one key, which only an etcd that forgot the first can have taken.
     pub nonce: u32,
     pub header: bool,
-    pub ruling: Ruling,
     pub rounds: Round,
     pub fate: FateVersion,
 }
@@ -170,14 +190,13 @@ impl Version {
             return self.is_forgotten();
         }
         let is_same_job = self.header && self.nonce == other.nonce;
-        let has_rounds = self.rounds >= other.rounds || self.ruling.cause_at(self.rounds).is_some();
-        !other.header || (is_same_job && self.ruling >= other.ruling && has_rounds && self.fate.covers(&other.fate))
+        !other.header || (is_same_job && self.rounds >= other.rounds && self.fate.covers(&other.fate))
     }
 
-    /// Whether a ledger of this version has something that the leader's should take.
+    /// Whether a ledger of this version has something that the leader's lacks. Of two rivals the longer wins.
     pub fn adds_to(&self, leader: &Version) -> bool {
         let rival = leader.header && self.nonce != leader.nonce && !self.is_forgotten();
-        !leader.covers(self) && (!rival || (self.ruling.store, self.rounds) > (leader.ruling.store, leader.rounds))
+        !leader.covers(self) && (!rival || (self.rounds, self.nonce) > (leader.rounds, leader.nonce))
     }
 }
 
@@ -186,19 +205,17 @@ pub struct Ledger {
     pub job: JobId,
     pub nonce: u32,
     pub header: Option<Arc<Header>>,
-    pub ruling: Ruling,
     pub rounds: Vec<Arc<SavedRound>>,
     pub fate: Fate,
 }
 
 impl Ledger {
     pub fn new(job: JobId, nonce: u32) -> Ledger {
-        Ledger { job, nonce, header: None, ruling: Ruling::default(), rounds: Vec::new(), fate: Fate::default() }
+        Ledger { job, nonce, header: None, rounds: Vec::new(), fate: Fate::default() }
     }
 
     pub fn version(&self) -> Version {
-        let Ledger { nonce, ruling, .. } = *self;
-        Version { nonce, header: self.header.is_some(), ruling, rounds: self.len(), fate: self.fate.version() }
+        Version { nonce: self.nonce, header: self.header.is_some(), rounds: self.len(), fate: self.fate.version() }
     }
 
     /// The number of saved rounds, round 0 included.
@@ -234,10 +251,9 @@ impl Ledger {
     pub fn since(&self, version: &Version) -> Delta {
         let version = if version.nonce == self.nonce { *version } else { Version::default() };
         let header = self.header.clone().filter(|_| !version.header).map(Part::Header);
-        let ruling = (self.ruling > version.ruling).then_some(Part::Ruling(self.ruling));
         let rounds = (version.rounds..self.len()).map(|round| Part::Round(round, self.rounds[round as usize].clone()));
-        let fate = (self.fate.version() != version.fate).then(|| Part::Fate(self.fate.clone()));
-        let parts = header.into_iter().chain(ruling).chain(rounds).chain(fate).collect();
+        let fate = (self.fate.version() != version.fate).then(|| Part::Fate(self.len(), self.fate.clone()));
+        let parts = header.into_iter().chain(rounds).chain(fate).collect();
         Delta { job: self.job, nonce: self.nonce, parts }
     }
 
@@ -250,7 +266,7 @@ impl Ledger {
 
     /// Takes what follows on from what it has. A rival submission's header replaces everything.
     pub fn apply(&mut self, delta: &Delta) {
-        let forgets = delta.parts.iter().any(|part| matches!(part, Part::Fate(fate) if fate.forgotten));
+        let forgets = delta.parts.iter().any(|part| matches!(part, Part::Fate(_, fate) if fate.forgotten));
         if delta.nonce != self.nonce && !self.fate.forgotten {
             if !forgets && !matches!(delta.parts.first(), Some(Part::Header(_))) {
                 return;
@@ -260,18 +276,16 @@ impl Ledger {
         for part in &delta.parts {
             match part {
                 Part::Header(header) => self.header = Some(header.clone()),
-                Part::Ruling(ruling) => self.ruling = self.ruling.max(*ruling),
                 Part::Round(round, saved) if *round == self.len() && self.header.is_some() => {
                     self.rounds.push(saved.clone());
                 }
                 Part::Round(round, saved) if *round < self.len() && saved.is_shed => {
                     self.rounds[*round as usize] = saved.clone();
                 }
-                Part::Round(..) => {}
-                Part::Fate(fate) => self.fate.merge(fate),
+                Part::Fate(rounds, fate) if *rounds <= self.len() => self.fate.merge(fate),
+                Part::Round(..) | Part::Fate(..) => {}
             }
         }
-        self.rounds.truncate(self.ruling.stop.map_or(usize::MAX, |stop| stop.rounds as usize));
         if self.fate.forgotten {
             self.forget();
         }
@@ -282,32 +296,24 @@ impl Ledger {
     }
 
     /// Stops the job where it is, unless it has ended.
-    pub fn stop(&mut self, store: Generation, cause: Cause) {
+    pub fn cancel(&mut self) {
         if !self.has_ended() {
-            self.ruling = self.ruling.overruled(store, Some(Stop { rounds: self.len(), cause }));
+            self.fate.cancelled = true;
         }
     }
 
-    /// Makes the ruling that of this store. A failure and its stop may have come from different ones, or not at all.
-    pub fn affirm(&mut self, store: Generation) {
-        let has_failed = self.fate.failure.is_some();
-        let stop = self.ruling.stop.filter(|stop| stop.cause == Cause::Cancelled || has_failed);
-        if self.header.is_some() && (self.ruling.store < store || stop != self.ruling.stop) {
-            self.ruling = self.ruling.overruled(store, stop);
-        }
-        if has_failed {
-            self.stop(store, Cause::Failed);
-        }
+    /// Whether it has shed verdicts that its next rounds need, as a copy that was far behind may have.
+    pub fn lacks_verdicts(&self) -> bool {
+        let kept = self.header.as_ref().map_or(0, |header| header.plan.verdicts_kept());
+        !self.has_ended() && self.rounds.iter().rev().take(kept as usize).any(|saved| saved.is_shed)
     }
 
     fn ending(&self, shown: &Version) -> Option<JobState> {
         let last = self.rounds[..shown.rounds.min(self.len()) as usize].last();
         // A failure after the end only means that lost results cannot be made again.
         let done = last.and_then(|last| last.verdict.ending.clone()).map(JobState::Done);
-        done.or_else(|| match shown.ruling.cause_at(shown.rounds)? {
-            Cause::Cancelled => Some(JobState::Cancelled),
-            Cause::Failed => self.fate.failure.clone().filter(|_| shown.fate.failed).map(JobState::Failed),
-        })
+        let cancelled = shown.fate.cancelled.then_some(JobState::Cancelled);
+        done.or(cancelled).or_else(|| self.fate.failure.clone().filter(|_| shown.fate.failed).map(JobState::Failed))
     }
 
     /// The job as of the version that clients may see, in `state` unless it has ended.
@@ -325,6 +331,7 @@ impl Ledger {
             saved_round: rounds.saturating_sub(1),
             report: last.and_then(|last| last.verdict.report.clone()),
             confirmed: false,
+            recovered_at: self.fate.recovered.map(|mark| mark.round),
             tiles: header.plan.outline.tiles,
             shards: header.plan.shards,
             submitted: header.submitted,
@@ -332,4 +339,13 @@ impl Ledger {
             wire_bytes: last.map_or(0, |last| last.wire_bytes),
         })
     }
+}
+
+/// The ledgers that some parts make, in any order of jobs but each job's in the order of their names.
+pub fn assemble(deltas: impl IntoIterator<Item = Delta>) -> Vec<Ledger> {
+    let mut ledgers = BTreeMap::new();
+    for delta in deltas {
+        ledgers.entry((delta.job, delta.nonce)).or_insert_with(|| Ledger::new(delta.job, delta.nonce)).apply(&delta);
+    }
+    ledgers.into_values().collect()
 }

@@ -14,17 +14,17 @@
 //! Each shard has one *runner*, which advances it and tells its neighbours' runners its borders, and a few *holders*,
 //! which keep its log, one *entry* a round. Holders tell the *leader* how far their disks reach, with each entry's
 //! small *mark*. Once a majority of every shard's holders have a round, the leader judges it and adds it to the job's
-//! *ledger* in the store. Every node keeps the ledgers too, and clients see a round once most nodes have it on disk.
+//! *ledger* in etcd, the only authority. Clients see a round once it is committed there.
 //! The first round that is not saved is the *frontier*; runners may be a window of rounds ahead of it.
 //!
 //! | Modules | What they are |
 //! |---|---|
 //! | `plan`, `entry`, `ledger`, `view` | The data: shards and their needs, logs, what is agreed, who does what |
 //! | `worker` | Runners, their tasks, spilling, and lending tiles to idle nodes |
-//! | `holder`, `witness`, `blobs`, on `storage` | What a node keeps on disk: logs, ledgers, uploaded input |
+//! | `holder`, `mirror`, `blobs`, on `storage` | What a node keeps on disk: logs, ledgers, uploaded input |
 //! | `leader` | Saving rounds, placement, admission, and answers that must be up to date |
 //! | `election`, `follower` | Finding or becoming the leader, and the session with it |
-//! | `roster`, `ruling` | What keeps a new store, or the witnesses of an old one, from taking anything back |
+//! | `identity` | Which cluster this is, and what a node does when it meets another |
 //! | `front`, `fetch` | Clients' requests, at any node |
 //! | `message`, on `link` | What nodes say, and its packets |
 //! | `node`, `context`, `world` | The order in which the roles act, their clock and ways out, and what they all believe |
@@ -44,19 +44,18 @@ mod fetch;
 mod follower;
 mod front;
 mod holder;
+mod identity;
 mod leader;
 mod ledger;
 mod link;
 mod message;
+mod mirror;
 mod node;
 mod plan;
 mod programs;
-mod roster;
-mod ruling;
 mod share;
 mod storage;
 mod view;
-mod witness;
 mod worker;
 mod world;
 
@@ -64,9 +63,9 @@ pub use audit::{Holding, audit};
 pub use client::*;
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use driver::{DiskOp, DiskReply, Input, Lane, MemoryStore, Output, StoreOp, StoreReply};
-pub use election::SEAT_KEY;
+pub use election::{EtcdHealth, SEAT_KEY};
+pub use identity::{ClusterIdentity, IDENTITY_KEY, Meeting};
 pub use link::Packet;
 pub use node::Node;
-pub use roster::{Epoch, Generation, Roster, Voice, is_majority, vouch};
 pub use share::{Claim, Priority};
 pub use worker::{Finished, Task};

@@ -11,7 +11,7 @@ use crate::ledger::{Delta, Version};
 use crate::plan::{RunId, Shard, ShardId};
 use crate::view::Place;
 use crate::worker::{Loan, Repayment};
-use crate::{BlobId, Epoch, JobId, Lane, Profile, Reply, Request};
+use crate::{BlobId, JobId, Lane, Profile, Reply, Request, Users};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -27,6 +27,10 @@ pub enum Message {
     News(Box<News>),
     /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
     Parcel(u64, Delta),
+    /// The users, for a node that has an earlier version, and the session's ticket.
+    Users(u64, Users),
+    /// In a recovery, a survivor's users, for a leader that has an earlier version.
+    OfferUsers(Users),
     /// A client's request that only the leader can answer, and a number for it.
     Ask(u64, Box<Request>),
     Answer(u64, Box<Reply>),
@@ -162,30 +166,20 @@ pub struct Report {
     /// Present until a report of the session is acknowledged. Such a report is complete.
     pub profile: Option<Profile>,
     pub view: Option<u64>,
-    pub ledgers: Vec<LedgerReport>,
-    /// What the node knows of jobs and the leader does not, because the store has lost it.
+    pub ledgers: Vec<(JobId, Version)>,
+    pub users_version: u64,
+    /// In a recovery, what the node knows of jobs and the leader does not.
     pub offers: Vec<Delta>,
     pub copies: Vec<CopyReport>,
     pub loads: Vec<(RunId, Load)>,
     pub appetite: Appetite,
     pub input_errors: Vec<(JobId, InputError)>,
     pub disk_error: Option<String>,
-    /// Whether it can still write ledgers, as it can while it merely has no room for copies.
-    pub can_witness: bool,
     pub disk_used: u64,
     pub leaving: bool,
-    /// See [`Voice::Blank`](crate::Voice::Blank).
-    pub is_blank: bool,
     /// Jobs that a client is fetching, and the round.
     pub pins: Vec<(JobId, Round)>,
     pub wire_bytes: Vec<(JobId, u64)>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct LedgerReport {
-    pub job: JobId,
-    pub known: Version,
-    pub durable: Version,
 }
 
 /// What a node has on disk of one shard.
@@ -251,6 +245,9 @@ pub struct News {
     pub ticket: u64,
     /// The last report that the leader has taken in.
     pub report: u64,
+    /// That of the last transaction that the leader knows to be committed.
+    pub serial: u64,
+    pub users_version: u64,
     pub ledgers: Vec<Delta>,
     /// The leader's versions of ledgers of which the node has more.
     pub lacking: Vec<(JobId, Option<Version>)>,
@@ -259,8 +256,6 @@ pub struct News {
     pub lender: Option<(RunId, Place)>,
     /// Copies that are no longer needed.
     pub discard: Vec<ShardId>,
-    /// The node has on disk all that was committed before this roster took office.
-    pub caught_up: Option<Epoch>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -286,6 +281,7 @@ pub enum Subject {
     Report,
     News,
     Parcel(JobId),
+    Users,
     Sums(RunId, Round, Option<Shard>),
     Request(u64, Shard),
     Reply(u64, Shard),
@@ -317,6 +313,7 @@ impl Message {
             Message::Report(_) => Subject::Report,
             Message::News(_) => Subject::News,
             Message::Parcel(_, delta) => Subject::Parcel(delta.job),
+            Message::Users(..) | Message::OfferUsers(_) => Subject::Users,
             Message::Sums(sums) => Subject::Sums(sums.run, sums.round, sums.shards.first().copied()),
             Message::Ask(id, _) => Subject::Request(*id, 0),
             Message::Answer(id, _) => Subject::Reply(*id, 0),

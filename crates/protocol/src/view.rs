@@ -1,7 +1,7 @@
 //! Who is up, and who runs and holds each shard. The leader decides it, and every node has a copy.
 //!
 //! A view is advice. No promise rests on it: any node may compute any shard, and only what holders report from their
-//! disks saves a round. So it is not in the store, and a new leader simply starts from its own copy.
+//! disks saves a round. So it is not in etcd, and a new leader simply starts from its own copy.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,6 @@ use bytes::Bytes;
 use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::Version;
 use crate::plan::{RunId, SHARDS_MAX, Shard, ShardId};
 use crate::{Address, JobId, JobState, Member};
 
@@ -30,12 +29,14 @@ pub struct Standing {
     pub run: RunId,
     /// Queued, running or paused. An ended job runs only to make lost results again.
     pub state: JobState,
+    /// Why the job last had to pause for its input, if it has got no further since. Its runners are only trying again.
+    pub unreadable: Option<String>,
     /// The first round of this run that is not saved.
     pub frontier: Round,
     /// The copies are known to hold what was committed.
     pub verified: bool,
-    /// How much of the ledger clients may see: what would outlast the loss of the store.
-    pub shown: Version,
+    /// The number of saved rounds. Only in a rewound run is the frontier behind it.
+    pub saved: Round,
     /// Logs may be folded up to the rounds before this one.
     pub foldable: Round,
     /// Ledgers may shed the memos and directives of the rounds before this one.
@@ -54,13 +55,16 @@ impl Standing {
         self.state == JobState::Running
     }
 
+    /// The state that clients are told. A job that tries its input again and again has not resumed.
+    pub fn state_to_report(&self) -> JobState {
+        self.unreadable.clone().map_or_else(|| self.state.clone(), JobState::Paused)
+    }
+
     /// How near the next report is, from 0 to 1.
     pub fn progress_to_report(&self) -> f32 {
         let done = f32::from(self.progress) / 1000.0;
         match self.frontier {
-            // Saved, but not yet shown.
-            frontier if frontier > self.shown.rounds.max(1) => 1.0,
-            frontier if frontier < self.shown.rounds => 0.0,
+            frontier if frontier < self.saved => 0.0,
             0 => OPENING_SHARE * done,
             1 => OPENING_SHARE + (1.0 - OPENING_SHARE) * done,
             _ => done,
@@ -114,7 +118,7 @@ impl View {
             Change::Standing(standing) => match self.jobs.get_mut(&standing.run.job) {
                 Some(job) if job.standing.run == standing.run => {
                     job.standing.clone_from(standing);
-                    job.directives.retain(|_, _| !standing.verified);
+                    job.directives.retain(|&round, _| !standing.verified || round >= standing.sheddable);
                 }
                 _ => {
                     let job = JobView { standing: standing.clone(), slots: Vec::new(), directives: BTreeMap::new() };

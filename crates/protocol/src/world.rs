@@ -4,9 +4,9 @@ use bytes::Bytes;
 use seamline_model::Round;
 
 use crate::ledger::Ledger;
+use crate::mirror::Mirror;
 use crate::plan::{Plan, RunId};
 use crate::view::{Place, Slot, View};
-use crate::witness::Witness;
 use crate::{BlobId, JobId};
 
 #[derive(Default)]
@@ -14,12 +14,12 @@ pub struct World {
     pub view: View,
     /// This node's place in the view.
     pub me: Option<Place>,
-    pub witness: Witness,
+    pub mirror: Mirror,
 }
 
 impl World {
     pub fn ledger(&self, job: JobId) -> Option<&Ledger> {
-        self.witness.ledgers.get(&job)
+        self.mirror.ledgers.get(&job)
     }
 
     pub fn plan(&self, job: JobId) -> Option<&Plan> {
@@ -52,7 +52,7 @@ impl World {
 
     /// The blobs that jobs name.
     pub fn claimed_blobs(&self) -> impl Iterator<Item = BlobId> {
-        let headers = self.witness.ledgers.values().filter_map(|ledger| ledger.header.as_ref());
+        let headers = self.mirror.ledgers.values().filter_map(|ledger| ledger.header.as_ref());
         headers.flat_map(|header| header.submission.blobs.iter().copied())
     }
 

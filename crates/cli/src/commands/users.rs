@@ -21,7 +21,8 @@ pub struct Login {
 impl Login {
     pub fn connect(&self, cluster: &str) -> Result<Client, Failure> {
         let token = self.token_file.as_deref().map(Token::read).transpose().map_err(Failure::BadInput)?;
-        Ok(super::heeding(Client::connect(cluster, token)?))
+        let client = Client::connect(cluster, token)?.explaining(|why| note(format!("waiting for the cluster: {why}")));
+        Ok(super::heeding(client))
     }
 }
 

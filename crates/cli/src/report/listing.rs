@@ -45,6 +45,9 @@ pub fn of_job(job: &JobView) -> String {
     if matches!(job.state, State::Running | State::Paused) {
         add("next", &format!("round {} is {:.0}% done", job.saved_round + 1, 100.0 * job.progress));
     }
+    if let Some(round) = job.recovered_at {
+        add("note", &format!("the cluster was recovered, and the job went on from round {round}"));
+    }
     if !job.confirmed {
         add("note", "no leader confirms this; the job may have got further");
     }

@@ -1,6 +1,6 @@
 //! A job's stream of events.
 //!
-//! Rounds are facts, and come once each and in order. `queued`, `paused`, `resumed` and `progress` say how things stand
+//! Rounds are facts, and come once each and in order. `queued`, `paused`, `resumed`, `recovered` and `progress` say how things stand
 //! now. A reader that loses its stream tells the next node its [`Position`], and misses nothing and sees nothing twice.
 
 use seamline_model::{InputError, Round};
@@ -41,12 +41,14 @@ pub(crate) struct Narrator {
     paused: bool,
     /// The state that the reader was last told of in this stream.
     told: Option<JobState>,
+    /// The recovery that it was last told of in this stream.
+    recovered_at: Option<Round>,
 }
 
 impl Narrator {
     pub fn new(Position { from, recomputed, paused }: Position) -> Narrator {
         let cursor = Cursor { round: from.saturating_sub(1), recomputed, ..Cursor::default() };
-        Narrator { cursor, paused, told: None }
+        Narrator { cursor, paused, told: None, recovered_at: None }
     }
 
     /// What to ask for next, unless the job's last event has been told.
@@ -61,6 +63,10 @@ impl Narrator {
         if self.paused && (!waits || !reports.is_empty()) {
             events.push(json!({"event": "resumed"}));
             (self.paused, self.told) = (false, None);
+        }
+        if let Some(round) = status.recovered_at.filter(|&round| self.recovered_at != Some(round)) {
+            events.push(json!({"event": "recovered", "at_round": round}));
+            self.recovered_at = Some(round);
         }
         events.extend(
             recomputed.iter().map(|it| json!({"event": "recomputed", "shards": it.shards, "through_round": it.round})),

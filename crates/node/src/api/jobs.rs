@@ -113,8 +113,11 @@ pub struct JobView {
     pub saved_round: Round,
     /// The part of the next round that is done, from 0 to 1.
     pub progress: f64,
-    /// Whether the store vouched for this. If not, it is what one node knows: true, but perhaps behind.
+    /// Whether etcd vouched for this. If not, it is what one node knows: true, but perhaps behind.
     pub confirmed: bool,
+    /// The round that it went on from when the cluster was recovered. Clients may have been shown more before that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered_at: Option<Round>,
     /// The `round` event of the last saved round.
     pub report: Option<Value>,
     /// The `done` event.
@@ -148,6 +151,7 @@ impl From<JobStatus> for JobView {
             saved_round: status.saved_round,
             progress: super::events::progress(&status),
             confirmed: status.confirmed,
+            recovered_at: status.recovered_at,
             report: status.report.as_deref().map(super::events::parse),
             done: super::events::done(&status),
             tiles: status.tiles,

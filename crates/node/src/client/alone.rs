@@ -1,4 +1,4 @@
-//! One process alone: the same driver as in a cluster, with no peers and a map for a store.
+//! One process alone: the same driver as in a cluster, with no peers and no etcd.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use seamline_io::Size;
-use seamline_protocol::{Address, Config, Epoch, Input, Lane, MemoryStore, Mode, Profile, StoreOp};
+use seamline_protocol::{Address, ClusterIdentity, Config, Lane, Mode, Profile, StoreOp};
 
 use crate::api::{Error, JobRequest};
 use crate::disk::{Disk, replace_file};
@@ -60,7 +60,7 @@ impl Alone {
         if self.memory_bytes.is_none() {
             config.resident_bytes = RESIDENT_BYTES_PER_THREAD * u64::from(config.profile.threads);
         }
-        Driver::start(config, disk, MemoryStore::default(), 0)
+        Driver::start(config, disk, Solitude, 0)
             .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))
     }
 
@@ -109,14 +109,16 @@ impl Alone {
     }
 }
 
-impl Surroundings for MemoryStore {
+struct Solitude;
+
+impl Surroundings for Solitude {
     fn send(&mut self, to: Address, _: Lane, _: Bytes) {
         unreachable!("a process alone has no peer {to}");
     }
 
-    fn store(&mut self, number: u64, op: StoreOp, driver: Driver) {
-        driver.input(Input::Store(number, Ok(self.apply(op))));
+    fn store(&mut self, _: u64, _: StoreOp, _: Driver) {
+        unreachable!("a process alone commits to its own disk");
     }
 
-    fn catch_up(&mut self, _: Option<Epoch>) {}
+    fn met(&mut self, _: ClusterIdentity) {}
 }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use super::nodes::{broken, send};
-use super::remote::{FORGOTTEN_MAX, RETRY_AFTER, RETRY_AFTER_MAX, Remote};
+use super::remote::{RETRY_AFTER, RETRY_AFTER_MAX, Remote};
 use crate::api::{Error, JobId, Narrator, Position};
 
 /// A node says something at least once a second. After this much silence the client tries another.
@@ -26,10 +26,10 @@ struct Follower<'a, Sink> {
     sink: Sink,
     /// The `paused` or `queued` event that still holds. Each new stream begins by repeating it.
     waiting: Option<Value>,
+    /// The last `recovered` event, which each new stream repeats too.
+    recovered: Option<Value>,
     /// The most of the next round that any node has said is done. A new leader begins by knowing of none.
     progress: f64,
-    /// Whether any node has known the job.
-    is_known: bool,
     /// When the first of the attempts that have failed since the last event did.
     failing: Option<Instant>,
 }
@@ -41,29 +41,15 @@ pub(super) async fn follow<E: From<Error>>(
     position: Position,
     sink: impl FnMut(&Value) -> Result<(), E>,
 ) -> Result<Value, E> {
-    let (start, mut denied) = (Instant::now(), None);
-    let mut follower = Follower {
-        remote,
-        job,
-        position,
-        sink,
-        waiting: None,
-        progress: 0.0,
-        is_known: remote.is_patient,
-        failing: None,
-    };
+    let start = Instant::now();
+    let mut follower =
+        Follower { remote, job, position, sink, waiting: None, recovered: None, progress: 0.0, failing: None };
     loop {
-        let mut why = "no node of the cluster answers".to_owned();
+        let mut why = remote.nodes.excuse().unwrap_or_else(|| "no node of the cluster answers".into());
         if let Some(node) = remote.node(start).await? {
-            let asked = Instant::now();
             match follower.listen(&node).await? {
                 Ok(last) => return Ok(last),
-                Err(Error::Unavailable(reason)) => (why, denied) = (reason, None),
-                Err(Error::NotFound(reason))
-                    if follower.is_known && denied.get_or_insert(asked).elapsed() < FORGOTTEN_MAX =>
-                {
-                    why = reason;
-                }
+                Err(Error::Unavailable(reason)) => why = reason,
                 Err(error) => return Err(error.into()),
             }
             remote.nodes.leave(&node);
@@ -91,7 +77,7 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
                 Ok(event) => event,
                 Err(error) => return Ok(Err(error)),
             };
-            (self.is_known, self.failing) = (true, None);
+            self.failing = None;
             let says_paused = event["event"] == "paused" || (self.position.paused && event["event"] == "progress");
             if says_paused || doubted.elapsed() > SECOND_OPINION_EVERY {
                 if nodes.leave_if_cut_off(node, says_paused).await {
@@ -111,6 +97,8 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
         match event["event"].as_str() {
             Some("paused" | "queued") if self.waiting.as_ref() == Some(event) => return Ok(()),
             Some("paused" | "queued") => self.waiting = Some(event.clone()),
+            Some("recovered") if self.recovered.as_ref() == Some(event) => return Ok(()),
+            Some("recovered") => self.recovered = Some(event.clone()),
             Some("resumed") => self.waiting = None,
             Some("round") => (self.waiting, self.progress) = (None, 0.0),
             Some("progress") if event["progress"].as_f64() < Some(self.progress) => return Ok(()),

@@ -81,6 +81,14 @@ impl Client {
         self
     }
 
+    /// Has `explain` told why a call waits for the cluster, whenever one has for some seconds.
+    pub fn explaining(mut self, explain: fn(&str)) -> Client {
+        if let Place::Cluster(remote) = &mut self.place {
+            remote.explain = explain;
+        }
+        self
+    }
+
     /// Starts a job, or queues it. Once this returns no crash can lose the job, and to repeat it starts no second one.
     pub fn submit(&self, request: &JobRequest) -> Result<JobId, Error> {
         let status = match &self.place {

@@ -55,6 +55,8 @@ struct Known {
     learned: Option<Instant>,
     /// A node's refusal of the token, which no other node would take back.
     refusal: Option<Error>,
+    /// Why a node that is alive could not even check the token, if none has done better since.
+    excuse: Option<String>,
 }
 
 impl Nodes {
@@ -160,11 +162,25 @@ impl Nodes {
     }
 
     async fn ping(&self, node: &str) -> Option<NodeView> {
-        let answer = timeout(PING_TIMEOUT, json(self.request(node, Method::GET, "node"))).await.ok()?;
-        if let Err(refusal @ Error::Unauthorized(_)) = &answer {
-            self.known.lock().unwrap().refusal = Some(refusal.clone());
+        let ask = async {
+            let response = self.request(node, Method::GET, "node").send().await.ok()?;
+            if response.status().is_success() { response.json().await.map(Ok) } else { response.json().await.map(Err) }
+                .ok()
+        };
+        let answer: Result<NodeView, Error> = timeout(PING_TIMEOUT, ask).await.ok()??;
+        let mut known = self.known.lock().unwrap();
+        match &answer {
+            Ok(_) => known.excuse = None,
+            Err(refusal @ Error::Unauthorized(_)) => known.refusal = Some(refusal.clone()),
+            Err(Error::Unavailable(why)) => known.excuse = Some(why.clone()),
+            Err(_) => {}
         }
         answer.ok()
+    }
+
+    /// Why the nodes that are alive serve nobody with this token, if that is so.
+    pub fn excuse(&self) -> Option<String> {
+        self.known.lock().unwrap().excuse.clone()
     }
 
     /// The first node whose leader hears more than `heard` nodes, or else the first to answer at all.

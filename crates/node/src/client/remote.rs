@@ -1,6 +1,7 @@
 //! Requests to a cluster, repeated on one node after another until one of them gives a verdict.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
 use super::nodes::{Nodes, broken, json, send};
-use crate::api::{Error, JobId, JobRequest, JobView};
+use crate::api::{Error, JobId, JobRequest, JobView, State};
 use crate::tiles;
 use crate::trust::Token;
 
@@ -28,12 +29,12 @@ const UNREACHED_MAX: Duration = Duration::from_secs(10);
 /// How long a command waits for a cluster that is alive but cannot serve it, unless it has a job to see through.
 const UNAVAILABLE_MAX: Duration = Duration::from_secs(60);
 
-/// How long to look for a status that the store vouches for, before making do with one node's. It outlasts a change of
+/// How long to look for a status that etcd vouches for, before making do with one node's. It outlasts a change of
 /// leader.
 const UNCONFIRMED_MAX: Duration = Duration::from_secs(12);
 
-/// A cluster that has lost its store learns of its jobs from the nodes, as they come back.
-pub(super) const FORGOTTEN_MAX: Duration = Duration::from_secs(60);
+/// How long a request waits before the user is told why, and before any further reason is passed on.
+const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// How long a node has to say whether it can read a model. One that is late is left to find out when the job runs.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,18 +43,28 @@ pub(super) struct Remote {
     pub nodes: Nodes,
     /// Whether to wait for the cluster for ever, once it has been reached.
     pub is_patient: bool,
+    /// Is told why a request has to wait.
+    pub explain: fn(&str),
     has_reached: Cell<bool>,
+    /// The reasons that it has been told since a request was last met, and when it was last told one.
+    explained: RefCell<(BTreeSet<String>, Option<Instant>)>,
 }
 
 impl Remote {
     pub fn new(cluster: &str, token: Option<Token>) -> Result<Remote, Error> {
-        Ok(Remote { nodes: Nodes::new(cluster, token)?, is_patient: false, has_reached: false.into() })
+        Ok(Remote {
+            nodes: Nodes::new(cluster, token)?,
+            is_patient: false,
+            explain: |_| (),
+            has_reached: false.into(),
+            explained: RefCell::default(),
+        })
     }
 
     /// A node to ask, if one answers. It is an error if none ever has, though the client has tried since `start`.
     pub async fn node(&self, start: Instant) -> Result<Option<String>, Error> {
         let node = self.nodes.choose().await?;
-        self.has_reached.set(self.has_reached.get() || node.is_some());
+        self.has_reached.set(self.has_reached.get() || node.is_some() || self.nodes.excuse().is_some());
         if !self.has_reached.get() && start.elapsed() > UNREACHED_MAX {
             return Err(Error::Unavailable(format!(
                 "no node of {} answers; is the cluster up, and is the token from this one?",
@@ -66,19 +77,34 @@ impl Remote {
     pub(super) async fn persist<T>(&self, attempt: impl AsyncFn(&str) -> Result<T, Error>) -> Result<T, Error> {
         let (start, mut wait) = (Instant::now(), RETRY_AFTER);
         loop {
-            let mut why = "no node answers".to_owned();
+            let mut why = self.nodes.excuse().unwrap_or_else(|| "no node answers".into());
             if let Some(node) = self.node(start).await? {
                 match self.nodes.while_alive(&node, attempt(&node)).await {
                     Err(Error::Unavailable(reason)) => why = reason,
-                    verdict => return verdict,
+                    verdict => {
+                        self.explained.take();
+                        return verdict;
+                    }
                 }
                 self.nodes.leave(&node);
             }
             if !self.is_patient && start.elapsed() > UNAVAILABLE_MAX {
                 return Err(Error::Unavailable(format!("{} is unavailable: {why}", self.nodes.name)));
             }
+            if start.elapsed() > EXPLAIN_AFTER && self.has_reached.get() {
+                self.explain_once(why);
+            }
             sleep(wait).await;
             wait = (wait * 2).min(RETRY_AFTER_MAX);
+        }
+    }
+
+    fn explain_once(&self, why: String) {
+        let (reasons, last) = &mut *self.explained.borrow_mut();
+        if !reasons.contains(&why) && last.is_none_or(|last| last.elapsed() > EXPLAIN_AFTER) {
+            (self.explain)(&why);
+            reasons.insert(why);
+            *last = Some(Instant::now());
         }
     }
 
@@ -90,7 +116,7 @@ impl Remote {
         self.persist(async |node| json(self.nodes.request(node, Method::POST, path).json(request)).await).await
     }
 
-    /// Reads something about jobs. Failing an answer that the store vouches for, it gives the one that is furthest on.
+    /// Reads something about jobs. Failing an answer that etcd vouches for, it gives the one that is furthest on.
     pub async fn read<T: DeserializeOwned>(&self, path: &str, jobs_in: fn(&T) -> &[JobView]) -> Result<T, Error> {
         let (start, furthest) = (Instant::now(), Cell::new(None));
         let rounds = |answer: &T| jobs_in(answer).iter().map(|job| u64::from(job.saved_round) + 1).sum::<u64>();
@@ -103,8 +129,10 @@ impl Remote {
             if start.elapsed() > UNCONFIRMED_MAX {
                 return Ok(answer);
             }
+            let reason =
+                jobs_in(&answer).iter().find(|job| job.state == State::Paused).and_then(|job| job.reason.clone());
             furthest.set(Some(answer));
-            Err(Error::Unavailable("there is no leader".into()))
+            Err(Error::Unavailable(reason.unwrap_or_else(|| "there is no leader".into())))
         })
         .await
     }

@@ -20,7 +20,7 @@ pub(super) async fn add(
     JsonBody(UserRequest { key, name, role, priority }): JsonBody<UserRequest>,
 ) -> Result<Json<Value>, Error> {
     let user = User { name, role, priority, revoked: false };
-    let token = host.registry.add(&user, &key, host.driver.membership().await).await?;
+    let token = host.registry.add(&user, &key).await?;
     tracing::info!(user = user.name, %role, %priority, by = operator.name, "added a user");
     Ok(Json(json!({"token": token.reveal()})))
 }
@@ -30,7 +30,7 @@ pub(super) async fn revoke(
     Operator(operator): Operator,
     Path(name): Path<String>,
 ) -> Result<Json<Value>, Error> {
-    host.registry.revoke(&name, host.driver.membership().await).await?;
+    host.registry.revoke(&name).await?;
     tracing::info!(user = name, by = operator.name, "revoked a user");
     Ok(Json(json!({})))
 }

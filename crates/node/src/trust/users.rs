@@ -1,4 +1,4 @@
-//! The table of users. A row is only ever added or revoked, so any two copies merge, in any order.
+//! The table of users. A row is only ever added or revoked.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,7 +12,7 @@ use crate::api::Error;
 
 const NAME_BYTES_MAX: usize = 64;
 
-/// The table is one value in the store, which must stay well under a megabyte.
+/// The table is one value in etcd, which must stay well under a megabyte.
 const ROWS_MAX: usize = 3000;
 
 /// What a user may do. Each role includes those before it.
@@ -67,12 +67,6 @@ impl User {
 pub(super) struct Table(pub BTreeMap<TokenHash, User>);
 
 impl Table {
-    pub fn merge(&mut self, other: &Table) {
-        for (hash, user) in &other.0 {
-            self.0.entry(hash.clone()).or_insert_with(|| user.clone()).revoked |= user.revoked;
-        }
-    }
-
     pub fn add(&mut self, hash: &TokenHash, user: &User) -> Result<(), Error> {
         let name = &user.name;
         let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));

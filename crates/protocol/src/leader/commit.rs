@@ -1,6 +1,5 @@
-//! The leader's side of the store: one transaction at a time, each carrying all that has been drafted since the last.
+//! The leader's side of etcd: one transaction at a time, each carrying all that has been drafted since the last.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,19 +7,41 @@ use bytes::Bytes;
 use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::election::{SEAT_KEY, Seat};
-use crate::ledger::{Delta, Ledger, Part};
-use crate::{Epoch, JobId, StoreOp, StoreReply};
+use crate::ledger::{Delta, Ledger, Part, assemble};
+use crate::{Bug, JobId, StoreOp, StoreReply, Users};
 
 const JOBS_PREFIX: &str = "job";
+const USERS_KEY: &str = "users";
 const CHANGES_MAX: usize = 100;
 const BYTES_MAX: usize = 256 << 10;
 /// A part of any size may follow this much. So a large round and the shedding of an old one share a transaction.
 const SMALL_BYTES: usize = 16 << 10;
 
+/// The jobs and users that etcd holds.
+#[derive(Clone, Default)]
+pub struct Snapshot {
+    pub ledgers: Vec<Ledger>,
+    pub users: Users,
+}
+
+impl Snapshot {
+    pub fn decode(values: &[(String, Bytes)]) -> Snapshot {
+        let parts = values.iter().filter(|(key, _)| key.starts_with(JOBS_PREFIX));
+        let users = values.iter().find(|(key, _)| key == USERS_KEY).and_then(|(_, value)| decode(value));
+        Snapshot { ledgers: assemble(parts.filter_map(|(_, value)| decode(value))), users: users.unwrap_or_default() }
+    }
+}
+
+/// What one transaction changes.
+#[derive(Clone, Default)]
+pub struct Changes {
+    pub deltas: Vec<Delta>,
+    pub users: Option<Users>,
+}
+
 pub enum Event {
-    /// All that the store holds.
-    Loaded(Vec<Ledger>),
-    Committed(Vec<Delta>),
+    Loaded(Snapshot),
+    Committed(Changes),
     /// The seat is no longer what we made it.
     Deposed,
 }
@@ -30,7 +51,7 @@ struct Transaction {
     seat: Bytes,
     put: Vec<(String, Bytes)>,
     delete: Vec<String>,
-    deltas: Vec<Delta>,
+    changes: Changes,
 }
 
 enum Step {
@@ -38,14 +59,18 @@ enum Step {
     Swap(Transaction),
     /// The comparison failed. If the seat is the one that we meant to write, an earlier try had succeeded unheard.
     Check(Transaction),
+    /// A process alone writes to its own mirror instead.
+    Save {
+        changes: Changes,
+        is_begun: bool,
+    },
 }
 
 pub struct Committer {
     pub seat: Seat,
-    /// The seat's value in the store, and the beat and epoch that it holds.
+    /// The seat's value in etcd, and the serial that it holds.
     stored: Bytes,
-    pub confirmed_beat: u64,
-    pub confirmed_epoch: Epoch,
+    pub confirmed_serial: u64,
     step: Option<Step>,
     /// The operation that is out for the step, and when it was sent.
     op: Option<u64>,
@@ -57,10 +82,9 @@ pub struct Committer {
 
 impl Committer {
     pub fn new(cx: &mut Context, seat: Seat) -> Committer {
-        let (stored, step) = (encode(&seat), Some(Step::Load));
+        let (stored, step) = (encode(&seat), (!cx.config.is_alone()).then_some(Step::Load));
         let mut committer = Committer {
-            confirmed_beat: 0,
-            confirmed_epoch: seat.epoch,
+            confirmed_serial: seat.serial,
             seat,
             stored,
             step,
@@ -84,20 +108,27 @@ impl Committer {
 
     /// Whether one step has gone on for so long that another node may well do better.
     pub fn is_stuck(&self, cx: &Context) -> bool {
-        self.step.is_some() && cx.since(self.began.0) > 2 * cx.config.failure_timeout
+        self.step.is_some() && !cx.config.is_alone() && cx.since(self.began.0) > 2 * cx.config.failure_timeout
     }
 
-    /// Starts a transaction with as many of these parts as fit.
-    pub fn commit(&mut self, cx: &mut Context, deltas: impl Iterator<Item = Delta>) {
-        (self.seat.beat, self.began) = (self.seat.beat + 1, (cx.now, cx.wall));
+    /// Starts a transaction with the users, if they have changed, and as many of these parts as fit.
+    pub fn commit(&mut self, cx: &mut Context, users: Option<Users>, deltas: impl Iterator<Item = Delta>) {
+        self.seat.serial += 1;
+        self.began = (cx.now, cx.wall);
+        if cx.config.is_alone() {
+            self.step = Some(Step::Save { changes: Changes { deltas: deltas.collect(), users }, is_begun: false });
+            return;
+        }
         let seat = encode(&self.seat);
-        let put = vec![(SEAT_KEY.to_owned(), seat.clone())];
-        let mut transaction = Transaction { seat, put, delete: Vec::new(), deltas: Vec::new() };
-        let mut bytes = 0;
+        let mut put = vec![(SEAT_KEY.to_owned(), seat.clone())];
+        put.extend(users.as_ref().map(|users| (USERS_KEY.to_owned(), encode(users))));
+        let mut bytes = users.as_ref().map_or(0, |users| users.table.len());
+        let changes = Changes { deltas: Vec::new(), users };
+        let mut transaction = Transaction { seat, put, delete: Vec::new(), changes };
         'fill: for Delta { job, nonce, parts } in deltas {
             for part in parts {
                 let key = key(job, nonce, &part);
-                let forgets = matches!(&part, Part::Fate(fate) if fate.forgotten);
+                let forgets = matches!(&part, Part::Fate(_, fate) if fate.forgotten);
                 let delta = Delta { job, nonce, parts: vec![part] };
                 let value = encode(&delta);
                 let full = transaction.put.len() + transaction.delete.len() >= CHANGES_MAX;
@@ -107,7 +138,7 @@ impl Committer {
                 bytes += value.len();
                 transaction.delete.extend(forgets.then(|| format!("{JOBS_PREFIX}/{job}/")));
                 transaction.put.push((key, value));
-                transaction.deltas.push(delta);
+                transaction.changes.deltas.push(delta);
             }
         }
         self.step = Some(Step::Swap(transaction));
@@ -116,8 +147,12 @@ impl Committer {
 
     fn send(&mut self, cx: &mut Context) {
         let op = match &self.step {
-            None => return,
-            Some(Step::Load) => StoreOp::Read(JOBS_PREFIX.into()),
+            None | Some(Step::Save { .. }) => return,
+            Some(Step::Load) if cx.has_bug(Bug::TrustAStaleRead) => StoreOp::Read(String::new()),
+            // Only a state with our own claim in it is sure to have all that earlier leaders committed.
+            Some(Step::Load) => {
+                StoreOp::ReadIf { key: SEAT_KEY.into(), expect: self.stored.clone(), prefix: String::new() }
+            }
             Some(Step::Check(_)) => StoreOp::Read(SEAT_KEY.into()),
             Some(Step::Swap(transaction)) => {
                 let Transaction { put, delete, .. } = transaction.clone();
@@ -139,7 +174,7 @@ impl Committer {
         self.op.take_if(|op| *op == id)?;
         self.error = outcome.as_ref().err().cloned();
         let transaction = match (outcome.as_ref().ok()?, self.step.take()?) {
-            (StoreReply::Values(values), Step::Load) => return Some(Event::Loaded(assemble(values))),
+            (StoreReply::Values(values), Step::Load) => return Some(Event::Loaded(Snapshot::decode(values))),
             (StoreReply::Swapped(true), Step::Swap(transaction)) => transaction,
             (StoreReply::Swapped(false), Step::Swap(transaction)) => {
                 self.step = Some(Step::Check(transaction));
@@ -151,8 +186,27 @@ impl Committer {
             }
             _ => return Some(Event::Deposed),
         };
-        (self.stored, self.confirmed_beat, self.confirmed_epoch) = (transaction.seat, self.seat.beat, self.seat.epoch);
-        Some(Event::Committed(transaction.deltas))
+        self.stored = transaction.seat;
+        self.confirmed_serial = self.seat.serial;
+        Some(Event::Committed(transaction.changes))
+    }
+
+    /// What a process alone has to write to its mirror. It is given once.
+    pub fn take_own_transaction(&mut self) -> Vec<Delta> {
+        match &mut self.step {
+            Some(Step::Save { changes, is_begun: is_begun @ false }) => {
+                *is_begun = true;
+                changes.deltas.clone()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// All that was taken is on disk.
+    pub fn finish_own_transaction(&mut self) -> Option<Changes> {
+        let Some(Step::Save { changes, .. }) = self.step.take() else { return None };
+        self.confirmed_serial = self.seat.serial;
+        Some(changes)
     }
 }
 
@@ -160,17 +214,8 @@ impl Committer {
 fn key(job: JobId, nonce: u32, part: &Part) -> String {
     match part {
         Part::Header(_) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/header"),
-        Part::Ruling(_) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/limit"),
         Part::Round(round, _) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/round/{round:010}"),
-        Part::Fate(fate) if fate.forgotten => format!("{JOBS_PREFIX}-forgotten/{job}"),
-        Part::Fate(_) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/state"),
+        Part::Fate(_, fate) if fate.forgotten => format!("{JOBS_PREFIX}-forgotten/{job}"),
+        Part::Fate(..) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/state"),
     }
-}
-
-fn assemble(values: &[(String, Bytes)]) -> Vec<Ledger> {
-    let mut ledgers = BTreeMap::new();
-    for delta in values.iter().filter_map(|(_, value)| decode::<Delta>(value)) {
-        ledgers.entry((delta.job, delta.nonce)).or_insert_with(|| Ledger::new(delta.job, delta.nonce)).apply(&delta);
-    }
-    ledgers.into_values().collect()
 }

@@ -67,6 +67,11 @@ impl Copies {
         self.of(shard).iter().find(|copy| copy.place == place).map_or(0, |copy| copy.next)
     }
 
+    /// The furthest that any copy is folded.
+    pub fn most_folded(&self) -> Round {
+        self.shards.iter().flat_map(|known| &known.copies).map(|copy| copy.folded).max().unwrap_or(0)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.shards.iter().all(|known| known.copies.is_empty())
     }

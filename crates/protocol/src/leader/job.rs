@@ -1,10 +1,9 @@
-//! A job as the leader has it. A fact about it passes through three hands:
+//! A job as the leader has it. A fact about it passes through two hands:
 //!
 //! 1. It enters the *draft*: a round does once a majority of every shard's holders have it on disk.
-//! 2. It is *committed* in the store. Now runners act on it.
-//! 3. It is *shown* to clients, once most nodes have it on disk too, so that not even the store's loss takes it back.
+//! 2. It is *committed* in etcd. Now runners act on it, and clients see it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +13,7 @@ use super::copies::{Copies, Copy};
 use super::line::Hold;
 use super::sums::Totals;
 use crate::context::Context;
-use crate::ledger::{Delta, Ledger, Part, Version};
+use crate::ledger::{Delta, Ledger, Version};
 use crate::plan::{Plan, RunId, Shard};
 use crate::view::{Slot, Standing};
 use crate::{JobId, JobState, Recomputed};
@@ -22,10 +21,10 @@ use crate::{JobId, JobState, Recomputed};
 pub struct Job {
     pub draft: Ledger,
     pub committed: Ledger,
-    pub unshown: VecDeque<Version>,
-    pub shown: Version,
 
     pub state: JobState,
+    /// Why it last paused for its input, and its frontier and progress at the time.
+    unreadable: Option<(String, (Round, u16))>,
     /// The first round of the present run that is not saved.
     pub frontier: Round,
     /// The copies are known to hold what was committed. Nothing is judged until they are.
@@ -64,9 +63,8 @@ impl Job {
         Job {
             draft: Ledger::new(job, nonce),
             committed: Ledger::new(job, nonce),
-            unshown: VecDeque::new(),
-            shown: Version::default(),
             state: JobState::Running,
+            unreadable: None,
             frontier: 0,
             verified: false,
             cursor: 0,
@@ -95,9 +93,9 @@ impl Job {
     /// The committed ledger has grown from this version and run.
     pub fn note_commit(&mut self, (then, run): (Version, RunId)) {
         let ledger = &self.committed;
-        self.unshown.push_back(ledger.version());
         if ledger.run() != run {
             (self.frontier, self.verified, self.stuck, self.retired) = (0, false, None, false);
+            self.unreadable = None;
             (self.remade, self.totals, self.memos) = Default::default();
         }
         if !ledger.is_rewound() && self.frontier != ledger.len() {
@@ -107,22 +105,6 @@ impl Job {
         self.unsettled |= Version { rounds: then.rounds, ..now } != then || ledger.has_ended();
     }
 
-    /// Drafts what a witness has kept. If the leader is `leading`, it may have shown the draft, which then has to stand.
-    pub fn restore(&mut self, offer: &Delta, leading: bool) {
-        let draft = &mut self.draft;
-        for part in offer.parts.iter().filter(|_| leading && offer.nonce == draft.nonce) {
-            if let Part::Ruling(theirs) = *part
-                && theirs > draft.ruling
-                && (draft.has_ended() || theirs.stop.is_some_and(|stop| stop.rounds < draft.len()))
-            {
-                draft.ruling = theirs.overruled(theirs.store, draft.ruling.stop);
-            }
-        }
-        draft.apply(offer);
-        self.verified = false;
-    }
-
-    /// The draft may still be short of rounds that were shown, so it is [stopped](Ledger::affirm) only later.
     pub fn fail(&mut self, cx: &mut Context, error: InputError) {
         if self.draft.fate.failure.is_none() && self.draft.header.is_some() {
             cx.log(format!("job {} fails: {error}", self.draft.job));
@@ -177,20 +159,25 @@ impl Job {
         })
     }
 
-    /// The rounds before this one may be folded: they are shown, and no fetch needs an older best.
+    /// The rounds before this one may be folded: they are saved, and no fetch needs an older best.
     pub fn foldable(&self) -> Round {
-        let shown = self.shown.rounds.min(self.frontier);
-        let best = self.committed.best_at(shown.saturating_sub(1));
-        self.pins.keys().filter(|&&pin| Some(pin) != best).map(|pin| pin.saturating_add(1)).fold(shown, Round::min)
+        let saved = self.committed.len().min(self.frontier);
+        let best = self.committed.best_at(saved.saturating_sub(1));
+        self.pins.keys().filter(|&&pin| Some(pin) != best).map(|pin| pin.saturating_add(1)).fold(saved, Round::min)
     }
 
-    /// The rounds before this one may be shed. What follows them is shown, so it outlasts the store.
+    /// The rounds before this one may be shed.
     fn sheddable(&self) -> Round {
         match self.plan().filter(|plan| plan.sheds() && !self.committed.is_rewound()) {
-            Some(_) if self.retired => self.shown.rounds,
-            Some(plan) => self.shown.rounds.saturating_sub(plan.verdicts_kept()),
+            Some(_) if self.retired => self.committed.len(),
+            Some(plan) => self.committed.len().saturating_sub(plan.verdicts_kept()),
             None => 0,
         }
+    }
+
+    /// Whether etcd has all of the draft.
+    pub fn is_committed(&self) -> bool {
+        self.committed.version().covers(&self.draft.version())
     }
 
     /// Whether there are rounds to be shed, and no new round's transaction for that to ride on.
@@ -198,7 +185,7 @@ impl Job {
         self.retired && !self.committed.shedding(self.sheddable()).parts.is_empty()
     }
 
-    /// What the store need no longer keep, and what it lacks of the draft.
+    /// What etcd need no longer keep, and what it lacks of the draft.
     pub fn uncommitted(&self) -> Delta {
         let mut delta = self.draft.since(&self.committed.version());
         if self.draft.header.is_some() && self.draft.nonce == self.committed.nonce {
@@ -207,13 +194,30 @@ impl Job {
         delta
     }
 
+    /// Sets its state. `lacks_input` says whether some node cannot read its input.
+    pub fn set_state(&mut self, state: JobState, lacks_input: bool) {
+        match &state {
+            JobState::Paused(_) if !lacks_input => self.unreadable = None,
+            JobState::Paused(reason) if self.still_unreadable().is_none() => {
+                self.unreadable = Some((reason.clone(), (self.frontier, self.progress)));
+            }
+            _ => {}
+        }
+        self.state = state;
+    }
+
+    fn still_unreadable(&self) -> Option<&String> {
+        self.unreadable.as_ref().filter(|(_, then)| (self.frontier, self.progress) <= *then).map(|(reason, _)| reason)
+    }
+
     pub fn standing(&self) -> Standing {
         Standing {
             run: self.committed.run(),
             state: self.state.clone(),
+            unreadable: self.still_unreadable().cloned(),
             frontier: self.frontier,
             verified: self.verified,
-            shown: self.shown,
+            saved: self.committed.len(),
             foldable: self.foldable(),
             sheddable: self.sheddable(),
             retired: self.retired,

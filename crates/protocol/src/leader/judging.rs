@@ -16,9 +16,6 @@ use crate::context::Context;
 use crate::ledger::SavedRound;
 use crate::view::{Change, View};
 
-/// So many rounds may always wait for their witnesses, which is enough that short rounds seldom do.
-const UNSHOWN_ROUNDS: Round = 4;
-
 impl Job {
     /// Moves the frontier of a rewound run through the rounds that are saved already.
     pub fn catch_up(
@@ -51,11 +48,8 @@ impl Job {
     /// Judges every new round that has become durable.
     pub fn judge(&mut self, cx: &mut Context, program: &dyn Program, copies: &mut Copies, view: &View) {
         let Some(header) = self.draft.header.clone() else { return };
-        // Logs are folded only as far as rounds are shown, so with too few witnesses they would fill the disks.
-        let end = self.shown.rounds.saturating_add(header.plan.window.max(UNSHOWN_ROUNDS));
         while !self.draft.has_ended()
             && self.draft.fate.failure.is_none()
-            && self.draft.len() < end
             && let Some((verdict, digest)) = self.verdict(cx, program, copies, view, self.draft.len())
         {
             let elapsed = cx.wall.saturating_sub(header.submitted);
@@ -78,7 +72,6 @@ impl Job {
         if !self.is_durable(cx.config.quorum(), copies, view.slots(run), |copy| copy.vouches_for(round)) {
             return None;
         }
-        // Only a ledger that is still being restored from its witnesses can lack one.
         let memos: Vec<Bytes> = plan.outline.needs.memos(round).map(|round| self.memo(round)).collect::<Option<_>>()?;
         let sums = if plan.has_sums() { Some(self.totals.take(cx, view, run, round, plan.shards)?) } else { None };
         let (digest, balance) = copies.digest(round);

@@ -1,7 +1,7 @@
 //! The leader: it hears every node, judges and commits rounds, places shards and answers clients.
 //!
 //! It sees no model data, only a mark for each shard that changed in a round, and any sums by node. All that it knows it can learn again from
-//! the store and from the nodes' first reports, and it decides nothing until it has both.
+//! etcd and from the nodes' first reports, and it decides nothing until it has both.
 
 mod admission;
 mod balance;
@@ -14,7 +14,7 @@ mod loss;
 mod peers;
 mod placement;
 mod pool;
-mod quorum;
+mod recovery;
 mod requests;
 mod review;
 mod sessions;
@@ -26,25 +26,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use balance::Needy;
-use commit::{Committer, Event};
+pub use commit::Snapshot;
+use commit::{Changes, Committer, Event};
 use copies::Copies;
 use job::Job;
 use peers::{Board, Peer, Peers};
 use requests::Waiter;
 
 use crate::context::Context;
-use crate::election::Seat;
+use crate::election::{Election, Seat};
 use crate::follower::gap;
-use crate::ledger::{Delta, Part, Version};
+use crate::ledger::{Delta, Part};
 use crate::message::Message;
 use crate::plan::RunId;
 use crate::programs::Programs;
 use crate::view::{Change, Place, Slot, Standing, View};
-use crate::{Bug, JobId, JobState, StoreReply};
+use crate::{Bug, JobId, JobState, StoreReply, Users};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
-    /// Reading the store.
+    /// Reading etcd.
     Loading,
     /// Waiting for the nodes to show what they have.
     Gathering,
@@ -56,17 +57,16 @@ pub struct Leader {
     began: Duration,
     /// How many nodes to wait for, if that is known.
     expected: Option<usize>,
-    /// It found the store empty or in doubt, or has no view to hold against it. So jobs may yet turn up with their witnesses.
-    is_stranger: bool,
-    /// It has heard as many machines as there are replicas. Until then it cannot vouch for the store.
-    vouches: bool,
     committer: Committer,
     board: Board,
     peers: Peers,
     jobs: BTreeMap<JobId, Job>,
+    /// The users as they are committed, and as they are to be.
+    users: Users,
+    drafted_users: Users,
     copies: BTreeMap<RunId, Copies>,
     waiters: Vec<Waiter>,
-    /// Jobs whose copies or witnesses have changed, and those whose drafts may have.
+    /// Jobs whose copies have changed, and those whose drafts may have.
     reported: BTreeSet<JobId>,
     drafted: BTreeSet<JobId>,
     /// The nodes whose reports are to be answered.
@@ -81,6 +81,8 @@ pub struct Leader {
     last_turnover: Duration,
     /// Since when this node has been unable to open a program that others can.
     blind_since: Option<Duration>,
+    /// What a node has seen confirmed and this leader did not find in etcd.
+    loss: Option<String>,
     /// Why it has to step down.
     pub resignation: Option<String>,
 }
@@ -92,26 +94,25 @@ fn is_at_work(job: &Job, slot: &Slot) -> bool {
 
 impl Leader {
     /// Takes over from the `last` leader, with this node's own copy of its view.
-    pub fn new(cx: &mut Context, seat: Seat, last: Option<Seat>, view: View) -> Leader {
+    pub fn new(cx: &mut Context, seat: Seat, last: &Seat, view: View) -> Leader {
         let mut peers = Peers::default();
         for (place, member) in (0..).zip(&view.members) {
             peers.places.insert(member.profile.address.clone(), place);
             cx.send(&member.profile.address, Message::Hello);
         }
-        let expected = takeover::expected_nodes(cx, last.as_ref(), &view);
+        let expected = takeover::expected_nodes(cx, last, &view);
         cx.log("this node leads".into());
         let (jobs, copies, waiters, reported, drafted, unanswered) = Default::default();
         Leader {
             phase: Phase::Loading,
             began: cx.now,
             expected,
-            vouches: false,
-            is_stranger: (last.as_ref().is_none_or(|last| last.unsure) || view.members.is_empty())
-                && !cx.config.is_alone(),
             committer: Committer::new(cx, seat),
             board: Board::new(view),
             peers,
             jobs,
+            users: Users::default(),
+            drafted_users: Users::default(),
             copies,
             waiters,
             reported,
@@ -125,6 +126,7 @@ impl Leader {
             needy: Needy::default(),
             last_turnover: cx.now,
             blind_since: None,
+            loss: None,
             resignation: None,
         }
     }
@@ -133,17 +135,47 @@ impl Leader {
         self.committer.error.as_ref()
     }
 
+    /// Tells the election what this leader has learned of etcd.
+    pub fn inform(&self, election: &mut Election) {
+        election.note_serial(self.committer.confirmed_serial);
+        if let Some(loss) = &self.loss {
+            election.note_loss(self.committer.seat.term, loss.clone());
+        }
+    }
+
+    /// All that it knows to be committed.
+    pub fn into_snapshot(self) -> Snapshot {
+        Snapshot { ledgers: self.jobs.into_values().map(|job| job.committed).collect(), users: self.users }
+    }
+
     pub fn store_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<StoreReply, String>) {
-        let epoch = self.committer.confirmed_epoch;
-        let event = self.committer.store_done(cx, id, outcome);
-        self.has_news |= epoch != self.committer.confirmed_epoch;
-        match event {
-            Some(Event::Loaded(ledgers)) => self.load(cx, ledgers),
-            Some(Event::Committed(deltas)) => deltas.iter().for_each(|delta| self.committed(delta)),
-            Some(Event::Deposed) => {
-                self.resignation = Some("the store names another leader, or has lost its memory".into())
-            }
+        match self.committer.store_done(cx, id, outcome) {
+            Some(Event::Loaded(snapshot)) => self.load(cx, snapshot),
+            Some(Event::Committed(changes)) => self.apply(changes),
+            Some(Event::Deposed) => self.resignation = Some("etcd no longer names it as the leader".into()),
             None => {}
+        }
+    }
+
+    /// What a process alone has to write to its mirror.
+    pub fn take_own_transaction(&mut self) -> Vec<Delta> {
+        self.committer.take_own_transaction()
+    }
+
+    /// The mirror has all that on disk. Says whether a transaction was waiting for it.
+    pub fn finish_own_transaction(&mut self) -> bool {
+        let Some(changes) = self.committer.finish_own_transaction() else { return false };
+        self.apply(changes);
+        true
+    }
+
+    fn apply(&mut self, Changes { deltas, users }: Changes) {
+        for delta in &deltas {
+            self.committed(delta);
+        }
+        if let Some(users) = users {
+            self.users = users;
+            self.has_news = true;
         }
     }
 
@@ -164,9 +196,8 @@ impl Leader {
         self.has_news = true;
     }
 
-    /// Takes a job as far as its copies and witnesses allow.
+    /// Takes a job as far as its copies allow.
     fn advance(&mut self, cx: &mut Context, programs: &mut Programs, id: JobId) {
-        self.show(cx, id);
         let Some(job) = self.jobs.get_mut(&id) else { return };
         let (run, was) = (job.committed.run(), job.draft.version());
         let has_started = self.board.view.run(run).is_some_and(|view| !view.slots.is_empty());
@@ -182,30 +213,10 @@ impl Leader {
         }
         self.drafted.extend((job.draft.version() != was).then_some(id));
         if cx.has_bug(Bug::ReportBeforeCommit) && job.draft.len() > job.committed.len() {
-            job.shown = job.draft.version();
             let delta = job.draft.since(&job.committed.version());
             self.committed(&delta);
         }
         self.publish(id);
-    }
-
-    /// Shows the latest committed version that enough nodes have on disk: most of those that are up, most of the
-    /// roster, and as many machines as a majority of replicas.
-    fn show(&mut self, cx: &Context, id: JobId) {
-        let Some(job) = self.jobs.get(&id) else { return };
-        let able = self.peers.up.values().filter(|peer| peer.can_witness).count();
-        let is_witnessed = |version: &Version| {
-            let has_it = |peer: &Peer| peer.ledgers.get(&id).is_some_and(|report| report.durable.covers(version));
-            self.peers.up.values().filter(|peer| has_it(peer)).count() * 2 > able
-                && self.is_carried(cx, has_it)
-                && self.peers.machines(&self.board.view, has_it) >= cx.config.quorum()
-        };
-        // An earlier one may never be witnessed, having been a rival's.
-        let witnessed = job.unshown.iter().rposition(is_witnessed).map_or(0, |last| last + 1);
-        let Some(job) = self.jobs.get_mut(&id) else { return };
-        let is_affirmed = |version: &Version| version.ruling.store >= cx.generation() || version.is_forgotten();
-        let latest = job.unshown.drain(..witnessed).next_back().filter(is_affirmed);
-        job.shown = latest.filter(|version| !job.shown.covers(version)).unwrap_or(job.shown);
     }
 
     fn publish(&mut self, id: JobId) {
@@ -238,17 +249,20 @@ impl Leader {
 
     /// Does all that follows from what has been heard.
     pub fn flush(&mut self, cx: &mut Context, programs: &mut Programs) {
-        if self.phase == Phase::Gathering && self.has_gathered(cx) {
-            self.begin_leading(cx);
+        if self.phase == Phase::Gathering {
+            let is_ready = if self.is_recovering() { self.recover(cx) } else { self.has_gathered(cx) };
+            if is_ready {
+                self.begin_leading(cx);
+            } else if self.is_recovering() {
+                self.refuse_all(cx, &self.recovery_refusal(cx));
+            }
         }
         if self.phase == Phase::Leading {
-            self.affirm(cx);
             self.place(cx);
             while let Some(id) = self.reported.pop_first() {
                 self.advance(cx, programs, id);
             }
             self.place(cx);
-            self.vouches = self.vouches || self.peers.machines(&self.board.view, |_| true) >= cx.config.replicas();
             self.serve(cx);
         }
         self.commit(cx);
@@ -256,34 +270,31 @@ impl Leader {
     }
 
     fn commit(&mut self, cx: &mut Context) {
-        self.affirm(cx);
-        let is_behind = |job: &Job| !job.committed.version().covers(&job.draft.version()) || job.has_to_shed();
+        let is_behind = |job: &Job| !job.is_committed() || job.has_to_shed();
         self.drafted.retain(|id| self.jobs.get(id).is_some_and(is_behind));
         let beat_is_due = !cx.config.is_alone() && self.committer.age(cx) >= 2 * cx.config.heartbeat;
-        let epoch = cx.roster.as_ref().map_or(0, |roster| roster.epoch).max(self.committer.seat.epoch);
-        let has_news = !self.drafted.is_empty() || epoch > self.committer.seat.epoch;
-        if self.committer.is_idle() && (beat_is_due || has_news || self.awaits_beat()) {
-            self.committer.seat.epoch = epoch;
+        let has_new_users = self.drafted_users.version > self.users.version;
+        let has_news = !self.drafted.is_empty() || has_new_users;
+        if self.committer.is_idle() && (beat_is_due || has_news || self.awaits_transaction()) {
             let (nodes, view) = (self.peers.up.len(), &self.board.view);
             if self.phase == Phase::Leading {
                 self.committer.seat.nodes = nodes as u32;
             }
             // The winner of an election may be the very node that is cut off, so this cannot wait until it leads.
             if self.phase == Phase::Leading || cx.since(self.began) >= 2 * cx.config.heartbeat {
-                self.committer.seat.unsure = self.is_unsure(cx);
-                self.committer.seat.weak = nodes * 2 <= view.members.len()
-                    || self.peers.machines(view, |_| true) < cx.config.replicas()
-                    || !self.has_heard_the_roster(cx);
+                self.committer.seat.weak =
+                    nodes * 2 <= view.members.len() || self.peers.machines(view, |_| true) < cx.config.replicas();
             }
             let jobs = self.drafted.iter().map(|id| &self.jobs[id]);
-            self.committer.commit(cx, jobs.map(Job::uncommitted));
+            let users = has_new_users.then(|| self.drafted_users.clone());
+            self.committer.commit(cx, users, jobs.map(Job::uncommitted));
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.committer.tick(cx);
         if self.committer.is_stuck(cx) {
-            self.resignation = Some("the store does not answer".into());
+            self.resignation = Some("etcd does not answer".into());
         }
         self.check_sessions(cx);
         if self.phase < Phase::Leading {

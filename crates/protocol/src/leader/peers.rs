@@ -10,10 +10,10 @@ use super::job::Job;
 use crate::codec::encode;
 use crate::context::Context;
 use crate::ledger::{Delta, Version};
-use crate::message::{Appetite, LedgerReport, Load, Message, News, ViewNews};
+use crate::message::{Appetite, Load, Message, News, ViewNews};
 use crate::plan::{RunId, ShardId};
 use crate::view::{Change, Place, View};
-use crate::{Address, Epoch, JobId};
+use crate::{Address, JobId, Users};
 
 /// A node that is further behind gets the whole view.
 const CHANGES_KEPT: usize = 1 << 14;
@@ -67,12 +67,6 @@ impl Board {
     }
 }
 
-/// What a node has to have on disk to have caught up as of a roster.
-pub struct Arrears {
-    pub epoch: Epoch,
-    pub versions: Vec<(JobId, Version)>,
-}
-
 /// A node that is up, and what it last said.
 #[derive(Default)]
 pub struct Peer {
@@ -82,7 +76,8 @@ pub struct Peer {
     pub view: Option<u64>,
     /// A large update of its view that it has not confirmed: its length, and when it was sent.
     pub update: Option<(usize, Duration)>,
-    pub ledgers: BTreeMap<JobId, LedgerReport>,
+    pub ledgers: BTreeMap<JobId, Version>,
+    pub users_version: u64,
     /// The jobs whose ledgers may differ from ours.
     pub unequal: BTreeSet<JobId>,
     /// What it knew of a ledger when it was last sent a parcel of it, and when that was.
@@ -92,12 +87,8 @@ pub struct Peer {
     pub reassigned: u64,
     pub input_errors: Vec<(JobId, InputError)>,
     pub disk_error: Option<String>,
-    pub can_witness: bool,
     pub disk_used: u64,
     pub leaving: bool,
-    pub is_blank: bool,
-    /// `None` until it has been charged.
-    pub arrears: Option<Arrears>,
     pub appetite: Appetite,
     /// It has been told whom to help since its last report.
     pub has_lender: bool,
@@ -119,14 +110,7 @@ impl Peer {
     }
 
     pub fn known(&self, job: JobId) -> Version {
-        self.ledgers.get(&job).map(|report| report.known).unwrap_or_default()
-    }
-
-    /// Strikes from its arrears what it has on disk by now.
-    pub fn settle_arrears(&mut self) {
-        let Some(Arrears { versions, .. }) = &mut self.arrears else { return };
-        versions.retain(|(id, owed)| !self.ledgers.get(id).map_or_else(Version::default, |it| it.durable).covers(owed));
-        versions.shrink_to_fit();
+        self.ledgers.get(&job).copied().unwrap_or_default()
     }
 
     /// The ledgers of which it has more than we do, and our versions.
@@ -159,6 +143,7 @@ impl Peer {
         jobs: &BTreeMap<JobId, Job>,
         view: Option<ViewNews>,
         needy: &Needy,
+        (serial, users): (u64, &Users),
     ) {
         let lender = needy.lender_for(self);
         self.has_lender = lender.is_some();
@@ -184,9 +169,11 @@ impl Peer {
             }
         }
         let discard = std::mem::take(&mut self.discard);
-        let caught_up = self.arrears.as_ref().filter(|it| it.versions.is_empty()).map(|it| it.epoch);
-        let news =
-            News { ticket: self.ticket, report: self.report, ledgers, lacking, view, lender, discard, caught_up };
+        if self.users_version < users.version {
+            cx.send(to, Message::Users(self.ticket, users.clone()));
+        }
+        let (ticket, report, users_version) = (self.ticket, self.report, users.version);
+        let news = News { ticket, report, serial, users_version, ledgers, lacking, view, lender, discard };
         cx.send(to, Message::News(Box::new(news)));
     }
 }

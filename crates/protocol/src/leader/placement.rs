@@ -59,7 +59,7 @@ impl Leader {
     pub(super) fn place_job(&mut self, cx: &mut Context, pool: &mut Pool, id: JobId, held_by: Option<JobId>) -> bool {
         let no_disk = held_by.is_none().then(|| self.lack_of_disk(cx, id, |_| false)).flatten();
         let spared = self.spared(cx, id);
-        let too_few = lack_of_machines(cx, &self.board.view, &self.peers).or_else(|| self.lack_of_backers(cx));
+        let too_few = lack_of_machines(cx, &self.board.view, &self.peers);
         let Some(job) = self.jobs.get_mut(&id) else { return false };
         let Some(plan) = job.plan() else { return false };
         (job.unsettled, job.stirred) = (false, false);
@@ -104,7 +104,7 @@ impl Leader {
         job.yielded_to.take_if(|_| state == JobState::Running);
         // A round may have become durable while the job could not be judged, and then no report is to come.
         self.reported.extend((state != job.state).then_some(id));
-        job.state = state;
+        job.set_state(state, is_tried && self.peers.up.values().any(|peer| peer.input_error(id).is_some()));
         self.drafted.extend((job.draft.run() != run).then_some(id));
         self.publish(id);
         self.post_slots(id, &old, &slots);

@@ -1,7 +1,7 @@
 //! The clients' requests that only the leader can answer.
 //!
 //! An answer waits for two things: a transaction begun after the request came, which proves that no other leader has
-//! shown anything, and for all that was drafted by then to be shown. So no answer is behind an earlier one.
+//! committed anything, and for all that was drafted by then to be committed. So no answer is behind an earlier one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +16,7 @@ use crate::context::Context;
 use crate::ledger::{Header, Version};
 use crate::message::Message;
 use crate::plan::{Plan, job_memory};
-use crate::ruling::Cause;
-use crate::{Address, Best, JobId, JobStatus, Profile, Refusal, Reply, Request, Submission};
+use crate::{Address, Best, JobId, JobStatus, Profile, Recovery, Refusal, Reply, Request, Submission, Users};
 
 const WAITING_MAX: usize = 4096;
 const UNFINISHED_JOBS_MAX: usize = 1000;
@@ -31,9 +30,9 @@ pub struct Waiter {
     id: u64,
     request: Request,
     since: Duration,
-    /// The beat to be confirmed and the versions to be shown; `None` until the request has been acted on.
+    /// The transaction and the versions to be committed; `None` until the request has been acted on.
     needs: Option<(u64, Vec<(JobId, Version)>)>,
-    /// A final refusal waits for the beat too: a leader that has been replaced unawares would judge by an old state.
+    /// A final refusal waits for the transaction too: a leader that has been replaced unawares would judge by an old state.
     refusal: Option<Refusal>,
 }
 
@@ -46,17 +45,21 @@ impl Leader {
         }
     }
 
-    pub(super) fn awaits_beat(&self) -> bool {
-        self.waiters.iter().filter_map(|waiter| waiter.needs.as_ref()).any(|(beat, _)| *beat > self.committer.seat.beat)
+    pub(super) fn awaits_transaction(&self) -> bool {
+        self.waiters
+            .iter()
+            .filter_map(|waiter| waiter.needs.as_ref())
+            .any(|(serial, _)| *serial > self.committer.seat.serial)
     }
 
     pub(super) fn serve(&mut self, cx: &mut Context) {
         for mut waiter in std::mem::take(&mut self.waiters) {
             let reply = match &waiter.needs {
                 None => self.begin(cx, &mut waiter).map(|()| None),
-                Some((beat, versions)) => {
-                    let is_shown = |(id, version): &(JobId, Version)| self.jobs[id].shown.covers(version);
-                    let ready = self.committer.confirmed_beat >= *beat && versions.iter().all(is_shown);
+                Some((serial, versions)) => {
+                    let is_committed =
+                        |(id, version): &(JobId, Version)| self.jobs[id].committed.version().covers(version);
+                    let ready = self.committer.confirmed_serial >= *serial && versions.iter().all(is_committed);
                     match &waiter.refusal {
                         _ if !ready => Ok(None),
                         Some(refusal) => Err(refusal.clone()),
@@ -64,9 +67,7 @@ impl Leader {
                     }
                 }
             };
-            // A refusal may be put off until the job turns up, and the answer then has more to wait for.
-            waiter.needs.take_if(|_| reply.is_err() && waiter.refusal.is_none());
-            match reply.unwrap_or_else(|refusal| self.hedge(cx, refusal).map(Reply::Refused)) {
+            match reply.unwrap_or_else(|refusal| Some(Reply::Refused(refusal))) {
                 Some(reply) => cx.send(&waiter.from, Message::Answer(waiter.id, Box::new(reply))),
                 None if cx.since(waiter.since) < 2 * cx.config.failure_timeout => self.waiters.push(waiter),
                 None => {}
@@ -74,32 +75,27 @@ impl Leader {
         }
     }
 
+    /// Tells every client that waits why it cannot be served yet.
+    pub(super) fn refuse_all(&mut self, cx: &mut Context, refusal: &Refusal) {
+        for waiter in std::mem::take(&mut self.waiters) {
+            cx.send(&waiter.from, Message::Answer(waiter.id, Box::new(Reply::Refused(refusal.clone()))));
+        }
+    }
+
     /// Acts on a request, and notes what its answer has to wait for.
     fn begin(&mut self, cx: &mut Context, waiter: &mut Waiter) -> Result<(), Refusal> {
-        let mut unshown = Vec::new();
+        let mut uncommitted = Vec::new();
         match self.act(cx, &waiter.request) {
             Ok(concerned) => {
                 let jobs = self.jobs.iter().filter(|(id, _)| concerned.is_none_or(|concerned| concerned == **id));
-                let behind = jobs.filter(|(_, job)| !job.shown.covers(&job.draft.version()));
-                unshown.extend(behind.map(|(&id, job)| (id, job.draft.version())));
+                let behind = jobs.filter(|(_, job)| !job.is_committed());
+                uncommitted.extend(behind.map(|(&id, job)| (id, job.draft.version())));
             }
             Err(passing @ Refusal::Unavailable(_)) => return Err(passing),
             Err(refusal) => waiter.refusal = Some(refusal),
         }
-        waiter.needs = Some((self.committer.seat.beat + 1, unshown));
+        waiter.needs = Some((self.committer.seat.serial + 1, uncommitted));
         Ok(())
-    }
-
-    /// The store may have been lost or rolled back, and then a job's witnesses may be among the nodes not heard yet.
-    /// `None` means that the request had better wait for them.
-    fn hedge(&self, cx: &Context, refusal: Refusal) -> Option<Refusal> {
-        match refusal {
-            Refusal::NoSuchJob(_) | Refusal::NothingSaved(_) if !self.vouches => {
-                Some(Refusal::Unavailable(format!("too few machines are up to be sure, but those say: {refusal}")))
-            }
-            Refusal::NoSuchJob(_) if self.is_unsure(cx) => None,
-            refusal => Some(refusal),
-        }
     }
 
     /// The nodes that are up.
@@ -117,7 +113,7 @@ impl Leader {
         }
         if needs.verdict_bytes > Needs::VERDICT_BYTES_MAX {
             let (needed, most) = (needs.verdict_bytes, Needs::VERDICT_BYTES_MAX);
-            return Err(Refusal::TooLarge(shortage("room in the store for each round's weights", needed, most)));
+            return Err(Refusal::TooLarge(shortage("room in etcd for each round's weights", needed, most)));
         }
         // While too few are up to run anything, a job is measured against the cluster that may come back.
         let mut nodes = self.profiles();
@@ -137,12 +133,18 @@ impl Leader {
     /// Drafts what a request changes, and gives the job that it concerns, if it is only one.
     fn act(&mut self, cx: &mut Context, request: &Request) -> Result<Option<JobId>, Refusal> {
         let id = match request {
-            Request::Submit(submission) => return self.submit(cx, submission).map(Some),
+            Request::Submit(submission) => {
+                self.check_rebuilt(Some(JobId::of(&submission.key)))?;
+                return self.submit(cx, submission).map(Some);
+            }
             Request::Status(id) | Request::Cancel(id) | Request::Forget(id) | Request::Fetch(id) => *id,
+            Request::Jobs | Request::Recovery => return self.check_rebuilt(None).map(|()| None),
+            Request::SetUsers(users) => return self.set_users(users).map(|()| None),
             _ => return Ok(None),
         };
+        self.check_rebuilt(Some(id))?;
         match (request, self.jobs.get_mut(&id).map(|job| &mut job.draft)) {
-            (Request::Cancel(_), Some(draft)) => draft.stop(cx.generation(), Cause::Cancelled),
+            (Request::Cancel(_), Some(draft)) => draft.cancel(),
             (Request::Forget(_), Some(draft)) if draft.has_ended() => draft.forget(),
             (Request::Forget(_), Some(_)) => {
                 return Err(Refusal::Invalid(format!("job {id} has not ended; cancel it first")));
@@ -151,6 +153,16 @@ impl Leader {
         }
         self.drafted.extend(self.jobs.contains_key(&id).then_some(id));
         Ok(Some(id))
+    }
+
+    fn set_users(&mut self, users: &Users) -> Result<(), Refusal> {
+        if users.version == self.drafted_users.version + 1 {
+            self.drafted_users = users.clone();
+        }
+        if *users != self.drafted_users {
+            return Err(Refusal::Unavailable("the users were changed meanwhile; ask again".into()));
+        }
+        Ok(())
     }
 
     fn submit(&mut self, cx: &mut Context, submission: &Submission) -> Result<JobId, Refusal> {
@@ -166,7 +178,7 @@ impl Leader {
                 Refusal::Invalid(format!("that key belongs to job {id}, which is another job or has been forgotten"))
             });
         }
-        // It could not be confirmed, and might be the rival of one that the store has lost.
+        // So few machines say nothing of what the cluster can run.
         let (machines, quorum) = (self.peers.machines(&self.board.view, |_| true), cx.config.quorum());
         if machines < quorum {
             return Err(Refusal::Unavailable(format!(
@@ -191,15 +203,22 @@ impl Leader {
     }
 
     fn status(&self, id: JobId) -> Result<JobStatus, Refusal> {
+        let job = self.jobs.get(&id).ok_or(Refusal::NoSuchJob(id))?;
+        let standing = job.standing();
         let status =
-            |job: &Job| job.committed.status(&job.shown, job.state.clone(), job.standing().progress_to_report());
-        let status =
-            self.jobs.get(&id).filter(|job| job.shown.header).and_then(status).ok_or(Refusal::NoSuchJob(id))?;
-        Ok(JobStatus { confirmed: self.vouches, ..status })
+            job.committed.status(&job.committed.version(), standing.state_to_report(), standing.progress_to_report());
+        Ok(JobStatus { confirmed: true, ..status.ok_or(Refusal::NoSuchJob(id))? })
+    }
+
+    /// Oldest first.
+    fn statuses(&self) -> Vec<JobStatus> {
+        let mut jobs: Vec<JobStatus> = self.jobs.keys().filter_map(|&id| self.status(id).ok()).collect();
+        jobs.sort_by_key(|status| status.submitted);
+        jobs
     }
 
     fn answer(&mut self, cx: &Context, request: &Request) -> Result<Reply, Refusal> {
-        let has_ended = |job: &Job| job.draft.has_ended() && job.shown.covers(&job.draft.version());
+        let has_ended = |job: &Job| job.draft.has_ended() && job.is_committed();
         match request {
             // The job was submitted while the request waited, having found nothing to act on.
             Request::Cancel(id) | Request::Forget(id) if self.jobs.get(id).is_some_and(|job| !has_ended(job)) => {
@@ -211,10 +230,10 @@ impl Leader {
             Request::Forget(id) => self.jobs.get(id).map(|_| Reply::Forgotten).ok_or(Refusal::NoSuchJob(*id)),
             Request::Fetch(id) => self.best(cx, *id).map(Reply::Best),
             Request::Usage => Ok(Reply::Usage(self.usage(cx))),
-            Request::Jobs => {
-                let mut jobs: Vec<JobStatus> = self.jobs.keys().filter_map(|&id| self.status(id).ok()).collect();
-                jobs.sort_by_key(|status| status.submitted);
-                Ok(Reply::Jobs(jobs))
+            Request::Jobs => Ok(Reply::Jobs(self.statuses())),
+            Request::Users | Request::SetUsers(_) => Ok(Reply::Users(self.users.clone())),
+            Request::Recovery => {
+                Ok(Reply::Recovery(Recovery { jobs: self.statuses(), users_version: self.users.version }))
             }
             _ => Err(Refusal::Invalid("any node answers that by itself".into())),
         }

@@ -2,7 +2,6 @@
 
 use seamline_model::InputError;
 
-use super::job::Job;
 use super::peers::Peer;
 use super::{Leader, Phase};
 use crate::context::Context;
@@ -72,8 +71,7 @@ impl Leader {
 
     pub(super) fn unsettle(&mut self) {
         self.jobs.values_mut().for_each(|job| job.unsettled = true);
-        self.reported
-            .extend(self.jobs.iter().filter(|(_, job)| !job.retired || !job.unshown.is_empty()).map(|(&id, _)| id));
+        self.reported.extend(self.jobs.iter().filter(|(_, job)| !job.retired).map(|(&id, _)| id));
     }
 
     pub fn report(&mut self, cx: &mut Context, from: Address, mut report: Report) {
@@ -94,14 +92,19 @@ impl Leader {
         (peer.report, peer.last_heard, peer.view, peer.disk_used) =
             (report.number, cx.now, report.view, report.disk_used);
         (peer.loads, peer.appetite) = (std::mem::take(&mut report.loads).into_iter().collect(), report.appetite);
-        (peer.is_blank, peer.can_witness) = (report.is_blank, report.can_witness);
-        for ledger in &report.ledgers {
-            peer.ledgers.insert(ledger.job, *ledger);
-            peer.unequal.insert(ledger.job);
-            self.reported.insert(ledger.job);
+        peer.users_version = report.users_version;
+        for &(job, version) in &report.ledgers {
+            peer.ledgers.insert(job, version);
+            peer.unequal.insert(job);
         }
         self.unanswered.insert(place);
-        self.take_offers(cx, place, &report);
+        if self.is_recovering() {
+            self.take_offers(cx, place, &report.offers);
+        } else if let Some(loss) = self.find_loss(&report).filter(|_| !cx.has_bug(Bug::TrustAnOldEtcd)) {
+            self.loss =
+                Some(format!("{} has seen it confirm {loss}", self.board.view.members[place as usize].profile.name));
+            self.resignation = Some("a node knows more than etcd had when this one took over".into());
+        }
         self.take_troubles(cx, place, &report);
         report.copies.into_iter().for_each(|copy| self.take_copy(cx, place, copy, is_first));
         report.pins.into_iter().for_each(|(job, round)| self.pin(cx, job, round));
@@ -110,15 +113,13 @@ impl Leader {
         }
     }
 
-    /// Drafts again what the store has lost and a node has kept.
-    fn take_offers(&mut self, cx: &mut Context, place: Place, report: &Report) {
-        for offer in &report.offers {
-            let job = self.jobs.entry(offer.job).or_insert_with(|| Job::new(cx, offer.job, offer.nonce));
-            if self.peers.up[&place].known(offer.job).adds_to(&job.draft.version()) {
-                cx.log(format!("job {}: restoring the store from a witness", offer.job));
-                job.restore(offer, self.phase == Phase::Leading);
-                self.drafted.insert(offer.job);
-            }
+    /// What a node's mirror has and this leader has not. Mirrors hold only what was committed, so etcd has lost it,
+    /// unless this leader has been replaced.
+    fn find_loss(&self, report: &Report) -> Option<String> {
+        let ours = |id| self.jobs.get(id).map(|job| job.draft.version()).unwrap_or_default();
+        match report.ledgers.iter().find(|(id, theirs)| theirs.adds_to(&ours(id))) {
+            Some((id, _)) => Some(format!("more of job {id}")),
+            None => (report.users_version > self.drafted_users.version).then(|| "a later change of the users".into()),
         }
     }
 
@@ -208,13 +209,10 @@ impl Leader {
         let on_the_way = self.peers.up.values().filter_map(|peer| peer.update).map(|(bytes, _)| bytes).sum();
         let mut room = UPDATE_BYTES_MAX.saturating_sub(on_the_way).min(UPDATE_BYTES_MAX / 64);
         while let Some(place) = self.unanswered.pop_first() {
-            if self.phase == Phase::Leading {
-                self.settle_arrears(cx, place);
-            }
             let Some(peer) = self.peers.up.get_mut(&place) else { continue };
             let view = (self.phase == Phase::Leading).then(|| peer.view_news(cx, &mut self.board, &mut room)).flatten();
             let address = &self.board.view.members[place as usize].profile.address;
-            peer.send_news(cx, address, &self.jobs, view, &self.needy);
+            peer.send_news(cx, address, &self.jobs, view, &self.needy, (self.committer.confirmed_serial, &self.users));
         }
     }
 }

@@ -19,7 +19,7 @@ use packet::{Way, Wish};
 use peer::{FRAGMENT_BYTES, Flight, Link};
 use window::Window;
 
-use crate::codec::{encoded_len, hash64};
+use crate::codec::encoded_len;
 use crate::message::{Message, Subject};
 use crate::{Address, Config, Lane, Output};
 
@@ -33,7 +33,8 @@ type Key = (Address, Lane);
 
 /// All of a node's links.
 pub struct Links {
-    cluster: u64,
+    /// The nonce of the cluster's identity. Packets with any other are dropped.
+    pub cluster: u64,
     address: Address,
     incarnation: u64,
     heartbeat: Duration,
@@ -58,7 +59,7 @@ pub struct Links {
 impl Links {
     pub fn new(config: &Config) -> Links {
         Links {
-            cluster: hash64(&[config.cluster.as_bytes()]),
+            cluster: 0,
             address: config.profile.address.clone(),
             incarnation: config.incarnation,
             heartbeat: config.heartbeat,

@@ -6,18 +6,19 @@ use std::time::Duration;
 
 use crate::blobs::Blobs;
 use crate::context::Context;
-use crate::election::Election;
+use crate::election::{Election, Seat};
 use crate::fetch::Fetcher;
 use crate::follower::{CROWD, Follower};
 use crate::front::{Front, Situation};
 use crate::holder::Holder;
-use crate::leader::Leader;
+use crate::leader::{Leader, Snapshot};
+use crate::ledger::{Delta, Part};
 use crate::message::Report;
 use crate::programs::Programs;
 use crate::storage::Storage;
 use crate::worker::Worker;
 use crate::world::World;
-use crate::{Config, DiskOp, Input, Membership, Output};
+use crate::{ClusterIdentity, Config, DiskOp, Input, JobState, JobStatus, Membership, Output, Users};
 
 /// One process's part in the protocol.
 pub struct Node {
@@ -37,6 +38,8 @@ pub struct Node {
     listing: Option<u64>,
     /// Whether the disk has been read. Until then the node takes no part.
     started: bool,
+    /// What was salvaged before that.
+    salvaged: Vec<Snapshot>,
     leaving: bool,
     /// Whether anything has happened since the consequences were last drawn.
     stirred: bool,
@@ -65,6 +68,7 @@ impl Node {
             follower: Follower::default(),
             leader: None,
             started: false,
+            salvaged: Vec::new(),
             leaving: false,
             stirred: false,
             last_tick: Duration::ZERO,
@@ -97,16 +101,12 @@ impl Node {
             Input::Finished(finished) => self.worker.finished(cx, &self.world, &mut self.programs, finished),
             Input::Disk(id, outcome) => self.disk_done(id, &outcome),
             Input::Store(id, outcome) => self.store_done(id, &outcome),
-            Input::Outdated => self.world.witness.outdate(cx, &mut self.storage),
+            Input::Identity(identity) => self.adopt(identity),
+            Input::Salvaged(values) => self.remember(&Snapshot::decode(&values)),
             Input::DiskBytes(bytes) => {
                 cx.config.profile.disk = bytes;
                 // Only a session's first report carries the profile.
                 self.follower.end_session();
-            }
-            Input::Roster(roster) => {
-                if cx.roster.replace(roster) != cx.roster {
-                    self.leader.iter_mut().for_each(Leader::roster_changed);
-                }
             }
         }
     }
@@ -132,8 +132,29 @@ impl Node {
     /// The cluster, as this node last heard of it.
     pub fn membership(&self) -> Membership {
         let leader = self.follower.leader().and_then(|leader| self.world.view.place_of(leader));
-        let members = self.world.view.members.clone();
+        let mut members = self.world.view.members.clone();
+        if !self.follower.is_current {
+            for member in &mut members {
+                member.up = member.profile.address == *self.cx.address();
+            }
+        }
         Membership { members, leader: leader.map(|place| place as usize), ready: self.follower.is_current }
+    }
+
+    /// The users as this node last heard of them, unless no leader has checked them since it started.
+    pub fn users(&self) -> Option<&Users> {
+        Some(&self.world.mirror.users).filter(|_| self.world.mirror.has_checked_users)
+    }
+
+    /// Every job as far as this node has seen it confirmed. A node that has to [stop](crate::Meeting::Stop) reports it.
+    pub fn confirmed(&self) -> Vec<JobStatus> {
+        let ledgers = self.world.mirror.ledgers.values();
+        ledgers.filter_map(|ledger| ledger.status(&ledger.version(), JobState::Running, 0.0)).collect()
+    }
+
+    /// Whether the node has read its disk. Before that it has [confirmed](Node::confirmed) nothing.
+    pub fn has_started(&self) -> bool {
+        self.started
     }
 
     /// The most bytes in one output of a job, if this node has heard of it.
@@ -159,22 +180,57 @@ impl Node {
         self.cx.bug = Some(bug);
     }
 
+    /// Takes part under an identity from now on. What was learned of etcd under an earlier one no longer holds.
+    fn adopt(&mut self, identity: ClusterIdentity) {
+        if self.cx.identity.as_ref() == Some(&identity) {
+            return;
+        }
+        if let Some(leader) = self.leader.take() {
+            self.remember(&leader.into_snapshot());
+        }
+        self.cx.log(format!("the cluster's identity is {identity}"));
+        self.cx.links.cluster = identity.nonce;
+        self.cx.identity = Some(identity);
+        self.election = Election::default();
+        self.follower = Follower::default();
+        self.follower.start(&self.cx);
+    }
+
+    /// Adds what etcd has held to the mirror.
+    fn remember(&mut self, snapshot: &Snapshot) {
+        if !self.started {
+            return self.salvaged.push(snapshot.clone());
+        }
+        self.world.mirror.merge_users(&mut self.storage, snapshot.users.clone());
+        for ledger in &snapshot.ledgers {
+            if ledger.version().adds_to(&self.world.mirror.version(ledger.job)) {
+                self.world.mirror.merge(&mut self.storage, ledger);
+                self.reconcile(ledger.job);
+            }
+        }
+    }
+
+    /// The disk has been read.
+    fn start(&mut self) {
+        self.started = true;
+        self.world.mirror.start(&mut self.storage);
+        for snapshot in std::mem::take(&mut self.salvaged) {
+            self.remember(&snapshot);
+        }
+        // What was removed may have been found again, and of a forgotten job no news will come.
+        for job in self.world.mirror.ledgers.keys().copied().collect::<Vec<_>>() {
+            self.reconcile(job);
+        }
+        self.follower.start(&self.cx);
+        if !self.cx.config.is_alone() {
+            self.election.look(&mut self.cx, Duration::ZERO);
+        }
+    }
+
     /// Draws the consequences of all input so far, until the node has nothing more to tell itself.
     fn settle(&mut self) {
         if !self.started && self.storage.is_ready() {
-            self.started = true;
-            self.world.witness.start(&mut self.cx, &mut self.storage);
-            // What was removed may have been found again, and of a forgotten job no news will come.
-            self.world
-                .witness
-                .ledgers
-                .keys()
-                .copied()
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|job| self.reconcile(job));
-            self.follower.start(&self.cx);
-            self.election.look(&mut self.cx, Duration::ZERO);
+            self.start();
         }
         if self.cx.since(self.last_tick) >= self.tick_period() {
             self.last_tick = self.cx.now;
@@ -204,21 +260,15 @@ impl Node {
         if self.report_due().is_some_and(|due| due <= self.cx.now) {
             self.report();
         }
+        self.lead();
         let cx = &mut self.cx;
-        self.leader.iter_mut().filter(|_| self.leaving).for_each(|leader| leader.abdicate(cx));
-        let leading = self.leader.iter_mut().filter(|leader| leader.resignation.is_none());
-        leading.for_each(|leader| leader.flush(cx, &mut self.programs));
-        if let Some(mut leader) = self.leader.take_if(|leader| leader.resignation.is_some()) {
-            let cause = leader.store_error().map(|error| format!(" ({error})")).unwrap_or_default();
-            cx.log(format!("this node steps down: {}{cause}", leader.resignation.take().unwrap_or_default()));
-            self.election.step_down(cx, leader.store_error().cloned());
-        }
         if self.follower.is_current && self.follower.silence(cx) < 2 * cx.config.heartbeat {
             self.last_led = cx.now;
         }
         let stranded = self.stranded();
         let cx = &mut self.cx;
-        self.front.flush(cx, &self.world, &Situation { leader: self.follower.leader(), stranded });
+        let situation = Situation { leader: self.follower.leader(), stranded, is_alone: cx.config.is_alone() };
+        self.front.flush(cx, &self.world, &situation);
         self.fetcher.flush(cx, &self.world);
         self.blobs.flush(cx, &self.world);
         if cx.local.is_empty() {
@@ -226,13 +276,63 @@ impl Node {
         }
     }
 
+    /// Lets the leader act, if this node is it.
+    fn lead(&mut self) {
+        if self.started && self.cx.config.is_alone() && self.leader.is_none() {
+            self.lead_alone();
+        }
+        while let Some(leader) = self.leader.as_mut().filter(|leader| leader.resignation.is_none()) {
+            if self.leaving {
+                leader.abdicate(&mut self.cx);
+            }
+            leader.flush(&mut self.cx, &mut self.programs);
+            if !self.cx.config.is_alone() || !self.commit_alone() {
+                break;
+            }
+        }
+        let Some(mut leader) = self.leader.take_if(|leader| leader.resignation.is_some()) else { return };
+        let cause = leader.store_error().map(|error| format!(" ({error})")).unwrap_or_default();
+        self.cx.log(format!("this node steps down: {}{cause}", leader.resignation.take().unwrap_or_default()));
+        if !self.cx.config.is_alone() {
+            leader.inform(&mut self.election);
+            self.election.step_down(&mut self.cx, leader.store_error().cloned());
+        }
+        // It may have confirmed something that no node has been told of yet.
+        self.remember(&leader.into_snapshot());
+    }
+
+    /// One process needs no election, and its mirror is all that was ever committed.
+    fn lead_alone(&mut self) {
+        let seat = Seat { term: self.cx.new_nonce(), address: self.cx.address().clone(), ..Seat::default() };
+        self.follower.follow(&mut self.cx, &seat);
+        let mut leader = Leader::new(&mut self.cx, seat.clone(), &seat, self.world.view.clone());
+        let ledgers = self.world.mirror.ledgers.values().cloned().collect();
+        leader.load(&mut self.cx, Snapshot { ledgers, users: Users::default() });
+        self.leader = Some(leader);
+    }
+
+    /// Writes the leader's transaction to the mirror, and says whether it has just become durable there.
+    fn commit_alone(&mut self) -> bool {
+        for mut delta in self.leader.as_mut().map_or_else(Vec::<Delta>::new, Leader::take_own_transaction) {
+            // The mirror sheds rounds by itself.
+            delta.parts.retain(|part| !matches!(part, Part::Round(_, saved) if saved.is_shed));
+            self.world.mirror.apply(&mut self.storage, &delta);
+            self.reconcile(delta.job);
+        }
+        self.world.mirror.is_saved() && self.leader.as_mut().is_some_and(Leader::finish_own_transaction)
+    }
+
     /// Why nothing can be saved, if the node has long been without a leader. It cannot know who else is up.
     fn stranded(&self) -> Option<String> {
         let (config, replicas) = (&self.cx.config, self.cx.config.replicas());
         (self.cx.since(self.last_led) > 3 * config.failure_timeout && !config.is_alone()).then(|| {
-            let cause = self.election.store_error.as_deref().unwrap_or("the leader cannot be reached");
             let disk = self.disk_error().map(|error| format!("; this node's disk fails: {error}")).unwrap_or_default();
-            format!("there is no leader: {cause}{disk}; {replicas} replicas need {replicas} machines up and in touch")
+            match &self.election.trouble {
+                Some(trouble) => format!("there is no leader: {trouble}{disk}"),
+                None => format!(
+                    "the leader cannot be reached{disk}; {replicas} replicas need {replicas} machines up and in touch"
+                ),
+            }
         })
     }
 
@@ -258,11 +358,11 @@ impl Node {
         self.follower.tick(cx, world);
         let (silence, has_leader) = (self.follower.silence(cx), self.follower.leader().is_some());
         let pause = pause_between_looks(cx, world, silence);
-        if self.leader.is_none() && (!has_leader || silence > cx.config.heartbeat + pause) {
+        if self.leader.is_none() && !cx.config.is_alone() && (!has_leader || silence > cx.config.heartbeat + pause) {
             self.election.look(cx, pause);
         }
         self.leader.iter_mut().for_each(|leader| leader.tick(cx));
-        world.witness.tick(storage);
+        world.mirror.tick(storage);
         self.programs.tick(cx, world);
         self.worker.tick(cx, world);
         self.holder.tick(cx, world, storage);
@@ -275,7 +375,7 @@ impl Node {
 
     fn report_due(&self) -> Option<Duration> {
         let has_news = !self.holder.changed.is_empty()
-            || !self.world.witness.changed.is_empty()
+            || !self.world.mirror.changed.is_empty()
             || self.programs.changed
             || (self.worker.changed && !self.cx.config.is_alone())
             || self.disk_error().is_some() != self.reported_disk_error;
@@ -290,10 +390,8 @@ impl Node {
             appetite: self.worker.appetite(&self.world),
             input_errors: self.programs.errors(),
             disk_error: self.disk_error().cloned(),
-            can_witness: self.storage.error().is_none(),
             disk_used: self.storage.bytes() + self.blobs.bytes(),
             leaving: self.leaving,
-            is_blank: self.world.witness.is_blank(),
             pins: std::mem::take(&mut self.fetcher.pins),
             wire_bytes: std::mem::take(&mut self.cx.wire_bytes).into_iter().collect(),
             ..Report::default()
@@ -303,16 +401,14 @@ impl Node {
     }
 }
 
-/// How often a node that has not heard the leader for so long reads the seat. A few watch it closely: in a crowd those
-/// of the roster, which always have a lease, or else the first. The others look later and less often.
+/// How often a node that has not heard the leader for so long reads the seat. The first few watch it closely. The
+/// others look later and less often.
 fn pause_between_looks(cx: &Context, world: &World, silence: Duration) -> Duration {
-    let (heartbeat, roster) = (cx.config.heartbeat, cx.roster.as_ref().filter(|_| world.view.members.len() > CROWD));
-    let pause = match (world.me, roster) {
-        (Some(_), Some(roster)) if roster.members.contains(cx.address()) => heartbeat,
-        (Some(place), Some(_)) => heartbeat * (4 + place / CROWD as u32),
-        (Some(place), None) => heartbeat * (1 + place / CROWD as u32),
+    let heartbeat = cx.config.heartbeat;
+    let pause = match world.me {
+        Some(place) => heartbeat * (1 + place / CROWD as u32),
         // It cannot know how many it is among, and takes a long wait for a sign of many.
-        (None, _) => (silence / 16).min(8 * heartbeat),
+        None => (silence / 16).min(8 * heartbeat),
     };
     pause.clamp(heartbeat, 16 * heartbeat)
 }

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Node;
-use crate::election::Outcome;
+use crate::election::{Candidate, Outcome};
 use crate::front::reply;
 use crate::leader::Leader;
 use crate::message::{LogRequest, Message, News, Role};
+use crate::mirror::Mirror;
 use crate::storage::{Event, Key, PROBE_FILE};
-use crate::witness::Witness;
 use crate::worker::SPILL_PREFIX;
-use crate::{Address, BlobId, DiskOp, DiskReply, JobId, Refusal, Request, StoreReply};
+use crate::{Address, BlobId, DiskOp, DiskReply, JobId, Refusal, Request, StoreReply, Users};
 
 const REQUESTS_MAX: usize = 4096;
 
@@ -20,20 +20,26 @@ impl Node {
         let Node { cx, world, storage, worker, holder, leader, programs, .. } = self;
         match (message, leader) {
             _ if !self.started => {}
+            (Message::Hello, _) if cx.config.is_alone() => {}
             (Message::Hello, _) => self.election.look(cx, Duration::ZERO),
             (Message::Join(join), Some(leader)) => leader.join(cx, from, join),
             (Message::Report(report), Some(leader)) => leader.report(cx, from, *report),
             (Message::Ask(id, request), Some(leader)) => leader.ask(cx, from, id, *request),
             (Message::Sums(sums), Some(leader)) => leader.sums(cx, programs, sums),
+            (Message::OfferUsers(users), Some(leader)) => leader.take_users(users),
             (Message::Join(_) | Message::Report(_) | Message::Ask(..) | Message::Sums(_), None) => {}
+            (Message::OfferUsers(_), None) => {}
             (Message::Welcome(join, ticket), _) => self.follower.welcome(cx, world, holder, join, ticket),
             (Message::Expired(ticket), _) => self.follower.expired(ticket),
             (Message::News(news), _) => self.take_news(&news),
             (Message::Parcel(ticket, delta), _) if self.follower.has_ticket(ticket) => {
-                world.witness.apply(storage, &delta);
+                world.mirror.apply(storage, &delta);
                 self.reconcile(delta.job);
             }
-            (Message::Parcel(..), _) => {}
+            (Message::Users(ticket, users), _) if self.follower.has_ticket(ticket) => {
+                world.mirror.merge_users(storage, users)
+            }
+            (Message::Parcel(..) | Message::Users(..), _) => {}
             (Message::Answer(id, reply), _) => self.front.answered(cx, id, *reply),
 
             (Message::Borders(seam, borders), _) => worker.hear(seam, borders),
@@ -80,11 +86,15 @@ impl Node {
         let Node { cx, world, storage, worker, holder, .. } = self;
         let Some(mut touched) = self.follower.take(cx, world, holder, news) else { return };
         for delta in &news.ledgers {
-            world.witness.apply(storage, delta);
+            world.mirror.apply(storage, delta);
             touched.insert(delta.job);
         }
-        if let Some(epoch) = news.caught_up {
-            world.witness.catch_up(cx, storage, epoch);
+        self.election.note_serial(news.serial);
+        world.mirror.has_checked_users |= self.follower.is_current && world.mirror.users.version >= news.users_version;
+        if news.users_version < world.mirror.users.version
+            && let Some(leader) = self.follower.leader()
+        {
+            cx.send(leader, Message::OfferUsers(world.mirror.users.clone()));
         }
         if std::mem::take(&mut self.follower.has_new_members) {
             self.blobs.next_offer = self.blobs.next_offer.min(cx.now + cx.config.heartbeat);
@@ -104,9 +114,10 @@ impl Node {
     pub(super) fn reconcile(&mut self, job: JobId) {
         let Node { cx, world, storage, worker, holder, .. } = self;
         let standing = world.ledger(job).and_then(|ledger| world.view.standing(ledger.run()));
-        let shown = standing.map(|standing| standing.shown).filter(|_| !cx.config.is_alone());
-        world.witness.shed(storage, job, standing.map_or(0, |standing| standing.sheddable));
-        world.witness.note_shown(storage, job, shown);
+        // A mirror that is behind keeps as many whole rounds as etcd does, so that a recovery can go on from it.
+        let rounds = world.mirror.version(job).rounds;
+        let sheddable = standing.map_or(0, |it| it.sheddable.saturating_sub(it.saved.saturating_sub(rounds)));
+        world.mirror.shed(storage, job, sheddable);
         holder.reconcile(cx, world, storage, job);
         worker.reconcile(cx, world, job);
     }
@@ -148,36 +159,39 @@ impl Node {
         let mut ledgers = BTreeSet::new();
         while let Some(event) = storage.events.pop_front() {
             if let Event::Durable(key, _) = event {
-                Witness::durable(storage, key);
+                Mirror::durable(storage, key);
             }
             match event {
                 Event::Durable(Key::Entry { of, .. }, value) => holder.durable(storage, of, value),
                 Event::Durable(Key::Ledger { job, nonce, .. }, value) if !self.started => {
-                    world.witness.found(job, nonce, &value)
+                    world.mirror.found(job, nonce, &value)
                 }
                 Event::Durable(Key::Ledger { job, .. }, _) => _ = ledgers.insert(job),
                 Event::Lost(key @ Key::Entry { of, .. }) => holder.lost(of, key),
-                Event::Lost(Key::Ledger { job, .. }) => world.witness.lost(job),
-                Event::Durable(Key::Shown { job, number }, value) if !self.started => {
-                    world.witness.found_shown(job, number, &value)
+                Event::Lost(Key::Ledger { job, .. }) => world.mirror.lost(job),
+                Event::Durable(Key::Users(version), table) => {
+                    world.mirror.merge_users(storage, Users { version, table })
                 }
-                Event::Durable(Key::Shown { .. } | Key::CaughtUp, _)
-                | Event::Lost(Key::Shown { .. } | Key::CaughtUp) => {}
+                Event::Lost(Key::Users(_)) => {}
                 Event::Read(id, values) => holder.was_read(cx, world, storage, id, values),
             }
         }
-        ledgers.into_iter().for_each(|job| world.witness.save(storage, job));
+        ledgers.into_iter().for_each(|job| world.mirror.save(storage, job));
     }
 
     pub(super) fn store_done(&mut self, id: u64, outcome: &Result<StoreReply, String>) {
         let cx = &mut self.cx;
         self.leader.iter_mut().for_each(|leader| leader.store_done(cx, id, outcome));
-        let (silence, has_view) = (self.follower.silence(cx), self.world.me.is_some());
-        match self.election.store_done(cx, id, outcome, silence, has_view, self.leader.is_some()) {
+        let candidate = Candidate {
+            silence: self.follower.silence(cx),
+            has_view: self.world.me.is_some(),
+            leads: self.leader.is_some(),
+        };
+        match self.election.store_done(cx, id, outcome, candidate) {
             Some(Outcome::Follow(seat)) => self.follower.follow(cx, &seat),
-            Some(Outcome::Won(seat, last)) => {
+            Some(Outcome::Won { seat, last }) => {
                 self.follower.follow(cx, &seat);
-                self.leader = Some(Leader::new(cx, seat, last, self.world.view.clone()));
+                self.leader = Some(Leader::new(cx, seat, &last, self.world.view.clone()));
             }
             None => {}
         }

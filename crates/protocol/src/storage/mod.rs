@@ -34,13 +34,8 @@ pub enum Key {
         nonce: u32,
         part: PartName,
     },
-    /// The version of a ledger that was last known to be shown. The number only makes each a new name.
-    Shown {
-        job: JobId,
-        number: u64,
-    },
-    /// An empty value, which says that this disk is not blank.
-    CaughtUp,
+    /// A version of the users.
+    Users(u64),
 }
 
 /// A later form of a round's entry takes the place of an earlier one, once it is durable.
@@ -250,9 +245,6 @@ impl Storage {
     /// When the next batch is to be written, if there is one to write.
     pub fn due(&self, cx: &Context) -> Option<Duration> {
         let linger = if self.is_congested(cx) { Duration::ZERO } else { cx.linger() };
-        // These can wait for the next round's sync. To lose one only leaves an unconfirmed answer further behind.
-        let can_wait = self.queue.iter().all(|(key, _)| matches!(key, Key::Shown { .. }));
-        let linger = if can_wait { cx.config.heartbeat / 2 } else { linger };
         (self.batch.is_none() && self.is_ready() && !self.queue.is_empty()).then(|| self.last_write + linger)
     }
 

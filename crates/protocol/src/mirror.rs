@@ -1,100 +1,82 @@
-//! A node's own copy of every ledger. It tells runners their directives and watchers their reports, and on disk it is
-//! the witness against a store that has lost its memory.
+//! A node's own copy of what etcd has committed: every ledger, and the users.
+//!
+//! It tells runners their directives and watchers their reports. It is written to disk in the node's own time: nobody
+//! waits for that, and it has no vote. It serves to notice an etcd that has gone backwards, and to recover from.
+//!
+//! One process alone has no etcd. There the mirror's disk is the authority, and a commit is a write to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use seamline_model::Round;
 
 use crate::codec::{decode, encode};
-use crate::context::Context;
 use crate::ledger::{Delta, FateVersion, Ledger, Part, PartName, Version};
-use crate::message::LedgerReport;
 use crate::storage::{Key, Storage};
-use crate::{Bug, Epoch, JobId, Output};
+use crate::{JobId, Users};
 
 #[derive(Default)]
-pub struct Witness {
+pub struct Mirror {
     pub ledgers: BTreeMap<JobId, Ledger>,
     durable: BTreeMap<JobId, Version>,
-    /// What this node last knew clients to have been shown, and its number on disk. A ledger may hold more than that,
-    /// and a later store may yet make the rest void.
-    shown: BTreeMap<JobId, (u64, Version)>,
+    pub users: Users,
+    /// Whether a leader has said, in this life of the node, that these users are the latest.
+    pub has_checked_users: bool,
     /// Ledgers that are not all on disk.
     unsaved: BTreeSet<JobId>,
     /// Ledgers of which the leader has to be told.
     pub changed: BTreeSet<JobId>,
-    has_caught_up: bool,
-    /// Its disk was found to be an old one.
-    is_outdated: bool,
     /// What has been found on disk while starting.
     found: BTreeMap<(JobId, u32), BTreeMap<PartName, Part>>,
 }
 
-impl Witness {
+impl Mirror {
     pub fn found(&mut self, job: JobId, nonce: u32, value: &[u8]) {
         self.found.entry((job, nonce)).or_default().extend(decode::<Part>(value).map(|part| (part.name(), part)));
     }
 
-    pub fn found_shown(&mut self, job: JobId, number: u64, value: &[u8]) {
-        let is_later = self.shown.get(&job).is_none_or(|(known, _)| *known < number);
-        self.shown.extend(decode(value).filter(|_| is_later).map(|version| (job, (number, version))));
-    }
-
-    pub fn shown(&self, job: JobId) -> Option<Version> {
-        self.shown.get(&job).map(|(_, version)| *version)
-    }
-
-    /// Notes what the leader says is shown, if it says anything, and drops the earlier notes.
-    pub fn note_shown(&mut self, storage: &mut Storage, job: JobId, shown: Option<Version>) {
-        let (mut number, known) = self.shown.get(&job).copied().unwrap_or_default();
-        if self.version(job).is_forgotten() {
-            self.shown.remove(&job);
-            number = u64::MAX;
-        } else if let Some(shown) = shown.filter(|shown| !known.covers(shown)) {
-            number += 1;
-            self.shown.insert(job, (number, shown));
-            storage.put(Key::Shown { job, number }, encode(&shown));
-        }
-        storage.remove_all(Key::Shown { job, number: 0 }, Key::Shown { job, number: number.saturating_sub(1) });
-    }
-
     /// Puts together what was found.
-    pub fn start(&mut self, cx: &mut Context, storage: &mut Storage) {
-        if self.is_outdated {
-            storage.remove(&Key::CaughtUp);
-        }
-        if storage.is_durable(&Key::CaughtUp) || cx.has_bug(Bug::TrustABlankNode) {
-            self.catch_up(cx, storage, 0);
-        }
+    pub fn start(&mut self, storage: &mut Storage) {
         for ((job, nonce), parts) in std::mem::take(&mut self.found) {
-            let delta = Delta { job, nonce, parts: parts.into_values().collect() };
             let mut ledger = Ledger::new(job, nonce);
-            ledger.apply(&delta);
-            if ledger.version().adds_to(&self.version(job)) {
-                self.apply(storage, &delta);
-            }
+            ledger.apply(&Delta { job, nonce, parts: parts.into_values().collect() });
+            self.merge(storage, &ledger);
         }
     }
 
-    pub fn is_blank(&self) -> bool {
-        !self.has_caught_up
-    }
-
-    /// Takes the leader's word that nothing from before a roster is missing here.
-    pub fn catch_up(&mut self, cx: &mut Context, storage: &mut Storage, epoch: Epoch) {
-        if !storage.is_known(&Key::CaughtUp) {
-            storage.put(Key::CaughtUp, Bytes::new());
+    /// Takes what another copy of a ledger adds to this one.
+    pub fn merge(&mut self, storage: &mut Storage, ledger: &Ledger) {
+        let known = self.version(ledger.job);
+        if ledger.version().adds_to(&known) {
+            self.apply(storage, &ledger.since(&known));
         }
-        self.has_caught_up = true;
-        cx.outputs.push_back(Output::CaughtUp(Some(epoch)));
     }
 
-    /// Takes back the claim to have caught up, which the disk may have made in good faith.
-    pub fn outdate(&mut self, cx: &mut Context, storage: &mut Storage) {
-        (self.has_caught_up, self.is_outdated) = (false, true);
-        storage.remove(&Key::CaughtUp);
-        cx.outputs.push_back(Output::CaughtUp(None));
+    pub fn merge_users(&mut self, storage: &mut Storage, users: Users) {
+        if users.version > self.users.version {
+            self.users = users;
+            self.save_users(storage);
+        }
+    }
+
+    /// Writes the users if the disk lacks them, and else drops their earlier versions.
+    pub fn save_users(&self, storage: &mut Storage) {
+        let Some(earlier) = self.users.version.checked_sub(1) else { return };
+        let key = Key::Users(self.users.version);
+        if storage.is_durable(&key) {
+            storage.remove_all(Key::Users(0), Key::Users(earlier));
+        } else {
+            storage.put(key, self.users.table.clone());
+        }
+    }
+
+    /// Whether every ledger is on disk.
+    pub fn is_saved(&self) -> bool {
+        self.unsaved.is_empty()
+    }
+
+    /// How much of a ledger is on disk.
+    pub fn saved_version(&self, job: JobId) -> Version {
+        self.durable.get(&job).copied().unwrap_or_default()
     }
 
     pub fn version(&self, job: JobId) -> Version {
@@ -117,7 +99,7 @@ impl Witness {
         self.save(storage, job);
     }
 
-    /// Sheds the rounds before `end`. On disk, each stays whole until its shed form is [durable](Witness::durable).
+    /// Sheds the rounds before `end`. On disk, each stays whole until its shed form is [durable](Mirror::durable).
     pub fn shed(&mut self, storage: &mut Storage, job: JobId, end: Round) {
         let Some(ledger) = self.ledgers.get_mut(&job) else { return };
         let delta = ledger.shedding(end);
@@ -141,7 +123,6 @@ impl Witness {
     pub fn lost(&mut self, job: JobId) {
         self.durable.remove(&job);
         self.unsaved.insert(job);
-        self.changed.insert(job);
     }
 
     /// Writes what the disk lacks of a ledger, and notes how much it has.
@@ -166,13 +147,9 @@ impl Witness {
             match part.name() {
                 _ if !unbroken => {}
                 PartName::Header => durable.header = true,
-                PartName::Ruling(ruling) => durable.ruling = ruling,
                 PartName::Round(round, _) => durable.rounds = round + 1,
                 PartName::Fate(fate) => durable.fate = fate,
             }
-        }
-        if *durable != before {
-            self.changed.insert(job);
         }
         if unbroken {
             self.unsaved.remove(&job)
@@ -184,10 +161,7 @@ impl Witness {
     pub fn tick(&mut self, storage: &mut Storage) {
         if storage.error().is_none() {
             self.unsaved.clone().into_iter().for_each(|job| self.save(storage, job));
+            self.save_users(storage);
         }
-    }
-
-    pub fn report(&self, job: JobId) -> LedgerReport {
-        LedgerReport { job, known: self.version(job), durable: self.durable.get(&job).copied().unwrap_or_default() }
     }
 }

@@ -5,7 +5,7 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `driver`, `pool`, `disk` | The loop around the state machine, and the threads and files that do what it asks |
-//! | `node`, `net`, [`etcd`] | What a node of a cluster has besides: its peers and its store |
+//! | `node`, `net`, [`etcd`] | What a node of a cluster has besides: its peers and etcd |
 //! | [`trust`] | Who is a node and who is a user |
 //! | `programs` | From a job's spec to its program, on any node |
 //! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
@@ -31,5 +31,6 @@ pub mod trust;
 
 pub use client::{Alone, Client, Interrupt, Order};
 pub use config::{ClusterFile, Member, NodeConfig};
+pub use disk::create_private_folder;
 pub use machine::{default_memory_bytes, default_threads};
 pub use node::Node;

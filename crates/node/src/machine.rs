@@ -42,11 +42,6 @@ pub(crate) fn random() -> u64 {
     getrandom::u64().expect("the system has random numbers")
 }
 
-/// A number from 0 to 1.
-pub(crate) fn chance() -> f64 {
-    random() as f64 / u64::MAX as f64
-}
-
 /// A key for a request, by which a repeat of it is known.
 pub(crate) fn random_key() -> String {
     format!("{:016x}{:016x}", random(), random())

@@ -1,17 +1,18 @@
-//! One node of a cluster: the driver, with sockets to its peers and clients and a way to the store.
+//! One node of a cluster: the driver, with sockets to its peers and clients and a way to etcd.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_protocol::{Address, Config, Epoch, Input, Lane, Membership, Mode, Profile, StoreOp};
+use seamline_protocol::{Address, ClusterIdentity, Config, Input, Lane, Membership, Mode, Profile, StoreOp};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use crate::disk::{Disk, capacity_bytes};
+use crate::api::JobView;
+use crate::disk::{Disk, capacity_bytes, replace_file};
 use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig};
 use crate::net::{self, Links, Traffic};
@@ -25,7 +26,7 @@ const OWN_MEMORY_BYTES: u64 = 32 << 20;
 /// When a leader changes, every node connects to the new one at once.
 const LISTEN_BACKLOG: u32 = 4096;
 
-/// How long a leaving node waits for its seat to move. After that it moves as a dead node's does.
+/// How long a leaving node waits for its vote to move. After that it moves as a dead node's does.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
 
 const MEASURE_DISK_EVERY: Duration = Duration::from_secs(4);
@@ -33,9 +34,9 @@ const MEASURE_DISK_EVERY: Duration = Duration::from_secs(4);
 /// A running node. To drop it is to crash it, which is always safe.
 pub struct Node {
     driver: Driver,
-    store: Arc<Etcd>,
+    etcd: Arc<Etcd>,
     _tasks: JoinSet<()>,
-    _store_thread: StoreThread,
+    _etcd_thread: EtcdThread,
 }
 
 impl Node {
@@ -49,29 +50,27 @@ impl Node {
         let host = config.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
         let identity = credentials.identity(&[host, &config.listen.ip().to_string()])?;
         let no_thread = |error| format!("cannot start a thread: {error}");
-        let store_thread = StoreThread::start().map_err(no_thread)?;
-        let store = Arc::new(store_thread.enter(|| Etcd::start(&config, etcd, &identity)).map_err(unusable)?);
-        let http = identity.http().pool_max_idle_per_host(0).build().map_err(|error| error.to_string())?;
-        let registry = Registry::new(credentials, store.clone(), http, config.data.clone());
+        let etcd_thread = EtcdThread::start().map_err(no_thread)?;
+        let etcd = Arc::new(Etcd::open(&config, etcd, &identity, etcd_thread.runtime.clone()).map_err(unusable)?);
+        if let Ok(report) = std::fs::read_to_string(etcd.last_report()) {
+            return Err(report);
+        }
 
         let traffic = Arc::new(Traffic::default());
         let links = Links::new(&config.cluster, identity.client, traffic.clone());
-        let surroundings =
-            Cluster { links: links.clone(), store: store.clone(), runtime: store_thread.runtime.clone() };
+        let surroundings = Cluster { links: links.clone(), etcd: etcd.clone(), runtime: etcd_thread.runtime.clone() };
         let files = disk.folder();
         let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings, config.niceness)
             .map_err(no_thread)?;
 
         let inbound = driver.clone();
         let peers = net::routes(&config.cluster, move |packet, backlog| inbound.deliver(packet, backlog));
-        let peers = net::for_peers(peers.merge(store.routes()).merge(registry.clone().routes()));
+        let peers = net::for_peers(peers.merge(etcd.routes()));
         let mut tasks = JoinSet::new();
-        tasks.spawn(registry.clone().tend(driver.clone()));
+        etcd.start(&driver, &mut tasks);
         if config.disk_bytes.is_none() {
             tasks.spawn(notice_freed_disk(files, disk_bytes, driver.clone()));
         }
-        let informed = driver.clone();
-        tasks.spawn(store.clone().inform(move |input| informed.input(input)));
         let quotas = Arc::new(Quotas::new(config.memory_bytes));
         let host = http::Host {
             driver: driver.clone(),
@@ -79,17 +78,45 @@ impl Node {
             config,
             traffic: traffic.clone(),
             links,
-            store: store.clone(),
-            registry,
+            etcd: etcd.clone(),
+            registry: Registry::new(credentials, driver.clone()),
         };
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
-        Ok(Node { driver, store, _tasks: tasks, _store_thread: store_thread })
+        Ok(Node { driver, etcd, _tasks: tasks, _etcd_thread: etcd_thread })
     }
 
     /// Hands over all that this node does for the cluster. When this returns, to stop it costs nothing.
     pub async fn leave(&self) {
         self.driver.leave().await;
-        self.store.leave(HANDOVER_LIMIT).await;
+        self.etcd.leave(HANDOVER_LIMIT).await;
+    }
+
+    /// Waits until the cluster turns out to have been recovered without this node, which must then stop. Gives a report
+    /// of what the node had seen confirmed, and leaves it on the disk, where it keeps the node from starting again.
+    pub async fn superseded(&self) -> String {
+        let successor = self.etcd.superseded().await;
+        while self.driver.look(|node| node.has_started()).await == Some(false) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let mut report = String::new();
+        for status in self.driver.look(|node| node.confirmed()).await.unwrap_or_default() {
+            let job = JobView::from(status);
+            let state = serde_json::json!(job.state);
+            let state = state.as_str().unwrap_or_default();
+            report +=
+                &format!("\n  job {} of {}: {state}, round {}, {}", job.job, job.user, job.saved_round, job.model);
+        }
+        let file = self.etcd.last_report();
+        let report = format!(
+            "this node must stop. These are the jobs that it had seen confirmed:{report}\n\
+             The cluster was recovered without this node, as {successor}. Its disk is kept, and {} lists what it had \
+             confirmed. To let it join again, start it on an empty folder",
+            file.display()
+        );
+        if let Err(error) = replace_file(&file, &report) {
+            tracing::warn!(%error, "cannot write {}", file.display());
+        }
+        report
     }
 
     /// The cluster, as this node last heard of it.
@@ -136,34 +163,28 @@ fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
         memory: machine::memory_for_jobs(config.memory_bytes, OWN_MEMORY_BYTES),
         disk: disk_bytes,
     };
-    let defaults = Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random());
-    Config { cluster: config.cluster.clone(), ..defaults }
+    Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random())
 }
 
-/// A runtime for the store's work alone, until this is dropped. A new leader's sockets are busy for seconds with a
+/// A runtime for etcd's work alone, until this is dropped. A new leader's sockets are busy for seconds with a
 /// thousand handshakes, and behind those it would lose its lease, and its member the proof of a quorum.
-struct StoreThread {
+struct EtcdThread {
     runtime: Handle,
     _running: oneshot::Sender<()>,
 }
 
-impl StoreThread {
-    fn start() -> std::io::Result<StoreThread> {
+impl EtcdThread {
+    fn start() -> std::io::Result<EtcdThread> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (handle, (_running, dropped)) = (runtime.handle().clone(), oneshot::channel());
-        std::thread::Builder::new().name("store".into()).spawn(move || runtime.block_on(dropped))?;
-        Ok(StoreThread { runtime: handle, _running })
-    }
-
-    fn enter<T>(&self, start: impl FnOnce() -> T) -> T {
-        let _entered = self.runtime.enter();
-        start()
+        std::thread::Builder::new().name("etcd".into()).spawn(move || runtime.block_on(dropped))?;
+        Ok(EtcdThread { runtime: handle, _running })
     }
 }
 
 struct Cluster {
     links: Arc<Links>,
-    store: Arc<Etcd>,
+    etcd: Arc<Etcd>,
     runtime: Handle,
 }
 
@@ -173,16 +194,12 @@ impl Surroundings for Cluster {
     }
 
     fn store(&mut self, number: u64, op: StoreOp, driver: Driver) {
-        let store = self.store.clone();
-        self.runtime.spawn(async move {
-            let outcome = store.apply(&op).await;
-            // The protocol must never take one store's answer while it goes by an earlier one's roster.
-            store.roster().into_iter().for_each(|roster| driver.input(Input::Roster(roster)));
-            driver.input(Input::Store(number, outcome));
-        });
+        let etcd = self.etcd.clone();
+        self.runtime.spawn(async move { driver.input(Input::Store(number, etcd.apply(&op).await)) });
     }
 
-    fn catch_up(&mut self, epoch: Option<Epoch>) {
-        self.store.catch_up(epoch);
+    fn met(&mut self, identity: ClusterIdentity) {
+        let etcd = self.etcd.clone();
+        self.runtime.spawn(async move { etcd.meet(&identity).await });
     }
 }

@@ -30,7 +30,7 @@ pub enum Command {
     /// Learn a model's weights from annotated scenes
     #[command(after_help = files::SCENES, mut_args = files::for_scenes)]
     Learn(run::Arguments<files::Learn, settings::Learn>),
-    /// Start, inspect and stop a cluster on this machine
+    /// Start, inspect and stop a cluster on this machine; create or recover any cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Run one node of a cluster

@@ -4,11 +4,14 @@ mod error;
 mod events;
 mod jobs;
 mod nodes;
+mod recovery;
 mod users;
 
 pub use error::Error;
 pub(crate) use events::{Narrator, Position};
 pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, State, Window};
 pub use nodes::{MemberView, NodeView, UsageView};
+pub(crate) use recovery::RecoverRequest;
+pub use recovery::{RecoverView, RecoveryView};
 pub use seamline_protocol::{JobId, Priority};
 pub(crate) use users::UserRequest;

@@ -6,6 +6,7 @@ mod interrupt;
 mod nodes;
 mod order;
 mod pieces;
+mod recovery;
 mod remote;
 mod users;
 

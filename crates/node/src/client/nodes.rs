@@ -137,6 +137,11 @@ impl Nodes {
         Ok(members)
     }
 
+    /// Every address that this client knows.
+    pub fn addresses(&self) -> Vec<String> {
+        self.known.lock().unwrap().addresses.iter().cloned().collect()
+    }
+
     fn add(&self, addresses: impl IntoIterator<Item = String>) {
         let mut known = self.known.lock().unwrap();
         for address in addresses {

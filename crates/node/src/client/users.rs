@@ -29,7 +29,7 @@ impl Client {
         self.runtime.block_on(self.cluster()?.call::<Value>(Method::DELETE, &format!("users/{escaped}"))).map(drop)
     }
 
-    fn cluster(&self) -> Result<&Remote, Error> {
+    pub(super) fn cluster(&self) -> Result<&Remote, Error> {
         match &self.place {
             Place::Cluster(remote) => Ok(remote),
             Place::Alone(..) => Err(Error::Invalid("only a cluster has users".into())),

@@ -70,7 +70,9 @@ impl Duties {
             (Some(identity), MemberState::Stopped(log), _) if !has_leader => {
                 self.cold_start(&identity, log, &answers).await
             }
-            (_, MemberState::Running { leads: true, .. }, Some(members)) => return self.replace(members, &answers).await,
+            (_, MemberState::Running { leads: true, .. }, Some(members)) => {
+                return self.replace(members, &answers).await;
+            }
             _ => {}
         }
         self.silent_since.clear();
@@ -140,13 +142,16 @@ impl Duties {
         let gateway = &self.peers.supervisor.gateway;
         let machine_of = |id| members.iter().find(|member| member.id == id).map_or("", |member| &member.node.machine);
         let (what, is_made) = match change {
-            Change::Remove(id) => (format!("remove the member on {}", machine_of(id)), succeeds(gateway.remove(id)).await),
+            Change::Remove(id) => {
+                (format!("remove the member on {}", machine_of(id)), succeeds(gateway.remove(id)).await)
+            }
             Change::Promote(id) => {
                 (format!("promote the learner on {}", machine_of(id)), succeeds(gateway.promote(id)).await)
             }
             Change::AddLearner(node) => {
                 let invitation = self.peers.greeting();
-                let joined = self.peers.call::<Result<(), String>>(&node.address, "join", &invitation, CALL_LIMIT).await;
+                let joined =
+                    self.peers.call::<Result<(), String>>(&node.address, "join", &invitation, CALL_LIMIT).await;
                 (format!("add a learner on {}", node.machine), matches!(joined, Ok(Ok(()))))
             }
         };

@@ -78,14 +78,14 @@ async fn create(etcd: &Etcd) -> Result<(), String> {
     found(etcd, &identity, &nodes, None).await
 }
 
-/// Gives the survivors a new identity and a new etcd, and returns true, unless the cluster needs none.
+/// Gives the survivors a new identity and a new etcd, and returns that identity, unless the cluster needs none.
 ///
 /// The search for survivors starts from the nodes that this one knows, and from the operator's `addresses`.
-pub async fn recover(etcd: &Etcd, addresses: Vec<String>) -> Result<bool, String> {
+pub async fn recover(etcd: &Etcd, addresses: Vec<String>) -> Result<Option<ClusterIdentity>, String> {
     let seat = read_seat(etcd).await;
     let health = seat.as_ref().ok().map(|seat| EtcdHealth::of(seat.as_deref()));
     if matches!(health, Some(EtcdHealth::Serving)) {
-        return Ok(false);
+        return Ok(None);
     }
     if etcd.is_foreign() {
         seat.as_ref().map_err(|why| format!("your etcd must answer, even if it is a new and empty one: {why}"))?;
@@ -101,13 +101,14 @@ pub async fn recover(etcd: &Etcd, addresses: Vec<String>) -> Result<bool, String
     }
     let is_here = |address: &str| survivors.iter().any(|node| node.address == address);
     if matches!(health, Some(EtcdHealth::Recovering)) && old.survivors.iter().all(|address| is_here(address)) {
-        return Ok(true);
+        return Ok(Some(old));
     }
 
     let identity = old.successor(random(), survivors.iter().map(|node| node.address.as_str().into()).collect());
     tracing::warn!("recovering the cluster {old} as {identity}, from {} nodes", survivors.len());
     let replaces = if etcd.is_foreign() { seat? } else { None };
-    found(etcd, &identity, &survivors, replaces).await.map(|()| true)
+    found(etcd, &identity, &survivors, replaces).await?;
+    Ok(Some(identity))
 }
 
 /// The value of the leader's key, as a transaction has confirmed it. An error means that no quorum answered in time.
@@ -153,14 +154,20 @@ async fn find_survivors(peers: &Peers, addresses: Vec<String>) -> Vec<Greeting> 
     survivors
 }
 
-async fn found(etcd: &Etcd, identity: &ClusterIdentity, nodes: &[Greeting], replaces: Option<Bytes>) -> Result<(), String> {
+async fn found(
+    etcd: &Etcd,
+    identity: &ClusterIdentity,
+    nodes: &[Greeting],
+    replaces: Option<Bytes>,
+) -> Result<(), String> {
     let peers = &etcd.peers;
     let order = Bootstrap { identity: identity.clone(), directory: first_voters(nodes) };
     if order.directory.members.is_empty() && !etcd.is_foreign() {
         return Err("none of the nodes that answer can run etcd".into());
     }
     bootstrap(peers, &order).await?;
-    let others: BTreeSet<String> = nodes.iter().map(|node| node.address.clone()).filter(|it| *it != peers.address).collect();
+    let others: BTreeSet<String> =
+        nodes.iter().map(|node| node.address.clone()).filter(|it| *it != peers.address).collect();
     let order = &order;
     // A node that misses this learns of the identity from a greeting, and as a voter it is replaced.
     let tell = |address: String| async move {

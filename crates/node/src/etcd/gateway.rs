@@ -81,11 +81,13 @@ impl Gateway {
         let keys = Keys(prefix);
         match op {
             StoreOp::Read(start) => self.read(keys, start, Vec::new()).await,
-            StoreOp::ReadIf { key, expect, prefix } => self.read(keys, prefix, vec![keys.compare(key, Some(expect))]).await,
+            StoreOp::ReadIf { key, expect, prefix } => {
+                self.read(keys, prefix, vec![keys.compare(key, Some(expect))]).await
+            }
             StoreOp::Swap { key, expect, put, delete } => {
-                let deletes = delete.iter().map(|start| {
-                    json!({"request_delete_range": {"key": keys.full(start), "range_end": keys.end(start)}})
-                });
+                let deletes = delete.iter().map(
+                    |start| json!({"request_delete_range": {"key": keys.full(start), "range_end": keys.end(start)}}),
+                );
                 let puts = put.iter().map(|(key, value)| {
                     json!({"request_put": {"key": keys.full(key), "value": BASE64_STANDARD.encode(value)}})
                 });

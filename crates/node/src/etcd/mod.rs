@@ -31,6 +31,7 @@ use std::time::Duration;
 use axum::routing::post;
 use axum::{Json, Router};
 use bytes::Bytes;
+pub use seamline_protocol::voters::VOTERS_MAX;
 use seamline_protocol::{ClusterIdentity, EtcdHealth, Input, SEAT_KEY, StoreOp, StoreReply};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -40,8 +41,8 @@ use tokio::time::{sleep, timeout};
 use self::client::Client;
 use self::directory::client_url;
 use self::duties::Duties;
-pub use self::folder::{Creation, order_creation};
 use self::folder::Folder;
+pub use self::folder::{Creation, order_creation};
 use self::peers::Peers;
 pub use self::process::Program;
 use self::supervisor::{MemberState, Supervisor};
@@ -159,8 +160,9 @@ impl Etcd {
         let join = async move |Json(invitation)| {
             Json(b.run(async |etcd| duties::join(&etcd.peers, &etcd.http, invitation).await).await)
         };
-        let bootstrap =
-            async move |Json(order)| Json(c.run(async move |etcd| founding::bootstrap(&etcd.peers, &order).await).await);
+        let bootstrap = async move |Json(order)| {
+            Json(c.run(async move |etcd| founding::bootstrap(&etcd.peers, &order).await).await)
+        };
         Router::new()
             .route(&route("greet"), post(greet))
             .route(&route("join"), post(join))
@@ -232,8 +234,8 @@ impl Etcd {
         self.peers.meet(identity).await;
     }
 
-    /// Carries out `seamline cluster recover`, and says whether the cluster needed it.
-    pub async fn recover(self: &Arc<Self>, addresses: Vec<String>) -> Result<bool, String> {
+    /// Carries out `seamline cluster recover`, and gives the new identity unless the cluster needed none.
+    pub async fn recover(self: &Arc<Self>, addresses: Vec<String>) -> Result<Option<ClusterIdentity>, String> {
         self.run(async |etcd| {
             let _one_at_a_time = etcd.recovering.lock().await;
             founding::recover(&etcd, addresses).await
@@ -246,6 +248,11 @@ impl Etcd {
         let mut successor = self.peers.superseded_by.subscribe();
         let successor = successor.wait_for(Option::is_some).await.expect("the sender lives");
         successor.clone().expect("it was waited for")
+    }
+
+    /// The file in which a node that was [superseded](Etcd::superseded) leaves its report. It never starts again.
+    pub fn last_report(&self) -> std::path::PathBuf {
+        self.peers.folder.superseded()
     }
 
     /// Hands over this node's vote, if it has one and enough others can vote. Waits for that at most `limit`.

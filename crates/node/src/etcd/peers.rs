@@ -85,7 +85,13 @@ struct Heard {
 }
 
 impl Peers {
-    pub fn new(node: &NodeConfig, seeds: Vec<String>, supervisor: Arc<Supervisor>, folder: Folder, http: reqwest::Client) -> Peers {
+    pub fn new(
+        node: &NodeConfig,
+        seeds: Vec<String>,
+        supervisor: Arc<Supervisor>,
+        folder: Folder,
+        http: reqwest::Client,
+    ) -> Peers {
         let identity = folder.identity();
         let directory = identity.as_ref().map(|identity| folder.directory(identity)).unwrap_or_default();
         Peers {

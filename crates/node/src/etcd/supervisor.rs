@@ -165,7 +165,8 @@ impl Supervisor {
     fn spawn(&self, slot: &mut Slot, identity: &ClusterIdentity, start: Start) -> io::Result<()> {
         let spawned = self.folder.save_certificates(&self.certificates).and_then(|certificates| {
             let (data, log) = (&self.folder.member_data(identity), &self.folder.member_log());
-            self.program()?.spawn(&Place { listen: &self.listen, address: &self.address, data, certificates, log }, start)
+            self.program()?
+                .spawn(&Place { listen: &self.listen, address: &self.address, data, certificates, log }, start)
         });
         slot.child = Some(spawned.inspect_err(|_| self.rest())?);
         slot.silence = Duration::ZERO;

@@ -6,6 +6,7 @@ mod gate;
 mod jobs;
 mod metrics;
 mod page;
+mod recovery;
 mod results;
 mod users;
 
@@ -20,7 +21,7 @@ use self::caller::Looking;
 use crate::NodeConfig;
 use crate::api::{Error, MemberView, NodeView, UsageView};
 use crate::driver::Driver;
-use crate::etcd::{Etcd, StoreReport};
+use crate::etcd::{Etcd, EtcdReport};
 use crate::net::{Links, Traffic};
 use crate::quota::Quotas;
 use crate::service::Service;
@@ -35,7 +36,7 @@ pub(crate) struct Host {
     pub quotas: Arc<Quotas>,
     pub traffic: Arc<Traffic>,
     pub links: Arc<Links>,
-    pub store: Arc<Etcd>,
+    pub etcd: Arc<Etcd>,
     pub registry: Arc<Registry>,
 }
 
@@ -48,7 +49,8 @@ pub(crate) fn routes(host: Host) -> Router {
         .route("/v1/node", get(node))
         .route("/v1/nodes", get(nodes))
         .route("/v1/usage", get(usage))
-        .route("/v1/store", get(store))
+        .route("/v1/etcd", get(etcd))
+        .route("/v1/recovery", get(recovery::outcome).post(recovery::recover))
         .route("/v1/session", get(caller::me).post(caller::log_in).delete(caller::log_out))
         .route("/v1/users", get(users::list).post(users::add))
         .route("/v1/users/{name}", delete(users::revoke))
@@ -105,8 +107,8 @@ async fn usage(Looking(service): Looking) -> Result<Json<Vec<UsageView>>, Error>
     service.usage().await.map(Json)
 }
 
-async fn store(State(host): Hosted) -> Result<Json<StoreReport>, Error> {
-    host.store.report().map(Json).ok_or_else(|| Error::NotFound("this cluster uses an etcd that is not its own".into()))
+async fn etcd(State(host): Hosted) -> Json<EtcdReport> {
+    Json(host.etcd.report())
 }
 
 async fn nodes(State(host): Hosted) -> Json<Vec<MemberView>> {

@@ -14,9 +14,8 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
-use seamline_node::etcd::SEEDS_MAX;
 use seamline_node::trust::{Credentials, Token};
-use seamline_node::{ClusterFile, Member};
+use seamline_node::{ClusterFile, Member, create_private_folder};
 use serde::{Deserialize, Serialize};
 
 use super::processes::Group;
@@ -25,6 +24,9 @@ use crate::failure::Failure;
 
 /// More nodes than this on one host are a crowd.
 const FEW_NODES: usize = 32;
+
+/// The first so many nodes are every node's seeds.
+const SEEDS_MAX: usize = 21;
 
 /// Above the ports that services usually take, and below those that the system hands out.
 const PORTS: std::ops::Range<u16> = 10000..16384;
@@ -143,7 +145,7 @@ impl Folder {
             }
             let in_a_crowd = self.nodes().len() > FEW_NODES;
             command.args(in_a_crowd.then_some("--niceness=19"));
-            ["logs", "pids"].iter().try_for_each(|name| fs::create_dir_all(self.path.join(name)))?;
+            ["logs", "pids"].iter().try_for_each(|name| create_private_folder(&self.path.join(name)))?;
             let log = OpenOptions::new().create(true).append(true).open(self.log(node))?;
             let group = Group::spawn(command, &self.data(node), log, in_a_crowd)?;
             replace(&self.path.join("pids").join(&node.name), &group.pid.to_string()).inspect_err(|_| group.kill())

@@ -1,6 +1,8 @@
-//! `seamline cluster`: nodes on this machine, each a process group with a folder and ports of its own.
+//! `seamline cluster`: nodes on this machine, each a process group with a folder and ports of its own. Two of the
+//! commands, those in `founding`, are for clusters of many machines too.
 
 mod folder;
+mod founding;
 mod processes;
 mod survey;
 
@@ -10,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use clap::Subcommand;
 use seamline_io::Size;
+use seamline_node::etcd::order_creation;
 use seamline_node::trust::Credentials;
 use seamline_node::{ClusterFile, Member};
 
@@ -49,6 +52,10 @@ pub enum Command {
     Leave { dir: PathBuf, name: String },
     /// Stop every node. The disks stay, and `up` goes on from them
     Down { dir: PathBuf },
+    /// Create a cluster of many machines. Run it once, on one of them. Without it, nodes only ever join
+    Create(founding::Create),
+    /// Go on without voters that are gone for good. If a quorum answers, this changes nothing
+    Recover(founding::Recover),
 }
 
 pub fn run(command: Command) -> Result<(), Failure> {
@@ -59,6 +66,8 @@ pub fn run(command: Command) -> Result<(), Failure> {
         Command::Add { dir } => changing(&dir, add),
         Command::Leave { dir, name } => leave(&dir, &name),
         Command::Down { dir } => changing(&dir, |folder| stop(folder, folder.nodes())),
+        Command::Create(create) => create.run(),
+        Command::Recover(recover) => recover.run(),
     }
 }
 
@@ -76,7 +85,8 @@ fn up(dir: &Path, nodes: Option<usize>, options: Options) -> Result<(), Failure>
     stop(&folder, &stopped)?;
     let spawned = stopped.iter().try_for_each(|node| folder.spawn(node));
     drop(lock);
-    if let Err(failure) = spawned.and_then(|()| wait(&folder, folder.nodes(), survey::lack)) {
+    let lack = |nodes: &[Status]| survey::lack(nodes, folder.plan.options.etcd.is_empty());
+    if let Err(failure) = spawned.and_then(|()| wait(&folder, folder.nodes(), lack)) {
         return stop(&folder, &stopped).and(Err(failure));
     }
     let nodes =
@@ -87,7 +97,8 @@ fn up(dir: &Path, nodes: Option<usize>, options: Options) -> Result<(), Failure>
     Ok(())
 }
 
-/// Opens or creates the folder, and brings its plan in line with what was asked for.
+/// Opens or creates the folder, and brings its plan in line with what was asked for. If the options have changed, it
+/// stops the nodes, since none may go on with the old ones.
 fn plan(dir: &Path, nodes: Option<usize>, options: Options) -> Result<Folder, Failure> {
     let exists = dir.join(ClusterFile::NAME).exists();
     let mut folder = if exists { Folder::open(dir)? } else { Folder::create(dir, equal_shares(nodes.unwrap_or(3)))? };
@@ -108,13 +119,22 @@ fn plan(dir: &Path, nodes: Option<usize>, options: Options) -> Result<Folder, Fa
     if let Some(replicas) = options.replicas.filter(|replicas| replicas.get() as usize > nodes) {
         return Err(Failure::BadInput(format!("{replicas} replicas need {replicas} nodes, and --nodes is {nodes}")));
     }
-    let etcd_program = options.etcd_program.as_ref().map(|_| options.find_etcd()).transpose()?;
-    if options.etcd.is_empty() {
-        options.find_etcd()?;
+    let mut etcd_program = None;
+    if options.etcd.is_empty() || options.etcd_program.is_some() {
+        let program = options.find_etcd()?;
+        etcd_program = options.etcd_program.is_some().then(|| program.path().to_owned());
     }
-    folder.plan.options = Options { etcd_program, ..options };
+    let options = Options { etcd_program, ..options };
+    if options.as_arguments() != old.as_arguments() && folder.nodes().iter().any(|node| is_running(&folder, node)) {
+        note("The options have changed, so every node starts again.");
+        stop(&folder, folder.nodes())?;
+    }
+    folder.plan.options = options;
     (before..nodes).try_for_each(|_| folder.add_node().map(drop))?;
     Credentials::create(&folder.credentials()).map_err(|why| folder::unusable(dir, why))?;
+    if !exists {
+        order_creation(&folder.data(&folder.nodes()[0])).map_err(|why| folder::unusable(dir, why))?;
+    }
     folder.save().map(|()| folder)
 }
 
@@ -138,8 +158,11 @@ fn status(folder: &Folder, json: bool) -> Result<(), Failure> {
             (false, true) => "silent",
             (false, false) => "down",
         };
-        let roles =
-            [node.leader.then_some("leader"), node.seat.then_some("etcd"), node.trouble.as_deref().filter(|_| node.up)];
+        let roles = [
+            node.leader.then_some("leader"),
+            node.voter.then_some("voter"),
+            node.trouble.as_deref().filter(|_| node.up),
+        ];
         let pid = node.pid.filter(|_| node.running).map_or(String::new(), |pid| format!("pid {pid}"));
         let roles = roles.into_iter().flatten().collect::<Vec<_>>().join(", ");
         print(format!("{:<6}{state:<8}{:<23}{pid:<13}{roles}", node.name, node.address).trim_end())?;
@@ -170,7 +193,7 @@ fn add(folder: &mut Folder) -> Result<(), Failure> {
 fn leave(dir: &Path, name: &str) -> Result<(), Failure> {
     let folder = Folder::open(dir)?;
     let node = folder.node(name)?;
-    // The store, too, can move only among three machines.
+    // etcd, too, lets a voter go only while three are left.
     let needed = folder.plan.options.replicas.map_or(0, |replicas| replicas.get() as usize).max(3);
     let others =
         Surveyor::new(&folder)?.survey(&folder, folder.nodes()).iter().filter(|it| it.up && it.name != name).count();

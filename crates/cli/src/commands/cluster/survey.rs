@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use seamline_node::Member;
 use seamline_node::api::NodeView;
-use seamline_node::etcd::{SEATS, StoreReport};
+use seamline_node::etcd::{EtcdReport, VOTERS_MAX};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -31,10 +31,10 @@ pub struct Status {
     /// Its process exists, though it may be frozen.
     pub running: bool,
     pub address: String,
-    /// It runs a voting member of the store.
-    pub seat: bool,
-    /// The number of the store that it knows: 1 until a store has been lost.
-    pub store: Option<u64>,
+    /// It runs a voter of etcd.
+    pub voter: bool,
+    /// The cluster's identity, as far as it knows. Each recovery makes a new one.
+    pub identity: Option<String>,
     /// Why it would not take a job now.
     pub trouble: Option<String>,
     /// The nodes that are up, as far as it has heard from the leader.
@@ -67,14 +67,12 @@ impl Surveyor {
             view = self.get(node, "node").await;
         }
         let view = view.filter(|view| view.cluster == folder.plan.cluster.id);
-        let store = if view.is_some() { self.get::<StoreReport>(node, "store").await } else { None };
-        let charter = store.as_ref().and_then(|store| store.charter.as_ref());
-        let sitting = store.as_ref().and_then(|store| store.standing.sitting);
+        let etcd = if view.is_some() { self.get::<EtcdReport>(node, "etcd").await } else { None };
         let trouble = match &view {
             None => Some("it does not answer".into()),
             Some(view) => {
                 let leaderless = (!view.ready).then(|| "there is no leader that takes jobs".into());
-                store.as_ref().and_then(|store| store.trouble.clone()).or(leaderless)
+                etcd.as_ref().and_then(|etcd| etcd.trouble.clone()).or(leaderless)
             }
         };
         let group = folder.group(node);
@@ -86,8 +84,8 @@ impl Surveyor {
             leader: view.as_ref().is_some_and(|view| view.leader),
             running: group.is_some_and(|group| group.is_running()),
             address: node.address.clone(),
-            seat: charter.is_some_and(|charter| charter.voters().any(|seat| Some(seat.ticket) == sitting)),
-            store: charter.map(|charter| charter.generation.number),
+            voter: etcd.as_ref().is_some_and(|etcd| etcd.is_voter),
+            identity: etcd.and_then(|etcd| etcd.identity),
             nodes_up: view.map_or(0, |view| view.nodes_up),
             trouble,
         }
@@ -99,13 +97,13 @@ impl Surveyor {
 }
 
 /// What a cluster whose nodes have all been started still lacks, to take jobs and to outlast the loss of any node.
-pub fn lack(nodes: &[Status]) -> Option<String> {
+pub fn lack(nodes: &[Status], has_own_etcd: bool) -> Option<String> {
     if let Some((node, trouble)) = nodes.iter().find_map(|node| Some((node, node.trouble.as_ref()?))) {
         return Some(format!("{}: {trouble}", node.name));
     }
     if nodes.iter().all(|node| !node.leader || node.nodes_up < nodes.len()) {
         return Some("the leader has not heard from every node".into());
     }
-    let wants_seats = nodes.len() >= SEATS && nodes.iter().any(|node| node.store.is_some());
-    (wants_seats && nodes.iter().filter(|node| node.seat).count() < SEATS).then(|| "the store has empty seats".into())
+    let voters = nodes.iter().filter(|node| node.voter).count();
+    (has_own_etcd && voters < nodes.len().min(VOTERS_MAX)).then(|| format!("etcd has only {voters} voters"))
 }

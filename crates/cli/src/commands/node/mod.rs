@@ -7,7 +7,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use seamline_io::access::{self, Fence};
-use seamline_node::etcd::{EtcdConfig, SEEDS_MAX};
+use seamline_node::etcd::EtcdConfig;
 use seamline_node::trust::Credentials;
 use seamline_node::{Node, NodeConfig};
 use tokio::signal::unix::{SignalKind, signal};
@@ -33,7 +33,7 @@ pub struct Arguments {
     #[arg(long, value_name = "HOST[:PORT]")]
     advertise: Option<String>,
 
-    /// Seeds: three or five of the nodes, the same list on every node [default: only this one]
+    /// Seeds: a few of the nodes. A node with an empty disk finds the cluster through them [default: only this one]
     #[arg(long, value_name = "HOST[:PORT],...", value_delimiter = ',', conflicts_with = "etcd")]
     join: Vec<String>,
 
@@ -45,7 +45,7 @@ pub struct Arguments {
     #[arg(long)]
     name: Option<String>,
 
-    /// Nodes with another id are refused
+    /// The cluster's name. Nodes and clients that give another are refused
     #[arg(long, value_name = "ID", default_value = "seamline", value_parser = plain_word)]
     cluster_id: String,
 
@@ -98,6 +98,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         };
         tokio::select! {
             () = leave => tracing::info!("left"),
+            report = node.superseded() => return Err(Failure::Failed(report)),
             _ = terminated.recv() => {}
             _ = interrupted.recv() => {}
         }
@@ -167,10 +168,9 @@ fn etcd_config(arguments: &Arguments, node: &NodeConfig) -> Result<EtcdConfig, F
     for seed in if join.is_empty() { std::slice::from_ref(&node.address) } else { join } {
         seeds.extend(Some(with_port(seed, node.listen.port())?).filter(|seed| !seeds.contains(seed)));
     }
-    seeds.truncate(SEEDS_MAX);
     let program = match options.find_etcd() {
         Err(failure) if options.etcd_program.is_some() || seeds.contains(&node.address) => return Err(failure),
-        found => found.inspect_err(|_| tracing::warn!("etcd is not on PATH, so this node will never take a seat")).ok(),
+        found => found.inspect_err(|_| tracing::warn!("etcd is not on PATH, so this node will never vote")).ok(),
     };
     Ok(EtcdConfig::Ours { seeds, program })
 }

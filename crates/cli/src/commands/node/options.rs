@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use seamline_io::Size;
 use seamline_io::access::Root;
-use seamline_node::etcd::{EtcdConfig, find_program};
+use seamline_node::etcd::{EtcdConfig, Program};
 use seamline_node::trust::foreign_config;
 use serde::{Deserialize, Serialize};
 
@@ -118,11 +118,11 @@ impl Options {
         Ok(EtcdConfig::Theirs { urls: self.etcd.clone(), tls: tls.into() })
     }
 
-    pub fn find_etcd(&self) -> Result<PathBuf, Failure> {
+    pub fn find_etcd(&self) -> Result<Program, Failure> {
         let name = self.etcd_program.as_deref().unwrap_or(Path::new("etcd"));
-        find_program(name).ok_or_else(|| {
+        Program::find(name).map_err(|why| {
             let fix = "install Debian's etcd-server (`make` does), or give --etcd-program FILE or --etcd URL";
-            Failure::BadInput(format!("a cluster needs etcd, and {} was not found; {fix}", name.display()))
+            Failure::BadInput(format!("a cluster needs etcd, and {why}; {fix}"))
         })
     }
 }

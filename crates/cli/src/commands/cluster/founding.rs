@@ -1,0 +1,97 @@
+//! `seamline cluster create` and `seamline cluster recover`: the two commands that give a cluster an identity.
+
+use std::path::PathBuf;
+
+use seamline_node::api::{JobView, RecoverView, RecoveryView};
+use seamline_node::etcd::{Creation, order_creation};
+
+use crate::commands::users::{Login, make_credentials};
+use crate::failure::Failure;
+use crate::report::listing;
+use crate::terminal::{note, print};
+
+const NOT_FENCED: &str = "Machines that were only cut off cannot be stopped from here, and may still be serving \
+    clients. Each stops when it meets this cluster, keeps its disk, and lists what it had confirmed. To let such a \
+    machine join again, start it on an empty folder.";
+
+const NOT_VOUCHED_FOR: &str = "What only the missing machines knew is lost. That can be a job that was submitted, \
+    cancelled or forgotten, or a user who was added or revoked, in the last moments before they went. Check the list \
+    of jobs, and `seamline user list`.";
+
+#[derive(clap::Args)]
+pub struct Create {
+    /// The --data folder of this machine's node, which may be running already
+    #[arg(long, value_name = "FOLDER")]
+    data: PathBuf,
+
+    /// Make credentials in this folder too, unless it has some
+    #[arg(long, value_name = "FOLDER")]
+    credentials: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct Recover {
+    /// The folder of `seamline cluster up`, or https://HOST:PORT of a survivor (or of several, with commas)
+    #[arg(value_name = "DIR_OR_URL")]
+    cluster: String,
+
+    #[command(flatten)]
+    login: Login,
+
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+impl Create {
+    pub fn run(self) -> Result<(), Failure> {
+        if let Some(folder) = &self.credentials {
+            make_credentials(folder)?;
+        }
+        let data = self.data.display();
+        match order_creation(&self.data) {
+            Ok(Creation::Ordered) => note(format!("The node on {data} creates the cluster once all its seeds answer.")),
+            Ok(Creation::Exists(identity)) => note(format!("{data} belongs to the cluster {identity} already.")),
+            Err(why) => return Err(Failure::BadInput(format!("{data} cannot hold a node's data: {why}"))),
+        }
+        Ok(())
+    }
+}
+
+impl Recover {
+    pub fn run(self) -> Result<(), Failure> {
+        let client = self.login.connect(&self.cluster)?;
+        let RecoverView { recovered, survivors } = client.recover()?;
+        if !recovered {
+            note("A quorum of etcd answers, so nothing was changed.");
+            return if self.json { print(serde_json::json!({"recovered": false})) } else { Ok(()) };
+        }
+        note(format!("The cluster goes on under a new identity, from the disks of {}.", survivors.join(", ")));
+        note(NOT_FENCED);
+        note(NOT_VOUCHED_FOR);
+
+        let RecoveryView { jobs, users_version } = client.recovery().map_err(|why| {
+            Failure::Failed(format!("the cluster has its new etcd, but its jobs cannot be listed yet: {why}"))
+        })?;
+        let (uncertain, kept): (Vec<JobView>, Vec<JobView>) =
+            jobs.into_iter().partition(|job| job.recovered_at.is_some());
+        if self.json {
+            return print(serde_json::json!({
+                "recovered": true,
+                "survivors": survivors,
+                "kept": kept,
+                "uncertain": uncertain,
+                "users_version": users_version,
+            }));
+        }
+        print(format!("Jobs that had ended, and are kept as they were: {}.", kept.len()))?;
+        for job in &uncertain {
+            let round = job.recovered_at.unwrap_or_default();
+            print(format!(
+                "Job {} goes on from round {round}. Clients may have seen later rounds, or an end.",
+                job.job
+            ))?;
+        }
+        print(listing::of_jobs(&[kept, uncertain].concat()))
+    }
+}

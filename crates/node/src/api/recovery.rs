@@ -1,0 +1,31 @@
+//! What `seamline cluster recover` asks and is told.
+
+use serde::{Deserialize, Serialize};
+
+use super::JobView;
+
+/// The operator's word that the missing voters are gone for good.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct RecoverRequest {
+    /// Addresses at which to look for survivors, besides those that the nodes remember.
+    pub nodes: Vec<String>,
+}
+
+/// What came of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecoverView {
+    /// False if a quorum answered, so that nothing was changed.
+    pub recovered: bool,
+    /// The addresses of the nodes from whose disks the cluster goes on.
+    pub survivors: Vec<String>,
+}
+
+/// What a cluster holds once its recovery is over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecoveryView {
+    /// Every job that a survivor knew. Those with a `recovered_at` may have been further on.
+    pub jobs: Vec<JobView>,
+    /// How often the users had been changed, by the newest table that a survivor had.
+    pub users_version: u64,
+}

@@ -56,6 +56,7 @@ mod programs;
 mod share;
 mod storage;
 mod view;
+pub mod voters;
 mod worker;
 mod world;
 

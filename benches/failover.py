@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""How long a client hears of no new round after each kind of fault, on five local nodes. Every answer is checked."""
+"""How long a client hears of no new round after each kind of fault, on six local nodes. Every answer is checked."""
 import statistics
 import time
 from pathlib import Path
@@ -23,17 +23,22 @@ def pause(cluster, client, names):
     return seconds
 
 
-# Each is given the cluster, the client, the leader, the other two nodes with seats, and the two without.
+def recover(cluster, names):
+    cluster.kill(*names)
+    cluster.recover()
+
+
+# Each is given the cluster, the client, the leader, four other voters, and a node that is none of those.
 FAULTS = {
-    "none": lambda c, client, leader, seated, plain: None,
-    "a worker is killed": lambda c, client, leader, seated, plain: c.kill(plain[0]),
-    "a worker with a seat is frozen": lambda c, client, leader, seated, plain: c.freeze(seated[0]),
-    "the leader is killed": lambda c, client, leader, seated, plain: c.kill(leader),
-    "the leader is killed and restarted": lambda c, client, leader, seated, plain: restart(c, leader),
-    "all are killed and restarted": lambda c, client, leader, seated, plain: restart(c, *c.pids),
-    "two seats are gone for good": lambda c, client, leader, seated, plain: c.kill(*seated),
-    "three down until the pause, one seat among them": lambda c, client, leader, seated, plain: pause(c, client, [seated[0], *plain]),
-    "three down until the pause, all with seats": lambda c, client, leader, seated, plain: pause(c, client, [leader, *seated]),
+    "none": lambda c, client, leader, voters, plain: None,
+    "a worker is killed": lambda c, client, leader, voters, plain: c.kill(plain),
+    "a voter is frozen": lambda c, client, leader, voters, plain: c.freeze(voters[0]),
+    "the leader is killed": lambda c, client, leader, voters, plain: c.kill(leader),
+    "the leader is killed and restarted": lambda c, client, leader, voters, plain: restart(c, leader),
+    "all are killed and restarted": lambda c, client, leader, voters, plain: restart(c, *c.pids),
+    "two voters are gone for good": lambda c, client, leader, voters, plain: c.kill(*voters[:2]),
+    "three voters are down until the pause": lambda c, client, leader, voters, plain: pause(c, client, voters[:3]),
+    "three voters are gone for good, and `recover` is run at once": lambda c, client, leader, voters, plain: recover(c, voters[:3]),
 }
 
 
@@ -41,13 +46,13 @@ def trial(folder, fault, arguments, expected):
     """The time to start the cluster, the longest silence, and the time until `paused` if there was one."""
     cluster, started = rig.Cluster(folder / "cluster"), time.time()
     try:
-        cluster.up("--nodes", 5, "--threads", 1)
-        up_seconds, leader, seats = time.time() - started, cluster.leader(), cluster.seats()
-        seated = [name for name in seats if name != leader][:2]
-        plain = [name for name in cluster.pids if name not in (leader, *seated)]
+        cluster.up("--nodes", 6, "--threads", 1)
+        up_seconds, leader = time.time() - started, cluster.leader()
+        voters = [name for name in cluster.voters() if name != leader][:4]
+        (plain,) = cluster.pids.keys() - {leader, *voters}
         client = cluster.follow(*arguments)
         client.advance(5)
-        told = fault(cluster, client, leader, seated, plain)
+        told = fault(cluster, client, leader, voters, plain)
         assert client.job().answer == expected.answer
         times = [at for at, event in zip(client.times, client.events) if event["event"] == "round"]
         return up_seconds, max(later - earlier for earlier, later in zip(times, times[1:])), told

@@ -55,6 +55,7 @@ def start(cluster, nodes):
     cluster.describe(addresses)
     for name, (address, prefix) in nodes.items():
         cluster.launch(name, dict(listen=address, join=",".join(list(addresses.values())[:3]), machine=name), prefix)
+    cluster.create(next(iter(nodes)))
     cluster.ready()
 
 

@@ -33,9 +33,9 @@ def usage(cluster):
 
 
 def upheavals(cluster):
-    """How many stores have been founded, how many nodes have taken the lead, and how many were taken for dead."""
+    """How many voters have been removed, how many nodes have taken the lead, and how many were taken for dead."""
     text = "".join(log.read_text() for log in cluster.folder.glob("logs/*.log"))
-    return [text.count(words) for words in ("found store", "this node leads", " is down")]
+    return [text.count(words) for words in ("remove the member", "this node leads", " is down")]
 
 
 def load(cluster, action):
@@ -99,7 +99,7 @@ if __name__ == "__main__":
     seeds = bench.seeds(a)
     print("Loads are in percent of a core, and private MiB at the end.\n")
     figures = "seed", "job", "killed", "seconds", "rounds", "s/round", "digest"
-    bench.header(*figures, "new stores", "new leaders", "taken for dead", "leader", "etcd", "a node")
+    bench.header(*figures, "voters removed", "new leaders", "taken for dead", "leader", "etcd", "a node")
     for seed in seeds:
         with bench.scratch() as folder:
             run(seed, Path(folder), a)

@@ -1,6 +1,7 @@
 # seamline credentials team
 # kubectl create secret generic seamline --from-file=team/cluster.key
 # kubectl apply -f deploy/kubernetes.yaml
+# kubectl exec seamline-0 -- seamline cluster create --data /var/lib/seamline/node     (once, when the pod runs)
 #
 # Clients in the cluster give --cluster https://seamline:7400 and a token. To grow, raise `replicas`.
 apiVersion: v1

@@ -20,9 +20,13 @@ port=${SEAMLINE_PORT:-7400}
 
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 seamline credentials "$folder/credentials"
+# Only the first run with this FOLDER creates a cluster. In later runs, machines with empty disks can only join it.
+if [ ! -e "$folder/cluster.json" ]; then
+    srun --nodes=1 --ntasks=1 --nodelist="${hosts[0]}" seamline cluster create --data "$data/${hosts[0]}"
+fi
 nodes=$(for host in "${hosts[@]}"; do printf '{"name": "%s", "address": "%s:%s"},' "$host" "$host" "$port"; done)
 echo "{\"id\": \"seamline\", \"nodes\": [${nodes%,}]}" > "$folder/cluster.json"
-seeds=$(IFS=,; echo "${hosts[*]:0:3}")
+seeds=$(IFS=,; echo "${hosts[*]:0:5}")
 
 # A step for each machine, so that the death of one ends no other.
 for host in "${hosts[@]}"; do

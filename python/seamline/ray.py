@@ -32,7 +32,8 @@ from ._errors import Failed
 from .__main__ import RELAUNCH
 
 NAMESPACE = "seamline"
-SEEDS = 3
+REPLICAS = 3
+SEEDS = 7
 PORTS_PER_NODE = 3
 LOOK_EVERY_SECONDS = 1.0
 RESTART_AFTER_SECONDS = 1.0
@@ -93,28 +94,26 @@ def start(
     list(events(["credentials", str(home / "credentials")]))
     listing = home / "cluster.json"
     known = json.loads(listing.read_text()) if listing.exists() else {"id": os.urandom(8).hex(), "nodes": []}
-    founders = known.get("founders") or found(listing, known, port)
+    founders = known.setdefault("founders", addresses(ray_nodes(), port)[:REPLICAS])
+    listing.write_text(json.dumps(known))
     options.setdefault("replicas", len(founders))
     repeated = [{name: each} for name, value in options.items() for each in (value if type(value) is list else [value])]
     plan = Plan(known["id"], data, port, founders, [word for option in repeated for word in flags(option)])
-    if plan.is_trial or len(founders) < SEEDS:
-        why = f"Ray had fewer than {SEEDS} hosts when {folder} was founded, so the loss of one can lose jobs"
+    if plan.is_trial or len(founders) < REPLICAS:
+        why = f"Ray had fewer than {REPLICAS} hosts when {folder} was founded, so the loss of one can lose jobs"
         warnings.warn(f"{why}; for real work, start with another folder once it has more", stacklevel=2)
 
     key = (home / "credentials/cluster.key").read_bytes()
     supervisor = Supervisor.options(  # type: ignore[attr-defined]
         name=plan.cluster_id, namespace=NAMESPACE, lifetime="detached", get_if_exists=True
     ).remote(plan, key)
+    # Once for this folder, and never by an actor: Ray would repeat that on machines whose disks are empty.
+    if not known.get("created"):
+        ray.get(supervisor.create.remote())
+        listing.write_text(json.dumps(known | {"created": True}))
     cluster = Cluster(Client(home), supervisor)
     wait(cluster, listing, timeout)
     return cluster
-
-
-def found(listing: Path, known: dict[str, Any], port: int) -> list[str]:
-    """Chooses the seeds, once and for all: with other seeds, machines with empty disks might found a second store."""
-    known["founders"] = addresses(ray_nodes(), port)[:SEEDS]
-    listing.write_text(json.dumps(known))
-    return known["founders"]  # type: ignore[no-any-return]
 
 
 def wait(cluster: Cluster, listing: Path, timeout: float) -> None:
@@ -180,6 +179,9 @@ class Supervisor:
             scheduling_strategy=NodeAffinitySchedulingStrategy(id, soft=False),
         ).remote(self.plan, self.key, alive[id], addresses(alive, self.plan.port))
 
+    def create(self) -> None:
+        ray.get(next(iter(self.keepers.values())).create.remote())
+
     def survey(self) -> list[dict[str, Any]]:
         return answers([keeper.describe.remote() for keeper in self.keepers.values()])
 
@@ -217,13 +219,6 @@ def take_slot(data: str, host: str, slots: int) -> tuple[int, Path, IO[str]]:
         time.sleep(LOOK_EVERY_SECONDS)
 
 
-def seeds(address: str, founders: list[str], alive: list[str]) -> list[str]:
-    """A newcomer may outlive the founders, and is then told of others. It is never its own seed, so it founds nothing."""
-    if address in founders or set(founders) & set(alive):
-        return founders
-    return [other for other in alive if other != address][:SEEDS] or founders
-
-
 @ray.remote(num_cpus=0, max_restarts=-1)
 class Keeper:
     """Runs one node, and runs it again whenever it ends."""
@@ -233,13 +228,17 @@ class Keeper:
         self.address = f"{host}:{plan.port + PORTS_PER_NODE * slot}"
         self.log, self.secrets = home / "node.log", Path(tempfile.mkdtemp(prefix="seamline-"))
         (self.secrets / "cluster.key").write_bytes(key)
-        own = {"data": home / "node", "listen": self.address, "machine": home.name if plan.is_trial else host}
-        own |= {"join": seeds(self.address, plan.founders, alive), "cluster_id": plan.cluster_id}
+        self.data = home / "node"
+        own = {"data": self.data, "listen": self.address, "machine": home.name if plan.is_trial else host}
+        own |= {"join": alive[:SEEDS], "cluster_id": plan.cluster_id}
         own |= {"credentials": self.secrets / "cluster.key"}
         self.command = [*RELAUNCH, "node", "--until-stdin-closes", *flags(own), *plan.options]
         self.lock, self.is_stopped, self.restarted = threading.Lock(), False, 0
         self.process = self.spawn()
         threading.Thread(target=self.keep, daemon=True).start()
+
+    def create(self) -> None:
+        subprocess.run([*RELAUNCH, "cluster", "create", "--data", self.data], check=True, capture_output=True)
 
     def spawn(self) -> subprocess.Popen[bytes]:
         # The pipe closes however this actor dies, so no node outlives its keeper.

@@ -3,6 +3,7 @@ import contextlib
 import fcntl
 import os
 import pickle
+import shutil
 from dataclasses import dataclass
 
 import pytest
@@ -81,6 +82,16 @@ def up(folders):
 def relayed(folders):
     """Starts a cluster whose network can be cut: one node for each letter, which names its machine."""
     return lambda machines: folders(network.Relayed).up(machines)
+
+
+@pytest.fixture
+def their_etcd(tmp_path):
+    """An etcd of the user's own."""
+    etcd = network.TheirEtcd(tmp_path / "etcd")
+    etcd.start(0, 1, 2)
+    yield etcd
+    etcd.kill(0, 1, 2)
+    shutil.rmtree(etcd.folder)
 
 
 @pytest.fixture(scope="module")

@@ -8,6 +8,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import socket
 import struct
 import subprocess
@@ -32,7 +33,7 @@ class ByHand(rig.Cluster):
 
     def __init__(self, folder):
         super().__init__(folder)
-        self.commands, self.children = {}, []
+        self.commands, self.machines, self.children = {}, {}, []
 
     def describe(self, addresses):
         """Writes what clients and `cluster status` read."""
@@ -45,6 +46,7 @@ class ByHand(rig.Cluster):
 
     def launch(self, name, options, prefix=()):
         options = dict(data=self.disk(name), name=name, threads=1, memory="1GiB", credentials=self.credentials) | options
+        self.machines[name] = options["machine"]
         self.commands[name] = [*prefix, jobs.binary(), "node", "--allow-read=/", *(f"--{key}={value}" for key, value in options.items())]
         self.start(name)
 
@@ -55,10 +57,16 @@ class ByHand(rig.Cluster):
             self.pids[name] = self.children[-1].pid
             (self.folder / "pids" / name).write_text(str(self.pids[name]))
 
+    def create(self, name):
+        rig.succeed("cluster", "create", "--data", self.disk(name))
+
+    def machine(self, name):
+        return self.machines[name]
+
     def ready(self):
         is_ready = lambda node: node["trouble"] is None and node["nodes_up"] == len(self.commands)
         rig.until(lambda: all(map(is_ready, self.nodes().values())), "every node to be ready")
-        self.seats()
+        self.voters()
         return self
 
     def close(self, quietly=False):
@@ -83,6 +91,11 @@ class Relayed(ByHand):
         threading.Thread(target=self.loop.run_forever, daemon=True).start()
 
     def up(self, machines):
+        self.launch_all(machines)
+        self.create("n1")
+        return self.ready()
+
+    def launch_all(self, machines):
         """One node for each entry of `machines`, all started at once. The first three are the seeds."""
         ports = {f"n{i + 1}": FIRST_PORT + PORTS_PER_NODE * i for i in range(len(machines))}
         for name, port in ports.items():
@@ -91,7 +104,7 @@ class Relayed(ByHand):
         seeds = ",".join(f"{self.outer}:{port}" for port in list(ports.values())[:3])
         for (name, port), machine in zip(ports.items(), machines):
             self.launch(name, dict(listen=f"{self.inner}:{port}", advertise=self.outer, join=seeds, machine=machine))
-        return self.ready()
+        return self
 
     def cut(self, senders, receivers):
         """From now on, whatever these send to those is lost without a word."""
@@ -165,3 +178,30 @@ def open_files(pid):
             with contextlib.suppress(OSError):
                 for child in Path(f"/proc/{pid}/task/{thread}/children").read_text().split():
                     yield from open_files(child)
+
+
+class TheirEtcd:
+    """Three members that the test looks after."""
+
+    def __init__(self, folder):
+        self.folder, self.ip, self.members = folder, loopback_address(), {}
+        self.urls = [f"http://{self.ip}:{9000 + i}" for i in range(3)]
+
+    def start(self, *members):
+        peer = lambda i: f"http://{self.ip}:{9010 + i}"
+        for i in members:
+            options = {"name": i, "data-dir": self.folder / str(i), "initial-cluster": ",".join(f"{j}={peer(j)}" for j in range(3))}
+            options |= {"listen-client-urls": self.urls[i], "advertise-client-urls": self.urls[i]}
+            options |= {"listen-peer-urls": peer(i), "initial-advertise-peer-urls": peer(i)}
+            self.members[i] = subprocess.Popen(["etcd", *(f"--{k}={v}" for k, v in options.items())], stderr=subprocess.DEVNULL)
+
+    def kill(self, *members):
+        for i in members:
+            self.members[i].kill()
+            self.members[i].wait()
+
+    def empty(self):
+        """Replaces it by a new one at the same addresses."""
+        self.kill(0, 1, 2)
+        shutil.rmtree(self.folder)
+        self.start(0, 1, 2)

@@ -11,6 +11,7 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -31,6 +32,11 @@ def until(look, what):
         assert time.monotonic() < deadline, f"waited in vain for {what}"
         time.sleep(0.02)
     return found
+
+
+def side_by_side(function, items):
+    with ThreadPoolExecutor(len(items)) as pool:
+        return list(pool.map(function, items))
 
 
 def succeed(*arguments):
@@ -110,7 +116,7 @@ class Cluster:
         return {node["name"]: node for node in nodes}
 
     def having(self, key):
-        """The nodes that are "up", are the "leader", or have a "seat"."""
+        """The nodes that are "up", are the "leader", or are a "voter"."""
         return [name for name, node in self.nodes().items() if node[key]]
 
     def leader(self):
@@ -120,8 +126,31 @@ class Cluster:
         leader = self.leader()
         return [name for name in self.pids if name != leader]
 
-    def seats(self):
-        return until(lambda: names if len(names := self.having("seat")) == 3 else None, "three seats")
+    def voters(self):
+        """Waits until every machine that is up has a voter, or five of them have."""
+
+        def look():
+            nodes = self.nodes().values()
+            machines = {self.machine(node["name"]) for node in nodes if node["up"]}
+            voters = [node["name"] for node in nodes if node["voter"]]
+            return len(voters) == min(len(machines), 5) and voters
+
+        return until(look, "all the voters")
+
+    def machine(self, name):
+        return name
+
+    def identities(self):
+        """Those that the answering nodes have."""
+        return {node["identity"] for node in self.nodes().values() if node["up"]}
+
+    def count_in_logs(self, words):
+        return sum(log.read_text(errors="replace").count(words) for log in self.folder.glob("logs/*.log"))
+
+    def recover(self, at=None):
+        """What `seamline cluster recover` prints, when it is given the folder, or only one node's URL."""
+        where = f"https://{self.nodes()[at]['address']}" if at else self.folder
+        return json.loads(succeed("cluster", "recover", where, "--token-file", self.credentials / "operator.token", "--json"))
 
     def disk(self, name):
         return self.folder / name

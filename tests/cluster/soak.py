@@ -36,8 +36,8 @@ class Saboteur:
     def strike(self, fault):
         """Returns the line-up."""
         nodes = list(self.cluster.nodes().values())
-        leader, seats = ([number for number, node in enumerate(nodes) if node[office]] for office in ("leader", "seat"))
-        line, began = [self.names[number] for number in fault.line_up(leader[0] if leader else None, seats)], time.monotonic()
+        leader, voters = ([number for number, node in enumerate(nodes) if node[office]] for office in ("leader", "voter"))
+        line, began = [self.names[number] for number in fault.line_up(leader[0] if leader else None, voters)], time.monotonic()
         for step in fault.steps:
             time.sleep(max(0, began + step.at - time.monotonic()))
             what = [] if step.what is None else [[line[place] for place in step.what] if step.deed == "cut" else step.what]

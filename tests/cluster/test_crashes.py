@@ -91,18 +91,21 @@ def test_everything_is_killed_at_once_twice(up, work):
     assert not client.seen("recomputed")
 
 
-@pytest.mark.parametrize("seats_lost", [1, 2])
-def test_with_too_few_machines_the_job_pauses_says_why_and_resumes(up, work, seats_lost):
+@pytest.mark.parametrize("lacking, reason", [("replicas", r"\b2 machines"), ("quorum", r"\b2 of its 4 voters")])
+def test_with_too_few_machines_the_job_pauses_says_why_and_resumes(up, work, lacking, reason):
+    """Two of four machines die, in turn or at once. In turn, etcd lets the first go and so keeps its quorum."""
     cluster = up(4)
-    seats = cluster.seats()
-    victims = (seats[:seats_lost] + [name for name in cluster.pids if name not in seats])[:2]
-    client = cluster.follow(*work.arguments)
+    victims, client = cluster.voters()[:2], cluster.follow(*work.arguments)
+    if lacking == "replicas":
+        client.id()
+        cluster.kill(victims.pop())
+        rig.until(lambda: cluster.count_in_logs("remove the member"), "the dead voter to be removed")
     client.advance(5)
     cluster.kill(*victims)
     client.wait_for("paused")
-    rig.until(lambda: re.search(r"\b2 (of the \d )?machines", client.seen("paused")[-1]["reason"]), "the count of machines")
+    rig.until(lambda: re.search(reason, client.seen("paused")[-1]["reason"]), "the count of machines")
     paused, reported = cluster.status(client.id()), client.round()
-    assert paused["state"] == "paused" and "machines" in paused["reason"]
+    assert paused["state"] == "paused" and re.search(reason, paused["reason"])
     time.sleep(2)
     assert client.round() == reported and not client.output.exists()
 

@@ -39,7 +39,7 @@ def test_a_wiped_disk_catches_up_and_then_stands_in_for_another(up, work, role):
 
 @pytest.mark.parametrize("others", ["live", "restart"])
 def test_an_old_disk_rolls_nothing_back(up, work, tmp_path, others):
-    """With `restart`, the old disk and one current disk are all that there is for a while, etcd's included."""
+    """With `restart`, the old disk and one current disk are all that there is for a while, and must wait for the third."""
     cluster = up(3)
     leader, (victim, witness) = cluster.leader(), cluster.workers()
     client = cluster.follow(*work.arguments)
@@ -54,10 +54,10 @@ def test_an_old_disk_rolls_nothing_back(up, work, tmp_path, others):
     cluster.start(victim)
     if others == "restart":
         cluster.start(witness)
-        rig.until(lambda: len(cluster.having("seat")) == 2, "the two members to restart in place")
-    assert cluster.status(client.id(), at=victim)["saved_round"] >= reported
-    if others == "restart":
+        waiting = cluster.status(client.id(), at=victim)
+        assert not waiting["confirmed"] and "no quorum" in waiting["reason"] and not cluster.having("voter")
         cluster.start(leader)
+    assert cluster.status(client.id(), at=victim)["saved_round"] >= reported
     cluster.finish(client, work.expected)
 
 
@@ -66,7 +66,7 @@ def test_flipped_bytes_on_one_disk_are_made_good_from_the_others(up, work):
     client = cluster.follow(*work.arguments)
     client.advance(10)
     cluster.kill(*cluster.pids)
-    flip_bytes(record_files(cluster, "n1") + [cluster.disk("n1") / "etcd/charter"], 50, random.Random(1))
+    flip_bytes(record_files(cluster, "n1") + [cluster.disk("n1") / "identity", *cluster.disk("n1").glob("etcd/*/directory")], 50, random.Random(1))
     cluster.start(*cluster.pids)
     cluster.finish(client, work.expected)
     assert not client.seen("recomputed")

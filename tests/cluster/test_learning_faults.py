@@ -36,7 +36,7 @@ def test_the_leader_crashes_when_half_the_shards_have_the_new_weights(up, lesson
     """Two of four machines freeze. The others use up the weights that are on their way, and so are `LAG` steps ahead."""
     cluster = up(4)
     leader, workers = cluster.leader(), cluster.workers()
-    frozen = sorted(workers, key=cluster.seats().__contains__)[:2]
+    frozen = workers[:2]
     client = cluster.follow(*lesson[0], "--shards", 8, goal="learn")
     client.advance(7)
     cluster.freeze(*frozen)

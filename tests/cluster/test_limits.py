@@ -1,6 +1,5 @@
-"""What the documents promise at the edges: of memory, of disk, of the jobs that are remembered, and of the roster."""
+"""What the documents promise at the edges: of memory, of disk, and of the jobs that are remembered."""
 import json
-import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -66,16 +65,3 @@ def test_of_more_than_a_thousand_ended_jobs_the_busiest_user_loses_the_oldest(up
         newest = list(pool.map(run, range(1, 1010)))[-900:]
     kept = rig.until(lambda: names if len(names := {job["job"] for job in cluster.jobs()}) == 1000 else None, "a thousand jobs")
     assert oldest not in kept and kept >= {adas, *newest}
-
-
-def test_the_way_back_from_losing_most_of_the_roster_for_good(relayed, work):
-    cluster = relayed("abcdefg")
-    client, survivors = cluster.follow(*work.arguments), ["n1", "n2", "n3"]
-    client.advance(5)
-    cluster.kill(*(name for name in cluster.pids if name not in survivors))
-    client.wait_for("paused")
-    cluster.kill(*survivors)
-    for name in survivors:
-        shutil.rmtree(cluster.disk(name) / "etcd")
-    cluster.start(*survivors)
-    cluster.finish(client, work.expected)

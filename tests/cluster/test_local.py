@@ -18,10 +18,10 @@ def test_status_tells_the_dead_and_the_frozen_and_down_leaves_nothing(up):
     cluster = up(5)
     nodes = cluster.nodes()
     assert all(node["up"] and Path(node["data"]).is_dir() for node in nodes.values())
-    assert [len(cluster.having(role)) for role in ("leader", "seat")] == [1, 3]
+    assert [len(cluster.having(role)) for role in ("leader", "voter")] == [1, 5]
     for node in nodes.values():
         assert os.getpgid(node["pid"]) == node["pid"]
-        assert len(rig.processes_in(node["pid"])) == 1 + node["seat"]
+        assert len(rig.processes_in(node["pid"])) == 1 + node["voter"]
         assert int(node["address"].rpartition(":")[2]) + 2 < 16384
 
     cluster.kill("n1")
@@ -72,6 +72,29 @@ def test_up_goes_on_from_where_down_stopped(up, work, nodes):
     cluster.finish(client, work.expected)
 
 
+def test_up_with_new_options_gives_them_to_the_nodes_that_are_running(folders, tmp_path):
+    for name in ("withdrawn", "allowed"):
+        (tmp_path / name).mkdir()
+        rig.write_frustrated(tmp_path / name, 16, seed=1)
+    cluster = folders().up("--nodes", 3, "--threads", 1, roots=[tmp_path / "withdrawn"])
+
+    def may_read(name):
+        request = {"key": "k", "model": str(tmp_path / name)}
+        return {cluster.call(address, "POST", "check", request)[0].status == 200 for address in cluster.addresses()}
+
+    before = dict(cluster.pids)
+    assert cluster.up(roots=[tmp_path / "withdrawn"]).pids == before and may_read("withdrawn") == {True}
+    cluster.up(roots=[tmp_path / "allowed"])
+    assert (may_read("withdrawn"), may_read("allowed")) == ({False}, {True})
+
+
+def test_no_other_account_can_read_what_nodes_keep(up):
+    cluster = up(3)
+    cluster.follow(*SMALL).job()
+    private = [cluster.credentials, cluster.folder / "logs", *map(cluster.disk, cluster.pids)]
+    assert [folder for folder in private if folder.stat().st_mode & 0o077] == []
+
+
 def test_start_leaves_a_running_node_alone_and_a_disk_has_one_node(up):
     cluster = up(1)
     before = dict(cluster.pids)
@@ -104,7 +127,6 @@ def test_a_crowd_shares_one_session_so_that_its_solvers_give_way(up):
     cluster = up(33, "--memory", "512MiB")
     assert all(os.getpgid(pid) == pid for pid in cluster.pids.values())
     assert len(set(map(os.getsid, cluster.pids.values()))) == 1
-    # The last twelve are outside the roster, and learn of a new leader through it.
     cluster.kill(cluster.leader())
     rig.until(lambda: sum(node["trouble"] is None for node in cluster.nodes().values()) == 32, "all to follow the next")
     assert cluster.follow(*SMALL).job().answer == jobs.label(*SMALL).answer

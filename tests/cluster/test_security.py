@@ -20,10 +20,10 @@ from test_api import peer_channel
 
 SMALL = {"model": "mosaic:64x64"}
 JOB = "jobs/0123456789abcdef"
-LOOKING = [("GET", path) for path in ("node", "nodes", "store", "session", "jobs", JOB, f"{JOB}/events", f"{JOB}/best", f"{JOB}/labels")]
+LOOKING = [("GET", path) for path in ("node", "nodes", "etcd", "session", "jobs", JOB, f"{JOB}/events", f"{JOB}/best", f"{JOB}/labels")]
 LOOKING += [("POST", f"{JOB}/rounds/1/tiles")]
 RUNNING = [("POST", path) for path in ("jobs", "estimate", "check", "blobs", f"{JOB}/cancel", f"{JOB}/rounds/1/pieces")] + [("DELETE", JOB)]
-RULING = [("GET", "users"), ("POST", "users"), ("DELETE", "users/nobody")]
+RULING = [("GET", "users"), ("POST", "users"), ("DELETE", "users/nobody"), ("GET", "recovery"), ("POST", "recovery")]
 
 
 @pytest.fixture(scope="module")
@@ -124,15 +124,16 @@ def test_a_token_is_not_sent_to_a_server_of_another_cluster(locked, foreign):
 def test_only_nodes_reach_nodes_and_etcd(locked, foreign):
     authority, own = locked.identity()
     strangers = [None, tls(locked), tls(locked, foreign / "cluster.key")]
+    name = json.loads((locked.folder / "cluster.json").read_text())["id"]
     for address in locked.addresses():
         host, port = address.split(":")
         for etcd in (f"{host}:{int(port) + 1}", f"{host}:{int(port) + 2}"):
             assert get(etcd, "/version", tls(locked, own)) == 200
             assert all(get(etcd, "/version", context) != 200 for context in strangers)
-        for path in ("/seamline.v1.Peer/Deliver", "/seamline.v1.Peer/Users", "/v1/store/greet/x"):
+        for path in ("/seamline.v1.Peer/Deliver", *(f"/v1/peer/{name}/{it}" for it in ("greet", "join", "bootstrap", "addresses"))):
             assert [get(address, path, context, bearer(locked.token()), "POST") for context in strangers] == [403, 403, None]
             assert get(address, path, tls(locked, own), method="POST") not in (401, 403, 404, None)
-    metadata = (("seamline-cluster", json.loads((locked.folder / "cluster.json").read_text())["id"]), ("seamline-lane", "control"))
+    metadata = (("seamline-cluster", name), ("seamline-lane", "control"))
     deliver = lambda channel: channel.stream_unary("/seamline.v1.Peer/Deliver")(iter([]), metadata=metadata)
     deliver(peer_channel(address, authority, own))
     with pytest.raises(grpc.RpcError, match="PERMISSION_DENIED"):
@@ -211,7 +212,7 @@ def test_a_browser_logs_in_only_to_look_and_not_after_revocation(locked):
         assert jobs.run("user", *words, "--cluster", locked.folder).returncode == 2
 
 
-def test_users_outlive_the_store_and_an_old_disk_brings_no_token_back(up, tmp_path):
+def test_users_outlive_etcd_and_an_old_disk_brings_no_token_back(up, tmp_path):
     cluster = up(4)
     kept, revoked = add(cluster, "kept"), add(cluster, "revoked")
     with cluster.held():
@@ -232,8 +233,10 @@ def test_users_outlive_the_store_and_an_old_disk_brings_no_token_back(up, tmp_pa
     cluster.wipe("n1", "n2")
     for name in ("n3", "n4"):
         shutil.rmtree(cluster.disk(name) / "etcd")
-    shutil.copy(tmp_path / "old/users", cluster.disk("n2").mkdir() or cluster.disk("n2"))
-    cluster.up()
+    shutil.copytree(tmp_path / "old", cluster.disk("n1"))
+    cluster.start(*cluster.pids)
+    assert status_of(cluster, bearer(revoked), node=0) in (401, 503)
+    assert cluster.recover()["recovered"]
     for node in (1, 0, 2, 3):
         check(node)
     assert {user["name"]: user["revoked"] for user in cluster.ask("user", "list")} == dict(kept=False, late=False, operator=False, revoked=True)

@@ -11,6 +11,7 @@ import rig
 def test_nodes_join_and_the_first_ones_leave_during_a_job(up, request, at_once, job):
     work = request.getfixturevalue(job)
     cluster = up(3)
+    identities = cluster.identities()
     first, client = [cluster.leader(), *cluster.workers()], cluster.follow(*work.arguments, "--rounds-ahead", 2)
     client.advance(2)
     assert jobs.run("cluster", "leave", cluster.folder, first[0]).returncode == 1, "two nodes cannot hold three replicas"
@@ -20,7 +21,7 @@ def test_nodes_join_and_the_first_ones_leave_during_a_job(up, request, at_once, 
     assert not any(cluster.disk(name).exists() for name in first)
     cluster.finish(client, work.expected)
     assert not client.seen("paused") and not client.seen("recomputed")
-    assert cluster.seats() == joined and {node["store"] for node in cluster.nodes().values()} == {1}
+    assert cluster.voters() == joined and cluster.identities() == identities
 
 
 def test_several_jobs_run_at_once_through_a_crash(up, work):

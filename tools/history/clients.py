@@ -281,7 +281,7 @@ class Recorder:
     def visit(self):
         if self.guests:
             self.wire.call("visit", self.draw.choice(self.guests), self.any_node(), "GET", "session")
-        self.wire.call("browse", "operator", self.any_node(), "GET", self.draw.choice(["users", "nodes", "store", "session", "usage"]))
+        self.wire.call("browse", "operator", self.any_node(), "GET", self.draw.choice(["users", "nodes", "etcd", "session", "usage"]))
         self.stopping.wait(2 * self.pace)
 
     def audit(self, job):

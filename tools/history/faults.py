@@ -1,7 +1,7 @@
 """What can befall a cluster, as timetables that are drawn from a seed.
 
 A timetable names machines by their place in a line-up, which is made only when the fault is due: the leader first,
-then the holders of etcd's seats, then the rest. So every machine can draw the same timetable and do its own part.
+then etcd's voters, then the rest. So every machine can draw the same timetable and do its own part.
 """
 import contextlib
 import itertools
@@ -30,9 +30,9 @@ class Fault(NamedTuple):
     first: tuple
     shuffled: list
 
-    def line_up(self, leader, seats):
+    def line_up(self, leader, voters):
         """The machines, by number. Those with the offices in `first` come first."""
-        rank = lambda machine: [machine not in {"leader": [leader], "seats": seats}[office] for office in self.first]
+        rank = lambda machine: [machine not in {"leader": [leader], "voters": voters}[office] for office in self.first]
         return sorted(self.shuffled, key=rank)
 
 
@@ -100,7 +100,7 @@ def creeping_cut(draw, everyone, at=0):
 
 
 def cut_after_a_death(draw, everyone):
-    """The dead come back during the cut, on the large side, with the roster that they last knew."""
+    """The dead come back during the cut, on the large side, with the voters that they last knew."""
     dead, lead = everyone[-draw.choice([1, 2]) :], draw.choice([1, 3, 5, 9])
     return down(dead, lead + draw.uniform(1, 8)) + creeping_cut(draw, everyone, lead)
 
@@ -177,8 +177,8 @@ def retire(draw, everyone):
     return [Step(0, "retire", everyone[:1]), *down(everyone[:1], 1, at=draw.choice([1, 8]))]
 
 
-def unseat(draw, everyone):
-    """The whole store goes, mostly for long enough to be replaced, and then comes back."""
+def lost_quorum(draw, everyone):
+    """Three voters go, so that etcd has no quorum, and then they come back."""
     return draw.choice([down, frozen])(everyone[:3], draw.choice([draw.uniform(9, 14), draw.uniform(20, 34), draw.uniform(20, 34)]))
 
 
@@ -200,7 +200,7 @@ def aftershock(draw, everyone):
     return down(everyone[:1], draw.uniform(3, 9)) + second(draw.sample(everyone[1:], 1), draw.uniform(1, 6), at)
 
 
-CRASHES = (kill, kill_etcd, freeze_just_under, freeze_just_over, freeze_long, retire, unseat, aftershock, changing_of_the_guard, shortage)
+CRASHES = (kill, kill_etcd, freeze_just_under, freeze_just_over, freeze_long, retire, lost_quorum, aftershock, changing_of_the_guard, shortage)
 CUTS = (partition, mute, deafen, creeping_cut, cut_after_a_death, cut_after_a_join, cut_and_die, flapping, dead_links)
 LOST_DISKS = (empty_disk, old_disk, flipped_bits, flipped_bits_in_etcd, amnesia, slow_return)
 MACHINES_OWN = (full_disk, clock_jump)
@@ -221,10 +221,10 @@ def timetable(seed, kinds, machines, seconds):
             steps = sorted(kind(draw, list(range(machines))), key=lambda step: step.at)
             if at + steps[-1].at > seconds:
                 return faults
-            if kind in (kill_etcd, unseat, flipped_bits_in_etcd):
-                first = ("seats",)
+            if kind in (kill_etcd, lost_quorum, flipped_bits_in_etcd):
+                first = ("voters",)
             else:
-                first = draw.choice([("leader", "seats")] * 4 + [("leader",), ("seats",), ()])
+                first = draw.choice([("leader", "voters")] * 4 + [("leader",), ("voters",), ()])
             faults.append(Fault(kind.__name__, at, steps, first, draw.sample(range(machines), machines)))
             at += steps[-1].at + (REPAIR_SECONDS if kind in LOST_DISKS else draw.choice([2, 5, 8, 10]))
 

@@ -62,6 +62,8 @@ pub enum Report {
 pub enum Wait {
     /// It is no voter, according to the most advanced log.
     NotAVoter,
+    /// A majority runs. It will elect a leader, and then this member is replaced.
+    NotNeeded,
     /// Too few of these voters have reported.
     TooFew(BTreeSet<MemberId>),
     /// It is the least advanced. The others can elect a leader without it, and then it is replaced.
@@ -84,6 +86,13 @@ pub fn cold_start(own: &Log, others: &[Report]) -> Result<(), Wait> {
     }
     if !newest.memberships.iter().any(|voters| voters.contains(&own.member)) {
         return Err(Wait::NotAVoter);
+    }
+    let has_running_majority = |voters: &BTreeSet<MemberId>| {
+        let is_running = |report: &&Report| matches!(report, Report::Running(log) if voters.contains(&log.member));
+        others.iter().filter(is_running).count() > voters.len() / 2
+    };
+    if newest.memberships.iter().all(has_running_majority) {
+        return Err(Wait::NotNeeded);
     }
     for voters in newest.memberships.iter().chain(&own.memberships) {
         check(own, others, voters)?;

@@ -9,7 +9,7 @@ use super::MemberId;
 /// The voters of a cluster with so many machines or more. Two may fail at once, and one may miss a cold start.
 pub const VOTERS_MAX: usize = 5;
 
-/// A voter that might still come back is not removed from so few. A quorum of two would outlast no further failure.
+/// A voter is not removed from so few until another has come, if one can. Two voters would outlast no further failure.
 pub const VOTERS_MIN: usize = 3;
 
 /// A member whose node has been silent for so long is removed.
@@ -66,32 +66,35 @@ pub enum Change {
 /// The next change, if one is due. The `candidates` are nodes that are up, the most welcome first.
 pub fn next_change(members: &[Member], candidates: &[Candidate]) -> Option<Change> {
     let voters = members.iter().filter(|member| !member.is_learner).count();
-    for member in members {
-        let can_be_spared = member.is_learner || voters > VOTERS_MIN;
-        let is_surplus = member.is_learner && voters >= VOTERS_MAX;
-        if member.health == Health::Stopped || (member.is_gone() && can_be_spared) || is_surplus {
-            return Some(Change::Remove(member.id));
-        }
-    }
-    if let Some(learner) = members.iter().find(|member| member.is_learner) {
-        return (learner.health == Health::Serving).then_some(Change::Promote(learner.id));
-    }
-    if voters >= VOTERS_MAX {
-        return None;
-    }
     let is_taken = |node: &Candidate| {
         let shares_machine = |member: &Member| member.node.machine == node.machine && !member.is_gone();
         members.iter().any(|member| member.node.address == node.address || shares_machine(member))
     };
-    candidates.iter().find(|node| !is_taken(node)).cloned().map(Change::AddLearner)
+    let newcomer = candidates.iter().find(|node| !is_taken(node));
+
+    if let Some(voter) = members.iter().find(|member| !member.is_learner && member.is_gone() && voters > VOTERS_MIN) {
+        return Some(Change::Remove(voter.id));
+    }
+    if let Some(learner) = members.iter().find(|member| member.is_learner) {
+        if learner.is_gone() || voters >= VOTERS_MAX {
+            return Some(Change::Remove(learner.id));
+        }
+        return (learner.health == Health::Serving).then_some(Change::Promote(learner.id));
+    }
+    if let Some(newcomer) = newcomer.filter(|_| voters < VOTERS_MAX) {
+        return Some(Change::AddLearner(newcomer.clone()));
+    }
+    // Among so few, a stopped voter can only be replaced by its own node, and etcd has one member at an address.
+    let can_return = |member: &&Member| member.health == Health::Stopped && candidates.contains(&member.node);
+    members.iter().find(can_return).map(|member| Change::Remove(member.id))
 }
 
 impl Member {
     fn is_gone(&self) -> bool {
         match self.health {
-            Health::Leaving => true,
+            Health::Stopped | Health::Leaving => true,
             Health::Silent(silence) => silence >= SILENCE_MAX,
-            Health::Serving | Health::Starting | Health::Stopped => false,
+            Health::Serving | Health::Starting => false,
         }
     }
 }

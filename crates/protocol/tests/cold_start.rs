@@ -128,7 +128,7 @@ impl Disk {
     /// What the node reads from this disk.
     fn read(&self, member: usize) -> Log {
         let as_ids = |entry: &Entry| members_of(entry.voters).map(|voter| voter as u64).collect::<BTreeSet<_>>();
-        let settled = self.commit.min(self.log.len() - 1).max(1);
+        let settled = (self.commit - 1).max(1);
         let mut memberships: Vec<_> = self.log[settled - 1..].iter().map(as_ids).collect();
         memberships.dedup();
         let (last_term, last_index) = self.end();
@@ -188,7 +188,8 @@ impl Raft {
     fn lead(&self, state: &State, leader: usize, actions: &mut Vec<Action>) {
         let disk = &state.disks[leader];
         for follower in (0..self.members).filter(|&other| other != leader && state.runs(other)) {
-            if state.disks[follower].term <= disk.term && state.disks[follower] != *disk {
+            let theirs = &state.disks[follower];
+            if theirs.term <= disk.term && theirs != disk && !theirs.has_removed(leader) {
                 actions.push(Action::Replicate { leader, follower });
             }
         }
@@ -332,7 +333,7 @@ fn explore() {
     let _ = Wait::SitsOut;
     let model = Raft { rule: real_rule, voters: v[0], members: v[1], entries_max: v[2], changes_max: v[3], elections_max: v[4] as u8 };
     let t = std::time::Instant::now();
-    let checker = model.checker().threads(6).timeout(std::time::Duration::from_secs(40)).spawn_bfs().join();
+    let checker = model.checker().threads(4).timeout(std::time::Duration::from_secs(40)).spawn_dfs().join();
     println!("{v:?} {} states {:?}", checker.unique_state_count(), t.elapsed());
     if let Some(path) = checker.discovery(SAFETY) {
         println!("{:?}\n{:?}", path.last_state().clone(), path.into_actions());

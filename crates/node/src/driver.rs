@@ -31,6 +31,9 @@ pub(crate) trait Surroundings: Send + 'static {
 
     /// Takes note of an [`Output::Met`].
     fn met(&mut self, identity: ClusterIdentity);
+
+    /// Takes note of an [`Output::Superseded`].
+    fn superseded(&mut self, identity: ClusterIdentity);
 }
 
 enum Event {
@@ -220,6 +223,7 @@ impl<S: Surroundings> Loop<S> {
             }
             Output::Store(number, op) => self.surroundings.store(number, op, driver),
             Output::Met(identity) => self.surroundings.met(identity),
+            Output::Superseded(identity) => self.surroundings.superseded(identity),
             Output::Log(line) => tracing::info!("{line}"),
         }
     }

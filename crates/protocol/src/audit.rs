@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use seamline_model::Round;
 
-use crate::JobId;
+use crate::codec::decode;
 use crate::entry::Sealed;
 use crate::holder::Copy;
+use crate::ledger::{Delta, Ledger, Part};
 use crate::storage::{Key, frame, segment_of};
+use crate::{JobId, JobState, JobStatus};
 
 /// A copy of a shard that a disk holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,4 +39,23 @@ pub fn audit<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<Ho
         *through = (copy.next - 1).max(*through);
     }
     reach.into_iter().map(|((job, shard), through)| Holding { job, shard, through }).collect()
+}
+
+/// The jobs, and the version of the users, that a node would find in the mirror on a disk with these files.
+pub fn audit_mirror<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> (Vec<JobStatus>, u64) {
+    let mut parts = BTreeMap::new();
+    let mut users_version = 0;
+    for (_, content) in files.into_iter().filter(|(name, _)| segment_of(name).is_some()) {
+        for frame in frame::all(&Bytes::copy_from_slice(content)) {
+            match (frame.key, decode::<Part>(&frame.value)) {
+                (Key::Ledger { job, nonce, part: name }, Some(part)) => {
+                    parts.insert((job, nonce, name), Delta { job, nonce, parts: vec![part] });
+                }
+                (Key::Users(version), _) => users_version = users_version.max(version),
+                _ => {}
+            }
+        }
+    }
+    let status = |ledger: Ledger| ledger.status(&ledger.version(), JobState::Running, 0.0);
+    (crate::ledger::assemble(parts.into_values()).into_iter().filter_map(status).collect(), users_version)
 }

@@ -74,6 +74,11 @@ impl Context {
         &self.config.profile.address
     }
 
+    /// How often the cluster has been recovered.
+    pub fn recoveries(&self) -> u32 {
+        self.identity.as_ref().map_or(0, |identity| identity.recoveries)
+    }
+
     pub fn has_bug(&self, bug: Bug) -> bool {
         cfg!(feature = "planted-bugs") && self.bug == Some(bug)
     }

@@ -58,6 +58,8 @@ pub enum Output {
     Store(u64, StoreOp),
     /// Etcd has another identity than this node. [`ClusterIdentity::meet`] says what to do.
     Met(ClusterIdentity),
+    /// The disk is from before the recovery that made this identity, and holds what that lost. As [`Meeting::Stop`](crate::Meeting::Stop).
+    Superseded(ClusterIdentity),
     /// Something that an operator would want in the log.
     Log(String),
 }

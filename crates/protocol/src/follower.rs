@@ -150,6 +150,7 @@ impl Follower {
         }
         session.ledgers.append(&mut world.mirror.changed);
         report.ledgers = session.ledgers.iter().map(|&job| (job, world.mirror.version(job))).collect();
+        report.recoveries = world.mirror.recoveries;
         report.users_version = world.mirror.users.version;
         for (job, version) in session.lacking.drain(..) {
             report.offers.extend(world.ledger(job).map(|ledger| ledger.since(&version.unwrap_or_default())));

@@ -60,7 +60,7 @@ pub mod voters;
 mod worker;
 mod world;
 
-pub use audit::{Holding, audit};
+pub use audit::{Holding, audit, audit_mirror};
 pub use client::*;
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use driver::{DiskOp, DiskReply, Input, Lane, MemoryStore, Output, StoreOp, StoreReply};

@@ -23,6 +23,8 @@ pub enum Message {
     Welcome(Join, u64),
     /// The leader does not know this ticket, or no longer.
     Expired(u64),
+    /// The leader refuses this ticket's node, whose mirror holds what a recovery has lost.
+    Superseded(u64),
     Report(Box<Report>),
     News(Box<News>),
     /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
@@ -168,6 +170,8 @@ pub struct Report {
     pub view: Option<u64>,
     pub ledgers: Vec<(JobId, Version)>,
     pub users_version: u64,
+    /// See [`Mirror::recoveries`](crate::mirror::Mirror::recoveries).
+    pub recoveries: u32,
     /// In a recovery, what the node knows of jobs and the leader does not.
     pub offers: Vec<Delta>,
     pub copies: Vec<CopyReport>,
@@ -247,6 +251,8 @@ pub struct News {
     pub report: u64,
     /// That of the last transaction that the leader knows to be committed.
     pub serial: u64,
+    /// Whether the leader still takes what survivors hold.
+    pub is_recovering: bool,
     pub users_version: u64,
     pub ledgers: Vec<Delta>,
     /// The leader's versions of ledgers of which the node has more.
@@ -297,7 +303,9 @@ impl Message {
     pub fn lane(&self) -> Lane {
         use Message::*;
         match self {
-            Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
+            Hello | Join(_) | Welcome(..) | Expired(_) | Superseded(_) | Report(_) | News(_) | Ask(..) | Answer(..) => {
+                Lane::Control
+            }
             _ => Lane::Bulk,
         }
     }

@@ -21,6 +21,8 @@ pub struct Mirror {
     pub users: Users,
     /// Whether a leader has said, in this life of the node, that these users are the latest.
     pub has_checked_users: bool,
+    /// How often the cluster had been recovered when a leader last took this mirror for its own.
+    pub recoveries: u32,
     /// Ledgers that are not all on disk.
     unsaved: BTreeSet<JobId>,
     /// Ledgers of which the leader has to be told.
@@ -66,6 +68,15 @@ impl Mirror {
             storage.remove_all(Key::Users(0), Key::Users(earlier));
         } else {
             storage.put(key, self.users.table.clone());
+        }
+    }
+
+    /// A leader has found that the mirror holds nothing which the cluster lost in one of so many recoveries.
+    pub fn note_recoveries(&mut self, storage: &mut Storage, recoveries: u32) {
+        self.recoveries = recoveries;
+        if recoveries > 0 && !storage.is_known(&Key::Recoveries(recoveries)) {
+            storage.remove_all(Key::Recoveries(0), Key::Recoveries(recoveries - 1));
+            storage.put(Key::Recoveries(recoveries), bytes::Bytes::new());
         }
     }
 

@@ -121,4 +121,6 @@ impl Surroundings for Solitude {
     }
 
     fn met(&mut self, _: ClusterIdentity) {}
+
+    fn superseded(&mut self, _: ClusterIdentity) {}
 }

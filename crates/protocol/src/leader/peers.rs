@@ -6,6 +6,7 @@ use std::time::Duration;
 use seamline_model::InputError;
 
 use super::balance::Needy;
+use super::commit::Committer;
 use super::job::Job;
 use crate::codec::encode;
 use crate::context::Context;
@@ -143,7 +144,7 @@ impl Peer {
         jobs: &BTreeMap<JobId, Job>,
         view: Option<ViewNews>,
         needy: &Needy,
-        (serial, users): (u64, &Users),
+        (committer, users): (&Committer, &Users),
     ) {
         let lender = needy.lender_for(self);
         self.has_lender = lender.is_some();
@@ -173,7 +174,9 @@ impl Peer {
             cx.send(to, Message::Users(self.ticket, users.clone()));
         }
         let (ticket, report, users_version) = (self.ticket, self.report, users.version);
-        let news = News { ticket, report, serial, users_version, ledgers, lacking, view, lender, discard };
+        let (serial, is_recovering) = (committer.confirmed_serial, committer.seat.recovering);
+        let news =
+            News { ticket, report, serial, is_recovering, users_version, ledgers, lacking, view, lender, discard };
         cx.send(to, Message::News(Box::new(news)));
     }
 }

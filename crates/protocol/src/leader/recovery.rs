@@ -67,7 +67,7 @@ impl Leader {
         if !has_heard_all || self.peers.up.values().any(has_more) {
             return false;
         }
-        let recoveries = cx.identity.as_ref().map_or(0, |identity| identity.recoveries);
+        let recoveries = cx.recoveries();
         for (&id, job) in &mut self.jobs {
             let is_marked = job.draft.fate.recovered.is_some_and(|mark| mark.recoveries >= recoveries);
             if job.draft.has_ended() || is_marked {

@@ -79,6 +79,9 @@ impl Leader {
         let current = known.filter(|place| self.peers.up.get(place).is_some_and(|peer| peer.ticket == report.ticket));
         let offer = self.peers.offers.get(&from).filter(|offer| offer.1 == report.ticket).copied();
         let is_first = report.profile.is_some();
+        if (current.is_some() || offer.is_some()) && !self.accept_mirror(cx, &from, &report) {
+            return;
+        }
         let place = match (current, offer, report.profile.take().filter(|profile| profile.address == from)) {
             (Some(place), ..) => place,
             (None, Some((incarnation, ticket, _)), Some(profile)) => {
@@ -100,10 +103,6 @@ impl Leader {
         self.unanswered.insert(place);
         if self.is_recovering() {
             self.take_offers(cx, place, &report.offers);
-        } else if let Some(loss) = self.find_loss(&report).filter(|_| !cx.has_bug(Bug::TrustAnOldEtcd)) {
-            self.loss =
-                Some(format!("{} has seen it confirm {loss}", self.board.view.members[place as usize].profile.name));
-            self.resignation = Some("a node knows more than etcd had when this one took over".into());
         }
         self.take_troubles(cx, place, &report);
         report.copies.into_iter().for_each(|copy| self.take_copy(cx, place, copy, is_first));
@@ -113,8 +112,24 @@ impl Leader {
         }
     }
 
-    /// What a node's mirror has and this leader has not. Mirrors hold only what was committed, so etcd has lost it,
-    /// unless this leader has been replaced.
+    /// Says whether a node can take part. It cannot if its mirror has more than this leader, since mirrors hold only
+    /// what was committed. Either a recovery has lost that, or etcd has, or this leader has been replaced.
+    fn accept_mirror(&mut self, cx: &mut Context, from: &Address, report: &Report) -> bool {
+        if self.is_recovering() || cx.has_bug(Bug::TrustAnOldEtcd) {
+            return true;
+        }
+        let Some(loss) = self.find_loss(report) else { return true };
+        if report.recoveries < cx.recoveries() {
+            cx.log(format!("{from} has a disk from before the recovery, with {loss}"));
+            cx.send(from, Message::Superseded(report.ticket));
+        } else {
+            self.loss = Some(format!("{from} has seen it confirm {loss}"));
+            self.resignation = Some("a node knows more than etcd had when this one took over".into());
+        }
+        false
+    }
+
+    /// What a node's mirror has and this leader has not.
     fn find_loss(&self, report: &Report) -> Option<String> {
         let ours = |id| self.jobs.get(id).map(|job| job.draft.version()).unwrap_or_default();
         match report.ledgers.iter().find(|(id, theirs)| theirs.adds_to(&ours(id))) {
@@ -212,7 +227,7 @@ impl Leader {
             let Some(peer) = self.peers.up.get_mut(&place) else { continue };
             let view = (self.phase == Phase::Leading).then(|| peer.view_news(cx, &mut self.board, &mut room)).flatten();
             let address = &self.board.view.members[place as usize].profile.address;
-            peer.send_news(cx, address, &self.jobs, view, &self.needy, (self.committer.confirmed_serial, &self.users));
+            peer.send_news(cx, address, &self.jobs, view, &self.needy, (&self.committer, &self.users));
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::message::{LogRequest, Message, News, Role};
 use crate::mirror::Mirror;
 use crate::storage::{Event, Key, PROBE_FILE};
 use crate::worker::SPILL_PREFIX;
-use crate::{Address, BlobId, DiskOp, DiskReply, JobId, Refusal, Request, StoreReply, Users};
+use crate::{Address, BlobId, DiskOp, DiskReply, JobId, Output, Refusal, Request, StoreReply, Users};
 
 const REQUESTS_MAX: usize = 4096;
 
@@ -31,6 +31,10 @@ impl Node {
             (Message::OfferUsers(_), None) => {}
             (Message::Welcome(join, ticket), _) => self.follower.welcome(cx, world, holder, join, ticket),
             (Message::Expired(ticket), _) => self.follower.expired(ticket),
+            (Message::Superseded(ticket), _) => {
+                let identity = cx.identity.clone().filter(|_| self.follower.has_ticket(ticket));
+                cx.outputs.extend(identity.map(Output::Superseded));
+            }
             (Message::News(news), _) => self.take_news(&news),
             (Message::Parcel(ticket, delta), _) if self.follower.has_ticket(ticket) => {
                 world.mirror.apply(storage, &delta);
@@ -85,13 +89,17 @@ impl Node {
     fn take_news(&mut self, news: &News) {
         let Node { cx, world, storage, worker, holder, .. } = self;
         let Some(mut touched) = self.follower.take(cx, world, holder, news) else { return };
+        if !news.is_recovering {
+            world.mirror.note_recoveries(storage, cx.recoveries());
+        }
         for delta in &news.ledgers {
             world.mirror.apply(storage, delta);
             touched.insert(delta.job);
         }
         self.election.note_serial(news.serial);
         world.mirror.has_checked_users |= self.follower.is_current && world.mirror.users.version >= news.users_version;
-        if news.users_version < world.mirror.users.version
+        if news.is_recovering
+            && news.users_version < world.mirror.users.version
             && let Some(leader) = self.follower.leader()
         {
             cx.send(leader, Message::OfferUsers(world.mirror.users.clone()));
@@ -172,7 +180,10 @@ impl Node {
                 Event::Durable(Key::Users(version), table) => {
                     world.mirror.merge_users(storage, Users { version, table })
                 }
-                Event::Lost(Key::Users(_)) => {}
+                Event::Durable(Key::Recoveries(count), _) => {
+                    world.mirror.recoveries = world.mirror.recoveries.max(count)
+                }
+                Event::Lost(Key::Users(_) | Key::Recoveries(_)) => {}
                 Event::Read(id, values) => holder.was_read(cx, world, storage, id, values),
             }
         }

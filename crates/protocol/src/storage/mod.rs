@@ -36,6 +36,8 @@ pub enum Key {
     },
     /// A version of the users.
     Users(u64),
+    /// An empty value, which says that the mirror was part of the cluster after so many recoveries.
+    Recoveries(u32),
 }
 
 /// A later form of a round's entry takes the place of an earlier one, once it is durable.

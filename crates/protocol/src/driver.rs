@@ -152,11 +152,7 @@ impl MemoryStore {
     /// Does an operation.
     pub fn apply(&mut self, op: StoreOp) -> StoreReply {
         match op {
-            StoreOp::ReadIf { key, expect, .. } if self.0.get(&key) != Some(&expect) => StoreReply::Swapped(false),
-            StoreOp::Read(prefix) | StoreOp::ReadIf { prefix, .. } => {
-                let found = self.0.range(prefix.clone()..).take_while(|(key, _)| key.starts_with(&prefix));
-                StoreReply::Values(found.map(|(key, value)| (key.clone(), value.clone())).collect())
-            }
+            StoreOp::Read(_) | StoreOp::ReadIf { .. } => self.read(op),
             StoreOp::Swap { key, expect, .. } if self.0.get(&key) != expect.as_ref() => StoreReply::Swapped(false),
             StoreOp::Swap { put, delete, .. } => {
                 for prefix in delete {
@@ -166,5 +162,16 @@ impl MemoryStore {
                 StoreReply::Swapped(true)
             }
         }
+    }
+
+    /// Does an operation that only reads. A swap fails.
+    pub fn read(&self, op: StoreOp) -> StoreReply {
+        let prefix = match op {
+            StoreOp::Read(prefix) => prefix,
+            StoreOp::ReadIf { key, expect, prefix } if self.0.get(&key) == Some(&expect) => prefix,
+            StoreOp::ReadIf { .. } | StoreOp::Swap { .. } => return StoreReply::Swapped(false),
+        };
+        let found = self.0.range(prefix.clone()..).take_while(|(key, _)| key.starts_with(&prefix));
+        StoreReply::Values(found.map(|(key, value)| (key.clone(), value.clone())).collect())
     }
 }

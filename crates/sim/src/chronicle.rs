@@ -14,7 +14,7 @@ const RECOVERIES: [(&str, &str); 9] = [
     ("every copy of", "shards are taken for lost"),
     ("is damaged at byte", "a damaged record is found"),
     ("the disk takes writes again", "a disk recovers"),
-    ("restoring the store", "the store is restored from a witness"),
+    ("from a survivor", "a job is restored from a survivor"),
     ("rewinding", "a job is rewound"),
     ("gives way to job", "a job is paused for one of a higher priority"),
     ("before it in line", "a job that waits holds back another"),

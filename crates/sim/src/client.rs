@@ -1,7 +1,7 @@
 //! What clients ask, and what they ask next. They take any node each time, and repeat whatever was not answered.
 
 use seamline_model::{Needs, Round, TileId};
-use seamline_protocol::{BlobId, Cursor, JobId, JobState, Outline, Refusal, Reply, Request, Submission};
+use seamline_protocol::{BlobId, Cursor, JobId, JobState, Outline, Refusal, Reply, Request, Submission, Users};
 
 use crate::dice::Dice;
 use crate::referee::Known;
@@ -48,6 +48,8 @@ impl Client {
                 Request::Watch(id, Cursor { round: dice.among(0..=known.round.into()) as Round, ..Cursor::default() })
             }
             6 | 7 => Request::Fetch(id),
+            8 if dice.percent(30) => Request::SetUsers(users(known.users_version + 1)),
+            8 if dice.percent(30) => Request::Users,
             _ => Request::Status(id),
         };
         Client { job: number, request, role: Role::Visitor }
@@ -93,6 +95,13 @@ impl Client {
             (Request::Outputs(..), Some(Reply::Refused(Refusal::Superseded(_)))) => Some(Request::Fetch(id)),
             // Where an input has changed, outputs that were lost cannot be made again.
             (Request::Outputs(..), Some(Reply::Refused(_))) if job.source.has_changed() => None,
+            // A recovery may have lost the round, or the whole job.
+            (Request::Outputs(..), Some(Reply::Refused(_))) if known.was_recovered => Some(Request::Fetch(id)),
+            (Request::Watch(..), Some(Reply::Refused(_)))
+                if known.was_recovered && known.shards.is_none() && !known.forgetting =>
+            {
+                Some(upload_or_submit(job, 0))
+            }
             (_, None | Some(Reply::Refused(Refusal::Unavailable(_)))) => again,
             (Request::PutBlob(_), _) => Some(upload_or_submit(job, known.blobs)),
             (Request::Submit(_), Some(Reply::Status(_))) => Some(Request::Watch(id, Cursor::default())),
@@ -104,6 +113,11 @@ impl Client {
             _ => None,
         }
     }
+}
+
+/// The users of some version.
+pub fn users(version: u64) -> Users {
+    Users { version, table: "u".repeat(version.min(40) as usize).into() }
 }
 
 fn upload_or_submit(job: &Job, uploaded: usize) -> Request {

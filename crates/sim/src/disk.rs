@@ -19,6 +19,10 @@ pub struct Disk {
     originals: Vec<(String, File)>,
     /// What is wrong with the disk for now.
     pub ailment: Option<Ailment>,
+    /// The identity, which the driver keeps beside the folder.
+    pub identity: Option<seamline_protocol::ClusterIdentity>,
+    /// The data of the node's member of etcd, likewise.
+    pub member: Option<crate::etcd::Data>,
 }
 
 /// Trouble that passes and, by itself, loses nothing that was synced.

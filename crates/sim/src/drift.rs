@@ -1,5 +1,5 @@
-//! A long cut that opens a host at a time. It tempts a leader to confirm what only its own side knows, and leaves
-//! witnesses behind that know of rounds and cancels which the other side's new store does not.
+//! A long cut that opens a host at a time. It tempts a leader to confirm what only its own side knows, and moves the
+//! voters of etcd while it does.
 
 use seamline_protocol::Request;
 
@@ -21,7 +21,7 @@ pub enum Drift {
         host: usize,
         is_wiped: bool,
     },
-    /// The leaders die as the cut heals, so that their successor hears the witnesses of both sides at once.
+    /// The leaders die as the cut heals, so that their successor hears the nodes of both sides at once.
     Behead,
 }
 
@@ -52,8 +52,6 @@ impl World {
         let length = self.dice.among(20 * SECOND..=40 * SECOND);
         let mut hosts: Vec<usize> =
             (0..self.cluster.hosts.len()).filter(|&it| !self.cluster.hosts[it].leads()).collect();
-        let keeper = self.cluster.store.keeper.as_ref().map(|keeper| keeper.site);
-        hosts.retain(|&host| Some(host) != keeper || self.dice.percent(10));
         let first = (self.cluster.hosts.len() - 1) / 2;
         for turn in 0..first + 1 + self.dice.below(2) {
             let Some(at) = self.dice.pick(0..hosts.len()) else { break };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use clap::ValueEnum;
-use seamline_protocol::{MemoryStore, Mode};
+use seamline_protocol::{EtcdHealth, MemoryStore, Mode};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::cluster::{Deed, STORE};
@@ -11,7 +11,7 @@ use crate::disk::{Ailment, Disk};
 use crate::host::Host;
 use crate::network::Weather;
 use crate::referee::Violation;
-use crate::scenario::{HOSTS_MAX, Peril};
+use crate::scenario::{EtcdKind, HOSTS_MAX};
 use crate::store::Health;
 use crate::world::{Alarm, World};
 
@@ -53,11 +53,11 @@ pub enum Fault {
     FoulWeather,
     /// A clock jumps, forwards or back.
     ClockJump,
-    /// The store is down, or slow and loses replies.
+    /// Etcd is down, or it is slow, loses replies and serves stale reads.
     SickStore,
-    /// The store comes back empty.
+    /// The user's etcd comes back empty.
     LostStore,
-    /// The store comes back as it once was.
+    /// The user's etcd is put back as it once was, under a running leader.
     OldStore,
     /// A new node joins.
     Join,
@@ -69,6 +69,8 @@ pub enum Fault {
     Unreadable,
     /// A job's input changes.
     ChangedInput,
+    /// An impatient operator recovers a cluster whose etcd does not serve, without the nodes that do not answer.
+    Recover,
 }
 
 /// What is done some time after a fault, or when the storm ends.
@@ -150,6 +152,7 @@ impl World {
                 true
             }
             Fault::Join | Fault::Leave => false,
+            Fault::Recover => self.recover(),
             Fault::ChangedInput => self.change_input(),
         };
         if struck {
@@ -165,7 +168,7 @@ impl World {
             Remedy::Start(host) => return cluster.start(host),
             Remedy::MendDisk(host) => cluster.hosts[host].disk.ailment = None,
             Remedy::MendMount(host) => cluster.hosts[host].mount.set_broken(false),
-            Remedy::MendStore => cluster.store.health = Health::Sound,
+            Remedy::MendStore => (cluster.store.health, cluster.store.stale) = (Health::Sound, None),
             Remedy::MendLinks => cluster.network.heal(),
             Remedy::MendWeather => cluster.network.weather = Weather::FAIR,
         }
@@ -202,6 +205,20 @@ impl World {
         Ok(())
     }
 
+    /// May cut the power everywhere, in the middle of a change of etcd's membership.
+    pub(crate) fn cut_power_in_a_change(&mut self) -> Result<(), Violation> {
+        let is_truce = !self.storming || self.cluster.now() < self.plots.truce_until;
+        if !is_truce && self.scenario.faults.contains(&Fault::Blackout) && self.dice.percent(10) {
+            self.cluster.tell(format_args!("FAULT in a change of membership"));
+            self.cluster.chronicle.reach("fault: a power cut in a change of membership");
+            let length = self.dice.scale(10 * MILLI..=5 * SECOND);
+            self.black_out(0, length)?;
+            let host = self.victim();
+            self.damage(Fault::OldDisk, host, length)?;
+        }
+        Ok(())
+    }
+
     /// The leader often, since most can go wrong there.
     fn victim(&mut self) -> usize {
         let hosts = &self.cluster.hosts;
@@ -212,7 +229,7 @@ impl World {
     /// Scraps the nodes that say that they have left. What they held gets no credit: they were to hand it over.
     pub(crate) fn see_off(&mut self) -> Result<(), Violation> {
         for number in 0..self.cluster.hosts.len() {
-            let is_needed = self.cluster.store.keeper.as_ref().is_some_and(|keeper| keeper.names(number));
+            let is_needed = self.voters().contains(&number) || self.is_recovering();
             if !is_needed && self.cluster.hosts[number].process.as_ref().is_some_and(|it| it.node.has_left()) {
                 self.cluster.kill(number);
                 self.copies.end_life(&mut self.cluster.hosts, number);
@@ -247,14 +264,11 @@ impl World {
         self.cluster.tell(format_args!("n{host} is down"));
         self.weigh(host, node)?;
         self.copies.end_life(&mut self.cluster.hosts, host);
-        if self.scenario.config.mode == Mode::Alone {
-            self.cluster.store.content = MemoryStore::default();
-        }
         Ok(self.mend_after(length, Remedy::Start(host)))
     }
 
     /// Cuts the power of all machines but a few. They come back one by one.
-    fn black_out(&mut self, spared: usize, length: Micros) -> Result<bool, Violation> {
+    pub(crate) fn black_out(&mut self, spared: usize, length: Micros) -> Result<bool, Violation> {
         let spared: BTreeSet<_> = (0..spared).map(|_| self.victim()).collect();
         for host in (0..self.cluster.hosts.len()).filter(|host| !spared.contains(host)) {
             let length = length + self.dice.scale(0..=10 * SECOND);
@@ -263,9 +277,9 @@ impl World {
         Ok(true)
     }
 
-    /// Destroys some of what a disk had synced, unless that goes beyond the scenario's [`Peril`].
+    /// Destroys some of what a disk had synced, unless that goes beyond what is promised.
     pub(crate) fn damage(&mut self, fault: Fault, host: usize, length: Micros) -> Result<bool, Violation> {
-        let (hosts, config) = (&self.cluster.hosts, &self.scenario.config);
+        let hosts = &self.cluster.hosts;
         let (host, old) = match (fault, self.plots.old_disk.take_if(|_| fault == Fault::OldDisk)) {
             (Fault::OldDisk, None) => {
                 self.plots.old_disk = Some((host, hosts[host].disk.clone()));
@@ -273,23 +287,64 @@ impl World {
             }
             (_, old) => old.unwrap_or((host, Disk::default())),
         };
-        let damaged = self.copies.damaged().iter().filter(|&machine| machine != hosts[host].machine()).count();
-        if (self.scenario.peril == Peril::Store && damaged >= config.replicas() - config.quorum())
-            || (fault == Fault::Scrap && !self.can_spare(host))
-        {
+        if !self.may_forget(fault, host, &old) || (fault == Fault::Scrap && !self.can_spare(host)) {
             return Ok(false);
         }
-
-        self.copies.condemn(hosts, host);
         if fault == Fault::Corrupt {
+            self.copies.condemn(hosts, host);
             let Host { disk, process, .. } = &mut self.cluster.hosts[host];
             let Some(how) = disk.corrupt(&mut self.dice) else { return Ok(false) };
             if process.is_none() {
                 disk.forget_originals();
             }
             self.cluster.tell(format_args!("n{host} {how}"));
+            if self.is_recovering() {
+                self.expect_what_survivors_hold();
+            }
             return Ok(self.dice.percent(50) || self.kill(host, length)?);
         }
+        self.replace_disk(fault, host, old, length)?;
+        Ok(true)
+    }
+
+    /// The hosts of the voters of the cluster's own etcd.
+    fn voters(&self) -> Vec<usize> {
+        let (Some(members), Some(identity)) = (&self.cluster.store.members, &self.cluster.identity) else {
+            return Vec::new();
+        };
+        members.voters(identity.nonce).into_iter().map(|(host, _)| host).collect()
+    }
+
+    /// Any number of voters may lose their disks. But while one is on an old disk, it is the only one that has forgotten.
+    fn may_forget(&self, fault: Fault, host: usize, old: &Disk) -> bool {
+        let (Some(members), Some(identity)) = (&self.cluster.store.members, &self.cluster.identity) else {
+            return true;
+        };
+        let hosts = &self.cluster.hosts;
+        let is_old = |other: usize| hosts[other].disk.member.as_ref().is_some_and(|data| data.is_old);
+        if fault == Fault::Corrupt {
+            return true;
+        }
+        if (0..hosts.len()).any(|other| other != host && is_old(other)) {
+            return false;
+        }
+        let mut memberships = members.memberships(hosts, identity.nonce);
+        memberships.extend(old.member.iter().flat_map(|data| data.memberships()));
+        let is_the_only_one = |voters| members.forgetful(hosts, voters).iter().all(|&other| other == host);
+        let current = members.memberships(hosts, identity.nonce);
+        old.member.is_none()
+            || (current.iter().all(is_the_only_one) && memberships.iter().all(|voters| voters.len() > 1))
+    }
+
+    /// Stops a node, which comes back after a while on another disk.
+    pub(crate) fn replace_disk(
+        &mut self,
+        fault: Fault,
+        host: usize,
+        old: Disk,
+        length: Micros,
+    ) -> Result<(), Violation> {
+        self.copies.condemn(&self.cluster.hosts, host);
         self.kill(host, length)?;
         self.cluster.tell(format_args!("n{host} loses its disk"));
         let host = &mut self.cluster.hosts[host];
@@ -297,8 +352,12 @@ impl World {
         host.disk.ailment = None;
         host.disk.forget_originals();
         host.disk.cut_power(&mut self.dice);
+        host.disk.member.iter_mut().for_each(|data| data.is_old = true);
         host.retired |= fault == Fault::Scrap;
-        Ok(true)
+        if self.is_recovering() {
+            self.expect_what_survivors_hold();
+        }
+        Ok(())
     }
 
     fn harm_network(&mut self, fault: Fault, host: usize, length: Micros) -> bool {
@@ -330,21 +389,43 @@ impl World {
     }
 
     fn harm_store(&mut self, fault: Fault, length: Micros) -> bool {
-        let store = &mut self.cluster.store;
-        match (fault, self.plots.old_store.take()) {
-            (Fault::SickStore, old) => {
-                (store.health, self.plots.old_store) = (self.dice.one_of(&[Health::Down, Health::Flaky]), old);
-            }
-            _ if self.scenario.peril != Peril::Store => return false,
-            (Fault::OldStore, None) => {
-                self.plots.old_store = Some(store.content.clone());
-                return false;
-            }
-            (Fault::OldStore, Some(old)) => (store.health, store.content) = (Health::Down, old),
-            _ => (store.health, store.content) = (Health::Down, MemoryStore::default()),
+        if fault == Fault::SickStore {
+            let health = self.dice.one_of(&[Health::Down, Health::Flaky]);
+            self.cluster.store.health = health;
+            self.cluster.store.stale = self.cluster.committed().cloned().filter(|_| health == Health::Flaky);
+            self.cluster.tell(format_args!("etcd is {health:?}"));
+            return self.mend_after(length, Remedy::MendStore);
         }
-        self.cluster.tell(format_args!("the store is {:?} after {fault:?}", self.cluster.store.health));
-        self.mend_after(length, Remedy::MendStore)
+        if self.scenario.etcd != EtcdKind::Fallible || self.cluster.identity.is_none() {
+            return false;
+        }
+        if fault == Fault::OldStore {
+            return self.put_etcd_back();
+        }
+        self.cluster.store.content = MemoryStore::default();
+        self.operator.etcd_was_harmed = true;
+        true
+    }
+
+    /// Copies never vote, so only a node that remembers better and is heard in time can notice an old etcd. The leader
+    /// is such a node, and gets a moment in which to do it.
+    fn put_etcd_back(&mut self) -> bool {
+        let Some(old) = self.plots.old_store.take() else {
+            self.plots.old_store = Some(self.cluster.store.content.clone());
+            return false;
+        };
+        let now = self.cluster.now();
+        let is_in_office = |host: &Host| host.leads() && host.is_awake(now) && !host.leaving;
+        let is_steady = self.cluster.etcd_health() == EtcdHealth::Serving && now < self.cluster.last_commit.1 + SECOND;
+        if !is_steady || !is_in_office(&self.cluster.hosts[self.cluster.last_commit.0]) || self.plots.ambush.is_some() {
+            return false;
+        }
+        self.apply(Remedy::MendLinks);
+        self.apply(Remedy::MendStore);
+        self.cluster.store.content = old;
+        self.operator.etcd_was_harmed = true;
+        self.plots.truce_until = self.plots.truce_until.max(now + 10 * SECOND);
+        true
     }
 
     fn harm_host(&mut self, fault: Fault, number: usize, length: Micros) -> bool {

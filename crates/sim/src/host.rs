@@ -4,10 +4,11 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_protocol::{Config, Epoch, Input, Node};
+use seamline_protocol::{Config, Input, Node};
 
 use crate::agenda::{Micros, SECOND};
 use crate::disk::Disk;
+use crate::etcd::Running;
 use crate::input::Mount;
 
 /// What a clock that was never moved shows when a run begins: some time in 2027.
@@ -46,8 +47,6 @@ pub struct Host {
     pub process: Option<Process>,
     /// When the node last went down.
     pub down_since: Micros,
-    /// Whether it counts towards the majority that backs a fenced store: from the start, or since it reached the store.
-    pub enrolled: bool,
     /// Whether its node has been asked to leave.
     pub leaving: bool,
     /// Whether it has left for good.
@@ -99,8 +98,8 @@ pub struct Process {
     pub disk_free_at: Micros,
     /// Tasks under way.
     pub tasks: u32,
-    /// As of which roster it has said that it has caught up.
-    pub caught_up: Option<Epoch>,
+    /// Its member of etcd, if that runs.
+    pub member: Option<Running>,
     /// Clients' requests that it has not answered.
     pub tickets: BTreeSet<u64>,
 }
@@ -117,7 +116,6 @@ impl Host {
             clock_skew: 0,
             process: None,
             down_since: 0,
-            enrolled: false,
             leaving: false,
             retired: false,
             load,
@@ -127,6 +125,11 @@ impl Host {
     /// What its clock shows.
     pub fn clock(&self, now: Micros) -> Duration {
         Duration::from_micros((EPOCH + now).saturating_add_signed(self.clock_skew))
+    }
+
+    /// Whether its node is up, and not frozen.
+    pub fn is_awake(&self, now: Micros) -> bool {
+        self.process.as_ref().is_some_and(|process| process.awake_since <= now)
     }
 
     /// Its failure domain.
@@ -167,7 +170,7 @@ impl Process {
             stolen: 0,
             disk_free_at: now,
             tasks: 0,
-            caught_up: None,
+            member: None,
             tickets: BTreeSet::new(),
         }
     }

@@ -1,6 +1,6 @@
 //! Drives the real state machines of [`seamline_protocol`] from a seed, with faults, and checks the promises.
 //!
-//! One thread plays all machines, their disks, the network, the store and the clients, in simulated time. A seed
+//! One thread plays all machines, their disks, the network, etcd, the operator and the clients, in simulated time. A seed
 //! decides everything, so seed and commit replay any failure:
 //!
 //! ```text
@@ -19,13 +19,14 @@ mod copies;
 mod dice;
 mod disk;
 mod drift;
+mod etcd;
 mod faults;
 mod gist;
 mod heap;
 mod host;
 mod input;
-mod keeper;
 mod network;
+mod operator;
 mod real;
 mod referee;
 mod run;
@@ -42,5 +43,5 @@ pub use cluster::Tamper;
 pub use faults::Fault;
 pub use referee::{Promise, Violation};
 pub use run::{Passed, run};
-pub use scenario::{CROWDED_SEEDS, LEARNING_SEEDS, MIXED_SEEDS, ROSTER_SEEDS};
+pub use scenario::{CROWDED_SEEDS, LEARNING_SEEDS, MIXED_SEEDS, VOTER_SEEDS};
 pub use sweep::Sweep;

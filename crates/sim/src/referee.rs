@@ -2,9 +2,9 @@
 //!
 //! 1. Every report, ending and output equals that of [`Lockstep`](seamline_model::Lockstep), byte for byte.
 //! 2. No round is shown before a majority of machines have each shard of it on disk, and they keep it. What a client
-//!    was told, no later answer takes back.
+//!    was told, no later answer takes back, but after a [recovery](crate::operator), and then not without saying so.
 //! 3. Reports come in order and without a gap, and no bound is under any score.
-//! 4. A job that has had too few machines for 30 seconds is not said to be running.
+//! 4. A job that has had too few machines, or no etcd, for 30 seconds is not said to be running.
 //! 5. A job that is too large is refused, for want of memory, and never exists.
 
 use std::fmt;
@@ -82,6 +82,12 @@ pub struct Known {
     pub cancelling: bool,
     /// Whether anyone has asked to forget it.
     pub forgetting: bool,
+    /// The latest version of the users that its clients were shown.
+    pub users_version: u64,
+    /// Whether the cluster has been recovered.
+    pub was_recovered: bool,
+    /// The latest round that was shown before that.
+    pub round_before_recovery: Round,
 }
 
 /// One answer, with all that bears on it.
@@ -132,6 +138,13 @@ impl Referee<'_> {
                 require!(BlobId::of(blob) == *id, SameBits, "blob {id} came back changed");
             }
             (Request::Forget(_), Reply::Forgotten) => {}
+            (Request::Users | Request::SetUsers(_), Reply::Users(users)) => {
+                let asked = if let Request::SetUsers(set) = request { set.version } else { 0 };
+                let least = self.before.users_version.max(asked);
+                require!(users.version >= least, Durability, "version {} of the users, after {least}", users.version);
+                require!(*users == crate::client::users(users.version), SameBits, "the users are {users:?}");
+                self.known.users_version = self.known.users_version.max(users.version);
+            }
             _ => return Err(Violation { promise: Promise::Contract, how: format!("{request:?} got {reply:?}") }),
         }
         Ok(())
@@ -195,6 +208,8 @@ impl Referee<'_> {
 
         if current && status.confirmed {
             require!(round >= self.before.round, Durability, "round {round} after round {}", self.before.round);
+            let is_earlier = round < self.before.round_before_recovery;
+            require!(!is_earlier || status.recovered_at.is_some(), Durability, "a recovery lost rounds in silence");
             require!(self.before.ending.is_none() || state.has_ended(), Durability, "an ended job is {state:?}");
         }
         let known = &mut *self.known;
@@ -228,7 +243,9 @@ impl Referee<'_> {
         let status = &update.status;
         require!(!status.state.has_ended() || status.saved_round <= last, Order, "the end came before round {last}");
         self.status(status, false)?;
-        self.known.round = self.known.round.max(last);
+        if !update.reports.is_empty() {
+            self.known.round = self.known.round.max(last);
+        }
         Ok(())
     }
 

@@ -11,6 +11,7 @@ use crate::cluster::Tamper;
 use crate::copies::present;
 use crate::faults::Remedy;
 use crate::referee::{Known, Promise, Violation, require};
+use crate::store::pairs;
 use crate::world::{IDLE_MEMORY_BYTES, World};
 
 /// How long jobs may stand still in the calm, and how long repairs and clean-up may take.
@@ -183,7 +184,8 @@ impl World {
             let files: Vec<_> = host.disk.lengths().collect();
             require!(host.disk.used() <= IDLE_DISK_BYTES + blobs, Thrift, "n{number} keeps {files:?} without a job");
         }
-        let keys = self.cluster.store.lengths();
+        let pairs = self.cluster.committed().map(pairs).unwrap_or_default();
+        let keys: Vec<(String, usize)> = pairs.into_iter().map(|(key, value)| (key, value.len())).collect();
         let bytes: usize = keys.iter().map(|(key, length)| key.len() + length).sum();
         require!(bytes as u64 <= IDLE_DISK_BYTES, Thrift, "the store keeps {keys:?} without a job");
         Ok(())

@@ -34,8 +34,8 @@ pub const MIXED_SEEDS: u64 = 2_000_000_000;
 /// Seeds from this one on have a cramped cluster, and more jobs than it has room for, of several users and priorities.
 pub const CROWDED_SEEDS: u64 = 4_000_000_000;
 
-/// Those from this one on have a store that the nodes replace themselves, and cuts that open a host at a time.
-pub const ROSTER_SEEDS: u64 = 8_000_000_000;
+/// Those from this one on always have an etcd that the nodes run themselves, and cuts that open a host at a time.
+pub const VOTER_SEEDS: u64 = 8_000_000_000;
 
 /// One run.
 pub struct Scenario {
@@ -53,19 +53,21 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// How often power is cut at the moment when half of a job's tiles have taken a new directive.
     pub halfway_percent: u64,
-    /// What may be lost for good.
-    pub peril: Peril,
-    /// Whether the store has a [`Keeper`](crate::keeper::Keeper).
-    pub has_roster: bool,
+    /// Where its etcd comes from.
+    pub etcd: EtcdKind,
+    /// Whether cuts open a host at a time.
+    pub has_drift: bool,
 }
 
-/// A job is known to the store and to its replicas. Either may be lost; nothing is promised of losing both.
+/// Where a cluster's etcd comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Peril {
-    /// Any number of disks.
-    Disks,
-    /// The store, any number of times, and the disks of a minority of one shard's replicas.
-    Store,
+pub enum EtcdKind {
+    /// The user's own, which keeps its data however many nodes lose theirs. Nothing may ever be taken back.
+    Reliable,
+    /// The user's own, which may be emptied or put back from a copy.
+    Fallible,
+    /// [Members](crate::etcd) on the nodes' disks.
+    Ours,
 }
 
 /// A job, and what its clients will do to it.
@@ -93,15 +95,15 @@ pub struct Job {
 impl Scenario {
     /// Draws the scenario of a seed.
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
-        let has_roster = seed >= ROSTER_SEEDS;
+        let has_drift = seed >= VOTER_SEEDS;
         let mode = match dice.below(20) {
-            _ if has_roster => Mode::Cluster { replicas: 3 },
+            _ if has_drift => Mode::Cluster { replicas: 3 },
             0 => Mode::Scratch,
             1 => Mode::Alone,
             2 => Mode::Cluster { replicas: dice.one_of(&[1, 2, 5]) },
             _ => Mode::Cluster { replicas: 3 },
         };
-        let is_crowded = (CROWDED_SEEDS..ROSTER_SEEDS).contains(&seed);
+        let is_crowded = (CROWDED_SEEDS..VOTER_SEEDS).contains(&seed);
         let cramped = dice.percent(10) || is_crowded;
         let profile = Profile {
             name: String::new(),
@@ -119,33 +121,34 @@ impl Scenario {
             ..Config::new(profile, mode, 0)
         };
         let hosts = if let Mode::Cluster { replicas } = mode { replicas as usize + dice.below(5) } else { 1 };
-        let hosts = if has_roster { hosts + dice.below(4) } else { hosts };
-        let storm = dice.scale(if has_roster { 50 } else { 4 } * SECOND..=120 * SECOND);
+        let hosts = if has_drift { hosts + dice.below(4) } else { hosts };
+        let storm = dice.scale(if has_drift { 50 } else { 4 } * SECOND..=120 * SECOND);
         let jobs = dice.one_of(if is_crowded { &[3, 4, 6, 8, 10] } else { &[1, 1, 1, 2, 3] });
         let jobs = (0..jobs).map(|number| Job::draw(seed, dice, number, &config, hosts, storm)).collect();
         let share = dice.one_of(&[15, 30, 60]);
         // A cramped cluster that shrinks for good may rightly pause for good.
         let is_fair = |&fault: &Fault| match fault {
             Fault::Leave | Fault::Scrap if cramped => false,
-            // No roster outlasts losing its majority for good, or a witness that forgets unawares while all others
-            // who know are beyond a cut.
-            Fault::Scrap | Fault::OldDisk | Fault::Corrupt if has_roster => false,
             _ => fault.can_strike(mode),
         };
         let faults = Fault::all().filter(is_fair).filter(|_| dice.percent(share)).collect();
-        let (gap, peril) = (storm / dice.scale(2..=60), dice.one_of(&[Peril::Disks, Peril::Disks, Peril::Store]));
-        let peril = if has_roster { Peril::Store } else { peril };
+        let gap = storm / dice.scale(2..=60);
+        let etcd = match dice.one_of(&[EtcdKind::Reliable, EtcdKind::Ours, EtcdKind::Fallible]) {
+            _ if has_drift => EtcdKind::Ours,
+            _ if !matches!(mode, Mode::Cluster { .. }) => EtcdKind::Reliable,
+            kind => kind,
+        };
         let halfway_percent = if (MIXED_SEEDS..CROWDED_SEEDS).contains(&seed) && Fault::PowerCut.can_strike(mode) {
             dice.one_of(&[0, 0, 10, 40])
         } else {
             0
         };
-        Scenario { config, hosts, jobs, storm, gap, faults, halfway_percent, peril, has_roster }
+        Scenario { config, hosts, jobs, storm, gap, faults, halfway_percent, etcd, has_drift }
     }
 
     /// The longest time between two visitors. What is taken back after a cut is soon made again, and few would see it.
     pub fn visitor_gap(&self) -> Micros {
-        if self.has_roster { 400 * MILLI } else { self.storm / 20 }
+        if self.has_drift { 400 * MILLI } else { self.storm / 20 }
     }
 
     /// Draws the host with this number. Once there are enough machines, some hosts share one.
@@ -173,10 +176,10 @@ impl Scenario {
 
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Scenario { config: Config { mode, replay_rounds, segment_bytes, .. }, hosts, faults, peril, .. } = self;
+        let Scenario { config: Config { mode, replay_rounds, segment_bytes, .. }, hosts, faults, etcd, .. } = self;
         let storm = Duration::from_micros(self.storm);
         write!(f, "{mode:?} on {hosts} hosts, replay {replay_rounds}, segments of {segment_bytes}; ")?;
-        write!(f, "{storm:.1?} of {faults:?}, with {peril:?} in peril")
+        write!(f, "{storm:.1?} of {faults:?}, with {etcd:?} etcd")
     }
 }
 
@@ -185,7 +188,7 @@ fn program(seed: u64, dice: &mut Dice, heavy: bool) -> (&'static str, Arc<dyn Pr
     match seed {
         ..LEARNING_SEEDS if !heavy && dice.percent(15) => ("labeling", Arc::new(real::labeling(dice))),
         ..LEARNING_SEEDS => ("toy", Arc::new(Toy::draw(dice, heavy))),
-        ROSTER_SEEDS.. => ("toy", Arc::new(Toy::draw(dice, heavy))),
+        VOTER_SEEDS.. => ("toy", Arc::new(Toy::draw(dice, heavy))),
         CROWDED_SEEDS.. => ("contender", Arc::new(Toy::draw_contender(dice))),
         MIXED_SEEDS.. if !heavy && dice.percent(50) => real::other(dice),
         _ => ("learning toy", Arc::new(Toy::draw_learning(dice, heavy))),

@@ -1,10 +1,11 @@
-//! The store as etcd may present it: linearizable while it lives, but slow, mute or gone at times.
+//! Etcd as a node finds it: its swaps are linearizable, but it is slow, mute or gone at times, and reads may be stale.
 
+use bytes::Bytes;
 use seamline_protocol::{MemoryStore, StoreOp, StoreReply};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::dice::Dice;
-use crate::keeper::Keeper;
+use crate::etcd::Registry;
 
 /// How long a node's client waits before it says that the store is unavailable.
 const PATIENCE: Micros = 3 * SECOND;
@@ -16,15 +17,16 @@ const BYTES_MAX: usize = 1 << 20;
 /// The store.
 #[derive(Default)]
 pub struct Store {
-    /// Its content. A fault may empty it, or put an old copy in its place.
+    /// The content of the user's own etcd. A fault may empty it, or put an old copy in its place.
     pub content: MemoryStore,
+    /// The members, if the nodes run them. Then the content is in their logs.
+    pub members: Option<Registry>,
     /// Whether it answers.
     pub health: Health,
-    /// Whether it answers only while most hosts are up, as the one that nodes keep themselves does. No other store
-    /// can be replaced safely: a few nodes that never heard of a job could not tell its loss from a new cluster.
-    pub fenced: bool,
-    /// Who replaces it, if the nodes do, on whichever side of a cut has most of the roster.
-    pub keeper: Option<Keeper>,
+    /// An earlier content, from which some reads are served.
+    pub stale: Option<MemoryStore>,
+    /// A planted bug: see [`Etcd::skips_cold_start`](crate::etcd::Etcd::skips_cold_start).
+    pub skips_cold_start: bool,
     /// Operations asked of it so far.
     pub operations: u64,
     /// Bytes that it was asked to write so far.
@@ -52,11 +54,6 @@ pub struct Fate {
 }
 
 impl Store {
-    /// How often it has been replaced by its keeper.
-    pub fn generation(&self) -> u64 {
-        self.keeper.as_ref().map_or(0, |keeper| keeper.generation)
-    }
-
     /// Decides the fate of an operation of a node that the store may not hear, or that may not hear the store.
     pub fn fate(&self, heard: bool, hears: bool, dice: &mut Dice) -> Fate {
         let usual = dice.among(2 * MILLI..=5 * MILLI);
@@ -91,10 +88,16 @@ impl Store {
             None => Ok(()),
         }
     }
+}
 
-    /// Every key and the length of its value.
-    pub fn lengths(&mut self) -> Vec<(String, usize)> {
-        let StoreReply::Values(values) = self.content.apply(StoreOp::Read(String::new())) else { unreachable!() };
-        values.into_iter().map(|(key, value)| (key, value.len())).collect()
-    }
+/// Every key and its value.
+pub fn pairs(content: &MemoryStore) -> Vec<(String, Bytes)> {
+    let StoreReply::Values(values) = content.read(StoreOp::Read(String::new())) else { unreachable!("a read") };
+    values
+}
+
+/// The value of one key.
+pub fn value_of(content: &MemoryStore, wanted: &str) -> Option<Bytes> {
+    let StoreReply::Values(values) = content.read(StoreOp::Read(wanted.into())) else { unreachable!("a read") };
+    values.into_iter().find(|(key, _)| key == wanted).map(|(_, value)| value)
 }

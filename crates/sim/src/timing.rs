@@ -247,6 +247,7 @@ impl Trial {
         };
         cluster.sources.insert(submission.spec.clone(), source);
         (0..self.nodes).for_each(|number| cluster.join(self.host(&mut dice, number)));
+        cluster.create();
         cluster.alarm(WARM_UP, Alarm::Submit);
         cluster.alarm(WARM_UP, Alarm::Second);
         if self.freezes {
@@ -303,7 +304,7 @@ impl Course<'_> {
         loop {
             match self.cluster.advance() {
                 Notice::Alarm(alarm) => self.ring(alarm)?,
-                Notice::Did(..) => {}
+                Notice::Did(..) | Notice::Superseded(_) | Notice::LostACommit(_) => {}
                 Notice::Breach(how) => return Err(Violation { promise: Promise::Contract, how }),
                 Notice::Hangup(_) => return Ok(Reply::Refused(Refusal::Unavailable(String::new()))),
                 Notice::Reply(_, reply) => return Ok(*reply),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_protocol::{JobState, Mode, Node, Refusal, Reply, Request};
+use seamline_protocol::{EtcdHealth, JobState, Mode, Node, Refusal, Reply, Request};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::Detail;
@@ -11,11 +11,12 @@ use crate::cluster::{Cluster, Deed, Notice, Tamper};
 use crate::copies::Copies;
 use crate::dice::Dice;
 use crate::drift::Drift;
+use crate::etcd::{ROUND_EVERY, Registry};
 use crate::faults::{Plots, Remedy};
 use crate::host::Host;
-use crate::keeper::{GREET_EVERY, Keeper};
+use crate::operator::Operator;
 use crate::referee::{Known, Promise, Referee, Violation, require};
-use crate::scenario::{Peril, Scenario};
+use crate::scenario::{EtcdKind, Scenario};
 
 /// How long a job may take to say that it has too few machines.
 const PAUSE_WITHIN: Micros = 30 * SECOND;
@@ -42,6 +43,7 @@ pub struct World {
     pub dice: Dice,
     pub copies: Copies,
     pub plots: Plots,
+    pub operator: Operator,
     /// For each job.
     pub known: Vec<Known>,
     /// The owners that have not finished.
@@ -60,7 +62,9 @@ pub enum Alarm {
     Remedy(Remedy),
     /// This host loses power.
     Ambush(usize),
-    /// The store's keeper looks around.
+    /// The operator creates the cluster.
+    Creation,
+    /// The nodes look after their own etcd.
     Greetings,
     Drift(Drift),
     Visitor,
@@ -92,21 +96,27 @@ impl World {
             cluster.sources.insert(job.submission.spec.clone(), job.source.clone());
         }
         (0..scenario.hosts).for_each(|number| cluster.join(scenario.host(&mut dice, number)));
-        cluster.hosts.iter_mut().for_each(|host| host.enrolled = true);
-        cluster.store.fenced = scenario.peril == Peril::Store;
+        match scenario.etcd {
+            _ if !matches!(scenario.config.mode, Mode::Cluster { .. }) => {}
+            EtcdKind::Ours => {
+                cluster.store.members = Some(Registry::default());
+                cluster.create();
+                cluster.alarm(0, Alarm::Greetings);
+            }
+            EtcdKind::Reliable | EtcdKind::Fallible => cluster.alarm(dice.scale(0..=SECOND), Alarm::Creation),
+        }
         cluster.alarm(SECOND, Alarm::Inspection);
         cluster.alarm(dice.among(0..=2 * scenario.gap), Alarm::Fault);
         cluster.alarm(0, Alarm::Visitor);
-        if scenario.has_roster {
-            cluster.store.keeper = Some(Keeper::new());
-            cluster.alarm(0, Alarm::Greetings);
+        if scenario.has_drift {
             cluster.alarm(dice.among(5 * SECOND..=25 * SECOND), Alarm::Drift(Drift::Begin));
         }
 
         let known = vec![Known::default(); scenario.jobs.len()];
-        let (copies, plots, questions) = Default::default();
+        let (copies, plots, operator, questions) = Default::default();
         let (owners, storming, tickets) = (0, true, 0);
-        let mut world = World { scenario, cluster, dice, copies, plots, known, owners, storming, questions, tickets };
+        let mut world =
+            World { scenario, cluster, dice, copies, plots, operator, known, owners, storming, questions, tickets };
         for number in 0..world.known.len() {
             let job = &world.scenario.jobs[number];
             world.employ(job.start, Client::owner(number, job));
@@ -137,6 +147,13 @@ impl World {
                     self.questions.remove(&ticket);
                 }
                 Notice::Did(host, deed) => self.watch(host, deed)?,
+                Notice::Superseded(host) => self.replace_superseded(host)?,
+                Notice::LostACommit(host) => {
+                    return Err(Violation {
+                        promise: Promise::Durability,
+                        how: format!("n{host} leads etcd, and lacks a commit"),
+                    });
+                }
                 Notice::Breach(how) => return Err(Violation { promise: Promise::Contract, how }),
             }
         }
@@ -174,9 +191,10 @@ impl World {
                 self.cut_power(host, length)?;
             }
             Alarm::Greetings => {
-                self.cluster.keep_store();
-                self.cluster.alarm(GREET_EVERY, Alarm::Greetings);
+                self.cluster.tend_etcd();
+                self.cluster.alarm(ROUND_EVERY, Alarm::Greetings);
             }
+            Alarm::Creation => self.cluster.create(),
             Alarm::Drift(stage) if self.storming => self.drift(stage)?,
             Alarm::Visitor if self.storming => {
                 let number = self.dice.below(self.known.len());
@@ -202,6 +220,7 @@ impl World {
             let waited = self.awake_for(*host, *asked);
             require!(waited <= ANSWER_WITHIN, Contract, "n{host} never answers {:?}", client.request);
         }
+        self.operate()?;
         self.see_off()
     }
 
@@ -211,15 +230,18 @@ impl World {
         process.map_or(0, |process| self.cluster.now().saturating_sub(since.max(process.awake_since)))
     }
 
-    /// Whether a node has been awake, and too few machines have been up, since 30 seconds before a request. Where
-    /// machines take turns, a node cannot know at once that one has gone.
+    /// Whether a node has been awake, and too few machines have been up or etcd has not served, since 30 seconds
+    /// before a request. Where machines take turns, a node cannot know at once that one has gone.
     fn must_pause(&self, host: usize, asked: Micros) -> bool {
         let Some(since) = asked.checked_sub(PAUSE_WITHIN) else { return false };
         let seems_up = |host: &&Host| host.process.is_some() || host.down_since + NOTICE_WITHIN > asked;
         let machines: BTreeSet<_> = self.cluster.hosts.iter().filter(seems_up).map(Host::machine).collect();
-        machines.len() < self.scenario.config.replicas()
-            && self.cluster.last_enough <= since
-            && self.awake_for(host, since) == self.cluster.now() - since
+        let has_too_few = machines.len() < self.scenario.config.replicas() && self.cluster.last_enough <= since;
+        let has_no_etcd =
+            self.operator.last_served + SECOND <= since && self.cluster.etcd_health() != EtcdHealth::Serving;
+        let has_no_quorum =
+            self.operator.last_quorum + SECOND <= since && self.operator.last_quorum + 2 * SECOND < self.cluster.now();
+        (has_too_few || has_no_etcd || has_no_quorum) && self.awake_for(host, since) == self.cluster.now() - since
     }
 
     fn watch(&mut self, host: usize, deed: Deed) -> Result<(), Violation> {
@@ -240,6 +262,7 @@ impl World {
                 (0..self.known.len()).try_for_each(|job| self.check_durable(job))?;
             }
             Deed::Halfway => self.cut_power_halfway(host)?,
+            Deed::Reconfigured => self.cut_power_in_a_change()?,
             Deed::Sent | Deed::Proposed | Deed::Answered => {}
         }
         Ok(())
@@ -273,6 +296,13 @@ impl World {
         self.questions.insert(self.tickets, question);
     }
 
+    /// A recovery excuses the requests that are out as much as those to come.
+    pub fn lower_open_questions(&mut self) {
+        for question in self.questions.values_mut() {
+            question.before = self.known[question.client.job].clone();
+        }
+    }
+
     fn give_up(&mut self, ticket: u64) {
         if let Some(question) = self.questions.get_mut(&ticket)
             && std::mem::take(&mut question.awaited)
@@ -290,8 +320,24 @@ impl World {
         }
         let must_pause = self.must_pause(host, asked);
         let (blobs_lost, shown) = (self.blobs_lost(), self.known[client.job].round);
+        let is_bygone = self.is_recovering() || self.cluster.hosts[host].disk.identity != self.cluster.identity;
         let (job, known) = (&self.scenario.jobs[client.job], &mut self.known[client.job]);
-        Referee { job, before: &before, known, must_pause, blobs_lost }.judge(&client.request, reply)?;
+        if is_bygone && known.was_recovered {
+            // What a node says of the cluster as it was must be true, but binds nobody.
+            let mut aside = Known {
+                round: 0,
+                ending: None,
+                shards: None,
+                users_version: 0,
+                round_before_recovery: 0,
+                ..known.clone()
+            };
+            Referee { job, before: &aside.clone(), known: &mut aside, must_pause, blobs_lost }
+                .judge(&client.request, reply)?;
+            known.blobs = aside.blobs;
+        } else {
+            Referee { job, before: &before, known, must_pause, blobs_lost }.judge(&client.request, reply)?;
+        }
         if self.known[client.job].round > shown {
             self.check_durable(client.job)?;
         }
@@ -328,6 +374,8 @@ impl World {
                 JobState::Done(_) if self.storming => "a job ends in the storm",
                 _ => return,
             },
+            Reply::Status(status) if status.recovered_at.is_some() => "a status tells of a recovery",
+            Reply::Users(users) if users.version > 1 => "the users are changed",
             Reply::Status(status) if !status.confirmed => "a node answers without the store",
             Reply::Best(best) if ["grid ", "graph "].iter().any(|kind| best.status.title.starts_with(kind)) => {
                 return self.cluster.chronicle.reach(format!("the result of {} is fetched", best.status.title));

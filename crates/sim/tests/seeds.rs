@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use seamline_protocol::Bug;
 use seamline_sim::{
-    CROWDED_SEEDS, Detail, Fault, LEARNING_SEEDS, MIXED_SEEDS, Promise, ROSTER_SEEDS, Sweep, Tamper, Violation, run,
+    CROWDED_SEEDS, Detail, Fault, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep, Tamper, VOTER_SEEDS, Violation, run,
 };
 
 const SEEDS: u64 = 2_000;
@@ -89,7 +89,7 @@ fn so_do_learning_marginals_and_region_graphs() {
 
 #[test]
 fn a_store_that_is_founded_beyond_a_cut_takes_nothing_back() {
-    let sweep = Sweep::of(ROSTER_SEEDS..ROSTER_SEEDS + 300, 10, None);
+    let sweep = Sweep::of(VOTER_SEEDS..VOTER_SEEDS + 300, 10, None);
     println!("{sweep}");
     assert!(sweep.failures.is_empty(), "some seeds failed: see above");
     for path in
@@ -151,15 +151,15 @@ fn using_a_stale_multiplier_is_caught() {
 
 #[test]
 fn confirming_on_the_small_side_is_caught() {
-    is_caught(Bug::IgnoreTheRoster, Promise::Durability, ROSTER_SEEDS);
+    is_caught(Bug::IgnoreTheRoster, Promise::Durability, VOTER_SEEDS);
 }
 
 #[test]
 fn trusting_a_blank_node_is_caught() {
-    is_caught(Bug::TrustABlankNode, Promise::Durability, ROSTER_SEEDS);
+    is_caught(Bug::TrustABlankNode, Promise::Durability, VOTER_SEEDS);
 }
 
 #[test]
 fn an_old_stores_ruling_that_wins_is_caught() {
-    is_caught(Bug::UnsignedRulings, Promise::Durability, ROSTER_SEEDS);
+    is_caught(Bug::UnsignedRulings, Promise::Durability, VOTER_SEEDS);
 }

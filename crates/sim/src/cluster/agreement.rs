@@ -1,36 +1,126 @@
-//! What becomes of a node's operations on the store, and of a store that the nodes keep themselves.
+//! What a driver does about etcd and the cluster's identity: creating, joining, recovering, and each operation.
 
-use seamline_protocol::{Input, MemoryStore, StoreOp, StoreReply};
+use seamline_protocol::{ClusterIdentity, EtcdHealth, Input, Meeting, MemoryStore, SEAT_KEY, StoreOp, StoreReply};
 
 use super::{Cluster, Deed, Event, Local, Notice, STORE};
 use crate::agenda::MILLI;
 use crate::chronicle::Detail;
-use crate::keeper::{self, Scene};
-use crate::store::Health;
+use crate::etcd::{Etcd, Happening};
+use crate::store::{Health, pairs, value_of};
 
 impl<A> Cluster<A> {
-    /// Lets the store's keeper, if it has one, look around and act.
-    pub fn keep_store(&mut self) {
-        let scene = Scene { now: self.now(), hosts: &self.hosts, network: &self.network };
-        let Some(keeper) = &mut self.store.keeper else { return };
-        let Some(event) = keeper.greet(&scene) else { return };
-        let roster = keeper.roster(&self.hosts);
-        self.tell(format_args!("the store: {event:?}, {roster:?}"));
-        self.chronicle.reach(format!("the store's keeper: {event:?}"));
-        if event == keeper::Event::Founded {
-            self.store.content = MemoryStore::default();
-            let processes = self.hosts.iter_mut().filter_map(|host| host.process.as_mut());
-            processes.for_each(|process| process.caught_up = process.caught_up.map(|_| 0));
+    /// The operator's `cluster create`. The nodes that are up are its seeds.
+    pub fn create(&mut self) {
+        let identity = ClusterIdentity::new(self.dice.among(1..=u64::MAX));
+        let seeds: Vec<usize> = (0..self.hosts.len()).filter(|&host| self.hosts[host].process.is_some()).collect();
+        self.tell(format_args!("the cluster is created"));
+        self.found(identity, &seeds);
+    }
+
+    /// The operator's `cluster recover`, on the hosts that have answered.
+    pub fn recover(&mut self, survivors: &[usize]) {
+        let addresses = survivors.iter().map(|&host| self.hosts[host].config.profile.address.clone()).collect();
+        let random = self.dice.among(1..=u64::MAX);
+        let identity = self.identity.as_ref().expect("the cluster was created").successor(random, addresses);
+        self.tell(format_args!("RECOVER on {survivors:?}"));
+        self.found(identity, survivors);
+    }
+
+    fn found(&mut self, identity: ClusterIdentity, founders: &[usize]) {
+        self.identity = Some(identity.clone());
+        self.store.stale = None;
+        if self.store.members.is_none() {
+            // The nodes find the identity in the user's etcd by themselves.
+            let replaces = value_of(&self.store.content, SEAT_KEY);
+            self.store.content.apply(identity.founding(replaces));
+            return;
+        }
+        for &host in founders {
+            self.meet(host, &identity);
+        }
+        let mut content = MemoryStore::default();
+        content.apply(identity.founding(None));
+        if let Some(mut etcd) = self.etcd() {
+            etcd.bootstrap(identity.nonce, founders, content);
         }
     }
 
-    fn store_is_backed(&self, host: usize) -> bool {
-        if let Some(keeper) = &self.store.keeper {
-            return keeper.is_leased(host, self.now());
+    /// A node learns of an identity, from etcd or from another node.
+    pub(super) fn meet(&mut self, host: usize, other: &ClusterIdentity) {
+        let (disk, address) = (&self.hosts[host].disk, &self.hosts[host].config.profile.address);
+        match ClusterIdentity::meet(disk.identity.as_ref(), other, address) {
+            Meeting::Same | Meeting::Ignore => {}
+            Meeting::Stop => self.notices.push_back(Notice::Superseded(host)),
+            Meeting::Adopt => {
+                self.tell(format_args!("n{host} adopts the identity {other}"));
+                self.process(host).member = None;
+                self.hosts[host].disk.identity = Some(other.clone());
+                if let Some(data) = self.hosts[host].disk.member.take() {
+                    self.give(host, Input::Salvaged(pairs(data.content())));
+                }
+                self.give(host, Input::Identity(other.clone()));
+            }
         }
-        let roster = || self.hosts.iter().filter(|host| host.enrolled && !host.retired);
-        let (up, all) = (roster().filter(|host| host.process.is_some()).count(), roster().count());
-        !self.store.fenced || up * 2 > all || all == 0
+    }
+
+    /// The members of the cluster's own etcd, if it has one.
+    fn etcd(&mut self) -> Option<Etcd<'_>> {
+        Some(Etcd {
+            now: self.agenda.now(),
+            hosts: &mut self.hosts,
+            network: &self.network,
+            registry: self.store.members.as_mut()?,
+            dice: &mut self.dice,
+            skips_cold_start: self.store.skips_cold_start,
+        })
+    }
+
+    /// Lets each node greet another, and look after its member of the cluster's own etcd.
+    pub fn tend_etcd(&mut self) {
+        for host in 0..self.hosts.len() {
+            let other = self.dice.below(self.hosts.len());
+            if let Some(identity) = self.hosts[other].disk.identity.clone().filter(|_| self.can_call(host, other)) {
+                self.meet(host, &identity);
+            }
+        }
+        for happening in self.etcd().map(|mut etcd| etcd.round()).unwrap_or_default() {
+            self.tell(format_args!("etcd: {happening:?}"));
+            match happening {
+                Happening::ColdStart(host) if self.hosts[host].disk.member.as_ref().is_some_and(|data| data.is_old) => {
+                    self.chronicle.reach("a voter starts on an old disk")
+                }
+                Happening::ColdStart(_) => self.chronicle.reach("a cold start"),
+                Happening::Elected(_host) => {}
+                Happening::Proposed(host, _change) => self.notices.push_back(Notice::Did(host, Deed::Reconfigured)),
+                Happening::LostACommit(host) => self.notices.push_back(Notice::LostACommit(host)),
+            }
+        }
+    }
+
+    /// Whether two nodes are awake, and hear each other.
+    pub fn can_call(&self, a: usize, b: usize) -> bool {
+        let is_awake = |host: usize| self.hosts[host].is_awake(self.now());
+        is_awake(a) && is_awake(b) && self.network.carries(a, b) && self.network.carries(b, a)
+    }
+
+    /// What the etcd of the latest identity has committed.
+    pub fn committed(&self) -> Option<&MemoryStore> {
+        match &self.store.members {
+            Some(members) => members.content(self.identity.as_ref()?.nonce),
+            None => Some(&self.store.content),
+        }
+    }
+
+    /// What that says of the cluster, whether or not it can be reached.
+    pub fn etcd_health(&self) -> EtcdHealth {
+        EtcdHealth::of(self.committed().and_then(|content| value_of(content, SEAT_KEY)).as_deref())
+    }
+
+    /// Whether some node of the latest identity could reach its etcd, but for the weather.
+    pub fn has_quorum(&mut self) -> bool {
+        let current: Vec<usize> =
+            (0..self.hosts.len()).filter(|&it| self.hosts[it].disk.identity == self.identity).collect();
+        self.etcd().is_none_or(|etcd| current.into_iter().any(|host| etcd.leader_for(host).is_some()))
     }
 
     pub(super) fn use_store(&mut self, host: usize, number: u64, op: StoreOp) {
@@ -41,22 +131,19 @@ impl<A> Cluster<A> {
             self.notices.push_back(Notice::Did(host, Deed::Proposed));
         }
         let (now, life) = (self.now(), self.process(host).life);
-        let site = self.store.keeper.as_ref().map_or(STORE, |keeper| keeper.site);
-        let fate = self.store.fate(
-            self.store_is_backed(host) && self.network.carries(host, site),
-            self.network.carries(site, host),
-            &mut self.dice,
-        );
+        let is_ours = self.store.members.is_some();
+        let (heard, hears) = (self.network.carries(host, STORE), self.network.carries(STORE, host));
+        let fate = self.store.fate(heard || is_ours, hears || is_ours, &mut self.dice);
         if let Some(delay) = fate.error {
             self.schedule(host, now + delay, Local::Input(unavailable(number)));
         }
         if let Some(delay) = fate.effect {
-            let (waiting, generation) = (fate.error.is_none().then_some((life, number)), self.store.generation());
-            self.agenda.after(delay, Event::Effect { op, host, waiting, generation });
+            let waiting = fate.error.is_none().then_some((life, number));
+            self.agenda.after(delay, Event::Effect { op, host, waiting });
         }
     }
 
-    pub(super) fn take_effect(&mut self, op: StoreOp, host: usize, waiting: Option<(u64, u64)>, generation: u64) {
+    pub(super) fn take_effect(&mut self, op: StoreOp, host: usize, waiting: Option<(u64, u64)>) {
         if let StoreOp::Swap { put, delete, .. } = &op
             && self.chronicle.detail == Detail::Everything
         {
@@ -65,9 +152,10 @@ impl<A> Cluster<A> {
         }
         // A claim to the lead, or the leader's sign of life, changes one key.
         let commits = matches!(&op, StoreOp::Swap { put, .. } if put.len() > 1);
-        self.hosts[host].enrolled = true;
-        let is_there = self.store.health != Health::Down && self.store.generation() == generation;
-        let outcome = is_there.then(|| self.store.content.apply(op));
+        let outcome = if self.store.health == Health::Down { None } else { self.apply(host, op) };
+        if outcome == Some(StoreReply::Swapped(true)) {
+            self.last_commit = (host, self.now());
+        }
         match (&outcome, waiting) {
             _ if !commits => {}
             (Some(StoreReply::Swapped(true)), None) => self.chronicle.reach("a commit succeeds unheard"),
@@ -77,14 +165,23 @@ impl<A> Cluster<A> {
         if let Some((life, number)) = waiting {
             let input = outcome.map_or_else(|| unavailable(number), |reply| Input::Store(number, Ok(reply)));
             let delay = self.dice.scale(100..=MILLI);
-            let roster = self.store.keeper.as_ref().map(|keeper| Input::Roster(keeper.roster(&self.hosts)));
-            for input in roster.into_iter().chain([input]) {
-                self.agenda.after(delay, Event::Local { host, life, what: Local::Input(input) });
-            }
+            self.agenda.after(delay, Event::Local { host, life, what: Local::Input(input) });
+        }
+    }
+
+    fn apply(&mut self, host: usize, op: StoreOp) -> Option<StoreReply> {
+        let is_read = !matches!(op, StoreOp::Swap { .. });
+        if is_read && let Some(stale) = self.store.stale.as_ref().filter(|_| self.dice.percent(30)) {
+            self.chronicle.reach("a read is stale");
+            return Some(stale.read(op));
+        }
+        match self.etcd() {
+            Some(mut etcd) => etcd.apply(host, op),
+            None => Some(self.store.content.apply(op)),
         }
     }
 }
 
 fn unavailable(number: u64) -> Input {
-    Input::Store(number, Err("1 of the 3 machines that keep the store answers; it needs 2".into()))
+    Input::Store(number, Err("etcd has no quorum".into()))
 }

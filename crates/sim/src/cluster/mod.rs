@@ -12,7 +12,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use seamline_protocol::{Address, DiskOp, Finished, Input, Lane, Node, Output, Reply, Request, StoreOp};
+use seamline_protocol::{
+    Address, ClusterIdentity, DiskOp, Finished, Input, Lane, Node, Output, Reply, Request, StoreOp,
+};
 
 use crate::agenda::{Agenda, Micros};
 use crate::chronicle::{Chronicle, Detail};
@@ -36,6 +38,10 @@ pub struct Cluster<A> {
     pub network: Network,
     /// The store.
     pub store: Store,
+    /// The latest identity, once the cluster is created.
+    pub identity: Option<ClusterIdentity>,
+    /// The host whose swap last succeeded, and when.
+    pub last_commit: (usize, Micros),
     /// The program that each spec names.
     pub sources: BTreeMap<Bytes, Arc<Source>>,
     /// Trace and counts.
@@ -60,6 +66,10 @@ pub enum Notice<A> {
     Hangup(u64),
     /// A host has done something.
     Did(usize, Deed),
+    /// The cluster was recovered without this host, whose node has to stop.
+    Superseded(usize),
+    /// This host's member leads etcd, and lacks an entry that was committed.
+    LostACommit(usize),
     /// A node broke its contract with the driver.
     Breach(String),
 }
@@ -77,6 +87,8 @@ pub enum Deed {
     Deleted,
     /// It has asked the store for a change.
     Proposed,
+    /// Its member of etcd has proposed a change of membership.
+    Reconfigured,
     /// It has answered a client.
     Answered,
     /// With its last task, half of a job's tiles have used new weights.
@@ -96,7 +108,6 @@ enum Event<A> {
         op: StoreOp,
         host: usize,
         waiting: Option<(u64, u64)>,
-        generation: u64,
     },
     /// Something for one life of one host.
     Local {
@@ -125,6 +136,8 @@ impl<A> Cluster<A> {
             hosts: Vec::new(),
             network: Network::new(dice.fork()),
             store: Store::default(),
+            identity: None,
+            last_commit: (0, 0),
             sources: BTreeMap::new(),
             chronicle: Chronicle { detail, ..Chronicle::default() },
             tamper: None,
@@ -172,6 +185,9 @@ impl<A> Cluster<A> {
         self.tamper.iter().for_each(|tamper| tamper(&mut node));
         *process = Some(Process::new(node, life, now));
         self.tell(format_args!("n{host} starts"));
+        if let Some(identity) = self.hosts[host].disk.identity.clone() {
+            self.give(host, Input::Identity(identity));
+        }
         self.give(host, if self.hosts[host].leaving { Input::Leave } else { Input::Tick });
     }
 
@@ -228,7 +244,7 @@ impl<A> Cluster<A> {
             match self.agenda.take().expect("an alarm is always set") {
                 Event::Alarm(alarm) => return Notice::Alarm(alarm),
                 Event::Arrival { from, to, lane, packet } => self.receive(from, to, lane, packet),
-                Event::Effect { op, host, waiting, generation } => self.take_effect(op, host, waiting, generation),
+                Event::Effect { op, host, waiting } => self.take_effect(op, host, waiting),
                 Event::Local { host, life, what } => {
                     if self.hosts[host].process.as_ref().is_some_and(|process| process.life == life) {
                         self.happen(host, what);

@@ -52,7 +52,8 @@ impl<A> Cluster<A> {
                 self.schedule(host, time, Local::Disk(number, op));
             }
             Output::Store(number, op) => self.use_store(host, number, op),
-            Output::CaughtUp(epoch) => self.process(host).caught_up = epoch,
+            Output::Met(identity) => self.meet(host, &identity),
+            Output::Superseded(_) => self.notices.push_back(Notice::Superseded(host)),
             Output::Log(line) => {
                 self.chronicle.read_log(&line);
                 self.tell(format_args!("n{host}: {line}"));

@@ -1,0 +1,454 @@
+//! The etcd that a cluster runs for itself: Raft in outline, under the real [rules for voters](voters).
+//!
+//! A member's log is represented by the state at its end. A step of replication, or an election, happens in one instant
+//! among those who can reach each other. That leaves out Raft's own races, which are etcd's business. It keeps what the
+//! rules have to cope with: members that lag, entries that were never committed, and changes of membership that some
+//! have heard of and others have not.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use seamline_protocol::voters::{self, Candidate, Change, Health, Log, MemberId, Position, Report, VOTERS_MAX};
+use seamline_protocol::{MemoryStore, StoreOp, StoreReply};
+
+use crate::agenda::{MILLI, Micros, SECOND};
+use crate::dice::Dice;
+use crate::host::Host;
+use crate::network::Network;
+
+/// How often members exchange heartbeats, and nodes look after them.
+pub const ROUND_EVERY: Micros = 250 * MILLI;
+
+/// A member that has not heard a leader for so long has none.
+const ELECTION_TIMEOUT: Micros = SECOND;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Membership {
+    voters: BTreeSet<MemberId>,
+    learners: BTreeSet<MemberId>,
+}
+
+impl Membership {
+    fn has(&self, member: MemberId) -> bool {
+        self.voters.contains(&member) || self.learners.contains(&member)
+    }
+}
+
+/// An entry of the log, with all that the entries up to it have made.
+#[derive(Clone, Debug, Default)]
+struct Entry {
+    term: u64,
+    index: u64,
+    content: Rc<MemoryStore>,
+    membership: Membership,
+}
+
+/// What a member keeps on its node's disk.
+#[derive(Clone, Debug)]
+pub struct Data {
+    id: MemberId,
+    /// The nonce of the identity whose etcd it belongs to.
+    cluster: u64,
+    term: u64,
+    last: Entry,
+    /// The membership by which it counts votes: the latest that it knows to be committed.
+    applied: Membership,
+    /// A fault has put it back from a copy. Only faults look at this, to stay within what is promised.
+    pub is_old: bool,
+}
+
+impl Data {
+    /// What its log would make, were all of it committed.
+    pub fn content(&self) -> &MemoryStore {
+        &self.last.content
+    }
+
+    fn log(&self) -> Log {
+        let mut memberships = vec![self.applied.voters.clone(), self.last.membership.voters.clone()];
+        memberships.dedup();
+        let position = Position { term: self.term, last_term: self.last.term, last_index: self.last.index };
+        Log { member: self.id, position, memberships }
+    }
+
+    /// The voters of each membership that it may count by.
+    pub fn memberships(&self) -> Vec<BTreeSet<MemberId>> {
+        self.log().memberships
+    }
+}
+
+/// A member that runs.
+#[derive(Clone, Debug, Default)]
+pub struct Running {
+    leads: bool,
+    /// When it last heard a leader.
+    heard: Option<Micros>,
+    /// While it leads, since when each member's node has not answered.
+    silent_since: BTreeMap<MemberId, Micros>,
+}
+
+/// What is known of all members, from outside.
+#[derive(Default)]
+pub struct Registry {
+    /// The host of each member that there has been, by its number.
+    hosts: Vec<usize>,
+    /// The last entry that each identity's etcd has committed.
+    committed: BTreeMap<u64, Entry>,
+}
+
+/// Something that the members have done.
+#[derive(Clone, Debug)]
+pub enum Happening {
+    ColdStart(usize),
+    Elected(usize),
+    /// This host's member has proposed a change, which is not committed yet.
+    Proposed(usize, Change),
+    /// This host's member was elected without an entry that had been committed.
+    LostACommit(usize),
+}
+
+/// All members, at one moment.
+pub struct Etcd<'a> {
+    pub now: Micros,
+    pub hosts: &'a mut [Host],
+    pub network: &'a Network,
+    pub registry: &'a mut Registry,
+    pub dice: &'a mut Dice,
+    /// The planted bug: a member that has stopped simply starts again.
+    pub skips_cold_start: bool,
+}
+
+impl Registry {
+    /// What an identity's etcd has committed.
+    pub fn content(&self, cluster: u64) -> Option<&MemoryStore> {
+        self.committed.get(&cluster).map(|entry| &*entry.content)
+    }
+
+    /// The hosts of the voters that it has committed, each with its member's number.
+    pub fn voters(&self, cluster: u64) -> Vec<(usize, MemberId)> {
+        let voters = self.committed.get(&cluster).into_iter().flat_map(|entry| &entry.membership.voters);
+        voters.map(|&id| (self.hosts[id as usize], id)).collect()
+    }
+
+    /// The hosts of those of some voters whose data is gone, or is an old copy.
+    pub fn forgetful(&self, hosts: &[Host], voters: &BTreeSet<MemberId>) -> Vec<usize> {
+        let remembers = |id, host: &Host| host.disk.member.as_ref().is_some_and(|data| data.id == id && !data.is_old);
+        let forgetful = voters.iter().filter(|&&id| !remembers(id, &hosts[self.hosts[id as usize]]));
+        forgetful.map(|&id| self.hosts[id as usize]).collect()
+    }
+
+    /// The voters that are committed, and any others that a log which is no shorter would put in force.
+    pub fn memberships(&self, hosts: &[Host], cluster: u64) -> Vec<BTreeSet<MemberId>> {
+        let Some(committed) = self.committed.get(&cluster) else { return Vec::new() };
+        let logs = hosts.iter().filter_map(|host| host.disk.member.as_ref());
+        let current = logs.filter(|data| data.cluster == cluster && data.last.index >= committed.index);
+        current.flat_map(Data::memberships).chain([committed.membership.voters.clone()]).collect()
+    }
+
+    /// Whether the members on some hosts could elect a leader, by any membership that one of them knows.
+    pub fn could_elect(&self, hosts: &[Host], among: &[usize]) -> bool {
+        let logs: Vec<&Data> = among.iter().filter_map(|&host| hosts[host].disk.member.as_ref()).collect();
+        let is_majority = |voters: BTreeSet<MemberId>| {
+            2 * logs.iter().filter(|data| voters.contains(&data.id)).count() > voters.len()
+        };
+        logs.iter().flat_map(|data| data.memberships()).any(is_majority)
+    }
+
+    fn enrol(&mut self, host: usize) -> MemberId {
+        self.hosts.push(host);
+        self.hosts.len() as MemberId - 1
+    }
+}
+
+impl Etcd<'_> {
+    /// Starts a new etcd with some content, on one host of each of the first few machines among the `founders`.
+    pub fn bootstrap(&mut self, cluster: u64, founders: &[usize], content: MemoryStore) {
+        let mut machines = BTreeSet::new();
+        let first = founders.iter().copied().filter(|&host| machines.insert(self.hosts[host].machine().to_owned()));
+        let first: Vec<usize> = first.take(VOTERS_MAX).collect();
+        let ids: Vec<MemberId> = first.iter().map(|&host| self.registry.enrol(host)).collect();
+        let membership = Membership { voters: ids.iter().copied().collect(), learners: BTreeSet::new() };
+        let last = Entry { term: 1, index: 1, content: Rc::new(content), membership: membership.clone() };
+        for (host, id) in first.into_iter().zip(ids) {
+            self.start(
+                host,
+                Data { id, cluster, term: 1, last: last.clone(), applied: membership.clone(), is_old: false },
+            );
+        }
+        self.registry.committed.insert(cluster, last);
+    }
+
+    /// Does an operation for the node of a host. After `None` a swap may still take effect.
+    pub fn apply(&mut self, host: usize, op: StoreOp) -> Option<StoreReply> {
+        let leader = self.leader_for(host)?;
+        let mut content = self.data(leader).last.content.clone();
+        let is_swap = matches!(op, StoreOp::Swap { .. });
+        let reply = if is_swap { Rc::make_mut(&mut content).apply(op) } else { content.read(op) };
+        if is_swap {
+            self.append(leader).content = content;
+        }
+        self.replicate(leader, 70).then_some(reply)
+    }
+
+    /// The host of the leader that a node reaches through any member.
+    pub fn leader_for(&self, host: usize) -> Option<usize> {
+        let cluster = self.hosts[host].disk.identity.as_ref()?.nonce;
+        let members: Vec<usize> = self.running().filter(|&it| self.data(it).cluster == cluster).collect();
+        let is_reached = |leader| members.iter().any(|&via| self.is_linked(host, via) && self.is_linked(via, leader));
+        let leaders = members.iter().copied().filter(|&it| self.member(it).leads && is_reached(it));
+        leaders.max_by_key(|&it| self.data(it).term)
+    }
+
+    /// Lets every member, and the node that looks after it, take a turn.
+    pub fn round(&mut self) -> Vec<Happening> {
+        let mut happenings = Vec::new();
+        let first = self.dice.below(self.hosts.len());
+        for host in (first..self.hosts.len()).chain(0..first) {
+            let Some(process) = self.hosts[host].process.as_ref().filter(|_| self.is_awake(host)) else { continue };
+            match &process.member {
+                None if self.hosts[host].disk.member.is_some() => happenings.extend(self.cold_start(host)),
+                None => {}
+                Some(member) if member.leads => happenings.extend(self.lead(host)),
+                Some(_) if !self.has_leader(host) && self.dice.percent(50) => happenings.extend(self.campaign(host)),
+                Some(_) => {}
+            }
+        }
+        happenings
+    }
+
+    fn cold_start(&mut self, host: usize) -> Option<Happening> {
+        let own = self.data(host).clone();
+        let mut reports = Vec::new();
+        for other in self.fellows(host) {
+            let data = self.hosts[other].disk.member.as_ref();
+            match data {
+                Some(_) if self.has_leader(other) && !self.skips_cold_start => return None,
+                Some(data) if self.runs(other) => reports.push(Report::Running(data.log())),
+                Some(data) => reports.push(Report::Stopped(data.log())),
+                None => {}
+            }
+            let is_lost =
+                |&id: &MemberId| self.registry.hosts[id as usize] == other && data.is_none_or(|it| it.id < id);
+            reports.extend(own.memberships().into_iter().flatten().rfind(is_lost).map(Report::Lost));
+        }
+        if !self.skips_cold_start {
+            voters::cold_start(&own.log(), &reports).ok()?;
+        }
+        self.start(host, own);
+        Some(Happening::ColdStart(host))
+    }
+
+    /// Asks for votes. As with etcd's pre-vote, a member that would lose raises no term.
+    fn campaign(&mut self, host: usize) -> Option<Happening> {
+        let own = self.data(host).clone();
+        let peers: Vec<usize> = self.fellows(host).into_iter().filter(|&other| self.runs(other)).collect();
+        let term = peers.iter().map(|&other| self.data(other).term).fold(own.term, u64::max) + 1;
+        let grants = |&other: &usize| {
+            let data = self.data(other);
+            let is_behind = (data.last.term, data.last.index) <= (own.last.term, own.last.index);
+            own.applied.voters.contains(&data.id) && is_behind && (other == host || !self.has_leader(other))
+        };
+        let backers: Vec<usize> = peers.into_iter().chain([host]).filter(grants).collect();
+        if !backers.contains(&host) || 2 * backers.len() <= own.applied.voters.len() {
+            return None;
+        }
+        for backer in backers {
+            self.data_mut(backer).term = term;
+        }
+        let committed = &self.registry.committed[&own.cluster];
+        if (own.last.term, own.last.index) < (committed.term, committed.index) {
+            return Some(Happening::LostACommit(host));
+        }
+        *self.member_mut(host) = Running { leads: true, heard: Some(self.now), silent_since: BTreeMap::new() };
+        self.append(host);
+        self.replicate(host, 70);
+        Some(Happening::Elected(host))
+    }
+
+    /// A heartbeat, and then the next change of membership.
+    fn lead(&mut self, host: usize) -> Option<Happening> {
+        if !self.replicate(host, 90) {
+            return None;
+        }
+        let membership = self.data(host).applied.clone();
+        let mut fellows = self.fellows(host);
+        fellows.push(host);
+        for &other in &fellows {
+            if self.runs(other) && !membership.has(self.data(other).id) {
+                self.hosts[other].process.as_mut()?.member = None;
+            }
+        }
+        if !self.runs(host) {
+            return None;
+        }
+
+        let mut members = Vec::new();
+        for &id in membership.voters.iter().chain(&membership.learners) {
+            let at = self.registry.hosts[id as usize];
+            let health = self.health(host, id, fellows.contains(&at).then_some(at));
+            members.push(voters::Member {
+                id,
+                node: self.candidate(at),
+                is_learner: membership.learners.contains(&id),
+                health,
+            });
+        }
+        fellows.retain(|&other| !self.hosts[other].leaving);
+        let candidates: Vec<Candidate> = fellows.iter().map(|&other| self.candidate(other)).collect();
+        let change = voters::next_change(&members, &candidates)?;
+        match &change {
+            Change::AddLearner(node) => {
+                let joiner = fellows[candidates.iter().position(|candidate| candidate == node)?];
+                self.add_learner(host, joiner);
+            }
+            &Change::Remove(id) => {
+                let membership = &mut self.append(host).membership;
+                membership.voters.remove(&id);
+                membership.learners.remove(&id);
+                self.send(host, &self.followers(host), 40);
+            }
+            &Change::Promote(id) => {
+                let membership = &mut self.append(host).membership;
+                membership.learners.remove(&id);
+                membership.voters.insert(id);
+                self.send(host, &self.followers(host), 40);
+            }
+        }
+        Some(Happening::Proposed(host, change))
+    }
+
+    fn add_learner(&mut self, leader: usize, joiner: usize) {
+        let id = self.registry.enrol(joiner);
+        self.append(leader).membership.learners.insert(id);
+        if self.replicate(leader, 70) {
+            let cluster = self.data(leader).cluster;
+            self.start(
+                joiner,
+                Data { id, cluster, term: 0, last: Entry::default(), applied: Membership::default(), is_old: false },
+            );
+        }
+    }
+
+    /// How the node of the `leader` finds a member, given the member's host if that answers.
+    fn health(&mut self, leader: usize, id: MemberId, answering: Option<usize>) -> Health {
+        let now = self.now;
+        let silent_since = &mut self.member_mut(leader).silent_since;
+        let Some(host) = answering else {
+            return Health::Silent(std::time::Duration::from_micros(now - *silent_since.entry(id).or_insert(now)));
+        };
+        silent_since.remove(&id);
+        if !self.runs(host) || self.data(host).id != id {
+            Health::Stopped
+        } else if self.hosts[host].leaving {
+            Health::Leaving
+        } else if self.has_leader(host) {
+            Health::Serving
+        } else {
+            Health::Starting
+        }
+    }
+
+    /// Adds an entry to a leader's log, for the caller to fill.
+    fn append(&mut self, leader: usize) -> &mut Entry {
+        let data = self.data_mut(leader);
+        data.last.term = data.term;
+        data.last.index += 1;
+        &mut data.last
+    }
+
+    /// Commits a leader's log, or makes it step down. Beyond a majority, each follower keeps up only so often.
+    fn replicate(&mut self, leader: usize, percent: u64) -> bool {
+        let own = self.data(leader).clone();
+        let followers = self.followers(leader);
+        let is_outdated = followers.iter().any(|&other| self.data(other).term > own.term);
+        let mut voting: Vec<usize> =
+            followers.iter().copied().filter(|&other| own.applied.voters.contains(&self.data(other).id)).collect();
+        let needed = own.applied.voters.len() / 2 + 1 - usize::from(own.applied.voters.contains(&own.id));
+        if is_outdated || voting.len() < needed {
+            self.send(leader, &followers, percent);
+            *self.member_mut(leader) = Running::default();
+            return false;
+        }
+        while voting.len() > needed {
+            voting.swap_remove(self.dice.below(voting.len()));
+        }
+        self.send(leader, &voting, 100);
+        self.send(leader, &followers, percent);
+        self.member_mut(leader).heard = Some(self.now);
+        self.data_mut(leader).applied = own.last.membership.clone();
+        self.registry.committed.insert(own.cluster, own.last);
+        true
+    }
+
+    /// Gives a leader's log to some percent of these followers.
+    fn send(&mut self, leader: usize, followers: &[usize], percent: u64) {
+        let own = self.data(leader).clone();
+        for &follower in followers {
+            if self.data(follower).term <= own.term && self.dice.percent(percent) {
+                let data = self.data_mut(follower);
+                *data = Data { id: data.id, is_old: data.is_old, ..own.clone() };
+                *self.member_mut(follower) = Running { heard: Some(self.now), ..Running::default() };
+            }
+        }
+    }
+
+    fn start(&mut self, host: usize, data: Data) {
+        let Host { process: Some(process), disk, .. } = &mut self.hosts[host] else { return };
+        disk.member = Some(data);
+        process.member = Some(Running::default());
+    }
+
+    /// The other hosts that answer this one, and have its identity.
+    fn fellows(&self, host: usize) -> Vec<usize> {
+        let identity = &self.hosts[host].disk.identity;
+        let answers = |other: usize| self.is_awake(other) && self.is_linked(host, other);
+        (0..self.hosts.len())
+            .filter(|&it| it != host && answers(it) && self.hosts[it].disk.identity == *identity)
+            .collect()
+    }
+
+    fn followers(&self, leader: usize) -> Vec<usize> {
+        let membership = &self.data(leader).applied;
+        self.fellows(leader).into_iter().filter(|&it| self.runs(it) && membership.has(self.data(it).id)).collect()
+    }
+
+    fn running(&self) -> impl Iterator<Item = usize> {
+        (0..self.hosts.len()).filter(|&host| self.runs(host) && self.is_awake(host))
+    }
+
+    fn has_leader(&self, host: usize) -> bool {
+        self.runs(host) && self.member(host).heard.is_some_and(|heard| self.now < heard + ELECTION_TIMEOUT)
+    }
+
+    fn runs(&self, host: usize) -> bool {
+        self.hosts[host].process.as_ref().is_some_and(|process| process.member.is_some())
+    }
+
+    fn is_awake(&self, host: usize) -> bool {
+        self.hosts[host].is_awake(self.now)
+    }
+
+    fn is_linked(&self, a: usize, b: usize) -> bool {
+        self.network.carries(a, b) && self.network.carries(b, a)
+    }
+
+    fn candidate(&self, host: usize) -> Candidate {
+        let profile = &self.hosts[host].config.profile;
+        Candidate { address: profile.address.to_string(), machine: profile.machine.clone() }
+    }
+
+    fn data(&self, host: usize) -> &Data {
+        self.hosts[host].disk.member.as_ref().expect("the host has a member")
+    }
+
+    fn data_mut(&mut self, host: usize) -> &mut Data {
+        self.hosts[host].disk.member.as_mut().expect("the host has a member")
+    }
+
+    fn member(&self, host: usize) -> &Running {
+        self.hosts[host].process.as_ref().and_then(|process| process.member.as_ref()).expect("the member runs")
+    }
+
+    fn member_mut(&mut self, host: usize) -> &mut Running {
+        self.hosts[host].process.as_mut().and_then(|process| process.member.as_mut()).expect("the member runs")
+    }
+}

@@ -23,10 +23,12 @@ pub const SEAT_KEY: &str = "leader";
 
 const ADVICE: &str = "Restore its latest data, or run `seamline cluster recover`";
 
+const BEFORE_RECOVERY: &str = "it is from before the cluster's last recovery";
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Seat {
-    /// The nonce of the cluster's identity.
-    pub cluster: u64,
+    /// The cluster's identity, without its survivors.
+    pub cluster: ClusterIdentity,
     /// Counts the transactions of all leaders under this identity.
     pub serial: u64,
     /// Names one node's time as leader. It is random, and 0 before the first leader.
@@ -59,10 +61,13 @@ pub enum EtcdHealth {
 }
 
 impl EtcdHealth {
-    /// Reads the value of [`SEAT_KEY`], if there is one.
-    pub fn of(value: Option<&[u8]>) -> EtcdHealth {
+    /// Reads the value of [`SEAT_KEY`], if there is one, for a node whose disk has the identity `own`.
+    pub fn of(value: Option<&[u8]>, own: Option<&ClusterIdentity>) -> EtcdHealth {
         match value.and_then(decode::<Seat>) {
             None => EtcdHealth::Empty,
+            Some(seat) if own.is_some_and(|own| own.succeeds(&seat.cluster)) => {
+                EtcdHealth::Halted(BEFORE_RECOVERY.into())
+            }
             Some(Seat { halted: Some(evidence), .. }) => EtcdHealth::Halted(evidence),
             Some(Seat { recovering: true, .. }) => EtcdHealth::Recovering,
             Some(_) => EtcdHealth::Serving,
@@ -186,13 +191,15 @@ impl Election {
             }
             return None;
         };
-        if cx.identity.as_ref().is_none_or(|identity| identity.nonce != seat.cluster) {
-            self.trouble = Some(format!("etcd has the identity {:016x}, which is not this node's", seat.cluster));
-            self.send(cx, StoreOp::Read(IDENTITY_KEY.into()), Pending::ReadIdentity);
+        if let EtcdHealth::Halted(evidence) = EtcdHealth::of(Some(value), cx.identity.as_ref())
+            && cx.identity.as_ref().is_some_and(|own| !seat.cluster.succeeds(own))
+        {
+            self.trouble = Some(format!("etcd has gone backwards: {evidence}. {ADVICE}"));
             return None;
         }
-        if let Some(evidence) = &seat.halted {
-            self.trouble = Some(format!("etcd has gone backwards: {evidence}. {ADVICE}"));
+        if cx.identity.as_ref().is_none_or(|own| own.nonce != seat.cluster.nonce) {
+            self.trouble = Some(format!("etcd has the identity {}, which is not this node's", seat.cluster));
+            self.send(cx, StoreOp::Read(IDENTITY_KEY.into()), Pending::ReadIdentity);
             return None;
         }
         if let Some(evidence) = self.evidence_of_loss(&seat).filter(|_| !cx.has_bug(Bug::TrustAnOldEtcd)) {

@@ -15,7 +15,7 @@ use crate::{Address, StoreOp};
 pub const IDENTITY_KEY: &str = "cluster";
 
 /// Names one cluster, between two recoveries.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterIdentity {
     /// Drawn at random when the cluster was created. It outlasts recoveries.
     pub origin: u64,
@@ -51,12 +51,17 @@ impl ClusterIdentity {
         ClusterIdentity { origin: self.origin, recoveries: self.recoveries + 1, nonce: random, survivors }
     }
 
+    /// Whether this identity comes of a later recovery of the same cluster.
+    pub fn succeeds(&self, other: &ClusterIdentity) -> bool {
+        self.origin == other.origin && self.recoveries > other.recoveries
+    }
+
     /// What the node at `me`, whose disk has the identity `own` or is empty, does about `other`.
     pub fn meet(own: Option<&ClusterIdentity>, other: &ClusterIdentity, me: &Address) -> Meeting {
         let Some(own) = own else { return Meeting::Adopt };
         if own.nonce == other.nonce {
             Meeting::Same
-        } else if own.origin != other.origin || own.recoveries >= other.recoveries {
+        } else if !other.succeeds(own) {
             Meeting::Ignore
         } else if other.survivors.contains(me) {
             Meeting::Adopt
@@ -69,7 +74,8 @@ impl ClusterIdentity {
     ///
     /// Only `cluster create` and `cluster recover` apply it. No node ever writes to an empty etcd of its own accord.
     pub fn founding(&self, replaces: Option<Bytes>) -> StoreOp {
-        let seat = Seat { cluster: self.nonce, recovering: self.recoveries > 0, ..Seat::default() };
+        let cluster = ClusterIdentity { survivors: Vec::new(), ..self.clone() };
+        let seat = Seat { cluster, recovering: self.recoveries > 0, ..Seat::default() };
         let put = vec![(IDENTITY_KEY.into(), encode(self)), (SEAT_KEY.into(), encode(&seat))];
         StoreOp::Swap { key: SEAT_KEY.into(), expect: replaces, put, delete: Vec::new() }
     }

@@ -80,9 +80,9 @@ impl Mirror {
         }
     }
 
-    /// Whether every ledger is on disk.
-    pub fn is_saved(&self) -> bool {
-        self.unsaved.is_empty()
+    /// Whether all of it is on disk.
+    pub fn is_saved(&self, storage: &Storage) -> bool {
+        self.unsaved.is_empty() && (self.users.version == 0 || storage.is_durable(&Key::Users(self.users.version)))
     }
 
     /// How much of a ledger is on disk.

@@ -63,7 +63,8 @@ impl Data {
         &self.last.content
     }
 
-    fn log(&self) -> Log {
+    /// What its node reports of it.
+    pub fn log(&self) -> Log {
         let mut memberships = vec![self.applied.voters.clone(), self.last.membership.voters.clone()];
         memberships.dedup();
         let position = Position { term: self.term, last_term: self.last.term, last_index: self.last.index };
@@ -228,7 +229,8 @@ impl Etcd<'_> {
             }
             let is_lost =
                 |&id: &MemberId| self.registry.hosts[id as usize] == other && data.is_none_or(|it| it.id < id);
-            reports.extend(own.memberships().into_iter().flatten().rfind(is_lost).map(Report::Lost));
+            let listed = [&own.applied, &own.last.membership].map(|it| it.voters.iter().chain(&it.learners));
+            reports.extend(listed.into_iter().flatten().copied().filter(is_lost).max().map(Report::Lost));
         }
         if !self.skips_cold_start {
             voters::cold_start(&own.log(), &reports).ok()?;

@@ -454,7 +454,8 @@ impl World {
         let (source, saved) = (&self.scenario.jobs[number].source, self.known[number].round);
         match self.dice.below(10) {
             0 => source.change(),
-            1 | 2 if saved > 0 => source.alter_history(saved),
+            // Only the committed digests can show this, and a recovery may lose them.
+            1 | 2 if saved > 0 && self.scenario.etcd == EtcdKind::Reliable => source.alter_history(saved),
             _ => return false,
         }
         self.cluster.tell(format_args!("the input of job {} has changed", self.scenario.jobs[number].id()));

@@ -7,6 +7,7 @@ use seamline_protocol::voters::needed_for_cold_start;
 use seamline_protocol::{EtcdHealth, JobState, JobStatus, Mode, audit_mirror};
 
 use crate::agenda::{Micros, SECOND};
+use crate::etcd::Data;
 use crate::faults::Fault;
 use crate::referee::{Known, Violation, require};
 use crate::world::World;
@@ -18,9 +19,9 @@ const PATIENCE: Micros = 40 * SECOND;
 #[derive(Default)]
 pub struct Operator {
     /// When the cluster last had an etcd that it could use.
-    pub last_served: Micros,
-    /// When its etcd last had a quorum.
-    pub last_quorum: Micros,
+    pub last_usable: Micros,
+    /// The same, but not in the middle of a recovery.
+    last_served: Micros,
     /// A fault has emptied the user's etcd or put it back, since the last recovery.
     pub etcd_was_harmed: bool,
     /// When the last fault struck, or the last recovery began.
@@ -43,13 +44,7 @@ impl World {
             self.cluster.chronicle.reach("an etcd that has gone backwards is halted");
             require!(self.operator.etcd_was_harmed, Durability, "a sound etcd was halted: {evidence}");
         }
-        let is_alone = !matches!(self.scenario.config.mode, Mode::Cluster { .. });
-        if is_alone || self.cluster.has_quorum() {
-            self.operator.last_quorum = now;
-            if is_alone || health == EtcdHealth::Serving {
-                self.operator.last_served = now;
-            }
-        }
+        self.note_service();
         if now < self.operator.last_served.max(self.operator.last_turmoil) + PATIENCE {
             return Ok(());
         }
@@ -58,9 +53,23 @@ impl World {
             return Ok(());
         }
         let is_needed = self.operator.etcd_was_harmed || has_lost_a_survivor || self.has_lost_its_voters();
-        require!(is_needed, Progress, "etcd is not back by itself, though enough voters have their data");
+        let logs =
+            || self.cluster.hosts.iter().map(|host| host.disk.member.as_ref().map(Data::log)).collect::<Vec<_>>();
+        require!(is_needed, Progress, "etcd is not back by itself, though its members have {:?}", logs());
         require!(self.recover(), Progress, "the cluster cannot be recovered");
         Ok(())
+    }
+
+    /// Takes note if etcd serves.
+    pub(crate) fn note_service(&mut self) {
+        let is_alone = !matches!(self.scenario.config.mode, Mode::Cluster { .. });
+        let health = if self.cluster.has_quorum() { self.cluster.etcd_health() } else { EtcdHealth::Empty };
+        if is_alone || matches!(health, EtcdHealth::Serving | EtcdHealth::Recovering) {
+            self.operator.last_usable = self.cluster.now();
+        }
+        if is_alone || health == EtcdHealth::Serving {
+            self.operator.last_served = self.cluster.now();
+        }
     }
 
     /// Whether a cold start is not owed, since too many voters have forgotten or are gone.
@@ -69,7 +78,14 @@ impl World {
             return false;
         };
         let hosts = &self.cluster.hosts;
-        members.memberships(hosts, identity.nonce).iter().any(|voters| {
+        let mut memberships = members.memberships(hosts, identity.nonce);
+        if memberships.iter().any(|voters| !members.forgetful(hosts, voters).is_empty()) {
+            // Then a voter that lags may be needed, and it counts by the membership that it knows.
+            let logs =
+                members.voters(identity.nonce).into_iter().filter_map(|(host, _)| hosts[host].disk.member.as_ref());
+            memberships.extend(logs.filter(|data| !data.is_old).flat_map(Data::memberships));
+        }
+        memberships.iter().any(|voters| {
             let forgetful = members.forgetful(hosts, voters);
             let is_one_of_three = voters.len() == 3 && matches!(forgetful[..], [host] if !hosts[host].retired);
             voters.len() - forgetful.len() < needed_for_cold_start(voters.len()) && !is_one_of_three
@@ -85,7 +101,9 @@ impl World {
         let is_served = cluster.has_quorum() && cluster.etcd_health() == EtcdHealth::Serving;
         let all = 0..cluster.hosts.len();
         let Some(at) = self.dice.pick(all.clone().filter(|&host| cluster.can_call(host, host))) else { return false };
-        let belongs = |host: usize| [&None, &cluster.identity].contains(&&cluster.hosts[host].disk.identity);
+        let identities = cluster.hosts.iter().map(|host| &host.disk.identity);
+        let newest = identities.flatten().max_by_key(|identity| identity.recoveries);
+        let belongs = |host: usize| [None, newest].contains(&cluster.hosts[host].disk.identity.as_ref());
         let (survivors, absent): (Vec<usize>, Vec<usize>) =
             all.partition(|&it| cluster.can_call(at, it) && belongs(it));
         let could_go_on = cluster.store.members.as_ref().is_some_and(|it| it.could_elect(&cluster.hosts, &absent));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_protocol::{EtcdHealth, JobState, Mode, Node, Refusal, Reply, Request};
+use seamline_protocol::{JobState, Mode, Node, Refusal, Reply, Request};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::Detail;
@@ -192,6 +192,7 @@ impl World {
             }
             Alarm::Greetings => {
                 self.cluster.tend_etcd();
+                self.note_service();
                 self.cluster.alarm(ROUND_EVERY, Alarm::Greetings);
             }
             Alarm::Creation => self.cluster.create(),
@@ -237,11 +238,8 @@ impl World {
         let seems_up = |host: &&Host| host.process.is_some() || host.down_since + NOTICE_WITHIN > asked;
         let machines: BTreeSet<_> = self.cluster.hosts.iter().filter(seems_up).map(Host::machine).collect();
         let has_too_few = machines.len() < self.scenario.config.replicas() && self.cluster.last_enough <= since;
-        let has_no_etcd =
-            self.operator.last_served + SECOND <= since && self.cluster.etcd_health() != EtcdHealth::Serving;
-        let has_no_quorum =
-            self.operator.last_quorum + SECOND <= since && self.operator.last_quorum + 2 * SECOND < self.cluster.now();
-        (has_too_few || has_no_etcd || has_no_quorum) && self.awake_for(host, since) == self.cluster.now() - since
+        let has_no_etcd = self.operator.last_usable + SECOND <= since;
+        (has_too_few || has_no_etcd) && self.awake_for(host, since) == self.cluster.now() - since
     }
 
     fn watch(&mut self, host: usize, deed: Deed) -> Result<(), Violation> {
@@ -317,6 +315,9 @@ impl World {
         self.cluster.tell(format_args!("n{host} answers {}", crate::gist::Exchange(&client.request, reply)));
         if client.role == Role::Vandal {
             return Ok(());
+        }
+        if self.operator.last_usable + PAUSE_WITHIN < self.cluster.now() {
+            self.note_service();
         }
         let must_pause = self.must_pause(host, asked);
         let (blobs_lost, shown) = (self.blobs_lost(), self.known[client.job].round);

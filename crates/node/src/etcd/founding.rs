@@ -83,7 +83,7 @@ async fn create(etcd: &Etcd) -> Result<(), String> {
 /// The search for survivors starts from the nodes that this one knows, and from the operator's `addresses`.
 pub async fn recover(etcd: &Etcd, addresses: Vec<String>) -> Result<Option<ClusterIdentity>, String> {
     let seat = read_seat(etcd).await;
-    let health = seat.as_ref().ok().map(|seat| EtcdHealth::of(seat.as_deref()));
+    let health = seat.as_ref().ok().map(|seat| EtcdHealth::of(seat.as_deref(), etcd.peers.identity().as_ref()));
     if matches!(health, Some(EtcdHealth::Serving)) {
         return Ok(None);
     }

@@ -294,7 +294,10 @@ impl Etcd {
     /// Deletes the data of older members once the recovery is complete, and never returns.
     async fn clear_away(&self, former_homes: Vec<std::path::PathBuf>) {
         for home in former_homes {
-            while !matches!(self.seat().await.map(|seat| EtcdHealth::of(seat.as_deref())), Ok(EtcdHealth::Serving)) {
+            while !matches!(
+                self.seat().await.map(|seat| EtcdHealth::of(seat.as_deref(), self.peers.identity().as_ref())),
+                Ok(EtcdHealth::Serving)
+            ) {
                 sleep(NOTE_EVERY).await;
             }
             let _ = tokio::task::spawn_blocking(move || std::fs::remove_dir_all(home)).await;

@@ -192,13 +192,13 @@ impl Committer {
     }
 
     /// What a process alone has to write to its mirror. It is given once.
-    pub fn take_own_transaction(&mut self) -> Vec<Delta> {
+    pub fn take_own_transaction(&mut self) -> Changes {
         match &mut self.step {
             Some(Step::Save { changes, is_begun: is_begun @ false }) => {
                 *is_begun = true;
-                changes.deltas.clone()
+                changes.clone()
             }
-            _ => Vec::new(),
+            _ => Changes::default(),
         }
     }
 

@@ -158,7 +158,7 @@ impl Leader {
     }
 
     /// What a process alone has to write to its mirror.
-    pub fn take_own_transaction(&mut self) -> Vec<Delta> {
+    pub fn take_own_transaction(&mut self) -> Changes {
         self.committer.take_own_transaction()
     }
 

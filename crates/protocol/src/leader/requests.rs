@@ -30,10 +30,17 @@ pub struct Waiter {
     id: u64,
     request: Request,
     since: Duration,
-    /// The transaction and the versions to be committed; `None` until the request has been acted on.
-    needs: Option<(u64, Vec<(JobId, Version)>)>,
+    /// `None` until the request has been acted on.
+    needs: Option<Commits>,
     /// A final refusal waits for the transaction too: a leader that has been replaced unawares would judge by an old state.
     refusal: Option<Refusal>,
+}
+
+/// What has to be committed before an answer.
+struct Commits {
+    serial: u64,
+    jobs: Vec<(JobId, Version)>,
+    users_version: u64,
 }
 
 impl Leader {
@@ -49,17 +56,19 @@ impl Leader {
         self.waiters
             .iter()
             .filter_map(|waiter| waiter.needs.as_ref())
-            .any(|(serial, _)| *serial > self.committer.seat.serial)
+            .any(|needs| needs.serial > self.committer.seat.serial)
     }
 
     pub(super) fn serve(&mut self, cx: &mut Context) {
         for mut waiter in std::mem::take(&mut self.waiters) {
             let reply = match &waiter.needs {
                 None => self.begin(cx, &mut waiter).map(|()| None),
-                Some((serial, versions)) => {
+                Some(needs) => {
                     let is_committed =
                         |(id, version): &(JobId, Version)| self.jobs[id].committed.version().covers(version);
-                    let ready = self.committer.confirmed_serial >= *serial && versions.iter().all(is_committed);
+                    let ready = self.committer.confirmed_serial >= needs.serial
+                        && self.users.version >= needs.users_version
+                        && needs.jobs.iter().all(is_committed);
                     match &waiter.refusal {
                         _ if !ready => Ok(None),
                         Some(refusal) => Err(refusal.clone()),
@@ -94,7 +103,11 @@ impl Leader {
             Err(passing @ Refusal::Unavailable(_)) => return Err(passing),
             Err(refusal) => waiter.refusal = Some(refusal),
         }
-        waiter.needs = Some((self.committer.seat.serial + 1, uncommitted));
+        waiter.needs = Some(Commits {
+            serial: self.committer.seat.serial + 1,
+            jobs: uncommitted,
+            users_version: self.drafted_users.version,
+        });
         Ok(())
     }
 
@@ -175,7 +188,9 @@ impl Leader {
         {
             let same = draft.header.as_ref().is_some_and(|header| header.submission.spec == submission.spec);
             return same.then_some(id).ok_or_else(|| {
-                Refusal::Invalid(format!("that key belongs to job {id}, which has another model, settings or engine, or has been forgotten"))
+                Refusal::Invalid(format!(
+                    "that key belongs to job {id}, which has another model, settings or engine, or has been forgotten"
+                ))
             });
         }
         // So few machines say nothing of what the cluster can run.

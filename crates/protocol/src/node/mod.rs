@@ -12,7 +12,7 @@ use crate::follower::{CROWD, Follower};
 use crate::front::{Front, Situation};
 use crate::holder::Holder;
 use crate::leader::{Leader, Snapshot};
-use crate::ledger::{Delta, Part};
+use crate::ledger::Part;
 use crate::message::Report;
 use crate::programs::Programs;
 use crate::storage::Storage;
@@ -307,19 +307,23 @@ impl Node {
         self.follower.follow(&mut self.cx, &seat);
         let mut leader = Leader::new(&mut self.cx, seat.clone(), &seat, self.world.view.clone());
         let ledgers = self.world.mirror.ledgers.values().cloned().collect();
-        leader.load(&mut self.cx, Snapshot { ledgers, users: Users::default() });
+        leader.load(&mut self.cx, Snapshot { ledgers, users: self.world.mirror.users.clone() });
         self.leader = Some(leader);
     }
 
     /// Writes the leader's transaction to the mirror, and says whether it has just become durable there.
     fn commit_alone(&mut self) -> bool {
-        for mut delta in self.leader.as_mut().map_or_else(Vec::<Delta>::new, Leader::take_own_transaction) {
+        let changes = self.leader.as_mut().map(Leader::take_own_transaction).unwrap_or_default();
+        if let Some(users) = changes.users {
+            self.world.mirror.merge_users(&mut self.storage, users);
+        }
+        for mut delta in changes.deltas {
             // The mirror sheds rounds by itself.
             delta.parts.retain(|part| !matches!(part, Part::Round(_, saved) if saved.is_shed));
             self.world.mirror.apply(&mut self.storage, &delta);
             self.reconcile(delta.job);
         }
-        self.world.mirror.is_saved() && self.leader.as_mut().is_some_and(Leader::finish_own_transaction)
+        self.world.mirror.is_saved(&self.storage) && self.leader.as_mut().is_some_and(Leader::finish_own_transaction)
     }
 
     /// Why nothing can be saved, if the node has long been without a leader. It cannot know who else is up.

@@ -113,7 +113,10 @@ impl<A> Cluster<A> {
 
     /// What that says of the cluster, whether or not it can be reached.
     pub fn etcd_health(&self) -> EtcdHealth {
-        EtcdHealth::of(self.committed().and_then(|content| value_of(content, SEAT_KEY)).as_deref())
+        EtcdHealth::of(
+            self.committed().and_then(|content| value_of(content, SEAT_KEY)).as_deref(),
+            self.identity.as_ref(),
+        )
     }
 
     /// Whether some node of the latest identity could reach its etcd, but for the weather.

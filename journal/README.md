@@ -40,6 +40,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 |---|---|
 | [Reading model folders](reading-model-folders.md) | How to read a tile of a file that is larger than memory |
 | [Reading rasters](reading-rasters.md) | What to do when a file's blocks are not our tiles |
+| [Hostile input](hostile-input.md) | How to keep a few kilobytes from taking gigabytes, and to tell `chmod` from a write |
 | [Reading what GDAL reads](reading-what-gdal-reads.md) | Sidecars, and the files that we misread without a word |
 | [Scores and nodata](scores-and-nodata.md) | How to round logits without a survey, and drop a pixel from the graph |
 | [Writing rasters](writing-rasters.md) | How to write a COG that is larger than memory |
@@ -51,6 +52,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The leader](the-leader.md), [and etcd under it](the-leader-and-etcd.md) | Who commits, and what happens when it or its store is lost |
 | [Gradients and weights](gradients-and-weights.md) | How a runtime made for small tallies carries large sums and dense state |
 | [A crowd of nodes](a-crowd-of-nodes.md) | Why an overloaded leader made more work for itself, and how to get round a dead link |
+| [The engine's fingerprint](the-engines-fingerprint.md) | How a half-upgraded cluster gives the answer of one build, and not of neither |
 | [Placement](placement.md) | Who runs and who holds each shard |
 | [Stragglers](stragglers.md) | How not to wait for the slowest machine |
 | [The transport](the-transport-between-nodes.md) | How a frozen peer delays nobody else |

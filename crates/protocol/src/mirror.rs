@@ -21,6 +21,8 @@ pub struct Mirror {
     pub users: Users,
     /// Whether a leader has said, in this life of the node, that these users are the latest.
     pub has_checked_users: bool,
+    /// How often the cluster had been recovered when a leader last took this mirror for its own.
+    pub recoveries: u32,
     /// Ledgers that are not all on disk.
     unsaved: BTreeSet<JobId>,
     /// Ledgers of which the leader has to be told.
@@ -69,9 +71,18 @@ impl Mirror {
         }
     }
 
-    /// Whether every ledger is on disk.
-    pub fn is_saved(&self) -> bool {
-        self.unsaved.is_empty()
+    /// A leader has found that the mirror holds nothing which the cluster lost in one of so many recoveries.
+    pub fn note_recoveries(&mut self, storage: &mut Storage, recoveries: u32) {
+        self.recoveries = recoveries;
+        if recoveries > 0 && !storage.is_known(&Key::Recoveries(recoveries)) {
+            storage.remove_all(Key::Recoveries(0), Key::Recoveries(recoveries - 1));
+            storage.put(Key::Recoveries(recoveries), bytes::Bytes::new());
+        }
+    }
+
+    /// Whether all of it is on disk.
+    pub fn is_saved(&self, storage: &Storage) -> bool {
+        self.unsaved.is_empty() && (self.users.version == 0 || storage.is_durable(&Key::Users(self.users.version)))
     }
 
     /// How much of a ledger is on disk.

@@ -247,6 +247,7 @@ impl Trial {
         };
         cluster.sources.insert(submission.spec.clone(), source);
         (0..self.nodes).for_each(|number| cluster.join(self.host(&mut dice, number)));
+        cluster.create();
         cluster.alarm(WARM_UP, Alarm::Submit);
         cluster.alarm(WARM_UP, Alarm::Second);
         if self.freezes {
@@ -258,8 +259,8 @@ impl Trial {
 
     fn host(&self, dice: &mut Dice, number: usize) -> Host {
         let name = format!("n{number}");
-        let (machine, address, contact) = (name.clone(), name.as_str().into(), name.clone());
-        let profile = Profile { name, machine, address, contact, threads: 1, memory: MEMORY, disk: DISK };
+        let (machine, address, engine) = (name.clone(), name.as_str().into(), name.clone());
+        let profile = Profile { name, machine, address, engine, threads: 1, memory: MEMORY, disk: DISK };
         let slowness_percent = match () {
             () if self.straggler && number == self.nodes / 2 => 1_000,
             () if self.hard => dice.among(30..=220),
@@ -303,7 +304,7 @@ impl Course<'_> {
         loop {
             match self.cluster.advance() {
                 Notice::Alarm(alarm) => self.ring(alarm)?,
-                Notice::Did(..) => {}
+                Notice::Did(..) | Notice::Superseded(_) | Notice::LostACommit(_) => {}
                 Notice::Breach(how) => return Err(Violation { promise: Promise::Contract, how }),
                 Notice::Hangup(_) => return Ok(Reply::Refused(Refusal::Unavailable(String::new()))),
                 Notice::Reply(_, reply) => return Ok(*reply),

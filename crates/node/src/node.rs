@@ -202,4 +202,8 @@ impl Surroundings for Cluster {
         let etcd = self.etcd.clone();
         self.runtime.spawn(async move { etcd.meet(&identity).await });
     }
+
+    fn superseded(&mut self, identity: ClusterIdentity) {
+        self.etcd.supersede(identity);
+    }
 }

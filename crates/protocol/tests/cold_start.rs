@@ -4,7 +4,9 @@
 //! others. One member's disk may be copied at any time, and later be put back or be emptied. The leader may write,
 //! remove any voter, or promote a newcomer, and a member counts votes by the changes that it knows to be committed.
 //!
-//! The property is Raft's Leader Completeness: whoever is elected has every committed entry.
+//! Safety is Raft's Leader Completeness: whoever is elected has every committed entry. Liveness is that after a power
+//! cut, once every node is back, a write is committed again. It is checked with an old disk or with a change of
+//! membership under way. With both at once, or with a voter that lags across a change, the rule may have to pause.
 //!
 //! The model leaves out what cannot break that. An election is one step, a follower takes the leader's whole log at
 //! once, and a leader has one entry in flight. A partition is a step that is not taken.
@@ -17,10 +19,19 @@ use stateright::{Checker, Model, Property};
 /// A set of members, with one bit for each.
 type Set = u8;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Check {
+    Safety,
+    LivenessWithDamage,
+    LivenessWithChanges,
+}
+
 type Rule = fn(&Log, &[Report]) -> bool;
 
+#[derive(Clone, Copy)]
 struct Raft {
     rule: Rule,
+    check: Check,
     /// Members `0..voters` vote at first, and member 0 leads them.
     voters: usize,
     /// The number of members, with the newcomers.
@@ -128,12 +139,18 @@ impl Disk {
     /// What the node reads from this disk.
     fn read(&self, member: usize) -> Log {
         let as_ids = |entry: &Entry| members_of(entry.voters).map(|voter| voter as u64).collect::<BTreeSet<_>>();
-        let settled = (self.commit - 1).max(1);
-        let mut memberships: Vec<_> = self.log[settled - 1..].iter().map(as_ids).collect();
-        memberships.dedup();
+        let changes = (1..self.log.len()).filter(|&at| self.log[at].voters != self.log[at - 1].voters);
+        let (committed, pending): (Vec<usize>, Vec<usize>) = changes.partition(|&at| at < self.commit);
         let (last_term, last_index) = self.end();
         let position = Position { term: self.term.into(), last_term: last_term.into(), last_index: last_index as u64 };
-        Log { member: member as u64, position, memberships }
+        Log {
+            member: member as u64,
+            position,
+            voters: as_ids(&self.log[self.commit - 1]),
+            former: committed.last().filter(|&&at| at + 1 == self.commit).map(|&at| as_ids(&self.log[at - 1])),
+            pending: pending.iter().map(|&at| as_ids(&self.log[at])).collect(),
+            horizon: committed.iter().rev().nth(1).map_or((0, 0), |&at| (self.log[at].term.into(), at as u64 + 1)),
+        }
     }
 }
 
@@ -150,6 +167,13 @@ impl State {
         }
     }
 
+    /// Reports live for a few seconds. We assume that none outlasts an election or a commit, and a change of disks too.
+    fn expire_reports(&mut self) {
+        for role in self.roles.iter_mut().filter(|role| **role == Role::Starting) {
+            *role = Role::Follower;
+        }
+    }
+
     /// Commits the leader's log, if a majority has acknowledged it.
     fn acknowledge(&mut self, leader: usize, acknowledged: Set) {
         let disk = &mut self.disks[leader];
@@ -160,10 +184,9 @@ impl State {
             if disk.log.len() > self.committed.len() {
                 self.committed = disk.log.clone();
             }
-            for role in self.roles.iter_mut().filter(|role| **role == Role::Starting) {
-                *role = Role::Follower;
-            }
+            self.expire_reports();
         }
+        let disk = &self.disks[leader];
         if disk.commit == disk.log.len() {
             self.roles[leader] = if disk.voters() >> leader & 1 == 1 { Role::Leader(0) } else { Role::Stopped };
         }
@@ -180,12 +203,55 @@ impl Raft {
     fn may_start(&self, state: &State, member: usize) -> bool {
         let own = state.disks[member].read(member);
         let reports: Vec<Report> = (0..self.members).map(|other| state.report(other)).collect();
-        let others = ((1 << self.members) - 1) & !(1 << member);
+        // A node that hears of a leader does not even ask the rule.
+        let may_be_heard = |&other: &usize| other != member && !matches!(state.roles[other], Role::Leader(_));
+        let others = (0..self.members).filter(may_be_heard).fold(0, |set, other| set | 1 << other);
         let heard = |subset: Set| members_of(subset).map(|other| reports[other].clone()).collect::<Vec<_>>();
         subsets_of(others).any(|subset| (self.rule)(&own, &heard(subset)))
     }
 
-    fn lead(&self, state: &State, leader: usize, actions: &mut Vec<Action>) {
+    /// Whether a cluster in this state goes on, if every node answers and nothing more fails.
+    ///
+    /// All start that may, and the leader is whoever `Elect` offers first. A write must then be committed.
+    fn resumes(&self, state: &State) -> bool {
+        let mut state = state.clone();
+        let mut has_written = false;
+        for _ in 0..100 {
+            let mut actions = Vec::new();
+            for member in (0..self.members).filter(|&member| state.roles[member] == Role::Stopped) {
+                let others: Vec<Report> = (0..self.members).filter(|&it| it != member).map(|it| state.report(it)).collect();
+                if (self.rule)(&state.disks[member].read(member), &others) {
+                    actions.push(Action::ColdStart(member));
+                }
+            }
+            match (0..self.members).find(|&member| matches!(state.roles[member], Role::Leader(_))) {
+                Some(leader) => {
+                    let disk = &state.disks[leader];
+                    self.replicate(&state, leader, &mut actions);
+                    if disk.commit == disk.log.len() && has_written {
+                        return true;
+                    }
+                    if disk.commit == disk.log.len() && actions.is_empty() {
+                        actions.push(Action::Propose(leader, disk.voters()));
+                        has_written = true;
+                    }
+                }
+                None => {
+                    for member in (0..self.members).filter(|&member| state.runs(member)) {
+                        self.campaign(&state, member, &mut actions);
+                    }
+                }
+            }
+            let Some(&action) = actions.first() else { return false };
+            state = self.next_state(&state, action).expect("every action has an outcome");
+            if let Action::ColdStart(member) = action {
+                state.roles[member] = Role::Follower;
+            }
+        }
+        false
+    }
+
+    fn replicate(&self, state: &State, leader: usize, actions: &mut Vec<Action>) {
         let disk = &state.disks[leader];
         for follower in (0..self.members).filter(|&other| other != leader && state.runs(other)) {
             let theirs = &state.disks[follower];
@@ -193,18 +259,32 @@ impl Raft {
                 actions.push(Action::Replicate { leader, follower });
             }
         }
+    }
+
+    fn lead(&self, state: &State, leader: usize, actions: &mut Vec<Action>) {
+        let disk = &state.disks[leader];
+        self.replicate(state, leader, actions);
         if disk.commit < disk.log.len() || disk.log.len() > self.entries_max {
             return;
         }
         actions.push(Action::Propose(leader, disk.voters()));
-        if disk.changes() < self.changes_max {
-            for member in 0..self.members {
-                let is_voter = disk.voters() >> member & 1 == 1;
-                let is_newcomer = disk.log.iter().all(|entry| entry.voters >> member & 1 == 0);
-                let has_caught_up = state.disks[member].log == disk.log;
-                if (is_voter && disk.voters().count_ones() > 2) || (is_newcomer && has_caught_up) {
-                    actions.push(Action::Propose(leader, disk.voters() ^ 1 << member));
-                }
+        if disk.changes() == self.changes_max {
+            return;
+        }
+        for member in 0..self.members {
+            let voters = disk.voters() ^ 1 << member;
+            let has_caught_up = |member: usize| state.disks[member].log == disk.log;
+            let is_removal = voters < disk.voters();
+            let is_possible = match is_removal {
+                true => voters.count_ones() >= if state.runs(member) { 3 } else { 2 },
+                false => has_caught_up(member) && disk.log.iter().all(|entry| entry.voters >> member & 1 == 0),
+            };
+            // A node commits some writes before each change, which leaves a stopped voter behind the others.
+            let is_calm = !disk.ends_with_a_change()
+                && members_of(voters).all(has_caught_up)
+                && (!is_removal || state.runs(member) || !has_caught_up(member));
+            if is_possible && (is_calm || self.check == Check::Safety) {
+                actions.push(Action::Propose(leader, voters));
             }
         }
     }
@@ -261,7 +341,7 @@ impl Model for Raft {
                     actions.push(Action::StopAndForgetCommit(member));
                 }
             }
-            if state.damage == Damage::NotYet {
+            if state.damage == Damage::NotYet && self.check != Check::LivenessWithChanges {
                 actions.extend([Action::CopyDisk(member), Action::Empty(member)]);
             }
         }
@@ -286,6 +366,7 @@ impl Model for Raft {
                     state.disks[voter].term = term;
                     state.roles[voter] = Role::Follower;
                 }
+                state.expire_reports();
                 state.elections += 1;
                 state.has_lost_a_commit |= !state.disks[leader].log.starts_with(&state.committed);
                 state.append(leader, state.disks[leader].log.last()?.voters);
@@ -313,29 +394,96 @@ impl Model for Raft {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always(SAFETY, |_, state: &State| !state.has_lost_a_commit),
-            Property::sometimes(PROGRESS, |_, state: &State| state.damage == Damage::Done && state.elections > 0),
-        ]
+        vec![Property::always("the rule holds", |model: &Raft, state: &State| {
+            let is_dark = (0..model.members).all(|member| !state.runs(member));
+            !state.has_lost_a_commit && (model.check == Check::Safety || !is_dark || model.resumes(state))
+        })]
     }
 }
-
-const SAFETY: &str = "every leader has every commit";
-const PROGRESS: &str = "a leader is elected after the damage";
 
 fn real_rule(own: &Log, others: &[Report]) -> bool {
     cold_start(own, others).is_ok()
 }
 
+/// So many voters and newcomers, and at most so many entries, changes of membership among them, and elections.
+fn raft(voters: usize, newcomers: usize, entries_max: usize, changes_max: usize, elections_max: u8) -> Raft {
+    let members = voters + newcomers;
+    Raft { rule: real_rule, check: Check::Safety, voters, members, entries_max, changes_max, elections_max }
+}
+
+/// The steps to a state that breaks the property, if there is one.
+fn counterexample(model: Raft) -> Option<Vec<Action>> {
+    let checker = model.checker().threads(4).spawn_bfs().join();
+    println!("{} of {} members vote: {} states", model.voters, model.members, checker.unique_state_count());
+    checker.discoveries().into_values().next().map(|path| path.into_actions())
+}
+
 #[test]
-fn explore() {
-    let v: Vec<usize> = std::env::var("M").unwrap().split(',').map(|x| x.parse().unwrap()).collect();
-    let _ = Wait::SitsOut;
-    let model = Raft { rule: real_rule, voters: v[0], members: v[1], entries_max: v[2], changes_max: v[3], elections_max: v[4] as u8 };
-    let t = std::time::Instant::now();
-    let checker = model.checker().threads(4).timeout(std::time::Duration::from_secs(40)).spawn_dfs().join();
-    println!("{v:?} {} states {:?}", checker.unique_state_count(), t.elapsed());
-    if let Some(path) = checker.discovery(SAFETY) {
-        println!("{:?}\n{:?}", path.last_state().clone(), path.into_actions());
+fn one_old_or_empty_disk_undoes_no_commit() {
+    for model in [raft(2, 0, 2, 0, 3), raft(3, 0, 2, 0, 2), raft(4, 0, 2, 0, 1), raft(5, 0, 1, 0, 1)] {
+        assert_eq!(counterexample(model), None);
+    }
+}
+
+#[test]
+fn nor_does_one_from_before_a_change_of_membership_or_a_power_cut_during_one() {
+    for model in [raft(2, 1, 2, 1, 2), raft(3, 1, 2, 2, 1), raft(3, 1, 1, 1, 2), raft(4, 0, 2, 2, 1)] {
+        assert_eq!(counterexample(model), None);
+    }
+}
+
+#[test]
+#[ignore = "it takes about ten minutes, and 10 GB"]
+fn nor_in_larger_models() {
+    for model in [raft(3, 1, 3, 2, 1), raft(4, 0, 4, 2, 1), raft(3, 1, 2, 1, 2), raft(4, 1, 2, 1, 1), raft(5, 0, 2, 2, 1)] {
+        assert_eq!(counterexample(model), None);
+    }
+}
+
+#[test]
+fn after_a_power_cut_the_cluster_resumes_though_a_disk_is_old_or_empty() {
+    for model in [raft(3, 0, 2, 0, 1), raft(4, 0, 1, 0, 1), raft(5, 0, 1, 0, 1)] {
+        assert_eq!(counterexample(Raft { check: Check::LivenessWithDamage, ..model }), None);
+    }
+}
+
+#[test]
+fn after_a_power_cut_in_the_middle_of_a_change_the_cluster_resumes() {
+    for model in [raft(2, 1, 4, 1, 1), raft(3, 1, 4, 2, 1), raft(4, 1, 3, 1, 1), raft(5, 0, 3, 1, 1)] {
+        assert_eq!(counterexample(Raft { check: Check::LivenessWithChanges, ..model }), None);
+    }
+}
+
+/// The real rule, on logs from which something has been left out.
+fn with_edited_logs(own: &Log, others: &[Report], edit: impl Fn(&mut Log)) -> bool {
+    let mut own = own.clone();
+    let mut others = others.to_vec();
+    edit(&mut own);
+    for report in &mut others {
+        if let Report::Running(log) | Report::Stopped(log) = report {
+            edit(log);
+        }
+    }
+    real_rule(&own, &others)
+}
+
+#[test]
+fn each_part_of_the_rule_is_needed() {
+    let a_majority_is_enough: Rule = |own, others| match cold_start(own, others) {
+        Err(Wait::TooFew(voters)) => others.len() + 1 > voters.len() / 2,
+        outcome => outcome.is_ok(),
+    };
+    let nobody_sits_out: Rule = |own, others| matches!(cold_start(own, others), Ok(()) | Err(Wait::SitsOut));
+    let no_pending_changes: Rule = |own, others| with_edited_logs(own, others, |log| log.pending.clear());
+    let no_former_voters: Rule = |own, others| with_edited_logs(own, others, |log| log.former = None);
+    let no_horizon: Rule = |own, others| with_edited_logs(own, others, |log| log.horizon = (0, 0));
+    for (name, rule, model) in [
+        ("a majority is enough", a_majority_is_enough, raft(3, 0, 1, 0, 1)),
+        ("nobody sits out", nobody_sits_out, raft(5, 0, 1, 0, 1)),
+        ("no pending changes", no_pending_changes, raft(3, 1, 3, 2, 1)),
+        ("no former voters", no_former_voters, raft(3, 1, 2, 1, 1)),
+        ("no horizon", no_horizon, raft(4, 0, 3, 2, 1)),
+    ] {
+        assert!(counterexample(Raft { rule, ..model }).is_some(), "{name} went unnoticed");
     }
 }

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use seamline_protocol::ClusterIdentity;
+use bytes::Bytes;
+use seamline_protocol::{ClusterIdentity, StoreOp};
 use seamline_protocol::voters::{self, Candidate, Change, Health, Member, MemberId, Report};
 use tokio::time::{sleep, timeout};
 
 use super::directory::{Directory, Listing, client_url, node_address, peer_url};
-use super::gateway::{Gateway, Listed};
+use super::gateway::{CallError, Gateway, Listed};
 use super::peers::{Greeting, Peers};
 use super::process::Start;
-use super::supervisor::MemberState;
+use super::supervisor::{MemberState, Role};
 
 /// The pause between two rounds of greetings, and what each node of the cluster adds to it for those without a member.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -23,6 +24,9 @@ const SHORT_PAUSE: Duration = Duration::from_millis(30);
 
 /// The longest wait for etcd, or for a node that has been asked to join it.
 const CALL_LIMIT: Duration = Duration::from_secs(3);
+
+/// A cold start is decided on no reports older than this, as they may be if the node was frozen while it asked.
+const REPORT_LIFE: Duration = Duration::from_secs(3);
 
 /// How many nodes besides the members are greeted while etcd cannot be found.
 const SEARCH_WIDTH: usize = 6;
@@ -59,6 +63,7 @@ impl Duties {
             Some(identity) if before.has_leader() => self.list_members(identity).await,
             _ => None,
         };
+        let asked = Instant::now();
         let answers = self.greet().await;
         self.crowd = answers.iter().map(|answer| answer.callers as u32).fold(self.crowd, u32::max);
 
@@ -67,10 +72,10 @@ impl Duties {
             peers.trouble.send_replace(Some(peers.explain(&answers)));
         }
         match (identity.filter(|identity| peers.identity().as_ref() == Some(identity)), before, listed) {
-            (Some(identity), MemberState::Stopped(log), _) if !has_leader => {
+            (Some(identity), MemberState::Stopped(log), _) if !has_leader && asked.elapsed() < REPORT_LIFE => {
                 self.cold_start(&identity, log, &answers).await
             }
-            (_, MemberState::Running { leads: true, .. }, Some(members)) => {
+            (_, MemberState::Running { role: Role::Leader, .. }, Some(members)) => {
                 return self.replace(members, &answers).await;
             }
             _ => {}
@@ -140,6 +145,9 @@ impl Duties {
         };
 
         let gateway = &self.peers.supervisor.gateway;
+        if !succeeds(settle(gateway)).await {
+            return PAUSE;
+        }
         let machine_of = |id| members.iter().find(|member| member.id == id).map_or("", |member| &member.node.machine);
         let (what, is_made) = match change {
             Change::Remove(id) => {
@@ -172,8 +180,8 @@ impl Duties {
             MemberState::Absent | MemberState::Stopped(_) => Health::Stopped,
             MemberState::Running { id, .. } if id != member => Health::Stopped,
             _ if answer.is_leaving => Health::Leaving,
-            MemberState::Running { has_leader: true, .. } => Health::Serving,
-            MemberState::Running { .. } | MemberState::Starting => Health::Starting,
+            MemberState::Running { role: Role::Leaderless, .. } | MemberState::Starting => Health::Starting,
+            MemberState::Running { .. } => Health::Serving,
         }
     }
 }
@@ -198,6 +206,17 @@ pub async fn join(peers: &Peers, http: &reqwest::Client, invitation: Greeting) -
         tracing::warn!(%error, "etcd: this node's learner cannot start");
         error.to_string()
     })
+}
+
+/// Commits two writes. A majority then has on disk that the last change of membership is over, and any stopped voter is
+/// behind them. Without that, a power cut in the next change could leave a cold start waiting for a removed voter.
+async fn settle(gateway: &Gateway) -> Result<(), CallError> {
+    let put = vec![("settled".into(), Bytes::new())];
+    let write = StoreOp::Swap { key: "never set".into(), expect: None, put, delete: Vec::new() };
+    for _ in 0..2 {
+        gateway.apply("", &write).await?;
+    }
+    Ok(())
 }
 
 fn listings(peers: &Peers, members: Vec<Listed>) -> Vec<Listing> {

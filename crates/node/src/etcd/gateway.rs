@@ -34,6 +34,8 @@ pub struct Status {
     /// Its raft term.
     #[serde(deserialize_with = "number")]
     pub raft_term: u64,
+    /// Whether it knows itself to be a learner.
+    pub is_learner: bool,
     /// How much of the log it has applied.
     #[serde(deserialize_with = "number")]
     pub raft_applied_index: u64,

@@ -234,6 +234,11 @@ impl Etcd {
         self.peers.meet(identity).await;
     }
 
+    /// Takes note that the protocol has found on this disk what the recovery of that identity has lost.
+    pub fn supersede(&self, identity: ClusterIdentity) {
+        self.peers.superseded_by.send_replace(Some(identity));
+    }
+
     /// Carries out `seamline cluster recover`, and gives the new identity unless the cluster needed none.
     pub async fn recover(self: &Arc<Self>, addresses: Vec<String>) -> Result<Option<ClusterIdentity>, String> {
         self.run(async |etcd| {

@@ -39,12 +39,23 @@ pub enum MemberState {
     /// The process runs and does not answer. That is so until it has found a quorum.
     Starting,
     /// It answers.
-    Running { id: MemberId, has_leader: bool, leads: bool },
+    Running { id: MemberId, role: Role },
+}
+
+/// What a member that answers takes itself for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Leader,
+    Follower,
+    /// It has found a leader once. A learner never notices that its leader is gone.
+    Learner,
+    Leaderless,
 }
 
 impl MemberState {
+    /// Whether it is a sign of a living quorum.
     pub fn has_leader(&self) -> bool {
-        matches!(self, MemberState::Running { has_leader: true, .. })
+        matches!(self, MemberState::Running { role: Role::Leader | Role::Follower, .. })
     }
 
     pub fn is_running(&self) -> bool {
@@ -201,10 +212,16 @@ impl Supervisor {
         let exit = slot.child.as_mut().and_then(|child| child.try_wait().ok()?);
         if exit.is_some() || (status.is_none() && slot.silence > HANG) {
             self.bury(slot, exit).await;
-        } else if let Some(Status { header, leader, .. }) = status {
+        } else if let Some(Status { header, leader, is_learner, .. }) = status {
             slot.silence = Duration::ZERO;
             let id = header.member_id;
-            self.set_state(MemberState::Running { id, has_leader: leader != 0, leads: leader == id });
+            let role = match leader {
+                0 => Role::Leaderless,
+                _ if leader == id => Role::Leader,
+                _ if is_learner => Role::Learner,
+                _ => Role::Follower,
+            };
+            self.set_state(MemberState::Running { id, role });
         } else {
             self.set_state(MemberState::Starting);
         }

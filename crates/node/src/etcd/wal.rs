@@ -3,14 +3,13 @@
 //! The format is the same from etcd 3.4 on. A file is a series of frames: a length of 8 bytes, a protobuf `Record`, and
 //! padding to a multiple of 8. Each record has the CRC-32C of all the data so far.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use prost::Message;
-use seamline_protocol::voters::{Log, MemberId, Position};
+use seamline_protocol::voters::{Log, MemberId, Position, Voters};
 
 /// Far more than etcd lets a request have. A greater length is damage.
 const RECORD_BYTES_MAX: u64 = 16 << 20;
@@ -48,17 +47,42 @@ impl Wal {
     pub fn log(&self) -> io::Result<Log> {
         let snapshot = self.snapshot();
         let mut members = self.members_at(&snapshot)?;
-        let mut memberships = vec![members.voters()];
+        let mut log = Log {
+            member: self.member,
+            position: self.position(),
+            voters: members.voters(),
+            former: None,
+            pending: Vec::new(),
+            horizon: self.horizon(),
+        };
         for entry in self.entries.iter().filter(|entry| entry.index > snapshot.index && entry.kind == CONF_CHANGE) {
+            let before = members.voters();
             members.apply(entry)?;
-            // The first members are in entries of term 1, which count as committed from the start.
-            if entry.index <= self.state.commit || entry.term == 1 {
-                memberships.clear();
+            if members.voters() == before {
+                continue;
             }
-            memberships.push(members.voters());
+            // The first members are in entries of term 1, which count as committed from the start.
+            if entry.term == 1 || entry.index <= self.state.commit {
+                log.former = (entry.term > 1 && entry.index == self.state.commit).then_some(before);
+                log.voters = members.voters();
+            } else {
+                log.pending.push(members.voters());
+            }
         }
-        memberships.dedup();
-        Ok(Log { member: self.member, position: self.position(), memberships })
+        Ok(log)
+    }
+
+    /// The last committed change of voters but one. If the files hold none, it lies before their first entry.
+    fn horizon(&self) -> (u64, u64) {
+        let may_change_voters = |entry: &&Entry| {
+            let change = ConfChange::decode(&entry.data[..]).unwrap_or_default();
+            entry.kind == CONF_CHANGE && entry.index <= self.state.commit && change.kind != ADD_LEARNER
+        };
+        let snapshot = self.snapshot();
+        match self.entries.iter().rev().filter(may_change_voters).nth(1).or(self.entries.first()) {
+            Some(entry) if self.entries.last().is_some_and(|last| last.index >= snapshot.index) => (entry.term, entry.index),
+            _ => (snapshot.term, snapshot.index),
+        }
     }
 
     /// Marks every entry as committed, for `--force-new-cluster` drops the others, and clients may have seen them.
@@ -132,8 +156,11 @@ impl Wal {
                 if entry.kind != CONF_CHANGE {
                     entry.data = Vec::new();
                 }
-                // A new leader overwrites what was not committed.
+                // A new leader overwrites what was not committed, and a snapshot from a leader leaves a gap.
                 self.entries.truncate(self.entries.partition_point(|earlier| earlier.index < entry.index));
+                if self.entries.last().is_some_and(|last| last.index + 1 < entry.index) {
+                    self.entries.clear();
+                }
                 self.entries.push(entry);
             }
             _ => {}
@@ -169,7 +196,7 @@ impl Wal {
 }
 
 impl ConfState {
-    fn voters(&self) -> BTreeSet<MemberId> {
+    fn voters(&self) -> Voters {
         self.voters.iter().copied().collect()
     }
 

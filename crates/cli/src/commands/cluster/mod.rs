@@ -25,6 +25,9 @@ use crate::terminal::{note, print};
 /// How long nodes may take to start, or to end once killed. It is only ever reached when something is wrong.
 const PATIENCE: Duration = Duration::from_secs(120);
 
+/// How long `add` waits for the new node to find the leader.
+const JOIN_WAIT: Duration = Duration::from_secs(10);
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Start a cluster in DIR, or the one that is there again, and return once it takes jobs
@@ -187,6 +190,11 @@ fn add(folder: &mut Folder) -> Result<(), Failure> {
     let node = folder.add_node()?;
     folder.save()?;
     start(folder, &node)?;
+    // It cannot join a cluster that has no leader, and has been added all the same.
+    let (surveyor, started) = (Surveyor::new(folder)?, Instant::now());
+    while surveyor.survey(folder, std::slice::from_ref(&node))[0].trouble.is_some() && started.elapsed() < JOIN_WAIT {
+        std::thread::sleep(Duration::from_millis(20));
+    }
     print(&node.name)
 }
 

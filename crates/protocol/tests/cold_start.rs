@@ -78,7 +78,10 @@ struct State {
 enum Action {
     /// A leader appends an entry, after which these are the voters.
     Propose(usize, Set),
-    Replicate { leader: usize, follower: usize },
+    Replicate {
+        leader: usize,
+        follower: usize,
+    },
     Elect(usize, Set),
     Stop(usize),
     /// etcd does not sync its commit index until the next entry comes.
@@ -330,7 +333,14 @@ fn real_rule(own: &Log, others: &[Report]) -> bool {
 fn explore() {
     let v: Vec<usize> = std::env::var("M").unwrap().split(',').map(|x| x.parse().unwrap()).collect();
     let _ = Wait::SitsOut;
-    let model = Raft { rule: real_rule, voters: v[0], members: v[1], entries_max: v[2], changes_max: v[3], elections_max: v[4] as u8 };
+    let model = Raft {
+        rule: real_rule,
+        voters: v[0],
+        members: v[1],
+        entries_max: v[2],
+        changes_max: v[3],
+        elections_max: v[4] as u8,
+    };
     let t = std::time::Instant::now();
     let checker = model.checker().threads(6).timeout(std::time::Duration::from_secs(40)).spawn_bfs().join();
     println!("{v:?} {} states {:?}", checker.unique_state_count(), t.elapsed());

@@ -25,8 +25,6 @@ pub struct Store {
     pub health: Health,
     /// An earlier content, from which some reads are served.
     pub stale: Option<MemoryStore>,
-    /// A planted bug: see [`Etcd::skips_cold_start`](crate::etcd::Etcd::skips_cold_start).
-    pub skips_cold_start: bool,
     /// Operations asked of it so far.
     pub operations: u64,
     /// Bytes that it was asked to write so far.

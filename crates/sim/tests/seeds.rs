@@ -12,6 +12,7 @@ const SEEDS: u64 = 2_000;
 /// Beside every kind of fault, some seed must reach each of these.
 const PATHS: &[&str] = &[
     "a blob is read after a disk was lost",
+    "a cold start",
     "a commit is fenced off",
     "a commit succeeds unheard",
     "a damaged record is found",
@@ -23,20 +24,26 @@ const PATHS: &[&str] = &[
     "a job is cancelled",
     "a job is queued",
     "a job is refused",
+    "a job is restored from a survivor",
     "a job is rewound",
     "a job runs undisturbed in one shard",
     "a job stops on a changed input",
     "a leader steps down",
     "a node answers without the store",
     "a node hands over and leaves",
+    "a node of an old identity stops",
     "a power cut tears a write",
+    "a read is stale",
     "a recomputation exposes a changed input",
+    "a recovery loses rounds that were shown",
+    "a status tells of a recovery",
+    "an etcd that has gone backwards is halted",
     "lost records are recomputed",
     "outputs are fetched in the storm",
     "the best round is not the last",
     "the leader dies",
     "the real solver's labels are fetched",
-    "the store is restored from a witness",
+    "the users are changed",
     "tiles are spilled",
 ];
 
@@ -78,7 +85,7 @@ fn so_do_learning_marginals_and_region_graphs() {
     let paths = [
         "fault: a crash when half the shards have the new weights",
         "a job is rewound",
-        "the store is restored from a witness",
+        "a job is restored from a survivor",
         "tiles are spilled",
     ];
     let wanted =
@@ -88,13 +95,16 @@ fn so_do_learning_marginals_and_region_graphs() {
 }
 
 #[test]
-fn a_store_that_is_founded_beyond_a_cut_takes_nothing_back() {
+fn the_clusters_own_etcd_takes_nothing_back_through_cuts_and_old_disks() {
     let sweep = Sweep::of(VOTER_SEEDS..VOTER_SEEDS + 300, 10, None);
     println!("{sweep}");
     assert!(sweep.failures.is_empty(), "some seeds failed: see above");
-    for path in
-        ["the store's keeper: Founded", "the store's keeper: HandedOver", "a host loses its disk and changes sides"]
-    {
+    for path in [
+        "a host loses its disk and changes sides",
+        "a voter starts on an old disk",
+        "fault: a power cut in a change of membership",
+        "the cluster is recovered",
+    ] {
         assert!(sweep.reached.contains_key(path), "no seed reached {path:?}");
     }
 }
@@ -115,18 +125,21 @@ fn a_seed_takes_the_same_course_each_time() {
     }
 }
 
-/// Some seed after the `first` that passes without the bug must break this promise with it.
 fn is_caught(bug: Bug, promise: Promise, first: u64) {
-    let plant: Tamper = Arc::new(move |node| node.plant(bug));
+    tampering_is_caught(Tamper::WithNodes(Arc::new(move |node| node.plant(bug))), promise, first);
+}
+
+/// Some seed after the `first` that passes without the bug must break this promise with it.
+fn tampering_is_caught(tamper: Tamper, promise: Promise, first: u64) {
     let convicts = |(&seed, violation): (&u64, &Violation)| {
         violation.promise == promise && run(seed, Detail::Silent, None).is_ok()
     };
     let caught = (first..first + 20 * SEEDS).step_by(100).any(|first| {
-        let sweep = Sweep::of(first..first + 100, usize::MAX, Some(plant.clone()));
+        let sweep = Sweep::of(first..first + 100, usize::MAX, Some(tamper.clone()));
         let proof = sweep.failures.iter().find(|&failure| convicts(failure));
-        proof.inspect(|(seed, violation)| println!("{bug:?} is caught by seed {seed}: {violation}")).is_some()
+        proof.inspect(|(seed, violation)| println!("the bug is caught by seed {seed}: {violation}")).is_some()
     });
-    assert!(caught, "{bug:?} went unnoticed");
+    assert!(caught, "the bug went unnoticed");
 }
 
 #[test]
@@ -150,16 +163,26 @@ fn using_a_stale_multiplier_is_caught() {
 }
 
 #[test]
-fn confirming_on_the_small_side_is_caught() {
-    is_caught(Bug::IgnoreTheRoster, Promise::Durability, VOTER_SEEDS);
+fn founding_an_empty_etcd_is_caught() {
+    is_caught(Bug::FoundAnEmptyEtcd, Promise::Durability, 0);
 }
 
 #[test]
-fn trusting_a_blank_node_is_caught() {
-    is_caught(Bug::TrustABlankNode, Promise::Durability, VOTER_SEEDS);
+fn trusting_an_etcd_that_has_gone_backwards_is_caught() {
+    is_caught(Bug::TrustAnOldEtcd, Promise::Durability, 0);
 }
 
 #[test]
-fn an_old_stores_ruling_that_wins_is_caught() {
-    is_caught(Bug::UnsignedRulings, Promise::Durability, VOTER_SEEDS);
+fn taking_over_by_a_stale_read_is_caught() {
+    is_caught(Bug::TrustAStaleRead, Promise::Durability, 0);
+}
+
+#[test]
+fn recovering_without_all_survivors_is_caught() {
+    is_caught(Bug::RecoverWithoutWaiting, Promise::Durability, 0);
+}
+
+#[test]
+fn restarting_a_voter_without_the_cold_start_rule_is_caught() {
+    tampering_is_caught(Tamper::SkipTheColdStart, Promise::Durability, VOTER_SEEDS);
 }

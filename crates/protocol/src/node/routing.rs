@@ -178,7 +178,8 @@ impl Node {
                 Event::Lost(key @ Key::Entry { of, .. }) => holder.lost(of, key),
                 Event::Lost(Key::Ledger { job, .. }) => world.mirror.lost(job),
                 Event::Durable(Key::Users(version), table) => {
-                    world.mirror.merge_users(storage, Users { version, table })
+                    // A copy, since the value may be a slice of a whole segment.
+                    world.mirror.merge_users(storage, Users { version, table: table.to_vec().into() })
                 }
                 Event::Durable(Key::Recoveries(count), _) => {
                     world.mirror.recoveries = world.mirror.recoveries.max(count)

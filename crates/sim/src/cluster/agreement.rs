@@ -2,7 +2,7 @@
 
 use seamline_protocol::{ClusterIdentity, EtcdHealth, Input, Meeting, MemoryStore, SEAT_KEY, StoreOp, StoreReply};
 
-use super::{Cluster, Deed, Event, Local, Notice, STORE};
+use super::{Cluster, Deed, Event, Local, Notice, STORE, Tamper};
 use crate::agenda::MILLI;
 use crate::chronicle::Detail;
 use crate::etcd::{Etcd, Happening};
@@ -71,7 +71,7 @@ impl<A> Cluster<A> {
             network: &self.network,
             registry: self.store.members.as_mut()?,
             dice: &mut self.dice,
-            skips_cold_start: self.store.skips_cold_start,
+            skips_cold_start: matches!(self.tamper, Some(Tamper::SkipTheColdStart)),
         })
     }
 

@@ -27,8 +27,14 @@ use crate::store::Store;
 /// The store's number on the network.
 pub const STORE: usize = usize::MAX;
 
-/// Called on every node that starts. Tests plant bugs with it.
-pub type Tamper = Arc<dyn Fn(&mut Node) + Send + Sync>;
+/// A way for a test to plant a bug.
+#[derive(Clone)]
+pub enum Tamper {
+    /// This is called on every node that starts.
+    WithNodes(Arc<dyn Fn(&mut Node) + Send + Sync>),
+    /// A voter that has stopped simply starts again on its data.
+    SkipTheColdStart,
+}
 
 /// A simulated cluster. `A` is the type of the caller's own alarms.
 pub struct Cluster<A> {
@@ -46,7 +52,7 @@ pub struct Cluster<A> {
     pub sources: BTreeMap<Bytes, Arc<Source>>,
     /// Trace and counts.
     pub chronicle: Chronicle,
-    /// What is done to a node that starts.
+    /// The bug that is planted.
     pub tamper: Option<Tamper>,
     /// While there are fewer machines up than replicas, the time since when.
     pub last_enough: Micros,
@@ -182,7 +188,9 @@ impl<A> Cluster<A> {
         let Host { process: process @ None, retired: false, config, .. } = &mut self.hosts[host] else { return };
         config.incarnation = life;
         let mut node = Node::new(config.clone());
-        self.tamper.iter().for_each(|tamper| tamper(&mut node));
+        if let Some(Tamper::WithNodes(tamper)) = &self.tamper {
+            tamper(&mut node);
+        }
         *process = Some(Process::new(node, life, now));
         self.tell(format_args!("n{host} starts"));
         if let Some(identity) = self.hosts[host].disk.identity.clone() {

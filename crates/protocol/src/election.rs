@@ -78,15 +78,21 @@ impl EtcdHealth {
 pub enum Outcome {
     /// This is who leads.
     Follow(Seat),
-    /// We do, after this leader.
-    Won { seat: Seat, last: Seat },
+    /// We do.
+    Won(Box<Succession>),
+}
+
+/// A new leader's seat, and the one that it replaces.
+pub struct Succession {
+    pub seat: Seat,
+    pub last: Seat,
 }
 
 /// An operation that is out.
 enum Pending {
     ReadSeat,
     ReadIdentity,
-    Claim { seat: Seat, last: Seat },
+    Claim(Box<Succession>),
     Halt,
 }
 
@@ -166,7 +172,7 @@ impl Election {
         };
         match (pending, outcome) {
             (_, Err(error)) => self.trouble = Some(error.clone()),
-            (Pending::Claim { seat, last }, Ok(StoreReply::Swapped(true))) => return Some(Outcome::Won { seat, last }),
+            (Pending::Claim(succession), Ok(StoreReply::Swapped(true))) => return Some(Outcome::Won(succession)),
             (Pending::ReadSeat, Ok(StoreReply::Values(values))) => {
                 return self.read_seat(cx, value_of(values, SEAT_KEY), candidate);
             }
@@ -256,7 +262,7 @@ impl Election {
             heir: None,
             ..last.clone()
         };
-        self.swap(cx, value, &seat.clone(), Pending::Claim { seat, last });
+        self.swap(cx, value, &seat.clone(), Pending::Claim(Box::new(Succession { seat, last })));
     }
 
     fn swap(&mut self, cx: &mut Context, expect: &Bytes, seat: &Seat, purpose: Pending) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Node;
-use crate::election::{Candidate, Outcome};
+use crate::election::{Candidate, Outcome, Succession};
 use crate::front::reply;
 use crate::leader::Leader;
 use crate::message::{LogRequest, Message, News, Role};
@@ -201,7 +201,8 @@ impl Node {
         };
         match self.election.store_done(cx, id, outcome, candidate) {
             Some(Outcome::Follow(seat)) => self.follower.follow(cx, &seat),
-            Some(Outcome::Won { seat, last }) => {
+            Some(Outcome::Won(succession)) => {
+                let Succession { seat, last } = *succession;
                 self.follower.follow(cx, &seat);
                 self.leader = Some(Leader::new(cx, seat, &last, self.world.view.clone()));
             }

@@ -41,6 +41,9 @@ pub enum Error {
 }
 
 impl Error {
+    /// How a node begins to say that it cannot check a token until it has heard a leader.
+    pub(crate) const UNCHECKED_TOKEN: &str = "this node has not yet heard whether that token is good";
+
     /// The HTTP status that goes with it.
     pub fn status(&self) -> u16 {
         match self {

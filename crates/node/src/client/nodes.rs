@@ -177,7 +177,7 @@ impl Nodes {
         match &answer {
             Ok(_) => known.excuse = None,
             Err(refusal @ Error::Unauthorized(_)) => known.refusal = Some(refusal.clone()),
-            Err(Error::Unavailable(why)) => known.excuse = Some(why.clone()),
+            Err(Error::Unavailable(why)) if why.starts_with(Error::UNCHECKED_TOKEN) => known.excuse = Some(why.clone()),
             Err(_) => {}
         }
         answer.ok()

@@ -80,7 +80,7 @@ impl Registry {
             Some(user) => Ok(user.clone()),
             None => {
                 let cause = trouble.map(|error| format!(": {error}")).unwrap_or_default();
-                Err(Error::Unavailable(format!("this node has not yet heard whether that token is good{cause}")))
+                Err(Error::Unavailable(format!("{}{cause}", Error::UNCHECKED_TOKEN)))
             }
         }
     }

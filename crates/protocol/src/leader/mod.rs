@@ -41,7 +41,7 @@ use crate::message::Message;
 use crate::plan::RunId;
 use crate::programs::Programs;
 use crate::view::{Change, Place, Slot, Standing, View};
-use crate::{Bug, JobId, JobState, StoreReply, Users};
+use crate::{Address, Bug, JobId, JobState, StoreReply, Users};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
@@ -57,6 +57,8 @@ pub struct Leader {
     began: Duration,
     /// How many nodes to wait for, if that is known.
     expected: Option<usize>,
+    /// The last leader, which is not waited for.
+    predecessor: Address,
     committer: Committer,
     board: Board,
     peers: Peers,
@@ -107,6 +109,7 @@ impl Leader {
             phase: Phase::Loading,
             began: cx.now,
             expected,
+            predecessor: last.address.clone(),
             committer: Committer::new(cx, seat),
             board: Board::new(view),
             peers,

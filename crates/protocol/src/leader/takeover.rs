@@ -47,8 +47,9 @@ impl Leader {
     /// the copies of those that are late for lost.
     pub(super) fn has_gathered(&self, cx: &Context) -> bool {
         let (view, up) = (&self.board.view, &self.peers.up);
-        let absent = (0..).zip(&view.members).filter(|(place, member)| member.up && !up.contains_key(place));
-        let all_came = self.expected.is_some_and(|nodes| up.len() >= nodes) && absent.count() <= 1;
+        let mut absent = (0..).zip(&view.members).filter(|(place, member)| member.up && !up.contains_key(place));
+        let is_only_the_last_leader = absent.all(|(_, member)| member.profile.address == self.predecessor);
+        let all_came = self.expected.is_some_and(|nodes| up.len() >= nodes) && is_only_the_last_leader;
         let most_came = match self.expected {
             Some(nodes) => up.len() * 2 > nodes,
             None => self.peers.machines(view, |_| true) >= cx.config.replicas(),

@@ -26,6 +26,10 @@ const ELECTION_TIMEOUT: Micros = SECOND;
 struct Membership {
     voters: BTreeSet<MemberId>,
     learners: BTreeSet<MemberId>,
+    /// The voters before, in the very entry that changes them.
+    former: Option<BTreeSet<MemberId>>,
+    /// The term and the index of the last change of voters, and of the one before.
+    changes: [(u64, u64); 2],
 }
 
 impl Membership {
@@ -65,15 +69,16 @@ impl Data {
 
     /// What its node reports of it.
     pub fn log(&self) -> Log {
-        let mut memberships = vec![self.applied.voters.clone(), self.last.membership.voters.clone()];
-        memberships.dedup();
+        let Membership { voters, former, changes: [_, horizon], .. } = self.applied.clone();
+        let pending = [self.last.membership.voters.clone()].into_iter().filter(|last| *last != voters).collect();
         let position = Position { term: self.term, last_term: self.last.term, last_index: self.last.index };
-        Log { member: self.id, position, memberships }
+        Log { member: self.id, position, voters, former, pending, horizon }
     }
 
     /// The voters of each membership that it may count by.
     pub fn memberships(&self) -> Vec<BTreeSet<MemberId>> {
-        self.log().memberships
+        let log = self.log();
+        [log.voters].into_iter().chain(log.pending).collect()
     }
 }
 
@@ -167,7 +172,7 @@ impl Etcd<'_> {
         let first = founders.iter().copied().filter(|&host| machines.insert(self.hosts[host].machine().to_owned()));
         let first: Vec<usize> = first.take(VOTERS_MAX).collect();
         let ids: Vec<MemberId> = first.iter().map(|&host| self.registry.enrol(host)).collect();
-        let membership = Membership { voters: ids.iter().copied().collect(), learners: BTreeSet::new() };
+        let membership = Membership { voters: ids.iter().copied().collect(), ..Membership::default() };
         let last = Entry { term: 1, index: 1, content: Rc::new(content), membership: membership.clone() };
         for (host, id) in first.into_iter().zip(ids) {
             self.start(
@@ -297,19 +302,26 @@ impl Etcd<'_> {
         fellows.retain(|&other| !self.hosts[other].leaving);
         let candidates: Vec<Candidate> = fellows.iter().map(|&other| self.candidate(other)).collect();
         let change = voters::next_change(&members, &candidates)?;
+        // As a real node does, it first commits two writes, so that the last change is known to be over.
+        for _ in 0..2 {
+            self.append(host);
+            if !self.replicate(host, 90) {
+                return None;
+            }
+        }
         match &change {
             Change::AddLearner(node) => {
                 let joiner = fellows[candidates.iter().position(|candidate| candidate == node)?];
                 self.add_learner(host, joiner);
             }
             &Change::Remove(id) => {
-                let membership = &mut self.append(host).membership;
+                let membership = self.append_change(host);
                 membership.voters.remove(&id);
                 membership.learners.remove(&id);
                 self.send(host, &self.followers(host), 40);
             }
             &Change::Promote(id) => {
-                let membership = &mut self.append(host).membership;
+                let membership = self.append_change(host);
                 membership.learners.remove(&id);
                 membership.voters.insert(id);
                 self.send(host, &self.followers(host), 40);
@@ -354,7 +366,16 @@ impl Etcd<'_> {
         let data = self.data_mut(leader);
         data.last.term = data.term;
         data.last.index += 1;
+        data.last.membership.former = None;
         &mut data.last
+    }
+
+    /// Adds an entry that changes the voters, for the caller to say how.
+    fn append_change(&mut self, leader: usize) -> &mut Membership {
+        let Entry { term, index, membership, .. } = self.append(leader);
+        membership.former = Some(membership.voters.clone());
+        membership.changes = [(*term, *index), membership.changes[0]];
+        membership
     }
 
     /// Commits a leader's log, or makes it step down. Beyond a majority, each follower keeps up only so often.

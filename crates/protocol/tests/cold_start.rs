@@ -89,7 +89,10 @@ struct State {
 enum Action {
     /// A leader appends an entry, after which these are the voters.
     Propose(usize, Set),
-    Replicate { leader: usize, follower: usize },
+    Replicate {
+        leader: usize,
+        follower: usize,
+    },
     Elect(usize, Set),
     Stop(usize),
     /// etcd does not sync its commit index until the next entry comes.
@@ -219,7 +222,8 @@ impl Raft {
         for _ in 0..100 {
             let mut actions = Vec::new();
             for member in (0..self.members).filter(|&member| state.roles[member] == Role::Stopped) {
-                let others: Vec<Report> = (0..self.members).filter(|&it| it != member).map(|it| state.report(it)).collect();
+                let others: Vec<Report> =
+                    (0..self.members).filter(|&it| it != member).map(|it| state.report(it)).collect();
                 if (self.rule)(&state.disks[member].read(member), &others) {
                     actions.push(Action::ColdStart(member));
                 }
@@ -435,7 +439,9 @@ fn nor_does_one_from_before_a_change_of_membership_or_a_power_cut_during_one() {
 #[test]
 #[ignore = "it takes about ten minutes, and 10 GB"]
 fn nor_in_larger_models() {
-    for model in [raft(3, 1, 3, 2, 1), raft(4, 0, 4, 2, 1), raft(3, 1, 2, 1, 2), raft(4, 1, 2, 1, 1), raft(5, 0, 2, 2, 1)] {
+    for model in
+        [raft(3, 1, 3, 2, 1), raft(4, 0, 4, 2, 1), raft(3, 1, 2, 1, 2), raft(4, 1, 2, 1, 1), raft(5, 0, 2, 2, 1)]
+    {
         assert_eq!(counterexample(model), None);
     }
 }

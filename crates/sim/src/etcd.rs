@@ -26,6 +26,10 @@ const ELECTION_TIMEOUT: Micros = SECOND;
 struct Membership {
     voters: BTreeSet<MemberId>,
     learners: BTreeSet<MemberId>,
+    /// The voters before the last change of them.
+    former: BTreeSet<MemberId>,
+    /// The term and the index of that change, and of the one before.
+    changes: [(u64, u64); 2],
 }
 
 impl Membership {
@@ -51,6 +55,8 @@ pub struct Data {
     cluster: u64,
     term: u64,
     last: Entry,
+    /// The last index that it knows to be committed.
+    commit: u64,
     /// The membership by which it counts votes: the latest that it knows to be committed.
     applied: Membership,
     /// A fault has put it back from a copy. Only faults look at this, to stay within what is promised.
@@ -65,15 +71,21 @@ impl Data {
 
     /// What its node reports of it.
     pub fn log(&self) -> Log {
-        let mut memberships = vec![self.applied.voters.clone(), self.last.membership.voters.clone()];
-        memberships.dedup();
-        let position = Position { term: self.term, last_term: self.last.term, last_index: self.last.index };
-        Log { member: self.id, position, memberships }
+        let Membership { voters, former, changes: [changed, horizon], .. } = self.applied.clone();
+        Log {
+            member: self.id,
+            position: Position { term: self.term, last_term: self.last.term, last_index: self.last.index },
+            former: (changed.1 == self.commit && !former.is_empty()).then_some(former),
+            pending: [self.last.membership.voters.clone()].into_iter().filter(|last| *last != voters).collect(),
+            voters,
+            horizon,
+        }
     }
 
     /// The voters of each membership that it may count by.
     pub fn memberships(&self) -> Vec<BTreeSet<MemberId>> {
-        self.log().memberships
+        let Log { voters, former, pending, .. } = self.log();
+        former.into_iter().chain([voters]).chain(pending).collect()
     }
 }
 
@@ -167,12 +179,20 @@ impl Etcd<'_> {
         let first = founders.iter().copied().filter(|&host| machines.insert(self.hosts[host].machine().to_owned()));
         let first: Vec<usize> = first.take(VOTERS_MAX).collect();
         let ids: Vec<MemberId> = first.iter().map(|&host| self.registry.enrol(host)).collect();
-        let membership = Membership { voters: ids.iter().copied().collect(), learners: BTreeSet::new() };
+        let membership = Membership { voters: ids.iter().copied().collect(), ..Membership::default() };
         let last = Entry { term: 1, index: 1, content: Rc::new(content), membership: membership.clone() };
         for (host, id) in first.into_iter().zip(ids) {
             self.start(
                 host,
-                Data { id, cluster, term: 1, last: last.clone(), applied: membership.clone(), is_old: false },
+                Data {
+                    id,
+                    cluster,
+                    term: 1,
+                    commit: 1,
+                    last: last.clone(),
+                    applied: membership.clone(),
+                    is_old: false,
+                },
             );
         }
         self.registry.committed.insert(cluster, last);
@@ -302,20 +322,23 @@ impl Etcd<'_> {
                 let joiner = fellows[candidates.iter().position(|candidate| candidate == node)?];
                 self.add_learner(host, joiner);
             }
-            &Change::Remove(id) => {
-                let membership = &mut self.append(host).membership;
-                membership.voters.remove(&id);
-                membership.learners.remove(&id);
-                self.send(host, &self.followers(host), 40);
-            }
-            &Change::Promote(id) => {
-                let membership = &mut self.append(host).membership;
-                membership.learners.remove(&id);
-                membership.voters.insert(id);
-                self.send(host, &self.followers(host), 40);
-            }
+            &Change::Remove(id) => self.propose(host, id, false),
+            &Change::Promote(id) => self.propose(host, id, true),
         }
         Some(Happening::Proposed(host, change))
+    }
+
+    /// Has a member made a voter, or removed. Some followers hear of it, and the next step commits it.
+    fn propose(&mut self, leader: usize, id: MemberId, is_to_vote: bool) {
+        let Entry { term, index, membership, .. } = self.append(leader);
+        let before = membership.voters.clone();
+        membership.learners.remove(&id);
+        let has_changed = if is_to_vote { membership.voters.insert(id) } else { membership.voters.remove(&id) };
+        if has_changed {
+            membership.former = before;
+            membership.changes = [(*term, *index), membership.changes[0]];
+        }
+        self.send(leader, &self.followers(leader), 40);
     }
 
     fn add_learner(&mut self, leader: usize, joiner: usize) {
@@ -325,7 +348,15 @@ impl Etcd<'_> {
             let cluster = self.data(leader).cluster;
             self.start(
                 joiner,
-                Data { id, cluster, term: 0, last: Entry::default(), applied: Membership::default(), is_old: false },
+                Data {
+                    id,
+                    cluster,
+                    term: 0,
+                    commit: 0,
+                    last: Entry::default(),
+                    applied: Membership::default(),
+                    is_old: false,
+                },
             );
         }
     }
@@ -377,6 +408,7 @@ impl Etcd<'_> {
         self.send(leader, &followers, percent);
         self.member_mut(leader).heard = Some(self.now);
         self.data_mut(leader).applied = own.last.membership.clone();
+        self.data_mut(leader).commit = own.last.index;
         self.registry.committed.insert(own.cluster, own.last);
         true
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use seamline_protocol::{ClusterIdentity, StoreOp};
 use seamline_protocol::voters::{self, Candidate, Change, Health, Member, MemberId, Report};
+use seamline_protocol::{ClusterIdentity, StoreOp};
 use tokio::time::{sleep, timeout};
 
 use super::directory::{Directory, Listing, client_url, node_address, peer_url};

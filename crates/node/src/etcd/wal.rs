@@ -80,7 +80,9 @@ impl Wal {
         };
         let snapshot = self.snapshot();
         match self.entries.iter().rev().filter(may_change_voters).nth(1).or(self.entries.first()) {
-            Some(entry) if self.entries.last().is_some_and(|last| last.index >= snapshot.index) => (entry.term, entry.index),
+            Some(entry) if self.entries.last().is_some_and(|last| last.index >= snapshot.index) => {
+                (entry.term, entry.index)
+            }
             _ => (snapshot.term, snapshot.index),
         }
     }

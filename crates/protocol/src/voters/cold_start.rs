@@ -109,7 +109,9 @@ pub fn cold_start(own: &Log, others: &[Report]) -> Result<(), Wait> {
         return Err(Wait::Outdated);
     }
     let can_elect = |log: &Log| log.voters == newest.voters && log.voters.contains(&log.member);
-    if others.iter().filter(|report| matches!(report, Report::Running(log) if can_elect(log))).count() > newest.voters.len() / 2 {
+    if others.iter().filter(|report| matches!(report, Report::Running(log) if can_elect(log))).count()
+        > newest.voters.len() / 2
+    {
         return Err(Wait::NotNeeded);
     }
 

@@ -63,6 +63,7 @@ disks, and hold every later answer to what they find.
 | A power cut while a voter was being promoted left etcd without a leader for good, though no disk was lost | 200 | The rule for a cold start |
 | A change of users was confirmed by the transaction in which the leader named its heir, which did not carry it | 1,500 | The answer waits for that version |
 | The user's etcd, put back to before a recovery, looked healthy to `recover`, while no node would use it | 1,500 | It counts as gone backwards |
+| A stale read made a leader's own node follow its predecessor, and it never looked again | 600 | A leader follows nobody |
 | The table of users was a slice of the segment that it was read from, and kept all of that in memory | 300 | A copy |
 
 Thinking through the operator's checks found one more. A survivor that later returns on a disk from before the recovery adopts the identity, since it is on

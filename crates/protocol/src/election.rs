@@ -226,7 +226,8 @@ impl Election {
             self.claim(cx, value, seat);
             return None;
         }
-        (seat.term != 0).then_some(Outcome::Follow(seat))
+        // A leader learns of its end from its own transactions, and not from a read that may be stale.
+        (seat.term != 0 && !candidate.leads).then_some(Outcome::Follow(seat))
     }
 
     fn evidence_of_loss(&self, seat: &Seat) -> Option<String> {

@@ -149,7 +149,14 @@ impl Duties {
             return PAUSE;
         }
         let machine_of = |id| members.iter().find(|member| member.id == id).map_or("", |member| &member.node.machine);
+        let is_own = |id| members.iter().any(|member| member.id == id && member.node.address == self.peers.address);
+        let heir = members.iter().find(|member| member.health == Health::Serving && !member.is_learner);
         let (what, is_made) = match change {
+            // A leader that removed itself would leave the others to an election, not knowing that it is gone.
+            Change::Remove(id) if is_own(id) => {
+                let Some(heir) = heir else { return PAUSE };
+                (format!("hand over to {}", heir.node.machine), succeeds(gateway.transfer_leadership(heir.id)).await)
+            }
             Change::Remove(id) => {
                 (format!("remove the member on {}", machine_of(id)), succeeds(gateway.remove(id)).await)
             }

@@ -140,6 +140,11 @@ impl Gateway {
         self.call::<Value>("cluster/member/promote", json!({"ID": id.to_string()})).await.map(drop)
     }
 
+    /// Has the leader, which this member must be, hand over to another voter.
+    pub async fn transfer_leadership(&self, id: u64) -> Result<(), CallError> {
+        self.call::<Value>("maintenance/transfer-leadership", json!({"targetID": id.to_string()})).await.map(drop)
+    }
+
     /// Removes a member for good: its data will be refused.
     pub async fn remove(&self, id: u64) -> Result<(), CallError> {
         self.call::<Value>("cluster/member/remove", json!({"ID": id.to_string()})).await.map(drop)

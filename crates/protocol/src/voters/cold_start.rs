@@ -6,7 +6,7 @@
 //! least advanced. Hence the rule. A stopped voter starts only if
 //!
 //! 1. it hears from enough voters to include two of every majority: 3 of 3, 3 of 4, or 4 of 5; and
-//! 2. where their number is odd, one of them is stopped and behind it, or else all of them report and none is ahead.
+//! 2. where their number is odd, one of them is stopped and behind it.
 //!
 //! Why it holds for an odd number. Take a commit, and the voters that lack it. They are a majority only if they include
 //! the old disk, which is behind everyone that has the commit. To start, the old disk
@@ -22,10 +22,13 @@
 //! - Nobody sits out for a change that none of its voters knows to be committed. No vote has been counted by it, and
 //!   the voter may be needed to commit it.
 //!
+//! All that is a precaution against logs that cannot be seen. If every voter reports, and only the newest logs could win
+//! an election whoever starts, then all may. One of them may then have lost its data, since that is the one that forgot.
+//!
 //! `tests/cold_start.rs` checks this very function against a model of Raft.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -96,62 +99,126 @@ pub fn needed_for_cold_start(voters: usize) -> usize {
 
 /// Decides whether the stopped member with the log `own` may start on it.
 pub fn cold_start(own: &Log, others: &[Report]) -> Result<(), Wait> {
-    let mut newest = own;
-    for log in others.iter().filter_map(Report::log) {
-        if log.recency() > newest.recency() {
-            newest = log;
-        }
-    }
-    if !newest.voters.contains(&own.member) && !newest.pending.iter().any(|voters| voters.contains(&own.member)) {
+    let survey = Survey::new(own, others);
+    let newest = survey.newest;
+    if !newest.counts_on(own.member) {
         return Err(Wait::NotAVoter);
     }
     if own.end() < newest.horizon {
         return Err(Wait::Outdated);
     }
-    let can_elect = |log: &Log| log.voters == newest.voters && log.voters.contains(&log.member);
-    if others.iter().filter(|report| matches!(report, Report::Running(log) if can_elect(log))).count()
-        > newest.voters.len() / 2
-    {
+    if survey.has_running_majority() {
         return Err(Wait::NotNeeded);
     }
-
-    let log_of = |voter: &MemberId| others.iter().filter_map(Report::log).chain([own]).find(|log| log.member == *voter);
-    let is_ahead = |log: &Log| log.end() > own.end() || log.position.term > own.position.term;
-    let memberships = || newest.memberships().chain(own.memberships());
-    let is_current = memberships().flatten().all(|voter| log_of(voter).is_some_and(|log| !is_ahead(log)));
-    for voters in memberships() {
-        let counts_by_another = |voter| log_of(voter).is_some_and(|log| log.voters != *voters);
-        let is_unused = newest.pending.contains(voters) && voters.iter().all(counts_by_another);
-        check(own, others, voters, !is_current && !is_unused)?;
+    if survey.is_complete() && survey.only_the_newest_can_win() {
+        return Ok(());
+    }
+    for log in [newest, own] {
+        for voters in log.in_force() {
+            survey.check_present(voters)?;
+            survey.check_one_sits_out(voters)?;
+        }
+        for voters in &log.pending {
+            survey.check_present(voters)?;
+            if !survey.is_unused(voters) {
+                survey.check_one_sits_out(voters)?;
+            }
+        }
     }
     Ok(())
 }
 
-/// The two conditions, for one membership. The second applies only if this member `may_mislead` an election.
-fn check(own: &Log, others: &[Report], voters: &Voters, may_mislead: bool) -> Result<(), Wait> {
-    let reports: Vec<&Report> = others.iter().filter(|report| voters.contains(&report.member())).collect();
-    let is_voter = voters.contains(&own.member);
-    let with_data = reports.iter().filter(|report| report.log().is_some()).count() + usize::from(is_voter);
+/// What one stopped member knows.
+struct Survey<'a> {
+    own: &'a Log,
+    others: &'a [Report],
+    /// All the logs that it knows, its own among them.
+    logs: BTreeMap<MemberId, &'a Log>,
+    newest: &'a Log,
+}
 
-    // Three voters cannot spare one. If its disk is empty, then that is the one that forgot, and it sits out anyway.
-    let has_lost_one = reports.iter().any(|report| matches!(report, Report::Lost(_)));
-    if voters.len() == 3 && with_data == 2 && has_lost_one {
-        return Ok(());
+impl<'a> Survey<'a> {
+    fn new(own: &'a Log, others: &'a [Report]) -> Survey<'a> {
+        let logs: BTreeMap<_, _> =
+            others.iter().filter_map(Report::log).chain([own]).map(|log| (log.member, log)).collect();
+        let newest = logs.values().copied().max_by_key(|log| log.recency()).unwrap_or(own);
+        Survey { own, others, logs, newest }
     }
-    if with_data < needed_for_cold_start(voters.len()) {
-        return Err(Wait::TooFew(voters.clone()));
+
+    /// The first condition.
+    fn check_present(&self, voters: &Voters) -> Result<(), Wait> {
+        let present = voters.iter().filter(|voter| self.logs.contains_key(voter)).count();
+        if present < needed_for_cold_start(voters.len()) {
+            return Err(Wait::TooFew(voters.clone()));
+        }
+        Ok(())
     }
-    let is_behind = |report: &&Report| matches!(report, Report::Stopped(log) if log.rank() < own.rank());
-    if is_voter && may_mislead && voters.len() % 2 == 1 && !reports.iter().any(is_behind) {
-        return Err(Wait::SitsOut);
+
+    /// The second condition.
+    fn check_one_sits_out(&self, voters: &Voters) -> Result<(), Wait> {
+        let is_behind = |log: &Log| voters.contains(&log.member) && log.rank() < self.own.rank();
+        let has_one_behind = self.others.iter().any(|report| matches!(report, Report::Stopped(log) if is_behind(log)));
+        if voters.len() % 2 == 1 && voters.contains(&self.own.member) && !has_one_behind {
+            return Err(Wait::SitsOut);
+        }
+        Ok(())
     }
-    Ok(())
+
+    /// Whether nobody has counted votes by a membership yet.
+    fn is_unused(&self, voters: &Voters) -> bool {
+        let counts_by_another = |voter| self.logs.get(voter).is_some_and(|log| log.voters != *voters);
+        self.newest.pending.contains(voters) && voters.iter().all(counts_by_another)
+    }
+
+    fn has_running_majority(&self) -> bool {
+        let voters = &self.newest.voters;
+        let takes_part = |log: &Log| log.voters == *voters && voters.contains(&log.member);
+        let running = self.others.iter().filter(|report| matches!(report, Report::Running(log) if takes_part(log)));
+        running.count() > voters.len() / 2
+    }
+
+    /// Whether every voter that matters has reported, and at most one of them has lost its data.
+    fn is_complete(&self) -> bool {
+        let memberships = [self.newest, self.own].into_iter().flat_map(|log| log.in_force().chain(&log.pending));
+        let without_log: Voters =
+            memberships.flatten().copied().filter(|voter| !self.logs.contains_key(voter)).collect();
+        match without_log.first() {
+            None => true,
+            Some(&voter) => {
+                without_log.len() == 1 && self.newest.voters.len() > 2 && self.others.contains(&Report::Lost(voter))
+            }
+        }
+    }
+
+    /// Whether no member with less than the newest log could be elected, even if every voter started.
+    fn only_the_newest_can_win(&self) -> bool {
+        let is_out = |member: MemberId| {
+            self.others.iter().any(|report| match report {
+                Report::Stopped(log) => log.member == member && !self.newest.counts_on(member),
+                Report::Lost(lost) => *lost == member,
+                Report::Running(_) => false,
+            })
+        };
+        let could_win = |candidate: &Log, voters: &Voters| {
+            let grants = |&&voter: &&MemberId| {
+                !is_out(voter) && self.logs.get(&voter).is_none_or(|log| log.end() <= candidate.end())
+            };
+            voters.contains(&candidate.member) && voters.iter().filter(grants).count() > voters.len() / 2
+        };
+        let mut behind = self.logs.values().filter(|log| log.end() < self.newest.end() && !is_out(log.member));
+        !behind.any(|log| log.in_force().any(|voters| could_win(log, voters)))
+    }
 }
 
 impl Log {
-    /// Every membership that this log could put in force, or that a voter with the same entries could count by.
-    pub fn memberships(&self) -> impl Iterator<Item = &Voters> {
-        self.former.iter().chain([&self.voters]).chain(&self.pending)
+    /// The memberships by which it, or a voter with the same entries, may be counting.
+    fn in_force(&self) -> impl Iterator<Item = &Voters> {
+        self.former.iter().chain([&self.voters])
+    }
+
+    /// Whether a member votes by this log, now or once the log is committed.
+    fn counts_on(&self, member: MemberId) -> bool {
+        self.voters.contains(&member) || self.pending.iter().any(|voters| voters.contains(&member))
     }
 
     /// Orders logs as Raft does.
@@ -171,14 +238,6 @@ impl Log {
 }
 
 impl Report {
-    /// The member that it is about.
-    pub fn member(&self) -> MemberId {
-        match self {
-            Report::Running(log) | Report::Stopped(log) => log.member,
-            Report::Lost(member) => *member,
-        }
-    }
-
     /// Its log, unless that is lost.
     pub fn log(&self) -> Option<&Log> {
         match self {

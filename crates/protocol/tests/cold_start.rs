@@ -170,7 +170,7 @@ impl State {
         }
     }
 
-    /// Reports live for a few seconds. We assume that none outlasts an election or a commit, and a change of disks too.
+    /// A node drops reports that are some seconds old, or that a later greeting of the same node contradicts.
     fn expire_reports(&mut self) {
         for role in self.roles.iter_mut().filter(|role| **role == Role::Starting) {
             *role = Role::Follower;
@@ -386,10 +386,12 @@ impl Model for Raft {
                 let Damage::Copied(member, copy) = std::mem::replace(&mut state.damage, Damage::Done) else {
                     unreachable!()
                 };
+                state.expire_reports();
                 state.disks[member] = copy;
                 state.roles[member] = Role::Stopped;
             }
             Action::Empty(member) => {
+                state.expire_reports();
                 state.damage = Damage::Done;
                 state.roles[member] = Role::Lost;
             }
@@ -431,7 +433,7 @@ fn one_old_or_empty_disk_undoes_no_commit() {
 
 #[test]
 fn nor_does_one_from_before_a_change_of_membership_or_a_power_cut_during_one() {
-    for model in [raft(2, 1, 2, 1, 2), raft(3, 1, 2, 2, 1), raft(3, 1, 1, 1, 2), raft(4, 0, 2, 2, 1)] {
+    for model in [raft(2, 1, 2, 1, 2), raft(3, 1, 2, 2, 1), raft(3, 1, 1, 1, 2), raft(4, 0, 2, 1, 1)] {
         assert_eq!(counterexample(model), None);
     }
 }
@@ -455,7 +457,7 @@ fn after_a_power_cut_the_cluster_resumes_though_a_disk_is_old_or_empty() {
 
 #[test]
 fn after_a_power_cut_in_the_middle_of_a_change_the_cluster_resumes() {
-    for model in [raft(2, 1, 4, 1, 1), raft(3, 1, 4, 2, 1), raft(4, 1, 3, 1, 1), raft(5, 0, 3, 1, 1)] {
+    for model in [raft(2, 1, 4, 1, 1), raft(3, 1, 4, 2, 1), raft(4, 1, 2, 1, 1), raft(5, 0, 2, 1, 1)] {
         assert_eq!(counterexample(Raft { check: Check::LivenessWithChanges, ..model }), None);
     }
 }

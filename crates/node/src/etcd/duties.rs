@@ -112,6 +112,10 @@ impl Duties {
     }
 
     async fn cold_start(&self, identity: &ClusterIdentity, log: voters::Log, answers: &[Greeting]) {
+        // A node that has come back on another disk meanwhile may be counting on this member to stay stopped.
+        if !answers.iter().all(|answer| self.peers.still_holds(answer)) {
+            return;
+        }
         let directory = self.peers.directory();
         let mut reports = Vec::new();
         for answer in answers.iter().filter(|answer| answer.address != self.peers.address) {

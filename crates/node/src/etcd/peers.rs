@@ -80,6 +80,7 @@ struct Known {
 
 struct Heard {
     machine: String,
+    member: MemberState,
     is_willing: bool,
     at: Instant,
 }
@@ -163,6 +164,11 @@ impl Peers {
         willing.into_iter().map(candidate).collect()
     }
 
+    /// Whether the node that gave this answer has said nothing else of its member since.
+    pub fn still_holds(&self, answer: &Greeting) -> bool {
+        self.known.lock().unwrap().heard.get(&answer.address).is_some_and(|heard| heard.member == answer.member)
+    }
+
     /// The machine of the node at an address, as far as it is known.
     pub fn machine_at(&self, address: &str) -> String {
         let known = self.known.lock().unwrap();
@@ -243,7 +249,12 @@ impl Peers {
             return;
         }
         let is_willing = greeting.is_able && !greeting.is_leaving;
-        let heard = Heard { machine: greeting.machine.clone(), is_willing, at: Instant::now() };
+        let heard = Heard {
+            machine: greeting.machine.clone(),
+            member: greeting.member.clone(),
+            is_willing,
+            at: Instant::now(),
+        };
         self.known.lock().unwrap().heard.insert(greeting.address.clone(), heard);
         self.learn(identity, &greeting.directory).await;
         if greeting.member.has_leader() {

@@ -192,20 +192,14 @@ impl<'a> Survey<'a> {
 
     /// Whether no member with less than the newest log could be elected, even if every voter started.
     fn only_the_newest_can_win(&self) -> bool {
-        let is_out = |member: MemberId| {
-            self.others.iter().any(|report| match report {
-                Report::Stopped(log) => log.member == member && !self.newest.counts_on(member),
-                Report::Lost(lost) => *lost == member,
-                Report::Running(_) => false,
-            })
-        };
+        let is_lost = |member: MemberId| self.others.contains(&Report::Lost(member));
         let could_win = |candidate: &Log, voters: &Voters| {
             let grants = |&&voter: &&MemberId| {
-                !is_out(voter) && self.logs.get(&voter).is_none_or(|log| log.end() <= candidate.end())
+                !is_lost(voter) && self.logs.get(&voter).is_none_or(|log| log.end() <= candidate.end())
             };
             voters.contains(&candidate.member) && voters.iter().filter(grants).count() > voters.len() / 2
         };
-        let mut behind = self.logs.values().filter(|log| log.end() < self.newest.end() && !is_out(log.member));
+        let mut behind = self.logs.values().filter(|log| log.end() < self.newest.end());
         !behind.any(|log| log.in_force().any(|voters| could_win(log, voters)))
     }
 }

@@ -72,7 +72,11 @@ pub fn next_change(members: &[Member], candidates: &[Candidate]) -> Option<Chang
     };
     let newcomer = candidates.iter().find(|node| !is_taken(node));
 
-    if let Some(voter) = members.iter().find(|member| !member.is_learner && member.is_gone() && voters > VOTERS_MIN) {
+    // A voter that is leaving still helps the quorum, so it goes only while all the others run.
+    let all_run = members.iter().all(|member| matches!(member.health, Health::Serving | Health::Leaving));
+    let can_go =
+        |member: &&Member| !member.is_learner && member.is_gone() && (all_run || member.health != Health::Leaving);
+    if let Some(voter) = members.iter().find(can_go).filter(|_| voters > VOTERS_MIN) {
         return Some(Change::Remove(voter.id));
     }
     if let Some(learner) = members.iter().find(|member| member.is_learner) {

@@ -26,9 +26,9 @@ const ELECTION_TIMEOUT: Micros = SECOND;
 struct Membership {
     voters: BTreeSet<MemberId>,
     learners: BTreeSet<MemberId>,
-    /// The voters before the last change of them.
-    former: BTreeSet<MemberId>,
-    /// The term and the index of that change, and of the one before.
+    /// The voters before, in the very entry that changes them.
+    former: Option<BTreeSet<MemberId>>,
+    /// The term and the index of the last change of voters, and of the one before.
     changes: [(u64, u64); 2],
 }
 
@@ -55,8 +55,6 @@ pub struct Data {
     cluster: u64,
     term: u64,
     last: Entry,
-    /// The last index that it knows to be committed.
-    commit: u64,
     /// The membership by which it counts votes: the latest that it knows to be committed.
     applied: Membership,
     /// A fault has put it back from a copy. Only faults look at this, to stay within what is promised.
@@ -71,21 +69,16 @@ impl Data {
 
     /// What its node reports of it.
     pub fn log(&self) -> Log {
-        let Membership { voters, former, changes: [changed, horizon], .. } = self.applied.clone();
-        Log {
-            member: self.id,
-            position: Position { term: self.term, last_term: self.last.term, last_index: self.last.index },
-            former: (changed.1 == self.commit && !former.is_empty()).then_some(former),
-            pending: [self.last.membership.voters.clone()].into_iter().filter(|last| *last != voters).collect(),
-            voters,
-            horizon,
-        }
+        let Membership { voters, former, changes: [_, horizon], .. } = self.applied.clone();
+        let pending = [self.last.membership.voters.clone()].into_iter().filter(|last| *last != voters).collect();
+        let position = Position { term: self.term, last_term: self.last.term, last_index: self.last.index };
+        Log { member: self.id, position, voters, former, pending, horizon }
     }
 
     /// The voters of each membership that it may count by.
     pub fn memberships(&self) -> Vec<BTreeSet<MemberId>> {
-        let Log { voters, former, pending, .. } = self.log();
-        former.into_iter().chain([voters]).chain(pending).collect()
+        let log = self.log();
+        [log.voters].into_iter().chain(log.pending).collect()
     }
 }
 
@@ -184,15 +177,7 @@ impl Etcd<'_> {
         for (host, id) in first.into_iter().zip(ids) {
             self.start(
                 host,
-                Data {
-                    id,
-                    cluster,
-                    term: 1,
-                    commit: 1,
-                    last: last.clone(),
-                    applied: membership.clone(),
-                    is_old: false,
-                },
+                Data { id, cluster, term: 1, last: last.clone(), applied: membership.clone(), is_old: false },
             );
         }
         self.registry.committed.insert(cluster, last);
@@ -317,28 +302,32 @@ impl Etcd<'_> {
         fellows.retain(|&other| !self.hosts[other].leaving);
         let candidates: Vec<Candidate> = fellows.iter().map(|&other| self.candidate(other)).collect();
         let change = voters::next_change(&members, &candidates)?;
+        // As a real node does, it first commits two writes, so that the last change is known to be over.
+        for _ in 0..2 {
+            self.append(host);
+            if !self.replicate(host, 90) {
+                return None;
+            }
+        }
         match &change {
             Change::AddLearner(node) => {
                 let joiner = fellows[candidates.iter().position(|candidate| candidate == node)?];
                 self.add_learner(host, joiner);
             }
-            &Change::Remove(id) => self.propose(host, id, false),
-            &Change::Promote(id) => self.propose(host, id, true),
+            &Change::Remove(id) => {
+                let membership = self.append_change(host);
+                membership.voters.remove(&id);
+                membership.learners.remove(&id);
+                self.send(host, &self.followers(host), 40);
+            }
+            &Change::Promote(id) => {
+                let membership = self.append_change(host);
+                membership.learners.remove(&id);
+                membership.voters.insert(id);
+                self.send(host, &self.followers(host), 40);
+            }
         }
         Some(Happening::Proposed(host, change))
-    }
-
-    /// Has a member made a voter, or removed. Some followers hear of it, and the next step commits it.
-    fn propose(&mut self, leader: usize, id: MemberId, is_to_vote: bool) {
-        let Entry { term, index, membership, .. } = self.append(leader);
-        let before = membership.voters.clone();
-        membership.learners.remove(&id);
-        let has_changed = if is_to_vote { membership.voters.insert(id) } else { membership.voters.remove(&id) };
-        if has_changed {
-            membership.former = before;
-            membership.changes = [(*term, *index), membership.changes[0]];
-        }
-        self.send(leader, &self.followers(leader), 40);
     }
 
     fn add_learner(&mut self, leader: usize, joiner: usize) {
@@ -348,15 +337,7 @@ impl Etcd<'_> {
             let cluster = self.data(leader).cluster;
             self.start(
                 joiner,
-                Data {
-                    id,
-                    cluster,
-                    term: 0,
-                    commit: 0,
-                    last: Entry::default(),
-                    applied: Membership::default(),
-                    is_old: false,
-                },
+                Data { id, cluster, term: 0, last: Entry::default(), applied: Membership::default(), is_old: false },
             );
         }
     }
@@ -385,7 +366,16 @@ impl Etcd<'_> {
         let data = self.data_mut(leader);
         data.last.term = data.term;
         data.last.index += 1;
+        data.last.membership.former = None;
         &mut data.last
+    }
+
+    /// Adds an entry that changes the voters, for the caller to say how.
+    fn append_change(&mut self, leader: usize) -> &mut Membership {
+        let Entry { term, index, membership, .. } = self.append(leader);
+        membership.former = Some(membership.voters.clone());
+        membership.changes = [(*term, *index), membership.changes[0]];
+        membership
     }
 
     /// Commits a leader's log, or makes it step down. Beyond a majority, each follower keeps up only so often.
@@ -408,7 +398,6 @@ impl Etcd<'_> {
         self.send(leader, &followers, percent);
         self.member_mut(leader).heard = Some(self.now);
         self.data_mut(leader).applied = own.last.membership.clone();
-        self.data_mut(leader).commit = own.last.index;
         self.registry.committed.insert(own.cluster, own.last);
         true
     }

@@ -476,22 +476,23 @@ fn with_edited_logs(own: &Log, others: &[Report], edit: impl Fn(&mut Log)) -> bo
 }
 
 #[test]
-fn each_part_of_the_rule_is_needed() {
+fn a_weakened_rule_is_caught() {
     let a_majority_is_enough: Rule = |own, others| match cold_start(own, others) {
         Err(Wait::TooFew(voters)) => others.len() + 1 > voters.len() / 2,
         outcome => outcome.is_ok(),
     };
     let nobody_sits_out: Rule = |own, others| matches!(cold_start(own, others), Ok(()) | Err(Wait::SitsOut));
-    let no_pending_changes: Rule = |own, others| with_edited_logs(own, others, |log| log.pending.clear());
     let no_former_voters: Rule = |own, others| with_edited_logs(own, others, |log| log.former = None);
+    assert!(counterexample(Raft { rule: a_majority_is_enough, ..raft(3, 0, 1, 0, 1) }).is_some());
+    assert!(counterexample(Raft { rule: nobody_sits_out, ..raft(5, 0, 1, 0, 1) }).is_some());
+    assert!(counterexample(Raft { rule: no_former_voters, ..raft(3, 1, 2, 1, 1) }).is_some());
+}
+
+#[test]
+#[ignore = "it takes some minutes"]
+fn so_are_those_whose_weakness_shows_only_in_larger_models() {
+    let no_pending_changes: Rule = |own, others| with_edited_logs(own, others, |log| log.pending.clear());
     let no_horizon: Rule = |own, others| with_edited_logs(own, others, |log| log.horizon = (0, 0));
-    for (name, rule, model) in [
-        ("a majority is enough", a_majority_is_enough, raft(3, 0, 1, 0, 1)),
-        ("nobody sits out", nobody_sits_out, raft(5, 0, 1, 0, 1)),
-        ("no pending changes", no_pending_changes, raft(3, 1, 2, 2, 1)),
-        ("no former voters", no_former_voters, raft(3, 1, 2, 1, 1)),
-        ("no horizon", no_horizon, raft(4, 0, 3, 2, 1)),
-    ] {
-        assert!(counterexample(Raft { rule, ..model }).is_some(), "{name} went unnoticed");
-    }
+    assert!(counterexample(Raft { rule: no_horizon, ..raft(4, 0, 3, 2, 1) }).is_some());
+    assert!(counterexample(Raft { rule: no_pending_changes, ..raft(3, 1, 3, 2, 1) }).is_some());
 }

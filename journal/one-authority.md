@@ -70,8 +70,9 @@ Thinking through the operator's checks found one more. A survivor that later ret
 the list. If that disk holds something that the recovery lost, it would halt the cluster. A mirror now notes the recovery that it was last part of, and such
 a node stops instead.
 
-Our own checks were wrong twice, before they were ever committed as passing. They demanded a pause in the instant when a recovery had just ended, and they
-let a fault alter a job's input in a way that only the lost digests could have shown.
+Our new checks were wrong three times. They demanded a pause in the instant when a recovery had just ended. They let a fault alter a job's input in a way
+that only the lost digests could have shown. And they demanded a cold start where a voter had forgotten *while* the logs disagreed on who the voters are, in
+about one seed in 300. There the rule is in doubt, and the design says to pause. With no disk lost, a cold start is still owed in every case.
 
 ## What is weaker than before
 A user's etcd that is put back from a backup used to be refilled. Now the cluster halts, and only if a node that remembers better is heard. So the simulator puts

@@ -72,24 +72,25 @@ impl World {
         }
     }
 
-    /// Whether a cold start is not owed, since too many voters have forgotten or are gone.
+    /// Whether a cold start is not owed. It is if no voter has forgotten. It also is if few have, and every log agrees on
+    /// who the voters are. Otherwise the rule may be in doubt, and then it has to pause.
     fn has_lost_its_voters(&self) -> bool {
         let (Some(members), Some(identity)) = (&self.cluster.store.members, &self.cluster.identity) else {
             return false;
         };
         let hosts = &self.cluster.hosts;
-        let mut memberships = members.memberships(hosts, identity.nonce);
-        if memberships.iter().any(|voters| !members.forgetful(hosts, voters).is_empty()) {
-            // Then a voter that lags may be needed, and it counts by the membership that it knows.
-            let logs =
-                members.voters(identity.nonce).into_iter().filter_map(|(host, _)| hosts[host].disk.member.as_ref());
-            memberships.extend(logs.filter(|data| !data.is_old).flat_map(Data::memberships));
+        let memberships = members.memberships(hosts, identity.nonce);
+        if memberships.iter().all(|voters| members.forgetful(hosts, voters).is_empty()) {
+            return false;
         }
-        memberships.iter().any(|voters| {
-            let forgetful = members.forgetful(hosts, voters);
-            let is_one_of_three = voters.len() == 3 && matches!(forgetful[..], [host] if !hosts[host].retired);
-            voters.len() - forgetful.len() < needed_for_cold_start(voters.len()) && !is_one_of_three
-        })
+        let voters = &memberships[0];
+        let logs = hosts.iter().filter_map(|host| host.disk.member.as_ref()).map(Data::log);
+        let is_settled =
+            logs.flat_map(|log| log.former.into_iter().chain([log.voters]).chain(log.pending)).all(|it| it == *voters);
+        let forgetful = members.forgetful(hosts, voters);
+        let is_one_of_three = voters.len() == 3 && matches!(forgetful[..], [host] if !hosts[host].retired);
+        let are_few = voters.len() - forgetful.len() >= needed_for_cold_start(voters.len()) || is_one_of_three;
+        !(is_settled && are_few)
     }
 
     /// Runs `cluster recover` on some node, and says whether that made a new identity.

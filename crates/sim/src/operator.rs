@@ -72,7 +72,7 @@ impl World {
         }
     }
 
-    /// Whether a cold start is not owed. It is if no voter has forgotten. It also is if few have, and every log agrees on
+    /// Whether a cold start is not owed. It is if no voter has forgotten. It also is if few have, and the others agree on
     /// who the voters are. Otherwise the rule may be in doubt, and then it has to pause.
     fn has_lost_its_voters(&self) -> bool {
         let (Some(members), Some(identity)) = (&self.cluster.store.members, &self.cluster.identity) else {
@@ -84,7 +84,8 @@ impl World {
             return false;
         }
         let voters = &memberships[0];
-        let logs = hosts.iter().filter_map(|host| host.disk.member.as_ref()).map(Data::log);
+        let data = hosts.iter().filter_map(|host| host.disk.member.as_ref());
+        let logs = data.filter(|data| !data.is_old).map(Data::log).filter(|log| voters.contains(&log.member));
         let is_settled =
             logs.flat_map(|log| log.former.into_iter().chain([log.voters]).chain(log.pending)).all(|it| it == *voters);
         let forgetful = members.forgetful(hosts, voters);

@@ -190,7 +190,7 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// Whether no member with less than the newest log could be elected, even if every voter started.
+    /// Whether this member could help to elect none with less than the newest log, even if every voter started.
     fn only_the_newest_can_win(&self) -> bool {
         let is_lost = |member: MemberId| self.others.contains(&Report::Lost(member));
         let could_win = |candidate: &Log, voters: &Voters| {
@@ -199,7 +199,7 @@ impl<'a> Survey<'a> {
             };
             voters.contains(&candidate.member) && voters.iter().filter(grants).count() > voters.len() / 2
         };
-        let mut behind = self.logs.values().filter(|log| log.end() < self.newest.end());
+        let mut behind = self.logs.values().filter(|log| (self.own.end()..self.newest.end()).contains(&log.end()));
         !behind.any(|log| log.in_force().any(|voters| could_win(log, voters)))
     }
 }

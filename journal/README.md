@@ -74,6 +74,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
 | [The small side](the-small-side.md) | What a new store may not take back: the roster's majorities, old disks, and rulings |
 | [One authority](one-authority.md) | Why the second consensus protocol went, and how an etcd that is lost or has gone backwards is noticed and recovered |
+| [The cold start](the-cold-start.md) | How voters restart when one disk may be old, and what the model checker found wrong with each version of the rule |
 | [Auditing a huge answer](auditing-a-huge-answer.md) | How to check a proof of 115 TB |
 | [The baseline](baseline.md), [the full job](the-full-job.md) | What real machines showed |
 | [A newcomer's hour](a-newcomers-hour.md) | Which real image to show, and what following our own guides turned up |

@@ -157,7 +157,7 @@ async fn the_wal_tells_the_voters_through_changes_and_snapshots() {
 /// Starts two members, and leaves one of them with an entry that it cannot know to be committed. Gives that member.
 async fn leave_uncommitted(members: &Members, propose: impl AsyncFn(&Gateway, u64)) -> u16 {
     let mut children = [members.start(0, 2, NEW), members.start(1, 2, NEW)];
-    members.write(0, "committed").await;
+    members.write(0, "ours/committed").await;
     let status = members.gateway(0).status().await.unwrap();
     let leader = u16::from(status.leader != status.header.member_id);
     let other = members.log(1 - leader).member;
@@ -183,11 +183,12 @@ async fn the_wal_tells_of_a_change_that_is_not_committed() {
 #[tokio::test]
 async fn what_is_salvaged_includes_entries_that_the_member_did_not_know_to_be_committed() {
     let members = Members::new();
-    let write = swap("unset", None, &[("uncommitted", "x")], &[]);
+    let write = swap("unset", None, &[("ours/uncommitted", "x")], &[]);
     let leader = leave_uncommitted(&members, async |gateway, _| drop(gateway.apply("", &write).await)).await;
     Wal::read(&members.data(leader)).unwrap().commit_all().unwrap();
     let _child = members.start(leader, 2, "--force-new-cluster");
-    let (values, _) = until(async || members.gateway(leader).apply("", &StoreOp::Read("".into())).await.ok()).await;
+    let (values, _) =
+        until(async || members.gateway(leader).apply("ours/", &StoreOp::Read("".into())).await.ok()).await;
     assert_eq!(values, StoreReply::Values(vec![("committed".into(), "x".into()), ("uncommitted".into(), "x".into())]));
 }
 

@@ -8,7 +8,9 @@ const NOW: Duration = Duration::ZERO;
 fn links(address: &str, incarnation: u64) -> Links {
     let (name, machine, engine) = Default::default();
     let profile = Profile { name, machine, address: address.into(), engine, threads: 1, memory: 1 << 30, disk: 0 };
-    Links::new(&Config::new(profile, Mode::Cluster { replicas: 3 }, incarnation))
+    let links = Links::new(&Config::new(profile, Mode::Cluster { replicas: 3 }, incarnation));
+    // As long on the wire as a real identity.
+    Links { cluster: crate::codec::hash64(&[]), ..links }
 }
 
 fn blob(seed: u8, length: usize) -> (BlobId, Message) {

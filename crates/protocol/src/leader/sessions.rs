@@ -2,7 +2,6 @@
 
 use seamline_model::InputError;
 
-use super::job::Job;
 use super::peers::Peer;
 use super::{Leader, Phase};
 use crate::context::Context;
@@ -72,8 +71,7 @@ impl Leader {
 
     pub(super) fn unsettle(&mut self) {
         self.jobs.values_mut().for_each(|job| job.unsettled = true);
-        self.reported
-            .extend(self.jobs.iter().filter(|(_, job)| !job.retired || !job.unshown.is_empty()).map(|(&id, _)| id));
+        self.reported.extend(self.jobs.iter().filter(|(_, job)| !job.retired).map(|(&id, _)| id));
     }
 
     pub fn report(&mut self, cx: &mut Context, from: Address, mut report: Report) {
@@ -81,6 +79,9 @@ impl Leader {
         let current = known.filter(|place| self.peers.up.get(place).is_some_and(|peer| peer.ticket == report.ticket));
         let offer = self.peers.offers.get(&from).filter(|offer| offer.1 == report.ticket).copied();
         let is_first = report.profile.is_some();
+        if (current.is_some() || offer.is_some()) && !self.accept_mirror(cx, &from, &report) {
+            return;
+        }
         let place = match (current, offer, report.profile.take().filter(|profile| profile.address == from)) {
             (Some(place), ..) => place,
             (None, Some((incarnation, ticket, _)), Some(profile)) => {
@@ -94,14 +95,15 @@ impl Leader {
         (peer.report, peer.last_heard, peer.view, peer.disk_used) =
             (report.number, cx.now, report.view, report.disk_used);
         (peer.loads, peer.appetite) = (std::mem::take(&mut report.loads).into_iter().collect(), report.appetite);
-        (peer.is_blank, peer.can_witness) = (report.is_blank, report.can_witness);
-        for ledger in &report.ledgers {
-            peer.ledgers.insert(ledger.job, *ledger);
-            peer.unequal.insert(ledger.job);
-            self.reported.insert(ledger.job);
+        peer.users_version = report.users_version;
+        for &(job, version) in &report.ledgers {
+            peer.ledgers.insert(job, version);
+            peer.unequal.insert(job);
         }
         self.unanswered.insert(place);
-        self.take_offers(cx, place, &report);
+        if self.is_recovering() {
+            self.take_offers(cx, place, &report.offers);
+        }
         self.take_troubles(cx, place, &report);
         report.copies.into_iter().for_each(|copy| self.take_copy(cx, place, copy, is_first));
         report.pins.into_iter().for_each(|(job, round)| self.pin(cx, job, round));
@@ -110,15 +112,29 @@ impl Leader {
         }
     }
 
-    /// Drafts again what the store has lost and a node has kept.
-    fn take_offers(&mut self, cx: &mut Context, place: Place, report: &Report) {
-        for offer in &report.offers {
-            let job = self.jobs.entry(offer.job).or_insert_with(|| Job::new(cx, offer.job, offer.nonce));
-            if self.peers.up[&place].known(offer.job).adds_to(&job.draft.version()) {
-                cx.log(format!("job {}: restoring the store from a witness", offer.job));
-                job.restore(offer, self.phase == Phase::Leading);
-                self.drafted.insert(offer.job);
-            }
+    /// Says whether a node can take part. It cannot if its mirror has more than this leader, since mirrors hold only
+    /// what was committed. Either a recovery has lost that, or etcd has, or this leader has been replaced.
+    fn accept_mirror(&mut self, cx: &mut Context, from: &Address, report: &Report) -> bool {
+        if self.is_recovering() || cx.has_bug(Bug::TrustAnOldEtcd) {
+            return true;
+        }
+        let Some(loss) = self.find_loss(report) else { return true };
+        if report.recoveries < cx.recoveries() {
+            cx.log(format!("{from} has a disk from before the recovery, with {loss}"));
+            cx.send(from, Message::Superseded(report.ticket));
+        } else {
+            self.loss = Some(format!("{from} has seen it confirm {loss}"));
+            self.resignation = Some("a node knows more than etcd had when this one took over".into());
+        }
+        false
+    }
+
+    /// What a node's mirror has and this leader has not.
+    fn find_loss(&self, report: &Report) -> Option<String> {
+        let ours = |id| self.jobs.get(id).map(|job| job.draft.version()).unwrap_or_default();
+        match report.ledgers.iter().find(|(id, theirs)| theirs.adds_to(&ours(id))) {
+            Some((id, _)) => Some(format!("more of job {id}")),
+            None => (report.users_version > self.drafted_users.version).then(|| "a later change of the users".into()),
         }
     }
 
@@ -208,13 +224,10 @@ impl Leader {
         let on_the_way = self.peers.up.values().filter_map(|peer| peer.update).map(|(bytes, _)| bytes).sum();
         let mut room = UPDATE_BYTES_MAX.saturating_sub(on_the_way).min(UPDATE_BYTES_MAX / 64);
         while let Some(place) = self.unanswered.pop_first() {
-            if self.phase == Phase::Leading {
-                self.settle_arrears(cx, place);
-            }
             let Some(peer) = self.peers.up.get_mut(&place) else { continue };
             let view = (self.phase == Phase::Leading).then(|| peer.view_news(cx, &mut self.board, &mut room)).flatten();
             let address = &self.board.view.members[place as usize].profile.address;
-            peer.send_news(cx, address, &self.jobs, view, &self.needy);
+            peer.send_news(cx, address, &self.jobs, view, &self.needy, (&self.committer, &self.users));
         }
     }
 }

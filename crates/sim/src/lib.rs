@@ -30,6 +30,8 @@ mod real;
 mod referee;
 mod run;
 mod scenario;
+#[cfg(test)]
+mod staged;
 mod store;
 mod sweep;
 pub mod timing;

@@ -55,6 +55,11 @@ impl World {
         while self.cluster.now() < self.scenario.storm {
             self.run_a_second()?;
         }
+        self.conclude()
+    }
+
+    /// Ends the faults, and checks that everything is put right.
+    pub(crate) fn conclude(&mut self) -> Result<(), Violation> {
         self.calm();
         self.finish_errands()?;
         self.on_each_job(|world, number| vec![Request::Watch(world.scenario.jobs[number].id(), Cursor::default())])?;

@@ -89,6 +89,30 @@ impl Toy {
         }
     }
 
+    /// A small job whose tiles lie in a row, and never sleep.
+    #[cfg(test)]
+    pub fn in_a_row(tiles: u32, last_round: Round) -> Toy {
+        let beside = |tile: u32| [tile.wrapping_sub(1), tile + 1].into_iter().filter(|&other| other < tiles);
+        Toy {
+            salt: 0,
+            neighbours: (0..tiles).map(|tile| beside(tile).map(TileId).collect()).collect(),
+            lag: 3,
+            last_round,
+            bedtime: Round::MAX,
+            sleep_percent: 0,
+            new_border_percent: 100,
+            new_directive_percent: 20,
+            state_percent: 100,
+            state_bytes: 16,
+            border_bytes: 16,
+            output_bytes: 16,
+            sums_words: 0,
+            ballast_bytes: 0,
+            older_memos: 0,
+            claims: None,
+        }
+    }
+
     /// A heavy job that says of itself that it is brief, or that it is long.
     pub fn draw_contender(dice: &mut Dice) -> Toy {
         let toy = Toy::draw(dice, true);

@@ -87,14 +87,9 @@ impl World {
         let mut cluster = Cluster::new(dice.fork(), detail);
         cluster.tamper = tamper;
         cluster.tell(format_args!("seed {seed}: {scenario}"));
-        for job in &scenario.jobs {
-            cluster.tell(format_args!("{job}"));
-            cluster.sources.insert(job.submission.spec.clone(), job.source.clone());
-        }
         (0..scenario.hosts).for_each(|number| cluster.join(scenario.host(&mut dice, number)));
         cluster.hosts.iter_mut().for_each(|host| host.enrolled = true);
         cluster.store.fenced = scenario.peril == Peril::Store;
-        cluster.alarm(SECOND, Alarm::Inspection);
         cluster.alarm(dice.among(0..=2 * scenario.gap), Alarm::Fault);
         cluster.alarm(0, Alarm::Visitor);
         if scenario.has_roster {
@@ -102,7 +97,16 @@ impl World {
             cluster.alarm(0, Alarm::Greetings);
             cluster.alarm(dice.among(5 * SECOND..=25 * SECOND), Alarm::Drift(Drift::Begin));
         }
+        World::of(scenario, cluster, dice)
+    }
 
+    /// A world in which the scenario's jobs are about to be submitted.
+    pub fn of(scenario: Scenario, mut cluster: Cluster<Alarm>, dice: Dice) -> World {
+        for job in &scenario.jobs {
+            cluster.tell(format_args!("{job}"));
+            cluster.sources.insert(job.submission.spec.clone(), job.source.clone());
+        }
+        cluster.alarm(SECOND, Alarm::Inspection);
         let known = vec![Known::default(); scenario.jobs.len()];
         let (copies, plots, questions) = Default::default();
         let (owners, storming, tickets) = (0, true, 0);

@@ -1,0 +1,122 @@
+//! Scenarios that are written out by hand, so that they keep their meaning when the seeds' draws change.
+//!
+//! Each sets up a cluster, lets chosen faults strike at chosen moments, and then ends as a seed does: with a calm in
+//! which every promise is checked.
+
+mod results;
+
+use std::sync::Arc;
+
+use seamline_model::Program;
+use seamline_protocol::{Claim, Config, Mode, Outline, Profile, Submission};
+
+use crate::agenda::{MILLI, Micros, SECOND};
+use crate::chronicle::Detail;
+use crate::cluster::Cluster;
+use crate::dice::Dice;
+use crate::host::{Hardware, Host};
+use crate::input::Source;
+use crate::referee::Violation;
+use crate::scenario::{Job, Peril, Scenario};
+use crate::truth::Truth;
+use crate::world::World;
+
+/// No step of a scenario waits longer than this.
+const PATIENCE: Micros = 600 * SECOND;
+
+const HARDWARE: Hardware = Hardware {
+    slowness_percent: 100,
+    task: 100,
+    sync: MILLI,
+    disk_bytes_per_second: 100 << 20,
+    overhead: 10,
+    control_overhead: 0,
+};
+
+/// The settings of nodes with one thread, and ample memory and disk.
+fn config(replicas: u32) -> Config {
+    let profile = Profile {
+        name: String::new(),
+        machine: String::new(),
+        address: "".into(),
+        contact: String::new(),
+        threads: 1,
+        memory: 1 << 30,
+        disk: 8 << 30,
+    };
+    Config::new(profile, Mode::Cluster { replicas }, 0)
+}
+
+/// A job that is submitted at once, and in which a round of a tile takes `cost`.
+fn job(key: &str, program: impl Program + 'static, cost: Micros) -> Job {
+    let (truth, outline) = (Truth::of(&program), Outline::of(&program));
+    let submission = Submission {
+        key: key.into(),
+        claim: Claim::default(),
+        title: key.into(),
+        spec: key.to_owned().into(),
+        outline,
+        blobs: Vec::new(),
+        shards: None,
+        window: None,
+    };
+    Job {
+        submission,
+        blobs: Vec::new(),
+        source: Source::new(Arc::new(program), Box::new(move |_, _| cost)),
+        work: cost * u64::from(outline.tiles * (truth.last_round() + 1)),
+        truth,
+        start: 0,
+        doomed: false,
+        too_large: false,
+        heavy: false,
+    }
+}
+
+impl World {
+    /// So many like hosts with these jobs, and no faults or visitors. Set `STORY` to have the run printed.
+    fn staged(config: Config, hosts: usize, jobs: Vec<Job>) -> World {
+        let scenario = Scenario {
+            config,
+            hosts,
+            jobs,
+            storm: 0,
+            gap: 0,
+            faults: Vec::new(),
+            halfway_percent: 0,
+            peril: Peril::Disks,
+            has_roster: false,
+        };
+        let detail = if std::env::var_os("STORY").is_some() { Detail::Story } else { Detail::Silent };
+        let mut world = World::of(scenario, Cluster::new(Dice::new(0), detail), Dice::new(1));
+        for _ in 0..hosts {
+            world.add_host();
+        }
+        world
+    }
+
+    /// Starts a node on a machine of its own.
+    fn add_host(&mut self) {
+        let name = format!("n{}", self.cluster.hosts.len());
+        let mut config = self.scenario.config.clone();
+        config.profile = Profile { machine: name.clone(), address: name.as_str().into(), name, ..config.profile };
+        self.cluster.join(Host::new(config, HARDWARE));
+    }
+
+    fn run_for(&mut self, seconds: u64) -> Result<(), Violation> {
+        (0..seconds).try_for_each(|_| self.run_a_second())
+    }
+
+    fn run_until(&mut self, has_happened: impl Fn(&World) -> bool) -> Result<(), Violation> {
+        let deadline = self.cluster.now() + PATIENCE;
+        while !has_happened(self) {
+            assert!(self.cluster.now() < deadline, "the scenario waits in vain");
+            self.run_a_second()?;
+        }
+        Ok(())
+    }
+
+    fn leader(&self) -> usize {
+        self.cluster.hosts.iter().position(Host::leads).expect("a node leads")
+    }
+}

@@ -26,7 +26,7 @@ pub fn audit<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<Ho
     let mut copies = BTreeMap::new();
     for (_, content) in files.into_iter().filter(|(name, _)| segment_of(name).is_some()) {
         for frame in frame::all(&Bytes::copy_from_slice(content)) {
-            if let (Key::Entry { of, .. }, Ok(entry)) = (frame.key, Sealed::try_from(frame.value)) {
+            if let (Key::Entry { of, .. } | Key::Result(of), Ok(entry)) = (frame.key, Sealed::try_from(frame.value)) {
                 copies.entry(of).or_insert_with(Copy::default).insert(of, entry.head, 0);
             }
         }

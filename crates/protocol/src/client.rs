@@ -305,7 +305,7 @@ pub struct Estimate {
 /// The cluster as one node last heard of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    /// Every node that the leader has known.
+    /// Every node that is up, or has been within [some time](crate::Config::absence_kept).
     pub members: Vec<Member>,
     /// The leader's place among them, unless this node has not heard from it for a failure timeout.
     pub leader: Option<usize>,

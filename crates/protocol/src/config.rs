@@ -66,6 +66,8 @@ pub struct Config {
     pub segment_bytes: u64,
     /// How many ended jobs are remembered, with their results. Beyond that the oldest is forgotten.
     pub ended_jobs_kept: usize,
+    /// How long a node that is down stays among the members.
+    pub absence_kept: Duration,
     /// Tiles beyond this many bytes are spilled though there is memory for them, if the disk could take them all.
     pub resident_bytes: u64,
 }
@@ -85,6 +87,7 @@ impl Config {
             loan_bytes_per_second: 12 << 20,
             segment_bytes: 8 << 20,
             ended_jobs_kept: 1000,
+            absence_kept: Duration::from_secs(3600),
             resident_bytes: u64::MAX,
         }
     }

@@ -31,7 +31,7 @@ pub enum Kind {
     Snapshot,
     /// The log up to a snapshot, folded into one entry.
     Base,
-    /// The log of an ended job, folded down to the best outputs.
+    /// The log of an ended job, folded down to its [result](crate::result). It has no [`Body`].
     Results,
 }
 
@@ -103,14 +103,15 @@ pub struct Sealed {
 }
 
 impl Sealed {
-    pub fn new(head: Head, body: &Body) -> Sealed {
+    pub fn new(head: Head, body: &impl Serialize) -> Sealed {
         let mut bytes = Vec::with_capacity(encoded_len(&(&head, body)));
         append(&(&head, body), &mut bytes);
         Sealed { head, bytes: bytes.into() }
     }
 
     pub fn body(&self) -> Option<Body> {
-        decode(decode_prefix::<Head>(&self.bytes)?.1)
+        let (_, body) = decode_prefix::<Head>(&self.bytes).filter(|(head, _)| head.kind != Kind::Results)?;
+        decode(body)
     }
 }
 
@@ -147,7 +148,7 @@ pub fn outputs(log: &[Sealed], round: Round) -> Option<BTreeMap<TileId, Bytes>> 
     for entry in log.iter().filter(|entry| entry.head.round <= round || entry.head.kind.is_folded()) {
         let body = entry.body()?;
         outputs.extend(body.written.into_iter().map(|written| (written.tile, written.record.output)));
-        if entry.head.round > round || entry.head.kind == Kind::Results {
+        if entry.head.round > round {
             if body.best_round != round {
                 return None;
             }
@@ -157,11 +158,11 @@ pub fn outputs(log: &[Sealed], round: Round) -> Option<BTreeMap<TileId, Bytes>> 
     Some(outputs)
 }
 
-/// One entry of a folded `kind` that stands for an unbroken log. `best` is the best round as of its last.
-pub fn fold(log: &[Sealed], best: Round, kind: Kind) -> Option<Sealed> {
+/// One base that stands for an unbroken log. `best` is the best round as of its last.
+pub fn fold(log: &[Sealed], best: Round) -> Option<Sealed> {
     let mut best_outputs = outputs(log, best)?;
     let (mut written, mut heard, mut states) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-    for entry in log.iter().filter(|_| kind == Kind::Base) {
+    for entry in log {
         let body = entry.body()?;
         for step in body.written {
             states.remove(&step.tile);
@@ -178,7 +179,7 @@ pub fn fold(log: &[Sealed], best: Round, kind: Kind) -> Option<Sealed> {
         best_round: best,
         best_outputs: best_outputs.into_iter().collect(),
     };
-    Some(Sealed::new(Head { kind, ..log.last()?.head.clone() }, &body))
+    Some(Sealed::new(Head { kind: Kind::Base, ..log.last()?.head.clone() }, &body))
 }
 
 #[cfg(test)]
@@ -206,13 +207,9 @@ mod tests {
     fn folding_keeps_the_best_outputs_and_refuses_other_old_ones() {
         let log = log(&[&[0, 1], &[0], &[1], &[0], &[1]]);
         assert_eq!(answer(&log, 1), Some(vec![1, 0]));
-        let folded = [fold(&log[..4], 1, Kind::Base).unwrap(), log[4].clone()];
+        let folded = [fold(&log[..4], 1).unwrap(), log[4].clone()];
         assert_eq!([1, 2, 4].map(|round| answer(&folded, round)), [Some(vec![1, 0]), None, Some(vec![3, 4])]);
         let states = folded[0].body().unwrap().states;
         assert_eq!(states, [(TileId(0), Bytes::from(vec![3])), (TileId(1), Bytes::from(vec![2]))]);
-
-        let results = [fold(&folded, 1, Kind::Results).unwrap()];
-        assert_eq!([1, 4].map(|round| answer(&results, round)), [Some(vec![1, 0]), None]);
-        assert!(results[0].body().unwrap().states.is_empty());
     }
 }

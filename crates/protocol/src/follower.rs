@@ -15,7 +15,7 @@ use crate::election::Seat;
 use crate::holder::Holder;
 use crate::ledger::{Delta, Version};
 use crate::message::{Join, Message, News, Report, ViewNews};
-use crate::plan::ShardId;
+use crate::plan::{RunId, ShardId};
 use crate::view::{Change, Standing, View};
 use crate::world::World;
 use crate::{Address, JobId};
@@ -39,6 +39,7 @@ struct Session {
     /// What the reports since the last acknowledged one have carried: copies with how far they reached, and ledgers.
     copies: BTreeMap<ShardId, Round>,
     ledgers: BTreeSet<JobId>,
+    results: BTreeSet<RunId>,
     /// The last report has not been acknowledged.
     waiting: bool,
     /// The leader is to be told soon that a large view has come.
@@ -105,6 +106,7 @@ impl Follower {
             (self.session, self.last_sent) = (Some(Session { ticket, ..Session::default() }), None);
             self.last_heard = cx.now;
             world.witness.changed = world.witness.ledgers.keys().copied().collect();
+            holder.results.report_all();
             holder.changed = holder.shards().collect();
             holder.changed.clone().into_iter().for_each(|of| holder.reported(of, None));
         }
@@ -148,6 +150,8 @@ impl Follower {
             *next = copy.next;
             report.copies.push(copy);
         }
+        session.results.append(&mut holder.results.changed);
+        report.results = session.results.iter().map(|&run| (run, holder.results.of_run(run))).collect();
         session.ledgers.append(&mut world.witness.changed);
         report.ledgers = session.ledgers.iter().map(|&job| world.witness.report(job)).collect();
         for (job, version) in session.lacking.drain(..) {
@@ -155,6 +159,12 @@ impl Follower {
         }
         report.offers.iter_mut().for_each(|offer| _ = offer.truncate(Delta::BYTES));
         cx.send(leader, Message::Report(Box::new(report)));
+    }
+
+    /// Whether some news is the first answer to our latest report, so that the leader knew all that we have told it.
+    pub fn is_answered_by(&self, news: &News) -> bool {
+        let awaited = self.session.as_ref().filter(|session| session.waiting);
+        awaited.is_some_and(|session| (session.ticket, session.number) == (news.ticket, news.report))
     }
 
     /// Takes the session's part of some news and the view, and gives the jobs that it touches if it is for us.
@@ -170,6 +180,7 @@ impl Follower {
         if session.waiting && news.report == session.number {
             (session.waiting, session.acknowledged) = (false, true);
             session.ledgers.clear();
+            session.results.clear();
             session.lacking.clone_from(&news.lacking);
             std::mem::take(&mut session.copies).into_iter().for_each(|(of, next)| holder.reported(of, Some(next)));
         }
@@ -194,7 +205,7 @@ impl Follower {
             world.view.apply(change);
         }
         (session.view, self.is_current) = (Some(update.version), true);
-        if update.whole || world.me.is_none() {
+        if update.whole || world.me.is_none() || changes.iter().any(|change| matches!(change, Change::Depart(_))) {
             world.me = world.view.place_of(cx.address());
         }
         Some(touched)
@@ -204,18 +215,19 @@ impl Follower {
 /// The jobs whose runners and holders have to look at a change.
 fn touches(view: &View, change: &Change) -> Vec<JobId> {
     match change {
-        Change::Member(..) => {
+        Change::Member(..) | Change::Depart(_) => {
             view.jobs.iter().filter(|(_, view)| !view.standing.retired).map(|(&job, _)| job).collect()
         }
         Change::Standing(new) => {
             let old = view.jobs.get(&new.run.job).map(|view| &view.standing);
             let same = old.is_some_and(|old| {
-                let gist = |of: &Standing| (of.run, of.frontier, of.shown, of.foldable, of.sheddable, of.retired);
+                let gist =
+                    |of: &Standing| (of.run, of.frontier, of.verified, of.shown, of.foldable, of.sheddable, of.retired);
                 gist(old) == gist(new)
             });
             if same { Vec::new() } else { vec![new.run.job] }
         }
         Change::Slots { job, .. } | Change::Remove(job) => vec![*job],
-        Change::Directive { .. } => Vec::new(),
+        Change::Directive { .. } | Change::Report(..) => Vec::new(),
     }
 }

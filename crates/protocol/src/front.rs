@@ -3,14 +3,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
+use seamline_model::Round;
+
 use crate::codec::{encode, hash64};
 use crate::context::Context;
-use crate::ledger::Version;
+use crate::fetch::{Fetcher, Wanted};
+use crate::ledger::{Ledger, Version};
 use crate::message::Message;
 use crate::world::World;
-use crate::{Address, Cursor, JobId, JobState, JobStatus, Output, Refusal, Reply, Request, Update};
+use crate::{Address, Cursor, JobId, JobState, JobStatus, Output, Recomputed, Refusal, Reply, Request, Update};
 
-const REPORTS_MAX: u32 = 1024;
+/// The most reports in one update.
+pub const REPORTS_MAX: u32 = 1024;
 
 /// What this node can say for the cluster just now.
 pub struct Situation<'a> {
@@ -70,9 +75,15 @@ impl Front {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context, world: &World, situation: &Situation) {
+    pub fn flush(&mut self, cx: &mut Context, world: &World, situation: &Situation, fetcher: &mut Fetcher) {
         self.questions.retain(|&id, question| question.pursue(cx, world, situation, id));
         self.watches.retain(|watch| {
+            let archived = world.ledger(watch.job).filter(|ledger| ledger.is_archived());
+            if let Some(ledger) = archived.filter(|ledger| ledger.len().saturating_sub(1) > watch.cursor.round) {
+                let best = ledger.last_round().map_or(0, |last| last.verdict.best_round);
+                fetcher.ask(cx, watch.client, watch.job, best, Wanted::Reports(watch.cursor));
+                return false;
+            }
             let Some(answer) = watch.answer(cx, world, situation) else { return true };
             reply(cx, watch.client, answer);
             false
@@ -120,12 +131,18 @@ impl Watch {
 
 /// What clients may see of a job. A node that has had no view since it started goes by its own disk.
 fn shown(world: &World, job: JobId) -> Option<Version> {
+    if let Some(ledger) = world.ledger(job).filter(|ledger| ledger.is_archived()) {
+        return Some(ledger.version());
+    }
     world.view.jobs.get(&job).map(|view| view.standing.shown).or_else(|| world.witness.shown(job))
 }
 
 /// A job as this node knows it.
 fn status(world: &World, situation: &Situation, job: JobId) -> Option<JobStatus> {
     let (ledger, standing) = (world.ledger(job)?, world.view.jobs.get(&job).map(|view| &view.standing));
+    if ledger.is_archived() {
+        return ledger.status(&ledger.version(), JobState::Running, 0.0);
+    }
     let state = situation.stranded.clone().map(JobState::Paused).or_else(|| Some(standing?.state.clone()))?;
     let shown = shown(world, job)?;
     let progress = standing.map_or(0.0, |standing| standing.progress_to_report());
@@ -161,10 +178,32 @@ fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> O
     }
     let rounds = ledger.rounds.iter().take(last as usize + 1).skip(cursor.round as usize + 1);
     let reports = rounds.filter_map(|round| round.verdict.report.clone()).collect();
-    let notes = ledger.fate.recomputed.iter().take(shown.fate.recomputed as usize);
-    let recomputed: Vec<_> = notes.skip(cursor.recomputed as usize).copied().collect();
+    Some(update_with(
+        &ledger.fate.recomputed[..ledger.fate.recomputed.len().min(shown.fate.recomputed as usize)],
+        cursor,
+        reports,
+        status,
+    ))
+}
+
+/// The update for a watcher of an archived job, given the reports that follow its cursor.
+pub fn archived_update(ledger: &Ledger, cursor: Cursor, reports: &[Bytes]) -> Option<Update> {
+    let reports: Vec<String> = reports.iter().map(|report| String::from_utf8_lossy(report).into_owned()).collect();
+    let last = cursor.round + reports.len() as Round;
+    let mut status = ledger.status(&ledger.version(), JobState::Running, 0.0)?;
+    if last < status.saved_round {
+        status = JobStatus { state: JobState::Running, saved_round: last, report: reports.last().cloned(), ..status };
+    }
+    Some(update_with(&ledger.fate.recomputed, cursor, reports, status))
+}
+
+fn update_with(recomputed: &[Recomputed], cursor: Cursor, reports: Vec<String>, status: JobStatus) -> Update {
+    let recomputed: Vec<_> = recomputed.iter().skip(cursor.recomputed as usize).copied().collect();
     let state = hash64(&[&encode(&(&status.state, status.progress))]) as u32;
-    let cursor =
-        Cursor { round: last.max(cursor.round), recomputed: cursor.recomputed + recomputed.len() as u32, state };
-    Some(Update { reports, recomputed, status, cursor })
+    let cursor = Cursor {
+        round: status.saved_round.max(cursor.round),
+        recomputed: cursor.recomputed + recomputed.len() as u32,
+        state,
+    };
+    Update { reports, recomputed, status, cursor }
 }

@@ -44,6 +44,15 @@ impl SavedRound {
     }
 }
 
+/// What stands in for the rounds of an [archived](crate::leader) job. Their reports are [kept apart](crate::result).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Summary {
+    /// How many rounds were saved, round 0 included.
+    rounds: Round,
+    last: Option<Arc<SavedRound>>,
+    best_report: Option<String>,
+}
+
 /// What can happen to a job besides rounds. Each field only ever rises.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fate {
@@ -54,6 +63,8 @@ pub struct Fate {
     pub rewinds: u32,
     pub caught_up: u32,
     pub recomputed: Vec<Recomputed>,
+    /// The ledger's rounds are dropped once it has this.
+    pub summary: Option<Arc<Summary>>,
 }
 
 /// How much of a [`Fate`] there is.
@@ -64,12 +75,19 @@ pub struct FateVersion {
     rewinds: u32,
     caught_up: u32,
     pub recomputed: u32,
+    pub archived: bool,
 }
 
 impl FateVersion {
     /// It sorts after all others.
-    pub const MAX: FateVersion =
-        FateVersion { failed: true, forgotten: true, rewinds: u32::MAX, caught_up: u32::MAX, recomputed: u32::MAX };
+    pub const MAX: FateVersion = FateVersion {
+        failed: true,
+        forgotten: true,
+        rewinds: u32::MAX,
+        caught_up: u32::MAX,
+        recomputed: u32::MAX,
+        archived: true,
+    };
 
     fn covers(&self, other: &FateVersion) -> bool {
         self.failed >= other.failed
@@ -77,6 +95,7 @@ impl FateVersion {
             && self.rewinds >= other.rewinds
             && self.caught_up >= other.caught_up
             && self.recomputed >= other.recomputed
+            && self.archived >= other.archived
     }
 }
 
@@ -84,7 +103,7 @@ impl Fate {
     fn version(&self) -> FateVersion {
         let Fate { forgotten, rewinds, caught_up, .. } = *self;
         let (failed, recomputed) = (self.failure.is_some(), self.recomputed.len() as u32);
-        FateVersion { failed, forgotten, rewinds, caught_up, recomputed }
+        FateVersion { failed, forgotten, rewinds, caught_up, recomputed, archived: self.summary.is_some() }
     }
 
     fn merge(&mut self, other: &Fate) {
@@ -93,6 +112,7 @@ impl Fate {
         self.rewinds = self.rewinds.max(other.rewinds);
         self.caught_up = self.caught_up.max(other.caught_up);
         self.recomputed.extend(other.recomputed.iter().skip(self.recomputed.len()));
+        self.summary = self.summary.take().or_else(|| other.summary.clone());
     }
 }
 
@@ -203,7 +223,50 @@ impl Ledger {
 
     /// The number of saved rounds, round 0 included.
     pub fn len(&self) -> Round {
-        self.rounds.len() as Round
+        self.fate.summary.as_ref().map_or(self.rounds.len() as Round, |summary| summary.rounds)
+    }
+
+    /// A saved round. An archived job has only its last.
+    pub fn round(&self, round: Round) -> Option<&SavedRound> {
+        match &self.fate.summary {
+            Some(summary) => summary.last.as_deref().filter(|_| round == summary.rounds - 1),
+            None => self.rounds.get(round as usize).map(|saved| &**saved),
+        }
+    }
+
+    pub fn last_round(&self) -> Option<&SavedRound> {
+        self.round(self.len().checked_sub(1)?)
+    }
+
+    /// The report of a round that is, or once was, the best.
+    pub fn report_of_best(&self, best: Round) -> Option<String> {
+        match &self.fate.summary {
+            Some(summary) => summary.best_report.clone(),
+            None => self.round(best)?.verdict.report.clone(),
+        }
+    }
+
+    pub fn is_archived(&self) -> bool {
+        self.fate.summary.is_some()
+    }
+
+    /// Whether the job is archived, and no results of it are being made again. It then has no place in the view.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_archived() && !self.is_rewound()
+    }
+
+    /// Whether old memos and directives may be gone, so that a rewound run has to be judged again.
+    pub fn drops_verdicts(&self) -> bool {
+        self.is_archived() || self.header.as_ref().is_some_and(|header| header.plan.sheds())
+    }
+
+    /// Replaces an ended job's rounds by a summary.
+    pub fn archive(&mut self) {
+        let last = self.last_round();
+        let best_report = last.and_then(|last| self.report_of_best(last.verdict.best_round));
+        let summary = Summary { rounds: self.len(), last: last.map(SavedRound::shed), best_report };
+        self.fate.summary = Some(Arc::new(summary));
+        self.rounds = Vec::new();
     }
 
     /// The run whose records count. If a rewind fails, that is the run before it again: its copies may yet return.
@@ -212,9 +275,19 @@ impl Ledger {
         RunId { job: self.job, attempt: self.nonce.wrapping_add(attempt) }
     }
 
+    /// The last run that reached the saved rounds. Clients read its results while a rewound run is under way.
+    pub fn run_with_results(&self) -> RunId {
+        RunId { job: self.job, attempt: self.nonce.wrapping_add(self.fate.caught_up) }
+    }
+
+    /// Whether a run has been given up or succeeded for good. That holds even if this ledger is out of date.
+    pub fn has_replaced(&self, run: RunId) -> bool {
+        self.fate.forgotten || (self.has_outlived(run) && run.attempt.wrapping_sub(self.nonce) <= self.fate.rewinds)
+    }
+
     /// Whether a run's records are of no more use.
     pub fn has_outlived(&self, run: RunId) -> bool {
-        self.fate.forgotten || (run != self.run() && run.attempt != self.nonce.wrapping_add(self.fate.caught_up))
+        self.fate.forgotten || (run != self.run() && run != self.run_with_results())
     }
 
     pub fn is_rewound(&self) -> bool {
@@ -225,9 +298,11 @@ impl Ledger {
         self.ending(&self.version()).is_some() || self.header.is_none()
     }
 
-    /// The best round as of a saved round.
+    /// The best round as of a saved round. To an archived job only the final best matters, and each round before
+    /// that one counts as the best so far.
     pub fn best_at(&self, round: Round) -> Option<Round> {
-        self.rounds.get(round as usize).map(|saved| saved.verdict.best_round)
+        let saved = if self.is_archived() && round < self.len() { self.last_round() } else { self.round(round) };
+        saved.map(|saved| saved.verdict.best_round.min(round))
     }
 
     /// The parts that a ledger of some version lacks.
@@ -235,7 +310,8 @@ impl Ledger {
         let version = if version.nonce == self.nonce { *version } else { Version::default() };
         let header = self.header.clone().filter(|_| !version.header).map(Part::Header);
         let ruling = (self.ruling > version.ruling).then_some(Part::Ruling(self.ruling));
-        let rounds = (version.rounds..self.len()).map(|round| Part::Round(round, self.rounds[round as usize].clone()));
+        let rounds = (version.rounds..self.rounds.len() as Round)
+            .map(|round| Part::Round(round, self.rounds[round as usize].clone()));
         let fate = (self.fate.version() != version.fate).then(|| Part::Fate(self.fate.clone()));
         let parts = header.into_iter().chain(ruling).chain(rounds).chain(fate).collect();
         Delta { job: self.job, nonce: self.nonce, parts }
@@ -261,6 +337,7 @@ impl Ledger {
             match part {
                 Part::Header(header) => self.header = Some(header.clone()),
                 Part::Ruling(ruling) => self.ruling = self.ruling.max(*ruling),
+                Part::Round(..) if self.is_archived() => {}
                 Part::Round(round, saved) if *round == self.len() && self.header.is_some() => {
                     self.rounds.push(saved.clone());
                 }
@@ -272,6 +349,9 @@ impl Ledger {
             }
         }
         self.rounds.truncate(self.ruling.stop.map_or(usize::MAX, |stop| stop.rounds as usize));
+        if self.is_archived() {
+            self.rounds = Vec::new();
+        }
         if self.fate.forgotten {
             self.forget();
         }
@@ -301,7 +381,7 @@ impl Ledger {
     }
 
     fn ending(&self, shown: &Version) -> Option<JobState> {
-        let last = self.rounds[..shown.rounds.min(self.len()) as usize].last();
+        let last = shown.rounds.min(self.len()).checked_sub(1).and_then(|last| self.round(last));
         // A failure after the end only means that lost results cannot be made again.
         let done = last.and_then(|last| last.verdict.ending.clone()).map(JobState::Done);
         done.or_else(|| match shown.ruling.cause_at(shown.rounds)? {
@@ -314,7 +394,7 @@ impl Ledger {
     pub fn status(&self, shown: &Version, state: JobState, progress: f32) -> Option<JobStatus> {
         let header = self.header.as_ref()?;
         let rounds = shown.rounds.min(self.len());
-        let last = self.rounds[..rounds as usize].last();
+        let last = rounds.checked_sub(1).and_then(|last| self.round(last));
         let ending = self.ending(&Version { rounds, ..*shown }).filter(|_| rounds == shown.rounds);
         Some(JobStatus {
             job: self.job,

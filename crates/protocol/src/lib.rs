@@ -20,6 +20,7 @@
 //! | Modules | What they are |
 //! |---|---|
 //! | `plan`, `entry`, `ledger`, `view` | The data: shards and their needs, logs, what is agreed, who does what |
+//! | `result` | What is left of a shard once its job has ended |
 //! | `worker` | Runners, their tasks, spilling, and lending tiles to idle nodes |
 //! | `holder`, `witness`, `blobs`, on `storage` | What a node keeps on disk: logs, ledgers, uploaded input |
 //! | `leader` | Saving rounds, placement, admission, and answers that must be up to date |
@@ -51,6 +52,7 @@ mod message;
 mod node;
 mod plan;
 mod programs;
+mod result;
 mod roster;
 mod ruling;
 mod share;
@@ -69,4 +71,6 @@ pub use link::Packet;
 pub use node::Node;
 pub use roster::{Epoch, Generation, Roster, Voice, is_majority, vouch};
 pub use share::{Claim, Priority};
+#[cfg(feature = "planted-bugs")]
+pub use worker::replay_check::check_replay;
 pub use worker::{Finished, Task};

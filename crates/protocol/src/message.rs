@@ -1,5 +1,6 @@
 //! What nodes say to each other. Any message may be lost or come twice.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,9 +10,10 @@ use serde::{Deserialize, Serialize};
 use crate::entry::{Border, Mark, Sealed};
 use crate::ledger::{Delta, Version};
 use crate::plan::{RunId, Shard, ShardId};
+use crate::result::ShardSet;
 use crate::view::Place;
 use crate::worker::{Loan, Repayment};
-use crate::{BlobId, Epoch, JobId, Lane, Profile, Reply, Request};
+use crate::{Address, BlobId, Epoch, JobId, Lane, Profile, Reply, Request};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -42,8 +44,17 @@ pub enum Message {
     /// What a holder has asked for is in a queue already, so it need not ask anybody else.
     LogIsComing(ShardId),
     WantOutputs(OutputsRequest),
-    /// The request's number and shard, and the outputs in the order asked.
+    WantReports(ReportsRequest),
+    /// The request's number and shard, and the outputs in the order asked, or the reports.
     Outputs(u64, Shard, Result<Vec<Bytes>, Absent>),
+
+    /// Asks the leader who has the results of some shards of an archived job, under a request's number.
+    Locate(u64, RunId, Range<Shard>),
+    Located(u64, Vec<(Address, ShardSet)>),
+    /// The leader to a node: get these results from these nodes, and keep them.
+    CopyResults(RunId, Vec<(Address, ShardSet)>),
+    WantResult(ShardId),
+    Result(ShardId, Sealed),
 
     Sums(Sums),
     WantSums(SumsRequest),
@@ -120,6 +131,14 @@ pub struct OutputsRequest {
     pub tiles: Vec<TileId>,
 }
 
+/// Asks for the next reports of an archived job after a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportsRequest {
+    pub id: u64,
+    pub of: ShardId,
+    pub after: Round,
+}
+
 /// The merged sums of some shards in a round, from their runner to the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sums {
@@ -166,6 +185,8 @@ pub struct Report {
     /// What the node knows of jobs and the leader does not, because the store has lost it.
     pub offers: Vec<Delta>,
     pub copies: Vec<CopyReport>,
+    /// All the results that it has of each of these runs.
+    pub results: Vec<(RunId, ShardSet)>,
     pub loads: Vec<(RunId, Load)>,
     pub appetite: Appetite,
     pub input_errors: Vec<(JobId, InputError)>,
@@ -259,6 +280,10 @@ pub struct News {
     pub lender: Option<(RunId, Place)>,
     /// Copies that are no longer needed.
     pub discard: Vec<ShardId>,
+    /// Copies in that last report which contradict what an ended job has committed.
+    pub rejected: Vec<ShardId>,
+    /// Results that enough other machines have. The order is void if the node has sent a later report.
+    pub surplus: Vec<(RunId, ShardSet)>,
     /// The node has on disk all that was committed before this roster took office.
     pub caught_up: Option<Epoch>,
 }
@@ -292,6 +317,8 @@ pub enum Subject {
     Borders(SeamRound),
     Log(LogRequest),
     Loan(ShardId, Round, u32),
+    CopyResults(RunId),
+    Result(ShardId),
     KeepBlob(BlobId),
     Blob(BlobId),
     Other,
@@ -302,6 +329,7 @@ impl Message {
         use Message::*;
         match self {
             Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
+            Locate(..) | Located(..) | CopyResults(..) => Lane::Control,
             _ => Lane::Bulk,
         }
     }
@@ -309,7 +337,17 @@ impl Message {
     /// Whether its sender waits for the receiver, on the bulk lane.
     pub fn is_request(&self) -> bool {
         use Message::*;
-        matches!(self, WantBorders(_) | WantLog(_) | WantOutputs(_) | WantSums(_) | WantBlob(_) | KeepBlob(..))
+        matches!(
+            self,
+            WantBorders(_)
+                | WantLog(_)
+                | WantOutputs(_)
+                | WantReports(_)
+                | WantResult(_)
+                | WantSums(_)
+                | WantBlob(_)
+                | KeepBlob(..)
+        )
     }
 
     pub fn subject(&self) -> Subject {
@@ -319,7 +357,7 @@ impl Message {
             Message::Parcel(_, delta) => Subject::Parcel(delta.job),
             Message::Sums(sums) => Subject::Sums(sums.run, sums.round, sums.shards.first().copied()),
             Message::Ask(id, _) => Subject::Request(*id, 0),
-            Message::Answer(id, _) => Subject::Reply(*id, 0),
+            Message::Answer(id, _) | Message::Located(id, _) => Subject::Reply(*id, 0),
             Message::WantOutputs(request) => Subject::Request(request.id, request.of.shard),
             Message::Outputs(id, shard, _) => Subject::Reply(*id, *shard),
             Message::Borders(seam, _) => Subject::Borders(*seam),
@@ -329,6 +367,8 @@ impl Message {
             Message::Log(answer) => Subject::Log(answer.request),
             Message::Loan(Some(loan)) => Subject::Loan(loan.of, loan.round, loan.first_tile()),
             Message::Repayment(paid) => Subject::Loan(paid.of, paid.round, paid.first_tile()),
+            Message::CopyResults(run, _) => Subject::CopyResults(*run),
+            Message::Result(of, _) => Subject::Result(*of),
             Message::KeepBlob(id, _) => Subject::KeepBlob(*id),
             Message::Blob(id, _) => Subject::Blob(*id),
             _ => Subject::Other,

@@ -1,6 +1,6 @@
 //! How a job is cut into shards, and what those need. Admission and every node's allocator use these same figures.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use seamline_model::{Round, TileId};
@@ -27,6 +27,11 @@ pub struct ShardId {
 impl RunId {
     pub fn shard(self, shard: Shard) -> ShardId {
         ShardId { run: self, shard }
+    }
+
+    /// Every run that a job could have.
+    pub fn all_of(job: JobId) -> RangeInclusive<RunId> {
+        RunId { job, attempt: 0 }..=RunId { job, attempt: u32::MAX }
     }
 }
 

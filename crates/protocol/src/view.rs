@@ -40,7 +40,7 @@ pub struct Standing {
     pub foldable: Round,
     /// Ledgers may shed the memos and directives of the rounds before this one.
     pub sheddable: Round,
-    /// The job ended a while ago, and only its results need be kept.
+    /// The job ended a while ago, and its logs are to be folded into results.
     pub retired: bool,
     /// The thousandths of the frontier round that are done.
     pub progress: u16,
@@ -75,6 +75,8 @@ pub struct JobView {
     pub slots: Vec<Slot>,
     /// In a rewound run, the directives of some rounds that the ledger has shed.
     pub directives: BTreeMap<Round, Bytes>,
+    /// In the rewound run of an archived job, the report of each round so far.
+    pub reports: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,7 +97,11 @@ pub enum Change {
         directive: Bytes,
         first: Round,
     },
+    /// The report of an archived job's next round that was judged again.
+    Report(RunId, String),
     Remove(JobId),
+    /// A member that has long been down is dropped, and the last member takes its place.
+    Depart(Place),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -117,7 +123,12 @@ impl View {
                     job.directives.retain(|_, _| !standing.verified);
                 }
                 _ => {
-                    let job = JobView { standing: standing.clone(), slots: Vec::new(), directives: BTreeMap::new() };
+                    let job = JobView {
+                        standing: standing.clone(),
+                        slots: Vec::new(),
+                        directives: BTreeMap::new(),
+                        reports: Vec::new(),
+                    };
                     self.jobs.insert(standing.run.job, job);
                 }
             },
@@ -132,7 +143,25 @@ impl View {
                 job.directives = job.directives.split_off(first);
                 job.directives.insert(*round, directive.clone());
             }
+            Change::Report(run, report) => {
+                let Some(job) = self.jobs.get_mut(&run.job).filter(|job| job.standing.run == *run) else { return };
+                job.reports.push(report.clone());
+            }
             Change::Remove(job) => _ = self.jobs.remove(job),
+            Change::Depart(place) if (*place as usize) < self.members.len() => self.drop_member(*place),
+            Change::Depart(_) => {}
+        }
+    }
+
+    fn drop_member(&mut self, gone: Place) {
+        self.members.swap_remove(gone as usize);
+        let moved = self.members.len() as Place;
+        for slot in self.jobs.values_mut().flat_map(|job| &mut job.slots) {
+            slot.runner.take_if(|runner| *runner == gone);
+            slot.holders.retain(|&holder| holder != gone);
+            for place in slot.runner.iter_mut().chain(&mut slot.holders).filter(|place| **place == moved) {
+                *place = gone;
+            }
         }
     }
 
@@ -145,6 +174,7 @@ impl View {
             changes.extend(slot_changes(job, &[], &view.slots));
             let (run, directives) = (view.standing.run, view.directives.clone().into_iter());
             changes.extend(directives.map(|(round, directive)| Change::Directive { run, round, directive, first: 0 }));
+            changes.extend(view.reports.iter().map(|report| Change::Report(run, report.clone())));
         }
         changes
     }

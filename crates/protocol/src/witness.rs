@@ -171,6 +171,11 @@ impl Witness {
                 PartName::Fate(fate) => durable.fate = fate,
             }
         }
+        if durable.fate.archived && !before.fate.archived {
+            let key = |round| Key::Ledger { job, nonce: ledger.nonce, part: PartName::Round(round, round > 0) };
+            storage.remove_all(key(0), key(Round::MAX));
+            durable.rounds = ledger.len();
+        }
         if *durable != before {
             self.changed.insert(job);
         }

@@ -33,6 +33,17 @@ impl World {
         saved.map(|saved| &saved.verdict.directive).or_else(|| self.view.run(run)?.directives.get(&source)).cloned()
     }
 
+    /// The report of every round of an ended job, if this node has them all. Round 0's is empty.
+    pub fn all_reports(&self, run: RunId) -> Option<Vec<String>> {
+        let ledger = self.ledger(run.job)?;
+        let reports = if ledger.is_archived() {
+            self.view.run(run)?.reports.clone()
+        } else {
+            ledger.rounds.iter().map(|round| round.verdict.report.clone().unwrap_or_default()).collect()
+        };
+        (reports.len() == ledger.len() as usize).then_some(reports)
+    }
+
     /// The first round that an ended job does not have.
     pub fn end(&self, job: JobId) -> Option<Round> {
         self.ledger(job).filter(|ledger| ledger.has_ended()).map(Ledger::len)

@@ -10,7 +10,9 @@ use crate::agenda::{Micros, SECOND};
 const LINE_MAX: usize = 600;
 
 /// What only a node's log shows: a phrase in it, and the name under which it is counted.
-const RECOVERIES: [(&str, &str); 9] = [
+const RECOVERIES: [(&str, &str); 11] = [
+    (" is archived", "a job is archived"),
+    ("some results is gone", "an archived job is rewound"),
     ("every copy of", "shards are taken for lost"),
     ("is damaged at byte", "a damaged record is found"),
     ("the disk takes writes again", "a disk recovers"),

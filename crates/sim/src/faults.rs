@@ -89,7 +89,10 @@ pub struct Plots {
     pub ambush: Option<Deed>,
     /// No new fault strikes before this time.
     pub truce_until: Micros,
-    old_disk: Option<(usize, Disk)>,
+    /// The copy of a disk that the next [`Fault::OldDisk`] puts back.
+    pub old_disk: Option<(usize, Disk)>,
+    /// Copies of disks from all through the run.
+    pub backups: Vec<(usize, Disk)>,
     old_store: Option<MemoryStore>,
 }
 

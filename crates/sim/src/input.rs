@@ -48,6 +48,12 @@ impl Source {
         self.altered_below.store(saved + 1, Relaxed);
     }
 
+    /// Takes that change back.
+    #[cfg(test)]
+    pub fn restore_history(&self) {
+        self.altered_below.store(0, Relaxed);
+    }
+
     /// The latest round that any node has judged.
     pub fn judged(&self) -> Round {
         self.judged.load(Relaxed)

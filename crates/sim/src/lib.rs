@@ -11,6 +11,7 @@
 //! The checks never ask a node what it believes. They read the answers that clients get, the bytes on the disks, and
 //! the memory that a node frees when it dies.
 
+mod aftermath;
 mod agenda;
 mod chronicle;
 mod client;

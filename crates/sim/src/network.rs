@@ -87,7 +87,6 @@ impl Network {
     }
 
     /// Keeps a machine's bulk lane busy with other traffic until some time.
-    #[cfg(test)]
     pub fn jam(&mut self, machine: usize, until: Micros) {
         self.sending_until.insert((machine, Lane::Bulk), until);
     }

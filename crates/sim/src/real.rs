@@ -27,6 +27,22 @@ pub fn labeling(dice: &mut Dice) -> Labeling {
     Labeling::new(Arc::new(grid), config).expect("the model keeps the contract")
 }
 
+/// A labeling job on noise of eight labels, which keeps it busy until its last round.
+#[cfg(test)]
+pub fn fifty_rounds_of_labeling(height: u64, width: u64, tile: u64) -> Labeling {
+    let mut dice = Dice::new(7);
+    let mut numbers = |count: u64| (0..count).map(|_| dice.among(0..=100) as u32).collect::<Vec<_>>();
+    let grid = DenseGrid {
+        shape: Shape { height, width, labels: 8 },
+        scores: numbers(height * width * 8).into_iter().map(|score| score as i16).collect(),
+        right: numbers(height * (width - 1)),
+        down: numbers((height - 1) * width),
+        penalty: None,
+    };
+    let config = LabelConfig { tolerance: 0.0, max_rounds: 50, patience: Some(1000), tile, ..LabelConfig::default() };
+    Labeling::new(Arc::new(grid), config).expect("the model keeps the contract")
+}
+
 /// A job of one of the other kinds, made as the program would make it, and its title.
 pub fn other(dice: &mut Dice) -> (&'static str, Arc<dyn Program>) {
     let (seed, max_rounds, lag) = (dice.among(0..=1 << 30), dice.scale(3..=40), dice.among(1..=4));

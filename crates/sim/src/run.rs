@@ -62,7 +62,7 @@ impl World {
     pub(crate) fn conclude(&mut self) -> Result<(), Violation> {
         self.calm();
         self.finish_errands()?;
-        self.on_each_job(|world, number| vec![Request::Watch(world.scenario.jobs[number].id(), Cursor::default())])?;
+        self.replay_each_job()?;
 
         let undisturbed = !self.cluster.chronicle.reached.iter().any(|what| what.starts_with("fault"));
         if undisturbed && self.known.iter().any(|known| known.shards == Some(1) && known.ending.is_some()) {
@@ -79,6 +79,12 @@ impl World {
             blobs.chain([Request::Fetch(job.id())]).collect()
         })?;
 
+        if self.aftermath()? {
+            self.replay_each_job()?;
+            self.within_patience(World::check_repaired)?;
+            self.on_each_job(|world, number| vec![Request::Fetch(world.scenario.jobs[number].id())])?;
+        }
+
         self.on_each_job(|world, number| vec![Request::Forget(world.scenario.jobs[number].id())])?;
         self.within_patience(World::check_clean)?;
         while self.cluster.now() < self.cluster.network.last_echo + ECHO_KEPT {
@@ -92,7 +98,12 @@ impl World {
         Ok(())
     }
 
-    fn calm(&mut self) {
+    /// Has a client follow each job from its first report, and fetch its result.
+    fn replay_each_job(&mut self) -> Result<(), Violation> {
+        self.on_each_job(|world, number| vec![Request::Watch(world.scenario.jobs[number].id(), Cursor::default())])
+    }
+
+    pub(crate) fn calm(&mut self) {
         self.cluster.tell(format_args!("CALM"));
         self.storming = false;
         let of_host = |host| [Remedy::Start(host), Remedy::MendDisk(host), Remedy::MendMount(host)];

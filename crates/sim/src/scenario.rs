@@ -116,6 +116,7 @@ impl Scenario {
             shards_per_thread: dice.one_of(&[1, 2, 4]),
             replay_rounds: dice.one_of(&[1, 3, 8, 32]),
             segment_bytes: dice.scale(500..=100_000),
+            absence_kept: Duration::from_secs(if seed.is_multiple_of(2) { 3600 } else { 15 }),
             ..Config::new(profile, mode, 0)
         };
         let hosts = if let Mode::Cluster { replicas } = mode { replicas as usize + dice.below(5) } else { 1 };

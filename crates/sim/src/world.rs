@@ -206,6 +206,7 @@ impl World {
             let waited = self.awake_for(*host, *asked);
             require!(waited <= ANSWER_WITHIN, Contract, "n{host} never answers {:?}", client.request);
         }
+        self.back_up_a_disk();
         self.see_off()
     }
 

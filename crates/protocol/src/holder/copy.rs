@@ -21,12 +21,11 @@ pub struct Copy {
 }
 
 pub fn key(of: ShardId, head: &Head) -> Key {
-    let form = match head.kind {
-        Kind::Plain | Kind::Snapshot => Form::Single,
-        Kind::Base => Form::Base,
-        Kind::Results => Form::Results,
-    };
-    Key::Entry { of, round: head.round, form }
+    match head.kind {
+        Kind::Plain | Kind::Snapshot => Key::Entry { of, round: head.round, form: Form::Single },
+        Kind::Base => Key::Entry { of, round: head.round, form: Form::Base },
+        Kind::Results => Key::Result(of),
+    }
 }
 
 impl Copy {
@@ -76,9 +75,10 @@ impl Copy {
     }
 
     /// Drops a damaged entry, and says whether it was part of the copy.
-    pub fn lose(&mut self, lost: Key) -> bool {
-        let Key::Entry { of, round, .. } = lost else { return false };
-        let Some((head, _)) = self.entries.get(&round).filter(|(head, _)| key(of, head) == lost) else { return false };
+    pub fn lose(&mut self, of: ShardId, lost: Key) -> bool {
+        let Some((&round, (head, _))) = self.entries.iter().find(|(_, (head, _))| key(of, head) == lost) else {
+            return false;
+        };
         self.next = if head.kind.is_folded() { 0 } else { self.next.min(round) };
         self.reported = None;
         self.entries.remove(&round);
@@ -89,6 +89,11 @@ impl Copy {
     pub fn cut_after(&mut self, of: ShardId, round: Round) -> Vec<Key> {
         self.next = round + 1;
         self.entries.split_off(&self.next).values().map(|(head, _)| key(of, head)).collect()
+    }
+
+    /// Whether the leader has had the marks of all rounds before `end`, and so has checked them.
+    pub fn is_checked(&self, end: Round) -> bool {
+        self.reported >= Some(end)
     }
 
     /// The round at which to fold the log, and into what. A short log is left alone, since a neighbour that loses

@@ -1,18 +1,22 @@
 //! The copies of shards' logs that a node keeps: taking entries, catching up and folding.
 
 mod copy;
+mod results;
 mod serve;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use copy::Copy;
 use copy::key;
+pub use results::Results;
 use seamline_model::Round;
 use serve::Purpose;
 
 use crate::context::{Context, Retry};
-use crate::entry::{self, Kind, Sealed};
+use crate::entry::{self, Head, Kind, Sealed};
+use crate::ledger::Ledger;
 use crate::message::{CopyReport, LogAnswer, LogRequest, Message, Role};
 use crate::plan::{RunId, Shard, ShardId};
 use crate::storage::{Form, Key, Storage};
@@ -28,12 +32,22 @@ pub struct Holder {
     pub changed: BTreeSet<ShardId>,
     /// Copies that may have become foldable.
     grown: BTreeSet<ShardId>,
+    /// When to look again at the logs that should have become results.
+    next_review: Duration,
     reads: BTreeMap<u64, Purpose>,
+    /// A result is a copy like any other too, until its job is archived.
+    pub results: Results,
+    /// The heads and lengths of the results found at the start, until it is known which jobs are archived.
+    found: Vec<(ShardId, Head, u64)>,
 }
 
 impl Holder {
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.copies.keys().copied()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.copies.is_empty() && self.results.is_empty()
     }
 
     /// The first round that is not on disk.
@@ -44,23 +58,24 @@ impl Holder {
     /// Follows a change in a job's slots or ledger.
     pub fn reconcile(&mut self, cx: &mut Context, world: &World, storage: &mut Storage, job: JobId) {
         let Some(ledger) = world.ledger(job) else { return };
-        let (run, forgotten) = (ledger.run(), ledger.fate.forgotten);
-        let all = RunId { job, attempt: 0 }.shard(0)..=RunId { job, attempt: u32::MAX }.shard(Shard::MAX);
-        for id in self.copies.range(all.clone()).map(|(&id, _)| id).collect::<Vec<_>>() {
+        let run = ledger.run();
+        let runs = RunId::all_of(job);
+        let (first, last) = (runs.start().shard(0), runs.end().shard(Shard::MAX));
+        for id in self.copies.range(first..=last).map(|(&id, _)| id).collect::<Vec<_>>() {
             // Only a view vouches that our ledger is the present one.
-            if ledger.has_outlived(id.run) && (forgotten || world.view.run(run).is_some()) {
+            if ledger.has_outlived(id.run) && world.view.run(run).is_some() {
                 self.discard(storage, id);
+            } else if !needs_log(ledger, id.run) {
+                self.discard_log(storage, id);
             } else {
                 self.grown.insert(id);
             }
         }
-        if forgotten {
-            // Entries that are still on their way to the disk belong to no copy yet.
-            remove_entries(storage, *all.start(), *all.end());
-        }
-        let is_mine = |id: ShardId| !forgotten && world.view.slot(id).is_some_and(|slot| world.is_holder(slot));
+        self.results.remove_runs(storage, job, |run| ledger.has_replaced(run));
+        let has_logs = needs_log(ledger, run);
+        let is_mine = |id: ShardId| has_logs && world.view.slot(id).is_some_and(|slot| world.is_holder(slot));
         self.duties.retain(|&id, _| id.run.job != job || is_mine(id));
-        let slots = if forgotten { &[] } else { world.view.slots(run) };
+        let slots = if has_logs { world.view.slots(run) } else { &[] };
         for id in (0..).zip(slots).filter(|(_, slot)| world.is_holder(slot)).map(|(shard, _)| run.shard(shard)) {
             self.duties.entry(id).or_default();
             self.ask(cx, world, storage, id);
@@ -68,7 +83,13 @@ impl Holder {
     }
 
     pub fn discard(&mut self, storage: &mut Storage, of: ShardId) {
-        remove_entries(storage, of, of);
+        self.discard_log(storage, of);
+        self.results.remove(storage, of);
+    }
+
+    fn discard_log(&mut self, storage: &mut Storage, of: ShardId) {
+        let first = Key::Entry { of, round: 0, form: Form::Single };
+        storage.remove_all(first, Key::Entry { of, round: Round::MAX, form: Form::Base });
         self.copies.remove(&of);
         self.changed.insert(of);
     }
@@ -152,16 +173,55 @@ impl Holder {
         }
     }
 
-    pub fn durable(&mut self, storage: &mut Storage, of: ShardId, value: Bytes) {
+    /// Takes an entry that was on the disk at the start, before the ledgers are known.
+    pub fn found(&mut self, storage: &mut Storage, of: ShardId, value: Bytes) {
         let Ok(Sealed { head, bytes }) = Sealed::try_from(value) else { return };
-        let unwanted = self.copies.entry(of).or_default().insert(of, head, bytes.len() as u64);
-        unwanted.iter().for_each(|key| storage.remove(key));
+        match head.kind {
+            Kind::Results => self.found.push((of, head, bytes.len() as u64)),
+            _ => self.add_to_copy(storage, of, head, bytes.len() as u64),
+        }
+    }
+
+    /// The ledgers are known now.
+    pub fn start(&mut self, world: &World, storage: &mut Storage) {
+        for (of, head, bytes) in std::mem::take(&mut self.found) {
+            self.add(world, storage, of, head, bytes);
+        }
+    }
+
+    /// Takes an entry that has been written.
+    pub fn durable(&mut self, world: &World, storage: &mut Storage, of: ShardId, value: Bytes) {
+        if let Ok(Sealed { head, bytes }) = Sealed::try_from(value) {
+            self.add(world, storage, of, head, bytes.len() as u64);
+        }
+    }
+
+    fn add(&mut self, world: &World, storage: &mut Storage, of: ShardId, head: Head, bytes: u64) {
+        let ledger = world.ledger(of.run.job);
+        let is_result = head.kind == Kind::Results && !ledger.is_some_and(|ledger| ledger.has_replaced(of.run));
+        if is_result {
+            self.results.note_durable(of);
+        }
+        if ledger.is_none_or(|ledger| needs_log(ledger, of.run)) && (is_result || head.kind != Kind::Results) {
+            self.add_to_copy(storage, of, head, bytes);
+        } else if !is_result {
+            storage.remove(&key(of, &head));
+        }
+    }
+
+    fn add_to_copy(&mut self, storage: &mut Storage, of: ShardId, head: Head, bytes: u64) {
+        for unwanted in self.copies.entry(of).or_default().insert(of, head, bytes) {
+            storage.remove(&unwanted);
+        }
         self.changed.insert(of);
         self.grown.insert(of);
     }
 
-    pub fn lost(&mut self, of: ShardId, key: Key) {
-        if self.copies.get_mut(&of).is_some_and(|copy| copy.lose(key)) {
+    pub fn lost(&mut self, storage: &mut Storage, of: ShardId, key: Key) {
+        if key == Key::Result(of) {
+            self.results.remove(storage, of);
+        }
+        if self.copies.get_mut(&of).is_some_and(|copy| copy.lose(of, key)) {
             self.changed.insert(of);
             self.duties.entry(of).or_default().hurry();
         }
@@ -170,7 +230,16 @@ impl Holder {
     pub fn tick(&mut self, cx: &mut Context, world: &World, storage: &mut Storage) {
         let due: Vec<ShardId> = self.duties.iter().filter(|(_, retry)| retry.is_due(cx)).map(|(id, _)| *id).collect();
         due.into_iter().for_each(|id| self.ask(cx, world, storage, id));
+        if cx.now >= self.next_review {
+            // A log may have waited for the leader's check, or a read or a write may have failed.
+            self.next_review = cx.now + cx.config.heartbeat;
+            for job in world.view.jobs.values().filter(|job| job.standing.retired && job.standing.verified) {
+                let shards = job.standing.run.shard(0)..=job.standing.run.shard(Shard::MAX);
+                self.grown.extend(self.copies.range(shards).map(|(&of, _)| of));
+            }
+        }
         self.fold_next(cx, world, storage);
+        self.results.ask(cx, storage);
     }
 
     /// Starts to fold one log, if any is worth it.
@@ -192,6 +261,9 @@ impl Holder {
         let (round, kind) = copy.fold_point(world.plan(of.run.job)?, standing, world.end(of.run.job))?;
         let best = world.ledger(of.run.job)?.best_at(round)?;
         if kind == Kind::Results {
+            if !standing.verified || !copy.is_checked(round + 1) || storage.is_known(&Key::Result(of)) {
+                return None;
+            }
             copy.cut_after(of, round).iter().for_each(|key| storage.remove(key));
         }
         let keys = copy.keys_through(of, round);
@@ -223,7 +295,8 @@ fn has_room(cx: &Context, world: &World, storage: &Storage, of: ShardId, round: 
     !is_ahead || cx.config.is_alone() || !storage.is_tight(cx)
 }
 
-fn remove_entries(storage: &mut Storage, first: ShardId, last: ShardId) {
-    let first = Key::Entry { of: first, round: 0, form: Form::Single };
-    storage.remove_all(first, Key::Entry { of: last, round: Round::MAX, form: Form::Results });
+/// Whether a run's logs may still be needed, as far as archiving and forgetting go.
+fn needs_log(ledger: &Ledger, run: RunId) -> bool {
+    let is_being_remade = ledger.is_rewound() && run == ledger.run();
+    !ledger.fate.forgotten && (!ledger.is_archived() || is_being_remade)
 }

@@ -1,14 +1,18 @@
 //! Reading a copy back: for a node that lacks the log, a neighbour's borders or a client's outputs, or to fold it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use seamline_model::Round;
+use seamline_model::{Round, TileId};
 
 use super::{Copy, Holder, key};
 use crate::Address;
 use crate::context::Context;
 use crate::entry::{self, Kind, Sealed};
-use crate::message::{Absent, LogAnswer, LogRequest, Message, OutputsRequest, Role, SeamRound};
+use crate::front::REPORTS_MAX;
+use crate::message::{Absent, LogAnswer, LogRequest, Message, OutputsRequest, ReportsRequest, Role, SeamRound};
 use crate::plan::ShardId;
+use crate::result::{SHARD_WITH_REPORTS, ShardResult};
 use crate::storage::{Key, Storage};
 use crate::world::World;
 
@@ -22,6 +26,10 @@ pub enum Purpose {
     Log(Address, LogRequest, bool),
     Borders(Address, SeamRound),
     Outputs(Address, OutputsRequest),
+    /// The same, from a result.
+    OutputsOfResult(Address, OutputsRequest),
+    Reports(Address, ReportsRequest),
+    Result(Address, ShardId),
     Fold {
         of: ShardId,
         best: Round,
@@ -47,7 +55,7 @@ impl Holder {
         self.read(cx, storage, keys, Purpose::Borders(to, seam));
     }
 
-    /// A copy may have been made again, so it is not served before the leader has checked its marks.
+    /// A log may have been made again, so it is not served before the leader has checked its marks. A result always is.
     pub fn want_outputs(
         &mut self,
         cx: &mut Context,
@@ -57,12 +65,23 @@ impl Holder {
         request: OutputsRequest,
     ) {
         let OutputsRequest { id, of, round, .. } = request;
+        if self.results.holds(of) {
+            return self.read(cx, storage, vec![Key::Result(of)], Purpose::OutputsOfResult(to, request));
+        }
         let needed = world.view.frontier(of.run).max(round.saturating_add(1));
-        let is_checked = |copy: &&Copy| world.is_verified(of.run) && copy.reported >= Some(needed);
+        let is_checked = |copy: &&Copy| world.is_verified(of.run) && copy.is_checked(needed);
         match self.copies.get(&of).filter(is_checked) {
             Some(copy) => self.read(cx, storage, copy.keys_through(of, round), Purpose::Outputs(to, request)),
             None => cx.send(&to, Message::Outputs(id, of.shard, Err(Absent::NotYet))),
         }
+    }
+
+    pub fn want_reports(&mut self, cx: &mut Context, storage: &mut Storage, to: Address, request: ReportsRequest) {
+        self.read(cx, storage, vec![Key::Result(request.of)], Purpose::Reports(to, request));
+    }
+
+    pub fn want_result(&mut self, cx: &mut Context, storage: &mut Storage, to: Address, of: ShardId) {
+        self.read(cx, storage, vec![Key::Result(of)], Purpose::Result(to, of));
     }
 
     pub(super) fn read(&mut self, cx: &mut Context, storage: &mut Storage, keys: Vec<Key>, purpose: Purpose) {
@@ -94,17 +113,59 @@ impl Holder {
                     cx.send(&to, Message::Borders(SeamRound { round, ..seam }, borders));
                 }
             }
-            Purpose::Outputs(to, OutputsRequest { id, of, round, tiles }) => {
-                let all = entry::outputs(&log, round);
-                let outputs = all.and_then(|all| tiles.iter().map(|tile| all.get(tile).cloned()).collect());
-                cx.send(&to, Message::Outputs(id, of.shard, outputs.ok_or(Absent::Folded)));
+            Purpose::Outputs(to, request) => send_outputs(cx, &to, &request, entry::outputs(&log, request.round)),
+            Purpose::OutputsOfResult(to, request) => {
+                let Some(result) = self.open_result(cx, storage, request.of, &log[0]) else { return };
+                send_outputs(cx, &to, &request, (result.best_round == request.round).then_some(result.outputs));
+            }
+            Purpose::Reports(to, ReportsRequest { id, of, after }) => {
+                let Some(result) = self.open_result(cx, storage, of, &log[0]) else { return };
+                let reports = result.reports.into_iter().skip(after as usize + 1).take(REPORTS_MAX as usize);
+                cx.send(&to, Message::Outputs(id, of.shard, Ok(reports.map(Bytes::from).collect())));
+            }
+            Purpose::Result(to, of) => {
+                if self.open_result(cx, storage, of, &log[0]).is_some() {
+                    cx.send(&to, Message::Result(of, log[0].clone()));
+                }
             }
             Purpose::Fold { of, best, kind } => {
-                if let Some(folded) = entry::fold(&log, best, kind).filter(|_| self.copies.contains_key(&of)) {
+                let folded = match kind {
+                    Kind::Results => make_result(world, of, &log, best),
+                    _ => entry::fold(&log, best),
+                };
+                if let Some(folded) = folded.filter(|_| self.copies.contains_key(&of)) {
                     storage.put(key(of, &folded.head), folded.bytes);
                 }
                 self.fold_next(cx, world, storage);
             }
         }
     }
+
+    /// A result that fails its checksum is dropped, so that the leader has it copied from another node.
+    fn open_result(
+        &mut self,
+        cx: &mut Context,
+        storage: &mut Storage,
+        of: ShardId,
+        entry: &Sealed,
+    ) -> Option<ShardResult> {
+        let result = ShardResult::open(of, entry);
+        if result.is_none() {
+            cx.log(format!("job {}: the result of shard {} is damaged", of.run.job, of.shard));
+            self.lost(storage, of, Key::Result(of));
+        }
+        result
+    }
+}
+
+/// `all` has every tile's output as of the round asked for, unless that round has been folded away.
+fn send_outputs(cx: &mut Context, to: &Address, request: &OutputsRequest, all: Option<BTreeMap<TileId, Bytes>>) {
+    let outputs = all.and_then(|all| request.tiles.iter().map(|tile| all.get(tile).cloned()).collect());
+    cx.send(to, Message::Outputs(request.id, request.of.shard, outputs.ok_or(Absent::Folded)));
+}
+
+fn make_result(world: &World, of: ShardId, log: &[Sealed], best_round: Round) -> Option<Sealed> {
+    let reports = if of.shard == SHARD_WITH_REPORTS { world.all_reports(of.run)? } else { Vec::new() };
+    let result = ShardResult { best_round, outputs: entry::outputs(log, best_round)?, reports };
+    Some(result.seal(of, log.last()?.head.clone()))
 }

@@ -9,6 +9,7 @@ use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::election::{SEAT_KEY, Seat};
 use crate::ledger::{Delta, Ledger, Part};
+use crate::result::{report_key, reports_prefix};
 use crate::{Epoch, JobId, StoreOp, StoreReply};
 
 const JOBS_PREFIX: &str = "job";
@@ -97,7 +98,19 @@ impl Committer {
         'fill: for Delta { job, nonce, parts } in deltas {
             for part in parts {
                 let key = key(job, nonce, &part);
-                let forgets = matches!(&part, Part::Fate(fate) if fate.forgotten);
+                let dropped = match &part {
+                    Part::Fate(fate) if fate.forgotten => vec![format!("{JOBS_PREFIX}/{job}/"), reports_prefix(job)],
+                    Part::Fate(fate) if fate.summary.is_some() => {
+                        vec![format!("{JOBS_PREFIX}/{job}/{nonce:08x}/round/")]
+                    }
+                    _ => Vec::new(),
+                };
+                let report = match &part {
+                    Part::Round(round, saved) => {
+                        saved.verdict.report.clone().map(|it| (report_key(job, nonce, *round), it.into()))
+                    }
+                    _ => None,
+                };
                 let delta = Delta { job, nonce, parts: vec![part] };
                 let value = encode(&delta);
                 let full = transaction.put.len() + transaction.delete.len() >= CHANGES_MAX;
@@ -105,8 +118,9 @@ impl Committer {
                     break 'fill;
                 }
                 bytes += value.len();
-                transaction.delete.extend(forgets.then(|| format!("{JOBS_PREFIX}/{job}/")));
+                transaction.delete.extend(dropped);
                 transaction.put.push((key, value));
+                transaction.put.extend(report);
                 transaction.deltas.push(delta);
             }
         }

@@ -91,6 +91,30 @@ impl Copies {
         Err(round)
     }
 
+    /// Holds a report against the marks of an ended run that has been verified, which it may no longer change. Says
+    /// whether it agrees. If it does not, it becomes the report of an empty copy.
+    pub fn admit_to_verified(&self, report: &mut CopyReport, end: Round) -> bool {
+        let known = self.shards.get(report.of.shard as usize);
+        let last = known.and_then(|known| known.mark(end.saturating_sub(1)));
+        let marks = std::mem::take(&mut report.marks);
+        let differs = last.is_some_and(|(since, last)| marks.iter().any(|(at, mark)| *at >= since && mark != last));
+        if differs || report.forked {
+            (report.next, report.forked) = (0, false);
+            return false;
+        }
+        true
+    }
+
+    pub fn renumber(&mut self, old: Place, new: Place) {
+        let Some(shards) = self.shown.remove(&old) else { return };
+        for &shard in &shards {
+            for copy in self.shards[shard as usize].copies.iter_mut().filter(|copy| copy.place == old) {
+                copy.place = new;
+            }
+        }
+        self.shown.insert(new, shards);
+    }
+
     pub fn disagree_by(&self, round: Round) -> bool {
         self.dispute.is_some_and(|first| first <= round)
     }

@@ -107,6 +107,17 @@ impl Job {
         self.unsettled |= Version { rounds: then.rounds, ..now } != then || ledger.has_ended();
     }
 
+    /// Drops what only a job with logs needs.
+    pub fn put_to_rest(&mut self) {
+        self.state = JobState::Running;
+        self.retired = true;
+        self.stuck = None;
+        self.hold = Hold::None;
+        self.totals = Totals::default();
+        self.memos.clear();
+        self.remade.clear();
+    }
+
     /// Drafts what a witness has kept. If the leader is `leading`, it may have shown the draft, which then has to stand.
     pub fn restore(&mut self, offer: &Delta, leading: bool) {
         let draft = &mut self.draft;
@@ -153,8 +164,16 @@ impl Job {
             if !self.all(shards, |shard| copies.of(shard).iter().any(|copy| copy.vouches_for(round))) {
                 return;
             }
-            if copies.disagree_by(round) || copies.digest(round).0 != self.draft.rounds[round as usize].digest {
+            if copies.disagree_by(round)
+                || Some(copies.digest(round).0) != self.draft.last_round().map(|last| last.digest)
+            {
                 return self.diverged(cx, round);
+            }
+            if self.draft.is_archived() {
+                // This run counts only once it is archived in its turn, and there is no reason to wait with that.
+                self.verified = true;
+                self.retired = true;
+                return;
             }
             let shards = if rewound { shards } else { std::mem::take(&mut self.remade).len() as u32 };
             if shards > 0 {
@@ -201,7 +220,7 @@ impl Job {
     /// What the store need no longer keep, and what it lacks of the draft.
     pub fn uncommitted(&self) -> Delta {
         let mut delta = self.draft.since(&self.committed.version());
-        if self.draft.header.is_some() && self.draft.nonce == self.committed.nonce {
+        if self.draft.header.is_some() && !self.draft.is_archived() && self.draft.nonce == self.committed.nonce {
             delta.parts.splice(..0, self.committed.shedding(self.sheddable()).parts);
         }
         delta

@@ -1,6 +1,6 @@
 //! From a round that is durable to its verdict: for the first time, or again in a run that was rewound.
 //!
-//! A rewound run needs every directive from round 0 on. Where ledgers [shed](crate::ledger::SavedRound::is_shed)
+//! A rewound run needs every directive from round 0 on. Where ledgers [drop](crate::ledger::Ledger::drops_verdicts)
 //! them, the rounds are judged again. That needs no agreement, since it can only give the same verdicts, so the
 //! directives travel in the view and the memos stay with this leader. Its successor has to start over.
 
@@ -31,16 +31,20 @@ impl Job {
         let Some(plan) = self.plan() else { return };
         while self.frontier < self.committed.len() {
             let (run, round) = (self.committed.run(), self.frontier);
-            if plan.sheds() {
+            if self.committed.drops_verdicts() {
                 let judged = program.and_then(|program| self.verdict(cx, program, copies, &board.view, round));
-                let Some((Verdict { memo, directive, .. }, digest)) = judged else { return };
-                if digest != self.committed.rounds[round as usize].digest {
+                let Some((Verdict { memo, directive, report, .. }, digest)) = judged else { return };
+                // An archived job has only its last digest, which covers all rounds before.
+                if self.committed.round(round).is_some_and(|saved| saved.digest != digest) {
                     return self.diverged(cx, round);
                 }
                 self.memos.insert(round, memo);
                 self.memos = self.memos.split_off(&plan.outline.needs.memos(round + 1).start);
                 let first = round.saturating_sub(plan.verdicts_kept());
                 board.post(Change::Directive { run, round, directive, first });
+                if self.committed.is_archived() {
+                    board.post(Change::Report(run, report.unwrap_or_default()));
+                }
             } else if !self.is_durable(cx.config.quorum(), copies, board.view.slots(run), |copy| copy.next > round) {
                 return;
             }

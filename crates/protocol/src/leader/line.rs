@@ -81,7 +81,7 @@ impl Leader {
             let (claim, has_ended) = (&header.submission.claim, job.committed.has_ended());
             let (turn, last_end) = users.entry((claim, job.is_long())).or_default();
             if has_ended {
-                let elapsed = job.committed.rounds.last().map_or(Duration::ZERO, |round| round.elapsed);
+                let elapsed = job.committed.last_round().map_or(Duration::ZERO, |round| round.elapsed);
                 *last_end = (*last_end).max(header.submitted + elapsed);
             } else {
                 *turn += 1;

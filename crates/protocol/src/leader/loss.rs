@@ -18,7 +18,27 @@ pub struct Absence {
     pub most_are_up: bool,
 }
 
+impl Absence {
+    /// Whether it is time to give up on the return of copies that have been missed since some moment.
+    fn has_lasted(self, cx: &Context, since: Duration) -> bool {
+        cx.since(since.max(self.last_turnover)) > cx.config.failure_timeout * if self.most_are_up { 3 } else { 15 }
+    }
+}
+
 impl Job {
+    /// Rewinds an archived job if some of its results have long been lost, and a client wants them.
+    pub fn rewind_if_missed(&mut self, cx: &mut Context, is_lost: bool, absence: Absence) {
+        if !is_lost || self.pins.is_empty() || self.draft.fate.failure.is_some() {
+            self.stuck = None;
+            return;
+        }
+        let missed_since = self.note_reach(cx, 0);
+        if absence.has_lasted(cx, missed_since) {
+            cx.log(format!("job {}: every copy of some results is gone; rewinding to round 0", self.draft.job));
+            self.draft.fate.rewinds += 1;
+        }
+    }
+
     /// Flags the slots of the shards that are lost, and clears the flags once all have been made again.
     pub fn mark_lost(&mut self, cx: &mut Context, copies: &Copies, slots: &mut [Slot], absence: Absence) {
         let (shards, is_rewound) = (0..slots.len() as Shard, self.committed.is_rewound());
@@ -27,7 +47,7 @@ impl Job {
             // A log is only folded behind the frontier, which a new leader may not have been told.
             self.frontier = self.frontier.max(folded().min(self.committed.len()));
         }
-        let is_wanted = self.committed.fate.failure.is_none() && (!self.retired || !self.pins.is_empty());
+        let is_wanted = self.committed.fate.failure.is_none();
         let lost: Vec<Shard> = shards.clone().filter(|&at| is_wanted && copies.reach(at) < self.frontier).collect();
         if lost.is_empty() {
             self.stuck = None;
@@ -50,9 +70,8 @@ impl Job {
         (self.verified, self.retired, self.last_active) = (false, false, cx.now);
 
         let stuck_since = self.note_reach(cx, lost.iter().map(|&shard| u64::from(copies.reach(shard))).sum());
-        let patience = cx.config.failure_timeout * if absence.most_are_up { 3 } else { 15 };
-        let is_beyond_repair = folded() > 0 || self.plan().is_some_and(|plan| plan.sheds());
-        let has_waited = cx.since(stuck_since.max(absence.last_turnover)) > patience;
+        let is_beyond_repair = folded() > 0 || self.committed.drops_verdicts();
+        let has_waited = absence.has_lasted(cx, stuck_since);
         if has_waited && is_beyond_repair && self.draft.run() == self.committed.run() {
             cx.log(format!("job {}: the neighbours' logs are folded; rewinding to round 0", self.committed.job));
             self.draft.fate.rewinds += 1;

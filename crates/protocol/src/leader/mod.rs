@@ -4,6 +4,7 @@
 //! the store and from the nodes' first reports, and it decides nothing until it has both.
 
 mod admission;
+mod archive;
 mod balance;
 mod commit;
 mod copies;
@@ -65,6 +66,8 @@ pub struct Leader {
     peers: Peers,
     jobs: BTreeMap<JobId, Job>,
     copies: BTreeMap<RunId, Copies>,
+    /// The archived jobs whose results are to be looked at, and when.
+    archive_checks: BTreeMap<JobId, Duration>,
     waiters: Vec<Waiter>,
     /// Jobs whose copies or witnesses have changed, and those whose drafts may have.
     reported: BTreeSet<JobId>,
@@ -113,6 +116,7 @@ impl Leader {
             peers,
             jobs,
             copies,
+            archive_checks: BTreeMap::new(),
             waiters,
             reported,
             drafted,
@@ -154,7 +158,10 @@ impl Leader {
         job.note_commit(before);
         let shed = delta.parts.iter().filter(|part| matches!(part, Part::Round(_, saved) if saved.is_shed));
         job.draft.apply(&Delta { parts: shed.cloned().collect(), ..*delta });
-        if job.committed.has_ended() {
+        if job.committed.is_at_rest() || job.committed.fate.forgotten {
+            job.put_to_rest();
+            self.copies.extract_if(RunId::all_of(delta.job), |_, _| true).for_each(drop);
+        } else if job.committed.has_ended() {
             self.jobs.values_mut().for_each(|job| job.unsettled |= job.state != JobState::Running);
         }
         for peer in self.peers.up.values_mut() {
@@ -170,7 +177,8 @@ impl Leader {
         let Some(job) = self.jobs.get_mut(&id) else { return };
         let (run, was) = (job.committed.run(), job.draft.version());
         let has_started = self.board.view.run(run).is_some_and(|view| !view.slots.is_empty());
-        if let Some(header) = job.draft.header.clone().filter(|_| job.draft.run() == run && has_started) {
+        let is_active = job.draft.run() == run && has_started && !job.draft.is_at_rest();
+        if let Some(header) = job.draft.header.clone().filter(|_| is_active) {
             let judges = job.state == JobState::Running && (!job.draft.has_ended() || job.draft.is_rewound());
             let program = judges.then(|| programs.get(cx, id, &header)).flatten();
             let copies = self.copies.entry(run).or_default();
@@ -211,7 +219,7 @@ impl Leader {
     fn publish(&mut self, id: JobId) {
         let Some(job) = self.jobs.get(&id) else { return };
         let (new, old) = (job.standing(), self.board.view.jobs.get(&id).map(|view| &view.standing));
-        if job.plan().is_none() {
+        if job.plan().is_none() || job.committed.is_at_rest() {
             if old.is_some() {
                 self.post(Change::Remove(id));
             }
@@ -291,5 +299,7 @@ impl Leader {
         }
         self.balance(cx);
         self.review_all(cx);
+        self.check_results(cx);
+        self.drop_absent_members(cx);
     }
 }

@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::ledger::{Delta, Version};
 use crate::message::{Appetite, LedgerReport, Load, Message, News, ViewNews};
 use crate::plan::{RunId, ShardId};
+use crate::result::ShardSet;
 use crate::view::{Change, Place, View};
 use crate::{Address, Epoch, JobId};
 
@@ -102,6 +103,11 @@ pub struct Peer {
     /// It has been told whom to help since its last report.
     pub has_lender: bool,
     pub discard: Vec<ShardId>,
+    /// The copies in its last report that contradict what was committed.
+    pub rejected: Vec<ShardId>,
+    /// The results that it holds, and those that it is to drop. An order stands until it reports on that run.
+    pub results: BTreeMap<RunId, ShardSet>,
+    pub surplus: BTreeMap<RunId, ShardSet>,
 }
 
 impl Peer {
@@ -185,8 +191,18 @@ impl Peer {
         }
         let discard = std::mem::take(&mut self.discard);
         let caught_up = self.arrears.as_ref().filter(|it| it.versions.is_empty()).map(|it| it.epoch);
-        let news =
-            News { ticket: self.ticket, report: self.report, ledgers, lacking, view, lender, discard, caught_up };
+        let news = News {
+            ticket: self.ticket,
+            report: self.report,
+            ledgers,
+            lacking,
+            view,
+            lender,
+            discard,
+            rejected: self.rejected.clone(),
+            surplus: self.surplus.clone().into_iter().collect(),
+            caught_up,
+        };
         cx.send(to, Message::News(Box::new(news)));
     }
 }
@@ -197,6 +213,8 @@ pub struct Peers {
     pub places: BTreeMap<Address, Place>,
     /// The sessions on offer: an incarnation, a ticket, and when it was asked for.
     pub offers: BTreeMap<Address, (u64, u64, Duration)>,
+    /// Since when each member that is down has been known to be.
+    pub down_since: BTreeMap<Address, Duration>,
 }
 
 impl Peers {

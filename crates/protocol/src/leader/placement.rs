@@ -20,7 +20,7 @@ use crate::{JobId, JobState};
 
 /// So many neighbouring shards share their holders. Few groups to a node mean few connections, and few sets of three
 /// machines whose loss together would matter; several mean that a dead node's copies are rebuilt from several disks.
-const GROUP: Shard = 8;
+pub(super) const GROUP: Shard = 8;
 
 impl Leader {
     /// The nodes with all that the jobs have of them.
@@ -57,6 +57,14 @@ impl Leader {
 
     /// Says whether the job is left waiting for room. One that is [held](super::line) by another is not even tried.
     pub(super) fn place_job(&mut self, cx: &mut Context, pool: &mut Pool, id: JobId, held_by: Option<JobId>) -> bool {
+        if self.jobs[&id].committed.is_archived() {
+            self.check_results_soon(cx, id);
+        }
+        if let Some(job) = self.jobs.get_mut(&id).filter(|job| job.committed.is_at_rest()) {
+            job.unsettled = false;
+            return false;
+        }
+        let absence = self.absence();
         let no_disk = held_by.is_none().then(|| self.lack_of_disk(cx, id, |_| false)).flatten();
         let spared = self.spared(cx, id);
         let too_few = lack_of_machines(cx, &self.board.view, &self.peers).or_else(|| self.lack_of_backers(cx));
@@ -71,8 +79,7 @@ impl Leader {
         slots.resize(plan.shards as usize, Slot::default());
 
         if too_few.is_none() {
-            let most_are_up = self.peers.up.len() * 2 > view.members.len();
-            job.mark_lost(cx, copies, &mut slots, Absence { last_turnover: self.last_turnover, most_are_up });
+            job.mark_lost(cx, copies, &mut slots, absence);
         }
         let wait = |reason| waiting_state(job, started, reason);
         let is_tried = too_few.is_none() && held_by.is_none();
@@ -102,13 +109,21 @@ impl Leader {
             cx.log(format!("job {id} is {state:?}"));
         }
         job.yielded_to.take_if(|_| state == JobState::Running);
-        // A round may have become durable while the job could not be judged, and then no report is to come.
-        self.reported.extend((state != job.state).then_some(id));
+        // A round may be on disk already, with holders that count only now or while the job could not be judged. Then no
+        // further report is to come.
+        if state != job.state || slots != old {
+            self.reported.insert(id);
+        }
         job.state = state;
         self.drafted.extend((job.draft.run() != run).then_some(id));
         self.publish(id);
         self.post_slots(id, &old, &slots);
         lacks_room
+    }
+
+    pub(super) fn absence(&self) -> Absence {
+        let most_are_up = self.peers.up.len() * 2 > self.board.view.members.len();
+        Absence { last_turnover: self.last_turnover, most_are_up }
     }
 
     pub(super) fn post_slots(&mut self, job: JobId, old: &[Slot], new: &[Slot]) {

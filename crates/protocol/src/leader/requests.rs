@@ -224,7 +224,7 @@ impl Leader {
         let status = self.status(id)?;
         let ledger = &self.jobs[&id].committed;
         let round = ledger.best_at(status.saved_round).filter(|&round| round > 0).ok_or(Refusal::NothingSaved(id))?;
-        let report = ledger.rounds[round as usize].verdict.report.clone().unwrap_or_default();
+        let report = ledger.report_of_best(round).unwrap_or_default();
         let spec = ledger.header.as_ref().map(|header| header.submission.spec.clone()).unwrap_or_default();
         let output_bytes = ledger.header.as_ref().map_or(0, |header| header.plan.outline.needs.output_bytes);
         self.pin(cx, id, round);

@@ -7,8 +7,7 @@ use seamline_model::Round;
 
 use super::Leader;
 use crate::context::Context;
-use crate::ledger::Header;
-use crate::plan::Shard;
+use crate::plan::{RunId, Shard};
 use crate::{JobId, JobState};
 
 impl Leader {
@@ -20,7 +19,9 @@ impl Leader {
         }
         if thorough {
             self.last_review = cx.now;
-            self.copies.retain(|_, copies| !copies.is_empty());
+            // A run that has been verified keeps its marks, against which copies that return are checked.
+            let is_verified = |run: &RunId| self.board.view.standing(*run).is_some_and(|standing| standing.verified);
+            self.copies.retain(|run, copies| !copies.is_empty() || is_verified(run));
             self.board.trim(&self.peers);
             self.forget_oldest(cx);
         }
@@ -40,6 +41,9 @@ impl Leader {
         self.reported.extend(job.totals.due.is_some_and(|due| due <= cx.now && !job.retired).then_some(id));
         if thorough {
             job.pins.retain(|_, renewed| cx.now < *renewed + 15 * timeout);
+            if job.committed.is_at_rest() {
+                return;
+            }
             job.unsettled |= job.stirred || job.stuck.is_some() || job.state != JobState::Running;
             if !job.retired && cx.since(job.last_active) > 5 * timeout && job.foldable() == job.committed.len() {
                 let reaches =
@@ -48,19 +52,32 @@ impl Leader {
                     || (!job.committed.is_rewound() && job.stuck.is_none() && (0..plan.shards).all(reaches));
                 self.drafted.extend(job.has_to_shed().then_some(id));
             }
+            self.archive_if_stored(cx, id);
         }
         self.publish(id);
     }
 
-    /// When too many jobs are remembered, the user who has the most loses one.
+    /// While too many ended jobs are remembered, the user who has the most loses the oldest that nobody is reading.
     fn forget_oldest(&mut self, cx: &Context) {
-        let ended = || self.jobs.iter().filter(|(_, job)| job.draft.has_ended() && job.draft.header.is_some());
+        let ended = self.jobs.iter().filter(|(_, job)| job.draft.has_ended());
+        let mut ended: Vec<_> = ended.filter_map(|(&id, job)| Some((job.draft.header.as_ref()?, job, id))).collect();
+        let excess = ended.len().saturating_sub(cx.config.ended_jobs_kept);
+        if excess == 0 {
+            return;
+        }
+        // A user's newest job has rank 1, the one before it rank 2, and so on. The highest ranks go first.
+        ended.sort_unstable_by_key(|(header, _, id)| Reverse((header.submitted, *id)));
         let mut kept: BTreeMap<&str, usize> = BTreeMap::new();
-        ended().filter_map(|(_, job)| job.claim()).for_each(|claim| *kept.entry(&claim.user).or_default() += 1);
-        let rank = |header: &Header| (Reverse(kept[header.submission.claim.user.as_str()]), header.submitted);
-        let idle = ended().filter(|(_, job)| job.retired && job.pins.is_empty());
-        let oldest = idle.min_by_key(|(_, job)| job.draft.header.as_deref().map(rank));
-        if let Some((&id, _)) = oldest.filter(|_| ended().count() > cx.config.ended_jobs_kept) {
+        let mut idle = Vec::new();
+        for (header, job, id) in ended {
+            let rank = kept.entry(&header.submission.claim.user).or_default();
+            *rank += 1;
+            if job.retired && job.pins.is_empty() {
+                idle.push((Reverse(*rank), header.submitted, id));
+            }
+        }
+        idle.sort_unstable();
+        for (.., id) in idle.into_iter().take(excess) {
             self.jobs.entry(id).and_modify(|job| job.draft.forget());
             self.drafted.insert(id);
         }

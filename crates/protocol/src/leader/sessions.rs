@@ -2,12 +2,14 @@
 
 use seamline_model::InputError;
 
+use super::balance::Needy;
 use super::job::Job;
 use super::peers::Peer;
 use super::{Leader, Phase};
 use crate::context::Context;
 use crate::message::{CopyReport, Join, Message, Report, Subject};
-use crate::plan::SHARDS_MAX;
+use crate::plan::{RunId, SHARDS_MAX};
+use crate::result::ShardSet;
 use crate::view::{Change, Place};
 use crate::{Address, Bug, JobState, Lane, Member, Profile};
 
@@ -41,6 +43,7 @@ impl Leader {
     fn admit(&mut self, cx: &mut Context, profile: Profile, incarnation: u64, ticket: u64) -> Place {
         let next = self.board.view.members.len() as Place;
         let place = *self.peers.places.entry(profile.address.clone()).or_insert(next);
+        self.peers.down_since.remove(&profile.address);
         self.turn_over(cx, place);
         cx.log(format!("{} has joined", profile.name));
         let member = Member { profile, incarnation, up: true };
@@ -54,6 +57,7 @@ impl Leader {
 
     pub(super) fn bury(&mut self, cx: &mut Context, place: Place) {
         let member = self.board.view.members[place as usize].clone();
+        self.peers.down_since.insert(member.profile.address.clone(), cx.now);
         if member.up {
             cx.log(format!("{} is down", member.profile.name));
             self.peers.up.remove(&place);
@@ -90,6 +94,7 @@ impl Leader {
             _ => return cx.send(&from, Message::Expired(report.ticket)),
         };
         let Some(peer) = self.peers.up.get_mut(&place).filter(|peer| report.number > peer.report) else { return };
+        peer.rejected.clear();
         peer.update.take_if(|_| report.view != peer.view);
         (peer.report, peer.last_heard, peer.view, peer.disk_used) =
             (report.number, cx.now, report.view, report.disk_used);
@@ -103,6 +108,7 @@ impl Leader {
         self.unanswered.insert(place);
         self.take_offers(cx, place, &report);
         self.take_troubles(cx, place, &report);
+        self.take_results(cx, place, report.results);
         report.copies.into_iter().for_each(|copy| self.take_copy(cx, place, copy, is_first));
         report.pins.into_iter().for_each(|(job, round)| self.pin(cx, job, round));
         for (id, bytes) in report.wire_bytes {
@@ -144,14 +150,43 @@ impl Leader {
         }
     }
 
-    fn take_copy(&mut self, cx: &mut Context, place: Place, copy: CopyReport, is_first: bool) {
-        let (of, next) = (copy.of, copy.next);
+    fn take_results(&mut self, cx: &Context, place: Place, results: Vec<(RunId, ShardSet)>) {
+        for (run, shards) in results {
+            let Some(peer) = self.peers.up.get_mut(&place) else { return };
+            peer.surplus.remove(&run);
+            if shards.is_empty() {
+                peer.results.remove(&run);
+            } else {
+                peer.results.insert(run, shards);
+            }
+            self.check_results_soon(cx, run.job);
+        }
+    }
+
+    fn take_copy(&mut self, cx: &mut Context, place: Place, mut copy: CopyReport, is_first: bool) {
+        let of = copy.of;
+        let is_over = |job: &Job| job.committed.is_at_rest() || job.committed.fate.forgotten;
+        if self.jobs.get(&of.run.job).is_some_and(is_over) {
+            return;
+        }
         let job = self.jobs.get_mut(&of.run.job).filter(|job| job.draft.run() == of.run);
         if of.shard >= job.as_ref().and_then(|job| job.plan()).map_or(SHARDS_MAX, |plan| plan.shards) {
             return;
         }
         let copies = self.copies.entry(of.run).or_default();
         let (reach, own_reach) = (copies.reach(of.shard), copies.reach_at(of.shard, place));
+        if let Some(job) = job.as_ref().filter(|job| job.plan().is_some() && job.committed.has_ended()) {
+            let end = job.committed.len();
+            // Work that was done ahead of the end counts for nothing.
+            copy.marks.retain(|(round, _)| *round < end);
+            copy.forked &= copy.next < end;
+            // Once the job's records are known, a copy that differs is at fault, and not the job.
+            if job.verified && !copies.admit_to_verified(&mut copy, end) {
+                cx.log(format!("job {}: a copy of shard {} is not what was committed", of.run.job, of.shard));
+                self.peers.up.entry(place).and_modify(|peer| peer.rejected.push(of));
+            }
+        }
+        let next = copy.next;
         let outcome = copies.note(place, copy);
         let Some(job) = job else { return };
         if let Err(round) = outcome {
@@ -195,6 +230,24 @@ impl Leader {
         if self.blind_since.is_some_and(|since| cx.since(since) > 3 * timeout) {
             self.resignation = Some("it cannot read the input of a job".into());
         }
+    }
+
+    /// Drops a member that has long been down, so that the view does not grow with every node that there has been.
+    pub(super) fn drop_absent_members(&mut self, cx: &mut Context) {
+        let overdue = self.peers.down_since.iter().find(|(_, since)| cx.since(**since) > cx.config.absence_kept);
+        let Some(address) = overdue.map(|(address, _)| address.clone()) else { return };
+        self.peers.down_since.remove(&address);
+        let Some(place) = self.peers.places.remove(&address) else { return };
+        self.post(Change::Depart(place));
+        let old_place = self.board.view.members.len() as Place;
+        if let Some(moved) = self.board.view.members.get(place as usize) {
+            self.peers.places.insert(moved.profile.address.clone(), place);
+        }
+        if let Some(peer) = self.peers.up.remove(&old_place) {
+            self.peers.up.insert(place, peer);
+            self.copies.values_mut().for_each(|copies| copies.renumber(old_place, place));
+        }
+        self.needy = Needy::default();
     }
 
     pub(super) fn send_news(&mut self, cx: &mut Context) {

@@ -115,7 +115,7 @@ impl Leader {
             {
                 Some(job) => {
                     job.frontier = job.frontier.max(view.standing.frontier.min(job.committed.len()));
-                    job.retired = view.standing.retired;
+                    job.retired |= view.standing.retired;
                     if job.committed.version().covers(&view.standing.shown) {
                         job.shown = view.standing.shown;
                     }
@@ -125,7 +125,7 @@ impl Leader {
         }
         for (&id, job) in &mut self.jobs {
             // The memos of the rounds that were judged again have gone with the last leader.
-            let starts_over = job.draft.is_rewound() && job.plan().is_some_and(|plan| plan.sheds());
+            let starts_over = job.draft.is_rewound() && job.draft.drops_verdicts();
             job.draft.fate.rewinds += u32::from(starts_over);
             self.drafted.extend((starts_over || job.has_to_shed()).then_some(id));
         }

@@ -143,7 +143,7 @@ impl Node {
 
     /// Whether, after [`Input::Leave`], the node runs and holds nothing. With nobody to hand over to, it never does.
     pub fn has_left(&self) -> bool {
-        let is_empty = self.worker.is_idle() && self.holder.shards().next().is_none() && self.blobs.is_empty();
+        let is_empty = self.worker.is_idle() && self.holder.is_empty() && self.blobs.is_empty();
         let has_abdicated = self.leader.as_ref().is_none_or(|leader| leader.heir(&self.cx).is_none());
         self.leaving && self.follower.is_current && is_empty && has_abdicated
     }
@@ -164,6 +164,7 @@ impl Node {
         if !self.started && self.storage.is_ready() {
             self.started = true;
             self.world.witness.start(&mut self.cx, &mut self.storage);
+            self.holder.start(&self.world, &mut self.storage);
             // What was removed may have been found again, and of a forgotten job no news will come.
             self.world
                 .witness
@@ -218,8 +219,9 @@ impl Node {
         }
         let stranded = self.stranded();
         let cx = &mut self.cx;
-        self.front.flush(cx, &self.world, &Situation { leader: self.follower.leader(), stranded });
-        self.fetcher.flush(cx, &self.world);
+        let situation = Situation { leader: self.follower.leader(), stranded };
+        self.front.flush(cx, &self.world, &situation, &mut self.fetcher);
+        self.fetcher.flush(cx, &self.world, &situation);
         self.blobs.flush(cx, &self.world);
         if cx.local.is_empty() {
             self.storage.flush(cx);
@@ -275,6 +277,7 @@ impl Node {
 
     fn report_due(&self) -> Option<Duration> {
         let has_news = !self.holder.changed.is_empty()
+            || !self.holder.results.changed.is_empty()
             || !self.world.witness.changed.is_empty()
             || self.programs.changed
             || (self.worker.changed && !self.cx.config.is_alone())

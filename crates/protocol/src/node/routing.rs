@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Node;
 use crate::election::Outcome;
+use crate::fetch::Wanted;
 use crate::front::reply;
 use crate::leader::Leader;
 use crate::message::{LogRequest, Message, News, Role};
@@ -25,7 +26,11 @@ impl Node {
             (Message::Report(report), Some(leader)) => leader.report(cx, from, *report),
             (Message::Ask(id, request), Some(leader)) => leader.ask(cx, from, id, *request),
             (Message::Sums(sums), Some(leader)) => leader.sums(cx, programs, sums),
-            (Message::Join(_) | Message::Report(_) | Message::Ask(..) | Message::Sums(_), None) => {}
+            (Message::Locate(id, run, shards), Some(leader)) => leader.locate(cx, &from, id, run, shards),
+            (
+                Message::Join(_) | Message::Report(_) | Message::Ask(..) | Message::Sums(_) | Message::Locate(..),
+                None,
+            ) => {}
             (Message::Welcome(join, ticket), _) => self.follower.welcome(cx, world, holder, join, ticket),
             (Message::Expired(ticket), _) => self.follower.expired(ticket),
             (Message::News(news), _) => self.take_news(&news),
@@ -56,6 +61,15 @@ impl Node {
             (Message::WantOutputs(request), _) => holder.want_outputs(cx, world, storage, from, request),
             (Message::Outputs(id, shard, outputs), _) => self.fetcher.take(cx, id, shard, outputs),
 
+            (Message::Located(id, holders), _) => self.fetcher.located(id, holders),
+            (Message::WantReports(request), _) => holder.want_reports(cx, storage, from, request),
+            (Message::CopyResults(run, sources), _) => holder.results.want(run, sources),
+            (Message::WantResult(of), _) => holder.want_result(cx, storage, from, of),
+            (Message::Result(of, entry), _) => {
+                holder.results.take(cx, storage, of, entry);
+                holder.results.ask(cx, storage);
+            }
+
             (Message::WantSums(request), _) => worker.want_sums(cx, world, programs, &from, request),
             (Message::WantLoan(run), _) => worker.lend(cx, world, &from, run),
             (Message::Loan(loan), _) => worker.borrow(cx, from, loan),
@@ -78,6 +92,10 @@ impl Node {
 
     fn take_news(&mut self, news: &News) {
         let Node { cx, world, storage, worker, holder, .. } = self;
+        if self.follower.is_answered_by(news) {
+            news.rejected.iter().for_each(|&of| holder.discard(storage, of));
+            news.surplus.iter().for_each(|(run, shards)| holder.results.remove_surplus(storage, *run, shards));
+        }
         let Some(mut touched) = self.follower.take(cx, world, holder, news) else { return };
         for delta in &news.ledgers {
             world.witness.apply(storage, delta);
@@ -119,7 +137,7 @@ impl Node {
             return reply(cx, client, Err(Refusal::Unavailable("this node has too many requests waiting".into())));
         }
         match request {
-            Request::Outputs(job, round, tiles) => self.fetcher.ask(cx, client, job, round, tiles),
+            Request::Outputs(job, round, tiles) => self.fetcher.ask(cx, client, job, round, Wanted::Outputs(tiles)),
             Request::PutBlob(content) => self.blobs.request(cx, client, BlobId::of(&content), Some(content)),
             Request::GetBlob(id) => self.blobs.request(cx, client, id, None),
             request => self.front.ask(cx, &self.world, client, request),
@@ -151,12 +169,17 @@ impl Node {
                 Witness::durable(storage, key);
             }
             match event {
-                Event::Durable(Key::Entry { of, .. }, value) => holder.durable(storage, of, value),
+                Event::Durable(Key::Entry { of, .. } | Key::Result(of), value) if !self.started => {
+                    holder.found(storage, of, value)
+                }
+                Event::Durable(Key::Entry { of, .. } | Key::Result(of), value) => {
+                    holder.durable(world, storage, of, value)
+                }
                 Event::Durable(Key::Ledger { job, nonce, .. }, value) if !self.started => {
                     world.witness.found(job, nonce, &value)
                 }
                 Event::Durable(Key::Ledger { job, .. }, _) => _ = ledgers.insert(job),
-                Event::Lost(key @ Key::Entry { of, .. }) => holder.lost(of, key),
+                Event::Lost(key @ (Key::Entry { of, .. } | Key::Result(of))) => holder.lost(storage, of, key),
                 Event::Lost(Key::Ledger { job, .. }) => world.witness.lost(job),
                 Event::Durable(Key::Shown { job, number }, value) if !self.started => {
                     world.witness.found_shown(job, number, &value)
@@ -172,6 +195,7 @@ impl Node {
     pub(super) fn store_done(&mut self, id: u64, outcome: &Result<StoreReply, String>) {
         let cx = &mut self.cx;
         self.leader.iter_mut().for_each(|leader| leader.store_done(cx, id, outcome));
+        self.fetcher.store_done(&self.world, id, outcome);
         let (silence, has_view) = (self.follower.silence(cx), self.world.me.is_some());
         match self.election.store_done(cx, id, outcome, silence, has_view, self.leader.is_some()) {
             Some(Outcome::Follow(seat)) => self.follower.follow(cx, &seat),

@@ -41,6 +41,7 @@ pub enum Key {
     },
     /// An empty value, which says that this disk is not blank.
     CaughtUp,
+    Result(ShardId),
 }
 
 /// A later form of a round's entry takes the place of an earlier one, once it is durable.
@@ -48,7 +49,6 @@ pub enum Key {
 pub enum Form {
     Single,
     Base,
-    Results,
 }
 
 pub enum Event {

@@ -3,6 +3,8 @@
 mod cargo;
 mod helper;
 mod lending;
+#[cfg(feature = "planted-bugs")]
+pub mod replay_check;
 mod run;
 mod runner;
 mod schedule;

@@ -254,8 +254,6 @@ pub fn restore(
     stale: bool,
 ) -> Result<Restored, InputError> {
     let unreadable = || InputError::Unreadable(format!("the log of shard {} cannot restore it", layout.shard));
-    // Results end a log and hold no records, so there is nothing to restore, and nothing left to run.
-    let log = if log.iter().any(|entry| entry.head.kind == Kind::Results) { &[] } else { log };
     let bodies: Vec<Body> = log.iter().map(Sealed::body).collect::<Option<_>>().ok_or_else(unreadable)?;
     let replay_from = replay_starts(layout, &bodies).ok_or_else(unreadable)?;
 

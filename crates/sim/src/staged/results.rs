@@ -1,34 +1,17 @@
 //! What can happen to the result of a job that has ended.
 
-use std::sync::Arc;
+use std::time::Duration;
 
-use seamline_model::{DenseGrid, Shape};
-use seamline_protocol::JobId;
-use seamline_solve::{LabelConfig, Labeling};
+use seamline_protocol::{Config, JobId, Request};
 
 use super::{config, job};
 use crate::agenda::{MILLI, SECOND};
-use crate::dice::Dice;
+use crate::client::{Client, Role};
 use crate::faults::Fault;
+use crate::real::fifty_rounds_of_labeling;
 use crate::referee::Violation;
 use crate::toy::Toy;
-use crate::world::World;
-
-/// The real solver on noise that keeps it busy until its last round, the fiftieth.
-fn fifty_rounds_of_labeling() -> Labeling {
-    let (height, width, labels) = (20, 25, 8);
-    let mut dice = Dice::new(7);
-    let mut numbers = |count: u64| (0..count).map(|_| dice.among(0..=100) as u32).collect::<Vec<_>>();
-    let grid = DenseGrid {
-        shape: Shape { height, width, labels: labels as usize },
-        scores: numbers(height * width * labels).into_iter().map(|score| score as i16).collect(),
-        right: numbers(height * (width - 1)),
-        down: numbers((height - 1) * width),
-        penalty: None,
-    };
-    let config = LabelConfig { tolerance: 0.0, max_rounds: 50, patience: Some(1000), tile: 5, ..Default::default() };
-    Labeling::new(Arc::new(grid), config).expect("the model keeps the contract")
-}
+use crate::world::{Alarm, IDLE_MEMORY_BYTES, World};
 
 /// A node comes back on a disk from before a job's end. It hears at once that it runs some of the job's shards, and
 /// only later that the job has ended, since it has much else to catch up on and the leader's uplink is busy.
@@ -39,7 +22,7 @@ fn fifty_rounds_of_labeling() -> Labeling {
 fn a_node_that_has_missed_the_end_of_a_job_does_it_no_harm() -> Result<(), Violation> {
     // Ledgers are sent in the order of their ids, so this one comes last.
     let key = (0..1000).map(|number| format!("labeling {number}")).max_by_key(|key| JobId::of(key)).unwrap();
-    let mut jobs = vec![job(&key, fifty_rounds_of_labeling(), 100 * MILLI)];
+    let mut jobs = vec![job(&key, fifty_rounds_of_labeling(20, 25, 5), 100 * MILLI)];
     assert_eq!(jobs[0].truth.last_round(), 50);
     for number in 0..40 {
         let mut other = job(&format!("other {number}"), Toy::in_a_row(1, 8), MILLI);
@@ -59,5 +42,71 @@ fn a_node_that_has_missed_the_end_of_a_job_does_it_no_harm() -> Result<(), Viola
     let (leader, now) = (world.leader(), world.cluster.now());
     world.cluster.network.jam(leader, now + 2 * SECOND);
     world.run_for(10)?;
+    world.conclude()
+}
+
+/// While a node is down, the input is altered and all other disks are wiped, so the job is run again and comes out
+/// differently. Then the node returns, with the only true results.
+#[test]
+fn a_recomputation_that_fails_takes_nothing_that_was_left() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 4, vec![job("toy", Toy::in_a_row(1, 6), MILLI)]);
+    world.run_until(|world| !world.has_clients())?;
+    world.run_for(40)?;
+
+    let keeper = (0..4).max_by_key(|&host| world.cluster.hosts[host].disk.used()).unwrap();
+    world.kill(keeper, 120 * SECOND)?;
+    world.scenario.jobs[0].source.alter_history(6);
+    for host in (0..4).filter(|&host| host != keeper) {
+        world.damage(Fault::Wipe, host, SECOND)?;
+    }
+    let fetch = Client { job: 0, request: Request::Fetch(world.scenario.jobs[0].id()), role: Role::Visitor };
+    for _ in 0..10 {
+        world.run_for(15)?;
+        world.cluster.alarm(0, Alarm::Ask(Box::new(fetch.clone())));
+    }
+    assert!(world.cluster.chronicle.reached.contains("a recomputation exposes a changed input"));
+
+    // From here on the job has no excuse.
+    world.scenario.jobs[0].source.restore_history();
+    world.conclude()
+}
+
+/// The leader holds copies too, as one of three nodes. Before jobs were archived it kept 2 KB for each shard.
+#[test]
+fn ended_jobs_cost_little_memory_and_a_new_leader_reads_none_of_their_rounds() -> Result<(), Violation> {
+    let (jobs, shards, rounds) = (8, 250, 12);
+    let jobs = (0..jobs).map(|number| {
+        let mut job = job(&format!("toy {number}"), Toy::in_a_row(shards, rounds), 10);
+        job.submission.shards = Some(shards);
+        job
+    });
+    let mut world = World::staged(config(3), 3, jobs.collect());
+    world.run_until(|world| !world.has_clients())?;
+    world.run_for(60)?;
+
+    let keys = world.cluster.store.lengths();
+    assert_eq!(keys.iter().filter(|(key, _)| key.starts_with("job")).count(), 2 * 8, "{keys:?}");
+    let leader = world.leader();
+    let node = world.cluster.kill(leader).unwrap();
+    let bytes = world.weigh(leader, node)?;
+    assert!(bytes < IDLE_MEMORY_BYTES + 8 * 250 * 200, "the leader holds {bytes} bytes");
+    world.conclude()
+}
+
+#[test]
+fn nodes_that_are_long_gone_leave_the_members_while_a_job_runs() -> Result<(), Violation> {
+    let config = Config { absence_kept: Duration::from_secs(20), ..config(3) };
+    let mut world = World::staged(config, 4, vec![job("toy", Toy::in_a_row(12, 100), 500 * MILLI)]);
+    for host in 0..6 {
+        world.add_host();
+        world.run_for(10)?;
+        world.damage(Fault::Scrap, host, 0)?;
+    }
+    world.run_for(60)?;
+    assert!(world.known[0].ending.is_none());
+    for process in world.cluster.hosts.iter().filter_map(|host| host.process.as_ref()) {
+        assert_eq!(process.node.membership().members.len(), 4);
+    }
+    assert!(!world.cluster.chronicle.reached.contains("shards are taken for lost"));
     world.conclude()
 }

@@ -4,7 +4,7 @@ use seamline_model::Round;
 
 use super::{Runner, Stage};
 use crate::context::Context;
-use crate::entry::{self, Kind};
+use crate::entry::{self, Kind, Sealed};
 use crate::message::{LogAnswer, LogRequest, Message, Role};
 use crate::worker::task::Work;
 use crate::world::World;
@@ -13,8 +13,8 @@ use crate::{Address, Bug};
 impl Runner {
     /// The first round that is to be run rather than loaded. A log has neither sums nor directives.
     fn horizon(&self, world: &World) -> Round {
-        let directed = world.ledger(self.id.run.job).map_or(0, |ledger| ledger.len().saturating_add(self.plan.window));
-        self.frontier(world).max(if self.plan.sheds() { 0 } else { directed })
+        let ledger = world.ledger(self.id.run.job).filter(|ledger| !ledger.drops_verdicts());
+        self.frontier(world).max(ledger.map_or(0, |ledger| ledger.len().saturating_add(self.plan.window)))
     }
 
     /// Asks for more of the log, until it reaches the last saved round or it is known that no copy does.
@@ -38,7 +38,13 @@ impl Runner {
         if request.from != self.next {
             return;
         }
-        for entry in entries.into_iter().filter(|entry| entry.head.round < horizon || entry.head.kind.is_folded()) {
+        let is_of_use = |entry: &Sealed| match entry.head.kind {
+            Kind::Plain | Kind::Snapshot => entry.head.round < horizon,
+            Kind::Base => true,
+            // A result has no records to go on from. Its job has ended, though this node may not have heard yet.
+            Kind::Results => false,
+        };
+        for entry in entries.into_iter().filter(is_of_use) {
             if entry::follows(&entry.head, self.next) {
                 if entry.head.kind.is_folded() {
                     self.kept.clear();

@@ -1,4 +1,5 @@
 """Machines come back with less than they had: an empty disk, an old one, a damaged one."""
+import json
 import random
 import shutil
 
@@ -95,6 +96,50 @@ def test_when_every_copy_is_gone_the_records_are_made_again_and_the_report_says_
     cluster.start(*cluster.pids)
     cluster.finish(client, work.expected)
     assert max(event["through_round"] for event in client.seen("recomputed")) >= reported
+
+
+def test_an_archived_job_outlasts_an_old_disk_then_each_disk_in_turn_and_then_all_of_them(up, work, tmp_path):
+    cluster = up(4)
+    client, victim = cluster.follow(*work.arguments), cluster.workers()[0]
+    client.advance(10)
+    with cluster.held():
+        cluster.copy_disk(victim, tmp_path / "old")
+    assert client.job().answer == work.expected.answer
+    job, logs = client.id(), lambda: "".join(log.read_text() for log in cluster.folder.glob("logs/*.log"))
+    rig.until(lambda: f"job {job} is archived" in logs(), "the job to be archived")
+
+    def recomputations():
+        """Follows the job from its first report, and fetches it."""
+        assert cluster.fetch(job).tobytes() == work.expected.labels.tobytes()
+        events = cluster.ask("watch", job)
+        assert [event for event in events if event["event"] == "round"] == client.seen("round")
+        return [event for event in events if event["event"] == "recomputed"]
+
+    cluster.kill(victim)
+    cluster.wipe(victim)
+    shutil.move(tmp_path / "old", cluster.disk(victim))
+    cluster.start(victim)
+    assert not recomputations()
+    for name in list(cluster.pids):
+        cluster.kill(name)
+        shutil.rmtree(cluster.disk(name) / "files")
+        cluster.start(name)
+        rig.until(lambda: all_copies_are_back(cluster, name), "the results to be copied again")
+    assert not recomputations()
+    cluster.kill(*cluster.pids)
+    for name in cluster.pids:
+        shutil.rmtree(cluster.disk(name) / "files")
+    cluster.start(*cluster.pids)
+    assert recomputations()
+
+
+def all_copies_are_back(cluster, name):
+    """Whether the node is up again, and the cluster has three copies of each shard of its one job."""
+    response, body = cluster.call(cluster.nodes()[name]["address"], "GET", "usage") if cluster.nodes()[name]["up"] else (None, None)
+    if response is None or response.status != 200:
+        return False
+    usage = json.loads(body)
+    return len(usage) == len(cluster.pids) and sum(node["copies"] for node in usage) == 3 * cluster.jobs()[0]["shards"]
 
 
 def test_a_finished_answer_can_be_fetched_after_its_disks_were_damaged_or_lost(up, work):

@@ -12,7 +12,7 @@ use crate::machine::free_disk_bytes;
 
 /// An empty folder of this name says how the files beside it are encoded: a name cannot be torn or have a byte flipped.
 /// The number goes up whenever an older disk would be misread.
-const FORMAT: &str = "format-2";
+const FORMAT: &str = "format-3";
 
 /// Where a node's files are.
 pub(crate) enum Disk {

@@ -65,8 +65,10 @@ impl Programs {
     pub fn tick(&mut self, cx: &mut Context, world: &World) {
         self.jobs.retain(|&job, opened| {
             let Some(ledger) = world.ledger(job) else { return true };
-            let at_work = world.view.jobs.get(&job).is_some_and(|view| !view.standing.retired);
-            let Some(header) = ledger.header.as_ref().filter(|_| !ledger.has_ended() || at_work) else { return false };
+            let is_remade = || ledger.is_rewound() || world.view.slots(ledger.run()).iter().any(|slot| slot.lost);
+            let Some(header) = ledger.header.as_ref().filter(|_| !ledger.has_ended() || is_remade()) else {
+                return false;
+            };
             if let Some((InputError::Unreadable(_), when)) = opened.error
                 && !opened.opening
                 && cx.since(when) > cx.config.failure_timeout

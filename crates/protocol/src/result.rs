@@ -68,6 +68,10 @@ impl ShardSet {
         self.ranges.is_empty()
     }
 
+    pub fn len(&self) -> u64 {
+        self.ranges.iter().map(|range| range.len() as u64).sum()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Shard> {
         self.ranges.iter().cloned().flatten()
     }

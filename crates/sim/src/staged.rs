@@ -40,7 +40,7 @@ fn config(replicas: u32) -> Config {
         name: String::new(),
         machine: String::new(),
         address: "".into(),
-        contact: String::new(),
+        engine: String::new(),
         threads: 1,
         memory: 1 << 30,
         disk: 8 << 30,

@@ -15,6 +15,10 @@ impl Leader {
         let mut copies = vec![0; view.members.len()];
         let slots = view.jobs.values().flat_map(|job| &job.slots);
         slots.flat_map(|slot| &slot.holders).for_each(|&holder| copies[holder as usize] += 1);
+        for (&place, peer) in &self.peers.up {
+            let archived = peer.results.iter().filter(|(run, _)| view.run(**run).is_none());
+            copies[place as usize] += archived.map(|(_, shards)| shards.len()).sum::<u64>();
+        }
 
         let usage = self.peers.up.iter().map(|(&place, peer)| {
             let (shards, memory) = pool.running(place);

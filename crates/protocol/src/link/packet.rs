@@ -9,7 +9,7 @@ use crate::codec::{append, decode, encoded_len};
 use crate::message::Message;
 use crate::{Address, Lane};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// A peer's packet, checked and decoded.
 #[derive(Clone, Debug, Serialize, Deserialize)]

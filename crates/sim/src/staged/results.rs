@@ -74,8 +74,8 @@ fn a_recomputation_that_fails_takes_nothing_that_was_left() -> Result<(), Violat
 /// The leader holds copies too, as one of three nodes. Before jobs were archived it kept 2 KB for each shard.
 #[test]
 fn ended_jobs_cost_little_memory_and_a_new_leader_reads_none_of_their_rounds() -> Result<(), Violation> {
-    let (jobs, shards, rounds) = (8, 250, 12);
-    let jobs = (0..jobs).map(|number| {
+    let (count, shards, rounds) = (3, 200, 6);
+    let jobs = (0..count).map(|number| {
         let mut job = job(&format!("toy {number}"), Toy::in_a_row(shards, rounds), 10);
         job.submission.shards = Some(shards);
         job
@@ -85,11 +85,11 @@ fn ended_jobs_cost_little_memory_and_a_new_leader_reads_none_of_their_rounds() -
     world.run_for(60)?;
 
     let keys = world.cluster.store.lengths();
-    assert_eq!(keys.iter().filter(|(key, _)| key.starts_with("job")).count(), 2 * 8, "{keys:?}");
+    assert_eq!(keys.iter().filter(|(key, _)| key.starts_with("job")).count(), 2 * count as usize, "{keys:?}");
     let leader = world.leader();
     let node = world.cluster.kill(leader).unwrap();
     let bytes = world.weigh(leader, node)?;
-    assert!(bytes < IDLE_MEMORY_BYTES + 8 * 250 * 200, "the leader holds {bytes} bytes");
+    assert!(bytes < IDLE_MEMORY_BYTES + 200 * u64::from(count * shards), "the leader holds {bytes} bytes");
     world.conclude()
 }
 

@@ -28,6 +28,20 @@ pub fn keep_within(memory_bytes: u64) {
     });
 }
 
+/// Aborts the process as soon as it is seen to hold more than a limit, once there is one.
+pub fn abort_beyond(limit: fn() -> Option<u64>) {
+    std::thread::spawn(move || {
+        while let Some(bytes) = resident_bytes() {
+            match limit() {
+                Some(limit) if bytes > limit => std::process::abort(),
+                Some(limit) if bytes > limit / 4 => stop_keeping(),
+                _ => {}
+            }
+            std::thread::sleep(LOOK_EVERY);
+        }
+    });
+}
+
 fn stop_keeping() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
     mimalloc::collect(true);

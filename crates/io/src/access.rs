@@ -32,7 +32,7 @@ pub enum Root {
 }
 
 /// What jobs are allowed.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fence {
     /// Where they may read.
     pub read: Vec<Root>,
@@ -60,6 +60,11 @@ enum Use {
 /// Confines this process for good. Only the first call counts.
 pub fn confine(fence: Fence) {
     FENCE.get_or_init(|| fence);
+}
+
+/// What confines this process, if anything does.
+pub fn fence() -> Option<&'static Fence> {
+    FENCE.get()
 }
 
 /// The memory of a confined process. A model may be read before any job has been admitted, and must not take it all.

@@ -1,4 +1,5 @@
-//! Ends the job, rather than the node, when its program panics.
+//! Ends the job, rather than the node, when its program panics while it is opened, added up or judged. A panic in a
+//! tile is caught by the runtime, which names the tile.
 //!
 //! A program is a pure function of its job. So a panic that ended one node would end whichever took over, then the
 //! next, and again each time that they were started: one bad job would take the cluster from everybody.
@@ -6,10 +7,10 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
-use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn, Verdict};
+use seamline_model::{Program, Round, TileId, Verdict};
 use serde_json::json;
 
-/// Stands for a tally that could not be made, and for any sum that it is part of.
+/// Stands for a sum that could not be made, and for any that it is part of.
 const SPOILT: &[u8] = b"\xff\xffa spoilt tally";
 
 pub(crate) struct Contained<P>(pub P);
@@ -32,16 +33,8 @@ impl<P: Program> seamline_model::Wrapper for Contained<P> {
         &self.0
     }
 
-    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        attempt(|| self.0.advance(turn)).map_err(InputError::Invalid)?
-    }
-
     fn expect(&self, tile: TileId, round: Round) {
         let _ = attempt(|| self.0.expect(tile, round));
-    }
-
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        attempt(|| self.0.tally(tile, record, inbox)).unwrap_or(SPOILT.into())
     }
 
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
@@ -69,15 +62,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn nonsense_fails_the_job_at_every_step() {
+    fn nonsense_fails_the_job_when_it_is_added_up_or_judged() {
         let grid = "mosaic:9x9".parse::<seamline_io::Mosaic>().unwrap().open().unwrap();
-        let (program, record) = (Contained(Labeling::new(grid, LabelConfig::default()).unwrap()), &Record::default());
-        let turn = Turn { tile: TileId(7), round: 3, directive: b"?", record, state: b"?", inbox: &[], tally: b"?" };
-        assert!(matches!(program.advance(turn), Err(InputError::Invalid(why)) if why.contains("could not go on")));
-        let garbled = &Record { note: b"\xff"[..].into(), ..Record::default() };
-        let spoilt =
-            [program.tally(TileId(0), garbled, &[]), program.merge(b"\xff", b"\xff"), program.merge(b"", SPOILT)];
-        assert_eq!(spoilt, [SPOILT; 3]);
+        let program = Contained(Labeling::new(grid, LabelConfig::default()).unwrap());
+        assert_eq!([program.merge(b"\xff", b"\xff"), program.merge(b"", SPOILT)], [SPOILT; 2]);
         for tally in [SPOILT, b"\xff"] {
             assert!(program.judge(3, b"", tally).ending.unwrap().starts_with(r#"{"event":"failed""#));
         }

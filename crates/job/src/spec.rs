@@ -80,7 +80,9 @@ impl Spec {
                 engine()
             )));
         }
-        attempt(|| self.assemble(blobs)).map_err(InputError::Invalid)?
+        // The runtime asks these on a thread whose panic would end the node, so they are tried here first.
+        let outline = |program: &Arc<dyn Program>| _ = (program.tiles(), program.lag(), program.needs());
+        attempt(|| self.assemble(blobs).inspect(outline)).map_err(InputError::Invalid)?
     }
 
     fn assemble(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {

@@ -16,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::disk::Disk;
 use crate::pool::Pool;
+use crate::quarantine::Quarantine;
 use crate::{machine, programs};
 
 /// The most inputs that are handled before their outputs are started, so that a flood cannot hold back a heartbeat.
@@ -57,6 +58,7 @@ impl Driver {
         let driver = Driver { events, threads: config.profile.threads as usize };
         let state = Loop {
             solvers: Pool::new("solver", driver.threads, niceness),
+            quarantine: Quarantine::new(Arc::new(driver.clone())),
             disk_thread: Pool::new("disk", 1, 0),
             openers: Pool::new("open", 2, 0),
             node: Node::new(config),
@@ -160,6 +162,7 @@ struct Loop<S> {
     clock: Clock,
     disk: Arc<Mutex<Disk>>,
     solvers: Pool,
+    quarantine: Arc<Quarantine>,
     disk_thread: Pool,
     openers: Pool,
     asked: HashMap<u64, oneshot::Sender<Reply>>,
@@ -213,7 +216,10 @@ impl<S: Surroundings> Loop<S> {
             Output::Open(job, spec) => {
                 self.openers.spawn(move || driver.input(Input::Opened(job, programs::open(&spec, &driver))));
             }
-            Output::Run(task) => self.solvers.spawn(move || driver.input(Input::Finished(task.run()))),
+            Output::Run(task) => {
+                let task = task.isolated(|suspect, program| self.quarantine.isolate(suspect, program));
+                self.solvers.spawn(move || driver.input(Input::Finished(task.run())));
+            }
             Output::Disk(number, op) => {
                 let disk = self.disk.clone();
                 self.disk_thread.spawn(move || driver.input(Input::Disk(number, disk.lock().unwrap().perform(op))));

@@ -73,4 +73,4 @@ pub use roster::{Epoch, Generation, Roster, Voice, is_majority, vouch};
 pub use share::{Claim, Priority};
 #[cfg(feature = "planted-bugs")]
 pub use worker::replay_check::check_replay;
-pub use worker::{Finished, Task};
+pub use worker::{Finished, Suspect, Task, panic_message};

@@ -23,6 +23,9 @@ pub struct Slot {
     pub holders: Vec<Place>,
     /// No copy reaches the last saved round, so the runner must make the log again.
     pub lost: bool,
+    /// A node has died while it may have been running the rounds before this one, and a tile may have been the cause.
+    /// So those rounds are [run where they can do no harm](crate::Task::isolated).
+    pub suspect_until: Round,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
-use seamline_model::{InputError, Needs, Program, Round, Step, TileId, Turn, Verdict};
+use bytes::Bytes;
+use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
 
 use crate::agenda::Micros;
 
@@ -14,6 +15,23 @@ const SMALL_VERDICT_BYTES: u64 = 1_000;
 
 /// What a round of a waking tile costs on an ordinary machine.
 pub type Cost = Box<dyn Fn(TileId, Round) -> Micros + Send + Sync>;
+
+/// A tile that misbehaves from some round on, on every machine.
+#[derive(Clone, Copy)]
+pub struct Poison {
+    pub venom: Venom,
+    pub tile: TileId,
+    pub round: Round,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Venom {
+    PanicInAdvance,
+    /// In any round.
+    PanicInTally,
+    /// It kills the process that runs it.
+    Abort,
+}
 
 /// One job's program, the same for all machines.
 pub struct Source {
@@ -29,13 +47,24 @@ pub struct Source {
     /// The tiles that have run each round with a directive, and whether one such round has just got halfway.
     directed: Mutex<BTreeMap<Round, BTreeSet<TileId>>>,
     is_halfway: AtomicBool,
+    poison: OnceLock<Poison>,
 }
 
 impl Source {
     /// An input that has not changed yet.
     pub fn new(program: Arc<dyn Program>, cost: Cost) -> Arc<Source> {
         let (changed, altered_below, judged, directed, is_halfway) = Default::default();
-        Arc::new(Source { needs: program.needs(), program, cost, changed, altered_below, judged, directed, is_halfway })
+        Arc::new(Source {
+            needs: program.needs(),
+            program,
+            cost,
+            changed,
+            altered_below,
+            judged,
+            directed,
+            is_halfway,
+            poison: OnceLock::new(),
+        })
     }
 
     /// Changes the input in a way that the program notices.
@@ -46,6 +75,21 @@ impl Source {
     /// Changes the input in a way that shows only when a round up to `saved` is computed again.
     pub fn alter_history(&self, saved: Round) {
         self.altered_below.store(saved + 1, Relaxed);
+    }
+
+    /// Makes a tile misbehave.
+    #[cfg(test)]
+    pub fn poison(&self, poison: Poison) {
+        self.poison.get_or_init(|| poison);
+    }
+
+    /// Whether a tile has been made to misbehave.
+    pub fn is_poisoned(&self) -> bool {
+        self.poison.get().is_some()
+    }
+
+    fn bites(&self, venom: Venom, tile: TileId, round: Round) -> bool {
+        self.poison.get().is_some_and(|poison| (poison.venom, poison.tile) == (venom, tile) && round >= poison.round)
     }
 
     /// Takes that change back.
@@ -86,6 +130,7 @@ impl Source {
 pub struct Mount {
     broken: AtomicBool,
     spent: AtomicU64,
+    aborted: AtomicBool,
 }
 
 impl Mount {
@@ -97,6 +142,11 @@ impl Mount {
     /// The cost of what the machine has computed since the last call.
     pub fn take_spent(&self) -> Micros {
         self.spent.swap(0, Relaxed)
+    }
+
+    /// Whether a tile has killed its process since the last call.
+    pub fn take_aborted(&self) -> bool {
+        self.aborted.swap(false, Relaxed)
     }
 
     /// The program that a node on this machine gets.
@@ -130,6 +180,12 @@ impl seamline_model::Wrapper for Opened {
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        assert!(!self.source.bites(Venom::PanicInAdvance, turn.tile, turn.round), "planted poison");
+        if self.source.bites(Venom::Abort, turn.tile, turn.round) {
+            // The error is what a node learns from a child. If the tile was run openly, there is no node to learn it.
+            self.mount.aborted.store(true, Relaxed);
+            return Err(InputError::Invalid(format!("tile {} kills the process that runs it", turn.tile.0)));
+        }
         let Some(mut step) = self.source.program.advance(turn)? else { return Ok(None) };
         self.read()?;
         self.source.note(turn, &step);
@@ -138,6 +194,11 @@ impl seamline_model::Wrapper for Opened {
             step.record.output = step.record.output.iter().map(|byte| !byte).collect();
         }
         Ok(Some(step))
+    }
+
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        assert!(!self.source.bites(Venom::PanicInTally, tile, Round::MAX), "planted poison");
+        self.source.program.tally(tile, record, inbox)
     }
 
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {

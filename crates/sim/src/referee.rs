@@ -183,6 +183,7 @@ impl Referee<'_> {
             }
             JobState::Failed(error) => {
                 let excused = matches!(error, InputError::Changed(_)) && job.source.has_changed();
+                let excused = excused || job.source.is_poisoned();
                 require!(excused, Progress, "the job failed: {error:?}");
             }
             JobState::Paused(reason) | JobState::Queued(reason) => {

@@ -55,11 +55,17 @@ impl World {
         while self.cluster.now() < self.scenario.storm {
             self.run_a_second()?;
         }
-        self.conclude()
+        self.settle()?;
+        if self.aftermath()? {
+            self.replay_each_job()?;
+            self.within_patience(World::check_repaired)?;
+            self.on_each_job(|world, number| vec![Request::Fetch(world.scenario.jobs[number].id())])?;
+        }
+        self.clean_up()
     }
 
     /// Ends the faults, and checks that everything is put right.
-    pub(crate) fn conclude(&mut self) -> Result<(), Violation> {
+    pub(crate) fn settle(&mut self) -> Result<(), Violation> {
         self.calm();
         self.finish_errands()?;
         self.replay_each_job()?;
@@ -77,14 +83,11 @@ impl World {
                 .filter(|_| !world.blobs_lost())
                 .map(|&blob| Request::GetBlob(blob));
             blobs.chain([Request::Fetch(job.id())]).collect()
-        })?;
+        })
+    }
 
-        if self.aftermath()? {
-            self.replay_each_job()?;
-            self.within_patience(World::check_repaired)?;
-            self.on_each_job(|world, number| vec![Request::Fetch(world.scenario.jobs[number].id())])?;
-        }
-
+    /// Forgets every job, and checks that nothing is left of them.
+    pub(crate) fn clean_up(&mut self) -> Result<(), Violation> {
         self.on_each_job(|world, number| vec![Request::Forget(world.scenario.jobs[number].id())])?;
         self.within_patience(World::check_clean)?;
         while self.cluster.now() < self.cluster.network.last_echo + ECHO_KEPT {

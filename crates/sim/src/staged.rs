@@ -3,6 +3,7 @@
 //! Each sets up a cluster, lets chosen faults strike at chosen moments, and then ends as a seed does: with a calm in
 //! which every promise is checked.
 
+mod poison;
 mod replay;
 mod results;
 
@@ -115,6 +116,11 @@ impl World {
             self.run_a_second()?;
         }
         Ok(())
+    }
+
+    fn conclude(&mut self) -> Result<(), Violation> {
+        self.settle()?;
+        self.clean_up()
     }
 
     fn leader(&self) -> usize {

@@ -49,6 +49,9 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Write a grid as a folder of int16 arrays, or a region graph as chunks
     Export(export::Arguments),
+    /// Run suspect tiles for a node, which starts this by itself
+    #[command(hide = true)]
+    Quarantine,
 }
 
 impl Command {
@@ -64,6 +67,7 @@ impl Command {
             Command::Jobs(command) => command.run(),
             Command::Audit(arguments) => audit::run(arguments),
             Command::Export(arguments) => export::run(arguments),
+            Command::Quarantine => node::run_quarantine(),
         }
     }
 }

@@ -42,6 +42,8 @@ pub struct Job {
     /// The rounds that clients are fetching, and when they last said so.
     pub pins: BTreeMap<Round, Duration>,
     pub retired: bool,
+    /// An earlier leader took it, and may have started it.
+    pub is_inherited: bool,
     /// When it last ran, or was being fetched.
     pub last_active: Duration,
     /// When it was last given runners, having had none.
@@ -76,6 +78,7 @@ impl Job {
             stuck: None,
             pins: BTreeMap::new(),
             retired: false,
+            is_inherited: false,
             last_active: cx.now,
             running_since: cx.now,
             spares_leader: false,
@@ -105,6 +108,11 @@ impl Job {
         }
         let now = ledger.version();
         self.unsettled |= Version { rounds: then.rounds, ..now } != then || ledger.has_ended();
+    }
+
+    /// The first round that no runner can have begun.
+    pub fn horizon(&self) -> Round {
+        self.committed.len().saturating_add(self.plan().map_or(0, |plan| plan.window))
     }
 
     /// Drops what only a job with logs needs.

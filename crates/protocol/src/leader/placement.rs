@@ -76,7 +76,9 @@ impl Leader {
         let copies = self.copies.entry(run).or_default();
         let started = !old.is_empty() || job.committed.len() > 0;
         let mut slots = old.clone();
-        slots.resize(plan.shards as usize, Slot::default());
+        // If no view has outlived the last leader, any tile may be the reason.
+        let suspect_until = if job.is_inherited && !plan.alone { job.horizon() } else { 0 };
+        slots.resize(plan.shards as usize, Slot { suspect_until, ..Slot::default() });
 
         if too_few.is_none() {
             job.mark_lost(cx, copies, &mut slots, absence);

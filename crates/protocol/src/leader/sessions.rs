@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::message::{CopyReport, Join, Message, Report, Subject};
 use crate::plan::{RunId, SHARDS_MAX};
 use crate::result::ShardSet;
-use crate::view::{Change, Place};
+use crate::view::{Change, Place, slot_changes};
 use crate::{Address, Bug, JobState, Lane, Member, Profile};
 
 /// The bytes of large views that may be on their way to all nodes together. Only a small part of that
@@ -46,6 +46,9 @@ impl Leader {
         self.peers.down_since.remove(&profile.address);
         self.turn_over(cx, place);
         cx.log(format!("{} has joined", profile.name));
+        if self.board.view.members.get(place as usize).is_some_and(|known| known.incarnation != incarnation) {
+            self.suspect_shards_of(place);
+        }
         let member = Member { profile, incarnation, up: true };
         if self.board.view.members.get(place as usize) != Some(&member) {
             self.post(Change::Member(place, member));
@@ -61,9 +64,24 @@ impl Leader {
         if member.up {
             cx.log(format!("{} is down", member.profile.name));
             self.peers.up.remove(&place);
+            self.suspect_shards_of(place);
             self.turn_over(cx, place);
             self.post(Change::Member(place, Member { up: false, ..member }));
         }
+    }
+
+    /// A node has died, and for all we know one of its tiles has killed it.
+    fn suspect_shards_of(&mut self, place: Place) {
+        let mut changes = Vec::new();
+        for (&id, view) in &self.board.view.jobs {
+            let Some(suspect_until) = self.jobs.get(&id).map(Job::horizon) else { continue };
+            let mut slots = view.slots.clone();
+            for slot in slots.iter_mut().filter(|slot| slot.runner == Some(place)) {
+                slot.suspect_until = suspect_until;
+            }
+            changes.extend(slot_changes(id, &view.slots, &slots));
+        }
+        changes.into_iter().for_each(|change| self.post(change));
     }
 
     fn turn_over(&mut self, cx: &Context, place: Place) {

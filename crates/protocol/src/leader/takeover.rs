@@ -33,6 +33,7 @@ impl Leader {
             let job = self.jobs.entry(ledger.job).or_insert_with(|| Job::new(cx, ledger.job, ledger.nonce));
             if ledger.version().adds_to(&job.draft.version()) {
                 job.draft = ledger.clone();
+                job.is_inherited = true;
                 self.committed(&ledger.since(&Version::default()));
             }
         }

@@ -4,7 +4,7 @@ use seamline_model::Round;
 
 use super::helper::{Helper, Loan, Repayment};
 use super::run::Run;
-use super::runner::Wish;
+use super::runner::{Runner, Wish};
 use super::schedule::directive_if_due;
 use super::task::Work;
 use super::{Owner, Worker};
@@ -105,8 +105,8 @@ impl Worker {
 /// The shard that we would get to last. One that helpers have begun is finished first, so that few are half done.
 fn shard_to_lend(run: &Run, round: Round) -> Option<(Wish, Shard)> {
     let wishes = run.wishes.range((round, Wish::Continue, 0)..=(round, Wish::Begin, Shard::MAX)).rev();
-    let is_here = |&(_, shard): &(Wish, Shard)| run.runner(shard).is_some_and(|runner| runner.cargo.is_here());
-    let mut last_first = wishes.map(|&(_, wish, shard)| (wish, shard)).filter(is_here);
+    let may_lend = |&(_, shard): &(Wish, Shard)| run.runner(shard).is_some_and(Runner::may_lend);
+    let mut last_first = wishes.map(|&(_, wish, shard)| (wish, shard)).filter(may_lend);
     // The first of the begun shards is the one that our own threads are on.
     let mut begun = last_first.clone().filter(|&(wish, _)| wish == Wish::Continue);
     begun.next().filter(|_| begun.next().is_some()).or_else(|| last_first.next())

@@ -26,7 +26,7 @@ use run::Run;
 use runner::Runner;
 use spilling::Move;
 use task::Outcome;
-pub use task::{Finished, Task};
+pub use task::{Finished, Suspect, Task, panic_message};
 use turns::Turns;
 
 use crate::context::Context;

@@ -184,7 +184,7 @@ impl Run {
             let can_lend = matches!(runner.wish(), Some(Wish::Begin | Wish::Continue)) && runner.next == frontier;
             // Dense states take longer to send there and back than to advance.
             let bytes_max = (self.ask_time(frontier) * all).as_secs_f64() * cx.config.loan_bytes_per_second as f64;
-            if can_lend && runner.cargo.is_here() && account.cargo_bytes as f64 <= bytes_max {
+            if can_lend && runner.may_lend() && account.cargo_bytes as f64 <= bytes_max {
                 load.backlog += self.ask_time(frontier) * left / threads;
             }
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;

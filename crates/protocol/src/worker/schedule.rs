@@ -6,9 +6,9 @@ use bytes::Bytes;
 use seamline_model::{Program, Round};
 
 use super::run::Run;
-use super::runner::Wish;
+use super::runner::{Runner, Wish};
 use super::spilling::Move;
-use super::task::{Task, Work};
+use super::task::{Suspect, Task, Work};
 use super::{Out, Owner, Worker};
 use crate::context::Context;
 use crate::plan::{Plan, ShardId, job_memory};
@@ -114,7 +114,10 @@ impl Worker {
         let id = cx.new_id();
         let is_replay = matches!(&work, Work::Restore { log, .. } if !log.is_empty());
         self.tasks.insert(id, Out { of, owner, started: cx.now, is_replay });
-        cx.outputs.push_back(Output::Run(Task { id, program, work }));
+        let is_suspect = |run: &&Run| run.id == of.run && run.runner(of.shard).is_some_and(Runner::is_suspect);
+        let suspect = self.runs.get(&of.run.job).filter(|_| matches!(work, Work::Advance { .. })).filter(is_suspect);
+        let suspect = suspect.map(|run| Suspect { job: of.run.job, spec: run.header.submission.spec.clone() });
+        cx.outputs.push_back(Output::Run(Task { id, program, work, suspect }));
     }
 }
 

@@ -1,13 +1,16 @@
 //! Computing that is handed to the driver's threads.
 
+use std::any::Any;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use seamline_model::{InputError, Program, Round, TileId};
+use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn};
 
 use super::helper::{Loan, Repayment};
 use super::shard::{self, Books, Happened, Index, Layout, Restored, Tile};
+use crate::JobId;
 use crate::entry::Sealed;
 use crate::plan::{Plan, Shard};
 
@@ -16,6 +19,16 @@ pub struct Task {
     pub(super) id: u64,
     pub(super) program: Arc<dyn Program>,
     pub(super) work: Work,
+    pub(super) suspect: Option<Suspect>,
+}
+
+/// The job of a task whose tiles may have killed the node that last ran them.
+#[derive(Clone, Debug)]
+pub struct Suspect {
+    /// The job.
+    pub job: JobId,
+    /// Its [spec](crate::Submission::spec), from which another process can make its program.
+    pub spec: Bytes,
 }
 
 /// The result of a [`Task`].
@@ -67,13 +80,84 @@ impl Task {
         }
     }
 
+    /// If the task is suspect, has `isolate` make a program that is safe to run it with, whatever its tiles do.
+    pub fn isolated(mut self, isolate: impl FnOnce(Suspect, Arc<dyn Program>) -> Arc<dyn Program>) -> Task {
+        if let Some(suspect) = self.suspect.take() {
+            self.program = isolate(suspect, self.program);
+        }
+        self
+    }
+
     /// Does the work. It blocks only where the program reads its model.
+    ///
+    /// A panic fails the job. The work is a pure function, so it would end any other node in the same way.
     pub fn run(self) -> Finished {
-        Finished { id: self.id, outcome: self.work.run(&*self.program) }
+        let program = Watched { program: &*self.program, tile: Mutex::new(None) };
+        let shard = self.work.shard();
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.work.run(&program))).unwrap_or_else(|panic| {
+            let culprit = program.tile().map_or(format!("shard {shard}"), |tile| format!("tile {}", tile.0));
+            Err(InputError::Invalid(format!(
+                "the solver could not go on with {culprit} of this job ({:.200}); unless the job's description was \
+                 written by hand, that is a bug in Seamline: please report it",
+                panic_message(panic)
+            )))
+        });
+        Finished { id: self.id, outcome }
+    }
+}
+
+/// What a panic said.
+pub fn panic_message(panic: Box<dyn Any + Send>) -> String {
+    let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    text.unwrap_or("it panicked").into()
+}
+
+/// A program that knows which tile it was working on, if a call never returned.
+struct Watched<'a> {
+    program: &'a dyn Program,
+    tile: Mutex<Option<TileId>>,
+}
+
+impl Watched<'_> {
+    fn tile(&self) -> MutexGuard<'_, Option<TileId>> {
+        self.tile.lock().expect("it is never held across a call")
+    }
+
+    fn on<T>(&self, tile: TileId, call: impl FnOnce() -> T) -> T {
+        *self.tile() = Some(tile);
+        let outcome = call();
+        *self.tile() = None;
+        outcome
+    }
+}
+
+impl seamline_model::Wrapper for Watched<'_> {
+    fn inner(&self) -> &dyn Program {
+        self.program
+    }
+
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        self.on(turn.tile, || self.program.advance(turn))
+    }
+
+    fn expect(&self, tile: TileId, round: Round) {
+        self.on(tile, || self.program.expect(tile, round));
+    }
+
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        self.on(tile, || self.program.tally(tile, record, inbox))
     }
 }
 
 impl Work {
+    fn shard(&self) -> Shard {
+        match self {
+            Work::Restore { shard, .. } => *shard,
+            Work::Advance { loan, .. } => loan.of.shard,
+            Work::Seal { layout, .. } => layout.shard,
+        }
+    }
+
     fn run(self, program: &dyn Program) -> Result<Outcome, InputError> {
         match self {
             Work::Restore { plan, shard, log, directives, stale } => {

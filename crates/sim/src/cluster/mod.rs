@@ -81,6 +81,8 @@ pub enum Deed {
     Answered,
     /// With its last task, half of a job's tiles have used new weights.
     Halfway,
+    /// It has run a tile that kills its process.
+    Aborted,
 }
 
 enum Event<A> {

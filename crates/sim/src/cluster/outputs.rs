@@ -25,7 +25,15 @@ impl<A> Cluster<A> {
                 self.schedule(host, now + delay, Local::Input(opened));
             }
             Output::Run(task) => {
+                let mut is_isolated = false;
+                let task = task.isolated(|_, program| {
+                    is_isolated = true;
+                    program
+                });
                 let finished = task.run();
+                if self.hosts[host].mount.take_aborted() && !is_isolated {
+                    return self.notices.push_back(Notice::Did(host, Deed::Aborted));
+                }
                 if self.sources.values().any(|source| source.take_halfway()) {
                     self.notices.push_back(Notice::Did(host, Deed::Halfway));
                 }

@@ -76,6 +76,11 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let credentials = confine(&arguments)?;
     let _limit = seamline_io::memory::Limit::new(node.memory_bytes);
     crate::allocator::keep_within(node.memory_bytes);
+    seamline_node::allow_quarantine(|| {
+        let mut command = crate::relaunch()?;
+        command.arg("quarantine");
+        Ok(command)
+    });
     if arguments.until_stdin_closes {
         std::thread::spawn(|| {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
@@ -104,6 +109,13 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         }
         Ok(())
     })
+}
+
+/// A tile that takes more memory than its whole node may have is stopped here, before the machine runs out.
+pub fn run_quarantine() -> Result<(), Failure> {
+    crate::allocator::abort_beyond(access::memory_bytes);
+    seamline_node::serve_quarantine();
+    Ok(())
 }
 
 fn start_logging(as_json: bool) {

@@ -67,6 +67,10 @@ pub struct Runner {
     /// The round being worked on.
     pub next: Round,
     pub tasks: u32,
+    /// See [`Slot::suspect_until`](crate::view::Slot::suspect_until).
+    suspect_until: Round,
+    /// A loan of this round was never repaid. Its tiles may have killed their borrower, and get no other.
+    defaulted: Option<Round>,
 
     layout: Option<Arc<Layout>>,
     pub cargo: Cargo,
@@ -91,6 +95,8 @@ impl Runner {
             stage: Stage::Loading(Retry::default(), BTreeSet::new()),
             next: 0,
             tasks: 0,
+            suspect_until: world.view.slot(id).map_or(0, |slot| slot.suspect_until),
+            defaulted: None,
             layout: None,
             cargo: Cargo::default(),
             books: Books::default(),
@@ -113,8 +119,18 @@ impl Runner {
         world.view.slot(self.id).is_some_and(|slot| slot.lost)
     }
 
+    /// Whether the round being worked on may have killed an earlier runner.
+    pub fn is_suspect(&self) -> bool {
+        self.next < self.suspect_until
+    }
+
+    pub fn may_lend(&self) -> bool {
+        self.cargo.is_here() && !self.is_suspect() && self.defaulted != Some(self.next)
+    }
+
     /// Follows a change in the job's slots or frontier.
     pub fn reconcile(&mut self, cx: &mut Context, world: &World) {
+        self.suspect_until = world.view.slot(self.id).map_or(0, |slot| slot.suspect_until);
         if self.layout.is_none() {
             return self.load(cx, world, false);
         }
@@ -135,6 +151,9 @@ impl Runner {
             Stage::Advancing { out, .. } => {
                 let overdue = out.iter().rev().filter(|(_, due)| due.is_some_and(|due| due <= cx.now));
                 let overdue: Vec<Index> = overdue.map(|(&index, _)| index).collect();
+                if !overdue.is_empty() {
+                    self.defaulted = Some(self.next);
+                }
                 self.put_back(&overdue);
             }
             Stage::Listening => self.seams.ask(cx, world, self.id, self.next, false),

@@ -15,12 +15,15 @@ SIDE, TILE, LABELS = 192, 32, 4
 
 VENOM = r"""
 #define _GNU_SOURCE
-#include <dlfcn.h>
+#include <errno.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/uio.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 static void bite(int file, off_t offset, size_t length) {
@@ -31,9 +34,21 @@ static void bite(int file, off_t offset, size_t length) {
     MISBEHAVE;
 }
 
-ssize_t preadv2(int file, const struct iovec *into, int count, off_t offset, int flags) {
-    bite(file, offset, into->iov_len);
-    return ((ssize_t(*)(int, const struct iovec *, int, off_t, int))dlsym(RTLD_NEXT, "preadv2"))(file, into, count, offset, flags);
+ssize_t pread64(int file, void *into, size_t length, off_t offset) {
+    bite(file, offset, length);
+    return syscall(SYS_pread64, file, into, length, offset);
+}
+
+/* The program first tries preadv2, without the C library. Make that fail. */
+__attribute__((constructor)) static void refuse_preadv2(void) {
+    struct sock_filter steps[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, steps});
 }
 """
 

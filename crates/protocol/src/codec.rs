@@ -1,6 +1,9 @@
 //! Encoding and hashing.
 
+use std::ops::Range;
+
 use bytes::Bytes;
+use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -12,6 +15,39 @@ pub fn encode(value: &impl Serialize) -> Bytes {
 
 pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
     postcard::to_io(value, bytes).expect("writing to memory cannot fail");
+}
+
+/// A range of the bytes of a value's encoding. The others are skipped over, and never copied.
+pub fn encode_part(value: &impl Serialize, range: Range<usize>) -> Bytes {
+    struct Window {
+        skip: usize,
+        length: usize,
+        bytes: Vec<u8>,
+    }
+
+    impl Flavor for &mut Window {
+        type Output = ();
+
+        fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+            self.try_extend(&[byte])
+        }
+
+        /// Fails once the window is full, which ends the encoding early.
+        fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+            let (skipped, rest) = bytes.split_at(self.skip.min(bytes.len()));
+            self.skip -= skipped.len();
+            self.bytes.extend_from_slice(&rest[..rest.len().min(self.length - self.bytes.len())]);
+            if self.bytes.len() < self.length { Ok(()) } else { Err(postcard::Error::SerializeBufferFull) }
+        }
+
+        fn finalize(self) -> postcard::Result<()> {
+            Ok(())
+        }
+    }
+
+    let mut window = Window { skip: range.start, length: range.len(), bytes: Vec::with_capacity(range.len()) };
+    let _: postcard::Result<()> = postcard::serialize_with_flavor(value, &mut window);
+    window.bytes.into()
 }
 
 pub fn encoded_len(value: &impl Serialize) -> usize {

@@ -113,6 +113,12 @@ impl Toy {
         }
     }
 
+    /// The same, with states of up to so many bytes.
+    #[cfg(test)]
+    pub fn with_states_of(self, state_bytes: u64) -> Toy {
+        Toy { state_bytes, ..self }
+    }
+
     /// A heavy job that says of itself that it is brief, or that it is long.
     pub fn draw_contender(dice: &mut Dice) -> Toy {
         let toy = Toy::draw(dice, true);

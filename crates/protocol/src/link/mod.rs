@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 pub use packet::Packet;
-use packet::{Way, Wish};
+use packet::{Fragment, Way, Wish};
 use peer::{FRAGMENT_BYTES, Flight, Link};
 use window::Window;
 
@@ -87,8 +87,12 @@ impl Links {
         if bytes <= SMALL_BYTES {
             link.small.push_back((message, bytes));
         } else {
-            // One stuck peer may take half of the room, and an empty link always takes a message.
-            let full = self.queued_bytes + link.large_bytes + bytes > self.queue_bytes_max && !link.large.is_empty();
+            // One stuck peer may take half of the room, and an idle link takes any message that is not huge.
+            let full = if link.has_large() {
+                self.queued_bytes + link.large_bytes + bytes > self.queue_bytes_max
+            } else {
+                key.1 == Lane::Bulk && is_too_much(self.queue_bytes_max, self.queued_bytes, bytes)
+            };
             if full || !link.subjects.insert(message.subject()) {
                 return 0;
             }
@@ -128,6 +132,8 @@ impl Links {
         if packet.heard.0 == self.incarnation {
             self.land(&key, packet.heard.1, now.saturating_sub(packet.heard_since));
         }
+        let fragment = packet.fragment.as_ref().filter(|_| key.1 == Lane::Bulk);
+        let is_refused = fragment.is_some_and(|fragment| !self.has_room_for(&key, fragment));
         let link = self.links.entry(key.clone()).or_default();
         if link.heard.0 != packet.incarnation {
             (link.heard, link.first_heard) = ((packet.incarnation, 0), packet.number);
@@ -145,9 +151,18 @@ impl Links {
             link.last_large = Some(now);
         }
         let mut messages = packet.messages;
-        messages.extend(packet.fragment.and_then(|fragment| link.assemble(now, fragment)));
+        messages.extend(packet.fragment.filter(|_| !is_refused).and_then(|fragment| link.assemble(now, fragment)));
         self.stirred.insert(key);
         messages
+    }
+
+    /// A message that is refused here is lost like any other, and asked for again.
+    fn has_room_for(&self, key: &Key, fragment: &Fragment) -> bool {
+        if self.links.get(key).is_some_and(|link| link.partial.contains_key(&fragment.message)) {
+            return true;
+        }
+        let partials = self.links.values().flat_map(|link| link.partial.values());
+        !is_too_much(self.queue_bytes_max, partials.map(|partial| partial.length).sum(), fragment.length)
     }
 
     /// The peer has had our packet with this number. Had it answered at once, we would have known at time `known`.
@@ -186,7 +201,7 @@ impl Links {
                 self.queued_bytes -= link.large_bytes;
                 return false;
             }
-            link.partial.retain(|_, partial| now <= partial.last_heard + 2 * self.timeout);
+            link.drop_lost_messages(now, self.heartbeat, 2 * self.timeout);
             link.answer |= link.is_owing;
             link.route.review(now, self.timeout, || relay(&key.0));
             let is_waiting = !link.flights.is_empty() || link.route.is_in_doubt();
@@ -294,6 +309,12 @@ impl Links {
         outputs.push_back(Output::Send { to, lane, packet: packet.encode() });
         Some(())
     }
+}
+
+/// Whether one more message would be too much beside the bytes that are `held` for all peers. Huge messages may go
+/// beyond a queue's limit, or they could never be sent, but only two at a time.
+fn is_too_much(limit: usize, held: usize, bytes: usize) -> bool {
+    bytes > limit / 8 && held > limit + bytes
 }
 
 /// What a link may send now of large messages.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::packet::{Fragment, Packet};
 use super::route::Route;
 use super::window::{self, Trip, Window};
-use crate::codec::{decode, encode};
+use crate::codec::{decode, encode_part};
 use crate::message::{Message, Subject};
 
 pub const FRAGMENT_BYTES: usize = 128 << 10;
@@ -18,9 +18,11 @@ const MESSAGE_BYTES_MAX: usize = 1 << 31;
 pub struct Link {
     pub small: VecDeque<(Message, usize)>,
     pub large: VecDeque<(Message, usize)>,
+    /// The length of those, and of the one that is unfinished.
     pub large_bytes: usize,
-    /// The rest of a message that is being sent in fragments.
-    rest: Option<(Fragment, Subject)>,
+    /// A message that is being sent in fragments. It is encoded a fragment at a time, so that an entry which goes to
+    /// several holders is in memory only once.
+    rest: Option<Unfinished>,
     /// Large messages that are queued or in flight.
     pub subjects: BTreeSet<Subject>,
     pub flights: VecDeque<Flight>,
@@ -46,6 +48,14 @@ pub struct Link {
     pub partial: BTreeMap<u64, Partial>,
 }
 
+struct Unfinished {
+    message: Message,
+    /// That of the packet with its first fragment.
+    number: u64,
+    length: usize,
+    sent: usize,
+}
+
 /// A packet with large messages that is not known to have arrived.
 pub struct Flight {
     pub number: u64,
@@ -61,7 +71,11 @@ pub struct Partial {
     /// By offset.
     pieces: BTreeMap<usize, Bytes>,
     bytes: usize,
-    pub last_heard: Duration,
+    /// That of the whole message.
+    pub length: usize,
+    last_heard: Duration,
+    /// Its last fragment has come, or one of a later message. So those that are missing are late or lost.
+    is_overtaken: bool,
 }
 
 impl Link {
@@ -90,27 +104,25 @@ impl Link {
             && self.large.front().is_some_and(|(_, bytes)| packed == 0 || packed + bytes <= room)
             && let Some((message, bytes)) = self.large.pop_front()
         {
-            self.large_bytes -= bytes;
             if bytes <= room {
+                self.large_bytes -= bytes;
                 packed += bytes;
                 subjects.push(message.subject());
                 packet.messages.push(message);
             } else {
-                let whole = Fragment { message: packet.number, length: bytes, offset: 0, bytes: encode(&message) };
-                self.rest = Some((whole, message.subject()));
+                self.rest = Some(Unfinished { message, number: packet.number, length: bytes, sent: 0 });
             }
         }
-        if let Some((mut rest, subject)) = self.rest.take() {
-            let bytes = rest.bytes.split_to(rest.bytes.len().min(room));
-            let offset = rest.offset;
-            rest.offset += bytes.len();
+        if let Some(rest) = &mut self.rest {
+            let bytes = encode_part(&rest.message, rest.sent..rest.length.min(rest.sent + room));
+            let offset = rest.sent;
+            rest.sent += bytes.len();
             packed += bytes.len();
-            packet.fragment = Some(Fragment { bytes, offset, ..rest });
-            if rest.bytes.is_empty() {
-                subjects.push(subject);
-            } else {
-                self.rest = Some((rest, subject));
-            }
+            packet.fragment = Some(Fragment { message: rest.number, length: rest.length, offset, bytes });
+        }
+        if let Some(finished) = self.rest.take_if(|rest| rest.sent == rest.length) {
+            self.large_bytes -= finished.length;
+            subjects.push(finished.message.subject());
         }
         (packed, subjects)
     }
@@ -132,6 +144,14 @@ impl Link {
         Some(Trip { took, allowed: quickest + window::QUEUE_TIME })
     }
 
+    /// Drops the messages that will never be whole. A fragment may be `late` by so much, and a sender `silent` so long.
+    pub fn drop_lost_messages(&mut self, now: Duration, late: Duration, silent: Duration) {
+        self.partial.retain(|_, partial| {
+            let patience = if partial.is_overtaken { late } else { silent };
+            now <= partial.last_heard + patience
+        });
+    }
+
     /// The message that a fragment completes.
     pub fn assemble(&mut self, now: Duration, fragment: Fragment) -> Option<Message> {
         if fragment.length > MESSAGE_BYTES_MAX
@@ -140,8 +160,13 @@ impl Link {
         {
             return None;
         }
+        for (_, earlier) in self.partial.range_mut(..fragment.message) {
+            earlier.is_overtaken = true;
+        }
         let partial = self.partial.entry(fragment.message).or_default();
+        partial.is_overtaken |= fragment.offset + fragment.bytes.len() >= fragment.length;
         partial.last_heard = now;
+        partial.length = fragment.length;
         partial.bytes += fragment.bytes.len();
         partial.bytes -= partial.pieces.insert(fragment.offset, fragment.bytes).map_or(0, |repeated| repeated.len());
         if partial.bytes >= fragment.length {

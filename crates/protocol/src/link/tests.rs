@@ -124,3 +124,28 @@ fn any_damage_to_a_packet_is_an_error() {
         assert!(Packet::decode(flipped.into()).is_err() && Packet::decode(packet.slice(..at)).is_err());
     }
 }
+
+/// The simulator's seeds 44815 and 58089: the rest of such a message was kept for two failure timeouts.
+#[test]
+fn a_message_that_has_lost_a_fragment_is_soon_dropped() {
+    for lost in [0, 1] {
+        let (mut a, mut b) = (links("a", 1), links("b", 2));
+        a.send(NOW, &"b".into(), blob(0, 300_000).1);
+        let mut number = 0;
+        // Only the sender's clock runs, so that it probes and goes on.
+        for second in 1..8 {
+            for packet in packets(&mut a) {
+                if number != lost {
+                    assert_eq!(deliver(&mut b, [packet]), []);
+                }
+                number += 1;
+            }
+            b.tick(NOW, |_| None);
+            deliver(&mut a, packets(&mut b));
+            a.tick(Duration::from_secs(second), |_| None);
+        }
+        assert!(a.queued_bytes == 0 && b.links.values().any(|link| !link.partial.is_empty()));
+        b.tick(Duration::from_secs(1), |_| None);
+        assert!(b.links.values().all(|link| link.partial.is_empty()));
+    }
+}

@@ -1,5 +1,7 @@
 //! A shard's tiles, in memory or spilled to a file.
 
+use bytes::Bytes;
+
 use super::shard::Tile;
 use crate::codec::{decode, encode};
 use crate::context::Context;
@@ -11,13 +13,45 @@ pub const SPILL_PREFIX: &str = "spill-";
 pub struct Cargo {
     pub tiles: Vec<Tile>,
     spill: Option<Spill>,
+    /// Goes up whenever a tile has changed.
+    pub changes: u64,
 }
 
 struct Spill {
-    file: String,
+    file: SpillFile,
+    stage: Stage,
+}
+
+/// Bytes that have been moved to the disk. They are never synced, since they are of no use after a restart.
+pub struct SpillFile {
+    name: String,
     length: u64,
     checksum: u32,
-    stage: Stage,
+}
+
+impl SpillFile {
+    /// Starts to write them, and gives the disk operation too.
+    pub fn write(cx: &mut Context, bytes: Bytes) -> (u64, SpillFile) {
+        let name = format!("{SPILL_PREFIX}{:016x}", cx.new_nonce());
+        let file = SpillFile { name: name.clone(), length: bytes.len() as u64, checksum: crc32fast::hash(&bytes) };
+        (cx.disk(DiskOp::Append(name, vec![bytes])), file)
+    }
+
+    pub fn read(&self) -> DiskOp {
+        DiskOp::Read { file: self.name.clone(), offset: 0, length: self.length }
+    }
+
+    /// What a read gave, if that is what was written.
+    pub fn check<'a>(&self, reply: Option<&'a DiskReply>) -> Option<&'a Bytes> {
+        match reply {
+            Some(DiskReply::Data(data)) if crc32fast::hash(data) == self.checksum => Some(data),
+            _ => None,
+        }
+    }
+
+    pub fn delete(self, cx: &mut Context) {
+        cx.disk(DiskOp::Delete(self.name));
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -40,17 +74,15 @@ impl Cargo {
     /// Starts to write the tiles out, and gives the disk operation.
     pub fn spill(&mut self, cx: &mut Context) -> u64 {
         self.discard_file(cx);
-        let (file, bytes) = (format!("{SPILL_PREFIX}{:016x}", cx.new_nonce()), encode(&self.tiles));
-        let (length, checksum) = (bytes.len() as u64, crc32fast::hash(&bytes));
-        let op = cx.disk(DiskOp::Append(file.clone(), vec![bytes]));
-        self.spill = Some(Spill { file, length, checksum, stage: Stage::Writing(op) });
+        let (op, file) = SpillFile::write(cx, encode(&self.tiles));
+        self.spill = Some(Spill { file, stage: Stage::Writing(op) });
         op
     }
 
     /// Starts to read the tiles back, unless that is under way.
     pub fn recall(&mut self, cx: &mut Context) -> Option<u64> {
         let spill = self.spill.as_mut().filter(|spill| spill.stage == Stage::Away)?;
-        let op = cx.disk(DiskOp::Read { file: spill.file.clone(), offset: 0, length: spill.length });
+        let op = cx.disk(spill.file.read());
         spill.stage = Stage::Reading(op);
         Some(op)
     }
@@ -58,7 +90,7 @@ impl Cargo {
     /// The tiles are about to change, or are no longer wanted.
     pub fn discard_file(&mut self, cx: &mut Context) {
         if let Some(spill) = self.spill.take() {
-            cx.disk(DiskOp::Delete(spill.file));
+            spill.file.delete(cx);
         }
     }
 
@@ -69,10 +101,7 @@ impl Cargo {
             (Stage::Writing(write), Some(_)) if write == op => (self.tiles, spill.stage) = (Vec::new(), Stage::Away),
             (Stage::Writing(write), None) if write == op => self.discard_file(cx),
             (Stage::Reading(read), _) if read == op => {
-                let tiles = match reply {
-                    Some(DiskReply::Data(data)) if crc32fast::hash(data) == spill.checksum => decode(data),
-                    _ => None,
-                };
+                let tiles = spill.file.check(reply).and_then(|data| decode(data));
                 self.discard_file(cx);
                 let Some(tiles) = tiles else { return false };
                 self.tiles = tiles;

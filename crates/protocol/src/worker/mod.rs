@@ -16,7 +16,7 @@ mod task;
 mod timesheet;
 mod turns;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 pub use cargo::SPILL_PREFIX;
@@ -60,6 +60,8 @@ pub struct Worker {
     turns: Turns,
     /// The shards whose tiles are on their way to or from the disk, by operation.
     moving: BTreeMap<u64, (ShardId, Move)>,
+    /// Holders' requests for entries that are spilled.
+    requests: VecDeque<(Address, LogRequest)>,
     /// Why the last spill failed, and when.
     spill_error: Option<(String, Duration)>,
     was_behind: bool,
@@ -140,7 +142,9 @@ impl Worker {
 
     /// Answers a holder. A runner that has dropped what is needed starts again.
     pub fn want_log(&mut self, cx: &mut Context, world: &World, holder: &Address, request: LogRequest) {
-        if self.with(request.of, |runner| runner.give_log(cx, world, holder, request)) == Some(false) {
+        if self.with(request.of, |runner| runner.has_spilled(request.from)) == Some(true) {
+            self.serve_spilled(cx, holder.clone(), request);
+        } else if self.with(request.of, |runner| runner.give_log(cx, world, holder, request)) == Some(false) {
             self.restart(cx, world, request.of);
         }
     }

@@ -94,6 +94,10 @@ impl Run {
         Some(TileId(self.header.plan.tiles(shard).start))
     }
 
+    pub fn runners(&self) -> impl Iterator<Item = (Shard, &Runner)> {
+        self.runners.iter().map(|(&shard, (runner, _))| (shard, runner))
+    }
+
     pub fn runner(&self, shard: Shard) -> Option<&Runner> {
         self.runners.get(&shard).map(|(runner, _)| runner)
     }
@@ -101,10 +105,10 @@ impl Run {
     /// Does something to a runner, and keeps the indices true.
     pub fn with<T>(&mut self, shard: Shard, action: impl FnOnce(&mut Runner) -> T) -> Option<T> {
         let (runner, old) = self.runners.get_mut(&shard)?;
-        let before = (runner.tasks, runner.cargo.tiles.len());
+        let before = (runner.tasks, runner.cargo.tiles.len(), runner.cargo.changes);
         let result = action(runner);
-        // Weighing the tiles takes time, so it is done only when a task or the disk has had them.
-        let same_cargo = before == (runner.tasks, runner.cargo.tiles.len());
+        // Weighing the tiles takes time, so it is done only when a task, a borrower or the disk has had them.
+        let same_cargo = before == (runner.tasks, runner.cargo.tiles.len(), runner.cargo.changes);
         let cargo_bytes = if same_cargo { old.cargo_bytes } else { runner.cargo.bytes() };
         let new = Account { next: runner.next, wish: runner.wish(), cargo_bytes, kept_bytes: runner.kept_bytes() };
         let old = std::mem::take(old);
@@ -139,6 +143,7 @@ impl Run {
     pub fn stop(&mut self, cx: &mut Context, shard: Shard) {
         if let Some((mut runner, account)) = self.runners.remove(&shard) {
             runner.cargo.discard_file(cx);
+            runner.forget_entries(cx, Round::MAX);
             self.strike(shard, &account);
         }
     }

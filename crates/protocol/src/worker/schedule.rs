@@ -81,7 +81,7 @@ impl Worker {
         let run = self.runs.get_mut(&job)?;
         let standing = world.view.standing(run.id)?;
         let program = programs.get(cx, job, &run.header).filter(|_| standing.is_running())?;
-        let recalled = |shard| self.moving.values().any(|&moving| moving == (run.id.shard(shard), Move::Recall));
+        let recalled = |shard| self.moving.values().any(|moving| *moving == (run.id.shard(shard), Move::Recall));
         let &(round, wish, shard) = run
             .wishes
             .iter()

@@ -9,6 +9,7 @@
 //! is made again bit for bit. The round's entry goes to the holders once the neighbours' borders have come.
 
 mod log;
+mod unsaved;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_model::{Program, Round, TileId};
 
+use self::unsaved::SpilledEntries;
 use super::cargo::Cargo;
 use super::helper::{Loan, Repayment};
 use super::run::TaskLimits;
@@ -80,6 +82,7 @@ pub struct Runner {
     pub seams: Seams,
     /// The log while it is being loaded, and then the entries that holders may still need from us.
     kept: BTreeMap<Round, Sealed>,
+    spilled: SpilledEntries,
     /// The digest and the sums of each round that is sealed and not saved.
     pub sums: BTreeMap<Round, (u64, Bytes)>,
     timesheet: Timesheet,
@@ -104,6 +107,7 @@ impl Runner {
             awake: Vec::new(),
             seams: Seams::default(),
             kept: BTreeMap::new(),
+            spilled: BTreeMap::new(),
             sums: BTreeMap::new(),
             timesheet: Timesheet::default(),
         };
@@ -139,7 +143,7 @@ impl Runner {
         self.timesheet.forget_before(frontier.min(self.next).saturating_sub(1));
         if !self.is_lost(world) {
             self.seams.forget_before(frontier);
-            self.kept = self.kept.split_off(&frontier);
+            self.forget_entries(cx, frontier);
         }
         self.seams.follow(cx, world, self.id, self.next);
     }
@@ -294,6 +298,7 @@ impl Runner {
                 self.timesheet.spend(time);
                 if let Some(step) = step {
                     self.cargo.tiles[index as usize].take(step);
+                    self.cargo.changes += 1;
                     self.awake.push(index);
                 }
             }

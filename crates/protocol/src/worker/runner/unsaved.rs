@@ -1,0 +1,59 @@
+//! The entries that holders may still need from a runner, when they have been moved to the disk for want of memory.
+
+use std::collections::BTreeMap;
+
+use seamline_model::Round;
+
+use super::Runner;
+use crate::context::Context;
+use crate::entry::Sealed;
+use crate::worker::cargo::SpillFile;
+use crate::{DiskOp, DiskReply};
+
+/// By round. They are older than all the entries that are in memory.
+pub type SpilledEntries = BTreeMap<Round, SpillFile>;
+
+impl Runner {
+    /// The length of the entries that could be spilled. A log that is being loaded has to stay.
+    pub fn spillable_bytes(&self) -> usize {
+        if self.layout.is_some() { self.kept.values().map(|entry| entry.bytes.len()).sum() } else { 0 }
+    }
+
+    /// Starts to write the oldest entry out. Gives the disk operation, and the entry's round.
+    pub fn spill_entry(&mut self, cx: &mut Context) -> Option<(u64, Round)> {
+        let (&round, entry) = self.kept.first_key_value()?;
+        let (op, file) = SpillFile::write(cx, entry.bytes.clone());
+        self.spilled.insert(round, file);
+        Some((op, round))
+    }
+
+    /// The entry stays in memory until the disk has it.
+    pub fn entry_written(&mut self, cx: &mut Context, round: Round, succeeded: bool) {
+        if succeeded && self.spilled.contains_key(&round) {
+            self.kept.remove(&round);
+        } else if let Some(file) = self.spilled.remove(&round) {
+            file.delete(cx);
+        }
+    }
+
+    pub fn has_spilled(&self, round: Round) -> bool {
+        self.spilled.contains_key(&round) && !self.kept.contains_key(&round)
+    }
+
+    pub fn read_entry(&self, round: Round) -> Option<DiskOp> {
+        self.spilled.get(&round).map(SpillFile::read)
+    }
+
+    /// The entry that a read has given, unless it is damaged.
+    pub fn entry_read(&self, round: Round, reply: Option<&DiskReply>) -> Option<Sealed> {
+        Sealed::try_from(self.spilled.get(&round)?.check(reply)?.clone()).ok()
+    }
+
+    /// Drops the entries of the rounds before one.
+    pub fn forget_entries(&mut self, cx: &mut Context, before: Round) {
+        self.kept = self.kept.split_off(&before);
+        for (_, file) in self.spilled.extract_if(..before, |_, _| true) {
+            file.delete(cx);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What some seeds of a hundred thousand once found. Seeds 44815 and 58089 are among the tests of the links.
+
+use seamline_protocol::{Config, Profile};
+
+use super::{config, job};
+use crate::agenda::{MILLI, SECOND};
+use crate::referee::Violation;
+use crate::store::Health;
+use crate::toy::Toy;
+use crate::world::World;
+
+/// Seed 50768. The only holder of a shard has a round on disk that is not committed. A new leader gives it up for lost,
+/// and it returns among other nodes, a moment after the leader has last placed shards. It becomes the holder again
+/// only after its report was read, and has nothing more to report. The round was then never judged.
+#[test]
+fn a_round_is_judged_whose_holder_returns_with_it() -> Result<(), Violation> {
+    for delay in (0..4 * MILLI).step_by(500) {
+        let mut job = job("toy", Toy::in_a_row(1, 3), 20 * SECOND);
+        job.submission.window = Some(1);
+        let mut world = World::staged(config(1), 12, vec![job]);
+        world.run_until(|world| world.known[0].round == 1)?;
+        world.run_for(17)?;
+        world.cluster.store.health = Health::Down;
+        world.run_for(5)?;
+
+        let holder = (0..12).max_by_key(|&host| world.cluster.hosts[host].load.computing).unwrap();
+        let leader = world.leader();
+        world.kill(leader, 60 * SECOND)?;
+        world.kill(holder, 11 * SECOND + delay)?;
+        for other in (0..12).filter(|host| ![leader, holder].contains(host)).take(2) {
+            world.kill(other, 11 * SECOND)?;
+        }
+        world.cluster.store.health = Health::Sound;
+        world.run_for(15)?;
+        assert!(world.cluster.chronicle.reached.contains("shards are taken for lost"));
+        world.run_until(|world| world.known[0].round >= 2)?;
+        world.conclude()?;
+    }
+    Ok(())
+}
+
+fn cramped(replicas: u32, memory: u64) -> Config {
+    let config = config(replicas);
+    Config { profile: Profile { memory, ..config.profile }, ..config }
+}
+
+/// Only a node that is stopped can be weighed, so the scenario is played once for each of its first seconds.
+fn keeps_to_its_memory(seconds: u64, scenario: impl Fn() -> World) -> Result<(), Violation> {
+    for second in 1..=seconds {
+        let mut world = scenario();
+        world.run_for(second)?;
+        for host in 0..world.cluster.hosts.len() {
+            world.kill(host, SECOND)?;
+        }
+    }
+    scenario().conclude()
+}
+
+/// Seed 46603. Every round saves its states, so the entries that wait for a slow round are larger than admission had
+/// allowed for. They could not be spilled.
+#[test]
+fn entries_that_wait_for_their_round_stay_within_memory() -> Result<(), Violation> {
+    keeps_to_its_memory(12, || {
+        let mut job = job("toy", Toy::in_a_row(100, 1).with_states_of(300_000), 50 * MILLI);
+        job.submission.shards = Some(100);
+        let mut world = World::staged(Config { replay_rounds: 1, ..cramped(3, 4 << 20) }, 4, vec![job]);
+        world.cluster.hosts[3].hardware.slowness_percent = 2_000;
+        world
+    })
+}
+
+/// Seed 51518. An entry goes to four other holders over a thin link, and each link made its own copy of it.
+#[test]
+fn an_entry_that_goes_to_many_holders_is_in_memory_once() -> Result<(), Violation> {
+    keeps_to_its_memory(12, || {
+        let job = job("toy", Toy::in_a_row(30, 2).with_states_of(300_000), 50 * MILLI);
+        let mut world = World::staged(Config { replay_rounds: 1, ..cramped(5, 1_500_000) }, 8, vec![job]);
+        world.cluster.network.weather.bytes_per_second = 300_000;
+        world
+    })
+}
+
+/// Seed 92533. A node is stuck in one task, and others do its tiles. The states that they sent back were not counted
+/// until its own next task.
+#[test]
+fn states_that_borrowers_send_back_are_counted() -> Result<(), Violation> {
+    keeps_to_its_memory(20, || {
+        let mut job = job("toy", Toy::in_a_row(104, 1).with_states_of(300_000), 100 * MILLI);
+        job.submission.shards = Some(104);
+        let mut world = World::staged(cramped(3, 4 << 20), 4, vec![job]);
+        world.cluster.hosts[3].hardware.slowness_percent = 5_000;
+        world
+    })
+}

@@ -13,7 +13,7 @@ use crate::plan::{RunId, Shard, ShardId};
 use crate::result::ShardSet;
 use crate::view::Place;
 use crate::worker::{Loan, Repayment};
-use crate::{Address, BlobId, Epoch, JobId, Lane, Profile, Reply, Request};
+use crate::{Address, BlobId, JobId, Lane, Profile, Reply, Request, Users};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -25,10 +25,16 @@ pub enum Message {
     Welcome(Join, u64),
     /// The leader does not know this ticket, or no longer.
     Expired(u64),
+    /// The leader refuses this ticket's node, whose mirror holds what a recovery has lost.
+    Superseded(u64),
     Report(Box<Report>),
     News(Box<News>),
     /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
     Parcel(u64, Delta),
+    /// The users, for a node that has an earlier version, and the session's ticket.
+    Users(u64, Users),
+    /// In a recovery, a survivor's users, for a leader that has an earlier version.
+    OfferUsers(Users),
     /// A client's request that only the leader can answer, and a number for it.
     Ask(u64, Box<Request>),
     Answer(u64, Box<Reply>),
@@ -181,8 +187,11 @@ pub struct Report {
     /// Present until a report of the session is acknowledged. Such a report is complete.
     pub profile: Option<Profile>,
     pub view: Option<u64>,
-    pub ledgers: Vec<LedgerReport>,
-    /// What the node knows of jobs and the leader does not, because the store has lost it.
+    pub ledgers: Vec<(JobId, Version)>,
+    pub users_version: u64,
+    /// See [`Mirror::recoveries`](crate::mirror::Mirror::recoveries).
+    pub recoveries: u32,
+    /// In a recovery, what the node knows of jobs and the leader does not.
     pub offers: Vec<Delta>,
     pub copies: Vec<CopyReport>,
     /// All the results that it has of each of these runs.
@@ -191,22 +200,11 @@ pub struct Report {
     pub appetite: Appetite,
     pub input_errors: Vec<(JobId, InputError)>,
     pub disk_error: Option<String>,
-    /// Whether it can still write ledgers, as it can while it merely has no room for copies.
-    pub can_witness: bool,
     pub disk_used: u64,
     pub leaving: bool,
-    /// See [`Voice::Blank`](crate::Voice::Blank).
-    pub is_blank: bool,
     /// Jobs that a client is fetching, and the round.
     pub pins: Vec<(JobId, Round)>,
     pub wire_bytes: Vec<(JobId, u64)>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct LedgerReport {
-    pub job: JobId,
-    pub known: Version,
-    pub durable: Version,
 }
 
 /// What a node has on disk of one shard.
@@ -272,6 +270,11 @@ pub struct News {
     pub ticket: u64,
     /// The last report that the leader has taken in.
     pub report: u64,
+    /// That of the last transaction that the leader knows to be committed.
+    pub serial: u64,
+    /// Whether the leader still takes what survivors hold.
+    pub is_recovering: bool,
+    pub users_version: u64,
     pub ledgers: Vec<Delta>,
     /// The leader's versions of ledgers of which the node has more.
     pub lacking: Vec<(JobId, Option<Version>)>,
@@ -284,8 +287,6 @@ pub struct News {
     pub rejected: Vec<ShardId>,
     /// Results that enough other machines have. The order is void if the node has sent a later report.
     pub surplus: Vec<(RunId, ShardSet)>,
-    /// The node has on disk all that was committed before this roster took office.
-    pub caught_up: Option<Epoch>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -311,6 +312,7 @@ pub enum Subject {
     Report,
     News,
     Parcel(JobId),
+    Users,
     Sums(RunId, Round, Option<Shard>),
     Request(u64, Shard),
     Reply(u64, Shard),
@@ -328,7 +330,9 @@ impl Message {
     pub fn lane(&self) -> Lane {
         use Message::*;
         match self {
-            Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
+            Hello | Join(_) | Welcome(..) | Expired(_) | Superseded(_) | Report(_) | News(_) | Ask(..) | Answer(..) => {
+                Lane::Control
+            }
             Locate(..) | Located(..) | CopyResults(..) => Lane::Control,
             _ => Lane::Bulk,
         }
@@ -355,6 +359,7 @@ impl Message {
             Message::Report(_) => Subject::Report,
             Message::News(_) => Subject::News,
             Message::Parcel(_, delta) => Subject::Parcel(delta.job),
+            Message::Users(..) | Message::OfferUsers(_) => Subject::Users,
             Message::Sums(sums) => Subject::Sums(sums.run, sums.round, sums.shards.first().copied()),
             Message::Ask(id, _) => Subject::Request(*id, 0),
             Message::Answer(id, _) | Message::Located(id, _) => Subject::Reply(*id, 0),

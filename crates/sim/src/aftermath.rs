@@ -48,9 +48,6 @@ impl World {
         self.cluster.tell(format_args!("AFTERMATH"));
         for _ in 0..self.dice.among(1..=6) {
             let fault = self.dice.one_of(&FAULTS);
-            if self.scenario.has_roster && matches!(fault, Fault::OldDisk | Fault::Corrupt) {
-                continue;
-            }
             if fault == Fault::OldDisk {
                 let backups = self.plots.backups.iter().filter(|(host, _)| !self.cluster.hosts[*host].retired);
                 self.plots.old_disk = self.dice.pick(backups).cloned();

@@ -20,7 +20,7 @@ use crate::dice::Dice;
 use crate::host::{Hardware, Host};
 use crate::input::Source;
 use crate::referee::Violation;
-use crate::scenario::{Job, Peril, Scenario};
+use crate::scenario::{EtcdKind, Job, Scenario};
 use crate::truth::Truth;
 use crate::world::World;
 
@@ -87,14 +87,15 @@ impl World {
             gap: 0,
             faults: Vec::new(),
             halfway_percent: 0,
-            peril: Peril::Disks,
-            has_roster: false,
+            etcd: EtcdKind::Reliable,
+            has_drift: false,
         };
         let detail = if std::env::var_os("STORY").is_some() { Detail::Story } else { Detail::Silent };
         let mut world = World::of(scenario, Cluster::new(Dice::new(0), detail), Dice::new(1));
         for _ in 0..hosts {
             world.add_host();
         }
+        world.cluster.create();
         world
     }
 

@@ -42,7 +42,7 @@ impl Leader {
     pub(super) fn archive_if_stored(&mut self, cx: &mut Context, id: JobId) {
         let job = &self.jobs[&id];
         let (Some(plan), run) = (job.plan(), job.committed.run()) else { return };
-        if !job.retired || job.draft.version() != job.committed.version() || !job.shown.covers(&job.draft.version()) {
+        if !job.retired || !job.is_committed() {
             return;
         }
         let is_stored = |holders: Vec<Place>| self.keepers(cx, holders).len() == cx.config.replicas();

@@ -67,7 +67,7 @@ impl Leader {
         let absence = self.absence();
         let no_disk = held_by.is_none().then(|| self.lack_of_disk(cx, id, |_| false)).flatten();
         let spared = self.spared(cx, id);
-        let too_few = lack_of_machines(cx, &self.board.view, &self.peers).or_else(|| self.lack_of_backers(cx));
+        let too_few = lack_of_machines(cx, &self.board.view, &self.peers);
         let Some(job) = self.jobs.get_mut(&id) else { return false };
         let Some(plan) = job.plan() else { return false };
         (job.unsettled, job.stirred) = (false, false);
@@ -116,7 +116,7 @@ impl Leader {
         if state != job.state || slots != old {
             self.reported.insert(id);
         }
-        job.state = state;
+        job.set_state(state, is_tried && self.peers.up.values().any(|peer| peer.input_error(id).is_some()));
         self.drafted.extend((job.draft.run() != run).then_some(id));
         self.publish(id);
         self.post_slots(id, &old, &slots);

@@ -51,6 +51,10 @@ impl Worker {
         if self.bytes() > budget.room && self.spill(cx, budget.lanes) {
             return;
         }
+        let share = budget.room.saturating_sub(self.bytes()) / self.runs.len().max(1) as u64;
+        for run in self.runs.values_mut() {
+            run.load_logs(cx, world, share);
+        }
         let place = |(&job, run): (&JobId, &Run)| (self.turns.place(run.contender(cx.config.profile.threads)), job);
         let mut jobs: Vec<_> = self.runs.iter().map(place).collect();
         jobs.sort_unstable();
@@ -115,7 +119,7 @@ impl Worker {
         let is_replay = matches!(&work, Work::Restore { log, .. } if !log.is_empty());
         self.tasks.insert(id, Out { of, owner, started: cx.now, is_replay });
         let is_suspect = |run: &&Run| run.id == of.run && run.runner(of.shard).is_some_and(Runner::is_suspect);
-        let suspect = self.runs.get(&of.run.job).filter(|_| matches!(work, Work::Advance { .. })).filter(is_suspect);
+        let suspect = self.runs.get(&of.run.job).filter(is_suspect);
         let suspect = suspect.map(|run| Suspect { job: of.run.job, spec: run.header.submission.spec.clone() });
         cx.outputs.push_back(Output::Run(Task { id, program, work, suspect }));
     }

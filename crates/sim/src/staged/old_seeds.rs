@@ -69,15 +69,21 @@ fn entries_that_wait_for_their_round_stay_within_memory() -> Result<(), Violatio
     })
 }
 
-/// Seed 51518. An entry goes to four other holders over a thin link, and each link made its own copy of it.
+/// Seed 51518. Entries go to four other holders over thin links. Each link made its own copy of its entry, and nothing
+/// limited how many were half sent or half received. In the seed's 1.5 MB there is no room for two of each, so that job
+/// may be refused, as the seed's may. In 2.8 MB it has to run.
 #[test]
-fn an_entry_that_goes_to_many_holders_is_in_memory_once() -> Result<(), Violation> {
-    keeps_to_its_memory(12, || {
-        let job = job("toy", Toy::in_a_row(30, 2).with_states_of(300_000), 50 * MILLI);
-        let mut world = World::staged(Config { replay_rounds: 1, ..cramped(5, 1_500_000) }, 8, vec![job]);
-        world.cluster.network.weather.bytes_per_second = 300_000;
-        world
-    })
+fn entries_that_are_on_their_way_stay_within_memory() -> Result<(), Violation> {
+    for (memory, may_be_refused) in [(1_500_000, true), (2_800_000, false)] {
+        keeps_to_its_memory(12, || {
+            let mut job = job("toy", Toy::in_a_row(30, 2).with_states_of(300_000), 50 * MILLI);
+            job.heavy = may_be_refused;
+            let mut world = World::staged(Config { replay_rounds: 1, ..cramped(5, memory) }, 8, vec![job]);
+            world.cluster.network.weather.bytes_per_second = 300_000;
+            world
+        })?;
+    }
+    Ok(())
 }
 
 /// Seed 92533. A node is stuck in one task, and others do its tiles. The states that they sent back were not counted

@@ -84,8 +84,8 @@ fn ended_jobs_cost_little_memory_and_a_new_leader_reads_none_of_their_rounds() -
     world.run_until(|world| !world.has_clients())?;
     world.run_for(60)?;
 
-    let keys = world.cluster.store.lengths();
-    assert_eq!(keys.iter().filter(|(key, _)| key.starts_with("job")).count(), 2 * count as usize, "{keys:?}");
+    let keys = crate::store::pairs(&world.cluster.store.content);
+    assert_eq!(keys.iter().filter(|(key, _)| key.starts_with("state/job")).count(), 2 * count as usize, "{keys:?}");
     let leader = world.leader();
     let node = world.cluster.kill(leader).unwrap();
     let bytes = world.weigh(leader, node)?;

@@ -1,8 +1,8 @@
 //! One shard on the node that runs it.
 //!
 //! ```text
-//! Loading -> Restoring -> Resting -> Advancing -> Listening -> Sealing
-//!                            ^____________________________________|
+//! Waiting -> Loading -> Restoring -> Resting -> Advancing -> Listening -> Sealing
+//!                                       ^____________________________________|
 //! ```
 //!
 //! Neighbours are told a round's borders as soon as its tiles have advanced, before anything is durable: a lost record
@@ -36,6 +36,8 @@ use crate::world::World;
 const LOAN_BYTES_MAX: u64 = 2 << 20;
 
 enum Stage {
+    /// For memory to load the log into.
+    Waiting,
     /// Getting the log from the holders. These have given all that they have.
     Loading(Retry, BTreeSet<Address>),
     Restoring,
@@ -95,7 +97,7 @@ impl Runner {
             plan,
             life: cx.new_id(),
             born: cx.now,
-            stage: Stage::Loading(Retry::default(), BTreeSet::new()),
+            stage: Stage::Waiting,
             next: 0,
             tasks: 0,
             suspect_until: world.view.slot(id).map_or(0, |slot| slot.suspect_until),
@@ -111,8 +113,25 @@ impl Runner {
             sums: BTreeMap::new(),
             timesheet: Timesheet::default(),
         };
-        runner.load(cx, world, false);
+        if runner.frontier(world) == 0 {
+            runner.begin_loading(cx, world);
+        }
         runner
+    }
+
+    pub fn begin_loading(&mut self, cx: &mut Context, world: &World) {
+        self.stage = Stage::Loading(Retry::default(), BTreeSet::new());
+        self.born = cx.now;
+        self.load(cx, world, false);
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.stage, Stage::Waiting)
+    }
+
+    /// Whether it has, or is getting, a log that cannot be spilled.
+    pub fn is_loading(&self) -> bool {
+        matches!(self.stage, Stage::Loading(..) | Stage::Restoring)
     }
 
     fn frontier(&self, world: &World) -> Round {

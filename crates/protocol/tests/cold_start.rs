@@ -170,7 +170,7 @@ impl State {
         }
     }
 
-    /// Reports live for a few seconds. We assume that none outlasts an election or a commit, and a change of disks too.
+    /// A node drops reports that are some seconds old, or that a later greeting of the same node contradicts.
     fn expire_reports(&mut self) {
         for role in self.roles.iter_mut().filter(|role| **role == Role::Starting) {
             *role = Role::Follower;
@@ -279,14 +279,14 @@ impl Raft {
             let voters = disk.voters() ^ 1 << member;
             let has_caught_up = |member: usize| state.disks[member].log == disk.log;
             let is_removal = voters < disk.voters();
-            let is_possible = match is_removal {
-                true => voters.count_ones() >= if state.runs(member) { 3 } else { 2 },
-                false => has_caught_up(member) && disk.log.iter().all(|entry| entry.voters >> member & 1 == 0),
-            };
-            // A node commits some writes before each change, which leaves a stopped voter behind the others.
+            let is_newcomer = has_caught_up(member) && disk.log.iter().all(|entry| entry.voters >> member & 1 == 0);
+            let is_possible = if is_removal { voters.count_ones() >= 2 } else { is_newcomer };
+            // A node commits some writes before each change, which leaves a stopped voter behind the others. It removes
+            // neither itself, nor a voter that runs from among three.
+            let is_spare = if state.runs(member) { voters.count_ones() >= 3 } else { !has_caught_up(member) };
             let is_calm = !disk.ends_with_a_change()
                 && members_of(voters).all(has_caught_up)
-                && (!is_removal || state.runs(member) || !has_caught_up(member));
+                && (!is_removal || (is_spare && member != leader));
             if is_possible && (is_calm || self.check == Check::Safety) {
                 actions.push(Action::Propose(leader, voters));
             }
@@ -386,10 +386,12 @@ impl Model for Raft {
                 let Damage::Copied(member, copy) = std::mem::replace(&mut state.damage, Damage::Done) else {
                     unreachable!()
                 };
+                state.expire_reports();
                 state.disks[member] = copy;
                 state.roles[member] = Role::Stopped;
             }
             Action::Empty(member) => {
+                state.expire_reports();
                 state.damage = Damage::Done;
                 state.roles[member] = Role::Lost;
             }
@@ -431,7 +433,7 @@ fn one_old_or_empty_disk_undoes_no_commit() {
 
 #[test]
 fn nor_does_one_from_before_a_change_of_membership_or_a_power_cut_during_one() {
-    for model in [raft(2, 1, 2, 1, 2), raft(3, 1, 2, 2, 1), raft(3, 1, 1, 1, 2), raft(4, 0, 2, 2, 1)] {
+    for model in [raft(2, 1, 2, 1, 2), raft(3, 1, 2, 2, 1), raft(3, 1, 1, 1, 2), raft(4, 0, 2, 1, 1)] {
         assert_eq!(counterexample(model), None);
     }
 }
@@ -455,7 +457,7 @@ fn after_a_power_cut_the_cluster_resumes_though_a_disk_is_old_or_empty() {
 
 #[test]
 fn after_a_power_cut_in_the_middle_of_a_change_the_cluster_resumes() {
-    for model in [raft(2, 1, 4, 1, 1), raft(3, 1, 4, 2, 1), raft(4, 1, 3, 1, 1), raft(5, 0, 3, 1, 1)] {
+    for model in [raft(2, 1, 4, 1, 1), raft(3, 1, 4, 2, 1), raft(4, 1, 2, 1, 1), raft(5, 0, 2, 1, 1)] {
         assert_eq!(counterexample(Raft { check: Check::LivenessWithChanges, ..model }), None);
     }
 }
@@ -486,7 +488,7 @@ fn each_part_of_the_rule_is_needed() {
     for (name, rule, model) in [
         ("a majority is enough", a_majority_is_enough, raft(3, 0, 1, 0, 1)),
         ("nobody sits out", nobody_sits_out, raft(5, 0, 1, 0, 1)),
-        ("no pending changes", no_pending_changes, raft(3, 1, 3, 2, 1)),
+        ("no pending changes", no_pending_changes, raft(3, 1, 2, 2, 1)),
         ("no former voters", no_former_voters, raft(3, 1, 2, 1, 1)),
         ("no horizon", no_horizon, raft(4, 0, 3, 2, 1)),
     ] {

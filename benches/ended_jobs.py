@@ -18,8 +18,8 @@ import bench  # puts tools/ on the path
 import check
 import rig
 
-# Longer than a job stays unarchived after its last fetch, and than an idle connection stays open.
-SETTLE_SECONDS = 75
+# Longer than a job stays unarchived, and than a node takes to give back its memory.
+SETTLE_SECONDS = 45
 
 
 def usage(pid):

@@ -73,6 +73,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 |---|---|
 | [Testing the solver from outside](testing-the-solver-from-outside.md) | How to know the right answer to a hard scene |
 | [The simulator](the-simulator.md) | How to meet rare faults, and replay them |
+| [Six seeds](six-seeds.md) | Where a node held memory that nobody counted |
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
 | [The small side](the-small-side.md) | What a new store may not take back: the roster's majorities, old disks, and rulings |
 | [One authority](one-authority.md) | Why the second consensus protocol went, and how an etcd that is lost or has gone backwards is noticed and recovered |

@@ -33,7 +33,7 @@ One line would have mended this case. But the design let any node's report take 
 - **A result is true by construction.** A holder makes one only from a log whose marks the leader has checked against the committed
   digest. It has a checksum that covers its name. It is served with no further check, and a runner cannot decode it.
 - **A job is archived** once each shard's result is on all its replicas. It then has no logs, marks or slots, so there is nothing left
-  to compare and nothing to run. In the 20 s before that, a copy that contradicts the verified marks is discarded. It used to fail the job.
+  to compare and nothing to run. In the 8 s before that, a copy that contradicts the verified marks is discarded. It used to fail the job.
 - **A recomputation can only add.** If every copy of some result is gone and a client asks for it, the job runs again beside what is
   left, and takes its place only when it has matched the last digest and is stored in turn.
 

@@ -1,5 +1,6 @@
 //! The program's memory allocator.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 /// The solver frees and allocates megabytes a tile, which glibc would hand back to the system and fault in again.
@@ -30,13 +31,25 @@ pub fn keep_within(memory_bytes: u64) {
     });
 }
 
-/// Has the allocator give back, now and then, what threads that have since gone idle or ended have freed. It would
-/// otherwise wait for them to allocate again, and a node would stay as large as it was at its busiest.
+/// Keeps a node from staying as large as it was at its busiest.
+///
+/// Huge pages make the solver up to a quarter faster. But one small object that lives on keeps a whole huge page, and
+/// the kernel fills in again whatever is given back of one. So they are used only while there is something to solve.
 pub fn give_back_when_idle() {
+    static IS_IDLE: AtomicBool = AtomicBool::new(false);
+
+    seamline_node::watch_idleness(|is_idle| {
+        IS_IDLE.store(is_idle, Ordering::Relaxed);
+        let _ = rustix::thread::disable_transparent_huge_pages(is_idle);
+        // In KiB, or 0 for whole huge pages.
+        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, if is_idle { 64 } else { 0 });
+    });
     std::thread::spawn(|| {
         loop {
             std::thread::sleep(GIVE_BACK_EVERY);
-            mimalloc::collect(true);
+            if IS_IDLE.load(Ordering::Relaxed) {
+                mimalloc::collect(true);
+            }
         }
     });
 }

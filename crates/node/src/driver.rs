@@ -60,7 +60,7 @@ impl Driver {
         let (events, inbox) = mpsc::channel();
         let driver = Driver { events, threads: config.profile.threads as usize };
         let state = Loop {
-            solvers: Pool::new("solver", driver.threads, niceness),
+            solvers: Pool::new("solver", driver.threads, niceness).watched(),
             quarantine: Quarantine::new(Arc::new(driver.clone())),
             disk_thread: Pool::new("disk", 1, 0),
             openers: Pool::new("open", 2, 0),

@@ -35,4 +35,5 @@ pub use config::{ClusterFile, Member, NodeConfig};
 pub use disk::create_private_folder;
 pub use machine::{default_memory_bytes, default_threads};
 pub use node::Node;
+pub use pool::watch_idleness;
 pub use quarantine::{allow_quarantine, serve_quarantine};

@@ -4,11 +4,18 @@
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, OnceLock};
 use std::time::Duration;
 
 /// A thread that has had no work for this long ends, which also lets the allocator give its memory back.
 const IDLE_MAX: Duration = Duration::from_secs(10);
+
+static IDLE_HOOK: OnceLock<fn(bool)> = OnceLock::new();
+
+/// Has `hook` told `false` before a node's first solver thread starts, and `true` when its last has ended.
+pub fn watch_idleness(hook: fn(bool)) {
+    IDLE_HOOK.get_or_init(|| hook);
+}
 
 type Work = Box<dyn FnOnce() + Send>;
 
@@ -32,6 +39,7 @@ struct State {
     threads: usize,
     idle: usize,
     closed: bool,
+    idle_hook: Option<fn(bool)>,
 }
 
 impl Pool {
@@ -40,10 +48,19 @@ impl Pool {
         Pool { name, threads_max: threads_max.max(1), niceness, shared: Arc::default() }
     }
 
+    /// Makes this the pool whose idleness is [watched](watch_idleness).
+    pub fn watched(self) -> Pool {
+        self.shared.state.lock().unwrap().idle_hook = IDLE_HOOK.get().copied();
+        self
+    }
+
     pub fn spawn(&self, work: impl FnOnce() + Send + 'static) {
         let mut state = self.shared.state.lock().unwrap();
         state.queue.push_back(Box::new(work));
         if state.queue.len() > state.idle && state.threads < self.threads_max {
+            if let Some(hook) = state.idle_hook.filter(|_| state.threads == 0) {
+                hook(false);
+            }
             let (shared, niceness) = (self.shared.clone(), self.niceness);
             match std::thread::Builder::new().name(self.name.into()).spawn(move || shared.serve(niceness)) {
                 Ok(_) => state.threads += 1,
@@ -84,6 +101,9 @@ impl Shared {
         let work = state.queue.pop_front();
         state.idle -= 1;
         state.threads -= usize::from(work.is_none());
+        if let Some(hook) = state.idle_hook.filter(|_| state.threads == 0) {
+            hook(true);
+        }
         work
     }
 }

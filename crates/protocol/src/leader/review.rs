@@ -45,7 +45,7 @@ impl Leader {
                 return;
             }
             job.unsettled |= job.stirred || job.stuck.is_some() || job.state != JobState::Running;
-            if !job.retired && cx.since(job.last_active) > 5 * timeout && job.foldable() == job.committed.len() {
+            if !job.retired && cx.since(job.last_active) > 2 * timeout && job.foldable() == job.committed.len() {
                 let reaches =
                     |shard: Shard| self.copies.get(&run).map_or(0, |copies| copies.reach(shard)) >= job.frontier;
                 job.retired = job.committed.fate.failure.is_some()

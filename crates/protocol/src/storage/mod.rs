@@ -98,6 +98,8 @@ enum Step {
 #[derive(Default)]
 pub struct Storage {
     index: BTreeMap<Key, Location>,
+    /// The most keys that the index has had since it was last built.
+    index_peak: usize,
     segments: BTreeMap<u64, Segment>,
     steps: BTreeMap<u64, Step>,
     pub events: VecDeque<Event>,

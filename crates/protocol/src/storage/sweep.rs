@@ -21,6 +21,12 @@ impl Storage {
             return;
         }
         let resting = cx.since(self.last_write) > cx.config.failure_timeout && self.batch.is_none();
+        self.index_peak = self.index_peak.max(self.index.len());
+        if resting && self.index.len() < self.index_peak / 4 * 3 {
+            // Its nodes are half empty, and lie scattered among those that were freed.
+            self.index = std::mem::take(&mut self.index).into_iter().collect();
+            self.index_peak = self.index.len();
+        }
         self.open = self.open.filter(|&open| !(resting && self.is_sparse(cx, open)));
         let busy = [self.open, self.batch.as_ref().map(|batch| batch.segment)];
         self.segments.retain(|&number, segment| {

@@ -25,7 +25,7 @@ fn a_round_is_judged_whose_holder_returns_with_it() -> Result<(), Violation> {
 
         let holder = (0..12).max_by_key(|&host| world.cluster.hosts[host].load.computing).unwrap();
         let leader = world.leader();
-        world.kill(leader, 60 * SECOND)?;
+        world.kill(leader, 10_000 * SECOND)?;
         world.kill(holder, 11 * SECOND + delay)?;
         for other in (0..12).filter(|host| ![leader, holder].contains(host)).take(2) {
             world.kill(other, 11 * SECOND)?;

@@ -13,7 +13,7 @@ const TIGHT_BYTES: u64 = 512 << 20;
 /// Too short a time for freed memory to fill half of a limit that is not tight.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
-const GIVE_BACK_EVERY: Duration = Duration::from_secs(10);
+const GIVE_BACK_EVERY: Duration = Duration::from_secs(1);
 
 /// Suits the allocator to a limit on the process's memory. To give freed memory back at once costs a tenth more time
 /// or worse, so under a wide limit that begins only when half is taken, which an ordinary job never reaches.
@@ -38,11 +38,11 @@ pub fn keep_within(memory_bytes: u64) {
 pub fn give_back_when_idle() {
     static IS_IDLE: AtomicBool = AtomicBool::new(false);
 
+    // In KiB. By default nothing less than a whole huge page is given back.
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
     seamline_node::watch_idleness(|is_idle| {
         IS_IDLE.store(is_idle, Ordering::Relaxed);
         let _ = rustix::thread::disable_transparent_huge_pages(is_idle);
-        // In KiB, or 0 for whole huge pages.
-        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, if is_idle { 64 } else { 0 });
     });
     std::thread::spawn(|| {
         loop {

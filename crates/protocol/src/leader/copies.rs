@@ -31,13 +31,24 @@ impl Copy {
 #[derive(Default)]
 struct Known {
     copies: Vec<Copy>,
-    /// Each holds until the next.
-    marks: BTreeMap<Round, Mark>,
+    /// In the order of their rounds. Each holds until the next, and there are seldom more than a few.
+    marks: Vec<(Round, Mark)>,
 }
 
 impl Known {
     fn mark(&self, round: Round) -> Option<(Round, &Mark)> {
-        self.marks.range(..=round).next_back().map(|(&since, mark)| (since, mark))
+        self.marks.iter().rfind(|(since, _)| *since <= round).map(|(since, mark)| (*since, mark))
+    }
+
+    /// Adds a round's mark unless it has one, and says whether that one is the same.
+    fn agrees(&mut self, round: Round, mark: &Mark) -> bool {
+        match self.marks.binary_search_by_key(&round, |(since, _)| *since) {
+            Ok(at) => self.marks[at].1 == *mark,
+            Err(at) => {
+                self.marks.insert(at, (round, mark.clone()));
+                true
+            }
+        }
     }
 }
 
@@ -89,7 +100,7 @@ impl Copies {
             let from = old.filter(|old| report.from <= old.next).map_or(report.from, |old| old.from.min(report.from));
             known.copies.push(Copy { place, folded: report.folded, next: report.next, from });
         }
-        let differs = |(round, mark): &(Round, Mark)| known.marks.entry(*round).or_insert_with(|| mark.clone()) != mark;
+        let differs = |(round, mark): &(Round, Mark)| !known.agrees(*round, mark);
         let differing = report.marks.into_iter().find(differs).map(|(round, _)| round);
         let Some(round) = differing.or(report.forked.then_some(report.next.saturating_sub(1))) else { return Ok(()) };
         self.dispute = Some(self.dispute.map_or(round, |first| first.min(round)));
@@ -141,12 +152,12 @@ impl Copies {
         let follows = self.tallied.replace(round).is_some_and(|tallied| tallied + 1 == round);
         self.blocks.resize(self.shards.len().div_ceil(BLOCK), Bytes::new());
         for (block, sum) in self.shards.chunks_mut(BLOCK).zip(&mut self.blocks) {
-            if !follows || block.iter().any(|known| known.marks.contains_key(&round)) {
+            if !follows || block.iter().any(|known| known.marks.iter().any(|(since, _)| *since == round)) {
                 let marks = block.iter().filter_map(|known| known.mark(round));
                 *sum = marks.fold(Bytes::new(), |sum, (_, mark)| program.merge(&sum, &mark.tally));
                 for known in block {
                     let since = known.mark(round).map_or(0, |(since, _)| since);
-                    known.marks.retain(|&at, _| at >= since);
+                    known.marks.retain(|(at, _)| *at >= since);
                 }
             }
         }

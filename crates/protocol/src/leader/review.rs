@@ -72,12 +72,13 @@ impl Leader {
         for (header, job, id) in ended {
             let rank = kept.entry(&header.submission.claim.user).or_default();
             *rank += 1;
-            if job.retired && job.pins.is_empty() {
-                idle.push((Reverse(*rank), header.submitted, id));
+            if job.pins.is_empty() {
+                idle.push((Reverse(*rank), header.submitted, id, job.retired));
             }
         }
         idle.sort_unstable();
-        for (.., id) in idle.into_iter().take(excess) {
+        // One that has only just ended is waited for, so that no newer job goes in its place.
+        for (.., id, _) in idle.into_iter().take(excess).filter(|&(.., is_retired)| is_retired) {
             self.jobs.entry(id).and_modify(|job| job.draft.forget());
             self.drafted.insert(id);
         }

@@ -61,7 +61,14 @@ and had not mattered until archiving waited for it.
 
 `benches/ended_jobs.py`, five local nodes on a busy machine:
 
-FIGURES
+| The leader, resident | Idle | After 2,000 jobs |
+|---|---|---|
+| With archiving alone | 37 MiB | 245 MiB |
+| With huge pages switched off while the node is idle, the index rebuilt, and jobs archived after 8 s instead of 20 | 37 MiB | 111 MiB |
+
+**Archiving alone freed the memory and gave none of it back.** A walk over the allocator's pages found 10 MiB in use. The rest was
+pages that a few small survivors of the busiest moment kept alive, and most of those were huge pages of 2 MiB. To do without huge
+pages altogether cost marginals 14 to 35% more time, so they are switched off only while a node has nothing to solve.
 
 The open files of the earlier trial were those of programs, which stayed open for 20 s after their job's end. They now close at the
 end. A member that has been down for an hour leaves the view.

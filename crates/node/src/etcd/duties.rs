@@ -15,12 +15,17 @@ use super::peers::{Greeting, Peers};
 use super::process::Start;
 use super::supervisor::{MemberState, Role};
 
-/// The pause between two rounds of greetings, and what each node of the cluster adds to it for those without a member.
+/// The pause between two rounds of greetings, for the leader's node and for any node that cannot find a leader.
 const PAUSE: Duration = Duration::from_millis(250);
-const PAUSE_PER_NODE: Duration = Duration::from_millis(20);
 
 /// The pause while a change of membership is under way.
 const SHORT_PAUSE: Duration = Duration::from_millis(30);
+
+/// What any other node adds to that, unless one of its operations fails.
+const IDLE_PAUSE: Duration = Duration::from_millis(750);
+
+/// What each node of the cluster adds to the pause of those without a member. When idle, they wait ten times as long.
+const PAUSE_PER_NODE: Duration = Duration::from_millis(2);
 
 /// The longest wait for etcd, or for a node that has been asked to join it.
 const CALL_LIMIT: Duration = Duration::from_secs(3);
@@ -38,11 +43,13 @@ pub struct Duties {
     silent_since: BTreeMap<MemberId, Instant>,
     /// The most nodes that any answering node knows.
     crowd: u32,
+    /// Whether any node that has a member answered in the last round.
+    has_reached_a_member: bool,
 }
 
 impl Duties {
     pub fn new(peers: Arc<Peers>) -> Duties {
-        Duties { peers, silent_since: BTreeMap::new(), crowd: 0 }
+        Duties { peers, silent_since: BTreeMap::new(), crowd: 0, has_reached_a_member: false }
     }
 
     /// Runs for ever.
@@ -50,6 +57,10 @@ impl Duties {
         loop {
             let pause = self.round().await;
             sleep(pause).await;
+            let leads = matches!(self.peers.supervisor.state(), MemberState::Running { role: Role::Leader, .. });
+            if !leads && self.peers.trouble.borrow().is_none() {
+                let _ = timeout(self.idle_pause(), self.peers.hurry.notified()).await;
+            }
         }
     }
 
@@ -67,6 +78,7 @@ impl Duties {
         let answers = self.greet().await;
         self.crowd = answers.iter().map(|answer| answer.callers as u32).fold(self.crowd, u32::max);
 
+        self.has_reached_a_member = answers.iter().any(|answer| answer.member != MemberState::Absent);
         let has_leader = answers.iter().any(|answer| answer.member.has_leader());
         if !has_leader {
             peers.trouble.send_replace(Some(peers.explain(&answers)));
@@ -81,11 +93,16 @@ impl Duties {
             _ => {}
         }
         self.silent_since.clear();
-        if peers.directory().at(&peers.address).is_some() { PAUSE } else { self.bystanders_pause() }
+        PAUSE + self.crowds_share()
     }
 
-    fn bystanders_pause(&self) -> Duration {
-        PAUSE + PAUSE_PER_NODE * self.crowd
+    fn idle_pause(&self) -> Duration {
+        IDLE_PAUSE + 9 * self.crowds_share()
+    }
+
+    fn crowds_share(&self) -> Duration {
+        let is_member = self.peers.directory().at(&self.peers.address).is_some();
+        if is_member { Duration::ZERO } else { PAUSE_PER_NODE * self.crowd }
     }
 
     /// Greets the members, and other nodes in case the members have moved or the cluster has been recovered.
@@ -93,7 +110,9 @@ impl Duties {
         let peers = self.peers.clone();
         let mut addresses: Vec<String> = peers.directory().members.into_iter().map(|member| member.address).collect();
         addresses.push(peers.address.clone());
-        if peers.trouble.borrow().is_some() {
+        // While some member answers, the rest of a crowd can leave the search to it.
+        let has_log = peers.supervisor.state() != MemberState::Absent;
+        if peers.trouble.borrow().is_some() && (has_log || !self.has_reached_a_member) {
             addresses.extend(peers.some_addresses(SEARCH_WIDTH));
         } else {
             let peers = peers.clone();
@@ -144,7 +163,8 @@ impl Duties {
             let health = self.health(id, answers.iter().find(|answer| answer.address == address));
             members.push(Member { id, node: Candidate { address, machine }, is_learner, health });
         }
-        let Some(change) = voters::next_change(&members, &self.peers.candidates(self.bystanders_pause())) else {
+        let candidates = self.peers.candidates(PAUSE + IDLE_PAUSE + 10 * PAUSE_PER_NODE * self.crowd);
+        let Some(change) = voters::next_change(&members, &candidates) else {
             return if members.iter().any(|member| member.is_learner) { SHORT_PAUSE } else { PAUSE };
         };
 

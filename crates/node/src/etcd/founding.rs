@@ -82,13 +82,13 @@ async fn create(etcd: &Etcd) -> Result<(), String> {
 ///
 /// The search for survivors starts from the nodes that this one knows, and from the operator's `addresses`.
 pub async fn recover(etcd: &Etcd, addresses: Vec<String>) -> Result<Option<ClusterIdentity>, String> {
-    let seat = read_seat(etcd).await;
-    let health = seat.as_ref().ok().map(|seat| EtcdHealth::of(seat.as_deref(), etcd.peers.identity().as_ref()));
+    let leader = confirmed_leader_value(etcd).await;
+    let health = leader.as_ref().ok().map(|leader| etcd.health(leader));
     if matches!(health, Some(EtcdHealth::Serving)) {
         return Ok(None);
     }
     if etcd.is_foreign() {
-        seat.as_ref().map_err(|why| format!("your etcd must answer, even if it is a new and empty one: {why}"))?;
+        leader.as_ref().map_err(|why| format!("your etcd must answer, even if it is a new and empty one: {why}"))?;
     }
 
     let survivors = find_survivors(&etcd.peers, addresses).await;
@@ -106,23 +106,23 @@ pub async fn recover(etcd: &Etcd, addresses: Vec<String>) -> Result<Option<Clust
 
     let identity = old.successor(random(), survivors.iter().map(|node| node.address.as_str().into()).collect());
     tracing::warn!("recovering the cluster {old} as {identity}, from {} nodes", survivors.len());
-    let replaces = if etcd.is_foreign() { seat? } else { None };
+    let replaces = if etcd.is_foreign() { leader? } else { None };
     found(etcd, &identity, &survivors, replaces).await?;
     Ok(Some(identity))
 }
 
 /// The value of the leader's key, as a transaction has confirmed it. An error means that no quorum answered in time.
-async fn read_seat(etcd: &Etcd) -> Result<Option<Bytes>, String> {
+async fn confirmed_leader_value(etcd: &Etcd) -> Result<Option<Bytes>, String> {
     let started = Instant::now();
     loop {
         let confirmed = async {
-            let seat = etcd.seat().await?;
+            let leader = etcd.leader_value().await?;
             // A leader changes the key all the time, so a comparison that fails shows a quorum just as well.
-            let put = seat.iter().map(|value| (SEAT_KEY.into(), value.clone())).collect();
-            let rewrite = StoreOp::Swap { key: SEAT_KEY.into(), expect: seat.clone(), put, delete: Vec::new() };
+            let put = leader.iter().map(|value| (SEAT_KEY.into(), value.clone())).collect();
+            let rewrite = StoreOp::Swap { key: SEAT_KEY.into(), expect: leader.clone(), put, delete: Vec::new() };
             match etcd.transact(&rewrite).await? {
-                StoreReply::Swapped(true) => Ok(seat),
-                _ => etcd.seat().await,
+                StoreReply::Swapped(true) => Ok(leader),
+                _ => etcd.leader_value().await,
             }
         };
         match confirmed.await {

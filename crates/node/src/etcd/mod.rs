@@ -214,15 +214,22 @@ impl Etcd {
         }
         let urls: Vec<String> = self.peers.directory().voters().map(|voter| client_url(&voter.address)).collect();
         let outcome = self.client.apply(&urls, op).await;
-        outcome.map_err(|error| trouble.borrow().clone().unwrap_or_else(|| error.to_string()))
+        outcome.map_err(|error| {
+            self.peers.hurry.notify_one();
+            trouble.borrow().clone().unwrap_or_else(|| error.to_string())
+        })
     }
 
     /// The value of the leader's key. It may be stale.
-    async fn seat(&self) -> Result<Option<Bytes>, String> {
+    async fn leader_value(&self) -> Result<Option<Bytes>, String> {
         match self.transact(&StoreOp::Read(SEAT_KEY.into())).await? {
             StoreReply::Values(values) => Ok(values.into_iter().find(|(key, _)| key == SEAT_KEY).map(|pair| pair.1)),
             StoreReply::Swapped(_) => unreachable!("it was a read"),
         }
+    }
+
+    fn health(&self, leader_value: &Option<Bytes>) -> EtcdHealth {
+        EtcdHealth::of(leader_value.as_deref(), self.peers.identity().as_ref())
     }
 
     fn is_foreign(&self) -> bool {
@@ -299,10 +306,7 @@ impl Etcd {
     /// Deletes the data of older members once the recovery is complete, and never returns.
     async fn clear_away(&self, former_homes: Vec<std::path::PathBuf>) {
         for home in former_homes {
-            while !matches!(
-                self.seat().await.map(|seat| EtcdHealth::of(seat.as_deref(), self.peers.identity().as_ref())),
-                Ok(EtcdHealth::Serving)
-            ) {
+            while !matches!(self.leader_value().await.map(|value| self.health(&value)), Ok(EtcdHealth::Serving)) {
                 sleep(NOTE_EVERY).await;
             }
             let _ = tokio::task::spawn_blocking(move || std::fs::remove_dir_all(home)).await;

@@ -13,7 +13,7 @@ use seamline_protocol::voters::{Candidate, Log, needed_for_cold_start};
 use seamline_protocol::{ClusterIdentity, Meeting};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 
 use super::directory::{Directory, Listing};
@@ -60,6 +60,8 @@ pub struct Peers {
     pub superseded_by: watch::Sender<Option<ClusterIdentity>>,
     /// Why etcd cannot be used, if no member that was last greeted had a leader.
     pub trouble: watch::Sender<Option<String>>,
+    /// Asks for the next round of greetings ahead of time.
+    pub hurry: Notify,
     machine: String,
     cluster: String,
     http: reqwest::Client,
@@ -103,6 +105,7 @@ impl Peers {
             identity: watch::Sender::new(identity),
             superseded_by: watch::Sender::new(None),
             trouble: watch::Sender::new(Some("this node has just started, and is looking for etcd".into())),
+            hurry: Notify::new(),
             changing: Default::default(),
             seeds,
             supervisor,
@@ -286,8 +289,10 @@ impl Peers {
         let (folder, saved) = (self.folder.clone(), identity.clone());
         spawn_blocking(move || folder.save_identity(&saved)).await??;
         self.supervisor.switch_to(identity).await;
+        self.hurry.notify_one();
+        let directory = self.folder.directory(identity);
         let mut known = self.known.lock().unwrap();
-        known.directory = Directory::default();
+        known.directory = directory;
         self.identity.send_replace(Some(identity.clone()));
         tracing::info!("this node now belongs to the cluster {identity}");
         Ok(())

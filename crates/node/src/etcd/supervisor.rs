@@ -20,6 +20,8 @@ use super::wal::Wal;
 use crate::NodeConfig;
 use crate::trust::Identity;
 
+/// How often the member is asked how it is: while it has a leader, and otherwise.
+const LOOK_CALMLY_EVERY: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const STATUS_LIMIT: Duration = Duration::from_secs(1);
 
@@ -132,7 +134,8 @@ impl Supervisor {
         let mut slot = self.slot.lock().await;
         slot.stop().await;
         slot.identity = Some(identity.clone());
-        self.set_state(MemberState::Absent);
+        // There is a log already if only the identity's own file was damaged.
+        self.set_state(self.read_log(identity).await.map_or(MemberState::Absent, MemberState::Stopped));
     }
 
     /// Starts the member on its data, if that still has the `log` for which a cold start was allowed.
@@ -204,7 +207,7 @@ impl Supervisor {
                 self.examine(&mut slot, status).await;
             }
             drop(slot);
-            sleep(LOOK_EVERY).await;
+            sleep(if self.state().has_leader() { LOOK_CALMLY_EVERY } else { LOOK_EVERY }).await;
         }
     }
 

@@ -83,6 +83,7 @@ fn changing(dir: &Path, change: impl FnOnce(&mut Folder) -> Result<(), Failure>)
 fn up(dir: &Path, nodes: Option<usize>, options: Options) -> Result<(), Failure> {
     std::fs::create_dir_all(dir).map_err(|why| folder::unusable(dir, why))?;
     let lock = Folder::lock(dir)?;
+    let is_new = !dir.join(ClusterFile::NAME).exists();
     let folder = plan(dir, nodes, options)?;
     let stopped: Vec<Member> = folder.nodes().iter().filter(|node| !is_running(&folder, node)).cloned().collect();
     stop(&folder, &stopped)?;
@@ -90,7 +91,12 @@ fn up(dir: &Path, nodes: Option<usize>, options: Options) -> Result<(), Failure>
     drop(lock);
     let lack = |nodes: &[Status]| survey::lack(nodes, folder.plan.options.etcd.is_empty());
     if let Err(failure) = spawned.and_then(|()| wait(&folder, folder.nodes(), lack)) {
-        return stop(&folder, &stopped).and(Err(failure));
+        if is_new {
+            stop(&folder, &stopped)?;
+        } else {
+            note(format!("The other nodes keep running, for `seamline cluster recover {}` or `down`.", dir.display()));
+        }
+        return Err(failure);
     }
     let nodes =
         if let [_] = folder.nodes() { "1 node is".into() } else { format!("{} nodes are", folder.nodes().len()) };

@@ -1,5 +1,6 @@
 //! The program's memory allocator.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 /// The solver frees and allocates megabytes a tile, which glibc would hand back to the system and fault in again.
@@ -12,6 +13,8 @@ const TIGHT_BYTES: u64 = 512 << 20;
 /// Too short a time for freed memory to fill half of a limit that is not tight.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
+const GIVE_BACK_EVERY: Duration = Duration::from_secs(1);
+
 /// Suits the allocator to a limit on the process's memory. To give freed memory back at once costs a tenth more time
 /// or worse, so under a wide limit that begins only when half is taken, which an ordinary job never reaches.
 pub fn keep_within(memory_bytes: u64) {
@@ -22,6 +25,43 @@ pub fn keep_within(memory_bytes: u64) {
         while let Some(bytes) = resident_bytes() {
             if bytes > memory_bytes / 2 {
                 return stop_keeping();
+            }
+            std::thread::sleep(LOOK_EVERY);
+        }
+    });
+}
+
+/// Keeps a node from staying as large as it was at its busiest.
+///
+/// Huge pages make the solver up to a quarter faster. But one small object that lives on keeps a whole huge page, and
+/// the kernel fills in again whatever is given back of one. So they are used only while there is something to solve.
+pub fn give_back_when_idle() {
+    static IS_IDLE: AtomicBool = AtomicBool::new(false);
+
+    // In KiB. By default nothing less than a whole huge page is given back.
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
+    seamline_node::watch_idleness(|is_idle| {
+        IS_IDLE.store(is_idle, Ordering::Relaxed);
+        let _ = rustix::thread::disable_transparent_huge_pages(is_idle);
+    });
+    std::thread::spawn(|| {
+        loop {
+            std::thread::sleep(GIVE_BACK_EVERY);
+            if IS_IDLE.load(Ordering::Relaxed) {
+                mimalloc::collect(true);
+            }
+        }
+    });
+}
+
+/// Aborts the process as soon as it is seen to hold more than a limit, once there is one.
+pub fn abort_beyond(limit: fn() -> Option<u64>) {
+    std::thread::spawn(move || {
+        while let Some(bytes) = resident_bytes() {
+            match limit() {
+                Some(limit) if bytes > limit => std::process::abort(),
+                Some(limit) if bytes > limit / 4 => stop_keeping(),
+                _ => {}
             }
             std::thread::sleep(LOOK_EVERY);
         }

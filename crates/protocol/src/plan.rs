@@ -1,6 +1,6 @@
 //! How a job is cut into shards, and what those need. Admission and every node's allocator use these same figures.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use seamline_model::{Round, TileId};
@@ -27,6 +27,11 @@ pub struct ShardId {
 impl RunId {
     pub fn shard(self, shard: Shard) -> ShardId {
         ShardId { run: self, shard }
+    }
+
+    /// Every run that a job could have.
+    pub fn all_of(job: JobId) -> RangeInclusive<RunId> {
+        RunId { job, attempt: 0 }..=RunId { job, attempt: u32::MAX }
     }
 }
 
@@ -158,11 +163,10 @@ impl Plan {
         (2 * self.record_bytes()).max(self.logged_state_bytes() / 4).saturating_mul(self.tiles_max())
     }
 
-    /// Memory that a shard holds for as long as a node runs it. Its records and states are not in this, since they
-    /// can be spilled. The frontier round's borders and sums are, and with peers its entry, until the round is saved.
+    /// Memory that a shard holds for as long as a node runs it. Its states are not in this, since they can be spilled.
+    /// The frontier round's borders and sums are, and with peers its records, until the round is saved.
     pub fn shard_memory(&self) -> u64 {
-        let unsaved = self.record_bytes() + self.logged_state_bytes() / u64::from(STAGGER);
-        let tile = TILE_OVERHEAD_BYTES + if self.alone { 0 } else { unsaved };
+        let tile = TILE_OVERHEAD_BYTES + if self.alone { 0 } else { self.record_bytes() };
         let shard = SHARD_OVERHEAD_BYTES + self.outline.needs.sums_bytes;
         tile.saturating_mul(self.tiles_max()).saturating_add(shard).saturating_add(self.seam_bytes().saturating_mul(2))
     }
@@ -187,9 +191,11 @@ impl Plan {
         self.outline.needs.workspace_bytes.saturating_add(self.tile_bytes().saturating_mul(self.tiles_max()))
     }
 
-    /// Memory that a node needs once, to write, fold and send whole shards, and for the ledger.
+    /// Memory that a node needs once: for the ledger, to write and fold whole shards, and with peers to send two and
+    /// receive two.
     pub fn node_memory(&self) -> u64 {
-        let shards = (self.record_bytes() + self.logged_state_bytes()).saturating_mul(2 * self.tiles_max());
+        let at_once = if self.alone { 2 } else { 6 };
+        let shards = (self.record_bytes() + self.logged_state_bytes()).saturating_mul(at_once * self.tiles_max());
         shards.saturating_add(self.ledger_bytes())
     }
 

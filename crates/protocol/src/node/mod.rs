@@ -164,7 +164,7 @@ impl Node {
 
     /// Whether, after [`Input::Leave`], the node runs and holds nothing. With nobody to hand over to, it never does.
     pub fn has_left(&self) -> bool {
-        let is_empty = self.worker.is_idle() && self.holder.shards().next().is_none() && self.blobs.is_empty();
+        let is_empty = self.worker.is_idle() && self.holder.is_empty() && self.blobs.is_empty();
         let has_abdicated = self.leader.as_ref().is_none_or(|leader| leader.heir(&self.cx).is_none());
         self.leaving && self.follower.is_current && is_empty && has_abdicated
     }
@@ -217,6 +217,7 @@ impl Node {
         for snapshot in std::mem::take(&mut self.salvaged) {
             self.remember(&snapshot);
         }
+        self.holder.start(&self.world, &mut self.storage);
         // What was removed may have been found again, and of a forgotten job no news will come.
         for job in self.world.mirror.ledgers.keys().copied().collect::<Vec<_>>() {
             self.reconcile(job);
@@ -268,8 +269,8 @@ impl Node {
         let stranded = self.stranded();
         let cx = &mut self.cx;
         let situation = Situation { leader: self.follower.leader(), stranded, is_alone: cx.config.is_alone() };
-        self.front.flush(cx, &self.world, &situation);
-        self.fetcher.flush(cx, &self.world);
+        self.front.flush(cx, &self.world, &situation, &mut self.fetcher);
+        self.fetcher.flush(cx, &self.world, &situation);
         self.blobs.flush(cx, &self.world);
         if cx.local.is_empty() {
             self.storage.flush(cx);
@@ -379,6 +380,7 @@ impl Node {
 
     fn report_due(&self) -> Option<Duration> {
         let has_news = !self.holder.changed.is_empty()
+            || !self.holder.results.changed.is_empty()
             || !self.world.mirror.changed.is_empty()
             || self.programs.changed
             || (self.worker.changed && !self.cx.config.is_alone())

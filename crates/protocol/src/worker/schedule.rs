@@ -6,9 +6,9 @@ use bytes::Bytes;
 use seamline_model::{Program, Round};
 
 use super::run::Run;
-use super::runner::Wish;
+use super::runner::{Runner, Wish};
 use super::spilling::Move;
-use super::task::{Task, Work};
+use super::task::{Suspect, Task, Work};
 use super::{Out, Owner, Worker};
 use crate::context::Context;
 use crate::plan::{Plan, ShardId, job_memory};
@@ -51,6 +51,10 @@ impl Worker {
         if self.bytes() > budget.room && self.spill(cx, budget.lanes) {
             return;
         }
+        let share = budget.room.saturating_sub(self.bytes()) / self.runs.len().max(1) as u64;
+        for run in self.runs.values_mut() {
+            run.load_logs(cx, world, share);
+        }
         let place = |(&job, run): (&JobId, &Run)| (self.turns.place(run.contender(cx.config.profile.threads)), job);
         let mut jobs: Vec<_> = self.runs.iter().map(place).collect();
         jobs.sort_unstable();
@@ -81,7 +85,7 @@ impl Worker {
         let run = self.runs.get_mut(&job)?;
         let standing = world.view.standing(run.id)?;
         let program = programs.get(cx, job, &run.header).filter(|_| standing.is_running())?;
-        let recalled = |shard| self.moving.values().any(|&moving| moving == (run.id.shard(shard), Move::Recall));
+        let recalled = |shard| self.moving.values().any(|moving| *moving == (run.id.shard(shard), Move::Recall));
         let &(round, wish, shard) = run
             .wishes
             .iter()
@@ -114,7 +118,10 @@ impl Worker {
         let id = cx.new_id();
         let is_replay = matches!(&work, Work::Restore { log, .. } if !log.is_empty());
         self.tasks.insert(id, Out { of, owner, started: cx.now, is_replay });
-        cx.outputs.push_back(Output::Run(Task { id, program, work }));
+        let is_suspect = |run: &&Run| run.id == of.run && run.runner(of.shard).is_some_and(Runner::is_suspect);
+        let suspect = self.runs.get(&of.run.job).filter(is_suspect);
+        let suspect = suspect.map(|run| Suspect { job: of.run.job, spec: run.header.submission.spec.clone() });
+        cx.outputs.push_back(Output::Run(Task { id, program, work, suspect }));
     }
 }
 

@@ -17,8 +17,8 @@ mod tree;
 
 use seamline_model::{LABELS_MAX, Label};
 
-use crate::simd::{LANES, Lanes, Portable, Simd, Vector, Word, least};
-use rows::Rows;
+use crate::simd::{LANES, Lanes, Simd, Vector, Word, least};
+pub(crate) use rows::{Contenders, Rows, RowsRef};
 use tree::Tree;
 
 /// The most vectors that one pixel's labels fill.
@@ -49,8 +49,9 @@ pub(crate) struct Penalty<W> {
 }
 
 struct Table<W> {
-    /// For each [`Way`], rows by the sender's label.
-    rows: [Rows<W>; 2],
+    /// For each [`Way`], rows by the sender's label. A symmetric table has them only once.
+    rows: Vec<Rows<W>>,
+    has_zero_diagonal: bool,
     tree: Option<Tree>,
 }
 
@@ -68,16 +69,35 @@ impl<W: Word> Penalty<W> {
         if (0..labels).all(|x| (0..labels).all(|y| at(x, y) == if x == y { 0 } else { largest })) || largest == 0 {
             return Penalty { floor, step: largest, largest: W::of(1), table: None };
         }
-        let rows = Rows::both_ways::<Portable>(labels, W::of(largest), |x, y| W::of(at(x, y)));
-        let tree = Tree::recognise(labels, largest, at);
-        Penalty { floor, step: 1, largest: W::of(largest), table: Some(Table { rows, tree }) }
+        let is_symmetric = (0..labels).all(|x| (0..x).all(|y| at(x, y) == at(y, x)));
+        let ways = if is_symmetric { &[Way::Forward][..] } else { &[Way::Forward, Way::Backward] };
+        let table = Table {
+            rows: ways.iter().map(|&way| Rows::new(way, labels, W::of(largest), |x, y| W::of(at(x, y)))).collect(),
+            has_zero_diagonal: (0..labels).all(|x| at(x, x) == 0),
+            tree: Tree::recognise(labels, largest, at),
+        };
+        Penalty { floor, step: 1, largest: W::of(largest), table: Some(table) }
     }
 
-    /// A penalty in the same units with another square table, none of whose entries is above the largest.
+    /// The same penalty between groups of labels, with rows that `merge` makes of its own. `None` for Potts.
     #[inline(always)]
-    pub fn with_table<S: Simd>(&self, table: &[W], labels: usize) -> Self {
-        let rows = Rows::both_ways::<S>(labels, self.largest, |x, y| table[x * labels + y]);
-        Penalty { table: Some(Table { rows, tree: None }), ..*self }
+    pub fn merged(&self, merge: impl Fn(&Rows<W>) -> Rows<W>) -> Option<Self> {
+        let (table, mut rows) = (self.table.as_ref()?, Vec::new());
+        for own in &table.rows {
+            rows.push(merge(own));
+        }
+        Some(Penalty { table: Some(Table { rows, tree: None, ..*table }), ..*self })
+    }
+
+    /// The table by the sender's label. `None` for Potts.
+    #[inline(always)]
+    pub fn rows(&self, way: Way) -> Option<&Rows<W>> {
+        self.table.as_ref().map(|table| &table.rows[(way as usize).min(table.rows.len() - 1)])
+    }
+
+    /// Whether equal labels pay nothing. The least value of a message is then 0 already.
+    pub fn has_zero_diagonal(&self) -> bool {
+        self.table.as_ref().is_none_or(|table| table.has_zero_diagonal)
     }
 
     pub fn is_potts(&self) -> bool {
@@ -102,7 +122,7 @@ impl<W: Word> Penalty<W> {
     /// The penalties of a table between a sender's label and each of the receiver's.
     #[inline(always)]
     pub fn row(&self, way: Way, sender: Label) -> Option<&[Lanes<W>]> {
-        self.table.as_ref().map(|table| table.rows[way as usize].row(sender as usize))
+        self.rows(way).map(|rows| rows.row(sender as usize))
     }
 
     /// Writes what an edge charges a sender's label against each of the receiver's.
@@ -120,14 +140,17 @@ impl<W: Word> Penalty<W> {
     /// value of 0.
     #[inline(always)]
     pub fn send<S: Simd>(&self, way: Way, strength: W, outgoing: &mut [Lanes<W>]) -> W {
-        let Some(table) = &self.table else { return W::ZERO };
-        let rows = &table.rows[way as usize];
+        let (Some(table), Some(rows)) = (&self.table, self.rows(way)) else { return W::ZERO };
         if S::PLAIN {
             rows.send_plain(strength, outgoing);
-        } else if !rows.send::<S>(strength, outgoing, table.tree.as_ref().map(|_| ROWS_BEFORE_TREE))
-            && let Some(tree) = &table.tree
-        {
-            tree.send(strength, self.cap(strength), outgoing);
+        } else {
+            let rows = rows.sized(outgoing.len());
+            match &table.tree {
+                Some(tree) if rows.contenders::<S>(strength, outgoing).count() > ROWS_BEFORE_TREE => {
+                    tree.send(strength, self.cap(strength), outgoing)
+                }
+                _ => rows.send::<S>(strength, outgoing),
+            }
         }
         level::<S, W>(outgoing, W::MAX)
     }

@@ -12,7 +12,7 @@ use std::fmt;
 use std::ops::{Add, Mul, Sub};
 
 pub(crate) use portable::Portable;
-pub(crate) use prefetch::Prefetch;
+pub(crate) use prefetch::{Prefetch, prefetch};
 pub(crate) use seamline_model::{Isa, Level};
 
 /// The lanes of one vector.
@@ -119,12 +119,24 @@ pub(crate) trait Vector<W: Copy>: Copy {
     fn least(self) -> W;
     /// Bit `i` says whether lane `i` equals that of `other`.
     fn equal(self, other: Self) -> u16;
-
-    /// A function that gives lane `i` the word `sources[i]` of some vectors. It pays if it is called many times.
+    /// Bit `i` says whether lane `i` is less than that of `other`.
     #[inline(always)]
-    fn gatherer(sources: &Lanes<u8>) -> impl Fn(&[Lanes<W>]) -> Lanes<W> {
+    fn below(self, other: Self) -> u16 {
+        !self.min(other).equal(other)
+    }
+    /// The same with another word in the last lane.
+    #[inline(always)]
+    fn with_last(self, word: W) -> Self {
+        let mut lanes = self.lanes();
+        lanes[LANES - 1] = word;
+        Self::load(&lanes)
+    }
+
+    /// A function that gives lane `i` the word `sources[i]` of so many vectors. It pays if it is called many times.
+    #[inline(always)]
+    fn gatherer(sources: &Lanes<u8>, _vectors: usize) -> impl Fn(&[Lanes<W>]) -> Self {
         #[inline(always)]
-        |vectors| std::array::from_fn(|i| vectors.as_flattened()[usize::from(sources[i])])
+        |vectors| Self::load(&std::array::from_fn(|i| vectors.as_flattened()[usize::from(sources[i])]))
     }
 }
 
@@ -224,12 +236,16 @@ mod tests {
 
     use super::*;
 
-    fn everything<S: Simd, W: Word>(a: Lanes<W>, b: Lanes<W>, c: Lanes<u16>) -> (Vec<Lanes<W>>, W, u16) {
+    fn everything<S: Simd, W: Word>(a: Lanes<W>, b: Lanes<W>, c: Lanes<u16>) -> (Vec<Lanes<W>>, W, [u16; 2]) {
         let (x, y) = (W::In::<S>::load(&a), W::In::<S>::load(&b));
-        let vectors =
-            [x.add(y), x.sub(y), x.mul(y), x.min(y), x.or(y), x.xor(y), x.mean(y), x.halved(5), Vector::widen(&c)];
-        let gathered = W::In::<S>::gatherer(&c.map(|word| word as u8 % 48))(&[a, b, x.half().lanes()]);
-        (vectors.map(Vector::lanes).into_iter().chain([gathered]).collect(), x.least(), x.min(y).equal(x))
+        let mut vectors = vec![x.add(y), x.sub(y), x.mul(y), x.min(y), x.or(y), x.xor(y), x.mean(y), x.halved(5)];
+        vectors.extend([Vector::widen(&c), x.with_last(b[0])]);
+        let sources = [a, b, x.half().lanes(), y.half().lanes(), x.add(y).lanes()];
+        for count in 1..=sources.len() {
+            let places = c.map(|word| word as u8 % (count * LANES) as u8);
+            vectors.push(W::In::<S>::gatherer(&places, count)(&sources[..count]));
+        }
+        (vectors.into_iter().map(Vector::lanes).collect(), x.least(), [x.min(y).equal(x), x.min(y).below(x)])
     }
 
     proptest! {

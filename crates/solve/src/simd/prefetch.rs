@@ -34,6 +34,14 @@ impl Prefetch {
     }
 }
 
+/// Asks for a small array at once.
+#[inline(always)]
+pub(crate) fn prefetch<T>(array: &[T]) {
+    for offset in (0..size_of_val(array)).step_by(LINE_BYTES) {
+        hint(array.as_ptr().cast::<u8>().wrapping_add(offset));
+    }
+}
+
 #[inline(always)]
 fn hint(_place: *const u8) {
     // SAFETY: every x86-64 has this instruction, and it accepts any address.

@@ -33,7 +33,7 @@ impl<R, F: FnOnce() -> R> Kernel<R> for F {}
 pub(crate) struct Avx2;
 
 impl Simd for Avx2 {
-    type Narrow = Narrow;
+    type Narrow = Narrow<false>;
     type Wide = WidePair;
 
     #[inline(always)]
@@ -46,7 +46,7 @@ impl Simd for Avx2 {
 pub(crate) struct Avx512;
 
 impl Simd for Avx512 {
-    type Narrow = Narrow;
+    type Narrow = Narrow<true>;
     type Wide = Wide;
 
     #[inline(always)]
@@ -67,10 +67,11 @@ macro_rules! intrinsic {
     )*};
 }
 
+/// AVX-512 has the same registers for these, and better masks and shuffles.
 #[derive(Clone, Copy)]
-pub(crate) struct Narrow(__m256i);
+pub(crate) struct Narrow<const IS_AVX512: bool>(__m256i);
 
-impl Vector<u16> for Narrow {
+impl<const IS_AVX512: bool> Vector<u16> for Narrow<IS_AVX512> {
     intrinsic! {
         fn load(lanes: &Lanes<u16>) -> Self { Self(_mm256_loadu_si256(lanes.as_ptr().cast())) }
         fn widen(lanes: &Lanes<u16>) -> Self { Self(_mm256_loadu_si256(lanes.as_ptr().cast())) }
@@ -90,37 +91,67 @@ impl Vector<u16> for Narrow {
             _mm_cvtsi128_si32(_mm_minpos_epu16(eight)) as u16
         }
         fn equal(self, other: Self) -> u16 {
+            if IS_AVX512 {
+                return _mm256_cmpeq_epi16_mask(self.0, other.0);
+            }
             let same = _mm256_cmpeq_epi16(self.0, other.0);
             _mm_movemask_epi8(_mm_packs_epi16(_mm256_castsi256_si128(same), _mm256_extracti128_si256::<1>(same))) as u16
         }
+        fn with_last(self, word: u16) -> Self {
+            let last = _mm256_set_epi64x(-1 << 48, 0, 0, 0);
+            Self(_mm256_blendv_epi8(self.0, Self::splat(word).0, last))
+        }
     }
 
-    /// A shuffle picks bytes from eight words, so there is one for each eight that a source lies in.
+    /// AVX2 picks bytes from eight words at a time, so it needs a shuffle for each eight that a source lies in.
+    /// AVX-512 picks from a whole vector, into the lanes whose source lies there.
     #[inline(always)]
-    fn gatherer(sources: &Lanes<u8>) -> impl Fn(&[Lanes<u16>]) -> Lanes<u16> {
-        let (mut shuffles, mut count) = ([(0, Self::splat(0)); LANES], 0);
+    fn gatherer(sources: &Lanes<u8>, vectors: usize) -> impl Fn(&[Lanes<u16>]) -> Self {
         let places = Self::load(&sources.map(u16::from));
-        for eight in ones(sources.iter().fold(0u32, |eights, source| eights | 1 << (source / 8))) {
-            // The two bytes of each place among these eight. Any other place gets bytes that give 0.
-            let place = places.sub(Self::splat(8 * eight as u16)).min(Self::splat(8));
-            let bytes = place.mul(Self::splat(0x0202)).add(Self::splat(0x7170));
-            (shuffles[count], count) = ((eight, bytes), count + 1);
+        let (mut shuffles, mut count, mut masks) = ([(0, Self::splat(0)); LANES], 0, [0; LANES]);
+        if IS_AVX512 {
+            for (vector, mask) in (0..).zip(&mut masks[..vectors]) {
+                *mask = places.halved(LANES.ilog2()).equal(Self::splat(vector));
+            }
+        } else {
+            let in_use = || sources.iter().fold(0u32, |eights, source| eights | 1 << (source / 8));
+            for eight in ones(if vectors == 1 { 0b11 } else { in_use() }) {
+                // The two bytes of each place among these eight. Any other place gets bytes that give 0.
+                let place = places.sub(Self::splat(8 * eight as u16)).min(Self::splat(8));
+                let bytes = place.mul(Self::splat(0x0202)).add(Self::splat(0x7170));
+                (shuffles[count], count) = ((eight, bytes), count + 1);
+            }
         }
         #[inline(always)]
         move |vectors| {
+            if IS_AVX512 {
+                let mut all = places.permute(&vectors[0]);
+                for (lanes, &mask) in vectors.iter().zip(&masks).skip(1) {
+                    all = all.blend(places.permute(lanes), mask);
+                }
+                return all;
+            }
             let (eights, mut all) = (vectors.as_flattened().as_chunks().0, Self::splat(0));
             for &(eight, bytes) in &shuffles[..count] {
                 all = all.or(bytes.shuffle(&eights[eight]));
             }
-            all.lanes()
+            all
         }
     }
 }
 
-impl Narrow {
+impl<const IS_AVX512: bool> Narrow<IS_AVX512> {
     intrinsic! {
         fn shuffle(self, eight: &[u16; 8]) -> Self {
             Self(_mm256_shuffle_epi8(_mm256_broadcastsi128_si256(_mm_loadu_si128(eight.as_ptr().cast())), self.0))
+        }
+        fn permute(self, lanes: &Lanes<u16>) -> Self {
+            assert!(IS_AVX512);
+            Self(_mm256_permutexvar_epi16(self.0, Self::load(lanes).0))
+        }
+        fn blend(self, other: Self, mask: u16) -> Self {
+            assert!(IS_AVX512);
+            Self(_mm256_mask_blend_epi16(mask, self.0, other.0))
         }
     }
 }

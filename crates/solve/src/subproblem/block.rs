@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::palette::Palette;
 use crate::penalty::{Penalty, Way};
-use crate::simd::{LANES, Lanes, Prefetch, Word};
+use crate::simd::{LANES, Lanes, Prefetch, Word, prefetch};
 
 /// The edges of a block that run one way, laid out as in a [`Patch`](seamline_model::Patch).
 pub(crate) struct Edges<W> {
@@ -138,10 +138,17 @@ impl<W: Word> Block<W> {
         [self.height, self.width, self.vectors()]
     }
 
-    /// Brings its costs and messages into the cache, a pixel at a time.
+    /// Asks for its small arrays, and returns what brings its costs and messages into the cache, a pixel at a time.
     #[inline(always)]
-    pub fn prefetch(&self) -> Prefetch {
-        Prefetch::new(&self.costs, [&self.edges[0].messages, &self.edges[1].messages])
+    pub fn prefetch(&self, way: Way) -> Prefetch {
+        let [across, down] = &self.edges;
+        prefetch(&across.strengths);
+        prefetch(&down.strengths);
+        prefetch(self.palette.singles());
+        if let Some(rows) = self.table.as_ref().and_then(|table| table.rows(way)) {
+            rows.prefetch();
+        }
+        Prefetch::new(&self.costs, [&across.messages, &down.messages])
     }
 
     /// Whether every pixel has two edges ahead whose strength is above 0.

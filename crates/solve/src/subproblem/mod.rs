@@ -12,12 +12,13 @@
 //! |---|---|
 //! | `load`, `screening` | From the model's scores to blocks, each with the labels that matter in it |
 //! | `block`, `palette` | What a block holds, and how its lanes stand for all the labels |
-//! | `sweep`, `pass` | TRW-S over the blocks that are awake, and inside one |
+//! | `sweep`, `pass`, `crossing` | TRW-S over the blocks that are awake, inside one, and between two |
 //! | `rounding`, `local_gap` | A labeling from the messages, and where its gap lies |
 //! | `flow`, `levels`, `signed` | A maximum flow in place of many sweeps: under Potts, and under a table |
 //! | `keep` | What is left of it between rounds |
 
 mod block;
+mod crossing;
 mod flow;
 mod keep;
 mod levels;

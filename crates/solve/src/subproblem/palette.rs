@@ -6,9 +6,8 @@
 
 use seamline_model::{LABELS_MAX, Label};
 
-use crate::penalty::{Penalty, VECTORS_MAX, Way};
+use crate::penalty::{Penalty, Rows, VECTORS_MAX};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word};
-use crate::units::Units;
 
 /// Lanes `0..singles.len()` are single labels, in ascending order. The last lane is the rest, unless all are single.
 #[derive(Clone, Debug)]
@@ -81,20 +80,44 @@ impl Palette {
     /// The table between these lanes, if that differs from the model's own penalty.
     #[inline(always)]
     pub fn merge<S: Simd, W: Word>(&self, penalty: &Penalty<W>, labels: usize) -> Option<Penalty<W>> {
-        if self.is_whole() || penalty.is_potts() {
+        if self.is_whole() {
             return None;
         }
+        penalty.merged(
+            #[inline(always)]
+            |rows| self.merge_rows::<S, W>(rows, labels, penalty.largest),
+        )
+    }
+
+    /// A label's lead over a group of receivers is at most its largest over one of them, so the model's leads still
+    /// serve. Those of any member serve for the rest lane, which pays no more than that member.
+    #[inline(always)]
+    fn merge_rows<S: Simd, W: Word>(&self, rows: &Rows<W>, labels: usize, largest: W) -> Rows<W> {
         let (n, all) = (self.vectors(), labels.div_ceil(LANES));
-        let mut rows = vec![[W::MAX; LANES]; n * LANES * all];
-        for label in (0..labels).map(|label| label as Label) {
-            for (least, row) in rows[self.lane(label) * all..].iter_mut().zip(penalty.row(Way::Forward, label)?) {
+        let (mut rest, mut member) = (vec![[W::MAX; LANES]; all], 0);
+        for label in (0..labels).filter(|&label| self.own_lane(label as Label).is_none()) {
+            for (least, row) in rest.iter_mut().zip(rows.row(label)) {
                 *least = W::In::<S>::load(least).min(Vector::load(row)).lanes();
             }
+            member = label;
         }
-        let mut table = vec![[W::ZERO; LANES]; n * LANES * n];
-        let rows = rows.chunks_exact(all).enumerate().map(|(lane, row)| (row, W::ZERO, lane));
-        Translation::from_labels(labels, self).apply_all::<S>(rows, &mut table);
-        Some(penalty.with_table::<S>(table.as_flattened(), n * LANES))
+        let singles = self.singles.iter().map(|&label| usize::from(label));
+        let translation = Translation::from_labels(labels, self);
+
+        let mut penalties = vec![[W::ZERO; LANES]; n * LANES * n];
+        let own_rows = singles.clone().map(|label| rows.row(label)).chain([&rest[..]]);
+        translation.apply_all::<S>(own_rows.enumerate().map(|(lane, row)| (row, W::ZERO, lane)), &mut penalties);
+
+        let mut leads = vec![[W::ZERO; LANES]; n * LANES * n];
+        let own_leads = singles.clone().chain([member]).map(|label| &rows.leads[label * all..][..all]);
+        translation.apply_all::<S>(own_leads.enumerate().map(|(lane, row)| (row, W::ZERO, lane)), &mut leads);
+        leads.chunks_exact_mut(n).for_each(|row| row[n - 1][LANES - 1] = W::ZERO);
+
+        let mut diagonal = vec![[largest; LANES]; n];
+        for (word, label) in diagonal.as_flattened_mut().iter_mut().zip(singles) {
+            *word = rows.diagonal.as_flattened()[label];
+        }
+        Rows { penalties, leads, diagonal, rest, dense_rows: None }
     }
 }
 
@@ -175,12 +198,14 @@ impl<W: Word> Translation<W> {
         // Most palettes are of the smallest size, and get a copy of the loops in which that is known.
         match self.vectors {
             [1, 1] => self.apply_sized::<S>(places, new, [1, 1]),
+            [m, 1] => self.apply_sized::<S>(places, new, [m, 1]),
             vectors => self.apply_sized::<S>(places, new, vectors),
         }
     }
 
+    /// The same from `m` vectors to `n`, for a caller that knows them as constants.
     #[inline(always)]
-    fn apply_sized<'a, S: Simd>(
+    pub fn apply_sized<'a, S: Simd>(
         &self,
         places: impl Iterator<Item = (&'a [Lanes<W>], W, usize)> + Clone,
         new: &mut [Lanes<W>],
@@ -193,13 +218,11 @@ impl<W: Word> Translation<W> {
             return;
         }
         for (i, sources) in self.sources[..n].iter().enumerate() {
-            let gather = W::In::<S>::gatherer(sources);
+            let gather = W::In::<S>::gatherer(sources, m);
             for (old, _, place) in places.clone() {
-                let (old, lanes) = (&old[..m], &mut new[place * n + i]);
-                *lanes = gather(old);
-                if i + 1 == n {
-                    lanes[LANES - 1] = self.rest::<S>(old);
-                }
+                let singles = gather(&old[..m]);
+                let lanes = if i + 1 == n { singles.with_last(self.rest::<S>(&old[..m])) } else { singles };
+                new[place * n + i] = lanes.lanes();
             }
         }
     }
@@ -211,99 +234,5 @@ impl<W: Word> Translation<W> {
             least = least.min(W::In::<S>::load(lanes).or(Vector::load(mask)));
         }
         least.least()
-    }
-}
-
-/// Sends outgoing messages over the edges between two blocks.
-pub(crate) struct Crossing<'a, W> {
-    units: &'a Units<W>,
-    sender: &'a Palette,
-    /// A Potts edge passes its message on unchanged. Under a table, neither block's own has the other's lanes, so the
-    /// message goes by way of all labels, and this is from those.
-    pub translation: Translation<W>,
-}
-
-impl<'a, W: Word> Crossing<'a, W> {
-    #[inline(always)]
-    pub fn new(sender: &'a Palette, receiver: &'a Palette, units: &'a Units<W>) -> Self {
-        let translation = match units.penalty.is_potts() {
-            true => Translation::new(sender, receiver),
-            false => Translation::from_labels(units.labels, receiver),
-        };
-        Crossing { units, sender, translation }
-    }
-
-    /// As [`Penalty::send`], from the sender's lanes to the receiver's.
-    #[inline(always)]
-    pub fn send<S: Simd>(&self, way: Way, strength: W, outgoing: &[Lanes<W>], message: &mut [Lanes<W>]) -> W {
-        let Units { penalty, labels, .. } = self.units;
-        if penalty.is_potts() {
-            self.translation.apply::<S>(outgoing, strength, message);
-            return W::ZERO;
-        }
-        let all = &mut [[W::ZERO; LANES]; VECTORS_MAX][..self.units.vectors()];
-        self.sender.expand(outgoing, *labels, penalty.cap(strength), all);
-        let constant = penalty.send::<S>(way, strength, all);
-        self.translation.apply::<S>(all, W::ZERO, message);
-        constant
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-    use proptest::sample::subsequence;
-    use seamline_model::{DenseGrid, Isa, Shape};
-
-    use super::*;
-    use crate::penalty::level;
-    use crate::simd::{Portable, vectorised};
-
-    const LABELS: usize = 100;
-    const STRENGTH: u16 = 7;
-
-    fn any_palette() -> impl Strategy<Value = Palette> {
-        let singles = |count| subsequence((0..LABELS as Label).collect::<Vec<_>>(), count);
-        prop_oneof![singles(15), singles(47), singles(LABELS)].prop_map(|singles| Palette::new(singles, LABELS))
-    }
-
-    /// The definition: each lane gets the least over every pair of labels that it and a sender's lane stand for.
-    fn by_pairs(penalty: &Penalty<u16>, [sender, receiver]: [&Palette; 2], outgoing: &[Lanes<u16>]) -> Vec<i64> {
-        let mut message = vec![i64::MAX; receiver.lane_of[..LABELS].iter().max().map_or(0, |&last| last as usize + 1)];
-        for (x, y) in (0..LABELS as Label).flat_map(|x| (0..LABELS as Label).map(move |y| (x, y))) {
-            let through = outgoing.as_flattened()[sender.lane(x)].wide() + penalty.charge(STRENGTH, x, y);
-            message[receiver.lane(y)] = through.min(message[receiver.lane(y)]);
-        }
-        message
-    }
-
-    proptest! {
-        #[test]
-        fn messages_between_lanes_are_the_least_over_their_labels(
-            (sender, receiver) in (any_palette(), any_palette()),
-            penalty in proptest::option::of(vec(0..30u32, LABELS * LABELS)),
-            costs in vec(0..300u16, LABELS),
-        ) {
-            let shape = Shape { height: 1, width: 1, labels: LABELS };
-            let grid = DenseGrid { shape, scores: vec![0; LABELS], right: vec![], down: vec![], penalty };
-            let units = Units::<u16>::new(&grid, Isa::best());
-            let mut outgoing = vec![[u16::MAX; LANES]; sender.vectors()];
-            outgoing.as_flattened_mut().iter_mut().zip(costs).for_each(|(word, cost)| *word = cost);
-            level::<Portable, u16>(&mut outgoing, units.penalty.cap(STRENGTH));
-            let is_right = |receiver, message: &[Lanes<u16>], constant: u16| {
-                let expected = by_pairs(&units.penalty, [&sender, receiver], &outgoing);
-                expected.iter().zip(message.as_flattened()).all(|(&expected, &word)| expected == (word + constant).wide())
-            };
-
-            let mut across = vec![[0; LANES]; receiver.vectors()];
-            let crossing = Crossing::new(&sender, &receiver, &units);
-            let constant = vectorised!(units.isa, S => crossing.send::<S>(Way::Forward, STRENGTH, &outgoing, &mut across));
-            prop_assert!(is_right(&receiver, &across, constant));
-
-            let (mut inside, table) = (outgoing.clone(), sender.merge::<Portable, u16>(&units.penalty, LABELS));
-            let constant = table.as_ref().unwrap_or(&units.penalty).send::<Portable>(Way::Forward, STRENGTH, &mut inside);
-            prop_assert!(is_right(&sender, &inside, constant));
-        }
     }
 }

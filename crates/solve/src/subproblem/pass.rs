@@ -18,9 +18,12 @@ use seamline_model::Side;
 
 use super::EDGE;
 use super::block::{Block, axis};
-use crate::penalty::{VECTORS_MAX, Way};
+use crate::penalty::{Penalty, RowsRef, VECTORS_MAX, Way};
 use crate::simd::{Lanes, Prefetch, Simd, Vector, Word};
 use crate::units::Units;
+
+/// Up to this many vectors, no message has so many contenders that a tree's would be quicker.
+const SIMPLE_VECTORS_MAX: usize = 5;
 
 /// How a pixel shares its belief between the two edges ahead.
 #[derive(Clone, Copy, PartialEq)]
@@ -51,7 +54,7 @@ pub(super) fn ahead(way: Way) -> [Side; 2] {
     }
 }
 
-/// Returns the sum of the constants taken off. Meanwhile `next` is brought into the cache.
+/// A backward pass returns the sum of the constants taken off. Meanwhile `next` is brought into the cache.
 #[inline(always)]
 pub(super) fn pass<S: Simd, W: Word, const IS_FORWARD: bool>(
     block: &mut Block<W>,
@@ -85,9 +88,13 @@ pub(super) fn pass<S: Simd, W: Word, const IS_FORWARD: bool>(
         [EDGE, EDGE, 1], true, _ => ([EDGE, EDGE, 1], false);
         [EDGE, EDGE, 2], true, _ => ([EDGE, EDGE, 2], false);
         [EDGE, EDGE, n], true, _ => ([EDGE, EDGE, n], false);
-        [height, width, 1], false, _ => ([height, width, 1], false);
-        [height, width, 2], false, _ => ([height, width, 2], false);
-        [height, width, 3], false, _ => ([height, width, 3], false);
+        [EDGE, EDGE, 1], false, true => ([EDGE, EDGE, 1], true);
+        [EDGE, EDGE, 2], false, true => ([EDGE, EDGE, 2], true);
+        [EDGE, EDGE, 1], false, _ => ([EDGE, EDGE, 1], false);
+        [EDGE, EDGE, 2], false, _ => ([EDGE, EDGE, 2], false);
+        [EDGE, EDGE, 3], false, _ => ([EDGE, EDGE, 3], false);
+        [EDGE, EDGE, 4], false, _ => ([EDGE, EDGE, 4], false);
+        [EDGE, EDGE, 5], false, _ => ([EDGE, EDGE, 5], false);
         _, true, _ => (shape, false);
         _, false, _ => (shape, false);
     }
@@ -135,6 +142,8 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
     let (down_strengths, down) = (&down.strengths[..edges[1]], &mut down.messages[..edges[1] * n]);
     let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.shift))];
     let largest = if IS_POTTS { W::of(1) } else { units.penalty.largest };
+    let is_simple = !IS_POTTS && penalty.has_zero_diagonal() && n <= SIMPLE_VECTORS_MAX;
+    let rows = penalty.rows(way).filter(|_| is_simple).map(|rows| rows.sized(n));
     let (mut constants, shares) = (0, &mut [scale; VECTORS_MAX][..n]);
     by_diagonals(
         height,
@@ -167,14 +176,28 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
                 split => send_ahead::<S, W>(costs, scale, behind, shares, [first, second], caps, split),
             };
             if !IS_POTTS && is_inner[0] {
-                constants += penalty.send::<S>(way, strengths[0], first).wide();
+                constants += send::<S, W>(penalty, rows, way, strengths[0], first);
             }
             if !IS_POTTS && is_inner[1] {
-                constants += penalty.send::<S>(way, strengths[1], second).wide();
+                constants += send::<S, W>(penalty, rows, way, strengths[1], second);
             }
         },
     );
-    constants
+    if way == Way::Forward { 0 } else { constants }
+}
+
+/// As [`Penalty::send`]. `rows` are given if they alone make the message, with no constant to take off.
+#[inline(always)]
+fn send<S: Simd, W: Word>(
+    penalty: &Penalty<W>,
+    rows: Option<RowsRef<'_, W>>,
+    way: Way,
+    strength: W,
+    outgoing: &mut [Lanes<W>],
+) -> i64 {
+    let Some(rows) = rows else { return penalty.send::<S>(way, strength, outgoing).wide() };
+    rows.send::<S>(strength, outgoing);
+    0
 }
 
 /// Replaces the two messages ahead of a pixel by its outgoing messages. On the way, one that may be below 0 lies half a

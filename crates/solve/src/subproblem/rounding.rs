@@ -27,7 +27,7 @@ impl<W: Word> Subproblem<'_, W> {
         // Any Potts row is a window on this.
         let unlike: [W; 2 * LABELS_MAX] = from_fn(|i| W::of((i != LABELS_MAX).into()));
         vectorised!(units.isa, S => for (index, next) in self.tour(way) {
-            let block = &self.blocks[index];
+            let (block, next) = (&self.blocks[index], self.blocks[next].prefetch(way));
             let rounding = Rounding { block, units, unlike: &unlike, stride };
             regrets[index] = match way {
                 Way::Forward => rounding.choose::<S>(labels, next, Way::Forward),

@@ -8,10 +8,10 @@ use seamline_model::Side;
 
 use super::Subproblem;
 use super::block::{Block, axis, way_out};
-use super::palette::Crossing;
+use super::crossing::Crossing;
 use super::pass::{ahead, pass};
-use crate::penalty::{Penalty, VECTORS_MAX, Way, level};
-use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, vectorised};
+use crate::penalty::{Penalty, Way, level};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word, vectorised};
 use crate::units::Units;
 
 /// What the seams to the right and below do with the belief that a forward pass drains towards them.
@@ -35,10 +35,13 @@ impl<W: Word> Subproblem<'_, W> {
     pub fn pass_forward(&mut self, seams: Seams) {
         let (units, mut held) = (self.units, [Vec::new(), Vec::new()]);
         vectorised!(units.isa, S => for (index, next) in self.tour(Way::Forward) {
+            let next = self.blocks[next].prefetch(Way::Forward);
             self.blocks[index].restore_multipliers();
             for side in ahead(Way::Backward) {
-                if let Some([block, other]) = self.pair(index, side).filter(|[_, other]| !other.is_awake) {
-                    block.take_debt::<S>(side, other, units);
+                match self.pair(index, side) {
+                    Some([block, other]) if other.is_awake => _ = block.receive::<S>(side, other, units),
+                    Some([block, other]) => block.take_debt::<S>(side, other, units),
+                    None => {}
                 }
             }
             for (side, held) in ahead(Way::Forward).into_iter().zip(&mut held) {
@@ -50,7 +53,7 @@ impl<W: Word> Subproblem<'_, W> {
             let mut caps = 0;
             for (side, held) in ahead(Way::Forward).into_iter().zip(&held) {
                 match self.pair(index, side) {
-                    Some([block, other]) if other.is_awake => _ = block.send::<S>(side, other, units),
+                    Some([_, other]) if other.is_awake => {}
                     Some([block, _]) => block.write_side(side, held),
                     None => caps += self.blocks[index].send_to_seam::<S>(side, seams, &units.penalty),
                 }
@@ -63,10 +66,16 @@ impl<W: Word> Subproblem<'_, W> {
     pub fn pass_backward(&mut self) {
         let units = self.units;
         vectorised!(units.isa, S => for (index, next) in self.tour(Way::Backward) {
+            let next = self.blocks[next].prefetch(Way::Backward);
+            for side in ahead(Way::Forward) {
+                if let Some([block, other]) = self.pair(index, side).filter(|[_, other]| other.is_awake) {
+                    other.bound += block.receive::<S>(side, other, units);
+                }
+            }
             let mut constants = pass::<S, W, false>(&mut self.blocks[index], units, next);
             for side in ahead(Way::Backward) {
                 match self.pair(index, side) {
-                    Some([block, other]) if other.is_awake => constants += block.send::<S>(side, other, units),
+                    Some([_, other]) if other.is_awake => {}
                     Some([block, other]) => constants += block.pay_debt::<S>(side, other, units),
                     None => _ = self.blocks[index].send_to_seam::<S>(side, Seams::Open, &units.penalty),
                 }
@@ -88,14 +97,13 @@ impl<W: Word> Subproblem<'_, W> {
         }
     }
 
-    /// The blocks that are awake, in the order of a pass, each with the memory of the one after it.
-    pub(super) fn tour(&self, way: Way) -> Vec<(usize, Prefetch)> {
+    /// The blocks that are awake, in the order of a pass, each with the one after it.
+    pub(super) fn tour(&self, way: Way) -> Vec<(usize, usize)> {
         let mut awake = self.awake();
         if way == Way::Backward {
             awake.reverse();
         }
-        let next = |i: usize| self.blocks[awake[(i + 1).min(awake.len() - 1)]].prefetch();
-        (0..awake.len()).map(|i| (awake[i], next(i))).collect()
+        (0..awake.len()).map(|i| (awake[i], awake[(i + 1).min(awake.len() - 1)])).collect()
     }
 
     /// A block and the one beside it.
@@ -109,16 +117,23 @@ impl<W: Word> Subproblem<'_, W> {
 impl<W: Word> Block<W> {
     #[inline(always)]
     fn read_side(&self, side: Side, messages: &mut Vec<Lanes<W>>) {
-        messages.clear();
-        for i in 0..self.length(side) {
-            messages.extend_from_slice(self.message(self.pixel_along(side, i), side));
+        messages.resize(self.length(side) * self.vectors(), [W::ZERO; LANES]);
+        let (own, n) = (&self.edges[axis(side)].messages, self.vectors());
+        for vector in 0..n {
+            for (i, edge) in self.edges_along(side).enumerate() {
+                messages[i * n + vector] = own[edge * n + vector];
+            }
         }
     }
 
     #[inline(always)]
     fn write_side(&mut self, side: Side, messages: &[Lanes<W>]) {
-        for (i, message) in messages.chunks_exact(self.vectors()).enumerate() {
-            self.message_mut(self.pixel_along(side, i), side).copy_from_slice(message);
+        let (edges, n) = (self.edges_along(side), self.vectors());
+        let own = &mut self.edges[axis(side)].messages;
+        for vector in 0..n {
+            for (i, edge) in edges.clone().enumerate() {
+                own[edge * n + vector] = messages[i * n + vector];
+            }
         }
     }
 
@@ -178,61 +193,56 @@ impl<W: Word> Block<W> {
         caps
     }
 
-    /// Sends the outgoing messages that a pass made through `side` to the block there. Returns the constants taken off.
+    /// Takes the messages that a pass has left for this block in the one on `side`. Returns the constants taken off.
+    ///
+    /// The receiver fetches them, because by then both blocks are in the cache.
     #[inline(always)]
-    fn send<S: Simd>(&self, side: Side, receiver: &mut Block<W>, units: &Units<W>) -> i64 {
-        let (facing, n) = (receiver.edges_along(side.opposite()), receiver.vectors());
-        let crossing = Crossing::new(&self.palette, &receiver.palette, units);
-        let (own, theirs) = (&self.edges[axis(side)], &mut receiver.edges[axis(side)].messages);
-        if units.penalty.is_potts() {
-            let (edges, m) = (self.edges_along(side).zip(facing), self.vectors());
-            let outgoing = edges.map(
-                #[inline(always)]
-                |(edge, other)| (own.message(edge, m), own.strengths[edge], other),
-            );
-            crossing.translation.apply_all::<S>(outgoing, theirs);
-            return 0;
-        }
-        let mut constants = 0;
-        for (edge, other) in self.edges_along(side).zip(facing) {
-            let (outgoing, message) = (own.message(edge, self.vectors()), &mut theirs[other * n..][..n]);
-            constants += crossing.send::<S>(way_out(side), own.strengths[edge], outgoing, message).wide();
-        }
-        constants
+    fn receive<S: Simd>(&mut self, side: Side, sender: &Block<W>, units: &Units<W>) -> i64 {
+        let (theirs, m) = (&sender.edges[axis(side)], sender.vectors());
+        let edges = sender.edges_along(side.opposite()).zip(self.edges_along(side)).map(
+            #[inline(always)]
+            |(other, edge)| (theirs.message(other, m), theirs.strengths[other], edge),
+        );
+        let crossing = Crossing::new(sender, &self.palette, way_out(side.opposite()), units);
+        crossing.send::<S>(edges, &mut self.edges[axis(side)].messages)
     }
 
     /// Takes the complement of the messages that a sleeping block to the left or above has already been sent.
     #[inline(always)]
     fn take_debt<S: Simd>(&mut self, side: Side, sleeper: &Block<W>, units: &Units<W>) {
-        let (edges, n) = (self.edges_along(side), self.vectors());
-        let crossing = Crossing::new(&sleeper.palette, &self.palette, units);
-        let (own, theirs) = (&mut self.edges[axis(side)], &sleeper.edges[axis(side)]);
-        let debt = &mut [[W::ZERO; LANES]; VECTORS_MAX][..sleeper.vectors()];
-        for (edge, other) in edges.zip(sleeper.edges_along(side.opposite())) {
-            let strength = own.strengths[edge];
-            for (debt, sent) in debt.iter_mut().zip(theirs.message(other, sleeper.vectors())) {
-                *debt = W::In::<S>::splat(units.penalty.cap(strength)).sub(Vector::load(sent)).lanes();
+        let (theirs, m) = (&sleeper.edges[axis(side)], sleeper.vectors());
+        let mut debts = Vec::new();
+        sleeper.read_side(side.opposite(), &mut debts);
+        for (debt, other) in debts.chunks_exact_mut(m).zip(sleeper.edges_along(side.opposite())) {
+            let cap = W::In::<S>::splat(units.penalty.cap(theirs.strengths[other]));
+            for lanes in &mut *debt {
+                *lanes = cap.sub(Vector::load(lanes)).lanes();
             }
             level::<S, W>(debt, W::MAX);
-            crossing.send::<S>(Way::Forward, strength, debt, &mut own.messages[edge * n..][..n]);
         }
+        let edges = debts.chunks_exact(m).zip(sleeper.edges_along(side.opposite()).zip(self.edges_along(side)));
+        let edges = edges.map(|(debt, (other, edge))| (debt, theirs.strengths[other], edge));
+        let crossing = Crossing::new(sleeper, &self.palette, Way::Forward, units);
+        crossing.send::<S>(edges, &mut self.edges[axis(side)].messages);
     }
 
     /// The least by which the messages that a sleeping block would now be sent exceed those that it has.
     #[inline(always)]
     fn pay_debt<S: Simd>(&self, side: Side, sleeper: &Block<W>, units: &Units<W>) -> i64 {
-        let crossing = Crossing::new(&self.palette, &sleeper.palette, units);
-        let (own, theirs) = (&self.edges[axis(side)], &sleeper.edges[axis(side)]);
-        let (sent, mut constants) = (&mut [[W::ZERO; LANES]; VECTORS_MAX][..sleeper.vectors()], 0);
-        for (edge, other) in self.edges_along(side).zip(sleeper.edges_along(side.opposite())) {
-            let (strength, outgoing) = (own.strengths[edge], own.message(edge, self.vectors()));
-            let cap = units.penalty.cap(strength);
-            constants += crossing.send::<S>(Way::Backward, strength, outgoing, sent).wide() - cap.wide();
+        let (own, theirs, n) = (&self.edges[axis(side)], &sleeper.edges[axis(side)], sleeper.vectors());
+        let mut sent = vec![[W::ZERO; LANES]; self.length(side) * n];
+        let edges = self.edges_along(side).enumerate().map(
+            #[inline(always)]
+            |(i, edge)| (own.message(edge, self.vectors()), own.strengths[edge], i),
+        );
+        let mut constants = Crossing::new(self, &sleeper.palette, Way::Backward, units).send::<S>(edges, &mut sent);
+        for (sent, other) in sent.chunks_exact(n).zip(sleeper.edges_along(side.opposite())) {
+            let cap = units.penalty.cap(theirs.strengths[other]);
             let mut excess = W::In::<S>::splat(W::MAX);
-            for (sent, owed) in sent.iter().zip(theirs.message(other, sleeper.vectors())) {
+            for (sent, owed) in sent.iter().zip(theirs.message(other, n)) {
                 excess = excess.min(W::In::<S>::load(sent).add(Vector::splat(cap)).sub(Vector::load(owed)));
             }
-            constants += excess.least().wide();
+            constants += excess.least().wide() - cap.wide();
         }
         constants
     }

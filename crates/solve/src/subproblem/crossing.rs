@@ -1,0 +1,220 @@
+//! Messages over the edges between two blocks, from the lanes of one palette to those of another.
+//!
+//! As inside a block, an edge charges two lanes the least that it charges any two of their labels. Under Potts that
+//! makes the message a [`Translation`]. Under a table the translation gives the diagonal term, and the rows of the
+//! [contenders](crate::penalty::Contenders) are merged for the receiver, once for all the edges of a side.
+
+use seamline_model::LABELS_MAX;
+
+use super::block::Block;
+use super::palette::{Palette, Translation};
+use crate::penalty::{Contenders, Penalty, Rows, VECTORS_MAX, Way, level};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word, ones};
+use crate::units::Units;
+
+/// An outgoing message, the strength of its edge, and the edge's place among the receiver's messages.
+type Edge<'a, W> = (&'a [Lanes<W>], W, usize);
+
+/// The edges from one block to the one beside it.
+pub(super) struct Crossing<'a, W> {
+    units: &'a Units<W>,
+    /// The sender's table, if the model has one.
+    penalty: &'a Penalty<W>,
+    sender: &'a Palette,
+    receiver: &'a Palette,
+    way: Way,
+}
+
+impl<'a, W: Word> Crossing<'a, W> {
+    #[inline(always)]
+    pub fn new(sender: &'a Block<W>, receiver: &'a Palette, way: Way, units: &'a Units<W>) -> Self {
+        let penalty = sender.table.as_ref().unwrap_or(&units.penalty);
+        Crossing { units, penalty, sender: &sender.palette, receiver, way }
+    }
+
+    /// As [`Penalty::send`], for up to a block's side of `edges`. Returns the sum of the constants taken off.
+    #[inline(always)]
+    pub fn send<'b, S: Simd>(
+        &self,
+        edges: impl Iterator<Item = Edge<'b, W>> + Clone,
+        messages: &mut [Lanes<W>],
+    ) -> i64 {
+        let Some(rows) = self.penalty.rows(self.way) else {
+            Translation::new(self.sender, self.receiver).apply_all::<S>(edges, messages);
+            return 0;
+        };
+        let mut side = [(&[][..], W::ZERO, 0); super::EDGE];
+        let count = side.iter_mut().zip(edges).map(|(slot, edge)| *slot = edge).count();
+        self.send_by_table::<S>(rows, &side[..count], messages)
+    }
+
+    #[inline(always)]
+    fn send_by_table<S: Simd>(&self, rows: &Rows<W>, edges: &[Edge<'_, W>], messages: &mut [Lanes<W>]) -> i64 {
+        let vectors = [self.sender.vectors(), self.receiver.vectors()];
+        // A block that has not been read has no table of its own.
+        let is_unmerged = if self.sender.is_whole() { self.receiver.is_whole() } else { rows.rest.is_empty() };
+        S::apart(
+            #[inline(always)]
+            || match vectors {
+                _ if S::PLAIN || is_unmerged => self.send_by_labels::<S>(edges, messages),
+                [1, 1] => self.send_by_rows::<S>(rows, edges, messages, [1, 1]),
+                [1, 2] => self.send_by_rows::<S>(rows, edges, messages, [1, 2]),
+                [2, 1] => self.send_by_rows::<S>(rows, edges, messages, [2, 1]),
+                [2, 2] => self.send_by_rows::<S>(rows, edges, messages, [2, 2]),
+                _ => self.send_by_rows::<S>(rows, edges, messages, vectors),
+            },
+        )
+    }
+
+    /// The plain twin of [`Self::send_by_rows`]: by way of the model's own table.
+    #[inline(always)]
+    fn send_by_labels<S: Simd>(&self, edges: &[Edge<'_, W>], messages: &mut [Lanes<W>]) -> i64 {
+        let Units { penalty, labels, .. } = self.units;
+        let (translation, n) = (Translation::from_labels(*labels, self.receiver), self.receiver.vectors());
+        let all = &mut [[W::ZERO; LANES]; VECTORS_MAX][..self.units.vectors()];
+        let mut constants = 0;
+        for &(outgoing, strength, place) in edges {
+            self.sender.expand(outgoing, *labels, penalty.cap(strength), all);
+            constants += penalty.send::<S>(self.way, strength, all).wide();
+            translation.apply::<S>(all, W::ZERO, &mut messages[place * n..][..n]);
+        }
+        constants
+    }
+
+    /// From `m` vectors to `n`.
+    #[inline(always)]
+    fn send_by_rows<S: Simd>(
+        &self,
+        rows: &Rows<W>,
+        edges: &[Edge<'_, W>],
+        messages: &mut [Lanes<W>],
+        [m, n]: [usize; 2],
+    ) -> i64 {
+        let (own, load, splat) = (rows.sized(m), W::In::<S>::load, W::In::<S>::splat);
+        let mut contenders = [Contenders::default(); super::EDGE];
+        let mut diagonals = Vec::with_capacity(edges.len() * m);
+        for (contenders, &(outgoing, strength, _)) in contenders.iter_mut().zip(edges) {
+            *contenders = own.contenders::<S>(strength, outgoing);
+            for (diagonal, outgoing) in own.diagonal.iter().zip(outgoing) {
+                diagonals.push(load(diagonal).mul(splat(strength)).add(load(outgoing)).lanes());
+            }
+        }
+        let places = diagonals.chunks_exact(m).zip(edges).map(|(diagonal, &(_, _, place))| (diagonal, W::MAX, place));
+        Translation::new(self.sender, self.receiver).apply_sized::<S>(places, messages, [m, n]);
+
+        let merged = self.merge_rows::<S>(rows, &contenders[..edges.len()]);
+        let message = &mut [splat(W::ZERO); VECTORS_MAX][..n];
+        let mut constants = 0;
+        for (contenders, &(outgoing, strength, place)) in contenders.iter().zip(edges) {
+            let lanes = &mut messages[place * n..][..n];
+            (0..n).for_each(|i| message[i] = load(&lanes[i]));
+            contenders.lower::<S, W>(message, &merged, strength, &outgoing[..m]);
+            (0..n).for_each(|i| lanes[i] = message[i].lanes());
+            constants += level::<S, W>(lanes, W::MAX).wide();
+        }
+        constants
+    }
+
+    /// `[sender's lane][receiver's vector]`, with only those rows filled in that some edge needs.
+    #[inline(always)]
+    fn merge_rows<S: Simd>(&self, rows: &Rows<W>, contenders: &[Contenders]) -> Vec<Lanes<W>> {
+        let (lanes, model) = (self.sender.vectors() * LANES, self.units.penalty.rows(self.way).expect("a table"));
+        let mut needed = [0; LABELS_MAX / 64];
+        needed[(lanes - 1) / 64] |= 1 << ((lanes - 1) % 64);
+        for Contenders { best, others } in contenders {
+            needed[best / 64] |= 1 << (best % 64);
+            needed.iter_mut().zip(others).for_each(|(needed, others)| *needed |= others);
+        }
+        let mut places = Vec::with_capacity(lanes);
+        for lane in (0..).zip(needed).flat_map(|(word, mask)| ones(mask).map(move |bit| 64 * word + bit)) {
+            let row = match self.sender.singles().get(lane) {
+                Some(&label) => model.row(label.into()),
+                None if self.sender.is_whole() => model.row(lane),
+                None => &rows.rest,
+            };
+            places.push((row, self.penalty.largest, lane));
+        }
+        let mut merged = vec![[W::ZERO; LANES]; lanes * self.receiver.vectors()];
+        Translation::from_labels(self.units.labels, self.receiver).apply_all::<S>(places.iter().copied(), &mut merged);
+        merged
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::subsequence;
+    use seamline_model::{DenseGrid, Isa, Label, Shape};
+
+    use super::*;
+    use crate::simd::{Portable, vectorised};
+
+    /// With and without padding in the last vector.
+    const LABELS: [usize; 2] = [100, 96];
+    const STRENGTH: u16 = 7;
+
+    fn any_palette(labels: usize) -> impl Strategy<Value = Palette> {
+        let singles = move |count| subsequence((0..labels as Label).collect::<Vec<_>>(), count);
+        prop_oneof![singles(15), singles(31), singles(79), singles(labels)]
+            .prop_map(move |singles| Palette::new(singles, labels))
+    }
+
+    /// Potts, any table, or a hierarchy of three levels.
+    fn any_penalty(labels: usize) -> impl Strategy<Value = Option<Vec<u32>>> {
+        let levels = |x: usize, y: usize| [1, 5, 20].iter().filter(|&size| x / size != y / size).count() as u32;
+        let hierarchy: Vec<u32> = (0..labels * labels).map(|i| 10 * levels(i / labels, i % labels)).collect();
+        proptest::option::of(prop_oneof![vec(0..30u32, labels * labels), Just(hierarchy)])
+    }
+
+    fn any_crossing() -> impl Strategy<Value = (usize, Palette, Palette, Option<Vec<u32>>)> {
+        proptest::sample::select(&LABELS)
+            .prop_flat_map(|labels| (Just(labels), any_palette(labels), any_palette(labels), any_penalty(labels)))
+    }
+
+    /// The definition: each lane gets the least over every pair of labels that it and a sender's lane stand for.
+    fn by_pairs(units: &Units<u16>, way: Way, [sender, receiver]: [&Palette; 2], outgoing: &[u16]) -> Vec<i64> {
+        let (penalty, labels) = (&units.penalty, units.labels as Label);
+        let mut message = vec![i64::MAX; receiver.singles().len() + usize::from(!receiver.is_whole())];
+        for (x, y) in (0..labels).flat_map(|x| (0..labels).map(move |y| (x, y))) {
+            let (first, second) = if way == Way::Forward { (x, y) } else { (y, x) };
+            let through = outgoing[sender.lane(x)].wide() + penalty.charge(STRENGTH, first, second);
+            message[receiver.lane(y)] = through.min(message[receiver.lane(y)]);
+        }
+        message
+    }
+
+    proptest! {
+        #[test]
+        fn messages_between_lanes_are_the_least_over_their_labels(
+            (labels, sender, receiver, penalty) in any_crossing(),
+            costs in vec(0..300u16, LABELS[0]),
+            way in prop_oneof![Just(Way::Forward), Just(Way::Backward)],
+        ) {
+            let shape = Shape { height: 1, width: 1, labels };
+            let grid = DenseGrid { shape, scores: vec![0; labels], right: vec![], down: vec![], penalty };
+            let units = Units::<u16>::new(&grid, Isa::best());
+            let mut outgoing = vec![[u16::MAX; LANES]; sender.vectors()];
+            outgoing.as_flattened_mut().iter_mut().zip(costs).for_each(|(word, cost)| *word = cost);
+            level::<Portable, u16>(&mut outgoing, units.penalty.cap(STRENGTH));
+            let is_right = |receiver, message: &[Lanes<u16>], constant: i64| {
+                let expected = by_pairs(&units, way, [&sender, receiver], outgoing.as_flattened());
+                expected.iter().zip(message.as_flattened()).all(|(&expected, &word)| expected == word.wide() + constant)
+            };
+
+            let mut first = None;
+            for isa in Isa::available() {
+                let (mut across, mut inside) = (vec![[0; LANES]; receiver.vectors()], outgoing.clone());
+                let constants = vectorised!(isa, S => {
+                    let table = sender.merge::<S, u16>(&units.penalty, labels);
+                    let block = Block { table, ..Block::empty(shape.rect(), sender.clone()) };
+                    let crossing = Crossing::new(&block, &receiver, way, &units);
+                    let edge = [(&outgoing[..], STRENGTH, 0)].into_iter();
+                    [crossing.send::<S>(edge, &mut across), crossing.penalty.send::<S>(way, STRENGTH, &mut inside).wide()]
+                });
+                prop_assert!(is_right(&receiver, &across, constants[0]) && is_right(&sender, &inside, constants[1]));
+                prop_assert_eq!(&*first.get_or_insert(across.clone()), &across, "the padding differs under {}", isa);
+            }
+        }
+    }
+}

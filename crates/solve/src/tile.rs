@@ -264,13 +264,15 @@ impl<W: Word> TileSolver<W> {
         if !self.config.multipliers {
             seam_messages.fill([W::ZERO; LANES]);
         }
-        let mut encode = |listed_max| {
-            border.seam_messages =
-                SeamMessages::new(&self.units, &seam_messages, strengths, Detail { listed_max, bits, lows });
-            border.encode()
-        };
-        let (bytes, limits) = (encode(self.units.labels - 1), self.limits());
-        if bytes.len() <= limits.border_bytes(strengths.len()) { bytes } else { encode(limits.listed_labels()) }
+        let limits = self.limits();
+        let listing =
+            |listed_max| SeamMessages::new(&self.units, &seam_messages, strengths, Detail { listed_max, bits, lows });
+        border.seam_messages = listing(self.units.labels - 1);
+        // The length before compression decides, so that no answer depends on the compressor's release or level.
+        if codec::encode(&border).len() > limits.border_bytes(strengths.len()) {
+            border.seam_messages = listing(limits.listed_labels());
+        }
+        border.encode()
     }
 }
 

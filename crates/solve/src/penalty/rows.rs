@@ -29,6 +29,7 @@ pub(crate) struct Rows<W> {
     /// The number of rows, if all are to be tried. So it is in a small table without siblings, where contenders are
     /// many and no processor can predict the branches that would skip the others.
     pub dense_rows: Option<usize>,
+    pub largest: W,
 }
 
 /// [`Rows`] as a kernel holds them. Where the number of vectors is a constant, that spares it the bounds checks.
@@ -38,6 +39,7 @@ pub(crate) struct RowsRef<'a, W> {
     leads: &'a [Lanes<W>],
     pub diagonal: &'a [Lanes<W>],
     dense_rows: Option<usize>,
+    largest: W,
 }
 
 /// The sender's lanes whose rows a message needs, besides the last.
@@ -70,7 +72,7 @@ impl<W: Word> Rows<W> {
         let dense_rows = (lanes <= SMALL_VECTORS_MAX * LANES && !has_siblings).then_some(labels);
         let diagonal: Vec<W> = (0..lanes).map(|x| entry(x, x)).collect();
         let [penalties, leads, diagonal] = [table, leads, diagonal].map(|words| words.as_chunks().0.to_vec());
-        Rows { penalties, leads, diagonal, rest: Vec::new(), dense_rows }
+        Rows { penalties, leads, diagonal, rest: Vec::new(), dense_rows, largest }
     }
 
     #[inline(always)]
@@ -94,7 +96,7 @@ impl<W: Word> Rows<W> {
     pub fn sized(&self, n: usize) -> RowsRef<'_, W> {
         let size = n * LANES * n;
         let (penalties, leads) = (&self.penalties[..size], &self.leads[..size]);
-        RowsRef { penalties, leads, diagonal: &self.diagonal[..n], dense_rows: self.dense_rows }
+        RowsRef { penalties, leads, diagonal: &self.diagonal[..n], dense_rows: self.dense_rows, largest: self.largest }
     }
 
     /// The plain twin of [`RowsRef::send`] and of the tree's: every pair of lanes.
@@ -127,15 +129,15 @@ impl<W: Word> RowsRef<'_, W> {
     #[inline(always)]
     pub fn send<S: Simd>(self, strength: W, outgoing: &mut [Lanes<W>]) {
         let (n, load, splat) = (self.diagonal.len(), W::In::<S>::load, W::In::<S>::splat);
-        let message = &mut [splat(W::ZERO); VECTORS_MAX][..n];
-        for i in 0..n {
-            message[i] = load(&self.diagonal[i]).mul(splat(strength)).add(load(&outgoing[i]));
-        }
+        let message = &mut [splat(strength * self.largest); VECTORS_MAX][..n];
         if let Some(count) = self.dense_rows.filter(|_| n <= SMALL_VECTORS_MAX) {
             for (row, &cost) in self.penalties.chunks_exact(n).zip(&outgoing.as_flattened()[..count]) {
                 lower::<S, W>(message, row, splat(strength), cost);
             }
         } else {
+            for i in 0..n {
+                message[i] = load(&self.diagonal[i]).mul(splat(strength)).add(load(&outgoing[i]));
+            }
             self.contenders::<S>(strength, outgoing).lower::<S, W>(message, self.penalties, strength, &outgoing[..n]);
         }
         for i in 0..n {

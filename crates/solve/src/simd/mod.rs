@@ -21,6 +21,12 @@ pub(crate) const LANES: usize = 16;
 /// One vector in memory.
 pub(crate) type Lanes<W> = [W; LANES];
 
+/// The scores in one chunk.
+pub(crate) const CHUNK: usize = 2 * LANES;
+
+/// One [`ScoreVector`] in memory.
+pub(crate) type Chunk = [i16; CHUNK];
+
 /// The integer that messages are held in: `u16` where the edge costs leave room for fractions, else `u32`.
 pub(crate) trait Word:
     Copy
@@ -84,6 +90,7 @@ pub(crate) trait Simd {
     const PLAIN: bool = false;
     type Narrow: Vector<u16>;
     type Wide: Vector<u32>;
+    type Scores: ScoreVector;
 
     /// Calls `body` from a function of its own that may use these instructions.
     ///
@@ -134,10 +141,22 @@ pub(crate) trait Vector<W: Copy>: Copy {
 
     /// A function that gives lane `i` the word `sources[i]` of so many vectors. It pays if it is called many times.
     #[inline(always)]
-    fn gatherer(sources: &Lanes<u8>, _vectors: usize) -> impl Fn(&[Lanes<W>]) -> Self {
+    fn gatherer(sources: Lanes<u8>, _vectors: usize) -> impl Fn(&[Lanes<W>]) -> Self {
         #[inline(always)]
-        |vectors| Self::load(&std::array::from_fn(|i| vectors.as_flattened()[usize::from(sources[i])]))
+        move |vectors| Self::load(&std::array::from_fn(|i| vectors.as_flattened()[usize::from(sources[i])]))
     }
+}
+
+/// [`CHUNK`] signed scores in registers. Sums wrap.
+pub(crate) trait ScoreVector: Copy {
+    fn load(chunk: &Chunk) -> Self;
+    fn chunk(self) -> Chunk;
+    fn splat(score: i16) -> Self;
+    fn add(self, other: Self) -> Self;
+    fn min(self, other: Self) -> Self;
+    fn max(self, other: Self) -> Self;
+    /// The greatest lane.
+    fn greatest(self) -> i16;
 }
 
 /// The positions of the ones in a mask, lowest first.
@@ -184,6 +203,7 @@ impl Simd for Plain {
     const PLAIN: bool = true;
     type Narrow = <Portable as Simd>::Narrow;
     type Wide = <Portable as Simd>::Wide;
+    type Scores = <Portable as Simd>::Scores;
 }
 
 /// `vectorised!(isa, S => expression)` evaluates the expression with the type `S` standing for the instruction set.
@@ -243,7 +263,7 @@ mod tests {
         let sources = [a, b, x.half().lanes(), y.half().lanes(), x.add(y).lanes()];
         for count in 1..=sources.len() {
             let places = c.map(|word| word as u8 % (count * LANES) as u8);
-            vectors.push(W::In::<S>::gatherer(&places, count)(&sources[..count]));
+            vectors.push(W::In::<S>::gatherer(places, count)(&sources[..count]));
         }
         (vectors.into_iter().map(Vector::lanes).collect(), x.least(), [x.min(y).equal(x), x.min(y).below(x)])
     }

@@ -2,7 +2,7 @@
 
 use std::array::from_fn;
 
-use super::{LANES, Lanes, Simd, Vector};
+use super::{CHUNK, Chunk, LANES, Lanes, ScoreVector, Simd, Vector};
 
 /// No instructions but the target's own.
 pub(crate) struct Portable;
@@ -10,6 +10,7 @@ pub(crate) struct Portable;
 impl Simd for Portable {
     type Narrow = Lanes<u16>;
     type Wide = Lanes<u32>;
+    type Scores = Chunk;
 }
 
 macro_rules! lanewise {
@@ -72,3 +73,27 @@ macro_rules! array_vector {
 
 array_vector!(u16);
 array_vector!(u32);
+
+impl ScoreVector for Chunk {
+    lanewise!(add = i16::wrapping_add, min = Ord::min, max = Ord::max);
+
+    #[inline(always)]
+    fn load(chunk: &Self) -> Self {
+        *chunk
+    }
+
+    #[inline(always)]
+    fn chunk(self) -> Self {
+        self
+    }
+
+    #[inline(always)]
+    fn splat(score: i16) -> Self {
+        [score; CHUNK]
+    }
+
+    #[inline(always)]
+    fn greatest(self) -> i16 {
+        self.iter().fold(i16::MIN, |greatest, &score| greatest.max(score))
+    }
+}

@@ -6,7 +6,7 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{LANES, Lanes, Simd, Vector, ones};
+use super::{Chunk, LANES, Lanes, ScoreVector, Simd, Vector, ones};
 
 /// Work that can be compiled for wider instructions.
 ///
@@ -35,6 +35,7 @@ pub(crate) struct Avx2;
 impl Simd for Avx2 {
     type Narrow = Narrow<false>;
     type Wide = WidePair;
+    type Scores = ScorePair;
 
     #[inline(always)]
     fn apart<R>(body: impl FnOnce() -> R) -> R {
@@ -48,6 +49,7 @@ pub(crate) struct Avx512;
 impl Simd for Avx512 {
     type Narrow = Narrow<true>;
     type Wide = Wide;
+    type Scores = Scores;
 
     #[inline(always)]
     fn apart<R>(body: impl FnOnce() -> R) -> R {
@@ -104,14 +106,14 @@ impl<const IS_AVX512: bool> Vector<u16> for Narrow<IS_AVX512> {
     }
 
     /// AVX2 picks bytes from eight words at a time, so it needs a shuffle for each eight that a source lies in.
-    /// AVX-512 picks from a whole vector, into the lanes whose source lies there.
+    /// AVX-512 picks from four vectors at a time, or else from one, into the lanes whose source lies there.
     #[inline(always)]
-    fn gatherer(sources: &Lanes<u8>, vectors: usize) -> impl Fn(&[Lanes<u16>]) -> Self {
+    fn gatherer(sources: Lanes<u8>, vectors: usize) -> impl Fn(&[Lanes<u16>]) -> Self {
         let places = Self::load(&sources.map(u16::from));
         let (mut shuffles, mut count, mut masks) = ([(0, Self::splat(0)); LANES], 0, [0; LANES]);
         if IS_AVX512 {
-            for (vector, mask) in (0..).zip(&mut masks[..vectors]) {
-                *mask = places.halved(LANES.ilog2()).equal(Self::splat(vector));
+            for (vector, mask) in masks[..vectors].iter_mut().enumerate() {
+                *mask = !places.below(Self::splat((vector * LANES) as u16));
             }
         } else {
             let in_use = || sources.iter().fold(0u32, |eights, source| eights | 1 << (source / 8));
@@ -125,9 +127,16 @@ impl<const IS_AVX512: bool> Vector<u16> for Narrow<IS_AVX512> {
         #[inline(always)]
         move |vectors| {
             if IS_AVX512 {
-                let mut all = places.permute(&vectors[0]);
-                for (lanes, &mask) in vectors.iter().zip(&masks).skip(1) {
-                    all = all.blend(places.permute(lanes), mask);
+                let ((fours, others), mut all) = (vectors.as_chunks::<4>(), places);
+                for (i, four) in fours.iter().enumerate() {
+                    all = if i == 0 {
+                        places.permute_four(four)
+                    } else {
+                        all.blend(places.permute_four(four), masks[4 * i])
+                    };
+                }
+                for (i, lanes) in (4 * fours.len()..).zip(others) {
+                    all = if i == 0 { places.permute(lanes) } else { all.blend(places.permute(lanes), masks[i]) };
                 }
                 return all;
             }
@@ -148,6 +157,11 @@ impl<const IS_AVX512: bool> Narrow<IS_AVX512> {
         fn permute(self, lanes: &Lanes<u16>) -> Self {
             assert!(IS_AVX512);
             Self(_mm256_permutexvar_epi16(self.0, Self::load(lanes).0))
+        }
+        fn permute_four(self, four: &[Lanes<u16>; 4]) -> Self {
+            assert!(IS_AVX512);
+            let (low, high) = (_mm512_loadu_si512(four.as_ptr().cast()), _mm512_loadu_si512(four[2..].as_ptr().cast()));
+            Self(_mm512_castsi512_si256(_mm512_permutex2var_epi16(low, _mm512_zextsi256_si512(self.0), high)))
         }
         fn blend(self, other: Self, mask: u16) -> Self {
             assert!(IS_AVX512);
@@ -216,5 +230,53 @@ impl Vector<u32> for Wide {
         fn halved(self, times: u32) -> Self { Self(_mm512_srl_epi32(self.0, _mm_cvtsi32_si128(times as i32))) }
         fn least(self) -> u32 { _mm512_reduce_min_epu32(self.0) }
         fn equal(self, other: Self) -> u16 { _mm512_cmpeq_epu32_mask(self.0, other.0) }
+    }
+}
+
+/// The greatest of 16 scores. The one instruction that reduces finds the least of eight unsigned words, and
+/// `score ^ 0x7fff`, read as unsigned, is `32767 - score`.
+///
+/// # Safety
+/// The processor must have AVX2.
+#[inline(always)]
+unsafe fn greatest(scores: __m256i) -> i16 {
+    // SAFETY: the caller has seen to that.
+    unsafe {
+        let eight = _mm_max_epi16(_mm256_castsi256_si128(scores), _mm256_extracti128_si256::<1>(scores));
+        _mm_cvtsi128_si32(_mm_minpos_epu16(_mm_xor_si128(eight, _mm_set1_epi16(i16::MAX)))) as i16 ^ i16::MAX
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ScorePair(__m256i, __m256i);
+
+impl ScoreVector for ScorePair {
+    intrinsic! {
+        fn load(chunk: &Chunk) -> Self {
+            Self(_mm256_loadu_si256(chunk.as_ptr().cast()), _mm256_loadu_si256(chunk[LANES..].as_ptr().cast()))
+        }
+        fn chunk(self) -> Chunk { transmute::<[__m256i; 2], Chunk>([self.0, self.1]) }
+        fn splat(score: i16) -> Self { Self(_mm256_set1_epi16(score), _mm256_set1_epi16(score)) }
+        fn add(self, other: Self) -> Self { Self(_mm256_add_epi16(self.0, other.0), _mm256_add_epi16(self.1, other.1)) }
+        fn min(self, other: Self) -> Self { Self(_mm256_min_epi16(self.0, other.0), _mm256_min_epi16(self.1, other.1)) }
+        fn max(self, other: Self) -> Self { Self(_mm256_max_epi16(self.0, other.0), _mm256_max_epi16(self.1, other.1)) }
+        fn greatest(self) -> i16 { greatest(_mm256_max_epi16(self.0, self.1)) }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Scores(__m512i);
+
+impl ScoreVector for Scores {
+    intrinsic! {
+        fn load(chunk: &Chunk) -> Self { Self(_mm512_loadu_si512(chunk.as_ptr().cast())) }
+        fn chunk(self) -> Chunk { transmute::<__m512i, Chunk>(self.0) }
+        fn splat(score: i16) -> Self { Self(_mm512_set1_epi16(score)) }
+        fn add(self, other: Self) -> Self { Self(_mm512_add_epi16(self.0, other.0)) }
+        fn min(self, other: Self) -> Self { Self(_mm512_min_epi16(self.0, other.0)) }
+        fn max(self, other: Self) -> Self { Self(_mm512_max_epi16(self.0, other.0)) }
+        fn greatest(self) -> i16 {
+            greatest(_mm256_max_epi16(_mm512_castsi512_si256(self.0), _mm512_extracti64x4_epi64::<1>(self.0)))
+        }
     }
 }

@@ -11,10 +11,10 @@ use twox_hash::XxHash3_64;
 use super::block::{Block, Input, Rim, axis};
 use super::keep::KeptBlock;
 use super::palette::{Palette, Translation};
-use super::screening::{OVERRUN, Scores, Screening};
+use super::screening::{Choice, Demands, OVERRUN, Scores, Screened, screen};
 use super::{Beyond, EDGE, Subproblem};
 use crate::penalty::Way;
-use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
+use crate::simd::{LANES, Lanes, Word, vectorised};
 use crate::units::Units;
 
 /// The blocks in one read of the model.
@@ -34,6 +34,8 @@ pub(crate) struct Loader<'a, W> {
     rect: Rect,
     /// By [`Side`]. The edges that cross a side with nothing beyond it are left out of the subproblem.
     beyond: &'a [Option<Beyond<W>>; 4],
+    /// Whether palettes keep apart the labels that tie in any part of a block, and not only in a flat one.
+    pub counts_ties: bool,
     patch: Patch,
     /// The part of the subproblem that is in `patch`.
     part: Rect,
@@ -41,7 +43,7 @@ pub(crate) struct Loader<'a, W> {
 
 impl<'a, W: Word> Loader<'a, W> {
     pub fn new(grid: &'a dyn Grid, units: &'a Units<W>, rect: Rect, beyond: &'a [Option<Beyond<W>>; 4]) -> Self {
-        Loader { grid, units, rect, beyond, patch: Patch::default(), part: Rect::default() }
+        Loader { grid, units, rect, beyond, counts_ties: false, patch: Patch::default(), part: Rect::default() }
     }
 
     /// From what the last round [kept](Subproblem::keep), if anything, and its labels.
@@ -137,10 +139,6 @@ impl<'a, W: Word> Loader<'a, W> {
         wish: Wish<'_>,
         labels: Option<&[Label]>,
     ) -> Result<Block<W>, InputError> {
-        // Screening spoils the scores that it looks at, so the patch cannot serve one block twice.
-        if part.left == old.left as u64 {
-            self.part = Rect::default();
-        }
         let block = self.block(part, old.place(), wish, labels)?;
         match block.input.hash == old.input.hash {
             true => Ok(block),
@@ -161,49 +159,55 @@ impl<'a, W: Word> Loader<'a, W> {
             self.grid.read(rect, &mut self.patch)?;
             self.patch.scores.extend([0; OVERRUN]);
         }
-        Ok(vectorised!(self.units.isa, S => self.screening::<S>(place, wish, labels)))
+        Ok(self.build(place, wish, labels))
     }
 
-    #[inline(always)]
-    fn screening<S: Simd>(&mut self, place: Rect, wish: Wish<'_>, labels: Option<&[Label]>) -> Block<W> {
+    /// From the patch.
+    fn build(&self, place: Rect, wish: Wish<'_>, labels: Option<&[Label]>) -> Block<W> {
         let (units, Rect { height, width, .. }) = (self.units, place);
         let (y, x) = ((place.top - self.part.top) as usize, (place.left - self.part.left) as usize);
         let across = window(&self.patch.across, self.part.width + 1, (y, x), (height, width + 1));
         let down = window(&self.patch.along, self.part.width, (y, x), (height + 1, width));
-        let own = across.chunks_exact(width + 1).flat_map(|row| &row[1..]).chain(&down[width..]);
-        let own_strength: u64 = own.map(|&strength| u64::from(strength)).sum();
-        let strength = across.iter().chain(&down).map(|&strength| u64::from(strength)).sum::<u64>();
-        let edges = across.iter().chain(&down).filter(|&&strength| strength > 0).count().max(1) as u64;
-        let cap = strength.div_ceil(edges) as u32 * units.penalty.step * units.penalty.largest.get();
-
-        let (can_change, mut hash) = (self.grid.can_change(), 0);
-        let mut see = |bytes: &[u8]| hash = if can_change { mix(hash, XxHash3_64::oneshot(bytes)) } else { 0 };
-        [&across, &down].into_iter().for_each(|strengths| see(cast_slice(strengths)));
-        let old = if let Wish::Wider(old) = wish { Some(old) } else { None };
-        let required = self.required(place, old.map(Palette::singles), labels);
         let stride = self.part.width * units.labels;
-        let words = bytemuck::cast_slice_mut(&mut self.patch.scores[y * stride + x * units.labels..]);
-        let scores = Scores { words, stride, height, width, labels: units.labels };
-        let screening = Screening::new::<S>(scores, cap, |row| see(cast_slice(row)));
-        let (top, left, is_blank) = (place.top as usize, place.left as usize, screening.is_blank);
-        let labels = labels.map(|labels| |y: usize, x: usize| labels[(top + y) * self.rect.width + left + x]);
-        let lanes_before = old.map_or(0, |old| old.vectors() * LANES);
-        let palette = match wish {
-            Wish::Same(palette) => palette.clone(),
-            _ if is_blank => Palette::whole(units.labels),
-            _ => screening.choose::<S>(&required, lanes_before, labels, units.penalty.is_potts()),
-        };
-        let ceiling = screening.ceiling - (own_strength * u64::from(units.penalty.floor)) as i64;
-        let mut block = Block {
-            costs: screening.costs::<S>(&palette),
-            table: palette.merge::<S, W>(&units.penalty, units.labels),
-            input: Input { ceiling, hash, is_blank },
-            is_awake: true,
-            ..Block::empty(place, palette)
-        };
-        for (edges, strengths) in block.edges.iter_mut().zip([across, down]) {
-            edges.strengths.iter_mut().zip(strengths).for_each(|(own, strength)| *own = units.strength(strength));
+        let words = &self.patch.scores[y * stride + x * units.labels..];
+        let mut hash = 0;
+        if self.grid.can_change() {
+            let rows = words.chunks(stride).take(height).map(|row| cast_slice(&row[..width * units.labels]));
+            let parts = [cast_slice(&across), cast_slice(&down)].into_iter().chain(rows);
+            hash = parts.map(XxHash3_64::oneshot).fold(0, mix);
         }
+
+        let old = if let Wish::Wider(old) = wish { Some(old) } else { None };
+        let corner = place.top as usize * self.rect.width + place.left as usize;
+        let demands = Demands {
+            required: &self.required(place, old.map(Palette::singles), labels),
+            lanes_before: old.map_or(0, |old| old.vectors() * LANES),
+            labels: labels.map(|labels| (&labels[corner..], self.rect.width)),
+            is_potts: units.penalty.is_potts(),
+            counts_ties: self.counts_ties,
+        };
+        let choice = if let Wish::Same(palette) = wish { Choice::Given(palette) } else { Choice::Smallest(demands) };
+        let scores = Scores { words, stride, height, width, labels: units.labels };
+        let sum = |strengths: &[u32]| strengths.iter().map(|&strength| u64::from(strength)).sum::<u64>();
+        let strength = sum(&across) + sum(&down);
+        let in_use = |strengths: &[u32]| strengths.iter().map(|&strength| u32::from(strength > 0)).sum::<u32>();
+        let edges = in_use(&across) + in_use(&down);
+        let cap = strength.div_ceil(edges.max(1).into()) as u32 * units.penalty.step * units.penalty.largest.get();
+        let Screened { palette, costs, is_blank, ceiling } = screen(units.isa, scores, cap, choice);
+
+        // The edges to the left and above are those of other blocks.
+        let others = across.iter().step_by(width + 1).map(|&left| u64::from(left)).sum::<u64>() + sum(&down[..width]);
+        let ceiling = ceiling - (strength - others) as i64 * i64::from(units.penalty.floor);
+        let mut block =
+            Block { costs, input: Input { ceiling, hash, is_blank }, is_awake: true, ..Block::empty(place, palette) };
+        vectorised!(units.isa, S => {
+            block.table = block.palette.merge::<S, W>(&units.penalty, units.labels);
+            for (edges, strengths) in block.edges.iter_mut().zip([&across, &down]) {
+                for (own, &strength) in edges.strengths.iter_mut().zip(strengths) {
+                    *own = units.strength(strength);
+                }
+            }
+        });
         for side in
             Side::ALL.into_iter().filter(|&side| self.is_outer(place, side) && self.beyond[side as usize].is_none())
         {

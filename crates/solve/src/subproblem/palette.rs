@@ -85,14 +85,15 @@ impl Palette {
         }
         penalty.merged(
             #[inline(always)]
-            |rows| self.merge_rows::<S, W>(rows, labels, penalty.largest),
+            |rows| self.merge_rows::<S, W>(rows, labels),
         )
     }
 
     /// A label's lead over a group of receivers is at most its largest over one of them, so the model's leads still
     /// serve. Those of any member serve for the rest lane, which pays no more than that member.
     #[inline(always)]
-    fn merge_rows<S: Simd, W: Word>(&self, rows: &Rows<W>, labels: usize, largest: W) -> Rows<W> {
+    fn merge_rows<S: Simd, W: Word>(&self, rows: &Rows<W>, labels: usize) -> Rows<W> {
+        let largest = rows.largest;
         let (n, all) = (self.vectors(), labels.div_ceil(LANES));
         let (mut rest, mut member) = (vec![[W::MAX; LANES]; all], 0);
         for label in (0..labels).filter(|&label| self.own_lane(label as Label).is_none()) {
@@ -117,7 +118,7 @@ impl Palette {
         for (word, label) in diagonal.as_flattened_mut().iter_mut().zip(singles) {
             *word = rows.diagonal.as_flattened()[label];
         }
-        Rows { penalties, leads, diagonal, rest, dense_rows: None }
+        Rows { penalties, leads, diagonal, rest, dense_rows: None, largest }
     }
 }
 
@@ -218,7 +219,7 @@ impl<W: Word> Translation<W> {
             return;
         }
         for (i, sources) in self.sources[..n].iter().enumerate() {
-            let gather = W::In::<S>::gatherer(sources, m);
+            let gather = W::In::<S>::gatherer(*sources, m);
             for (old, _, place) in places.clone() {
                 let singles = gather(&old[..m]);
                 let lanes = if i + 1 == n { singles.with_last(self.rest::<S>(&old[..m])) } else { singles };

@@ -4,14 +4,17 @@
 //! each label has a *claim*: the sum, over the pixels, of what it gains on that one. The largest claims get lanes of
 //! their own, until the rest lane has little left. The choice only affects how tight the bound is, and a block in which
 //! the rest lane wins is screened again.
+//!
+//! This is the only code that sees every score of every pixel, so it works on whole [`Chunk`]s of them, and is compiled
+//! for several numbers `C` of chunks. A pixel's scores, or a sum for each label, then fit in registers.
 
 use std::array::from_fn;
 
-use seamline_model::{LABELS_MAX, Label};
+use seamline_model::Label;
 
 use super::EDGE;
-use super::palette::{Palette, Translation};
-use crate::simd::{LANES, Lanes, Simd, Vector};
+use super::palette::Palette;
+use crate::simd::{CHUNK, Chunk, Isa, LANES, Lanes, ScoreVector, Simd, Vector, vectorised};
 
 /// The height and width of a cell. Until a block has labels, each cell's best label stands in for them.
 const CELL: usize = EDGE / 2;
@@ -19,31 +22,26 @@ const CELL: usize = EDGE / 2;
 /// Four times this is more than any cost.
 const REACH_MAX: u32 = 1 << 14;
 
-/// Caps are halved until they are no more than this, so that a cell's sums fit 16 bits.
-const CAP_MAX: u32 = 255;
-
 /// The sizes of palettes, in lanes, each with the claims that its rest lane may have, in caps. One more vector costs a
 /// wide palette less in proportion, so it is bought sooner.
-const SIZES: [(usize, u32); 7] = [(16, 64), (32, 32), (48, 12), (64, 6), (80, 6), (96, 6), (128, 6)];
+const SIZES: [(usize, u64); 7] = [(16, 64), (32, 32), (48, 12), (64, 6), (80, 6), (96, 6), (128, 6)];
 
 /// Under a table the rest lane is also a cheap step between any two labels, so it may have this many times less.
-const TABLE_CAUTION: u32 = 4;
+const TABLE_CAUTION: u64 = 4;
 
 /// A rival that is far behind on the block's rim may be a sliver of a large area beyond it. Such a pixel counts more.
-const SLIVER_WEIGHT: u16 = 4;
+const SLIVER_WEIGHT: usize = 4;
 
-/// Labels are summed this many vectors at a time, in registers.
-const SPAN: usize = 4;
+/// Labels tie if they are within this part of a cap. The border of a square of 64 pixels costs as much for each pixel.
+const TIE_PART: u32 = 16;
 
-/// The words that must follow a block's last score.
-pub(super) const OVERRUN: usize = SPAN * LANES;
-
-/// `score ^ FLIP`, read as unsigned, is `32767 - score`.
-const FLIP: u16 = 0x7fff;
+/// The scores that must follow a block's last one, so that whole chunks can be read.
+pub(super) const OVERRUN: usize = 2 * CHUNK;
 
 /// A block's scores inside a patch.
+#[derive(Clone, Copy)]
 pub(super) struct Scores<'a> {
-    pub words: &'a mut [u16],
+    pub words: &'a [i16],
     /// Words from one row to the next.
     pub stride: usize,
     pub height: usize,
@@ -51,62 +49,83 @@ pub(super) struct Scores<'a> {
     pub labels: usize,
 }
 
-/// A pixel's part in a sum: each label adds what its cost lies below `mark`.
-#[derive(Clone, Copy, Default)]
-struct Term {
-    /// Where the pixel's words begin.
-    start: u32,
-    mark: u16,
+/// What a block's palette is to be.
+#[derive(Clone, Copy)]
+pub(super) enum Choice<'a> {
+    Given(&'a Palette),
+    Smallest(Demands<'a>),
 }
 
-/// A number for each label.
-type Sums = [u32; LABELS_MAX];
+/// What a new palette must satisfy, besides having a rest lane that looks harmless.
+#[derive(Clone, Copy)]
+pub(super) struct Demands<'a> {
+    /// The labels that need lanes of their own.
+    pub required: &'a [Label],
+    /// It needs more lanes than these.
+    pub lanes_before: usize,
+    /// The block's labels so far, if it has any, and the number of them from one row to the next.
+    pub labels: Option<(&'a [Label], usize)>,
+    pub is_potts: bool,
+    /// Whether labels that merely tie have claims even if the block is not blank.
+    pub counts_ties: bool,
+}
 
-pub(super) struct Screening<'a> {
-    /// Flipped, so that less is better.
-    scores: Scores<'a>,
-    /// All ones in the lanes of a pixel's last vector that lie beyond its last label.
-    padding: Lanes<u16>,
-    /// Each pixel's least word.
-    best: [[u16; EDGE]; EDGE],
-    /// The mean cap of the block's edges, in the model's units.
-    cap: u32,
-    /// How often every term of a sum is halved.
-    halvings: u32,
-    /// For each cell, its best label on a sample of its pixels.
-    winners: [[Label; 2]; 2],
+/// What screening makes of a block.
+pub(super) struct Screened {
+    pub palette: Palette,
+    /// `[pixel][vector]` in the palette's lanes.
+    pub costs: Vec<Lanes<u16>>,
     /// Whether the data hardly tell two labels apart anywhere in the block, so that its label comes from afar.
     pub is_blank: bool,
     /// The sum of each pixel's best score.
     pub ceiling: i64,
 }
 
-impl<'a> Screening<'a> {
-    /// Shows `see` each row as it came, while that is in the nearest cache.
+/// `cap` is the mean cap of the block's edges, in the model's units.
+pub(super) fn screen(isa: Isa, scores: Scores<'_>, cap: u32, choice: Choice<'_>) -> Screened {
+    match scores.labels.div_ceil(CHUNK) {
+        ..=1 => vectorised!(isa, S => Screening::<1>::run::<S>(scores, cap, choice)),
+        2 => vectorised!(isa, S => Screening::<2>::run::<S>(scores, cap, choice)),
+        3..=4 => vectorised!(isa, S => Screening::<4>::run::<S>(scores, cap, choice)),
+        5..=6 => vectorised!(isa, S => Screening::<6>::run::<S>(scores, cap, choice)),
+        7.. => vectorised!(isa, S => Screening::<8>::run::<S>(scores, cap, choice)),
+    }
+}
+
+/// A pixel's part in a sum: each label adds what its score lies above `floor`.
+#[derive(Clone, Copy, Default)]
+struct Term {
+    /// Where the pixel's scores begin.
+    start: u32,
+    floor: i16,
+}
+
+/// A number for each label.
+type Sums<const C: usize> = [[u32; CHUNK]; C];
+
+struct Screening<'a, const C: usize> {
+    scores: Scores<'a>,
+    cap: u32,
+    /// Each pixel's best score.
+    best: [[i16; EDGE]; EDGE],
+    /// For each cell, its best label on a sample of its pixels.
+    winners: [[Label; 2]; 2],
+}
+
+impl<'a, const C: usize> Screening<'a, C> {
     #[inline(always)]
-    pub fn new<S: Simd>(scores: Scores<'a>, cap: u32, mut see: impl FnMut(&[u16])) -> Self {
-        let Scores { stride, height, width, labels, .. } = scores;
-        let padding = from_fn(|lane| if lane <= (labels - 1) % LANES { 0 } else { u16::MAX });
-        let halvings = (0..).find(|halvings| cap.min(REACH_MAX) >> halvings <= CAP_MAX).unwrap_or(0);
-        let (best, winners) = ([[0; EDGE]; EDGE], [[0; 2]; 2]);
-        let mut screening = Screening { scores, padding, best, cap, halvings, winners, is_blank: false, ceiling: 0 };
-        for y in 0..height {
-            let row = &mut screening.scores.words[y * stride..][..width * labels];
-            see(row);
-            row.iter_mut().for_each(|word| *word ^= FLIP);
-            for x in 0..width {
-                let (last, others) = screening.pixel(y, x).split_last().expect("a label");
-                let mut best = S::Narrow::load(last).or(Vector::load(&padding));
-                others.iter().for_each(|lanes| best = best.min(Vector::load(lanes)));
-                screening.best[y][x] = best.least();
-                screening.ceiling += i64::from((screening.best[y][x] ^ FLIP) as i16);
-            }
-        }
+    fn run<S: Simd>(scores: Scores<'a>, cap: u32, choice: Choice<'_>) -> Screened {
+        let mut screening = Self { scores, cap, best: [[0; EDGE]; EDGE], winners: [[0; 2]; 2] };
+        screening.find_best::<S>();
         // Every fourth pixel, with every row and column among them, clears nearly all blocks of being blank.
-        let is_sampled =
-            |y: usize, x: usize| (x + [0, 2, 1, 3][y % 4]).is_multiple_of(4) || height * width < CELL * CELL;
-        screening.is_blank = screening.looks_blank::<S>(is_sampled, 3) && screening.looks_blank::<S>(|_, _| true, 1);
-        screening
+        let step = if scores.height * scores.width < CELL * CELL { 1 } else { 4 };
+        let is_blank = screening.looks_blank::<S>(step, 3) && screening.looks_blank::<S>(1, 1);
+        let palette = match choice {
+            Choice::Given(palette) => palette.clone(),
+            Choice::Smallest(demands) => screening.choose::<S>(demands, is_blank),
+        };
+        let ceiling: i32 = screening.best.as_flattened().iter().map(|&best| i32::from(best)).sum();
+        Screened { costs: screening.costs::<S>(&palette), palette, is_blank, ceiling: ceiling.into() }
     }
 
     #[inline(always)]
@@ -114,134 +133,178 @@ impl<'a> Screening<'a> {
         y * self.scores.stride + x * self.scores.labels
     }
 
+    /// A pixel's scores, and then those of others.
     #[inline(always)]
-    fn pixel(&self, y: usize, x: usize) -> &[Lanes<u16>] {
-        &self.scores.words[self.start(y, x)..].as_chunks().0[..self.scores.labels.div_ceil(LANES)]
+    fn chunks(&self, start: usize) -> &'a [Chunk] {
+        self.scores.words[start..start + C * CHUNK].as_chunks().0
     }
 
-    /// The top left pixels of the cells.
+    /// The highest of a pixel's scores among the labels that a [mask](Self::mask) lets through. The chunks before the
+    /// `first_masked` need none.
     #[inline(always)]
-    fn cells(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
-        let Scores { height, width, .. } = self.scores;
-        [(0, 0), (0, CELL), (CELL, 0), (CELL, CELL)].into_iter().filter(move |&(y, x)| y < height && x < width)
+    fn highest<S: Simd>(chunks: &[Chunk], mask: &[Chunk; C], first_masked: usize) -> i16 {
+        let mut highest = S::Scores::splat(i16::MIN);
+        for i in 0..C {
+            let scores = S::Scores::load(&chunks[i]);
+            highest = highest.max(if i < first_masked { scores } else { scores.min(ScoreVector::load(&mask[i])) });
+        }
+        highest.greatest()
     }
 
-    /// Sums a term for each pixel of a cell, as many times as its weight says.
+    /// A limit for each score, which lets all labels through and nothing beyond the last.
     #[inline(always)]
-    fn sum<S: Simd>(&self, (top, left): (usize, usize), mut term: impl FnMut(usize, usize) -> (u16, u16)) -> Sums {
-        let (mut terms, mut count) = ([Term::default(); CELL * CELL * SLIVER_WEIGHT as usize], 0);
-        for y in top..self.scores.height.min(top + CELL) {
-            for x in left..self.scores.width.min(left + CELL) {
-                let (mark, weight) = term(y, x);
-                terms[count..][..SLIVER_WEIGHT.into()].fill(Term { start: self.start(y, x) as u32, mark });
-                count += usize::from(weight);
+    fn mask(&self) -> [Chunk; C] {
+        let mut mask = [[i16::MIN; CHUNK]; C];
+        mask.as_flattened_mut()[..self.scores.labels].fill(i16::MAX);
+        mask
+    }
+
+    #[inline(always)]
+    fn find_best<S: Simd>(&mut self) {
+        let mask = self.mask();
+        for y in 0..self.scores.height.min(EDGE) {
+            for x in 0..self.scores.width.min(EDGE) {
+                let chunks = self.chunks(self.start(y, x));
+                self.best[y][x] = Self::highest::<S>(chunks, &mask, C.saturating_sub(OVERRUN / CHUNK));
             }
         }
-        let mut sums = [0; LABELS_MAX];
-        for first in (0..self.scores.labels).step_by(OVERRUN) {
-            // Most models need no halving, and get a copy of the loop without it.
-            let span = match self.halvings {
-                0 => self.sum_span::<S>(&terms[..count], first, 0),
-                halvings => self.sum_span::<S>(&terms[..count], first, halvings),
-            };
-            let span = span.map(
-                #[inline(always)]
-                |sum| sum.lanes(),
-            );
-            sums[first..].iter_mut().zip(span.as_flattened()).for_each(|(sum, &word)| *sum = word.into());
-        }
-        sums
     }
 
+    /// The rows and columns of each cell.
     #[inline(always)]
-    fn sum_span<S: Simd>(&self, terms: &[Term], first: usize, halvings: u32) -> [S::Narrow; SPAN] {
-        let mut span = [S::Narrow::splat(0); SPAN];
-        for term in terms {
-            let (mark, words) = (S::Narrow::splat(term.mark), &self.scores.words[term.start as usize + first..]);
-            for (sum, words) in span.iter_mut().zip(words[..OVERRUN].as_chunks().0) {
-                *sum = mark.sub(mark.min(Vector::load(words))).halved(halvings).add(*sum);
+    fn cells(&self) -> impl Iterator<Item = [std::ops::Range<usize>; 2]> + use<C> {
+        let (height, width) = (self.scores.height.min(EDGE), self.scores.width.min(EDGE));
+        let corners = [(0, 0), (0, CELL), (CELL, 0), (CELL, CELL)].into_iter();
+        let corners = corners.filter(move |&(top, left)| top < height && left < width);
+        corners.map(move |(top, left)| [top..height.min(top + CELL), left..width.min(left + CELL)])
+    }
+
+    /// Adds terms to `sums`. No label gains more than `gain_max` in one.
+    ///
+    /// A gain is `max(score, floor) - floor`, so the floors can be taken off at the end. The sums wrap meanwhile, and
+    /// are carried into 32 bits before their true values could pass 16.
+    #[inline(always)]
+    fn add<S: Simd>(&self, terms: &[Term], gain_max: u16, sums: &mut Sums<C>) {
+        for terms in terms.chunks((u16::MAX / gain_max).into()) {
+            let (mut partial, mut floors) = ([S::Scores::splat(0); C], 0i16);
+            for term in terms {
+                let (chunks, floor) = (self.chunks(term.start as usize), S::Scores::splat(term.floor));
+                for i in 0..C {
+                    partial[i] = floor.max(ScoreVector::load(&chunks[i])).add(partial[i]);
+                }
+                floors = floors.wrapping_sub(term.floor);
+            }
+            for i in 0..C {
+                let gains = partial[i].add(ScoreVector::splat(floors)).chunk();
+                (0..CHUNK).for_each(|lane| sums[i][lane] += u32::from(gains[lane] as u16));
             }
         }
-        span
     }
 
-    /// Finds the cells' winners on some pixels, and tells whether the labels tie there, give or take `leeway` times.
+    /// Finds the cells' winners on one pixel in `step`, and tells whether labels tie there, give or take `leeway` times.
     #[inline(always)]
-    fn looks_blank<S: Simd>(&mut self, is_sampled: impl Fn(usize, usize) -> bool, leeway: u32) -> bool {
+    fn looks_blank<S: Simd>(&mut self, step: usize, leeway: u32) -> bool {
         // No label is further behind than four edges, since more makes no difference.
         let (labels, clip) = (self.scores.labels, (4 * self.cap).clamp(1, u16::MAX.into()) as u16);
-        let (mut totals, mut pixels, mut perfect) = ([0; LABELS_MAX], 0, 0);
-        for (top, left) in self.cells() {
-            let sums = self.sum::<S>(
-                (top, left),
-                #[inline(always)]
-                |y, x| {
-                    let (mark, weight) = (self.best[y][x].saturating_add(clip), u16::from(is_sampled(y, x)));
-                    pixels += u32::from(weight);
-                    perfect += u32::from(weight * ((mark - self.best[y][x]) >> self.halvings));
-                    (mark, weight)
-                },
-            );
-            let ranks = (0..).zip(&sums[..labels]).map(|(label, sum): (u32, _)| sum << 8 | (255 - label));
-            self.winners[top / CELL][left / CELL] = !ranks.max().unwrap_or(0) as Label;
-            totals.iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
+        let (mut totals, mut pixels, mut perfect) = ([[0; CHUNK]; C], 0, 0);
+        for [rows, columns] in self.cells() {
+            let (mut terms, mut count) = ([Term::default(); CELL * CELL], 0);
+            for y in rows.clone() {
+                for x in (columns.start + [0, 2, 3, 1][y % 4] % step..columns.end).step_by(step) {
+                    let floor = self.best[y][x].saturating_sub_unsigned(clip);
+                    terms[count] = Term { start: self.start(y, x) as u32, floor };
+                    count += 1;
+                    perfect += u32::from(self.best[y][x].abs_diff(floor));
+                }
+            }
+            pixels += count as u64;
+            let mut sums = [[0; CHUNK]; C];
+            self.add::<S>(&terms[..count], clip, &mut sums);
+            let mut top_rank = 0;
+            for (label, (&sum, total)) in (0..).zip(sums.as_flattened().iter().zip(totals.as_flattened_mut())) {
+                let sum = if label < labels as u32 { sum } else { 0 };
+                top_rank = top_rank.max(sum << 8 | (255 - label));
+                *total += sum;
+            }
+            self.winners[rows.start / CELL][columns.start / CELL] = !top_rank as Label;
         }
-        // A sixteenth of an edge for each pixel is what the border of a square of 64 pixels costs.
-        let (totals, faint) = (&totals[..labels], leeway * pixels * (self.cap >> self.halvings) / 16);
-        let near = |mark: u32| totals.iter().filter(|&&total| total + faint >= mark).count();
+        let faint = (u64::from(leeway) * pixels * u64::from(self.cap) / u64::from(TIE_PART)) as u32;
+        let totals = &totals.as_flattened()[..labels];
+        let top = totals.iter().fold(0, |top, &total| total.max(top));
+        let (mut near_perfect, mut near_top) = (0, 0);
+        for &total in totals {
+            near_perfect += u32::from(total + faint >= perfect);
+            near_top += u32::from(total + faint >= top);
+        }
         // Two labels can also tie because each has half the block, but eight hardly can.
-        self.cap > 0 && (near(perfect) >= 2 || near(totals.iter().copied().max().unwrap_or(0)) >= 8)
+        self.cap > 0 && (near_perfect >= 2 || near_top >= 8)
     }
 
-    /// What each label gains on the label that `rival` gives for each pixel: at most a cap a pixel.
+    /// What each label gains on the pixels' `labels`, or else on their cells' winners: at most a cap a pixel. Every
+    /// label but the rival has a head start of `margin`.
     #[inline(always)]
-    fn claims<S: Simd>(&self, rival: impl Fn(usize, usize) -> Label) -> Sums {
-        let (&Scores { height, width, .. }, cap, mut claims) =
-            (&self.scores, self.cap.clamp(1, REACH_MAX) as u16, [0; LABELS_MAX]);
-        for cell in self.cells() {
-            let sums = self.sum::<S>(
-                cell,
-                #[inline(always)]
-                |y, x| {
-                    let cost = self.scores.words[self.start(y, x) + rival(y, x) as usize] - self.best[y][x];
-                    let is_rim = (y == 0) | (x == 0) | (y + 1 == height) | (x + 1 == width);
-                    let weight = if is_rim & (cost > 2 * cap) { SLIVER_WEIGHT } else { u16::from(cost > 0) };
-                    (self.best[y][x] + cost.min(cap), weight)
-                },
-            );
-            claims.iter_mut().zip(sums).for_each(|(claim, sum)| *claim += sum);
+    fn claims<S: Simd>(&self, margin: u16, labels: Option<(&[Label], usize)>) -> Sums<C> {
+        let (Scores { height, width, words, .. }, cap) = (self.scores, self.cap.clamp(1, REACH_MAX) as u16);
+        let (mut claims, mut terms) = ([[0; CHUNK]; C], [Term::default(); CELL * CELL * SLIVER_WEIGHT]);
+        for [rows, columns] in self.cells() {
+            let (winner, mut count) = (self.winners[rows.start / CELL][columns.start / CELL], 0);
+            for y in rows {
+                for x in columns.clone() {
+                    let rival = labels.map_or(winner, |(labels, stride)| labels[y * stride + x]);
+                    let (start, best) = (self.start(y, x), self.best[y][x]);
+                    let cost = best.wrapping_sub(words[start + usize::from(rival)]) as u16;
+                    let term =
+                        Term { start: start as u32, floor: best.saturating_sub_unsigned(cost.min(cap) + margin) };
+                    // Every pixel is written, and only those that matter are counted: a branch would be mispredicted.
+                    terms[count] = term;
+                    count += usize::from(cost | margin != 0);
+                    if cost > 2 * cap && (y == 0 || x == 0 || y + 1 == height || x + 1 == width) {
+                        terms[count..][..SLIVER_WEIGHT - 1].fill(term);
+                        count += SLIVER_WEIGHT - 1;
+                    }
+                }
+            }
+            self.add::<S>(&terms[..count], cap + margin, &mut claims);
         }
         claims
     }
 
-    /// The smallest palette of more than `lanes_before` lanes that keeps the `required` labels apart, and whose rest
-    /// lane looks harmless. `labels` gives a pixel's label, once it has one.
+    /// The smallest palette that meets the `demands`, and whose rest lane looks harmless.
     #[inline(always)]
-    pub fn choose<S: Simd>(
-        &self,
-        required: &[Label],
-        lanes_before: usize,
-        labels: Option<impl Fn(usize, usize) -> Label>,
-        is_potts: bool,
-    ) -> Palette {
-        /// More than any claim, and than any size allows.
-        const FIRST: u32 = 1 << 20;
-        let (count, winner) = (self.scores.labels, |y: usize, x: usize| self.winners[y / CELL][x / CELL]);
-        let mut claims = self.claims::<S>(
-            #[inline(always)]
-            |y, x| labels.as_ref().map_or(winner(y, x), |labels| labels(y, x)),
-        );
-        required.iter().for_each(|&label| claims[label as usize] = FIRST);
-        self.cells().for_each(|(y, x)| claims[winner(y, x) as usize] = FIRST);
-        let mut ranks: Vec<u32> =
-            (0..).zip(&claims[..count]).map(|(label, claim)| (FIRST - claim) << 8 | label).collect();
+    fn choose<S: Simd>(&self, demands: Demands<'_>, is_blank: bool) -> Palette {
+        /// More than any claim.
+        const REQUIRED: u32 = 1 << 23;
+        // Where labels tie, the rest lane gains nothing on any pixel and yet holds the bound back.
+        let margin = if demands.counts_ties || is_blank { self.cap.min(REACH_MAX).div_ceil(TIE_PART) } else { 0 };
+        let (count, mut claims) = (self.scores.labels, self.claims::<S>(margin as u16, demands.labels));
+        let claims = &mut claims.as_flattened_mut()[..count];
+        let winners = self.cells().map(|[rows, columns]| self.winners[rows.start / CELL][columns.start / CELL]);
+        for label in winners.chain(demands.required.iter().copied()) {
+            claims[usize::from(label)] = REQUIRED;
+        }
+
+        // Most labels have no claim, and need not be ranked.
+        let (mut ranks, mut claimants) = ([0; 1 << 8], 0);
+        for (label, &claim) in (0..).zip(&*claims) {
+            ranks[claimants % ranks.len()] = (REQUIRED - claim) << 8 | label;
+            claimants += usize::from(claim > 0);
+        }
+        let ranks = &mut ranks[..claimants];
+        if claimants >= LANES {
+            ranks.sort_unstable();
+        }
+
         // A merged table takes time and room of its own, so it must save half.
-        let (lanes_max, caution) = if is_potts { (count - 1, 1) } else { (count / 2, TABLE_CAUTION) };
-        for (lanes, caps) in SIZES.into_iter().filter(|&(lanes, _)| lanes_before < lanes && lanes <= lanes_max) {
-            let (singles, next, others) = ranks.select_nth_unstable(lanes - 1);
-            let threat: u32 = others.iter().chain([&*next]).map(|rank| FIRST - (rank >> 8)).sum();
-            if threat * caution <= caps * (self.cap >> self.halvings) {
-                return Palette::new(singles.iter().map(|&rank| rank as Label).collect(), count);
+        let (lanes_max, caution) = if demands.is_potts { (count - 1, 1) } else { (count / 2, TABLE_CAUTION) };
+        for (lanes, caps) in SIZES.into_iter().filter(|&(lanes, _)| demands.lanes_before < lanes && lanes <= lanes_max)
+        {
+            let (singles, others) = ranks.split_at(claimants.min(lanes - 1));
+            let threat: u64 = others.iter().map(|rank| u64::from(REQUIRED - (rank >> 8))).sum();
+            let has_required = others.first().is_none_or(|rank| rank >> 8 > 0);
+            if has_required && threat * caution <= caps * u64::from(self.cap) {
+                let idle = (0..count).filter(|&label| claims[label] == 0).map(|label| label as Label);
+                let singles = singles.iter().map(|&rank| rank as Label).chain(idle);
+                return Palette::new(singles.take(lanes - 1).collect(), count);
             }
         }
         Palette::whole(count)
@@ -249,28 +312,95 @@ impl<'a> Screening<'a> {
 
     /// `[pixel][vector]` in a palette's lanes.
     #[inline(always)]
-    pub fn costs<S: Simd>(&self, palette: &Palette) -> Vec<Lanes<u16>> {
-        let (&Scores { height, width, labels, .. }, n) = (&self.scores, palette.vectors());
+    fn costs<S: Simd>(&self, palette: &Palette) -> Vec<Lanes<u16>> {
+        let (Scores { height, width, labels, .. }, n) = (self.scores, palette.vectors());
         let mut costs = vec![[0; LANES]; height * width * n];
-        let (translation, padding) =
-            (Translation::from_labels(labels, palette), if palette.is_whole() { self.padding } else { [0; LANES] });
+        let vectors = |y, x| bytemuck::cast_slice::<Chunk, Lanes<u16>>(self.chunks(self.start(y, x)));
+        if palette.is_whole() {
+            let padding = from_fn(|lane| if lane <= (labels - 1) % LANES { 0 } else { u16::MAX });
+            for (y, row) in costs.chunks_exact_mut(width * n).enumerate() {
+                for (x, costs) in row.chunks_exact_mut(n).enumerate() {
+                    let best = S::Narrow::splat(self.best[y][x] as u16);
+                    for (costs, scores) in costs.iter_mut().zip(vectors(y, x)) {
+                        *costs = best.sub(Vector::load(scores)).lanes();
+                    }
+                    costs[n - 1] = S::Narrow::load(&costs[n - 1]).or(Vector::load(&padding)).lanes();
+                }
+            }
+            return costs;
+        }
+
+        let (singles, mut rest, mut gatherers) = (palette.singles(), self.mask(), Vec::with_capacity(n));
+        for &label in singles {
+            rest.as_flattened_mut()[usize::from(label)] = i16::MIN;
+        }
+        for i in 0..n {
+            let sources = from_fn(|lane| singles[(i * LANES + lane).min(singles.len() - 1)]);
+            gatherers.push(S::Narrow::gatherer(sources, C * CHUNK / LANES));
+        }
+        let (last, others) = gatherers.split_last().expect("a palette has lanes");
         // Row by row, so that the scores stay in the nearest cache.
         for (y, row) in costs.chunks_exact_mut(width * n).enumerate() {
-            translation.apply_all::<S>(
-                (0..width).map(
-                    #[inline(always)]
-                    |x| (self.pixel(y, x), 0, x),
-                ),
-                row,
-            );
-        }
-        // A second loop, so that no vector is read while its words are still on their way to memory.
-        for (row, best) in costs.chunks_exact_mut(width * n).zip(&self.best) {
-            for (costs, &best) in row.chunks_exact_mut(n).zip(best) {
-                costs.iter_mut().for_each(|lanes| *lanes = S::Narrow::load(lanes).sub(Vector::splat(best)).lanes());
-                costs[n - 1] = S::Narrow::load(&costs[n - 1]).or(Vector::load(&padding)).lanes();
+            let best = &self.best[y][..width];
+            for x in 0..width {
+                let rest = Self::highest::<S>(self.chunks(self.start(y, x)), &rest, 0);
+                let scores = last(vectors(y, x)).with_last(rest as u16);
+                row[x * n + n - 1] = S::Narrow::splat(best[x] as u16).sub(scores).lanes();
+            }
+            for (i, gather) in others.iter().enumerate() {
+                for x in 0..width {
+                    row[x * n + i] = S::Narrow::splat(best[x] as u16).sub(gather(vectors(y, x))).lanes();
+                }
             }
         }
         costs
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Noise of any size, in which one label leads.
+    fn any_block() -> impl Strategy<Value = ([usize; 3], Vec<i16>)> {
+        let spread = prop::sample::select(vec![0, 40, 3000, 70_000]);
+        (1..=EDGE, 1..=EDGE, 2..=256usize, spread).prop_perturb(|(height, width, labels, spread), mut rng| {
+            let mut score = |i: usize| rng.random_range(-spread..=spread) + if i % labels == 1 { spread } else { 0 };
+            let words = (0..height * width * labels + OVERRUN).map(|i| score(i).clamp(-32768, 32767) as i16);
+            ([height, width, labels], words.collect())
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn a_lane_costs_what_its_cheapest_label_does(
+            ([height, width, labels], words) in any_block(),
+            cap in prop::sample::select(vec![0, 30, 5000, 1 << 20]),
+            counts_ties: bool,
+        ) {
+            let scores = Scores { words: &words, stride: width * labels, height, width, labels };
+            let demands = Demands { required: &[0], lanes_before: 0, labels: None, is_potts: true, counts_ties };
+            let plain = screen(Isa::available()[0], scores, cap, Choice::Smallest(demands));
+            let (palette, mut ceiling) = (&plain.palette, 0);
+            prop_assert!(palette.own_lane(0).is_some());
+            for (pixel, costs) in words.chunks_exact(labels).zip(plain.costs.chunks_exact(palette.vectors())) {
+                let best = *pixel.iter().max().expect("two labels");
+                let mut expected = vec![u16::MAX; palette.vectors() * LANES];
+                for (label, &score) in pixel.iter().enumerate() {
+                    let lane = palette.lane(label as Label);
+                    expected[lane] = expected[lane].min(best.abs_diff(score));
+                }
+                prop_assert_eq!(costs.as_flattened(), expected);
+                ceiling += i64::from(best);
+            }
+            prop_assert_eq!(plain.ceiling, ceiling);
+            for isa in Isa::available() {
+                let fast = screen(isa, scores, cap, Choice::Smallest(demands));
+                prop_assert!(fast.costs == plain.costs && fast.palette.singles() == palette.singles(), "{isa} differs");
+                prop_assert_eq!((fast.is_blank, fast.ceiling), (plain.is_blank, ceiling));
+            }
+        }
     }
 }

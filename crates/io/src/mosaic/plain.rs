@@ -4,8 +4,8 @@ use std::array::from_fn;
 
 use seamline_model::{Label, Patch, Rect};
 
-const FAMILIES: u32 = 12;
-const SIBLINGS: u32 = 15;
+pub const FAMILIES: u32 = 12;
+pub const SIBLINGS: u32 = 15;
 pub const LABELS: usize = (FAMILIES * SIBLINGS) as usize;
 pub const BANDS: usize = 16;
 
@@ -61,13 +61,18 @@ impl Scene {
         let keys = from_fn(|salt| mix((seed as u32).wrapping_mul(64) + salt as u32));
         let mut scene = Scene { keys, noise, prototypes: [[0; BANDS]; LABELS], bias: [0; LABELS] };
         for label in 0..LABELS {
-            let family = scene.band_bytes(0, 0, label as i64 / i64::from(SIBLINGS));
+            let family = scene.family_mean(label / SIBLINGS as usize);
             let own = scene.band_bytes(4, 0, label as i64);
-            let mean: [i32; BANDS] = from_fn(|band| ((family[band] * 7) >> 4) + ((own[band] * 3) >> 4));
+            let mean: [i32; BANDS] = from_fn(|band| family[band] + ((own[band] * 3) >> 4));
             scene.prototypes[label] = mean.map(|value| value as i16);
             scene.bias[label] = -128 * mean.iter().sum::<i32>() - (mean.iter().map(|m| m * m).sum::<i32>() >> 1);
         }
         scene
+    }
+
+    /// The part of their prototypes that a family's classes share. What is left of each is at most 24 either way.
+    pub fn family_mean(&self, family: usize) -> [i32; BANDS] {
+        self.band_bytes(0, 0, family as i64).map(|byte| (byte * 7) >> 4)
     }
 
     /// The part of a hash that a whole row shares.

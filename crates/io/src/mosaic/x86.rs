@@ -1,7 +1,4 @@
 //! The mosaic's classifier in AVX2 and AVX-512: 2,880 products a pixel, which is most of the work.
-//!
-//! Sums are made in 32-bit lanes, and two vectors of them are packed into one of 16-bit scores. Packing interleaves
-//! its inputs in groups of four, so the weights are laid out in the order that undoes it.
 
 use std::arch::x86_64::*;
 use std::array::from_fn;
@@ -10,7 +7,7 @@ use bytemuck::{cast, cast_ref};
 use seamline_model::{Isa, Level, Patch, Rect};
 
 use super::kernel::Kernel;
-use super::plain::{BANDS, Features, LABELS, SHIFT, Scene};
+use super::plain::{BANDS, FAMILIES, Features, LABELS, SHIFT, SIBLINGS, Scene};
 use super::rows;
 
 /// The earliest processors with AVX-512 lack its byte products (VNNI), and get the AVX2 kernel.
@@ -27,28 +24,60 @@ pub fn kernel(scene: &Scene, isa: Isa) -> Kernel {
     }
 }
 
-/// The first label of a block of `length` scores. The last block overlaps the one before, so every store is whole.
-fn block_start(block: usize, length: usize) -> usize {
-    (block * length).min(LABELS - length)
+/// AVX2 multiplies bytes twice as fast as words, but only into sums of 16 bits, which whole weights would overflow.
+/// So a score is split: its family's part is summed once for all siblings in 32 bits, and the class's own part, whose
+/// weights are small, in two halves of 16.
+struct Avx2 {
+    /// For eight families at a time, the weights of each pair of bands.
+    shared: [[__m256i; BANDS / 2]; 2],
+    own: [Siblings; FAMILIES as usize],
+    /// `SHIFT - 1`. If LLVM knows it, it undoes the mean before the shift, and adds in 32 bits.
+    shift: __m128i,
 }
 
-/// The label of a lane in one of the two vectors of sums that are packed into a block.
-fn label_of(start: usize, half: usize, lane: usize) -> usize {
-    start + lane / 4 * 8 + half * 4 + lane % 4
+/// One family's classes. The first eight are in the lower lanes, and the last eight in the upper.
+struct Siblings {
+    /// For each pair of bands, as bytes.
+    weights: [__m256i; BANDS / 2],
+    /// What each half's sum starts from, so that it is never below 0.
+    starts: [__m256i; 2],
+    /// The rest of the bias, already shifted.
+    bias: __m256i,
 }
 
-/// For each block of 16 labels and each half of it: the bias, and the weights of each pair of bands.
-struct Avx2([[(__m256i, [__m256i; BANDS / 2]); 2]; LABELS.div_ceil(16)]);
+/// The first class of the upper lanes.
+const UPPER: usize = SIBLINGS as usize - 8;
+
+impl Siblings {
+    fn new(scene: &Scene, family: usize) -> Siblings {
+        let labels: [usize; 16] = from_fn(|lane| family * SIBLINGS as usize + lane / 8 * UPPER + lane % 8);
+        let mean = scene.family_mean(family);
+        let own = |label: usize, band: usize| i32::from(scene.prototypes[label][band]) - mean[band];
+        // A half of eight bands spans at most 8 * 24 * 255 = 48,960.
+        let depth = |label, half: usize| (0..8).map(|band| -255 * own(label, 8 * half + band).min(0)).sum::<i32>();
+        // The mean of the halves rounds up, which adds 1 to their sum.
+        let rest = |label: usize| scene.bias[label] - depth(label, 0) - depth(label, 1) - 1;
+        let low_bits = |label| rest(label) & ((1 << SHIFT) - 1);
+        Siblings {
+            weights: from_fn(|pair| cast(labels.map(|label| [0, 1].map(|i| own(label, 2 * pair + i) as i8)))),
+            starts: [
+                cast(labels.map(|label| (depth(label, 0) + low_bits(label)) as u16)),
+                cast(labels.map(|label| depth(label, 1) as u16)),
+            ],
+            bias: cast(labels.map(|label| (rest(label) >> SHIFT) as i16)),
+        }
+    }
+}
 
 impl Avx2 {
     fn new(scene: &Scene) -> Avx2 {
-        Avx2(from_fn(|block| {
-            from_fn(|half| {
-                let labels: [usize; 8] = from_fn(|lane| label_of(block_start(block, 16), half, lane));
-                let pair = |pair: usize| cast(labels.map(|label| scene.prototypes[label].as_chunks::<2>().0[pair]));
-                (cast(labels.map(|label| scene.bias[label])), from_fn(pair))
-            })
-        }))
+        let means: [_; 16] = from_fn(|family| scene.family_mean(family % FAMILIES as usize).map(|mean| mean as i16));
+        let pair = |eight: usize, pair: usize| from_fn::<_, 8, _>(|i| means[8 * eight + i].as_chunks::<2>().0[pair]);
+        Avx2 {
+            shared: from_fn(|eight| from_fn(|i| cast(pair(eight, i)))),
+            own: from_fn(|family| Siblings::new(scene, family)),
+            shift: cast([u64::from(SHIFT - 1), 0]),
+        }
     }
 
     #[target_feature(enable = "avx2")]
@@ -56,26 +85,62 @@ impl Avx2 {
         rows::fill(scene, rect, patch, |features, scores| self.classify(features, scores));
     }
 
-    /// In 16 bits and not 8: the byte instruction saturates at 2^15, and two products can reach 40,800.
     #[target_feature(enable = "avx2")]
     fn classify(&self, features: &[Features], scores: &mut [[i16; LABELS]]) {
-        for (features, scores) in features.iter().zip(scores) {
-            let pairs: [i32; BANDS / 2] = cast(_mm256_cvtepu8_epi16(cast(*features)));
-            for (block, halves) in self.0.iter().enumerate() {
-                let mut sums = [halves[0].0, halves[1].0];
-                for (pair, &features) in pairs.iter().enumerate() {
-                    for (sum, (_, weights)) in sums.iter_mut().zip(halves) {
-                        *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(_mm256_set1_epi32(features), weights[pair]));
-                    }
+        const BATCH: usize = 8;
+        let mut parts = [[[0; 16]; 2]; BATCH];
+        for (features, scores) in features.chunks(BATCH).zip(scores.chunks_mut(BATCH)) {
+            for (features, parts) in features.iter().zip(&mut parts) {
+                *parts = self.family_parts(features);
+            }
+            for ((features, [high, low]), scores) in features.iter().zip(&parts).zip(scores) {
+                let mut pairs = [_mm256_setzero_si256(); BANDS / 2];
+                for (pair, bytes) in pairs.iter_mut().zip(features.as_chunks().0) {
+                    *pair = _mm256_set1_epi16(i16::from_le_bytes(*bytes));
                 }
-                let packed = _mm256_packs_epi32(
-                    _mm256_srai_epi32::<{ SHIFT as i32 }>(sums[0]),
-                    _mm256_srai_epi32::<{ SHIFT as i32 }>(sums[1]),
-                );
-                scores[block_start(block, 16)..][..16].copy_from_slice(cast_ref::<_, [i16; 16]>(&packed));
+                for (family, own) in self.own.iter().enumerate() {
+                    let mut halves = [_mm256_add_epi16(own.starts[0], _mm256_set1_epi32(low[family])), own.starts[1]];
+                    for pair in 0..BANDS / 2 {
+                        let products = _mm256_maddubs_epi16(pairs[pair], own.weights[pair]);
+                        halves[pair / 4] = _mm256_add_epi16(halves[pair / 4], products);
+                    }
+                    let sum = _mm256_srl_epi16(_mm256_avg_epu16(halves[0], halves[1]), self.shift);
+                    let all = _mm256_add_epi16(sum, _mm256_add_epi16(own.bias, _mm256_set1_epi32(high[family])));
+                    let ([lower, upper], first) = (cast::<_, [[i16; 8]; 2]>(all), family * SIBLINGS as usize);
+                    scores[first..][..8].copy_from_slice(&lower);
+                    scores[first + UPPER..][..8].copy_from_slice(&upper);
+                }
             }
         }
     }
+
+    /// Each family's sum, shifted, and the bits that were shifted out. Each is a 16-bit word twice over.
+    #[target_feature(enable = "avx2")]
+    fn family_parts(&self, features: &Features) -> [[i32; 16]; 2] {
+        let pairs: [i32; BANDS / 2] = cast(_mm256_cvtepu8_epi16(cast(*features)));
+        let twice = |words| _mm256_blend_epi16::<0b1010_1010>(words, _mm256_slli_epi32::<16>(words));
+        let mut parts = [[_mm256_setzero_si256(); 2]; 2];
+        for (eight, weights) in self.shared.iter().enumerate() {
+            let mut sum = _mm256_setzero_si256();
+            for (&pair, &weights) in pairs.iter().zip(weights) {
+                sum = _mm256_add_epi32(sum, _mm256_madd_epi16(_mm256_set1_epi32(pair), weights));
+            }
+            parts[0][eight] = twice(_mm256_srai_epi32::<{ SHIFT as i32 }>(sum));
+            parts[1][eight] = twice(_mm256_and_si256(sum, _mm256_set1_epi32((1 << SHIFT) - 1)));
+        }
+        cast(parts)
+    }
+}
+
+/// The first label of a block of `length` scores. The last block overlaps the one before, so every store is whole.
+fn block_start(block: usize, length: usize) -> usize {
+    (block * length).min(LABELS - length)
+}
+
+/// Two vectors of 32-bit sums are packed into one block of scores. Packing interleaves them in groups of four, and this
+/// is the label of a lane in the order that undoes it.
+fn label_of(start: usize, half: usize, lane: usize) -> usize {
+    start + lane / 4 * 8 + half * 4 + lane % 4
 }
 
 /// For each block of 32 labels and each half of it: the bias, and the weights of each four bands as bytes.

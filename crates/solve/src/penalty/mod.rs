@@ -52,6 +52,8 @@ struct Table<W> {
     /// For each [`Way`], rows by the sender's label. A symmetric table has them only once.
     rows: Vec<Rows<W>>,
     has_zero_diagonal: bool,
+    /// See [`Penalty::least_change`].
+    least_change: W,
     tree: Option<Tree>,
 }
 
@@ -71,9 +73,12 @@ impl<W: Word> Penalty<W> {
         }
         let is_symmetric = (0..labels).all(|x| (0..x).all(|y| at(x, y) == at(y, x)));
         let ways = if is_symmetric { &[Way::Forward][..] } else { &[Way::Forward, Way::Backward] };
+        let changes = (0..labels).flat_map(|x| (0..labels).filter(move |&y| y != x).map(move |y| at(x, y)));
+        let diagonal_max = (0..labels).map(|x| at(x, x)).max().unwrap_or(0);
         let table = Table {
+            least_change: W::of(changes.min().unwrap_or(0).saturating_sub(diagonal_max)),
             rows: ways.iter().map(|&way| Rows::new(way, labels, W::of(largest), |x, y| W::of(at(x, y)))).collect(),
-            has_zero_diagonal: (0..labels).all(|x| at(x, x) == 0),
+            has_zero_diagonal: diagonal_max == 0,
             tree: Tree::recognise(labels, largest, at),
         };
         Penalty { floor, step: 1, largest: W::of(largest), table: Some(table) }
@@ -98,6 +103,12 @@ impl<W: Word> Penalty<W> {
     /// Whether equal labels pay nothing. The least value of a message is then 0 already.
     pub fn has_zero_diagonal(&self) -> bool {
         self.table.as_ref().is_none_or(|table| table.has_zero_diagonal)
+    }
+
+    /// Two different labels pay at least this much more than two equal ones. `None` if some pay no more.
+    #[inline(always)]
+    pub fn least_change(&self) -> Option<W> {
+        self.table.as_ref().map_or(Some(W::of(1)), |table| Some(table.least_change).filter(|&least| least > W::ZERO))
     }
 
     pub fn is_potts(&self) -> bool {

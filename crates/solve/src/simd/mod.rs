@@ -155,8 +155,8 @@ pub(crate) trait ScoreVector: Copy {
     fn add(self, other: Self) -> Self;
     fn min(self, other: Self) -> Self;
     fn max(self, other: Self) -> Self;
-    /// The greatest lane.
-    fn greatest(self) -> i16;
+    /// The greatest lane of each. Eight are reduced together in less than half the instructions that they need apart.
+    fn greatest(eight: [Self; 8]) -> [i16; 8];
 }
 
 /// The positions of the ones in a mask, lowest first.

@@ -233,18 +233,20 @@ impl Vector<u32> for Wide {
     }
 }
 
-/// The greatest of 16 scores. The one instruction that reduces finds the least of eight unsigned words, and
-/// `score ^ 0x7fff`, read as unsigned, is `32767 - score`.
-///
-/// # Safety
-/// The processor must have AVX2.
-#[inline(always)]
-unsafe fn greatest(scores: __m256i) -> i16 {
-    // SAFETY: the caller has seen to that.
-    unsafe {
-        let eight = _mm_max_epi16(_mm256_castsi256_si128(scores), _mm256_extracti128_si256::<1>(scores));
-        _mm_cvtsi128_si32(_mm_minpos_epu16(_mm_xor_si128(eight, _mm_set1_epi16(i16::MAX)))) as i16 ^ i16::MAX
-    }
+/// Transposes eight registers while it reduces them: word `i` of each 128 bits of the result is the greatest in those
+/// bits of register `i`.
+macro_rules! transposed_max {
+    ($eight:expr, $max:ident, $($low:ident $high:ident),*) => {{
+        let (mut registers, mut count) = ($eight, 8);
+        $(
+            count /= 2;
+            for i in 0..count {
+                let (first, second) = (registers[2 * i], registers[2 * i + 1]);
+                registers[i] = $max($low(first, second), $high(first, second));
+            }
+        )*
+        registers[0]
+    }};
 }
 
 #[derive(Clone, Copy)]
@@ -260,7 +262,17 @@ impl ScoreVector for ScorePair {
         fn add(self, other: Self) -> Self { Self(_mm256_add_epi16(self.0, other.0), _mm256_add_epi16(self.1, other.1)) }
         fn min(self, other: Self) -> Self { Self(_mm256_min_epi16(self.0, other.0), _mm256_min_epi16(self.1, other.1)) }
         fn max(self, other: Self) -> Self { Self(_mm256_max_epi16(self.0, other.0), _mm256_max_epi16(self.1, other.1)) }
-        fn greatest(self) -> i16 { greatest(_mm256_max_epi16(self.0, self.1)) }
+        fn greatest(eight: [Self; 8]) -> [i16; 8] {
+            let mut halves = [eight[0].0; 8];
+            for i in 0..8 {
+                halves[i] = _mm256_max_epi16(eight[i].0, eight[i].1);
+            }
+            let two = transposed_max!(halves, _mm256_max_epi16,
+                _mm256_unpacklo_epi16 _mm256_unpackhi_epi16,
+                _mm256_unpacklo_epi32 _mm256_unpackhi_epi32,
+                _mm256_unpacklo_epi64 _mm256_unpackhi_epi64);
+            transmute::<__m128i, [i16; 8]>(_mm_max_epi16(_mm256_castsi256_si128(two), _mm256_extracti128_si256::<1>(two)))
+        }
     }
 }
 
@@ -275,8 +287,13 @@ impl ScoreVector for Scores {
         fn add(self, other: Self) -> Self { Self(_mm512_add_epi16(self.0, other.0)) }
         fn min(self, other: Self) -> Self { Self(_mm512_min_epi16(self.0, other.0)) }
         fn max(self, other: Self) -> Self { Self(_mm512_max_epi16(self.0, other.0)) }
-        fn greatest(self) -> i16 {
-            greatest(_mm256_max_epi16(_mm512_castsi512_si256(self.0), _mm512_extracti64x4_epi64::<1>(self.0)))
+        fn greatest(eight: [Self; 8]) -> [i16; 8] {
+            let four = transposed_max!(eight.map(|scores| scores.0), _mm512_max_epi16,
+                _mm512_unpacklo_epi16 _mm512_unpackhi_epi16,
+                _mm512_unpacklo_epi32 _mm512_unpackhi_epi32,
+                _mm512_unpacklo_epi64 _mm512_unpackhi_epi64);
+            let two = _mm256_max_epi16(_mm512_castsi512_si256(four), _mm512_extracti64x4_epi64::<1>(four));
+            transmute::<__m128i, [i16; 8]>(_mm_max_epi16(_mm256_castsi256_si128(two), _mm256_extracti128_si256::<1>(two)))
         }
     }
 }

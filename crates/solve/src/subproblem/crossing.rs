@@ -6,14 +6,15 @@
 
 use seamline_model::LABELS_MAX;
 
+use super::EDGE;
 use super::block::Block;
-use super::palette::{Palette, Translation};
+use super::palette::{Palette, Place, Translation, batch};
 use crate::penalty::{Contenders, Penalty, Rows, VECTORS_MAX, Way, level};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, ones};
 use crate::units::Units;
 
 /// An outgoing message, the strength of its edge, and the edge's place among the receiver's messages.
-type Edge<'a, W> = (&'a [Lanes<W>], W, usize);
+type Edge<'a, W> = Place<'a, W>;
 
 /// The edges from one block to the one beside it.
 pub(super) struct Crossing<'a, W> {
@@ -34,18 +35,13 @@ impl<'a, W: Word> Crossing<'a, W> {
 
     /// As [`Penalty::send`], for up to a block's side of `edges`. Returns the sum of the constants taken off.
     #[inline(always)]
-    pub fn send<'b, S: Simd>(
-        &self,
-        edges: impl Iterator<Item = Edge<'b, W>> + Clone,
-        messages: &mut [Lanes<W>],
-    ) -> i64 {
+    pub fn send<'b, S: Simd>(&self, edges: impl Iterator<Item = Edge<'b, W>>, messages: &mut [Lanes<W>]) -> i64 {
+        let (edges, count) = batch(edges);
         let Some(rows) = self.penalty.rows(self.way) else {
-            Translation::new(self.sender, self.receiver).apply_all::<S>(edges, messages);
+            Translation::new(self.sender, self.receiver).apply_batch::<S>(&edges[..count], messages);
             return 0;
         };
-        let mut side = [(&[][..], W::ZERO, 0); super::EDGE];
-        let count = side.iter_mut().zip(edges).map(|(slot, edge)| *slot = edge).count();
-        self.send_by_table::<S>(rows, &side[..count], messages)
+        self.send_by_table::<S>(rows, &edges[..count], messages)
     }
 
     #[inline(always)]
@@ -91,7 +87,7 @@ impl<'a, W: Word> Crossing<'a, W> {
         [m, n]: [usize; 2],
     ) -> i64 {
         let (own, load, splat) = (rows.sized(m), W::In::<S>::load, W::In::<S>::splat);
-        let mut contenders = [Contenders::default(); super::EDGE];
+        let mut contenders = [Contenders::default(); EDGE];
         let mut diagonals = Vec::with_capacity(edges.len() * m);
         for (contenders, &(outgoing, strength, _)) in contenders.iter_mut().zip(edges) {
             *contenders = own.contenders::<S>(strength, outgoing);
@@ -100,7 +96,7 @@ impl<'a, W: Word> Crossing<'a, W> {
             }
         }
         let places = diagonals.chunks_exact(m).zip(edges).map(|(diagonal, &(_, _, place))| (diagonal, W::MAX, place));
-        Translation::new(self.sender, self.receiver).apply_sized::<S>(places, messages, [m, n]);
+        Translation::new(self.sender, self.receiver).apply_all::<S>(places, messages);
 
         let merged = self.merge_rows::<S>(rows, &contenders[..edges.len()]);
         let message = &mut [splat(W::ZERO); VECTORS_MAX][..n];

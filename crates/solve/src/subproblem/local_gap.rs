@@ -5,8 +5,8 @@
 
 use seamline_model::{Label, Side};
 
-use super::Subproblem;
 use super::block::Block;
+use super::{EDGE, Subproblem};
 use crate::penalty::{VECTORS_MAX, level};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, vectorised};
 
@@ -95,23 +95,43 @@ impl<W: Word> Subproblem<'_, W> {
         if let Some(unread) = &block.unread {
             return unread.energy;
         }
-        let (width, lanes) = (block.width, block.vectors() * LANES);
-        let row = |y: usize| &labels[(block.top + y) * self.rect.width + block.left..][..width];
-        let charges = |strengths: &[W], first: &[Label], second: &[Label]| -> i64 {
-            let ends = first.iter().zip(second);
-            ends.zip(strengths).map(|((&first, &second), &w)| self.units.penalty.charge(w, first, second)).sum()
-        };
+        // With a constant width, rows are compared in an instruction or two.
+        if block.width == EDGE {
+            self.energy_of(block, labels, EDGE)
+        } else {
+            self.energy_of(block, labels, block.width)
+        }
+    }
+
+    #[inline(always)]
+    fn energy_of(&self, block: &Block<W>, labels: &[Label], width: usize) -> i64 {
+        let lanes = block.vectors() * LANES;
+        let (labels, stride) = (&labels[block.top * self.rect.width + block.left..], self.rect.width);
+        let row = |y: usize| &labels[y * stride..][..width];
         let (mut costs, mut edges) = (0, 0);
         for (y, row_costs) in block.costs.as_flattened().chunks_exact(width * lanes).enumerate() {
-            for (&label, pixel) in row(y).iter().zip(row_costs.chunks_exact(lanes)) {
-                costs += i64::from(pixel[block.palette.own_lane(label).expect("a label in use has its own lane")]);
+            for (x, &label) in row(y).iter().enumerate() {
+                debug_assert!(block.palette.own_lane(label).is_some(), "a label in use has its own lane");
+                costs += i64::from(row_costs[x * lanes + block.palette.lane(label)]);
             }
-            edges += charges(&block.edges[0].strengths[y * (width + 1) + 1..], row(y), &row(y)[1..]);
+            edges += self.charges(&block.edges[0].strengths[y * (width + 1) + 1..], &row(y)[..width - 1], &row(y)[1..]);
             if y > 0 {
-                edges += charges(&block.edges[1].strengths[y * width..], row(y - 1), row(y));
+                edges += self.charges(&block.edges[1].strengths[y * width..], row(y - 1), row(y));
             }
         }
         (costs << self.units.shift) + edges
+    }
+
+    /// What a row of edges charges for the labels of their `first` and `second` pixels.
+    #[inline(always)]
+    fn charges(&self, strengths: &[W], first: &[Label], second: &[Label]) -> i64 {
+        let (penalty, mut sum) = (&self.units.penalty, 0);
+        if first != second || !penalty.has_zero_diagonal() {
+            for ((&first, &second), &strength) in first.iter().zip(second).zip(strengths) {
+                sum += penalty.charge(strength, first, second);
+            }
+        }
+        sum
     }
 
     /// `[edge][vector]` over all labels: what the last sweep sent to the seam on one side.

@@ -6,6 +6,7 @@
 
 use seamline_model::{LABELS_MAX, Label};
 
+use super::EDGE;
 use crate::penalty::{Penalty, Rows, VECTORS_MAX};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word};
 
@@ -122,6 +123,20 @@ impl Palette {
     }
 }
 
+/// Vectors to translate, the padding that they get, and the place of the result among others of its size.
+pub(crate) type Place<'a, W> = (&'a [Lanes<W>], W, usize);
+
+/// As many places as a block's side has, and the number of them that there were.
+#[inline(always)]
+pub(super) fn batch<'a, W: Word>(places: impl Iterator<Item = Place<'a, W>>) -> ([Place<'a, W>; EDGE], usize) {
+    let (mut batch, mut count) = ([(&[][..], W::ZERO, 0); EDGE], 0);
+    for (slot, place) in batch.iter_mut().zip(places) {
+        *slot = place;
+        count += 1;
+    }
+    (batch, count)
+}
+
 /// Carries vectors from one palette's lanes to another's: each new lane gets the least of those that it overlaps.
 pub(crate) struct Translation<W> {
     /// For each single label of the new palette, its old lane.
@@ -189,38 +204,47 @@ impl<W: Word> Translation<W> {
         rest.fill(if self.is_whole { padding } else { self.rest::<S>(old) });
     }
 
-    /// The same for many: each of `places` is an old one, its padding, and where in `new` it goes.
+    /// The same for many.
     #[inline(always)]
-    pub fn apply_all<'a, S: Simd>(
-        &self,
-        places: impl Iterator<Item = (&'a [Lanes<W>], W, usize)> + Clone,
-        new: &mut [Lanes<W>],
-    ) {
-        // Most palettes are of the smallest size, and get a copy of the loops in which that is known.
-        match self.vectors {
-            [1, 1] => self.apply_sized::<S>(places, new, [1, 1]),
-            [m, 1] => self.apply_sized::<S>(places, new, [m, 1]),
-            vectors => self.apply_sized::<S>(places, new, vectors),
+    pub fn apply_all<'a, S: Simd>(&self, mut places: impl Iterator<Item = Place<'a, W>>, new: &mut [Lanes<W>]) {
+        loop {
+            let (batch, count) = batch(&mut places);
+            self.apply_batch::<S>(&batch[..count], new);
+            if count < batch.len() {
+                return;
+            }
         }
     }
 
-    /// The same from `m` vectors to `n`, for a caller that knows them as constants.
+    /// Most palettes are small, and get a copy of the loops in which their sizes are known.
     #[inline(always)]
-    pub fn apply_sized<'a, S: Simd>(
-        &self,
-        places: impl Iterator<Item = (&'a [Lanes<W>], W, usize)> + Clone,
-        new: &mut [Lanes<W>],
-        [m, n]: [usize; 2],
-    ) {
+    pub fn apply_batch<S: Simd>(&self, places: &[Place<'_, W>], new: &mut [Lanes<W>]) {
+        S::apart(
+            #[inline(always)]
+            || match self.vectors {
+                _ if places.is_empty() => {}
+                [1, 1] => self.apply_sized::<S>(places, new, [1, 1]),
+                [1, n] => self.apply_sized::<S>(places, new, [1, n]),
+                [2, n] => self.apply_sized::<S>(places, new, [2, n]),
+                [3, n] => self.apply_sized::<S>(places, new, [3, n]),
+                [4, n] => self.apply_sized::<S>(places, new, [4, n]),
+                vectors => self.apply_sized::<S>(places, new, vectors),
+            },
+        )
+    }
+
+    /// From `m` vectors to `n`.
+    #[inline(always)]
+    fn apply_sized<S: Simd>(&self, places: &[Place<'_, W>], new: &mut [Lanes<W>], [m, n]: [usize; 2]) {
         if self.is_whole || S::PLAIN {
-            for (old, padding, place) in places {
+            for &(old, padding, place) in places {
                 self.apply::<S>(old, padding, &mut new[place * n..][..n]);
             }
             return;
         }
         for (i, sources) in self.sources[..n].iter().enumerate() {
             let gather = W::In::<S>::gatherer(*sources, m);
-            for (old, _, place) in places.clone() {
+            for &(old, _, place) in places {
                 let singles = gather(&old[..m]);
                 let lanes = if i + 1 == n { singles.with_last(self.rest::<S>(&old[..m])) } else { singles };
                 new[place * n + i] = lanes.lanes();

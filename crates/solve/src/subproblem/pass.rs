@@ -115,13 +115,21 @@ const DIAGONALS: [u8; EDGE * EDGE] = {
 };
 
 /// Visits pixels diagonal by diagonal. That gives the same result as row by row, and the processor can overlap
-/// the pixels of one diagonal, since none waits for another.
+/// the pixels of one diagonal, since none waits for another. Meanwhile `next` is brought into the cache.
 #[inline(always)]
-pub(super) fn by_diagonals(height: usize, width: usize, way: Way, mut visit: impl FnMut(usize, usize)) {
-    for i in 0..DIAGONALS.len() {
-        let pixel = usize::from(DIAGONALS[if way == Way::Forward { i } else { DIAGONALS.len() - 1 - i }]);
-        if pixel / EDGE < height && pixel % EDGE < width {
-            visit(pixel / EDGE, pixel % EDGE);
+pub(super) fn by_diagonals<W>(
+    [height, width, n]: [usize; 3],
+    way: Way,
+    mut next: Prefetch,
+    mut visit: impl FnMut(usize, usize),
+) {
+    for i in 0..DIAGONALS.len() / 2 {
+        next.step::<W>(2 * n);
+        for i in [2 * i, 2 * i + 1] {
+            let pixel = usize::from(DIAGONALS[if way == Way::Forward { i } else { DIAGONALS.len() - 1 - i }]);
+            if pixel / EDGE < height && pixel % EDGE < width {
+                visit(pixel / EDGE, pixel % EDGE);
+            }
         }
     }
 }
@@ -132,7 +140,7 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
     block: &mut Block<W>,
     units: &Units<W>,
     way: Way,
-    mut next: Prefetch,
+    next: Prefetch,
     ([height, width, n], is_even): ([usize; 3], bool),
 ) -> i64 {
     let penalty = block.table.as_ref().unwrap_or(&units.penalty);
@@ -145,13 +153,12 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
     let is_simple = !IS_POTTS && penalty.has_zero_diagonal() && n <= SIMPLE_VECTORS_MAX;
     let rows = penalty.rows(way).filter(|_| is_simple).map(|rows| rows.sized(n));
     let (mut constants, shares) = (0, &mut [scale; VECTORS_MAX][..n]);
-    by_diagonals(
-        height,
-        width,
+    by_diagonals::<W>(
+        [height, width, n],
         way,
+        next,
         #[inline(always)]
         |y, x| {
-            next.step::<W>(n);
             let pixel = y * width + x;
             let (left, right) = across[(pixel + y) * n..][..2 * n].split_at_mut(n);
             let (above, below) = down[pixel * n..][..(width + 1) * n].split_at_mut(width * n);

@@ -85,6 +85,8 @@ impl<W: Word> Rounding<'_, W> {
             ([EDGE, EDGE, 4], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, 4], true),
             ([EDGE, EDGE, n], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, n], true),
             ([EDGE, EDGE, 1], _) => self.run::<S>(labels, next, way, [EDGE, EDGE, 1], false),
+            ([EDGE, EDGE, 2], _) => self.run::<S>(labels, next, way, [EDGE, EDGE, 2], false),
+            ([EDGE, EDGE, n], _) => self.run::<S>(labels, next, way, [EDGE, EDGE, n], false),
             (shape, _) => self.run::<S>(labels, next, way, shape, false),
         }
     }
@@ -94,7 +96,7 @@ impl<W: Word> Rounding<'_, W> {
     fn run<S: Simd>(
         &self,
         labels: &mut [Label],
-        mut next: Prefetch,
+        next: Prefetch,
         way: Way,
         [height, width, n]: [usize; 3],
         is_plain: bool,
@@ -107,13 +109,13 @@ impl<W: Word> Rounding<'_, W> {
         let (clip, unit) = (splat(units.clip), splat(W::of(1 << units.shift)));
         let not_single = load(&from_fn(|i| if (n - 1) * LANES + i < singles { W::ZERO } else { W::MAX }));
         let (sums, mut regret, mut chosen) = (&mut [[W::ZERO; LANES]; VECTORS_MAX][..n], 0, self.frame(labels, way));
-        by_diagonals(
-            height,
-            width,
+        let least_change = if is_plain { Some(W::of(1)) } else { units.penalty.least_change() }.filter(|_| !S::PLAIN);
+        by_diagonals::<W>(
+            [height, width, n],
             way,
+            next,
             #[inline(always)]
             |y, x| {
-                next.step::<W>(n);
                 let seam = |side: Side, is_outer: bool, along: usize| {
                     steering[side as usize]
                         .filter(|_| is_outer && !is_plain)
@@ -137,16 +139,34 @@ impl<W: Word> Rounding<'_, W> {
                     },
                 ];
                 let (behind, ahead) = if way == Way::Forward { (first, second) } else { (second, first) };
+                let messages = [ahead[0].message(across, n), ahead[1].message(down, n)];
+                let mut lowest = splat(W::MAX);
+                for (i, costs) in costs[pixel * n..][..n].iter().enumerate() {
+                    let own = W::In::<S>::widen(costs).min(clip).mul(unit);
+                    let sum = own.add(load(&messages[0][i])).add(load(&messages[1][i]));
+                    (sums[i], lowest) = (sum.lanes(), lowest.min(sum));
+                }
+                // Inside a region both pixels behind agree, and no other label gains what their edges would charge.
+                let (lane, is_inner) = (behind[0].lane, behind[0].seam.is_none() && behind[1].seam.is_none());
+                if let Some(least_change) = least_change
+                    && is_inner
+                    && lane == behind[1].lane
+                    && usize::from(lane) < singles
+                {
+                    let charge = (across_strengths[behind[0].edge] + down_strengths[behind[1].edge]) * least_change;
+                    if sums.as_flattened()[usize::from(lane)] < lowest.least() + charge {
+                        chosen[y + 1][x + 1] = lane;
+                        return;
+                    }
+                }
+
                 let rows = [self.row(way, behind[0].lane, n, is_plain), self.row(way, behind[1].lane, n, is_plain)];
                 let charges =
                     [behind[0].charges(rows[0], across_strengths), behind[1].charges(rows[1], down_strengths)];
-                let messages = [ahead[0].message(across, n), ahead[1].message(down, n)];
-                for (i, costs) in costs[pixel * n..][..n].iter().enumerate() {
-                    let mut sum = W::In::<S>::widen(costs).min(clip).mul(unit);
-                    for ((charges, weight), message) in charges.into_iter().zip(messages) {
-                        sum = sum.add(load(&charges[i]).mul(splat(weight))).add(load(&message[i]));
-                    }
-                    sums[i] = sum.lanes();
+                for (i, sum) in sums.iter_mut().enumerate() {
+                    let [first, second] = charges;
+                    let charged = load(&first.0[i]).mul(splat(first.1)).add(load(&second.0[i]).mul(splat(second.1)));
+                    *sum = load(sum).add(charged).lanes();
                 }
                 let best = least::<S, W>(sums);
                 let mut lane = find::<S, W>(sums, best);

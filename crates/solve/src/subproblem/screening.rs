@@ -139,16 +139,24 @@ impl<'a, const C: usize> Screening<'a, C> {
         self.scores.words[start..start + C * CHUNK].as_chunks().0
     }
 
-    /// The highest of a pixel's scores among the labels that a [mask](Self::mask) lets through. The chunks before the
-    /// `first_masked` need none.
+    /// For each pixel of a row, the highest score among the labels that a [mask](Self::mask) lets through. The chunks
+    /// before the `first_masked` need none. Beyond the row's end, its last pixel is repeated.
     #[inline(always)]
-    fn highest<S: Simd>(chunks: &[Chunk], mask: &[Chunk; C], first_masked: usize) -> i16 {
-        let mut highest = S::Scores::splat(i16::MIN);
-        for i in 0..C {
-            let scores = S::Scores::load(&chunks[i]);
-            highest = highest.max(if i < first_masked { scores } else { scores.min(ScoreVector::load(&mask[i])) });
+    fn highest<S: Simd>(&self, y: usize, mask: &[Chunk; C], first_masked: usize) -> [i16; EDGE] {
+        let mut row = [0; EDGE];
+        for (half, highest) in row.as_chunks_mut().0.iter_mut().enumerate() {
+            let mut eight = [S::Scores::splat(i16::MIN); 8];
+            for (x, highest) in (8 * half..).zip(&mut eight) {
+                let chunks = self.chunks(self.start(y, x.min(self.scores.width - 1)));
+                for i in 0..C {
+                    let scores = S::Scores::load(&chunks[i]);
+                    *highest =
+                        highest.max(if i < first_masked { scores } else { scores.min(ScoreVector::load(&mask[i])) });
+                }
+            }
+            *highest = S::Scores::greatest(eight);
         }
-        highest.greatest()
+        row
     }
 
     /// A limit for each score, which lets all labels through and nothing beyond the last.
@@ -163,10 +171,8 @@ impl<'a, const C: usize> Screening<'a, C> {
     fn find_best<S: Simd>(&mut self) {
         let mask = self.mask();
         for y in 0..self.scores.height.min(EDGE) {
-            for x in 0..self.scores.width.min(EDGE) {
-                let chunks = self.chunks(self.start(y, x));
-                self.best[y][x] = Self::highest::<S>(chunks, &mask, C.saturating_sub(OVERRUN / CHUNK));
-            }
+            self.best[y] = self.highest::<S>(y, &mask, C.saturating_sub(OVERRUN / CHUNK));
+            self.best[y][self.scores.width..].fill(0);
         }
     }
 
@@ -338,19 +344,17 @@ impl<'a, const C: usize> Screening<'a, C> {
             let sources = from_fn(|lane| singles[(i * LANES + lane).min(singles.len() - 1)]);
             gatherers.push(S::Narrow::gatherer(sources, C * CHUNK / LANES));
         }
-        let (last, others) = gatherers.split_last().expect("a palette has lanes");
         // Row by row, so that the scores stay in the nearest cache.
         for (y, row) in costs.chunks_exact_mut(width * n).enumerate() {
             let best = &self.best[y][..width];
-            for x in 0..width {
-                let rest = Self::highest::<S>(self.chunks(self.start(y, x)), &rest, 0);
-                let scores = last(vectors(y, x)).with_last(rest as u16);
-                row[x * n + n - 1] = S::Narrow::splat(best[x] as u16).sub(scores).lanes();
-            }
-            for (i, gather) in others.iter().enumerate() {
+            for (i, gather) in gatherers.iter().enumerate() {
                 for x in 0..width {
                     row[x * n + i] = S::Narrow::splat(best[x] as u16).sub(gather(vectors(y, x))).lanes();
                 }
+            }
+            let rest = self.highest::<S>(y, &rest, 0);
+            for x in 0..width {
+                row[x * n + n - 1][LANES - 1] = best[x].wrapping_sub(rest[x]) as u16;
             }
         }
         costs

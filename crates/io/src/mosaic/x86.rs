@@ -166,18 +166,25 @@ impl Avx512 {
 
     #[target_feature(enable = "avx512bw,avx512vl,avx512vnni")]
     fn classify(&self, features: &[Features], scores: &mut [[i16; LABELS]]) {
-        for (features, scores) in features.iter().zip(scores) {
-            let fours: [i32; BANDS / 4] = cast(*features);
-            for (block, halves) in self.0.iter().enumerate() {
-                let mut sums = [halves[0].0, halves[1].0];
-                for (four, &features) in fours.iter().enumerate() {
-                    for (sum, (_, weights)) in sums.iter_mut().zip(halves) {
-                        *sum = _mm512_dpbusd_epi32(*sum, _mm512_set1_epi32(features), weights[four]);
+        // Two blocks' weights fit in the registers, and a batch's scores in the nearest cache.
+        for (features, scores) in features.chunks(32).zip(scores.chunks_mut(32)) {
+            for (pair, &blocks) in self.0.as_chunks::<2>().0.iter().enumerate() {
+                for (features, scores) in features.iter().zip(&mut *scores) {
+                    for (block, halves) in (2 * pair..).zip(&blocks) {
+                        let mut sums = [halves[0].0, halves[1].0];
+                        for (four, &bytes) in features.as_chunks().0.iter().enumerate() {
+                            let features = _mm512_set1_epi32(i32::from_le_bytes(bytes));
+                            for (sum, (_, weights)) in sums.iter_mut().zip(halves) {
+                                *sum = _mm512_dpbusd_epi32(*sum, features, weights[four]);
+                            }
+                        }
+                        let packed = _mm512_packs_epi32(
+                            _mm512_srai_epi32::<SHIFT>(sums[0]),
+                            _mm512_srai_epi32::<SHIFT>(sums[1]),
+                        );
+                        scores[block_start(block, 32)..][..32].copy_from_slice(cast_ref::<_, [i16; 32]>(&packed));
                     }
                 }
-                let packed =
-                    _mm512_packs_epi32(_mm512_srai_epi32::<SHIFT>(sums[0]), _mm512_srai_epi32::<SHIFT>(sums[1]));
-                scores[block_start(block, 32)..][..32].copy_from_slice(cast_ref::<_, [i16; 32]>(&packed));
             }
         }
     }

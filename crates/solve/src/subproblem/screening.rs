@@ -122,6 +122,7 @@ impl<'a, const C: usize> Screening<'a, C> {
         let is_blank = screening.looks_blank::<S>(step, 3) && screening.looks_blank::<S>(1, 1);
         let palette = match choice {
             Choice::Given(palette) => palette.clone(),
+            Choice::Smallest(_) if is_blank => Palette::whole(scores.labels),
             Choice::Smallest(demands) => screening.choose::<S>(demands, is_blank),
         };
         let ceiling: i32 = screening.best.as_flattened().iter().map(|&best| i32::from(best)).sum();

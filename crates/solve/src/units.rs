@@ -25,6 +25,9 @@ pub(crate) struct Units<W> {
     pub shift: u32,
     /// Pixel costs are lowered to this, in the model's units, before they enter a message.
     pub clip: W,
+    /// What the lanes beyond the last label cost besides that, in these units, so that they too are always beaten. It
+    /// is above 0 only under edges so strong that 16 bits of cost are too few, and so only in wide words.
+    pub padding: W,
     pub isa: Isa,
 }
 
@@ -43,7 +46,8 @@ impl<W: Word> Units<W> {
         let shift = (room / (9 * cap + 5)).checked_ilog2().unwrap_or(0).min(SHIFT_MAX);
         let clip = (room >> shift).saturating_sub(5 * cap + 4).min(u16::MAX.into());
         let labels = grid.shape().labels;
-        Units { labels, penalty: Penalty::new(grid.penalty(), labels), shift, clip: W::of(clip as u32), isa }
+        let padding = W::of(((4 * cap + 1).saturating_sub(clip) << shift) as u32);
+        Units { labels, penalty: Penalty::new(grid.penalty(), labels), shift, clip: W::of(clip as u32), padding, isa }
     }
 
     /// The vectors that all of a pixel's labels fill.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::palette::Palette;
 use crate::penalty::{Penalty, Way};
 use crate::simd::{LANES, Lanes, Prefetch, Word, prefetch};
+use crate::units::Units;
 
 /// The edges of a block that run one way, laid out as in a [`Patch`](seamline_model::Patch).
 pub(crate) struct Edges<W> {
@@ -158,6 +159,16 @@ impl<W: Word> Block<W> {
         let is_whole = |strengths: &[W]| strengths.iter().fold(true, |all, &strength| all & (strength != W::ZERO));
         across.strengths.chunks_exact(self.width + 1).all(|row| is_whole(&row[skipped..][..self.width]))
             && is_whole(&down.strengths[skipped * self.width..][..self.height * self.width])
+    }
+
+    /// What the lanes of its last vector cost besides [`Block::costs`]. See [`Units::padding`].
+    #[inline(always)]
+    pub fn padding(&self, units: &Units<W>) -> Lanes<W> {
+        let mut padding = [W::ZERO; LANES];
+        if self.palette.is_whole() {
+            padding[(units.labels - 1) % LANES + 1..].fill(units.padding);
+        }
+        padding
     }
 
     /// Its pixels, row by row.

@@ -101,6 +101,7 @@ impl<W: Word> Block<W> {
     fn belief<S: Simd>(&self, units: &Units<W>, (y, x): (usize, usize), i: usize, heard: [W::In<S>; 4]) -> Lanes<W> {
         let costs = W::In::<S>::widen(&self.costs[(y * self.width + x) * self.vectors() + i]);
         let own = costs.min(Vector::splat(units.clip)).mul(Vector::splat(W::of(1 << units.shift)));
+        let own = if i + 1 == self.vectors() { own.add(Vector::load(&self.padding(units))) } else { own };
         own.add(heard[0]).add(heard[1]).add(heard[2]).add(heard[3]).lanes()
     }
 

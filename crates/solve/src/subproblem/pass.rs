@@ -143,16 +143,16 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
     next: Prefetch,
     ([height, width, n], is_even): ([usize; 3], bool),
 ) -> i64 {
-    let penalty = block.table.as_ref().unwrap_or(&units.penalty);
+    let (penalty, padding) = (block.table.as_ref().unwrap_or(&units.penalty), block.padding(units));
     let (costs, [across, down]) = (&block.costs[..height * width * n], &mut block.edges);
     let edges = [height * (width + 1), (height + 1) * width];
     let (across_strengths, across) = (&across.strengths[..edges[0]], &mut across.messages[..edges[0] * n]);
     let (down_strengths, down) = (&down.strengths[..edges[1]], &mut down.messages[..edges[1] * n]);
-    let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.shift))];
+    let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.shift)), Vector::load(&padding)];
     let largest = if IS_POTTS { W::of(1) } else { units.penalty.largest };
     let is_simple = !IS_POTTS && penalty.has_zero_diagonal() && n <= SIMPLE_VECTORS_MAX;
     let rows = penalty.rows(way).filter(|_| is_simple).map(|rows| rows.sized(n));
-    let (mut constants, shares) = (0, &mut [scale; VECTORS_MAX][..n]);
+    let (mut constants, shares) = (0, &mut [[scale[0]; 2]; VECTORS_MAX][..n]);
     by_diagonals::<W>(
         [height, width, n],
         way,
@@ -214,7 +214,7 @@ fn send<S: Simd, W: Word>(
 #[inline(always)]
 fn send_ahead<S: Simd, W: Word>(
     costs: &[Lanes<u16>],
-    [clip, unit]: [W::In<S>; 2],
+    [clip, unit, padding]: [W::In<S>; 3],
     behind: [&[Lanes<W>]; 2],
     shares: &mut [[W::In<S>; 2]],
     [across, down]: [&mut [Lanes<W>]; 2],
@@ -225,6 +225,7 @@ fn send_ahead<S: Simd, W: Word>(
     let (mut least_across, mut least_down) = (splat(W::MAX), splat(W::MAX));
     for i in 0..costs.len() {
         let own = W::In::<S>::widen(&costs[i]).min(clip).mul(unit).add(load(&behind[0][i])).add(load(&behind[1][i]));
+        let own = if size_of::<W>() > size_of::<u16>() && i + 1 == costs.len() { own.add(padding) } else { own };
         let (from_across, from_down) = (load(&across[i]), load(&down[i]));
         let (to_across, to_down) = match split {
             Split::Even => {
@@ -255,6 +256,7 @@ fn pass_plain<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way
         let pixel = (index / block.width, index % block.width);
         let costs = block.costs[index * n..][..n].as_flattened();
         let mut belief: Vec<i64> = costs.iter().map(|&c| i64::from(c).min(units.clip.wide()) << units.shift).collect();
+        belief.iter_mut().rev().zip(block.padding(units).iter().rev()).for_each(|(b, padding)| *b += padding.wide());
         for side in Side::ALL {
             belief.iter_mut().zip(block.message(pixel, side).as_flattened()).for_each(|(b, m)| *b += m.wide());
         }

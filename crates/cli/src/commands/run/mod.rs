@@ -21,7 +21,7 @@ use super::users::Login;
 use super::{describe, heeding, threads_or_all};
 use crate::failure::Failure;
 use crate::report::{Reporter, listing};
-use crate::terminal;
+use crate::{signals, terminal};
 use files::Files;
 use outputs::Outputs;
 use validation::Validation;
@@ -131,7 +131,9 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
     let task = Task::checked(goal, &settings, &model)?;
     let validation = files.validate.as_ref().map(|scenes| Validation::check(scenes, &model.about())).transpose()?;
     let output = files.output.as_ref().filter(|_| !flags.on.detach && !flags.dry_run);
-    let outputs = output.map(|output| Outputs::claim(output, &files, memory, &model, &task)).transpose();
+    let destination = files.destination();
+    let claimed_here = destination.as_ref().filter(|_| output.is_some());
+    let outputs = claimed_here.map(|to| Outputs::claim(to, &files, memory, &model, &task)).transpose();
     // A refusal waits, to be told together with whatever falls short for the job itself.
     if let Err(failure @ Failure::BadInput(_)) = outputs {
         return Err(failure);
@@ -153,7 +155,7 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
     if flags.on.cluster.is_some() {
         reporter.event(&json!({"event": "submitted", "job": job.to_string()}))?;
     }
-    let Some(outputs) = outputs else {
+    let Some((outputs, to)) = outputs.zip(claimed_here) else {
         if let Some(output) = &files.output {
             terminal::note(format!("--detach writes nothing; `seamline fetch {job} -o {}` will", output.display()));
         }
@@ -161,10 +163,12 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
     };
 
     let mut done = follow(&client, job, &mut reporter)?;
-    let outputs = outputs.fill(&client, job, &mut reporter)?;
-    // Unless validation needs the client, it ends here, which frees the job's memory for the certificate.
-    let validation = validation.zip(output).zip(Some(client));
-    let written = outputs.publish(&done, &mut reporter)?;
+    let (written, validation) = signals::while_writing(to, || {
+        let outputs = outputs.fill(&client, job, &mut reporter)?;
+        // Unless validation needs the client, it ends here, which frees the job's memory for the certificate.
+        let validation = validation.zip(output).zip(Some(client));
+        outputs.publish(&done, &mut reporter).map(|written| (written, validation))
+    })?;
     if let Some(((validation, weights), client)) = validation {
         done["validation"] = validation.run(weights, &client, &mut reporter)?;
     }

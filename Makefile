@@ -7,7 +7,7 @@
 #   make bench    the benchmarks that need one machine; BENCHES=one_thread picks some
 
 SEAMLINE := target/release/seamline
-BENCHES := one_thread smooth_logits full_table peak_memory border_bytes hard_scenes cold_files rasters_in rasters_out local_cluster failover
+BENCHES := one_thread pixel_cost smooth_logits full_table peak_memory border_bytes hard_scenes cold_files rasters_in rasters_out local_cluster failover
 NEED := bash tools/need.sh
 # The Rust tests run tools/mosaic.py with this too.
 export PYTHON := $(CURDIR)/.venv/bin/python

@@ -18,9 +18,12 @@ use seamline_model::Side;
 
 use super::EDGE;
 use super::block::{Block, axis};
-use crate::penalty::{VECTORS_MAX, Way};
+use crate::penalty::{Penalty, RowsRef, VECTORS_MAX, Way};
 use crate::simd::{Lanes, Prefetch, Simd, Vector, Word};
 use crate::units::Units;
+
+/// Up to this many vectors, no message has so many contenders that a tree's would be quicker.
+const SIMPLE_VECTORS_MAX: usize = 5;
 
 /// How a pixel shares its belief between the two edges ahead.
 #[derive(Clone, Copy, PartialEq)]
@@ -51,7 +54,7 @@ pub(super) fn ahead(way: Way) -> [Side; 2] {
     }
 }
 
-/// Returns the sum of the constants taken off. Meanwhile `next` is brought into the cache.
+/// A backward pass returns the sum of the constants taken off. Meanwhile `next` is brought into the cache.
 #[inline(always)]
 pub(super) fn pass<S: Simd, W: Word, const IS_FORWARD: bool>(
     block: &mut Block<W>,
@@ -85,9 +88,13 @@ pub(super) fn pass<S: Simd, W: Word, const IS_FORWARD: bool>(
         [EDGE, EDGE, 1], true, _ => ([EDGE, EDGE, 1], false);
         [EDGE, EDGE, 2], true, _ => ([EDGE, EDGE, 2], false);
         [EDGE, EDGE, n], true, _ => ([EDGE, EDGE, n], false);
-        [height, width, 1], false, _ => ([height, width, 1], false);
-        [height, width, 2], false, _ => ([height, width, 2], false);
-        [height, width, 3], false, _ => ([height, width, 3], false);
+        [EDGE, EDGE, 1], false, true => ([EDGE, EDGE, 1], true);
+        [EDGE, EDGE, 2], false, true => ([EDGE, EDGE, 2], true);
+        [EDGE, EDGE, 1], false, _ => ([EDGE, EDGE, 1], false);
+        [EDGE, EDGE, 2], false, _ => ([EDGE, EDGE, 2], false);
+        [EDGE, EDGE, 3], false, _ => ([EDGE, EDGE, 3], false);
+        [EDGE, EDGE, 4], false, _ => ([EDGE, EDGE, 4], false);
+        [EDGE, EDGE, 5], false, _ => ([EDGE, EDGE, 5], false);
         _, true, _ => (shape, false);
         _, false, _ => (shape, false);
     }
@@ -108,13 +115,21 @@ const DIAGONALS: [u8; EDGE * EDGE] = {
 };
 
 /// Visits pixels diagonal by diagonal. That gives the same result as row by row, and the processor can overlap
-/// the pixels of one diagonal, since none waits for another.
+/// the pixels of one diagonal, since none waits for another. Meanwhile `next` is brought into the cache.
 #[inline(always)]
-pub(super) fn by_diagonals(height: usize, width: usize, way: Way, mut visit: impl FnMut(usize, usize)) {
-    for i in 0..DIAGONALS.len() {
-        let pixel = usize::from(DIAGONALS[if way == Way::Forward { i } else { DIAGONALS.len() - 1 - i }]);
-        if pixel / EDGE < height && pixel % EDGE < width {
-            visit(pixel / EDGE, pixel % EDGE);
+pub(super) fn by_diagonals<W>(
+    [height, width, n]: [usize; 3],
+    way: Way,
+    mut next: Prefetch,
+    mut visit: impl FnMut(usize, usize),
+) {
+    for i in 0..DIAGONALS.len() / 2 {
+        next.step::<W>(2 * n);
+        for i in [2 * i, 2 * i + 1] {
+            let pixel = usize::from(DIAGONALS[if way == Way::Forward { i } else { DIAGONALS.len() - 1 - i }]);
+            if pixel / EDGE < height && pixel % EDGE < width {
+                visit(pixel / EDGE, pixel % EDGE);
+            }
         }
     }
 }
@@ -125,24 +140,25 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
     block: &mut Block<W>,
     units: &Units<W>,
     way: Way,
-    mut next: Prefetch,
+    next: Prefetch,
     ([height, width, n], is_even): ([usize; 3], bool),
 ) -> i64 {
-    let penalty = block.table.as_ref().unwrap_or(&units.penalty);
+    let (penalty, padding) = (block.table.as_ref().unwrap_or(&units.penalty), block.padding(units));
     let (costs, [across, down]) = (&block.costs[..height * width * n], &mut block.edges);
     let edges = [height * (width + 1), (height + 1) * width];
     let (across_strengths, across) = (&across.strengths[..edges[0]], &mut across.messages[..edges[0] * n]);
     let (down_strengths, down) = (&down.strengths[..edges[1]], &mut down.messages[..edges[1] * n]);
-    let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.shift))];
+    let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.shift)), Vector::load(&padding)];
     let largest = if IS_POTTS { W::of(1) } else { units.penalty.largest };
-    let (mut constants, shares) = (0, &mut [scale; VECTORS_MAX][..n]);
-    by_diagonals(
-        height,
-        width,
+    let is_simple = !IS_POTTS && penalty.has_zero_diagonal() && n <= SIMPLE_VECTORS_MAX;
+    let rows = penalty.rows(way).filter(|_| is_simple).map(|rows| rows.sized(n));
+    let (mut constants, shares) = (0, &mut [[scale[0]; 2]; VECTORS_MAX][..n]);
+    by_diagonals::<W>(
+        [height, width, n],
         way,
+        next,
         #[inline(always)]
         |y, x| {
-            next.step::<W>(n);
             let pixel = y * width + x;
             let (left, right) = across[(pixel + y) * n..][..2 * n].split_at_mut(n);
             let (above, below) = down[pixel * n..][..(width + 1) * n].split_at_mut(width * n);
@@ -167,14 +183,28 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
                 split => send_ahead::<S, W>(costs, scale, behind, shares, [first, second], caps, split),
             };
             if !IS_POTTS && is_inner[0] {
-                constants += penalty.send::<S>(way, strengths[0], first).wide();
+                constants += send::<S, W>(penalty, rows, way, strengths[0], first);
             }
             if !IS_POTTS && is_inner[1] {
-                constants += penalty.send::<S>(way, strengths[1], second).wide();
+                constants += send::<S, W>(penalty, rows, way, strengths[1], second);
             }
         },
     );
-    constants
+    if way == Way::Forward { 0 } else { constants }
+}
+
+/// As [`Penalty::send`]. `rows` are given if they alone make the message, with no constant to take off.
+#[inline(always)]
+fn send<S: Simd, W: Word>(
+    penalty: &Penalty<W>,
+    rows: Option<RowsRef<'_, W>>,
+    way: Way,
+    strength: W,
+    outgoing: &mut [Lanes<W>],
+) -> i64 {
+    let Some(rows) = rows else { return penalty.send::<S>(way, strength, outgoing).wide() };
+    rows.send::<S>(strength, outgoing);
+    0
 }
 
 /// Replaces the two messages ahead of a pixel by its outgoing messages. On the way, one that may be below 0 lies half a
@@ -184,7 +214,7 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
 #[inline(always)]
 fn send_ahead<S: Simd, W: Word>(
     costs: &[Lanes<u16>],
-    [clip, unit]: [W::In<S>; 2],
+    [clip, unit, padding]: [W::In<S>; 3],
     behind: [&[Lanes<W>]; 2],
     shares: &mut [[W::In<S>; 2]],
     [across, down]: [&mut [Lanes<W>]; 2],
@@ -195,6 +225,7 @@ fn send_ahead<S: Simd, W: Word>(
     let (mut least_across, mut least_down) = (splat(W::MAX), splat(W::MAX));
     for i in 0..costs.len() {
         let own = W::In::<S>::widen(&costs[i]).min(clip).mul(unit).add(load(&behind[0][i])).add(load(&behind[1][i]));
+        let own = if size_of::<W>() > size_of::<u16>() && i + 1 == costs.len() { own.add(padding) } else { own };
         let (from_across, from_down) = (load(&across[i]), load(&down[i]));
         let (to_across, to_down) = match split {
             Split::Even => {
@@ -225,6 +256,7 @@ fn pass_plain<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way
         let pixel = (index / block.width, index % block.width);
         let costs = block.costs[index * n..][..n].as_flattened();
         let mut belief: Vec<i64> = costs.iter().map(|&c| i64::from(c).min(units.clip.wide()) << units.shift).collect();
+        belief.iter_mut().rev().zip(block.padding(units).iter().rev()).for_each(|(b, padding)| *b += padding.wide());
         for side in Side::ALL {
             belief.iter_mut().zip(block.message(pixel, side).as_flattened()).for_each(|(b, m)| *b += m.wide());
         }

@@ -24,7 +24,8 @@ TOLD_WITHIN_SECONDS = 30
 class Clerk:
     """Submits small jobs, and notes what any node confirms of any job."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, may_lose_rounds=False):
+        self.may_lose_rounds = may_lose_rounds
         self.cluster, self.address = cluster, {name: node["address"] for name, node in cluster.nodes().items()}
         self.confirmed, self.breaches, self.lock = {}, [], threading.Lock()
         self.is_done = threading.Event()
@@ -68,10 +69,11 @@ class Clerk:
         return {job["job"] for job in known}
 
     def note(self, name, job, before):
-        """Only a job that says that it was recovered may be shown at an earlier round."""
+        """A job may be shown at an earlier round only if its replicas were lost, and it says that it was recovered."""
         earlier = before.get(job["job"], job)
         has_changed = job["model"] != earlier["model"] or (earlier["done"] and job["done"] != earlier["done"])
-        if has_changed or (job["saved_round"] < earlier["saved_round"] and "recovered_at" not in job):
+        is_excused = self.may_lose_rounds and "recovered_at" in job
+        if has_changed or (job["saved_round"] < earlier["saved_round"] and not is_excused):
             self.breaches.append(f"{name} shows {job}, after {earlier}")
         with self.lock:
             progress = lambda it: (it["done"] is not None, it["saved_round"])
@@ -192,7 +194,7 @@ def test_a_majority_is_wiped_while_the_rest_are_frozen(up, long_work):
     cluster = up(5)
     wiped, frozen = ["n1", "n2", "n3"], ["n4", "n5"]
     client = cluster.follow(*long_work.arguments, "--rounds-ahead", 2)
-    with Clerk(cluster) as clerk:
+    with Clerk(cluster, may_lose_rounds=True) as clerk:
         job = clerk.finish("n1", "precious")
         labels = cluster.fetch(job)
         client.advance(5)
@@ -321,7 +323,7 @@ def test_a_quorum_that_is_gone_for_good_pauses_the_job_until_it_is_recovered(rel
     gone, before = cluster.voters()[:4], cluster.identities()
     survivors = [name for name in cluster.pids if name not in gone]
     client = cluster.follow(*long_work.arguments, "--rounds-ahead", 2)
-    with Clerk(cluster) as clerk:
+    with Clerk(cluster, may_lose_rounds=True) as clerk:
         job = clerk.finish(gone[0], "precious")
         labels = cluster.fetch(job)
         client.advance(5)
@@ -345,6 +347,21 @@ def test_a_quorum_that_is_gone_for_good_pauses_the_job_until_it_is_recovered(rel
         assert cluster.fetch(job).tobytes() == labels.tobytes()
 
 
+def test_a_whole_quorum_that_comes_back_after_a_recovery_stops(relayed):
+    """The four could make a cold start among themselves."""
+    cluster = relayed("abcdefg")
+    gone = cluster.voters()[:4]
+    survivors = [name for name in cluster.pids if name not in gone]
+    with Clerk(cluster) as clerk:
+        clerk.finish(gone[0], "precious")
+        cluster.kill(*gone)
+        assert cluster.recover(at=survivors[-1])["recovered"]
+        clerk.finish(survivors[0], "after")
+        cluster.start(*gone)
+        assert [child.wait(rig.HANG_SECONDS) for child in cluster.children[-4:]] == [1] * 4
+        assert all(map(clerk.vouches_for_all, survivors))
+
+
 @pytest.mark.parametrize("lost", ["etcd/*/data", "etcd", "files"])
 def test_recover_keeps_what_only_one_part_of_the_survivors_disks_holds(up, work, lost):
     """Either all that etcd held is gone, or all that the nodes had copied from it, and with that half of the voters."""
@@ -363,7 +380,7 @@ def test_recover_keeps_what_only_one_part_of_the_survivors_disks_holds(up, work,
     is_told(client, "seamline cluster recover")
     assert cluster.recover()["recovered"]
     status = cluster.status(client.id())
-    assert status["saved_round"] >= reported or "recovered_at" in status
+    assert "recovered_at" in status and (lost == "files" or status["saved_round"] >= reported)
     cluster.finish(client, work.expected)
     assert lost == "files" or not client.seen("recomputed")
     assert cluster.fetch(earlier.id()).tobytes() == labels.tobytes()

@@ -18,8 +18,9 @@ from pathlib import Path
 
 sys.path[0] = str(Path(__file__).resolve().parent.parent)
 
-from history import promises
+from history import faults, promises
 from history.clients import Recorder
+from history.machine import Machine
 from history.record import Record
 from history.work import Reference, catalogue
 
@@ -35,6 +36,12 @@ def record(options):
 def models(options):
     for work in catalogue(options.seed, options.side):
         work.model(options.shared, options.program)
+
+
+def machine(options):
+    nodes = options.nodes.split(",")
+    timetable = faults.long_timetable(options.seed, len(nodes), options.seconds)
+    Machine(options.number, nodes, options.command, options.data, options.folder, options.credentials).follow(timetable, options.origin)
 
 
 def check(options):
@@ -90,5 +97,16 @@ checking.add_argument("--no-recomputation", action="store_true", help="no disk w
 checking.add_argument("--logs", type=Path, nargs="*", default=[], help="the nodes' logs, to be searched for tokens and panics")
 checking.add_argument("--threads", type=int, default=4)
 checking.add_argument("--show", type=int, default=3, help="how many breaches of each promise")
+breaking = commands.add_parser("machine")
+breaking.set_defaults(run=machine)
+breaking.add_argument("folder", type=Path, help="for the node's log and the list of deeds, on a disk that no fault touches")
+breaking.add_argument("command", nargs="+", help="after --, the whole line that runs this machine's node")
+breaking.add_argument("--nodes", required=True, help="HOST:PORT of every node, with commas, in the same order everywhere")
+breaking.add_argument("--number", type=int, required=True, help="this machine's place in --nodes, from 0")
+breaking.add_argument("--data", type=Path, required=True, help="the node's --data, which will be damaged")
+breaking.add_argument("--credentials", required=True)
+breaking.add_argument("--seed", type=int, required=True)
+breaking.add_argument("--origin", type=float, required=True, help="the Unix time at which the timetable begins")
+breaking.add_argument("--seconds", type=float, required=True)
 options = cli.parse_args()
 sys.exit(options.run(options))

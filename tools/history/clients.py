@@ -27,7 +27,7 @@ PRIORITIES = ("low", "normal", "high")
 # Each user's role, and the most priority that they may ask for.
 USERS = {"ada": ("user", "high"), "ben": ("user", "normal"), "cleo": ("user", "normal"), "dov": ("user", "low"), "vera": ("viewer", "normal")}
 # A cluster drops ended jobs of its own accord when it has 1,000.
-KEPT_MAX = 600
+KEPT_MAX, VETERANS_MAX = 700, 220
 
 
 class Order(NamedTuple):
@@ -56,6 +56,7 @@ class Recorder:
         self.suffix, self.keys = os.urandom(3).hex(), collections.defaultdict(itertools.count)
         self.users = {f"{name}-{self.suffix}": rights for name, rights in USERS.items()}
         self.jobs, self.forgettable, self.forgotten, self.finished, self.guests = {}, collections.deque(), set(), 0, []
+        self.veterans = []
         self.stopping, self.deadline = threading.Event(), float("inf")
         self.loops = [functools.partial(loop, node) for node in nodes for loop in (self.read, self.probe)]
         self.loops += [self.overreach, self.look_on, self.look_on, self.download, self.trespass, self.host, self.visit]
@@ -158,8 +159,7 @@ class Recorder:
         self.retry(lambda: self.fetch(self.any_node(), job))
         self.retry(submit)
         # A submission that went unanswered may yet arrive, and would rightly make a forgotten job anew.
-        if all(attempt["status"] == 200 for attempt in attempts):
-            self.perhaps_forget(job)
+        self.perhaps_forget(job, may_go_now=all(attempt["status"] == 200 for attempt in attempts))
 
     def command(self):
         """The program submits, follows and writes. What it uploads is deleted once the job is confirmed."""
@@ -179,16 +179,18 @@ class Recorder:
         if outcome["code"] == 0:
             self.note_finished(outcome["job"])
             # Only after 3 s of silence does the program leave a submission behind, unanswered.
-            if self.wire.now() - began < 3:
-                self.perhaps_forget(outcome["job"])
+            self.perhaps_forget(outcome["job"], may_go_now=self.wire.now() - began < 3)
 
-    def perhaps_forget(self, job):
-        """This one, or else the oldest if there are too many, so that each result has faults to outlast."""
-        if self.draw.random() < 0.8:
+    def perhaps_forget(self, job, may_go_now):
+        """This one, or else the oldest if there are too many, so that each result has faults to outlast. Some stay to the end."""
+        if self.draw.random() < 0.08 and len(self.veterans) < VETERANS_MAX:
+            return self.veterans.append(job)
+        if not may_go_now or self.draw.random() < 0.95:
             self.forgettable.append(job)
             if len(self.forgettable) <= KEPT_MAX:
                 return
             job = self.forgettable.popleft()
+            self.retry(lambda: self.fetch(self.any_node(), job))
         self.forgotten.add(job)
         self.insist("forget", self.jobs[job].user, "DELETE", f"jobs/{job}", job=job)
 

@@ -5,6 +5,7 @@ then etcd's voters, then the rest. So every machine can draw the same timetable 
 """
 import contextlib
 import itertools
+import os
 import random
 from typing import NamedTuple
 
@@ -147,6 +148,40 @@ def flipped_bits_in_etcd(draw, everyone):
     return down(everyone[:1], 0, meanwhile=[("flip", "etcd")])
 
 
+def truncated_files(draw, everyone):
+    return down(everyone[:1], 0, meanwhile=[("truncate", draw.choice(["jobs", "etcd"]))])
+
+
+def damaged_again(draw, everyone):
+    """A second disk is damaged, or the same one, while the first is being repaired. Only one voter ever has an old copy."""
+    harms = [("wipe", None), ("restore", None), ("flip", "jobs"), ("truncate", "jobs")]
+    first, at = draw.choice(harms[:2]), draw.uniform(0.7, 5)
+    if draw.random() < 0.4:
+        victim, second = everyone[:1], draw.choice(harms)
+    else:
+        victim, second = everyone[1:2], draw.choice(harms[2:] + harms[:1] * 2 * (first[0] == "wipe"))
+    return down(everyone[:1], 0, meanwhile=[first]) + down(victim, 0, at, [second])
+
+
+def blackout_with_an_old_disk(draw, everyone):
+    """All die, perhaps while a voter is being replaced, and one comes back on an old disk."""
+    at = draw.choice([0, draw.uniform(0.5, 5)])
+    replacement = down(everyone[1:2], 0) if at else []
+    return replacement + [Step(at, "kill", everyone), Step(at, "restore", everyone[:1]), Step(at + 1, "start", everyone)]
+
+
+def quorum_gone_for_good(draw, everyone):
+    """Three voters lose etcd's data, one or two of them with all else. The operator waits for longer than a pause may take."""
+    whole = draw.choice([1, 2])
+    loss = [Step(0, "kill", everyone[:3]), Step(0, "wipe", everyone[:whole]), Step(0, "wipe_etcd", everyone[whole:3])]
+    return loss + [Step(2, "start", everyone[:3]), Step(36, "recover", everyone[-1:]), Step(62, "start", everyone)]
+
+
+def backup(draw, everyone):
+    """No fault, but the copies that `restore` goes back to."""
+    return [Step(0, "keep_copy", [machine]) for machine in everyone]
+
+
 def amnesia(draw, everyone):
     """Some fall behind. Then those die who went on without them, and only one comes back at first, with its disk lost."""
     ahead, behind = everyone[: (count := draw.choice([2, 3, (len(everyone) - 1) // 2]))], everyone[count:][: draw.randint(1, 3)]
@@ -203,9 +238,11 @@ def aftershock(draw, everyone):
 CRASHES = (kill, kill_etcd, freeze_just_under, freeze_just_over, freeze_long, retire, lost_quorum, aftershock, changing_of_the_guard, shortage)
 CUTS = (partition, mute, deafen, creeping_cut, cut_after_a_death, cut_after_a_join, cut_and_die, flapping, dead_links)
 LOST_DISKS = (empty_disk, old_disk, flipped_bits, flipped_bits_in_etcd, amnesia, slow_return)
+# These need deeds that only machine.py can do.
+HARDER_DISKS = (truncated_files, damaged_again, blackout_with_an_old_disk, quorum_gone_for_good, backup)
 MACHINES_OWN = (full_disk, clock_jump)
-KINDS = {kind.__name__: kind for kind in CRASHES + CUTS + LOST_DISKS + MACHINES_OWN}
-GROUPS = {"crashes": CRASHES, "cuts": CUTS, "disks": LOST_DISKS, "all": KINDS.values()}
+KINDS = {kind.__name__: kind for kind in CRASHES + CUTS + LOST_DISKS + HARDER_DISKS + MACHINES_OWN}
+GROUPS = {"crashes": CRASHES, "cuts": CUTS, "disks": LOST_DISKS, "all": CRASHES + CUTS + LOST_DISKS + MACHINES_OWN}
 
 
 def kinds_named(names):
@@ -241,3 +278,39 @@ def flip_bits(disk, where):
                 file.seek(at)
                 flipped += file.write(bytes([data[at] ^ 1 << random.randrange(8)]))
     return flipped
+
+
+def truncate_files(disk, where):
+    """Cuts short 20 files of a node's "jobs", or the log or database of its "etcd". Returns how many."""
+    files = [path for path in disk.rglob("*") if ("etcd" in path.relative_to(disk).parts) == (where == "etcd") and path.is_file()]
+    if where == "etcd":
+        files = [path for path in files if path.suffix == ".wal" or path.name == "db"]
+    chosen = random.sample(files, min(len(files), 20 if where == "jobs" else 1))
+    for path in chosen:
+        os.truncate(path, random.randint(0, len(path.read_bytes().rstrip(b"\0"))))
+    return len(chosen)
+
+
+def long_timetable(seed, machines, seconds):
+    """For machine.py: mostly short faults, so that an hour holds 200, with a backup and a lost quorum at regular times."""
+    often = (kill, kill_etcd, freeze_just_under, freeze_just_over, damaged_again, aftershock)
+    sometimes = (empty_disk, old_disk, flipped_bits, flipped_bits_in_etcd, truncated_files, blackout_with_an_old_disk, retire, partition, mute, deafen)
+    seldom = (freeze_long, creeping_cut, creeping_cut, flapping, dead_links, cut_after_a_join, amnesia, slow_return, lost_quorum, shortage)
+    draw, everyone, deck = random.Random(seed), list(range(machines)), []
+    regular = [(at, backup) for at in range(10, int(seconds), 300)]
+    regular += [(at, quorum_gone_for_good) for at in range(min(780, int(seconds) // 2), int(seconds) - 100, 900)]
+    faults, at, regular = [], 10, sorted(regular, key=lambda pair: pair[0])
+    while True:
+        if not deck:
+            deck = [*often * 7, *sometimes * 3, *seldom]
+            draw.shuffle(deck)
+        kind = regular.pop(0)[1] if regular and regular[0][0] <= at else deck.pop()
+        steps = sorted(kind(draw, everyone), key=lambda step: step.at)
+        if at + steps[-1].at > seconds:
+            return faults
+        first = draw.choice([("leader", "voters")] * 4 + [("voters",)] * 2 + [()])
+        if kind in (kill_etcd, lost_quorum, flipped_bits_in_etcd, quorum_gone_for_good):
+            first = draw.choice([("leader", "voters"), ("voters",)])
+        faults.append(Fault(kind.__name__, at, steps, first, draw.sample(everyone, machines)))
+        forgets = any(step.deed in ("wipe", "restore") or step.what == "etcd" for step in steps)
+        at += steps[-1].at + (REPAIR_SECONDS if forgets else draw.choice([3, 5, 7, 9]))

@@ -83,6 +83,7 @@ def nothing_is_lost(record, reference):
     """A confirmed job is known until it is forgotten, and not after. In the end each has ended and can be fetched."""
     forgetting, forgotten = record.first_asked("forget"), earliest((e["job"], e["ended"]) for e in record.of("forget") if is_gone(e))
     is_owed = lambda job, entry: record.admitted[job] < entry["began"] and entry["ended"] < forgetting[job]
+    over = earliest((sight.job, sight.entry["ended"]) for sight in record.sights if sight.state in ENDS)
     for entry in record.of("status", "fetch", "best", "watch", "cancel"):
         if entry["status"] == 404 and is_owed(entry["job"], entry):
             yield "a confirmed job is unknown", entry
@@ -94,6 +95,9 @@ def nothing_is_lost(record, reference):
     for sight in record.sights:
         if sight.current and sight.entry["began"] > forgotten[sight.job]:
             yield f"job {sight.job} was forgotten and is back", sight.entry
+    for entry in record.of("fetch"):
+        if entry["status"] == 410 and is_owed(entry["job"], entry) and entry["began"] > over[entry["job"]]:
+            yield "the result of a job that had ended is gone", entry
     audit = min((entry["ended"] for entry in record.of("audit")), default=math.inf)
     ended = {entry["job"] for entry in record.events(*ENDS) if entry["began"] > audit}
     fetched = {entry["job"] for entry in record.answered("fetch") if entry["began"] > audit}
@@ -175,6 +179,20 @@ def a_shortage_pauses(record, _):
                 yield "a stream was not told of a pause", watch
 
 
+def a_wait_is_explained(record, _):
+    """Once no job has saved a round for 30 s, for whatever cause, every node that answers says that jobs wait, and why."""
+    standstills = [(start + PAUSE_SECONDS, end - 5) for start, end in itertools.pairwise(record.advances()) if end - start > PAUSE_SECONDS]
+    for due, end in standstills:
+        # The last 5 s are left out, because a job that has resumed takes a moment to save a round.
+        is_within = lambda entry: due < entry["began"] and entry["ended"] < end
+        for sight in record.sights:
+            if sight.status and sight.state not in ENDS and not sight.status["reason"] and is_within(sight.entry):
+                yield f"job {sight.job} gives no reason {sight.entry['began'] - due + PAUSE_SECONDS:.0f} s into a standstill", sight.entry
+        for entry in record.of("submit"):
+            if entry["status"] == 503 and not entry["reply"].get("message") and is_within(entry):
+                yield "a submission was put off without a reason", entry
+
+
 def no_silent_standstill(record, _):
     """The jobs are small, so a cluster in which every node says that all is well saves some round in 30 s."""
     nodes = len(record.entries[0]["nodes"])
@@ -252,6 +270,7 @@ ALWAYS = (
     rounds_come_in_order,
     bounds_are_bounds,
     a_shortage_pauses,
+    a_wait_is_explained,
     no_silent_standstill,
     streams_keep_talking,
     too_much_is_refused,

@@ -40,7 +40,7 @@ class Record:
     @classmethod
     def read(cls, path):
         with (gzip.open if str(path).endswith(".gz") else open)(path, "rt") as lines:
-            return cls([json.loads(line) for line in lines])
+            return cls([json.loads(line) for line in lines if line.endswith("\n")])
 
     def with_logs(self, files):
         """The same, with each line of the nodes' logs as an entry."""
@@ -90,7 +90,7 @@ class Record:
     def advances(self):
         """When the clients began, when any of them was first shown a new round, and when the faults were over."""
         firsts = earliest(((sight.job, sight.round), sight.entry["ended"]) for sight in self.sights if sight.round)
-        calm = self.of("calm")[0]["ended"]
+        calm = (self.of("calm") or self.entries[-1:])[0]["ended"]
         return [0, *sorted(time for time in firsts.values() if time < calm), calm]
 
 

@@ -21,10 +21,10 @@ TAIL = 12
 
 
 class Wire:
-    def __init__(self, path, credentials):
+    def __init__(self, path, credentials, mode="w"):
         self.tls = ssl.create_default_context(cafile=Path(credentials, "ca.pem"))
         self.tls.check_hostname, self.tokens = False, {"operator": Path(credentials, "operator.token").read_text().strip()}
-        self.file, self.lock = open(path, "w"), threading.Lock()
+        self.file, self.lock = open(path, mode), threading.Lock()
         self.origin, self.streams = time.monotonic(), itertools.count()
 
     def now(self):
@@ -60,9 +60,9 @@ class Wire:
             self.write("broken", began, **about, reply=repr(error))
 
     @contextlib.contextmanager
-    def request(self, user, node, method, path, body=None):
+    def request(self, user, node, method, path, body=None, timeout=SILENCE_SECONDS):
         headers = {"Authorization": f"Bearer {self.tokens[user]}"} if user in self.tokens else {}
-        with contextlib.closing(http.client.HTTPSConnection(node, timeout=SILENCE_SECONDS, context=self.tls)) as connection:
+        with contextlib.closing(http.client.HTTPSConnection(node, timeout=timeout, context=self.tls)) as connection:
             connection.request(method, f"/v1/{path}", None if body is None else json.dumps(body), headers)
             yield connection.getresponse()
 
@@ -84,5 +84,5 @@ class Wire:
         if response.status == 200 and op == "best":
             return {key: reply[key] for key in ("round", "report")}
         if response.status == 200 and op == "list":
-            return [{key: status[key] for key in ("job", "user", "priority", "state", "reason", "saved_round", "confirmed")} for status in reply]
+            return [{key: status[key] for key in ("job", "user", "priority", "state", "reason", "saved_round", "confirmed", "recovered_at") if key in status} for status in reply]
         return None if response.status == 200 and op == "browse" else reply

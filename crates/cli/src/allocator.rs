@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use mimalloc::sys::mi_option_purge_delay as PURGE_DELAY;
+
 /// The solver frees and allocates megabytes a tile, which glibc would hand back to the system and fault in again.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -9,19 +11,25 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Under this limit, what the allocator keeps for reuse would be too large a part of it.
 const TIGHT_BYTES: u64 = 512 << 20;
 
-/// Too short a time for freed memory to fill half of a limit that is not tight.
-const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// Too short a time for freed memory to fill a quarter of a limit that is not tight.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// Suits the allocator to a limit on the process's memory. To give freed memory back at once costs a tenth more time
-/// or worse, so under a wide limit that begins only when half is taken, which an ordinary job never reaches.
+/// or far worse, so under a wide limit that lasts only while the process is near it.
 pub fn keep_within(memory_bytes: u64) {
     if memory_bytes < TIGHT_BYTES {
         return stop_keeping();
     }
     std::thread::spawn(move || {
+        let usual_delay = mimalloc::option_get(PURGE_DELAY);
+        let mut is_keeping = true;
         while let Some(bytes) = resident_bytes() {
-            if bytes > memory_bytes / 2 {
-                return stop_keeping();
+            if is_keeping && bytes > memory_bytes / 4 * 3 {
+                is_keeping = false;
+                stop_keeping();
+            } else if !is_keeping && bytes < memory_bytes / 8 * 5 {
+                is_keeping = true;
+                mimalloc::option_set(PURGE_DELAY, usual_delay);
             }
             std::thread::sleep(LOOK_EVERY);
         }
@@ -29,7 +37,7 @@ pub fn keep_within(memory_bytes: u64) {
 }
 
 fn stop_keeping() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    mimalloc::option_set(PURGE_DELAY, 0);
     mimalloc::collect(true);
 }
 

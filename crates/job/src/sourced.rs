@@ -1,6 +1,7 @@
 //! The solver's program, with what it cannot know of where its model comes from.
 
 use seamline_model::{InputError, Needs, Program, Round, Step, Turn, Verdict};
+use seamline_raster::cache::{self, Visit};
 use serde_json::Value;
 
 pub(crate) struct Sourced {
@@ -10,6 +11,8 @@ pub(crate) struct Sourced {
     pub fraction_bits: Option<u32>,
     /// The memory that reading the model takes on each thread.
     pub reading_bytes: u64,
+    /// What a node could use besides, for decoded blocks.
+    pub cache_bytes: u64,
 }
 
 impl Sourced {
@@ -36,9 +39,16 @@ impl seamline_model::Wrapper for Sourced {
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        let visit = Visit::begin(self.reading_bytes);
         let step = self.program.advance(turn);
+        // A tile keeps a state only if it expects to run again.
+        visit.end(matches!(&step, Ok(Some(step)) if !step.state.is_empty()));
         seamline_learn::forget_blocks();
         step
+    }
+
+    fn allow_cache(&self, bytes: u64) {
+        cache::grant(bytes);
     }
 
     fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
@@ -49,6 +59,6 @@ impl seamline_model::Wrapper for Sourced {
 
     fn needs(&self) -> Needs {
         let needs = self.program.needs();
-        Needs { workspace_bytes: needs.workspace_bytes + self.reading_bytes, ..needs }
+        Needs { workspace_bytes: needs.workspace_bytes + self.reading_bytes, cache_bytes: self.cache_bytes, ..needs }
     }
 }

@@ -88,6 +88,7 @@ impl Spec {
             Source::Shared(model) => (model.open()?, model.reading_bytes()),
             Source::Uploaded(upload) => upload.open(blobs)?,
         };
+        let cache_bytes = if let Source::Shared(model) = &self.source { model.cache_bytes() } else { 0 };
         let about = self.source.about();
         // Results are cut up by what the description says, and that may come over the network.
         if opened.grid().is_some_and(|grid| Some(grid.shape()) != about.shape()) {
@@ -98,6 +99,6 @@ impl Spec {
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {
             program = Box::new(Masked { program, grid, tiling });
         }
-        Ok(Arc::new(Contained(Sourced { program, fraction_bits: about.fraction_bits, reading_bytes })))
+        Ok(Arc::new(Contained(Sourced { program, fraction_bits: about.fraction_bits, reading_bytes, cache_bytes })))
     }
 }

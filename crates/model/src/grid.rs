@@ -167,4 +167,9 @@ pub trait Grid: Send + Sync {
 
     /// Says that `rect` will be read soon, so that a disk can start on it. It changes nothing that is read.
     fn expect(&self, _rect: Rect) {}
+
+    /// False only if every pixel of `rect` is known to have data, which saves reading it all to find out.
+    fn may_have_holes(&self, _rect: Rect) -> bool {
+        true
+    }
 }

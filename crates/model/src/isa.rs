@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::LazyLock;
 
 /// A family of kernels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +44,8 @@ impl Isa {
 
     /// The fastest that this processor has.
     pub fn best() -> Isa {
-        Isa::available().pop().expect("portable code runs anywhere")
+        static BEST: LazyLock<Isa> = LazyLock::new(|| Isa::available().pop().expect("portable code runs anywhere"));
+        *BEST
     }
 
     /// Runs `work`, compiled for these instructions if it and all that it calls are `#[inline(always)]`.

@@ -86,6 +86,9 @@ pub struct Verdict {
 pub struct Needs {
     /// Memory that one call of [`Program::advance`] or [`Program::tally`] holds while it runs.
     pub workspace_bytes: u64,
+    /// Memory that a node could use, once, to keep input that it has decoded. The job runs without it, only slower, so
+    /// admission does not count it. See [`Program::allow_cache`].
+    pub cache_bytes: u64,
     /// The most state that a tile keeps.
     pub state_bytes: u64,
     /// The most bytes in all the borders of one record.
@@ -134,6 +137,9 @@ pub trait Program: Send + Sync {
 
     /// Says that a tile will probably be asked next, so that a disk can start on its input. It changes no result.
     fn expect(&self, _tile: TileId, _round: Round) {}
+
+    /// Says how much the node spares for [decoded input](Needs::cache_bytes), over all its jobs. It changes no result.
+    fn allow_cache(&self, _bytes: u64) {}
 
     /// A tile's part of a round's sums, a few hundred bytes. It does not read the model, and it need not be made again
     /// while record and inbox stay the same.

@@ -27,6 +27,11 @@ pub trait Wrapper: Send + Sync {
         self.inner().expect(tile, round);
     }
 
+    /// See [`Program::allow_cache`].
+    fn allow_cache(&self, bytes: u64) {
+        self.inner().allow_cache(bytes);
+    }
+
     /// See [`Program::tally`].
     fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
         self.inner().tally(tile, record, inbox)
@@ -67,6 +72,10 @@ impl<W: Wrapper> Program for W {
 
     fn expect(&self, tile: TileId, round: Round) {
         Wrapper::expect(self, tile, round);
+    }
+
+    fn allow_cache(&self, bytes: u64) {
+        Wrapper::allow_cache(self, bytes);
     }
 
     fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {

@@ -8,13 +8,16 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `place` | Paths and URLs: the only module that opens anything |
-//! | `read` | Each format as an [`Image`](seamline_model::Image), and the scratch space for decoded blocks |
+//! | `read` | Each format as an [`Image`](seamline_model::Image), and the scratch space for blocks that are too large for the cache |
+//! | `cache` | What has been decoded, until the tiles that want it have run |
 //! | `model` | A network's scores, a guide, pins and pixels without data, as a [`Grid`](seamline_model::Grid) |
 //! | `scenes` | Features and annotations to learn from |
 //! | `write` | Results as a COG, as COG pieces under a VRT, or as Zarr |
 //! | `georef`, `legend`, `nodata` | What is carried from the one end to the other |
 
+pub mod cache;
 mod georef;
+mod interleave;
 mod legend;
 mod model;
 mod nodata;

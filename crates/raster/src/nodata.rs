@@ -1,6 +1,8 @@
 //! Which pixels have no data.
 
-use seamline_model::Pixels;
+use seamline_model::{Isa, Pixels};
+
+use crate::read::Bytes;
 
 /// Many programs mean the least or the greatest `f32`, and write it with too few digits. All values beyond this are alike.
 const EXTREME: f32 = 3.4e38;
@@ -27,8 +29,24 @@ impl Nodata {
         }
     }
 
+    /// As [`Nodata::mark`]. A byte means no data only in every band.
+    pub fn mark_bytes(self, pixels: &mut Bytes, bands: usize) {
+        let Nodata::InAll(value) = self else { return };
+        if f32::from(value as u8) == value {
+            let blank = vec![value as u8; bands];
+            for (pixel, valid) in pixels.values.chunks_exact(bands).zip(&mut pixels.valid) {
+                *valid &= pixel != blank;
+            }
+        }
+    }
+
     /// Marks such pixels as not valid.
     pub fn mark(self, pixels: &mut Pixels, bands: usize) {
+        Isa::best().run(#[inline(always)] || self.mark_floats(pixels, bands));
+    }
+
+    #[inline(always)]
+    fn mark_floats(self, pixels: &mut Pixels, bands: usize) {
         let (least, most) = match self {
             Nodata::Unset => (f32::NAN, f32::NAN),
             Nodata::InAny(sign) if (EXTREME..=f32::MAX).contains(&sign) => (EXTREME, f32::MAX),

@@ -28,31 +28,15 @@ pub fn copy<T: Copy>((from, source): (&[T], Rect), (to, target): (&mut [T], Rect
     }
 }
 
+/// The cell of such a mesh that holds a pixel, as far as it lies within `extent`.
+pub(crate) fn cell_around(y: u64, x: u64, (height, width): (usize, usize), extent: Rect) -> Rect {
+    let cell = Rect { top: y - y % height as u64, left: x - x % width as u64, height, width };
+    cell.intersection(extent).expect("the pixel lies within the extent")
+}
+
 /// Turns `[height][width][bands]`, whose three indices advance by `steps` values, into an array of that order.
 pub(crate) fn interleave(values: &[u8], size: usize, shape: [usize; 3], steps: [usize; 3]) -> Vec<u8> {
-    fn gather<const SIZE: usize>(values: &[u8], [height, width, bands]: [usize; 3], steps: [usize; 3]) -> Vec<u8> {
-        let (values, mut pixels) = (values.as_chunks::<SIZE>().0, vec![0; height * width * bands * SIZE]);
-        // From planes, which is the usual case, four bands at a time go twice as fast.
-        let in_fours = if steps[1] == 1 { bands / 4 * 4 } else { 0 };
-        for (y, row) in pixels.as_chunks_mut::<SIZE>().0.chunks_exact_mut(width * bands).enumerate() {
-            let from = |band: usize| &values[y * steps[0] + band * steps[2]..];
-            for band in (0..in_fours).step_by(4) {
-                let [a, b, c, d] = [0, 1, 2, 3].map(|i| &from(band + i)[..width]);
-                for (pixel, (((a, b), c), d)) in row.chunks_exact_mut(bands).zip(a.iter().zip(b).zip(c).zip(d)) {
-                    pixel[band..band + 4].copy_from_slice(&[*a, *b, *c, *d]);
-                }
-            }
-            for band in in_fours..bands {
-                let from = from(band);
-                row.chunks_exact_mut(bands).enumerate().for_each(|(x, pixel)| pixel[band] = from[x * steps[1]]);
-            }
-        }
-        pixels
-    }
-    match size {
-        1 => gather::<1>(values, shape, steps),
-        2 => gather::<2>(values, shape, steps),
-        4 => gather::<4>(values, shape, steps),
-        _ => gather::<8>(values, shape, steps),
-    }
+    let mut pixels = vec![0; shape.iter().product::<usize>() * size];
+    crate::interleave::interleave(values, size, shape, steps, &mut pixels);
+    pixels
 }

@@ -60,6 +60,7 @@ impl Client {
             [(); 5].map(|()| u64::from(wild()) << (wild() % 33));
         let (sums_bytes, verdict_bytes, older_memos) = (tile_micros, tile_micros >> 20, tile_micros as Round);
         let needs = Needs {
+            cache_bytes: 0,
             workspace_bytes,
             state_bytes,
             border_bytes,

@@ -110,16 +110,10 @@ impl Program for Labeling {
         self.solver.advance(turn, None)
     }
 
-    /// After round 1 most tiles sleep.
+    /// Round 0 reads nothing, and after round 1 most tiles sleep.
     fn expect(&self, tile: TileId, round: Round) {
-        let rect = self.tiling().rect(tile);
-        match round {
-            0 => {
-                let sides = self.tiling().neighbours(tile).map(|(side, _)| side).filter(|side| side.is_first());
-                sides.for_each(|side| self.grid.expect(opening::strip(self.grid.shape(), rect, side)));
-            }
-            1 => self.grid.expect(rect),
-            _ => {}
+        if round == 1 {
+            self.grid.expect(self.tiling().rect(tile).grown(opening::REACH as u64, self.grid.shape().rect()));
         }
     }
 

@@ -36,6 +36,7 @@ mod blanks;
 mod certificate;
 mod codec;
 mod controller;
+mod guesses;
 mod labeling;
 mod labels;
 mod limits;

@@ -1,4 +1,4 @@
-//! Round 0: a first guess at each seam's multipliers, from a narrow strip that lies over it.
+//! A first guess at each seam's multipliers, from a narrow strip that lies over it.
 //!
 //! The influence of noise reaches a few pixels, so the strip's middle edges see nearly what they would in the whole
 //! model. The guess is any multiplier that their two last messages allow, so the code may choose the shortest.
@@ -14,7 +14,7 @@ use crate::subproblem::{EDGE, Loader, Seams};
 use crate::units::Units;
 
 /// How far a strip reaches to each side: it is one block wide.
-const REACH: usize = EDGE / 2;
+pub(crate) const REACH: usize = EDGE / 2;
 
 /// More sweeps of the strips save about as many in the tiles as they cost.
 const SWEEPS: usize = 6;
@@ -27,7 +27,7 @@ fn reach(tile: Rect, side: Side) -> usize {
 }
 
 /// The strip over the seam to the right of a tile or below it.
-pub(crate) fn strip(shape: Shape, tile: Rect, side: Side) -> Rect {
+fn strip(shape: Shape, tile: Rect, side: Side) -> Rect {
     let reach = reach(tile, side);
     let strip = match side.is_upright() {
         true => Rect { left: tile.right() - reach as u64, width: 2 * reach, ..tile },

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::blanks::Blanks;
 use crate::certificate::Certificate;
 use crate::controller::{PartialSums, TileGap};
+use crate::guesses::Guesses;
 use crate::limits::Limits;
 use crate::routes::News;
 use crate::schedule::{Solved, Work, share};
@@ -65,6 +66,7 @@ pub(crate) struct TileSolver<W> {
     tiling: Tiling,
     config: LabelConfig,
     units: Units<W>,
+    guesses: Guesses,
 }
 
 impl<W: Word> Solver for TileSolver<W> {
@@ -78,8 +80,12 @@ impl<W: Word> Solver for TileSolver<W> {
 
     fn advance(&self, turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError> {
         if turn.round == 0 {
-            return self.open(turn.tile).map(Some);
+            let borders = self.tiling.neighbours(turn.tile).map(|_| Bytes::new()).collect();
+            let record = Record { borders, note: codec::encode(&Note::default()), output: Bytes::new() };
+            return Ok(Some(Step { record, ..Step::default() }));
         }
+        let opening = (turn.round == 1).then(|| self.open(turn)).transpose()?;
+        let turn = opening.as_ref().map_or(turn, |(record, inbox)| Turn { record, inbox, ..turn });
         let before: Note = codec::decode(&turn.record.note);
         let Some(orders) = wake::orders(turn, self.tiling, self.config.tolerance, before.unrest, before.mends_seams)
         else {
@@ -190,7 +196,7 @@ impl<W: Word> Solver for TileSolver<W> {
 
 impl<W: Word> TileSolver<W> {
     pub fn new(grid: Arc<dyn Grid>, tiling: Tiling, config: LabelConfig, isa: Isa) -> Self {
-        TileSolver { units: Units::new(&*grid, isa), grid, tiling, config }
+        TileSolver { units: Units::new(&*grid, isa), grid, tiling, config, guesses: Guesses::default() }
     }
 
     fn limits(&self) -> Limits<'_, W> {
@@ -202,21 +208,25 @@ impl<W: Word> TileSolver<W> {
         sides.map(|((side, _), (own, other))| (side, Seam::new(&self.units, side, own, other)))
     }
 
-    fn open(&self, tile: TileId) -> Result<Step, InputError> {
-        let mut borders = Vec::new();
-        for (side, _) in self.tiling.neighbours(tile) {
-            borders.push(match side.is_first() {
-                true => {
-                    let (border, [seam_messages, lows]) =
-                        opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
-                    let strengths = border.strengths.clone();
-                    self.seal(border, seam_messages, &strengths, GUESS_BITS, &lows)
-                }
-                false => Bytes::new(),
-            });
+    /// The record and the inbox that round 1 starts from: each seam's guess, as if its first tile had sent it.
+    fn open(&self, turn: Turn<'_>) -> Result<(Record, Vec<Bytes>), InputError> {
+        let (mut record, mut inbox) = (turn.record.clone(), turn.inbox.to_vec());
+        let seams: Vec<_> = self.tiling.neighbours(turn.tile).enumerate().collect();
+        // Right and below come first, since another thread may be making the others just now.
+        for (i, (side, other)) in seams.into_iter().rev() {
+            let (first, side, border) = match side.is_first() {
+                true => (turn.tile, side, &mut record.borders[i]),
+                false => (other, side.opposite(), &mut inbox[i]),
+            };
+            *border = self.guesses.take(first, side, || self.guess(first, side))?;
         }
-        let note = codec::encode(&Note { border_bytes: length(&borders), ..Note::default() });
-        Ok(Step { record: Record { borders, note, output: Bytes::new() }, ..Step::default() })
+        Ok((record, inbox))
+    }
+
+    fn guess(&self, tile: TileId, side: Side) -> Result<Bytes, InputError> {
+        let (border, [seam_messages, lows]) = opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
+        let strengths = border.strengths.clone();
+        Ok(self.seal(border, seam_messages, &strengths, GUESS_BITS, &lows))
     }
 
     fn borders(

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use bytemuck::{Pod, pod_read_unaligned};
 use half::f16;
 use npyz::{TypeChar, TypeStr};
+use seamline_model::Isa;
 
 /// A kind of number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,9 +106,19 @@ impl Element {
     /// Gives each value as the nearest `f32`.
     pub fn to_floats(self, bytes: &[u8], into: &mut [f32]) {
         fn to_floats<T: Number>(bytes: &[u8], into: &mut [f32]) {
-            into.iter_mut().zip(values::<T>(bytes)).for_each(|(into, value)| *into = value.to_f64() as f32);
+            convert(bytes, into, |value: T| value.to_f64() as f32);
         }
-        with_type!(self, to_floats(bytes, into))
+        #[inline(always)]
+        fn convert<T: Pod>(bytes: &[u8], into: &mut [f32], to_float: impl Fn(T) -> f32) {
+            Isa::best().run(
+                #[inline(always)]
+                || into.iter_mut().zip(values::<T>(bytes)).for_each(|(into, value)| *into = to_float(value)),
+            );
+        }
+        match self {
+            Element::F16 => convert(bytes, into, half_to_float),
+            other => with_type!(other, to_floats(bytes, into)),
+        }
     }
 
     /// Converts values, given in this machine's byte order.
@@ -162,6 +173,16 @@ impl Extent {
     pub fn magnitude(self) -> f64 {
         self.most.max(-self.least).max(0.0)
     }
+}
+
+/// The value of a float16's bits. It has no branches, so unlike the library's a loop over it is vectorised.
+#[inline(always)]
+fn half_to_float(bits: u16) -> f32 {
+    let (sign, magnitude) = (u32::from(bits & 0x8000) << 16, u32::from(bits & 0x7fff));
+    let normal = (magnitude << 13) + ((127 - 15) << 23);
+    let subnormal = (magnitude as i32 as f32 / (1 << 24) as f32).to_bits();
+    let finite = if magnitude < 0x0400 { subnormal } else { normal };
+    f32::from_bits(sign | if magnitude < 0x7c00 { finite } else { normal | f32::INFINITY.to_bits() })
 }
 
 fn values<T: Pod>(bytes: &[u8]) -> impl Iterator<Item = T> {
@@ -229,4 +250,13 @@ floats!(f16: f16::from_f64, f32: |value| value as f32, f64: f64::from);
 fn round(value: f64) -> f64 {
     const NO_ROOM_FOR_FRACTIONS: f64 = (3u64 << 51) as f64;
     value + NO_ROOM_FOR_FRACTIONS - NO_ROOM_FOR_FRACTIONS
+}
+
+#[cfg(test)]
+#[test]
+fn every_float16_is_converted_as_the_library_does() {
+    for bits in 0..=u16::MAX {
+        let (ours, theirs) = (half_to_float(bits), f16::from_bits(bits).to_f32());
+        assert!(ours.to_bits() == theirs.to_bits() || (ours.is_nan() && theirs.is_nan()), "{bits:#x}");
+    }
 }

@@ -81,8 +81,11 @@ impl MapReading {
             let fix = "say --scores logits or --scores probabilities, or if they are features, give --weights";
             InputError::Invalid(format!("what the bands of {} hold is never guessed; {fix}", raster.name()))
         })?;
-        let given = self.legend.as_ref().map(|name| Legend::read(name, raster.header.bands)).transpose()?;
-        let legend = given.unwrap_or_else(|| Legend::of_names(&raster.header.names));
+        let given = self.legend.as_ref().map(|name| Legend::read(name, raster.header.bands.max(2))).transpose()?;
+        let legend = given.unwrap_or_else(|| match &raster.header.names[..] {
+            [only] => Legend::of_names(&[format!("not {only}"), only.clone()]),
+            names => Legend::of_names(names),
+        });
         let smoothing = self.smoothing.unwrap_or(SMOOTHING);
         let scored = Scored::describe(raster, kind, smoothing, legend, self.guide.as_deref())?;
         MapReading { smoothing: Some(smoothing), ..self.clone() }.finish(Base::Scores(scored.into()), None)
@@ -148,6 +151,14 @@ impl MapModel {
             Base::Other(model) => model.reading_bytes(),
         };
         own + self.pins.as_ref().map_or(0, |pins| pins.0.reading_bytes)
+    }
+
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        let own = match &self.base {
+            Base::Scores(scored) => scored.cache_bytes(),
+            Base::Other(model) => model.cache_bytes(),
+        };
+        own + self.pins.as_ref().map_or(0, |pins| pins.0.cache_bytes())
     }
 
     pub(crate) fn open(&self) -> Result<Opened, InputError> {

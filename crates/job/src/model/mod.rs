@@ -178,6 +178,18 @@ impl Model {
             Model::Mosaic(_) | Model::Folder(_) => 0,
         }
     }
+
+    /// The memory that a node could use besides, to decode its blocks less often.
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        /// Scenes are read again in every round, so any amount helps.
+        const SCENES_BYTES: u64 = 2 << 30;
+        match self {
+            Model::Weighted(weighted) => weighted.raster().map_or(0, |raster| raster.cache_bytes()),
+            Model::Map(map) => map.cache_bytes(),
+            Model::Scenes(scenes) if scenes.source.reading_bytes() > 0 => SCENES_BYTES,
+            Model::Mosaic(_) | Model::Folder(_) | Model::Graph(_) | Model::Scenes(_) => 0,
+        }
+    }
 }
 
 impl Opened {

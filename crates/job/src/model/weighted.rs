@@ -92,7 +92,7 @@ impl Weighted {
         self.weights.reading_bytes() + self.raster().map_or(0, |raster| raster.reading_bytes)
     }
 
-    fn raster(&self) -> Option<&Raster> {
+    pub(super) fn raster(&self) -> Option<&Raster> {
         if let ImageSource::Raster(raster) = &self.image { Some(raster) } else { None }
     }
 

@@ -56,6 +56,8 @@ pub struct Worker {
     tasks: BTreeMap<u64, Out>,
     helper: Helper,
     turns: Turns,
+    /// The last budget's share for decoded input.
+    cache_bytes: u64,
     /// The shards whose tiles are on their way to or from the disk, by operation.
     moving: BTreeMap<u64, (ShardId, Move)>,
     /// Why the last spill failed, and when.

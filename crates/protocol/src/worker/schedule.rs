@@ -19,12 +19,17 @@ use crate::{JobId, Output, Profile};
 /// Most jobs end within so many rounds, and then work done ahead is wasted.
 const ROUNDS_FEW: Round = 2;
 
+/// Of the memory that a node does not need for one task, at most one part in so many keeps decoded input.
+const CACHE_PART: u64 = 3;
+
 /// How a node's memory is divided.
 pub(super) struct Budget {
     /// How many tasks may run at once.
     pub lanes: usize,
     /// What is left for tiles and for what is kept until it is saved.
     room: u64,
+    /// What programs may keep of the input that they have decoded.
+    cache: u64,
 }
 
 impl Worker {
@@ -36,18 +41,22 @@ impl Worker {
 
         let memory = job_memory(memory).saturating_sub(most(Plan::node_memory));
         let shards: u64 = self.runs.values().map(|run| run.shard_count() * run.header.plan.shard_memory()).sum();
+        let spare = memory.saturating_sub(shards).saturating_sub(most(Plan::task_memory));
+        let cache = most(|plan| plan.outline.needs.cache_bytes).min(spare / CACHE_PART);
+        let memory = memory - cache;
         let lanes = (memory.saturating_sub(shards) / most(Plan::task_memory).max(1)).clamp(1, threads.max(1).into());
         let room = memory.saturating_sub(lanes * most(|plan| plan.outline.needs.workspace_bytes));
 
         let all_spilled = plans().map(|plan| (plan.copy_disk() + plan.spill_disk()).saturating_mul(plan.shards.into()));
         let may_spill_all = all_spilled.fold(0, u64::saturating_add) <= disk;
-        Budget { lanes: lanes as usize, room: if may_spill_all { room.min(cx.config.resident_bytes) } else { room } }
+        Budget { lanes: lanes as usize, cache, room: if may_spill_all { room.min(cx.config.resident_bytes) } else { room } }
     }
 
     /// Starts as many tasks as there are threads and memory for: for frontier rounds, then for other nodes' frontier
     /// rounds, then ahead. Jobs go in the order of their [turns](super::turns).
     pub fn schedule(&mut self, cx: &mut Context, world: &World, programs: &mut Programs) {
         let budget = self.budget(cx);
+        self.cache_bytes = budget.cache;
         if self.bytes() > budget.room && self.spill(cx, budget.lanes) {
             return;
         }
@@ -114,7 +123,7 @@ impl Worker {
         let id = cx.new_id();
         let is_replay = matches!(&work, Work::Restore { log, .. } if !log.is_empty());
         self.tasks.insert(id, Out { of, owner, started: cx.now, is_replay });
-        cx.outputs.push_back(Output::Run(Task { id, program, work }));
+        cx.outputs.push_back(Output::Run(Task { id, program, work, cache_bytes: self.cache_bytes }));
     }
 }
 

@@ -16,6 +16,7 @@ pub struct Task {
     pub(super) id: u64,
     pub(super) program: Arc<dyn Program>,
     pub(super) work: Work,
+    pub(super) cache_bytes: u64,
 }
 
 /// The result of a [`Task`].
@@ -69,6 +70,7 @@ impl Task {
 
     /// Does the work. It blocks only where the program reads its model.
     pub fn run(self) -> Finished {
+        self.program.allow_cache(self.cache_bytes);
         Finished { id: self.id, outcome: self.work.run(&*self.program) }
     }
 }

@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use seamline_model::{Grid, Image, InputError, Patch, Rect};
+use seamline_model::{Grid, Image, InputError, Patch, Pixels, Rect};
 
-use super::{Amended, fill_edges, read_stripes};
+use super::{Amended, STRIPE_BYTES, fill_edges};
 use crate::rects;
 
 const HOLE: i16 = i16::MIN;
@@ -20,7 +20,15 @@ pub struct Holes;
 pub fn with_holes(grid: Arc<dyn Grid>, image: Arc<dyn Image>) -> Arc<dyn Grid> {
     let amend = move |rect: Rect, patch: &mut Patch| {
         let rim = rect.grown(1, image.extent());
-        read_stripes(&*image, rim, |_, _| Ok(())).map(|valid| punch(rect, (&valid, rim), patch))
+        let mut pixels = Pixels::default();
+        let mut valid = Vec::with_capacity(rim.area());
+        let rows = (STRIPE_BYTES / (rim.width * image.bands() * size_of::<f32>())).max(1);
+        for top in (rim.top..rim.bottom()).step_by(rows) {
+            image.read(Rect { top, height: rows.min((rim.bottom() - top) as usize), ..rim }, &mut pixels)?;
+            valid.extend_from_slice(&pixels.valid);
+        }
+        punch(rect, (&valid, rim), patch);
+        Ok(())
     };
     Arc::new(Amended { grid, amend })
 }
@@ -52,6 +60,9 @@ impl Holes {
 
     /// A compressed bit for each pixel of `rect`, or nothing if none is a hole.
     pub fn find(grid: &dyn Grid, rect: Rect) -> Result<Vec<u8>, InputError> {
+        if !grid.may_have_holes(rect) {
+            return Ok(Vec::new());
+        }
         let (mut bits, mut patch) = (vec![0u8; rect.area().div_ceil(8)], Patch::default());
         for part in rects::parts(rect, 32, 256) {
             grid.read(part, &mut patch)?;

@@ -11,28 +11,29 @@ mod guide;
 mod holes;
 mod pins;
 mod quantise;
+mod scores;
+mod sparse;
 
-use std::cell::RefCell;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use seamline_model::{EDGE_COST_MAX, Grid, Image, InputError, Isa, LABELS_MAX, Patch, Pixels, Rect, Shape};
+use seamline_model::{EDGE_COST_MAX, Grid, Image, InputError, Isa, LABELS_MAX, Patch, Rect, Shape};
 use serde::{Deserialize, Serialize};
 
+use crate::read::TILE_SIDE;
 use crate::{Legend, Raster, rects};
 use guide::Guide;
 pub use holes::{Holes, with_holes};
 pub use pins::Pins;
 use quantise::Quantiser;
+pub(crate) use scores::STRIPE_BYTES;
+use scores::Scores;
 
 /// A nat has at most 2^this steps, which leaves room for scores from -128 to 128.
 const FRACTION_BITS_MAX: u32 = 8;
 
 /// Steps are made coarser until an edge costs at most so many. The solver then works in 16 bits.
 const EDGE_STEPS_WANTED: f64 = 1800.0;
-
-/// An image is read in stripes of about this many values, which stay in the processor's cache.
-pub(crate) const STRIPE_VALUES: usize = 1 << 16;
 
 /// The solvers ask for no more pixels at a time than about this.
 const PATCH_PIXELS: usize = 1 << 14;
@@ -61,10 +62,9 @@ pub struct Scored {
 }
 
 struct ScoredGrid {
-    image: Arc<dyn Image>,
+    scores: Scores,
     shape: Shape,
     has_holes: bool,
-    quantiser: Quantiser,
     penalty: Option<Vec<u32>>,
     strength: u32,
     guide: Option<(Guide, Arc<dyn Image>)>,
@@ -87,8 +87,13 @@ impl Scored {
     fn check(&self) -> Result<(), InputError> {
         let (name, bands) = (self.raster.name(), self.raster.header.bands);
         let invalid = |why: String| Err(InputError::Invalid(why));
-        if !(2..=LABELS_MAX).contains(&bands) || ![0, bands].contains(&self.legend.names().len()) {
-            return invalid(format!("{name} has {bands} band(s); give one for each of 2 to {LABELS_MAX} classes"));
+        if !(1..=LABELS_MAX).contains(&bands) || ![0, self.shape().labels].contains(&self.legend.names().len()) {
+            return invalid(format!("{name} has {bands} bands; give one for each of 2 to {LABELS_MAX} classes"));
+        }
+        let header = &self.raster.header;
+        if bands == 1 && self.kind == ScoreKind::Probabilities && header.is_whole && !header.is_byte {
+            let fix = "give floats from 0 to 1, or bytes from 0 to 255";
+            return invalid(format!("{name} has one band of integers, and which of them means certain is not known; {fix}"));
         }
         if !(0.0..=f64::from(EDGE_COST_MAX / 2)).contains(&self.smoothing) {
             return invalid(format!("the smoothing is {}; give nats from 0 up, such as 1.5", self.smoothing));
@@ -99,7 +104,7 @@ impl Scored {
     /// The model's size.
     pub fn shape(&self) -> Shape {
         let header = &self.raster.header;
-        Shape { height: header.height, width: header.width, labels: header.bands }
+        Shape { height: header.height, width: header.width, labels: header.bands.max(2) }
     }
 
     /// The scores and the guide.
@@ -117,11 +122,26 @@ impl Scored {
         (1..=FRACTION_BITS_MAX).rev().find(fits)
     }
 
-    /// The memory that reading takes on each thread.
+    /// The memory that reading takes on each thread: a block, its cells and two more, and a patch of the guide.
     pub fn reading_bytes(&self) -> u64 {
         let guide = self.guide.as_ref().map_or(0, |guide| guide.raster.header.pixels_bytes(PATCH_PIXELS));
-        let decoding = self.rasters().map(|raster| raster.reading_bytes).max().unwrap_or(0);
-        decoding.saturating_add(guide + 16 * STRIPE_VALUES as u64)
+        let neighbours = if self.raster.block_pixels > 0 { 2 * TILE_SIDE * TILE_SIDE } else { PATCH_PIXELS / 4 };
+        let cells = self.cells_bytes(self.raster.block_pixels.saturating_add(neighbours as u64));
+        let decoding = self.rasters().map(|raster| raster.reading_bytes);
+        decoding.chain([guide, cells, 4 * STRIPE_BYTES as u64]).fold(0, u64::saturating_add)
+    }
+
+    /// The memory that a process could use besides, for the blocks that wait for their tiles.
+    pub fn cache_bytes(&self) -> u64 {
+        let guide = |guide: &Guide| guide.raster.cache_bytes();
+        let own = self.cells_bytes(self.raster.waiting_pixels());
+        own.saturating_add(self.guide.as_ref().map_or(0, guide))
+    }
+
+    fn cells_bytes(&self, pixels: u64) -> u64 {
+        let (header, shape) = (&self.raster.header, self.shape());
+        let is_sparse = header.is_byte && header.is_whole && header.bands > 1 && self.kind == ScoreKind::Probabilities;
+        Scores::bytes_max(pixels.min(shape.pixels()).min(u32::MAX.into()) * shape.labels as u64, is_sparse)
     }
 
     /// Opens the model, whose rasters must be as they were.
@@ -142,14 +162,14 @@ impl Scored {
         };
         let guide =
             self.guide.as_ref().map(|guide| guide.raster.open().map(|image| (guide.clone(), image))).transpose()?;
-        let (image, shape) = (self.raster.open()?, self.shape());
-        Ok(Arc::new(ScoredGrid { image, shape, has_holes, quantiser, penalty, strength, guide }))
+        let (scores, shape) = (Scores::new(self.raster.opened()?, quantiser), self.shape());
+        Ok(Arc::new(ScoredGrid { scores, shape, has_holes, penalty, strength, guide }))
     }
 }
 
 impl Grid for ScoredGrid {
     fn name(&self) -> &str {
-        self.image.name()
+        self.scores.raster.name()
     }
 
     fn shape(&self) -> Shape {
@@ -170,57 +190,29 @@ impl Grid for ScoredGrid {
 
     fn expect(&self, rect: Rect) {
         let rim = rect.grown(1, self.shape.rect());
-        self.image.expect(if self.has_holes { rim } else { rect });
+        self.scores.raster.expect(if self.has_holes { rim } else { rect });
         self.guide.iter().for_each(|(_, image)| image.expect(rim));
+    }
+
+    fn may_have_holes(&self, rect: Rect) -> bool {
+        let is_cached = self.scores.raster.block_around(rect.top, rect.left).is_some();
+        !(is_cached && self.scores.valid(rect).is_ok_and(|valid| valid.0.is_empty()))
     }
 
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
         let (labels, rim) = (self.shape.labels, rect.grown(1, self.shape.rect()));
         patch.resize(rect, labels);
         // An edge depends on whether both its ends have data.
-        let valid = read_stripes(&*self.image, if self.has_holes { rim } else { rect }, |stripe, pixels| {
-            let Some(part) = stripe.intersection(rect) else { return Ok(()) };
-            (part.top..part.bottom()).try_for_each(|y| {
-                let (from, to) = (rects::index(stripe, y, part.left), rects::index(rect, y, part.left));
-                let values = &pixels.values[from * labels..][..part.width * labels];
-                let scores = &mut patch.scores[to * labels..][..values.len()];
-                self.quantiser.row(values, &pixels.valid[from..][..part.width], scores).map_err(|(x, value)| {
-                    InputError::Invalid(format!(
-                        "{} holds {value} at row {y}, column {}, which is no probability; if these are logits, say so",
-                        self.name(),
-                        part.left + x as u64
-                    ))
-                })
-            })
-        })?;
+        let valid = self.scores.read(rect, if self.has_holes { rim } else { rect }, &mut patch.scores)?;
         match &self.guide {
             Some((guide, image)) => guide.fill_edges(&**image, self.strength, rect, patch)?,
             None => fill_edges(rect, rim, patch, |_, _, _| self.strength),
         }
         if self.has_holes {
-            holes::punch(rect, (&valid, rim), patch);
+            holes::punch(rect, (&valid.0, rim), patch);
         }
         Ok(())
     }
-}
-
-/// Shows `visit` each stripe of `rect`, and returns which of all the pixels are valid.
-fn read_stripes(
-    image: &dyn Image,
-    rect: Rect,
-    mut visit: impl FnMut(Rect, &Pixels) -> Result<(), InputError>,
-) -> Result<Vec<bool>, InputError> {
-    thread_local!(static STRIPE: RefCell<Pixels> = RefCell::default());
-    let (mut pixels, mut valid) = (STRIPE.take(), Vec::with_capacity(rect.area()));
-    let rows = (STRIPE_VALUES / (rect.width * image.bands())).max(1);
-    for top in (rect.top..rect.bottom()).step_by(rows) {
-        let stripe = Rect { top, height: rows.min((rect.bottom() - top) as usize), ..rect };
-        image.read(stripe, &mut pixels)?;
-        visit(stripe, &pixels)?;
-        valid.extend_from_slice(&pixels.valid);
-    }
-    STRIPE.set(pixels);
-    Ok(valid)
 }
 
 /// Sets each edge of the patch of `rect` to `strength(what it was, first, second)`, with its ends numbered within `rim`.

@@ -43,6 +43,12 @@ impl Quantiser {
         )
     }
 
+    /// The score of each of these values, if all of them are allowed and fit, so that no pixel needs the rule.
+    pub fn table(&self, values: &[f32; 256]) -> Option<[i16; 256]> {
+        let mut scores = [0; 256];
+        self.clamp_all(values, &mut scores).then_some(scores)
+    }
+
     /// To clamp a class that is ruled out was right, so long as the pixel's best class is well within the range.
     #[inline(always)]
     fn mend(&self, values: &[f32], valid: &[bool], scores: &mut [i16]) -> Result<(), (usize, f32)> {

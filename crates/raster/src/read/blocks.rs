@@ -1,10 +1,17 @@
 //! Reads any rectangle of a raster that is stored in blocks.
 
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use seamline_io::{Blob, Element};
 use seamline_model::{InputError, Pixels, Rect};
 
 use super::guarded;
 use super::scratch::{Corner, Kept};
+use crate::cache::Room;
+use crate::interleave::interleave;
+use crate::model::STRIPE_BYTES;
 use crate::place::{Place, ReadAt};
 use crate::rects;
 
@@ -13,6 +20,14 @@ pub(super) const BLOCK_BYTES_MAX: u64 = 2 << 30;
 
 /// Also the least room that a block takes in the scratch space, which bounds how many that must keep track of.
 const KEPT_AT_ONCE: usize = 256 << 10;
+
+/// The side of the solver's usual tile.
+pub(crate) const TILE_SIDE: usize = 256;
+
+/// A longer block, such as a strip across a wide image, belongs to too many tiles to wait for them in memory.
+const CACHED_SIDE_MAX: usize = 1024;
+
+thread_local!(static IS_READING_ONCE: Cell<bool> = const { Cell::new(false) });
 
 /// How a raster is cut.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +44,12 @@ pub(super) struct Decoded {
     pub values: Vec<u8>,
     /// How many values it is from one row to the next, from one column, and from one band.
     pub steps: [usize; 3],
+}
+
+struct Cached {
+    decoded: Decoded,
+    /// The pixels that are still to be [read once](reading_once).
+    unread: AtomicUsize,
 }
 
 /// What a format must be able to do.
@@ -61,6 +82,12 @@ impl Layout {
     /// The bytes of a decoded block.
     pub fn block_bytes(self) -> u64 {
         (self.block.0 as u64).saturating_mul(self.block.1 as u64).saturating_mul(self.pixel_bytes() as u64)
+    }
+
+    /// The height and width of as many whole blocks as make a tile, or of one.
+    fn read_together(self) -> (usize, usize) {
+        let whole_blocks = |side: usize| (TILE_SIDE / side).max(1) * side;
+        (whole_blocks(self.block.0), whole_blocks(self.block.1))
     }
 
     /// Refuses blocks of a size that cannot be read.
@@ -108,26 +135,73 @@ impl<D: Decoder> Blocks<D> {
         }
     }
 
-    /// The values of `rect` as they are stored, and all valid.
+    /// The pixels around this one that are best read together, unless any rectangle is as cheap as any other.
+    pub fn block_around(&self, y: u64, x: u64) -> Option<Rect> {
+        let layout = self.decoder.layout();
+        self.is_cached().then(|| rects::cell_around(y, x, layout.read_together(), layout.extent))
+    }
+
+    /// The most pixels in such a rectangle, or 0.
+    pub fn block_pixels(&self) -> u64 {
+        self.block_around(0, 0).map_or(0, |block| block.area() as u64)
+    }
+
+    /// Whether decoded blocks wait in memory. Otherwise the file is read in place, or they go to the scratch space.
+    fn is_cached(&self) -> bool {
+        let Layout { extent, block: (height, width), .. } = self.decoder.layout();
+        height.min(extent.height).max(width.min(extent.width)) <= CACHED_SIDE_MAX && self.decoder.in_place(0, 0).is_none()
+    }
+
+    fn cached(&self, block: Rect, part: Rect) -> Result<Arc<Cached>, InputError> {
+        let key = self.corner.key(block);
+        let cached = key.get_or_make(key, || {
+            let room = Room::make(self.decoder.reading_bytes());
+            let decoded = guarded(&self.place, || self.decoder.decode(block))?;
+            drop(room);
+            let bytes = decoded.values.len() as u64;
+            let cached = Arc::new(Cached { decoded, unread: block.area().into() });
+            key.put(cached.clone(), bytes);
+            Ok::<_, InputError>(cached)
+        })?;
+        if IS_READING_ONCE.get() && cached.unread.fetch_sub(part.area(), Ordering::Relaxed) <= part.area() {
+            key.remove();
+        }
+        Ok(cached)
+    }
+
+    /// The values of `rect` as floats, and all valid.
     pub fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        let layout @ Layout { extent, bands, element, block: (height, width) } = self.decoder.layout();
-        let (pixel_bytes, mut buffer) = (layout.pixel_bytes(), Vec::new());
-        let file = self.decoder.in_place(rect.top, rect.left).map(|(file, _)| file);
-        pixels.resize(rect, bands);
+        thread_local!(static STORED: RefCell<Vec<u8>> = RefCell::default());
+        let layout = self.decoder.layout();
+        pixels.resize(rect, layout.bands);
         pixels.valid.fill(true);
+        if layout.element == Element::F32 {
+            return self.read_stored(rect, bytemuck::cast_slice_mut(&mut pixels.values));
+        }
+        let rows = (STRIPE_BYTES / (rect.width * layout.pixel_bytes())).clamp(1, rect.height);
+        let stripes = pixels.values.chunks_mut(rows * rect.width * layout.bands).zip((rect.top..).step_by(rows));
+        STORED.with_borrow_mut(|stored| {
+            for (floats, top) in stripes {
+                stored.resize(floats.len() * layout.element.size(), 0);
+                self.read_stored(Rect { top, height: floats.len() / layout.bands / rect.width, ..rect }, stored)?;
+                layout.element.to_floats(stored, floats);
+            }
+            Ok(())
+        })
+    }
+
+    /// Fills `into` with the values of `rect` as they are stored, in the order `[height][width][bands]`.
+    pub fn read_stored(&self, rect: Rect, into: &mut [u8]) -> Result<(), InputError> {
+        let layout @ Layout { extent, bands, element, block: (height, width) } = self.decoder.layout();
+        let (pixel_bytes, size) = (layout.pixel_bytes(), element.size());
+        let file = self.decoder.in_place(rect.top, rect.left).map(|(file, _)| file);
         for block in rects::cells(rect, height, width) {
             let number = block.top / height as u64 * extent.width.div_ceil(width) as u64 + block.left / width as u64;
             let block = block.intersection(extent).expect("the rectangle lies inside the raster");
             let part = block.intersection(rect).expect("the block touches the rectangle");
+            let start = |y: u64| rects::index(rect, y, part.left) * pixel_bytes;
             let mut read_rows = |read_row: ReadAt| {
-                (part.top..part.bottom()).try_for_each(|y| {
-                    let row = &mut pixels.values[rects::index(rect, y, part.left) * bands..][..part.width * bands];
-                    if element == Element::F32 {
-                        return read_row(y, bytemuck::cast_slice_mut(row));
-                    }
-                    buffer.resize(part.width * pixel_bytes, 0);
-                    read_row(y, &mut buffer).map(|()| element.to_floats(&buffer, row))
-                })
+                (part.top..part.bottom()).try_for_each(|y| read_row(y, &mut into[start(y)..][..part.width * pixel_bytes]))
             };
             if file.is_some() {
                 read_rows(&|y, into| {
@@ -135,6 +209,13 @@ impl<D: Decoder> Blocks<D> {
                     // Unlike `read_at`, this notices a cold cache, and only then are hints heeded.
                     file.read_runs(offset, 0, into.len(), into)
                 })?;
+            } else if self.is_cached() {
+                let Decoded { values, steps } = &self.cached(block, part)?.decoded;
+                let rows = if part.width == rect.width { part.height } else { 1 };
+                for y in (part.top..part.bottom()).step_by(rows) {
+                    let first = (y - block.top) as usize * steps[0] + (part.left - block.left) as usize * steps[1];
+                    interleave(&values[first * size..], size, [rows, part.width, bands], *steps, &mut into[start(y)..]);
+                }
             } else {
                 let room = (block.area() * pixel_bytes).max(KEPT_AT_ONCE);
                 let kept = self.corner.block(number, room, |kept| self.keep(block, kept))?;
@@ -144,4 +225,12 @@ impl<D: Decoder> Blocks<D> {
         // After the reads and not before: a write during them shows too.
         file.map_or(Ok(()), Blob::check_unchanged)
     }
+}
+
+/// Runs `work`, which keeps what it needs of each pixel. A block leaves the cache as soon as all of it has been read so.
+pub(crate) fn reading_once<T>(work: impl FnOnce() -> T) -> T {
+    IS_READING_ONCE.set(true);
+    let outcome = work();
+    IS_READING_ONCE.set(false);
+    outcome
 }

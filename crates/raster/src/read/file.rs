@@ -1,16 +1,17 @@
 //! A raster that is one file and its sidecars: a GeoTIFF or a picture.
 
+use seamline_io::Element;
 use seamline_model::{InputError, Pixels, Rect};
 
 use super::blocks::{Blocks, Decoder};
 use super::scratch::Corner;
 use super::sidecars::Notes;
 use super::tiff::Mask;
-use super::{Header, Source, Values, Version, is_true_alpha};
+use super::{Bytes, Header, Source, Values, Version, is_true_alpha};
 use crate::Nodata;
 use crate::place::{Object, Stamp};
 
-struct Masked<D> {
+pub(super) struct Masked<D> {
     image: Blocks<D>,
     /// Whether the last of the image's bands is no band of the raster, but a mask too.
     has_alpha: bool,
@@ -41,24 +42,49 @@ pub(super) fn open(
         height: layout.extent.height as u64,
         width: layout.extent.width as u64,
         bands,
+        is_byte: layout.element == Element::U8,
         is_whole: !layout.element.is_float(),
         has_holes: layout.element.is_float() || nodata != Nodata::Unset || mask.is_some() || has_alpha,
         georef: notes.georef,
         names: notes.names,
     };
     header.check(place)?;
-    let reading_bytes = decoder.reading_bytes().max(mask.as_ref().map_or(0, Mask::reading_bytes));
+    let reading_bytes = decoder.reading_bytes().saturating_add(mask.as_ref().map_or(0, Mask::reading_bytes));
     let image = Blocks { place: place.clone(), corner, decoder };
     Ok(Source {
         header,
         scales: notes.scales,
         version,
         reading_bytes,
+        block_pixels: image.block_pixels(),
         values: Box::new(Masked { image, has_alpha, mask, nodata }),
     })
 }
 
+impl<D> Masked<D> {
+    /// An image in which only a value says that a pixel has no data.
+    pub fn by_value(image: Blocks<D>, nodata: Nodata) -> Masked<D> {
+        Masked { image, has_alpha: false, mask: None, nodata }
+    }
+}
+
 impl<D: Decoder> Values for Masked<D> {
+    fn block_around(&self, y: u64, x: u64) -> Option<Rect> {
+        self.image.block_around(y, x)
+    }
+
+    fn read_bytes(&self, rect: Rect, pixels: &mut Bytes) -> Result<bool, InputError> {
+        let layout = self.image.decoder.layout();
+        if self.has_alpha || layout.element != Element::U8 {
+            return Ok(false);
+        }
+        pixels.resize(rect, layout.bands);
+        self.image.read_stored(rect, &mut pixels.values)?;
+        self.nodata.mark_bytes(pixels, layout.bands);
+        self.mask.iter().try_for_each(|mask| mask.apply(rect, &mut pixels.valid))?;
+        Ok(true)
+    }
+
     fn expect(&self, rect: Rect) {
         self.image.expect(rect);
     }

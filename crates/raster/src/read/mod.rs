@@ -16,11 +16,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use seamline_io::access;
-use seamline_model::{Image, InputError, Pixels, Rect};
+use seamline_model::{Image, InputError, Isa, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
 use crate::place::{Moment, Place, Stamp};
 use crate::{Format, Georef};
+pub(crate) use blocks::{TILE_SIDE, reading_once};
 use scratch::Corner;
 
 /// No raster is higher or wider, in any format, since a GeoTIFF of the result could not be.
@@ -36,6 +37,8 @@ pub struct Header {
     pub width: u64,
     /// The numbers in a pixel.
     pub bands: usize,
+    /// Whether it is stored as unsigned bytes.
+    pub is_byte: bool,
     /// Whether it is of an integer type, with no scale or offset.
     pub is_whole: bool,
     /// Whether any pixel could have no data. In a raster of floats any could be NaN.
@@ -55,6 +58,8 @@ pub struct Raster {
     version: Version,
     /// The memory that each reading thread needs, besides the pixels that it asks for.
     pub reading_bytes: u64,
+    /// The most pixels that are decoded together, or 0 if any can be read alone.
+    pub(crate) block_pixels: u64,
 }
 
 /// What tells this raster from a later one at the same place.
@@ -74,6 +79,7 @@ struct Source {
     scales: Vec<[f32; 2]>,
     version: Version,
     reading_bytes: u64,
+    block_pixels: u64,
     values: Box<dyn Values>,
 }
 
@@ -81,15 +87,41 @@ struct Source {
 trait Values: Send + Sync {
     fn expect(&self, _rect: Rect) {}
 
+    /// The pixels around this one that are best read together, unless any rectangle is as cheap as any other.
+    fn block_around(&self, _y: u64, _x: u64) -> Option<Rect> {
+        None
+    }
+
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError>;
+
+    /// Reads bytes as they are, if there is a way to that does not pass through floats.
+    fn read_bytes(&self, _rect: Rect, _pixels: &mut Bytes) -> Result<bool, InputError> {
+        Ok(false)
+    }
+}
+
+/// As [`Pixels`], for a raster of bytes.
+#[derive(Default)]
+pub(crate) struct Bytes {
+    pub values: Vec<u8>,
+    pub valid: Vec<bool>,
+}
+
+impl Bytes {
+    /// Makes room for `rect`, and calls all of it valid.
+    fn resize(&mut self, rect: Rect, bands: usize) {
+        self.values.resize(rect.area() * bands, 0);
+        self.valid.clear();
+        self.valid.resize(rect.area(), true);
+    }
 }
 
 impl Raster {
     /// Checks the raster at a path or a URL. For a mosaic this opens every file, so do it once a job.
     pub fn describe(name: &str) -> Result<Raster, InputError> {
         let place = without_links(Place::parse(name).map_err(InputError::Invalid)?);
-        let Source { header, version, reading_bytes, .. } = Source::open(&place, None, Corner::new())?;
-        Ok(Raster { place, header, version, reading_bytes })
+        let Source { header, version, reading_bytes, block_pixels, .. } = Source::open(&place, None, Corner::new())?;
+        Ok(Raster { place, header, version, reading_bytes, block_pixels })
     }
 
     /// Where it is.
@@ -100,6 +132,17 @@ impl Raster {
     /// A short name for the state that it is in, for the record.
     pub fn version(&self) -> String {
         Stamp::of(&self.version).to_string()
+    }
+
+    /// How many pixels it helps to keep decoded. With more than this, hardly any block is decoded twice.
+    pub(crate) fn waiting_pixels(&self) -> u64 {
+        const WAITING_PIXELS_MAX: u64 = 1 << 23;
+        if self.block_pixels == 0 { 0 } else { self.header.height.saturating_mul(self.header.width).min(WAITING_PIXELS_MAX) }
+    }
+
+    /// The memory that a process could use for its decoded blocks, beyond [each thread's](Raster::reading_bytes).
+    pub fn cache_bytes(&self) -> u64 {
+        self.header.pixels_bytes(self.waiting_pixels() as usize)
     }
 
     pub(crate) fn without_georef(self) -> Raster {
@@ -113,6 +156,10 @@ impl Raster {
 
     /// Opens it, if it is still what was described.
     pub fn open(&self) -> Result<Arc<dyn Image>, InputError> {
+        Ok(Arc::new(self.opened()?))
+    }
+
+    pub(crate) fn opened(&self) -> Result<Opened, InputError> {
         let source = Source::open(&self.place, Some(&self.version), Corner::new())?;
         let is_placed = self.header.georef != Georef::default();
         let georef = if is_placed { source.header.georef.clone() } else { Georef::default() };
@@ -120,7 +167,7 @@ impl Raster {
             return Err(self.place.changed());
         }
         let is_scaled = source.scales.iter().any(|&scale| scale != [1.0, 0.0]);
-        Ok(Arc::new(Opened { name: self.name(), source, is_scaled }))
+        Ok(Opened { name: self.name(), source, is_scaled, isa: seamline_io::chosen_isa()? })
     }
 }
 
@@ -220,10 +267,65 @@ fn guarded<T>(place: &Place, decode: impl FnOnce() -> Result<T, InputError>) -> 
     catch_unwind(AssertUnwindSafe(decode)).unwrap_or_else(|_| Err(place.invalid("it is damaged; write it again")))
 }
 
-struct Opened {
+pub(crate) struct Opened {
     name: String,
     source: Source,
     is_scaled: bool,
+    isa: Isa,
+}
+
+impl Opened {
+    pub fn header(&self) -> &Header {
+        &self.source.header
+    }
+
+    /// The pixels around this one that are best read together, unless any rectangle is as cheap as any other.
+    pub fn block_around(&self, y: u64, x: u64) -> Option<Rect> {
+        self.source.values.block_around(y, x)
+    }
+
+    /// What each byte stands for, if the raster is of bytes that mean the same in every band.
+    pub fn byte_values(&self) -> Option<[f32; 256]> {
+        let [scale, offset] = self.source.scales[0];
+        let is_uniform = self.source.scales.iter().all(|&other| other == [scale, offset]);
+        (self.header().is_byte && is_uniform).then(|| std::array::from_fn(|byte| finite(byte as f32 * scale + offset)))
+    }
+
+    /// Such a raster's bytes, before any scale.
+    pub fn read_bytes(&self, rect: Rect, pixels: &mut Bytes) -> Result<(), InputError> {
+        if self.source.values.read_bytes(rect, pixels)? {
+            return Ok(());
+        }
+        let (mut floats, bands) = (Pixels::default(), self.bands());
+        self.source.values.read(rect, &mut floats)?;
+        pixels.resize(rect, bands);
+        let pairs = pixels.values.chunks_exact_mut(bands).zip(floats.values.chunks_exact(bands));
+        for ((bytes, floats), _) in pairs.zip(&floats.valid).filter(|(_, valid)| **valid) {
+            if !self.isa.run(#[inline(always)] || to_bytes(floats, bytes)) {
+                let why = "says that it is of bytes, but one of its files is not; build it again with gdalbuildvrt";
+                return Err(InputError::Invalid(format!("{} {why}", self.name)));
+            }
+        }
+        pixels.valid = floats.valid;
+        Ok(())
+    }
+}
+
+/// Says whether all the values were bytes.
+#[inline(always)]
+fn to_bytes(floats: &[f32], bytes: &mut [u8]) -> bool {
+    const NO_ROOM_FOR_FRACTIONS: f32 = (1 << 23) as f32;
+    let mut are_bytes = true;
+    for (byte, &value) in bytes.iter_mut().zip(floats) {
+        *byte = (value + NO_ROOM_FOR_FRACTIONS).to_bits() as u8;
+        are_bytes &= f32::from(*byte) == value;
+    }
+    are_bytes
+}
+
+#[inline(always)]
+fn finite(value: f32) -> f32 {
+    value.clamp(f32::MIN, f32::MAX)
 }
 
 impl Image for Opened {
@@ -232,11 +334,11 @@ impl Image for Opened {
     }
 
     fn extent(&self) -> Rect {
-        self.source.header.extent()
+        self.header().extent()
     }
 
     fn bands(&self) -> usize {
-        self.source.header.bands
+        self.header().bands
     }
 
     fn expect(&self, rect: Rect) {
@@ -245,17 +347,22 @@ impl Image for Opened {
 
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         self.source.values.read(rect, pixels)?;
-        if self.is_scaled {
-            for pixel in pixels.values.chunks_exact_mut(self.bands()) {
-                for (value, [scale, offset]) in pixel.iter_mut().zip(&self.source.scales) {
-                    *value = value.clamp(f32::MIN, f32::MAX) * scale + offset;
+        self.isa.run(
+            #[inline(always)]
+            || {
+                if self.is_scaled {
+                    for pixel in pixels.values.chunks_exact_mut(self.bands()) {
+                        for (value, [scale, offset]) in pixel.iter_mut().zip(&self.source.scales) {
+                            *value = finite(*value) * scale + offset;
+                        }
+                    }
                 }
-            }
-        }
-        // An image's values are finite.
-        if !self.source.header.is_whole {
-            pixels.values.iter_mut().for_each(|value| *value = value.clamp(f32::MIN, f32::MAX));
-        }
+                // An image's values are finite.
+                if !self.header().is_whole {
+                    pixels.values.iter_mut().for_each(|value| *value = finite(*value));
+                }
+            },
+        );
         Ok(())
     }
 }

@@ -1,8 +1,7 @@
-//! Decoded blocks, kept in nameless temporary files.
+//! Decoded blocks that are too long for the [cache](crate::cache), kept in nameless temporary files.
 //!
-//! The solver reads a tile in many small patches, in every round, and a file's blocks are seldom its tiles: a strip may
-//! be 40 tiles wide, and a COG's block may take 180 MiB. So a block is fetched and decoded once, and from then on read
-//! like a `.npy` file. The system keeps as much of it in memory as there is room for, and takes that back when it must.
+//! A compressed strip may be 40 tiles wide, and a picture is all one block. Such a block is decoded once, and from then on
+//! read like a `.npy` file. The system keeps as much of it in memory as there is room for, and takes that back when it must.
 //!
 //! There is one scratch space to a process, for as long as any raster is open. It is a queue of segments: blocks are
 //! appended to the newest, and the oldest is dropped when the space is full. Nothing here can change what is read.
@@ -15,7 +14,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use seamline_io::Size;
-use seamline_model::InputError;
+use seamline_model::{InputError, Rect};
+
+use crate::cache::{self, Owner};
 
 /// The most that is kept unless `SEAMLINE_SCRATCH` gives a size, and then no more than a quarter of what is free.
 const BYTES_MAX: u64 = 16 << 30;
@@ -25,11 +26,12 @@ const SEGMENTS: u64 = 16;
 type Key = (u64, u64, u64);
 type Slot = Arc<OnceLock<Result<Kept, InputError>>>;
 
-/// One file's part of the scratch space.
+/// One file's part of the scratch space, and of the cache.
 #[derive(Clone)]
 pub(super) struct Corner {
     scratch: Arc<Mutex<Scratch>>,
     raster: u64,
+    owner: Arc<Owner>,
     part: u64,
 }
 
@@ -59,7 +61,7 @@ impl Corner {
         let mut shared = SHARED.lock().unwrap();
         let scratch = shared.upgrade().unwrap_or_else(|| Arc::new(Mutex::new(Scratch::new())));
         *shared = Arc::downgrade(&scratch);
-        Corner { scratch, raster: RASTERS.fetch_add(1, Ordering::Relaxed), part: 0 }
+        Corner { scratch, raster: RASTERS.fetch_add(1, Ordering::Relaxed), owner: Owner::new().into(), part: 0 }
     }
 
     /// The corner of one file of a mosaic.
@@ -70,6 +72,11 @@ impl Corner {
     /// The corner of this file's mask.
     pub fn mask(&self) -> Corner {
         Corner { part: self.part + 1, ..self.clone() }
+    }
+
+    /// The name of one of this file's blocks in the cache.
+    pub fn key(&self, block: Rect) -> cache::Key {
+        self.owner.key(self.part, block)
     }
 
     /// Finds a block of so many bytes, or has `decode` write it. Other threads that want it meanwhile wait, rather than
@@ -142,7 +149,7 @@ mod tests {
     #[test]
     fn a_block_is_decoded_again_only_when_it_has_been_pushed_out() {
         let scratch = Arc::new(Mutex::new(Scratch { bytes_max: 3200, ..Scratch::new() }));
-        let (corner, mut decoded) = (Corner { scratch, raster: 0, part: 0 }, Vec::new());
+        let (corner, mut decoded) = (Corner { scratch, raster: 0, owner: Owner::new().into(), part: 0 }, Vec::new());
         let first = corner.block(0, 100, |kept| kept.write_at(0, &[0; 100])).unwrap();
         for block in (1..40).chain([39, 10, 1]) {
             let decode = |kept: &Kept| kept.write_at(0, &[block as u8; 100]).inspect(|_| decoded.push(block));

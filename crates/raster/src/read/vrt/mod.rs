@@ -11,7 +11,7 @@ use seamline_model::{InputError, Pixels, Rect};
 
 use super::scratch::Corner;
 use super::{Header, Source, Values, Version};
-use crate::model::STRIPE_VALUES;
+use crate::model::STRIPE_BYTES;
 use crate::place::{Place, Stamp};
 use crate::{Format, Georef, Nodata, rects, side_by_side};
 use xml::{Piece, Vrt};
@@ -53,7 +53,7 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
             let file = open_piece(piece, None, corner.clone())?;
             check_piece(piece, &file.header, place, Some(&header.georef).filter(|_| !is_one_file))?;
             // A file may have far more bands than the mosaic takes of it, and all are read.
-            let pixels = STRIPE_VALUES / header.bands;
+            let pixels = STRIPE_BYTES / header.bands;
             Ok::<_, InputError>((
                 file.version.stamp,
                 file.reading_bytes.saturating_add(file.header.pixels_bytes(pixels)),
@@ -92,7 +92,7 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
         header.georef.keys =
             first.keys.clone().filter(|_| header.georef.crs.is_some() && header.georef.crs_differs(first).is_none());
     }
-    Ok(Source { header, scales, version, reading_bytes, values: Box::new(mosaic) })
+    Ok(Source { header, scales, version, reading_bytes, block_pixels: 0, values: Box::new(mosaic) })
 }
 
 fn open_piece(piece: &Piece, stamp: Option<Stamp>, corner: Corner) -> Result<Source, InputError> {

@@ -69,6 +69,7 @@ pub(super) fn parse(text: &str, place: &Place) -> Result<Vrt, String> {
         height: number(root.attribute("rasterYSize"))?.ok_or("it has no rasterYSize")?,
         width: number(root.attribute("rasterXSize"))?.ok_or("it has no rasterXSize")?,
         bands: bands.len(),
+        is_byte,
         is_whole: bands.iter().all(|&band| !data_type(band).contains("Float")),
         has_holes: true,
         georef: Georef { transform: transform.transpose()?, crs: text_of(root, "SRS").map(str::to_owned), keys: None }

@@ -9,12 +9,13 @@ mod georef;
 mod store;
 mod variable;
 
-use seamline_model::{InputError, Pixels, Rect};
+use seamline_model::{InputError, Rect};
 use zarrs::array::ArraySubset;
 
 use super::blocks::{Blocks, Decoded, Decoder, Layout};
+use super::file::Masked;
 use super::scratch::Corner;
-use super::{Header, Source, Values, Version};
+use super::{Header, Source, Version};
 use crate::Nodata;
 use crate::place::{Moment, Place, Stamp};
 use variable::Variable;
@@ -31,16 +32,12 @@ struct Axes {
     band: Option<usize>,
 }
 
-struct Zarr {
-    blocks: Blocks<Chunks>,
-    nodata: Nodata,
-}
-
 struct Chunks {
     /// One with all the bands, or one for each.
     variables: Vec<Variable>,
     axes: Axes,
     layout: Layout,
+    is_one_chunk: bool,
     reading_bytes: u64,
     newest: Option<Moment>,
 }
@@ -64,6 +61,7 @@ pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Re
         height: extent.height as u64,
         width: extent.width as u64,
         bands,
+        is_byte: element == seamline_io::Element::U8,
         is_whole: !element.is_float(),
         has_holes: element.is_float() || nodata != Nodata::Unset,
         georef: georef::of(first, [&dimensions[axes.y], &dimensions[axes.x]])?,
@@ -73,14 +71,9 @@ pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Re
             .unwrap_or_default(),
     };
     let scales = variables.iter().map(Variable::scale).cycle().take(bands).collect();
-    let values = Box::new(Zarr { blocks: Blocks { place, corner, decoder }, nodata });
-    Ok(Source { header, scales, version, reading_bytes, values })
-}
-
-impl Values for Zarr {
-    fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        self.blocks.read(rect, pixels).map(|()| self.nodata.mark(pixels, self.blocks.decoder.layout.bands))
-    }
+    let blocks = Blocks { place, corner, decoder };
+    let block_pixels = blocks.block_pixels();
+    Ok(Source { header, scales, version, reading_bytes, block_pixels, values: Box::new(Masked::by_value(blocks, nodata)) })
 }
 
 impl Axes {
@@ -126,8 +119,10 @@ impl Chunks {
         let chunk_values = chunk.iter().fold(1u64, |values, &side| values.saturating_mul(side));
         let chunk_bytes = Layout { bands: 1, block: (1, chunk_values as usize), ..layout }.check(place)?.block_bytes();
         let packed_bytes = first.packed_bytes_max(layout.block_bytes() / element.size() as u64)?;
-        let reading_bytes = packed_bytes.saturating_add(layout.block_bytes() + chunk_bytes);
-        Ok(Chunks { variables, axes, layout, reading_bytes, newest })
+        // A block that is one whole chunk is decompressed where it stays.
+        let is_one_chunk = chunk_bytes == layout.block_bytes() && first.is_only_compressed();
+        let reading_bytes = packed_bytes.saturating_add(layout.block_bytes() + if is_one_chunk { 0 } else { chunk_bytes });
+        Ok(Chunks { variables, axes, layout, is_one_chunk, reading_bytes, newest })
     }
 }
 
@@ -143,7 +138,9 @@ impl Decoder for Chunks {
     fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {
         let Axes { y, x, band } = self.axes;
         let mut ranges: Vec<_> = self.variables[0].array.shape().iter().map(|&side| 0..side).collect();
-        (ranges[y], ranges[x]) = (rect.top..rect.bottom(), rect.left..rect.right());
+        // A chunk at the edge is stored whole, and to cut it would be to copy it.
+        let (height, width) = if self.is_one_chunk { self.layout.block } else { (rect.height, rect.width) };
+        (ranges[y], ranges[x]) = (rect.top..rect.top + height as u64, rect.left..rect.left + width as u64);
         let subset = ArraySubset::new_with_ranges(&ranges);
         let mut values = self.variables[0].read(&subset, self.newest)?;
         values.reserve_exact(values.len() * (self.variables.len() - 1));
@@ -151,6 +148,6 @@ impl Decoder for Chunks {
             values.append(&mut variable.read(&subset, self.newest)?);
         }
         let step = |axis: usize| ranges[axis + 1..].iter().map(|range| (range.end - range.start) as usize).product();
-        Ok(Decoded { values, steps: [step(y), step(x), band.map_or(rect.area(), step)] })
+        Ok(Decoded { values, steps: [step(y), step(x), band.map_or(height * width, step)] })
     }
 }

@@ -136,6 +136,12 @@ impl Variable {
         }
     }
 
+    /// Whether a file is one chunk, whose values only have to be decompressed.
+    pub fn is_only_compressed(&self) -> bool {
+        let codecs = self.array.codecs();
+        !self.array.is_sharded() && codecs.array_to_array_codecs().is_empty() && codecs.bytes_to_bytes_codecs().len() <= 1
+    }
+
     /// The most that is fetched at once to read so many values: those or a whole chunk, a little longer if they could
     /// not be compressed, and a shard's index.
     pub fn packed_bytes_max(&self, values: u64) -> Result<u64, InputError> {

@@ -1,0 +1,253 @@
+//! From a raster's stored values to the solver's integers, once for each block.
+//!
+//! A block is decoded, turned into scores while its rows are in the processor's cache, and dropped. What waits in the
+//! [cache](crate::cache) is its *cells*, the parts of it that lie in one tile each. A cell of bytes stays
+//! [sparse](super::sparse) until it is read. Which pixels have data is kept apart, since that is small, and a tile asks it
+//! of neighbours that are long done.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use seamline_model::{Image, InputError, Pixels, Rect};
+
+use super::ScoreKind;
+use super::quantise::Quantiser;
+use super::sparse::{Sparse, Table};
+use crate::cache::{Owner, Room};
+use crate::read::{Bytes, Opened, TILE_SIDE, reading_once};
+use crate::rects;
+
+/// A block is read in stripes of about this many bytes, which stay in the processor's cache.
+pub(crate) const STRIPE_BYTES: usize = 256 << 10;
+
+/// The kinds of entry in the cache.
+const CELL: u64 = 0;
+const VALID: u64 = 1;
+
+pub(super) struct Scores {
+    pub raster: Opened,
+    labels: usize,
+    quantiser: Quantiser,
+    /// If the values are bytes, and each has a score of its own whatever else its pixel holds.
+    table: Option<Table>,
+    owner: Owner,
+}
+
+/// The scores of a rectangle.
+struct Cell {
+    rect: Rect,
+    rows: Rows,
+    /// A bit for each of 8 x 8 pixels, evenly spread, that has not been read yet.
+    unread: AtomicU64,
+}
+
+enum Rows {
+    Sparse(Sparse),
+    Dense(Vec<i16>),
+}
+
+/// Which pixels of a rectangle have data. It is empty if all of them do.
+#[derive(Default)]
+pub(super) struct Valid(pub Vec<bool>);
+
+impl Scores {
+    /// A raster with one band has two labels: the band is the second one's probability, or its log odds.
+    pub fn new(raster: Opened, quantiser: Quantiser) -> Scores {
+        let bands = raster.header().bands;
+        let table = raster.byte_values().filter(|_| bands > 1).and_then(|values| quantiser.table(&values));
+        let table = table.map(|scores| Table::new(scores, quantiser.isa));
+        Scores { raster, labels: bands.max(2), quantiser, table, owner: Owner::new() }
+    }
+
+    /// Fills in the scores of `rect`, and says which pixels of `rim`, around it, have data.
+    pub fn read(&self, rect: Rect, rim: Rect, scores: &mut [i16]) -> Result<Valid, InputError> {
+        if self.raster.block_around(rect.top, rect.left).is_none() {
+            let (cells, valid) = self.convert(rim, vec![rim])?;
+            self.copy(&cells[0], rect, (scores, rect));
+            return Ok(valid);
+        }
+        for (block, part) in self.blocks(rect) {
+            for place in rects::cells(part, TILE_SIDE, TILE_SIDE).filter_map(|cell| cell.intersection(block)) {
+                let key = self.owner.key(CELL, place);
+                let cell = key.get_or_make(self.owner.key(VALID, block), || {
+                    let (cells, _) = self.load(block)?;
+                    Ok(cells.into_iter().find(|cell| cell.rect == place).expect("it lies in the block"))
+                })?;
+                let part = part.intersection(place).expect("the cell touches the part");
+                self.copy(&cell, part, (scores, rect));
+                if cell.note_read(part) {
+                    key.was_read_whole();
+                }
+            }
+        }
+        self.valid(rim)
+    }
+
+    /// Which pixels of `rect` have data.
+    pub fn valid(&self, rect: Rect) -> Result<Valid, InputError> {
+        let mut all = Vec::new();
+        if !self.raster.header().has_holes {
+            return Ok(Valid(all));
+        }
+        for (block, part) in self.blocks(rect) {
+            let key = self.owner.key(VALID, block);
+            let valid = key.get_or_make(key, || self.load(block).map(|(_, valid)| valid))?;
+            if !valid.0.is_empty() {
+                all.resize(rect.area(), true);
+                for y in part.top..part.bottom() {
+                    let row = &valid.0[rects::index(block, y, part.left)..][..part.width];
+                    all[rects::index(rect, y, part.left)..][..part.width].copy_from_slice(row);
+                }
+            }
+        }
+        Ok(Valid(all))
+    }
+
+    /// Cuts `rect` into parts that lie in one block each. In a mosaic, blocks need not line up, and may overlap.
+    fn blocks(&self, rect: Rect) -> Vec<(Rect, Rect)> {
+        let (mut blocks, mut rest) = (Vec::new(), vec![rect]);
+        while let Some(rect) = rest.pop() {
+            let tile = || rects::cell_around(rect.top, rect.left, (TILE_SIDE, TILE_SIDE), self.raster.header().extent());
+            let block = self.raster.block_around(rect.top, rect.left).unwrap_or_else(tile);
+            let part = block.intersection(rect).expect("both hold the corner");
+            let below = Rect { top: part.bottom(), height: rect.height - part.height, ..rect };
+            let beside = Rect { left: part.right(), width: rect.width - part.width, ..part };
+            rest.extend([below, beside].into_iter().filter(|rect| rect.area() > 0));
+            blocks.push((block, part));
+        }
+        blocks
+    }
+
+    /// Converts a block, and leaves all of it in the cache.
+    fn load(&self, block: Rect) -> Result<(Vec<Arc<Cell>>, Arc<Valid>), InputError> {
+        let room = Room::make(Scores::bytes_max((block.area() * self.labels) as u64, self.table.is_some()));
+        let (cells, valid) = reading_once(|| self.convert(block, rects::parts(block, TILE_SIDE, TILE_SIDE).collect()))?;
+        drop(room);
+        let (cells, valid): (Vec<_>, _) = (cells.into_iter().map(Arc::new).collect(), Arc::new(valid));
+        for cell in &cells {
+            self.owner.key(CELL, cell.rect).put(cell.clone(), cell.bytes() as u64);
+        }
+        if self.raster.header().has_holes {
+            self.owner.key(VALID, block).put(valid.clone(), valid.0.len() as u64);
+        }
+        Ok((cells, valid))
+    }
+
+    /// The most memory that cells of so many scores take.
+    pub fn bytes_max(scores: u64, is_sparse: bool) -> u64 {
+        if is_sparse { Sparse::bytes_max(scores) } else { scores * size_of::<i16>() as u64 }
+    }
+
+    /// Reads `block` a stripe at a time, into cells that cover it.
+    fn convert(&self, block: Rect, places: Vec<Rect>) -> Result<(Vec<Cell>, Valid), InputError> {
+        thread_local!(static STRIPE: RefCell<(Bytes, Pixels)> = RefCell::default());
+        let (mut bytes, mut floats) = STRIPE.take();
+        let mut cells: Vec<_> = places.into_iter().map(|place| Cell::new(place, self.labels, &self.table)).collect();
+        let mut valid = Vec::with_capacity(block.area());
+        let value_bytes = if self.table.is_some() { 1 } else { size_of::<f32>() };
+        let rows = (STRIPE_BYTES / (block.width * self.labels * value_bytes)).max(1);
+        for top in (block.top..block.bottom()).step_by(rows) {
+            let stripe = Rect { top, height: rows.min((block.bottom() - top) as usize), ..block };
+            if self.table.is_some() {
+                self.raster.read_bytes(stripe, &mut bytes)?;
+                valid.extend_from_slice(&bytes.valid);
+            } else {
+                self.read_floats(stripe, &mut floats)?;
+                valid.extend_from_slice(&floats.valid);
+            }
+            for cell in &mut cells {
+                let Some(part) = cell.rect.intersection(stripe) else { continue };
+                for y in part.top..part.bottom() {
+                    let first = rects::index(stripe, y, part.left);
+                    let values = first * self.labels..(first + part.width) * self.labels;
+                    match (&mut cell.rows, &self.table) {
+                        (Rows::Sparse(sparse), Some(table)) => sparse.push_row(&bytes.values[values], table),
+                        (Rows::Dense(scores), _) => {
+                            let (start, valid) = (scores.len(), &floats.valid[first..][..part.width]);
+                            scores.resize(start + values.len(), 0);
+                            let outcome = self.quantiser.row(&floats.values[values], valid, &mut scores[start..]);
+                            outcome.map_err(|(x, value)| self.no_probability(value, y, part.left + x as u64))?;
+                        }
+                        (Rows::Sparse(_), None) => unreachable!("only a table makes a cell sparse"),
+                    }
+                }
+            }
+        }
+        STRIPE.set((bytes, floats));
+        for cell in &mut cells {
+            if let Rows::Sparse(sparse) = &mut cell.rows {
+                sparse.finish();
+            }
+        }
+        Ok((cells, Valid(if valid.contains(&false) { valid } else { Vec::new() })))
+    }
+
+    /// A value for each label.
+    fn read_floats(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+        self.raster.read(rect, pixels)?;
+        if self.raster.header().bands == 1 {
+            let certain = if self.quantiser.is_whole { f32::from(u8::MAX) } else { 1.0 };
+            let first = |second: f32| match self.quantiser.kind {
+                ScoreKind::Logits => 0.0,
+                ScoreKind::Probabilities => (certain - second).clamp(0.0, certain),
+            };
+            pixels.values = pixels.values.iter().flat_map(|&second| [first(second), second]).collect();
+        }
+        Ok(())
+    }
+
+    fn no_probability(&self, value: f32, y: u64, x: u64) -> InputError {
+        let name = self.raster.name();
+        InputError::Invalid(format!(
+            "{name} holds {value} at row {y}, column {x}, which is no probability; if these are logits, say so"
+        ))
+    }
+
+    /// Copies `part` of a cell into the scores of a rectangle that holds it.
+    fn copy(&self, cell: &Cell, part: Rect, (scores, rect): (&mut [i16], Rect)) {
+        let first = (part.left - cell.rect.left) as usize * self.labels;
+        for y in part.top..part.bottom() {
+            let into = &mut scores[rects::index(rect, y, part.left) * self.labels..][..part.width * self.labels];
+            let row = (y - cell.rect.top) as usize;
+            match (&cell.rows, &self.table) {
+                (Rows::Sparse(sparse), Some(table)) => sparse.read(row, first, table, into),
+                (Rows::Dense(all), _) => {
+                    into.copy_from_slice(&all[row * cell.rect.width * self.labels + first..][..into.len()]);
+                }
+                (Rows::Sparse(_), None) => unreachable!("only a table makes a cell sparse"),
+            }
+        }
+    }
+}
+
+impl Cell {
+    fn new(rect: Rect, labels: usize, table: &Option<Table>) -> Cell {
+        let rows = match table {
+            Some(_) => Rows::Sparse(Sparse::with_capacity(rect.height, rect.width * labels)),
+            None => Rows::Dense(Vec::with_capacity(rect.area() * labels)),
+        };
+        Cell { rect, rows, unread: u64::MAX.into() }
+    }
+
+    fn bytes(&self) -> usize {
+        match &self.rows {
+            Rows::Sparse(sparse) => sparse.bytes(),
+            Rows::Dense(scores) => size_of_val(&scores[..]),
+        }
+    }
+
+    /// Says whether that was the last part of it to be read. The count then begins again.
+    fn note_read(&self, part: Rect) -> bool {
+        let sample = |i: u64, side: usize| (2 * i + 1) * side as u64 / 16;
+        let has_row = |&i: &u64| (part.top..part.bottom()).contains(&(self.rect.top + sample(i, self.rect.height)));
+        let has_column = |&i: &u64| (part.left..part.right()).contains(&(self.rect.left + sample(i, self.rect.width)));
+        let row: u64 = (0..8).filter(has_column).map(|column| 1 << column).sum();
+        let read: u64 = (0..8).filter(has_row).map(|i| row << (8 * i)).sum();
+        let is_last = self.unread.fetch_and(!read, Ordering::Relaxed) & !read == 0;
+        if is_last {
+            self.unread.store(u64::MAX, Ordering::Relaxed);
+        }
+        is_last
+    }
+}

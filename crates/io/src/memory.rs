@@ -90,6 +90,11 @@ impl Reservation {
         let should_wait = |pool: &mut Pool| total <= pool.allowance() && !pool.has_room_for(bytes);
         let (mut pool, _) = RELEASED.wait_timeout_while(POOL.lock().unwrap(), WAIT_MAX, should_wait).unwrap();
         if !pool.has_room_for(bytes) {
+            // On a node, other users' files may be what fills it, and those come and go.
+            if total <= pool.allowance() && crate::access::memory_bytes().is_some() {
+                let why = "the memory that this node has for opening files is taken just now; try again";
+                return Err(InputError::Unreadable(format!("{name} cannot be opened: {why}")));
+            }
             let needed = Size(u64::try_from(pool.reserved + u128::from(bytes)).unwrap_or(u64::MAX));
             return Err(InputError::TooLarge(format!(
                 "memory: {name} is larger than can be opened here: it needs at least {needed}, and {} are available \

@@ -28,6 +28,7 @@ mod scenes;
 mod tags;
 mod write;
 
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use serde::{Deserialize, Serialize};
@@ -75,7 +76,10 @@ impl Format {
 
 /// Whether a name is meant as a raster's, rather than a folder's or a formula's.
 pub fn is_raster(name: &str) -> bool {
-    Format::of(name).is_some() || name.contains("://")
+    /// Lists of files, and formats that we do not read but can say what to do about.
+    const OTHER_ENDINGS: [&str; 11] = [".txt", ".jp2", ".img", ".nc", ".h5", ".hdf", ".gpkg", ".sid", ".ecw", ".gti", ".grib2"];
+    let is_other = OTHER_ENDINGS.iter().any(|ending| name.to_ascii_lowercase().ends_with(ending));
+    Format::of(name).is_some() || name.contains("://") || name.contains('*') || (is_other && !Path::new(name).is_dir())
 }
 
 /// Does some work for each item, on several threads, and stops soon after the first failure.

@@ -1,6 +1,7 @@
 //! Which pixels have no data.
 
 use seamline_model::{Isa, Pixels};
+use serde::{Deserialize, Serialize};
 
 use crate::read::Bytes;
 
@@ -8,7 +9,7 @@ use crate::read::Bytes;
 const EXTREME: f32 = 3.4e38;
 
 /// How a raster says that a pixel has no data, besides by a NaN in any band.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Nodata {
     /// In no other way.
     Unset,

@@ -161,8 +161,16 @@ mod x86 {
         is_x86_feature_detected!("avx512vbmi") && is_x86_feature_detected!("avx512vbmi2")
     }
 
+    /// On AMD's processors, the forms of `vpexpandb` and `vpcompressb` that write zeros wait for the register's last value.
+    /// That chains one group to the next, so we merge into zeros that the compiler cannot see.
+    #[inline(always)]
+    fn opaque_zero() -> __m512i {
+        std::hint::black_box(cast([0u8; GROUP]))
+    }
+
     #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
     pub fn compress(row: &[u8], masks: &mut Vec<u64>, values: &mut Vec<u8>) {
+        let zero = opaque_zero();
         values.reserve(row.len() + GROUP);
         let (start, mut length) = (values.as_mut_ptr(), values.len());
         let (groups, rest) = row.as_chunks::<GROUP>();
@@ -174,7 +182,7 @@ mod x86 {
             let bytes: __m512i = cast(*groups.get(i).unwrap_or(&last));
             *mask = _mm512_test_epi8_mask(bytes, bytes);
             // SAFETY: there is room for a whole vector after all of the row.
-            unsafe { _mm512_storeu_si512(start.add(length).cast(), _mm512_maskz_compress_epi8(*mask, bytes)) };
+            unsafe { _mm512_storeu_si512(start.add(length).cast(), _mm512_mask_compress_epi8(zero, *mask, bytes)) };
             length += mask.count_ones() as usize;
         }
         // SAFETY: all of those have just been written.
@@ -183,11 +191,12 @@ mod x86 {
 
     #[target_feature(enable = "avx512bw,avx512vbmi,avx512vbmi2,popcnt")]
     pub fn expand(masks: &[u64], values: &[u8], first: usize, halves: &[[u8; 256]; 2], scores: &mut [i16]) {
+        let zero = opaque_zero();
         let halves: [[__m512i; 4]; 2] = cast(*halves);
         // Byte i of the low halves and byte i of the high ones make score i.
         let pairs: [__m512i; 2] = cast(from_fn::<u8, 128, _>(|i| (i / 2 + i % 2 * GROUP) as u8));
         for_each_group(masks, values, first, scores, |mask, values, scores| {
-            let bytes = _mm512_maskz_expand_epi8(mask, cast(*values));
+            let bytes = _mm512_mask_expand_epi8(zero, mask, cast(*values));
             let look_up = |[a, b, c, d]: [__m512i; 4]| {
                 let (below, above) = (_mm512_permutex2var_epi8(a, bytes, b), _mm512_permutex2var_epi8(c, bytes, d));
                 _mm512_mask_blend_epi8(_mm512_movepi8_mask(bytes), below, above)

@@ -27,6 +27,9 @@ pub(crate) struct Text {
     pub reservation: Reservation,
 }
 
+/// How GDAL spells our URLs.
+const GDAL_PREFIXES: [(&str, &str); 4] = [("/vsis3/", "s3://"), ("/vsigs/", "gs://"), ("/vsiaz/", "az://"), ("/vsicurl/", "")];
+
 /// Nanoseconds since 1970, by the clock of whoever keeps the file.
 pub(crate) type Moment = i64;
 
@@ -42,10 +45,8 @@ pub(crate) enum Place {
 impl Place {
     /// Takes GDAL's spellings of URLs too, since VRTs are full of them.
     pub fn parse(name: &str) -> Result<Place, String> {
-        let name = match name.strip_prefix("/vsis3/") {
-            Some(rest) => format!("s3://{rest}"),
-            None => name.strip_prefix("/vsicurl/").unwrap_or(name).to_owned(),
-        };
+        let respelt = GDAL_PREFIXES.iter().find_map(|(gdal, ours)| Some(format!("{ours}{}", name.strip_prefix(gdal)?)));
+        let name = respelt.unwrap_or_else(|| name.to_owned());
         let Some((scheme, rest)) = name.split_once("://") else {
             return std::path::absolute(&name)
                 .map(|path| Place::Path(path.components().collect()))
@@ -57,10 +58,10 @@ impl Place {
             return Err(format!("a URL with a password or a query would show its secret to other users; {fix}"));
         }
         match scheme {
-            "s3" | "https" | "http" | crate::read::lent::SCHEME => {
+            "s3" | "gs" | "az" | "https" | "http" | crate::read::lent::SCHEME => {
                 Ok(Place::Url(name.trim_end_matches('/').to_owned()))
             }
-            _ => Err(format!("{name}: {scheme}:// is not known; give a path, https:// or s3://")),
+            _ => Err(format!("{name}: {scheme}:// is not known; give a path, https://, s3://, gs:// or az://")),
         }
     }
 
@@ -92,6 +93,18 @@ impl Place {
     /// The neighbour whose name is this one's with more at the end.
     pub fn with_suffix(&self, suffix: &str) -> Place {
         self.parent().join(&(self.file_name() + suffix))
+    }
+
+    /// Its name as GDAL's commands take it.
+    pub fn for_gdal(&self) -> String {
+        let Place::Url(url) = self else { return self.to_string() };
+        let respelt = GDAL_PREFIXES.iter().find_map(|(gdal, ours)| Some(format!("{gdal}{}", url.strip_prefix(ours)?)));
+        respelt.expect("the last prefix is empty")
+    }
+
+    /// The advice for any raster that GDAL can read and we cannot.
+    pub fn how_to_convert(&self) -> String {
+        format!("convert it with: gdal_translate -of COG -co COMPRESS=ZSTD -co BIGTIFF=YES {} OUT.tif", self.for_gdal())
     }
 
     pub fn invalid(&self, why: impl fmt::Display) -> InputError {
@@ -190,6 +203,26 @@ impl Place {
                 Ok(folders.filter_map(|entry| entry.file_name().into_string().ok()).collect())
             }
             Place::Url(url) => Remote::to_read(url)?.folders(),
+        }
+    }
+
+    /// The names of all that is in this folder. There are none if it is no folder.
+    pub fn entries(&self) -> io::Result<Vec<String>> {
+        match self {
+            Place::Path(path) if !access::to_read(path)?.is_dir() => Ok(Vec::new()),
+            Place::Path(path) => {
+                let names = fs::read_dir(access::to_read(path)?)?.map(|entry| Ok(entry?.file_name().into_string().ok()));
+                names.filter_map(Result::transpose).collect()
+            }
+            Place::Url(url) => Remote::to_read(url)?.entries(),
+        }
+    }
+
+    /// Whether something of this very name is known to exist. A store is not asked, and there only `*` is a wildcard.
+    pub fn is_there(&self) -> bool {
+        match self {
+            Place::Path(path) => access::to_read(path).is_ok_and(|path| path.exists()),
+            Place::Url(url) => !url.contains('*'),
         }
     }
 

@@ -43,14 +43,14 @@ impl Remote {
     }
 
     fn new(url: &str, wanted: Use) -> io::Result<Remote> {
-        if let Some(rest) = url.strip_prefix("s3://") {
+        if let Some((scheme @ ("s3" | "gs" | "az"), rest)) = url.split_once("://") {
             let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
             // The name becomes part of another URL, which must be the one that was allowed.
             if bucket.is_empty() || !bucket.bytes().all(|c| c.is_ascii_alphanumeric() || b"-._".contains(&c)) {
                 return Err(io::Error::other("that is not the name of a bucket"));
             }
             let key = Key::parse(key).map_err(io::Error::other)?;
-            return Ok(Remote { store: connect(&format!("s3://{bucket}"), wanted)?, key, can_list: true });
+            return Ok(Remote { store: connect(&format!("{scheme}://{bucket}"), wanted)?, key, can_list: true });
         }
         let url = url::Url::parse(url).map_err(io::Error::other)?;
         let key = Key::from_url_path(url.path()).map_err(io::Error::other)?;
@@ -120,6 +120,15 @@ impl Remote {
         }
         let listing = self.run(|it| async move { it.store.list_with_delimiter(Some(&it.key)).await })?;
         Ok(listing.common_prefixes.iter().filter_map(|key| key.filename().map(str::to_owned)).collect())
+    }
+
+    pub fn entries(&self) -> io::Result<Vec<String>> {
+        if !self.can_list {
+            return Err(io::Error::other("a web server cannot be listed; name the files in a .txt, one a line"));
+        }
+        let listing = self.run(|it| async move { it.store.list_with_delimiter(Some(&it.key)).await })?;
+        let keys = listing.common_prefixes.iter().chain(listing.objects.iter().map(|file| &file.location));
+        Ok(keys.filter_map(|key| key.filename().map(str::to_owned)).collect())
     }
 
     pub fn newest(&self) -> io::Result<Option<Moment>> {
@@ -192,7 +201,7 @@ fn explain(error: object_store::Error) -> io::Error {
             io::Error::new(ErrorKind::Unsupported, text)
         }
         PermissionDenied { .. } | Unauthenticated { .. } => {
-            let fix = "check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and what they allow";
+            let fix = "check the keys (for S3, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY) and what they allow";
             io::Error::new(ErrorKind::PermissionDenied, format!("{text}; {fix}"))
         }
         _ => io::Error::other(text),

@@ -1,4 +1,4 @@
-//! Clients for S3 and for web servers, set up from the environment of this process and its `~/.aws`, never from a job.
+//! Clients for S3, Google Cloud Storage, Azure and web servers, set up from the environment of this process and its `~/.aws`, never from a job.
 
 use std::collections::HashMap;
 use std::error::Error;
@@ -10,9 +10,11 @@ use std::time::Duration;
 use futures_util::TryStreamExt;
 use ini::Ini;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
+use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::http::HttpBuilder;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use reqwest::header::CONTENT_LENGTH;
@@ -32,7 +34,7 @@ pub(super) enum Use {
     Write,
 }
 
-/// The client for `s3://BUCKET` or `https://HOST`. It is kept, and with it its connections.
+/// The client for `s3://BUCKET`, `gs://BUCKET`, `az://CONTAINER` or `https://HOST`. It is kept, and with it its connections.
 pub(super) fn connect(site: &str, wanted: Use) -> io::Result<Arc<dyn ObjectStore>> {
     type Stores = HashMap<(String, Use), Arc<dyn ObjectStore>>;
     static STORES: LazyLock<Mutex<Stores>> = LazyLock::new(Mutex::default);
@@ -41,9 +43,13 @@ pub(super) fn connect(site: &str, wanted: Use) -> io::Result<Arc<dyn ObjectStore
         return Ok(store.clone());
     }
     let connector = Connector(client(wanted)?);
-    let store: Arc<dyn ObjectStore> = match site.strip_prefix("s3://") {
-        Some(bucket) => Arc::new(s3(bucket).with_retry(retries()).with_http_connector(connector).build()?),
-        None => {
+    let store: Arc<dyn ObjectStore> = match site.split_once("://") {
+        Some(("gs", bucket)) => Arc::new(google(bucket).with_retry(retries()).with_http_connector(connector).build()?),
+        Some(("az", container)) => {
+            Arc::new(azure(container).with_retry(retries()).with_http_connector(connector).build()?)
+        }
+        Some(("s3", bucket)) => Arc::new(s3(bucket).with_retry(retries()).with_http_connector(connector).build()?),
+        _ => {
             Arc::new(HttpBuilder::new().with_url(site).with_retry(retries()).with_http_connector(connector).build()?)
         }
     };
@@ -54,15 +60,46 @@ fn variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|value| !value.is_empty())
 }
 
+fn is_on(name: &str) -> Option<bool> {
+    variable(name).map(|value| ["yes", "true", "on", "1"].contains(&&*value.to_ascii_lowercase()))
+}
+
 /// Takes the variables of AWS's own tools, and the three that GDAL adds.
 fn s3(bucket: &str) -> AmazonS3Builder {
-    let is_on = |name| variable(name).map(|value| ["yes", "true", "on", "1"].contains(&&*value.to_ascii_lowercase()));
     let mut builder = with_profile(AmazonS3Builder::from_env()).with_bucket_name(bucket).with_allow_http(true);
     if let Some(host) = variable("AWS_S3_ENDPOINT") {
         let scheme = if is_on("AWS_HTTPS") == Some(false) { "http" } else { "https" };
         builder = builder.with_endpoint(if host.contains("://") { host } else { format!("{scheme}://{host}") });
     }
     if is_on("AWS_NO_SIGN_REQUEST") == Some(true) { builder.with_skip_signature(true) } else { builder }
+}
+
+/// Takes the variables of Google's own libraries, and GDAL's for a public bucket.
+fn google(bucket: &str) -> GoogleCloudStorageBuilder {
+    let mut builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket);
+    if let Some(host) = variable("STORAGE_EMULATOR_HOST") {
+        builder = builder.with_base_url(&host).with_skip_signature(true);
+    }
+    if is_on("GS_NO_SIGN_REQUEST") == Some(true) { builder.with_skip_signature(true) } else { builder }
+}
+
+/// Takes the variables of `object_store`, the connection string of Azure's own tools, and what GDAL adds.
+fn azure(container: &str) -> MicrosoftAzureBuilder {
+    let mut builder = MicrosoftAzureBuilder::from_env().with_container_name(container).with_allow_http(true);
+    if let Some(account) = variable("AZURE_STORAGE_ACCOUNT") {
+        builder = builder.with_account(account);
+    }
+    let connection = variable("AZURE_STORAGE_CONNECTION_STRING").unwrap_or_default();
+    for (name, value) in connection.split(';').filter_map(|part| part.split_once('=')) {
+        builder = match name {
+            "AccountName" => builder.with_account(value),
+            "AccountKey" => builder.with_access_key(value),
+            "BlobEndpoint" => builder.with_endpoint(value.into()),
+            "SharedAccessSignature" => builder.with_config(AzureConfigKey::SasKey, value),
+            _ => builder,
+        };
+    }
+    if is_on("AZURE_NO_SIGN_REQUEST") == Some(true) { builder.with_skip_signature(true) } else { builder }
 }
 
 /// Fills in, from the profile of AWS's own tools, what the environment has left unsaid.

@@ -95,8 +95,8 @@ impl Layout {
         if (1..=BLOCK_BYTES_MAX).contains(&self.block_bytes()) {
             return Ok(self);
         }
-        let ((height, width), fix) = (self.block, "write it with smaller tiles or chunks, such as 256 x 256");
-        Err(place.invalid(format!("it is stored in blocks of {height} x {width} pixels; {fix}")))
+        let ((height, width), fix) = (self.block, place.how_to_convert());
+        Err(place.invalid(format!("it is stored in blocks of {height} x {width} pixels, and needs smaller tiles or chunks; {fix}")))
     }
 }
 

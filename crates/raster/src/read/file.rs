@@ -73,6 +73,10 @@ impl<D: Decoder> Values for Masked<D> {
         self.image.block_around(y, x)
     }
 
+    fn nodata(&self) -> Nodata {
+        self.nodata
+    }
+
     fn read_bytes(&self, rect: Rect, pixels: &mut Bytes) -> Result<bool, InputError> {
         let layout = self.image.decoder.layout();
         if self.has_alpha || layout.element != Element::U8 {

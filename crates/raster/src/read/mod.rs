@@ -20,7 +20,7 @@ use seamline_model::{Image, InputError, Isa, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
 use crate::place::{Moment, Place, Stamp};
-use crate::{Format, Georef};
+use crate::{Format, Georef, Nodata};
 pub(crate) use blocks::{TILE_SIDE, reading_once};
 use scratch::Corner;
 
@@ -66,8 +66,8 @@ pub struct Raster {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Version {
     stamp: Stamp,
-    /// Those of the files in a mosaic.
-    parts: Vec<Stamp>,
+    /// The files of a mosaic, each with its place and its stamp, packed.
+    mosaic: String,
     /// No chunk of a Zarr array was written later.
     newest: Option<Moment>,
 }
@@ -93,6 +93,11 @@ trait Values: Send + Sync {
     }
 
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError>;
+
+    /// The value by which [`Values::read`] has already marked pixels.
+    fn nodata(&self) -> Nodata {
+        Nodata::Unset
+    }
 
     /// Reads bytes as they are, if there is a way to that does not pass through floats.
     fn read_bytes(&self, _rect: Rect, _pixels: &mut Bytes) -> Result<bool, InputError> {
@@ -131,7 +136,7 @@ impl Raster {
 
     /// A short name for the state that it is in, for the record.
     pub fn version(&self) -> String {
-        Stamp::of(&self.version).to_string()
+        Stamp::of(&(self.version.stamp, self.version.newest)).to_string()
     }
 
     /// How many pixels it helps to keep decoded. With more than this, hardly any block is decoded twice.
@@ -179,8 +184,21 @@ impl Header {
         let Some(why) = sizes.or_else(|| self.georef.differs(&other.georef, self.height, self.width)) else {
             return Ok(());
         };
-        let fix = "warp it first, with gdalwarp or rio warp --like";
+        let fix = self.how_to_warp(name);
         Err(InputError::Invalid(format!("{name} is on a different grid from {own_name}: {why}; {fix}")))
+    }
+
+    /// The command that puts the raster `name` on this grid.
+    fn how_to_warp(&self, name: &str) -> String {
+        let (height, width) = (self.height as f64, self.width as f64);
+        let name = Place::parse(name).map_or(name.to_owned(), |place| place.for_gdal());
+        let Some([left, across, _, top, _, down]) = self.georef.transform else {
+            return format!("resample it with: gdal_translate -of COG -outsize {width} {height} {name} OUT.tif");
+        };
+        let (right, bottom) = (left + across * width, top + down * height);
+        let bounds = format!("{} {} {} {}", left.min(right), top.min(bottom), left.max(right), top.max(bottom));
+        let crs = self.georef.code().map_or(String::new(), |code| format!(" -t_srs EPSG:{code}"));
+        format!("warp it with: gdalwarp -of COG{crs} -te {bounds} -ts {width} {height} {name} OUT.tif")
     }
 
     fn check(&self, place: &Place) -> Result<(), InputError> {
@@ -207,6 +225,7 @@ impl Source {
     fn open(place: &Place, version: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
         let source = guarded(place, || match Format::of(&place.to_string()) {
             _ if lent::is_lent(place) => lent::open(place, version),
+            _ if version.map_or_else(|| vrt::is_list(place), |it| !it.mosaic.is_empty()) => vrt::open(place, version, corner),
             Some(Format::Vrt) => vrt::open(place, version, corner),
             Some(Format::Zarr) => zarr::open(place, version, corner),
             None if picture::is_picture(place) => picture::open(place, version, corner),
@@ -230,11 +249,15 @@ impl Source {
 }
 
 impl Version {
+    fn new(stamp: Stamp) -> Version {
+        Version { stamp, mosaic: String::new(), newest: None }
+    }
+
     /// That of a raster which has this stamp now, and must be `known` if anything is.
     fn confirm(place: &Place, stamp: Stamp, known: Option<&Version>) -> Result<Version, InputError> {
         match known {
             Some(known) if known.stamp != stamp => Err(place.changed()),
-            _ => Ok(known.cloned().unwrap_or(Version { stamp, parts: Vec::new(), newest: None })),
+            _ => Ok(known.cloned().unwrap_or(Version::new(stamp))),
         }
     }
 

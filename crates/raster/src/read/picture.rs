@@ -54,7 +54,7 @@ fn transparent(head: &[u8]) -> Option<f64> {
 }
 
 fn damaged(place: &Place, why: &dyn Error) -> InputError {
-    place.invalid(format!("{why}; convert it with gdal_translate -of COG"))
+    place.invalid(format!("{why}; {}", place.how_to_convert()))
 }
 
 /// A palette's indices are left as they are, as GDAL leaves them: in a picture of pins they are the classes.

@@ -54,7 +54,7 @@ impl TiffImage {
         nodata: Option<f64>,
     ) -> Result<TiffImage, InputError> {
         let (place, ifd) = (&object.place, &file.ifds()[index]);
-        let invalid = |why: String| place.invalid(why + "; convert it with gdal_translate -of COG -co COMPRESS=ZSTD");
+        let invalid = |why: String| place.invalid(format!("{why}; {}", place.how_to_convert()));
         let stored = ifd.raster_layout().map_err(|error| explain(place, error))?;
         let element = element(stored).ok_or_else(|| invalid("its values are neither integers nor floats".into()))?;
         let compression = Compression::from_code(ifd.compression());

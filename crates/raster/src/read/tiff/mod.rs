@@ -60,7 +60,7 @@ fn explain(place: &Place, error: TiffError) -> InputError {
     {
         return ours.clone();
     }
-    place.invalid(format!("{error}; write it again, for instance with gdal_translate -of COG"))
+    place.invalid(format!("{error}; if GDAL can read it, {}", place.how_to_convert()))
 }
 
 struct Paged {

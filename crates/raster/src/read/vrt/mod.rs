@@ -1,106 +1,116 @@
-//! A mosaic of GeoTIFFs. Each is checked once, and after that opened only by the machines that read from it.
+//! A mosaic of GeoTIFFs, from a VRT, a list or a pattern. Each file is checked once, and after that opened only by the
+//! machines that read from it.
 
+mod list;
 mod nested;
+mod plan;
+mod stream;
 mod xml;
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
-use seamline_io::memory::Reservation;
 use seamline_model::{InputError, Pixels, Rect};
 
 use super::scratch::Corner;
-use super::{Header, Source, Values, Version};
+use super::{Bytes, Header, Source, Values, Version};
 use crate::model::STRIPE_BYTES;
 use crate::place::{Place, Stamp};
 use crate::{Format, Georef, Nodata, rects, side_by_side};
-use xml::{Piece, Vrt};
+pub(super) use list::is_list;
+use plan::{Bands, Piece, Plan};
 
 /// The files that one mosaic keeps open, unless a pixel needs more.
 const OPEN_MAX: usize = 48;
-
-/// The files that are checked at a time. Most of that is waiting.
-const CHECKS_AT_ONCE: usize = 16;
 
 /// The index has at most this many cells along a side.
 const CELLS_ALONG_MAX: usize = 128;
 
 struct Mosaic {
-    bands: usize,
-    nodata: Nodata,
-    pieces: Vec<Piece>,
-    stamps: Vec<Stamp>,
+    plan: Plan,
     /// The side of a cell, and the pieces that touch each, by its first row and column.
     cell: usize,
     index: HashMap<(u64, u64), Vec<usize>>,
     corner: Corner,
-    _reservation: Reservation,
     /// The pieces that were read last, newest first.
     open: Mutex<VecDeque<(usize, Arc<Source>)>>,
 }
 
+/// What it takes to read the most demanding of some files. See [`Source`].
+#[derive(Clone, Copy, Default)]
+struct Needs {
+    reading_bytes: u64,
+    block_pixels: u64,
+}
+
 pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
-    let text = place.text()?.ok_or_else(|| Version::missing(place, known))?;
-    let mut reader = nested::Reader::default();
-    let Vrt { mut header, scales, nodata, pieces } = reader.read(text, place, 0)?;
-    let mut version = Version::confirm(place, Stamp::of(reader.texts.finalize().as_bytes()), known)?;
-
-    // A VRT of one file is the usual way to give that a georeference.
-    let is_one_file = pieces.iter().all(|piece| piece.place == pieces[0].place);
-    let mut reading_bytes = 0;
-    if known.is_none() {
-        let check = |piece: &Piece| {
-            let file = open_piece(piece, None, corner.clone())?;
-            check_piece(piece, &file.header, place, Some(&header.georef).filter(|_| !is_one_file))?;
-            // A file may have far more bands than the mosaic takes of it, and all are read.
-            let pixels = STRIPE_BYTES / header.bands;
-            Ok::<_, InputError>((
-                file.version.stamp,
-                file.reading_bytes.saturating_add(file.header.pixels_bytes(pixels)),
-            ))
-        };
-        let checked = side_by_side(&pieces, CHECKS_AT_ONCE, check)?;
-        reading_bytes = checked.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
-        version.parts = checked.into_iter().map(|(stamp, _)| stamp).collect();
-    } else if version.parts.len() != pieces.len() {
-        return Err(place.changed());
-    }
-
-    let (cell, mut index) =
-        (header.height.max(header.width) as usize / CELLS_ALONG_MAX + 1024, HashMap::<_, Vec<_>>::new());
-    let mut reservation = reader.reservation;
-    for (number, piece) in pieces.iter().enumerate() {
-        reservation.grow((rects::cells(piece.rect, cell, cell).count() * 2 * size_of::<usize>()) as u64, place)?;
-        rects::cells(piece.rect, cell, cell)
-            .for_each(|cell| index.entry((cell.top, cell.left)).or_default().push(number));
-    }
-    let (bands, stamps) = (header.bands, version.parts.clone());
-    let mosaic = Mosaic {
-        bands,
-        nodata,
-        pieces,
-        stamps,
-        cell,
-        index,
-        corner,
-        _reservation: reservation,
-        open: Mutex::default(),
+    let (mut plan, needs, version) = match known {
+        Some(known) => (Plan::unpack(&known.mosaic, place)?, Needs::default(), known.clone()),
+        None => {
+            let (plan, needs) = if is_list(place) { list::plan(place, &corner)? } else { plan_of_vrt(place, &corner)? };
+            let (mosaic, stamp) = plan.pack();
+            (plan, needs, Version { mosaic, ..Version::new(stamp) })
+        }
     };
+    let (mut header, scales) = (plan.header.clone(), plan.scales.clone());
+    let cell = header.height.max(header.width) as usize / CELLS_ALONG_MAX + 1024;
+    let mut index = HashMap::<_, Vec<_>>::new();
+    for (number, piece) in plan.pieces.iter().enumerate() {
+        plan.reservation.grow((rects::cells(piece.rect, cell, cell).count() * 2 * size_of::<usize>()) as u64, place)?;
+        for cell in rects::cells(piece.rect, cell, cell) {
+            index.entry((cell.top, cell.left)).or_default().push(number);
+        }
+    }
+    let mosaic = Mosaic { plan, cell, index, corner, open: Mutex::default() };
     // Keys say a CRS exactly to the GeoTIFF that we write. This also shows early if a machine lacks the files.
-    if !mosaic.pieces.is_empty() {
+    if !mosaic.plan.pieces.is_empty() {
         let first = &mosaic.file(0)?.header.georef;
         header.georef.keys =
             first.keys.clone().filter(|_| header.georef.crs.is_some() && header.georef.crs_differs(first).is_none());
     }
-    Ok(Source { header, scales, version, reading_bytes, block_pixels: 0, values: Box::new(mosaic) })
+    let Needs { reading_bytes, block_pixels } = needs;
+    Ok(Source { header, scales, version, reading_bytes, block_pixels, values: Box::new(mosaic) })
 }
 
-fn open_piece(piece: &Piece, stamp: Option<Stamp>, corner: Corner) -> Result<Source, InputError> {
-    if Format::of(&piece.place.to_string()).is_some_and(|format| format != Format::Tiff) {
-        return Err(piece.place.invalid("only GeoTIFFs and VRTs can be part of a mosaic; convert it"));
+fn plan_of_vrt(place: &Place, corner: &Corner) -> Result<(Plan, Needs), InputError> {
+    let vrt = place.open()?.ok_or_else(|| Version::missing(place, None))?;
+    let mut plan = nested::Reader::default().read(&vrt, 0)?;
+    // A VRT of one file is the usual way to give that a georeference.
+    let is_one_file = plan.pieces.iter().all(|piece| piece.place == plan.pieces[0].place);
+    let checked = side_by_side(&plan.pieces, checks_at_once(place), |piece| {
+        let file = open_file(&piece.place, None, corner.clone())?;
+        check_piece(piece, &file.header, place, Some(&plan.header.georef).filter(|_| !is_one_file))?;
+        Ok::<_, InputError>((file.version.stamp, Needs::of(&file, piece.bands.count(), plan.header.bands)))
+    })?;
+    let mut needs = Needs::default();
+    for (piece, (stamp, own_needs)) in plan.pieces.iter_mut().zip(checked) {
+        piece.stamp = Some(stamp);
+        needs = needs.max(own_needs);
     }
-    let known = stamp.map(|stamp| Version { stamp, parts: Vec::new(), newest: None });
-    Source::open(&piece.place, known.as_ref(), corner)
+    Ok((plan, needs))
+}
+
+/// The files that are checked at a time. In a store, nearly all of that is waiting.
+fn checks_at_once(mosaic: &Place) -> usize {
+    if let Place::Path(_) = mosaic { 16 } else { 64 }
+}
+
+/// The file that a VRT or a list means by a name.
+fn named_in(mosaic: &Place, name: &str, is_relative_to_it: bool) -> Result<Place, String> {
+    let is_relative = !name.starts_with('/') && !name.contains("://");
+    let place = if is_relative && is_relative_to_it { mosaic.parent().join(name) } else { Place::parse(name)? };
+    // Whoever keeps a far mosaic must not choose among this machine's files.
+    match (mosaic, &place) {
+        (Place::Url(_), Place::Path(_)) => Err(format!("it names {name}, which is not a URL")),
+        _ => Ok(place),
+    }
+}
+
+fn open_file(place: &Place, stamp: Option<Stamp>, corner: Corner) -> Result<Source, InputError> {
+    if Format::of(&place.to_string()).is_some_and(|format| format != Format::Tiff) || is_list(place) {
+        return Err(place.invalid(format!("only GeoTIFFs can be part of a mosaic; {}", place.how_to_convert())));
+    }
+    Source::open(place, stamp.map(Version::new).as_ref(), corner)
 }
 
 fn check_piece(piece: &Piece, file: &Header, place: &Place, grid: Option<&Georef>) -> Result<(), InputError> {
@@ -115,67 +125,95 @@ fn check_piece(piece: &Piece, file: &Header, place: &Place, grid: Option<&Georef
     let (Rect { top, left, height, width }, window) = (piece.rect, piece.in_file(piece.rect));
     let own = file.georef.window(window.top, window.left);
     match grid.and_then(|grid| grid.window(top, left).differs(&own, height as u64, width as u64)) {
-        Some(why) => {
-            Err(place.invalid(format!("{name} is on a different grid: {why}; warp it, and build the VRT again")))
-        }
+        Some(why) => Err(nested::not_plain(place, &format!("{name} is on a different grid: {why}"))),
         None => Ok(()),
     }
 }
 
+impl Needs {
+    /// Those of a file that fills so many of the mosaic's bands. The files of a stack are all decoded at once.
+    fn of(file: &Source, filled: usize, bands: usize) -> Needs {
+        let stripe = file.header.pixels_bytes(STRIPE_BYTES / bands);
+        let decoding = file.reading_bytes.saturating_mul(bands.div_ceil(filled.max(1)) as u64);
+        Needs { reading_bytes: decoding.saturating_add(stripe), block_pixels: file.block_pixels }
+    }
+
+    fn max(self, other: Needs) -> Needs {
+        Needs {
+            reading_bytes: self.reading_bytes.max(other.reading_bytes),
+            block_pixels: self.block_pixels.max(other.block_pixels),
+        }
+    }
+}
+
 impl Mosaic {
-    fn file(&self, piece: usize) -> Result<Arc<Source>, InputError> {
-        let found = self.open.lock().unwrap().iter().find(|(open, _)| *open == piece).map(|(_, file)| file.clone());
+    fn bands(&self) -> usize {
+        self.plan.header.bands
+    }
+
+    fn file(&self, number: usize) -> Result<Arc<Source>, InputError> {
+        let piece = &self.plan.pieces[number];
+        let found = self.open.lock().unwrap().iter().find(|(open, _)| *open == number).map(|(_, file)| file.clone());
         let file = match found {
             Some(file) => file,
-            None => Arc::new(open_piece(&self.pieces[piece], Some(self.stamps[piece]), self.corner.file(piece))?),
+            None => Arc::new(open_file(&piece.place, piece.stamp, self.corner.file(number))?),
         };
         let mut open = self.open.lock().unwrap();
-        open.retain(|(open, _)| *open != piece);
-        open.push_front((piece, file.clone()));
-        open.truncate(OPEN_MAX.max(2 * self.bands / self.pieces[piece].bands.len()));
+        open.retain(|(open, _)| *open != number);
+        open.push_front((number, file.clone()));
+        open.truncate(OPEN_MAX.max(4 * self.bands() / piece.bands.count().max(1)));
         Ok(file)
     }
 
-    /// The pieces that may touch `rect`, from the lowest up.
-    fn near(&self, rect: Rect) -> Vec<usize> {
+    /// The pieces that touch `rect`, from the lowest up.
+    fn touching(&self, rect: Rect) -> Vec<usize> {
         let cells = rects::cells(rect, self.cell, self.cell).filter_map(|cell| self.index.get(&(cell.top, cell.left)));
-        let mut near: Vec<_> = cells.flatten().copied().collect();
-        near.sort_unstable();
-        near.dedup();
-        near
+        let touches = |&number: &usize| self.plan.pieces[number].rect.intersection(rect).is_some();
+        let mut touching: Vec<_> = cells.flatten().copied().filter(touches).collect();
+        touching.sort_unstable();
+        touching.dedup();
+        touching
+    }
+
+    /// The top piece, its file and where `rect` is in that, if it has all of those pixels with their bands in order.
+    fn covering(&self, touching: &[usize], rect: Rect) -> Result<Option<(&Piece, Arc<Source>, Rect)>, InputError> {
+        let Some(&number) = touching.last() else { return Ok(None) };
+        let (piece, file) = (&self.plan.pieces[number], self.file(number)?);
+        let covers = piece.in_mosaic(file.header.extent()).and_then(|shown| shown.intersection(rect)) == Some(rect);
+        let is_alike = file.header.bands == self.bands() && piece.bands.are_all(self.bands());
+        Ok((covers && is_alike).then(|| (piece, file, piece.in_file(rect))))
     }
 
     /// Lays a piece's valid pixels over those that are there.
     fn paint(&self, number: usize, rect: Rect, pixels: &mut Pixels, own: &mut Pixels) -> Result<(), InputError> {
-        let piece = &self.pieces[number];
+        let (piece, bands) = (&self.plan.pieces[number], self.bands());
         let Some(part) = piece.rect.intersection(rect) else { return Ok(()) };
         let file = self.file(number)?;
         let Some(window) = piece.in_file(part).intersection(file.header.extent()) else { return Ok(()) };
-        let depth = file.header.bands;
-        if piece.bands.iter().any(|&(band, _)| band >= depth) {
+        let (depth, pairs) = (file.header.bands, piece.bands.iter().collect::<Vec<_>>());
+        if pairs.iter().any(|&(band, _)| band >= depth) {
             return Err(piece.place.changed());
         }
         file.values.read(window, own)?;
         piece.nodata.mark(own, depth);
         // A file for each class has its nodata value also where only that class has probability 0.
         let blank = match piece.nodata {
-            Nodata::InAll(value) if piece.bands.len() < self.bands && piece.nodata == self.nodata => Some(value),
+            Nodata::InAll(value) if pairs.len() < bands && piece.nodata == self.plan.nodata => Some(value),
             _ => None,
         };
-        let is_whole = depth == self.bands && piece.bands.iter().copied().eq((0..depth).zip(0..depth));
+        let is_whole = depth == bands && piece.bands.are_all(bands);
         let rows = own.values.chunks_exact(window.width * depth).zip(own.valid.chunks_exact(window.width));
         for (y, (row, valid)) in (part.top..).zip(rows) {
-            let onto = pixels.values[rects::index(rect, y, part.left) * self.bands..].chunks_exact_mut(self.bands);
+            let onto = pixels.values[rects::index(rect, y, part.left) * bands..].chunks_exact_mut(bands);
             for ((onto, pixel), valid) in onto.zip(row.chunks_exact(depth)).zip(valid) {
                 if !valid {
-                    let blanks = piece.bands.iter().filter(|&&(from, _)| Some(pixel[from]) == blank);
-                    for &(from, to) in blanks {
+                    for &(from, to) in pairs.iter().filter(|&&(from, _)| Some(pixel[from]) == blank) {
                         onto[to] = if onto[to].is_nan() { pixel[from] } else { onto[to] };
                     }
                 } else if is_whole {
                     onto.copy_from_slice(pixel);
                 } else {
-                    piece.bands.iter().for_each(|&(from, to)| onto[to] = pixel[from]);
+                    pairs.iter().for_each(|&(from, to)| onto[to] = pixel[from]);
                 }
             }
         }
@@ -184,24 +222,67 @@ impl Mosaic {
 }
 
 impl Values for Mosaic {
-    /// To open a file would be to wait, so only those hear of it that are open.
+    /// A file in a store is slow to open, so only those hear of it that are on this machine.
     fn expect(&self, rect: Rect) {
-        for (number, file) in self.open.lock().unwrap().iter() {
-            let piece = &self.pieces[*number];
-            let window =
-                piece.rect.intersection(rect).and_then(|part| piece.in_file(part).intersection(file.header.extent()));
-            window.into_iter().for_each(|window| file.values.expect(window));
+        for number in self.touching(rect) {
+            let piece = &self.plan.pieces[number];
+            if let Place::Path(_) = piece.place
+                && let Ok(file) = self.file(number)
+                && let Some(part) = piece.in_mosaic(file.header.extent()).and_then(|shown| shown.intersection(rect))
+            {
+                file.values.expect(piece.in_file(part));
+            }
         }
     }
 
+    /// That of the file on top. Whatever keeps it from opening is reported when it is read.
+    fn block_around(&self, y: u64, x: u64) -> Option<Rect> {
+        let pixel = Rect { top: y, left: x, height: 1, width: 1 };
+        let number = self.touching(pixel).pop()?;
+        let (piece, file) = (&self.plan.pieces[number], self.file(number).ok()?);
+        let Rect { top, left, .. } = piece.in_file(pixel).intersection(file.header.extent())?;
+        piece.in_mosaic(file.values.block_around(top, left)?)
+    }
+
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        pixels.resize(rect, self.bands);
+        let (touching, bands) = (self.touching(rect), self.bands());
+        if let Some((piece, file, window)) = self.covering(&touching, rect)? {
+            file.values.read(window, pixels)?;
+            if piece.nodata != file.values.nodata() {
+                piece.nodata.mark(pixels, bands);
+            }
+            if touching.len() == 1 || !pixels.valid.contains(&false) {
+                if self.plan.nodata != piece.nodata {
+                    self.plan.nodata.mark(pixels, bands);
+                }
+                return Ok(());
+            }
+        }
+        pixels.resize(rect, bands);
         pixels.valid.fill(true);
         // What no piece covers has no data.
         pixels.values.fill(f32::NAN);
         let mut own = Pixels::default();
-        self.near(rect).into_iter().try_for_each(|piece| self.paint(piece, rect, pixels, &mut own))?;
-        self.nodata.mark(pixels, self.bands);
+        touching.into_iter().try_for_each(|piece| self.paint(piece, rect, pixels, &mut own))?;
+        self.plan.nodata.mark(pixels, bands);
         Ok(())
+    }
+
+    fn read_bytes(&self, rect: Rect, pixels: &mut Bytes) -> Result<bool, InputError> {
+        let touching = self.touching(rect);
+        let Some((piece, file, window)) = self.covering(&touching, rect)? else { return Ok(false) };
+        if !file.values.read_bytes(window, pixels)? {
+            return Ok(false);
+        }
+        if piece.nodata != file.values.nodata() {
+            piece.nodata.mark_bytes(pixels, self.bands());
+        }
+        if touching.len() > 1 && pixels.valid.contains(&false) {
+            return Ok(false);
+        }
+        if self.plan.nodata != piece.nodata {
+            self.plan.nodata.mark_bytes(pixels, self.bands());
+        }
+        Ok(true)
     }
 }

@@ -3,8 +3,13 @@
 use std::collections::HashMap;
 
 use roxmltree::Node;
-use seamline_model::Rect;
+use seamline_io::memory::{self, Reservation};
+use seamline_model::{InputError, Rect};
 
+use super::named_in;
+use super::nested::not_plain;
+use super::plan::{Bands, Piece, Plan};
+use super::stream::{Parts, SourceElement};
 use crate::place::Place;
 use crate::read::xml::{children, document, number, numbers, text_of};
 use crate::read::{Header, SIDE_MAX, is_true_alpha};
@@ -13,45 +18,45 @@ use crate::{Georef, Nodata};
 /// What would make a source's values other than those in its file.
 const ARITHMETIC: [&str; 5] = ["ScaleOffset", "ScaleRatio", "LUT", "Exponent", "ColorTableComponent"];
 
-pub(super) struct Vrt {
-    pub header: Header,
-    pub scales: Vec<[f32; 2]>,
-    pub nodata: Nodata,
-    /// Later ones lie on top.
-    pub pieces: Vec<Piece>,
-}
-
-/// Some bands of a window of one file.
-#[derive(Clone, Debug)]
-pub(super) struct Piece {
-    pub place: Place,
-    /// The mosaic's pixels that it covers.
-    pub rect: Rect,
-    /// What to add to a row and a column of the mosaic to get the file's.
-    pub shift: [i64; 2],
-    pub nodata: Nodata,
-    /// Each band of the file that is used, and the band of the mosaic that it fills.
-    pub bands: Vec<(usize, usize)>,
-}
-
-impl Piece {
-    /// The memory that it takes in a list that may be half empty.
-    pub fn bytes(&self) -> u64 {
-        (2 * size_of::<Piece>() + self.place.to_string().len() + 2 * size_of_val(&self.bands[..])) as u64
+pub(super) fn parse(parts: Parts, place: &Place) -> Result<Plan, InputError> {
+    let skeleton = String::from_utf8_lossy(&parts.skeleton);
+    let (mut plan, types) = empty_plan(&skeleton, &parts.sources).map_err(|why| not_plain(place, &why))?;
+    plan.header.check(place)?;
+    // Sources that differ in nothing that counts make one piece.
+    let mut known = HashMap::new();
+    for source in &parts.sources {
+        let bands: Bands = source.bands.iter().filter(|&(_, to)| to < plan.header.bands).collect();
+        if bands.count() == 0 {
+            continue;
+        }
+        let _reservation = memory::reserve(memory::parsed_bytes(&source.text), place)?;
+        let found = with_root(source, |source| {
+            let mut own_types: Vec<&str> = bands.iter().map(|(_, to)| &*types[to]).collect();
+            own_types.dedup();
+            own_types.into_iter().try_for_each(|of_band| check_type(source, of_band))?;
+            piece(source, bands, place, &plan.header)
+        });
+        let Some(piece) = found.map_err(|why| not_plain(place, &why))? else { continue };
+        let Rect { top, left, height, width } = piece.rect;
+        let index = *known.entry((piece.place.to_string(), top, left, height, width, piece.shift)).or_insert(plan.pieces.len());
+        match plan.pieces.get_mut(index) {
+            Some(same) => {
+                plan.reservation.grow(piece.bytes(), place)?;
+                piece.bands.iter().for_each(|(from, to)| _ = same.bands.push(from, to));
+            }
+            None => plan.push(piece, place)?,
+        }
     }
-
-    /// Where some of the mosaic's pixels are in the file.
-    pub fn in_file(&self, rect: Rect) -> Rect {
-        moved(rect, self.shift)
-    }
+    Ok(plan)
 }
 
-pub(super) fn moved(rect: Rect, [down, across]: [i64; 2]) -> Rect {
-    Rect { top: rect.top.saturating_add_signed(down), left: rect.left.saturating_add_signed(across), ..rect }
+fn with_root<T>(source: &SourceElement, look: impl FnOnce(Node) -> Result<T, String>) -> Result<T, String> {
+    look(document(&String::from_utf8_lossy(&source.text))?.root_element())
 }
 
-pub(super) fn parse(text: &str, place: &Place) -> Result<Vrt, String> {
-    let document = document(text)?;
+/// All but the pieces, and the type of each band.
+fn empty_plan(skeleton: &str, sources: &[SourceElement]) -> Result<(Plan, Vec<String>), String> {
+    let document = document(skeleton)?;
     let root = document.root_element();
     let mut bands: Vec<_> = children(root, "VRTRasterBand").collect();
     if let Some(kind) = bands
@@ -62,7 +67,7 @@ pub(super) fn parse(text: &str, place: &Place) -> Result<Vrt, String> {
         return Err(format!("it is a {kind}"));
     }
     let is_byte = bands.iter().all(|&band| data_type(band) == "Byte");
-    leave_out_masks(root, &mut bands, is_byte)?;
+    leave_out_masks(sources, &mut bands, is_byte)?;
     let transform =
         text_of(root, "GeoTransform").map(|text| numbers(text).ok_or("its GeoTransform is not six numbers"));
     let header = Header {
@@ -82,44 +87,34 @@ pub(super) fn parse(text: &str, place: &Place) -> Result<Vrt, String> {
     nodata.dedup();
     let nodata = if let [shared] = nodata[..] { shared } else { Nodata::Unset };
 
-    let (mut scales, mut pieces, mut known) = (Vec::new(), Vec::<Piece>::new(), HashMap::new());
-    for (band, &node) in bands.iter().enumerate() {
-        scales.push([number(text_of(node, "Scale"))?.unwrap_or(1.0), number(text_of(node, "Offset"))?.unwrap_or(0.0)]);
-        for source in sources(node) {
-            check_type(source, data_type(node))?;
-            let Some(piece) = piece(source, band, place, header.extent(), is_byte)? else { continue };
-            let Rect { top, left, height, width } = piece.rect;
-            let index =
-                *known.entry((piece.place.to_string(), top, left, height, width, piece.shift)).or_insert(pieces.len());
-            match pieces.get_mut(index) {
-                Some(same) => same.bands.extend(piece.bands),
-                None => pieces.push(piece),
-            }
-        }
+    let mut scales = Vec::new();
+    for &band in &bands {
+        scales.push([number(text_of(band, "Scale"))?.unwrap_or(1.0), number(text_of(band, "Offset"))?.unwrap_or(0.0)]);
     }
-    Ok(Vrt { header, scales, nodata, pieces })
+    let plan = Plan { header, scales, nodata, pieces: Vec::new(), reservation: Reservation::default() };
+    Ok((plan, bands.into_iter().map(|band| data_type(band).to_owned()).collect()))
 }
 
 fn data_type<'a>(band: Node<'a, '_>) -> &'a str {
     band.attribute("dataType").unwrap_or("Byte")
 }
 
-fn sources<'a, 'x>(band: Node<'a, 'x>) -> impl Iterator<Item = Node<'a, 'x>> {
-    band.children().filter(|node| node.tag_name().name().ends_with("Source"))
-}
-
 /// Each file's own mask and alpha count anyway, and so does a gap between files. A VRT's masks must say no more than that.
-fn leave_out_masks(root: Node, bands: &mut Vec<Node>, is_byte: bool) -> Result<(), String> {
-    let is_files_mask = |source| text_of(source, "SourceBand").is_some_and(|band| band.starts_with("mask"));
-    let masks = root.descendants().filter(|node| node.has_tag_name("MaskBand"));
-    if !masks.flat_map(|mask| children(mask, "VRTRasterBand")).flat_map(sources).all(is_files_mask) {
-        return Err("it makes a mask of a band".into());
+fn leave_out_masks(sources: &[SourceElement], bands: &mut Vec<Node>, is_byte: bool) -> Result<(), String> {
+    let is_files_mask = |source: Node| text_of(source, "SourceBand").is_some_and(|band| band.starts_with("mask"));
+    for source in sources.iter().filter(|source| source.is_in_a_mask_band) {
+        if !with_root(source, |source| Ok(is_files_mask(source)))? {
+            return Err("it makes a mask of a band".into());
+        }
     }
-    let Some(&alpha) = bands.last().filter(|&&band| text_of(band, "ColorInterp") == Some("Alpha")) else {
+    if bands.last().is_none_or(|&band| text_of(band, "ColorInterp") != Some("Alpha")) {
         return Ok(());
-    };
+    }
     // `gdalbuildvrt -addalpha` paints a constant wherever there is a file.
-    let is_derived = sources(alpha).all(|source| is_files_mask(source) || text_of(source, "ScaleRatio") == Some("0"));
+    let mut is_derived = true;
+    for source in sources.iter().filter(|source| source.bands.iter().any(|(_, to)| to + 1 == bands.len())) {
+        is_derived &= with_root(source, |it| Ok(is_files_mask(it) || text_of(it, "ScaleRatio") == Some("0")))?;
+    }
     if is_derived || is_true_alpha(bands.len(), is_byte) {
         bands.pop();
     }
@@ -142,8 +137,8 @@ fn check_type(source: Node, of_band: &str) -> Result<(), String> {
     }
 }
 
-/// One band of a piece, unless it lies outside the mosaic.
-fn piece(source: Node, band: usize, vrt: &Place, extent: Rect, is_byte: bool) -> Result<Option<Piece>, String> {
+/// The piece of a source, unless it lies outside the mosaic.
+fn piece(source: Node, bands: Bands, vrt: &Place, header: &Header) -> Result<Option<Piece>, String> {
     let kind = source.tag_name().name();
     if let Some(what) = ARITHMETIC.into_iter().find(|name| children(source, name).next().is_some()) {
         return Err(format!("a source has a {what}"));
@@ -152,19 +147,12 @@ fn piece(source: Node, band: usize, vrt: &Place, extent: Rect, is_byte: bool) ->
     }
     let file = children(source, "SourceFilename").next().ok_or("a source has no SourceFilename")?;
     let name = file.text().unwrap_or_default().trim();
-    let is_relative = !name.starts_with('/') && !name.contains("://");
-    let place = if is_relative && file.attribute("relativeToVRT") == Some("1") {
-        vrt.parent().join(name)
-    } else {
-        Place::parse(name)?
-    };
-    // Whoever keeps a far mosaic must not choose among this machine's files.
-    if let (Place::Url(_), Place::Path(_)) = (vrt, &place) {
-        return Err(format!("it names {name}, which is not a URL"));
+    let place = named_in(vrt, name, file.attribute("relativeToVRT") == Some("1"))?;
+    if let Some(band) = text_of(source, "SourceBand") {
+        return Err(format!("it has {band:?} where a band's number belongs"));
     }
-    let source_band =
-        number::<usize>(text_of(source, "SourceBand"))?.unwrap_or(1).checked_sub(1).ok_or("it asks for band 0")?;
 
+    let extent = header.extent();
     let whole = [0, 0, extent.height as i64, extent.width as i64];
     let (from, to) =
         (window(source, "SrcRect", name)?.unwrap_or(whole), window(source, "DstRect", name)?.unwrap_or(whole));
@@ -174,9 +162,9 @@ fn piece(source: Node, band: usize, vrt: &Place, extent: Rect, is_byte: bool) ->
     let shift = [from[0] - to[0], from[1] - to[1]];
     let (top, left) = (to[0].max(-shift[0]).max(0), to[1].max(-shift[1]).max(0));
     let (height, width) = ((to[0] + to[2] - top).max(0) as usize, (to[1] + to[3] - left).max(0) as usize);
-    let nodata = Nodata::declared(number(text_of(source, "NODATA"))?, is_byte);
+    let nodata = Nodata::declared(number(text_of(source, "NODATA"))?, header.is_byte);
     let rect = Rect { top: top as u64, left: left as u64, height, width }.intersection(extent);
-    Ok(rect.map(|rect| Piece { place, rect, shift, nodata, bands: vec![(source_band, band)] }))
+    Ok(rect.map(|rect| Piece { place, stamp: None, rect, shift, nodata, bands }))
 }
 
 /// Top, left, height and width.

@@ -1,0 +1,102 @@
+//! A mosaic without a VRT: the GeoTIFFs that a pattern matches or a text file lists, each where its georeference puts it.
+
+use seamline_io::memory::Reservation;
+use seamline_model::{InputError, Rect};
+
+use super::plan::{Piece, Plan};
+use super::{Needs, checks_at_once, named_in, open_file};
+use crate::place::Place;
+use crate::read::scratch::Corner;
+use crate::read::{Header, SIDE_MAX};
+use crate::{Nodata, side_by_side};
+
+const WILDCARDS: [char; 3] = ['*', '?', '['];
+
+/// Whether the name is that of a list, or is a pattern and no file.
+pub(crate) fn is_list(place: &Place) -> bool {
+    let name = place.to_string();
+    name.to_ascii_lowercase().ends_with(".txt") || (name.contains(WILDCARDS) && !place.is_there())
+}
+
+pub(super) fn plan(list: &Place, corner: &Corner) -> Result<(Plan, Needs), InputError> {
+    let mut reservation = Reservation::default();
+    let mut make_room = |file: Place| reservation.grow(file.to_string().len() as u64 + 512, list).map(|()| file);
+    let files = match list.to_string().contains(WILDCARDS) && !list.is_there() {
+        true => matches(list, &mut make_room)?,
+        false => {
+            let text = list.text()?.ok_or_else(|| list.invalid("there is no such list; check the name"))?;
+            let text = text.as_str();
+            let names = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+            let file = |name| named_in(list, name, true).map_err(|why| list.invalid(why));
+            names.map(|name| make_room(file(name)?)).collect::<Result<_, _>>()?
+        }
+    };
+    let none = || list.invalid("it names no files; give a pattern such as 'tiles/*.tif', or a list with one file a line");
+    let first = open_file(files.first().ok_or_else(none)?, None, corner.clone())?;
+    let (model, scales) = (first.header, first.scales);
+
+    let placed = side_by_side(&files, checks_at_once(list), |place| {
+        let file = open_file(place, None, corner.clone())?;
+        let header = &file.header;
+        if (header.bands, header.is_byte, header.is_whole, &file.scales) != (model.bands, model.is_byte, model.is_whole, &scales) {
+            let fix = "give files that are alike, or stack them with gdalbuildvrt -separate";
+            return Err(place.invalid(format!("its bands, type or scale differ from those of {}; {fix}", files[0])));
+        }
+        let corner = offset(&model, header).map_err(|why| {
+            let fix = format!("warp them into one with: gdalwarp -of COG -co COMPRESS=ZSTD {} OUT.tif", as_arguments(list));
+            place.invalid(format!("it is on a different grid from {}: {why}; {fix}", files[0]))
+        })?;
+        Ok((corner, header.extent(), file.version.stamp, Needs::of(&file, model.bands, model.bands)))
+    })?;
+
+    let origin = [0, 1].map(|axis| placed.iter().map(|(corner, ..)| corner[axis]).min().expect("there is a file"));
+    let header = Header { height: 0, width: 0, has_holes: true, georef: model.georef.moved(origin), ..model };
+    let mut plan = Plan { header, scales, nodata: Nodata::Unset, pieces: Vec::new(), reservation: Reservation::default() };
+    let mut needs = Needs::default();
+    for (place, (corner, extent, stamp, own_needs)) in files.into_iter().zip(placed) {
+        let [top, left] = [0, 1].map(|axis| corner[axis] - origin[axis]);
+        let rect = Rect { top: top as u64, left: left as u64, ..extent };
+        plan.header.height = plan.header.height.max(rect.bottom());
+        plan.header.width = plan.header.width.max(rect.right());
+        let bands = (0..plan.header.bands).map(|band| (band, band)).collect();
+        plan.push(Piece { place, stamp: Some(stamp), rect, shift: [-top, -left], nodata: Nodata::Unset, bands }, list)?;
+        needs = needs.max(own_needs);
+    }
+    plan.header.check(list)?;
+    Ok((plan, needs))
+}
+
+/// The files as a shell command would name them.
+fn as_arguments(list: &Place) -> String {
+    if list.is_there() { format!("--optfile {list}") } else { list.to_string() }
+}
+
+/// The row and column of the first file at which another begins, or why there are none.
+fn offset(first: &Header, other: &Header) -> Result<[i64; 2], String> {
+    let [x, _, _, y, _, _] = other.georef.transform.ok_or("it has no georeference")?;
+    let pixel = first.georef.pixel_at(x, y).ok_or("that has no georeference")?;
+    let corner = pixel.map(|it| it.round().clamp(-(SIDE_MAX as f64), SIDE_MAX as f64) as i64);
+    first.georef.moved(corner).differs(&other.georef, other.height, other.width).map_or(Ok(corner), Err)
+}
+
+/// What a pattern matches, in the order of the names. A wildcard may be in any part of it, and never matches a `/`.
+fn matches(
+    pattern: &Place,
+    make_room: &mut impl FnMut(Place) -> Result<Place, InputError>,
+) -> Result<Vec<Place>, InputError> {
+    let (parent, name) = (pattern.parent(), pattern.file_name());
+    let is_plain = parent == *pattern || !parent.to_string().contains(WILDCARDS) || parent.is_there();
+    let folders = if is_plain { vec![parent] } else { matches(&parent, make_room)? };
+    let wanted = glob::Pattern::new(&name).map_err(|why| pattern.invalid(format!("{why}; mend the pattern")))?;
+    let options = glob::MatchOptions { require_literal_leading_dot: true, ..glob::MatchOptions::new() };
+    let mut found = Vec::new();
+    for folder in folders {
+        let mut names = folder.entries().map_err(|why| folder.unreadable(why))?;
+        names.retain(|name| wanted.matches_with(name, options));
+        names.sort();
+        for name in names {
+            found.push(make_room(folder.join(&name))?);
+        }
+    }
+    Ok(found)
+}

@@ -43,6 +43,8 @@ class InferenceOptions(Options, total=False):
     guide: Union[Place, ArrayLike]
     pins: Union[Place, ArrayLike]
     legend: Union[Place, dict[str, Any]]
+    window: str
+    bbox: Sequence[float]
     evidence: Place
     confidence: Place
 

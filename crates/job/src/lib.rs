@@ -34,7 +34,7 @@ mod upload;
 pub use engine::engine;
 pub use model::{
     About, Form, GraphModel, GraphSurvey, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey, Weighted,
-    read_graph_weights, read_weights,
+    Window, read_graph_weights, read_weights,
 };
 pub use output::{Destination, Sink};
 pub use sketch::{Layer, Sketch};

@@ -133,6 +133,29 @@ impl Key {
         self.get().map_or_else(make, Ok)
     }
 
+    /// Runs `make` unless the entry is there, or another thread is at that `work`.
+    pub fn make_if_missing(self, work: Key, make: impl FnOnce()) {
+        let maker = cache().maker(work);
+        if let Ok(_alone) = maker.try_lock()
+            && !self.is_there()
+        {
+            make();
+        }
+    }
+
+    pub fn is_there(self) -> bool {
+        cache().entries.contains_key(&self)
+    }
+
+    /// Whether some thread is at the work of this name.
+    pub fn is_coming(self) -> bool {
+        cache().makers.get(&self).is_some_and(|maker| maker.strong_count() > 0)
+    }
+
+    pub fn is_there_or_coming(self) -> bool {
+        self.is_coming() || self.is_there()
+    }
+
     /// Keeps a value of so many bytes, unless there is one already.
     pub fn put<T: Any + Send + Sync>(self, value: Arc<T>, bytes: u64) {
         let mut cache = cache();
@@ -191,6 +214,17 @@ impl Room {
         cache.trim(bytes);
         cache.in_the_making += bytes;
         Room(bytes)
+    }
+
+    /// Room for what no tile has asked for yet, and so no thread was admitted with.
+    pub fn if_spare(bytes: u64) -> Option<Room> {
+        let mut cache = cache();
+        let spare = cache.limit().saturating_sub(cache.lent_by_visits.max(cache.in_the_making));
+        (bytes <= spare / 2).then(|| {
+            cache.trim(bytes);
+            cache.in_the_making += bytes;
+            Room(bytes)
+        })
     }
 }
 

@@ -63,12 +63,22 @@ mod x86 {
     /// # Safety
     /// The processor has AVX-512 BW.
     #[target_feature(enable = "avx512bw")]
-    pub unsafe fn avx512<const SIZE: usize, const N: usize>(values: &[u8], shape: [usize; 3], steps: [usize; 3], pixels: &mut [u8]) {
+    pub unsafe fn avx512<const SIZE: usize, const N: usize>(
+        values: &[u8],
+        shape: [usize; 3],
+        steps: [usize; 3],
+        pixels: &mut [u8],
+    ) {
         // SAFETY: the caller says so.
         unsafe { by_squares::<__m512i, SIZE, N>(values, shape, steps, pixels) }
     }
 
-    pub fn sse2<const SIZE: usize, const N: usize>(values: &[u8], shape: [usize; 3], steps: [usize; 3], pixels: &mut [u8]) {
+    pub fn sse2<const SIZE: usize, const N: usize>(
+        values: &[u8],
+        shape: [usize; 3],
+        steps: [usize; 3],
+        pixels: &mut [u8],
+    ) {
         // SAFETY: SSE2 is part of x86-64.
         unsafe { by_squares::<__m128i, SIZE, N>(values, shape, steps, pixels) }
     }
@@ -184,7 +194,9 @@ mod tests {
 
     #[test]
     fn every_value_lands_in_its_pixel() {
-        for (size, width, bands) in [1, 2, 4, 8].into_iter().flat_map(|s| [(s, 37, 19), (s, 16, 16), (s, 5, 3), (s, 40, 1), (s, 77, 21)]) {
+        for (size, width, bands) in
+            [1, 2, 4, 8].into_iter().flat_map(|s| [(s, 37, 19), (s, 16, 16), (s, 5, 3), (s, 40, 1), (s, 77, 21)])
+        {
             let values: Vec<u8> = (0..size * 3 * 81 * bands).map(|i| (i * 7 + i / 251) as u8).collect();
             for steps in [[81, 1, 3 * 81], [81 * bands, bands, 1], [1, 3, 3 * 81]] {
                 let mut pixels = vec![0; size * 3 * width * bands];

@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 
 pub use georef::{GeoKeys, Georef};
 pub use legend::Legend;
-pub use model::{Holes, Pins, ScoreKind, Scored, with_holes};
+pub use model::{Bounds, Holes, Pins, ScoreKind, Scored, windowed, with_holes};
 use nodata::Nodata;
 pub use read::lent::{Array, Loan};
 pub use read::{Header, Raster};
@@ -77,7 +77,8 @@ impl Format {
 /// Whether a name is meant as a raster's, rather than a folder's or a formula's.
 pub fn is_raster(name: &str) -> bool {
     /// Lists of files, and formats that we do not read but can say what to do about.
-    const OTHER_ENDINGS: [&str; 11] = [".txt", ".jp2", ".img", ".nc", ".h5", ".hdf", ".gpkg", ".sid", ".ecw", ".gti", ".grib2"];
+    const OTHER_ENDINGS: [&str; 11] =
+        [".txt", ".jp2", ".img", ".nc", ".h5", ".hdf", ".gpkg", ".sid", ".ecw", ".gti", ".grib2"];
     let is_other = OTHER_ENDINGS.iter().any(|ending| name.to_ascii_lowercase().ends_with(ending));
     Format::of(name).is_some() || name.contains("://") || name.contains('*') || (is_other && !Path::new(name).is_dir())
 }

@@ -43,7 +43,10 @@ impl Nodata {
 
     /// Marks such pixels as not valid.
     pub fn mark(self, pixels: &mut Pixels, bands: usize) {
-        Isa::best().run(#[inline(always)] || self.mark_floats(pixels, bands));
+        Isa::best().run(
+            #[inline(always)]
+            || self.mark_floats(pixels, bands),
+        );
     }
 
     #[inline(always)]

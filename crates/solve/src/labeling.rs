@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_model::{
-    Grid, InputError, Isa, Label, Needs, Program, Record, Round, Step, TileId, Tiling, Turn, Verdict,
+    Grid, InputError, Isa, Label, Needs, Program, Record, Rect, Round, Step, TileId, Tiling, Turn, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -112,8 +112,13 @@ impl Program for Labeling {
 
     /// Round 0 reads nothing, and after round 1 most tiles sleep.
     fn expect(&self, tile: TileId, round: Round) {
-        if round == 1 {
-            self.grid.expect(self.tiling().rect(tile).grown(opening::REACH as u64, self.grid.shape().rect()));
+        // A file's block holds several tiles, and takes as long to fetch as they take to solve.
+        const TILES_AHEAD: u32 = 8;
+        let later = TileId(tile.0.saturating_add(TILES_AHEAD));
+        if round == 1 && later.0 < self.tiles() {
+            let rect = self.tiling().rect(later);
+            let with_strips = Rect { height: rect.height + opening::REACH, width: rect.width + opening::REACH, ..rect };
+            self.grid.expect(with_strips.intersection(self.grid.shape().rect()).expect("it holds the tile"));
         }
     }
 

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use seamline_model::{InputError, Shape};
-use seamline_raster::{Georef, Header, Legend, Pins, Provenance, Raster, ScoreKind, Scored};
+use seamline_raster::{Bounds, Georef, Header, Legend, Pins, Provenance, Raster, ScoreKind, Scored, windowed};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::{About, Form, Model, Opened};
+use crate::{About, Form, Model, Opened, Window};
 
 const SMOOTHING: f64 = 1.0;
 
@@ -34,6 +34,14 @@ pub struct MapReading {
     /// A raster on the same grid, with the class of each pixel that is known and 255 elsewhere
     #[arg(long, value_name = "RASTER", alias = "pin")]
     pub pins: Option<String>,
+
+    /// Solve only these pixels of a grid, as if there were no others
+    #[arg(long, value_name = "TOP,LEFT,HxW")]
+    pub window: Option<Window>,
+
+    /// Solve only the pixels that this box touches. It is in the raster's own CRS
+    #[arg(long, value_name = "LEFT,BOTTOM,RIGHT,TOP", allow_hyphen_values = true, conflicts_with = "window")]
+    pub bbox: Option<Bounds>,
 }
 
 /// What a result keeps of its input.
@@ -56,6 +64,7 @@ pub struct MapModel {
     base: Base,
     legend: Option<Legend>,
     pins: Option<Pins>,
+    window: Option<Window>,
     reading: Provenance,
 }
 
@@ -101,18 +110,23 @@ impl MapReading {
         if self.scores.is_some() || self.smoothing.is_some() || self.guide.is_some() {
             return invalid("has edges of its own, and --scores, --smoothing and --guide are for a raster of scores");
         }
-        let Form::Grid(shape) = form else { return invalid("is not a grid, so it takes no --legend and no --pins") };
+        let Form::Grid(shape) = form else {
+            return invalid("is not a grid, so it takes no --legend, --pins, --window or --bbox");
+        };
         self.finish(Base::Other(model), self.legend.as_ref().map(|name| Legend::read(name, shape.labels)).transpose()?)
     }
 
     fn finish(&self, base: Base, legend: Option<Legend>) -> Result<Model, InputError> {
         let about = base.about();
-        let Shape { height, width, .. } = about.shape().expect("it is a grid");
+        let shape @ Shape { height, width, .. } = about.shape().expect("it is a grid");
+        let in_bounds = self.bbox.map(|bounds| bounds.pixels(&about.map.georef, shape.rect()).map(Window)).transpose();
+        let window = in_bounds.map_err(|why| InputError::Invalid(format!("{}: {why}", about.name)))?.or(self.window);
+        window.map(|window| window.within(&about)).transpose()?;
         let grid = Header { height, width, georef: about.map.georef, ..Header::default() };
         let pins = self.pins.as_ref().map(|name| Pins::describe(name, &about.name, &grid)).transpose()?;
         let mut reading = serde_json::from_value::<Provenance>(json!(self)).expect("flags are named");
         reading.retain(|_, value| !value.is_null());
-        Ok(Model::Map(MapModel { base, legend, pins, reading }.into()))
+        Ok(Model::Map(MapModel { base, legend, pins, window, reading }.into()))
     }
 }
 
@@ -134,6 +148,10 @@ impl MapModel {
         let mut about = self.base.about();
         about.map.legend = self.legend.clone().unwrap_or(about.map.legend);
         about.map.reading.extend(self.reading.clone());
+        if let (Some(Window(rect)), Form::Grid(shape)) = (self.window, &mut about.form) {
+            (shape.height, shape.width) = (rect.height as u64, rect.width as u64);
+            about.map.georef = about.map.georef.window(rect.top, rect.left);
+        }
         about
     }
 
@@ -163,7 +181,7 @@ impl MapModel {
 
     pub(crate) fn open(&self) -> Result<Opened, InputError> {
         let about = self.base.about();
-        let grid = match &self.base {
+        let mut grid = match &self.base {
             Base::Scores(scored) => scored.open(seamline_io::chosen_isa()?)?,
             Base::Other(model) => model
                 .open()?
@@ -171,7 +189,12 @@ impl MapModel {
                 .cloned()
                 .ok_or_else(|| InputError::Invalid(format!("{} is no grid", about.name)))?,
         };
-        let Some(pins) = &self.pins else { return Ok(Opened::Grid(grid)) };
-        pins.hold(grid, about.map.has_holes).map(Opened::Grid)
+        if let Some(pins) = &self.pins {
+            grid = pins.hold(grid, about.map.has_holes)?;
+        }
+        if let Some(window) = self.window {
+            grid = windowed(grid, window.within(&about)?);
+        }
+        Ok(Opened::Grid(grid))
     }
 }

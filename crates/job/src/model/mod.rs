@@ -5,6 +5,7 @@ mod map;
 mod packed;
 mod scenes;
 mod weighted;
+mod window;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use map::{MapModel, MapReading};
 use scenes::Scenes;
 pub use scenes::{SceneSource, Survey};
 pub use weighted::{ImageSource, Weighted, read_weights};
+pub use window::Window;
 
 /// How a MODEL argument is to be read. These are flags of the program, keys in a request and keywords in Python.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]

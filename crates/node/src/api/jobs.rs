@@ -1,15 +1,12 @@
 //! Jobs, as clients ask for them and see them.
 
 use std::num::NonZero;
-use std::str::FromStr;
 
 use seamline_job::{About, Goal, Model, Reading, Settings, Source, Spec, Task, Upload};
-use seamline_model::{InputError, Rect, Round};
+use seamline_model::{InputError, Round};
 use seamline_protocol::{Estimate, JobState, JobStatus, Priority};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-
-use super::Error;
 
 /// A job to run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -209,50 +206,4 @@ pub struct BestView {
     pub task: Task,
     /// The job.
     pub status: JobView,
-}
-
-/// A rectangle of pixels, written `TOP,LEFT,HxW`.
-///
-/// ```
-/// # use seamline_node::api::Window;
-/// let Window(rect) = "10,20,300x400".parse().unwrap();
-/// assert_eq!((rect.top, rect.left, rect.height, rect.width), (10, 20, 300, 400));
-/// ```
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Window(pub Rect);
-
-impl Window {
-    /// The window's pixels, if they all lie in this model.
-    pub fn within(self, model: &About) -> Result<Rect, Error> {
-        let no_grid = || Error::Invalid(format!("{} is not a grid, so it has no windows", model.name));
-        let shape = model.shape().ok_or_else(no_grid)?;
-        let Window(Rect { top, left, height, width }) = self;
-        let fits = |start: u64, length: usize, end: u64| start < end && length as u64 <= end - start;
-        if fits(top, height, shape.height) && fits(left, width, shape.width) {
-            return Ok(self.0);
-        }
-        let grid = format!("{}x{}", shape.height, shape.width);
-        Err(Error::Invalid(format!("the window {top},{left},{height}x{width} does not lie inside the {grid} grid")))
-    }
-}
-
-impl FromStr for Window {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Window, Error> {
-        let parse = || {
-            let [top, left, size] = text.split(',').collect::<Vec<_>>()[..] else { return None };
-            let (height, width) = size.split_once('x')?;
-            let length = |text: &str| text.parse().ok().map(NonZero::<usize>::get);
-            Some(Rect {
-                top: top.parse().ok()?,
-                left: left.parse().ok()?,
-                height: length(height)?,
-                width: length(width)?,
-            })
-        };
-        parse()
-            .map(Window)
-            .ok_or_else(|| Error::Invalid("write a window as TOP,LEFT,HxW, such as 0,512,100x200".into()))
-    }
 }

@@ -8,7 +8,8 @@ mod users;
 
 pub use error::Error;
 pub(crate) use events::{Narrator, Position};
-pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, State, Window};
+pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, State};
 pub use nodes::{MemberView, NodeView, UsageView};
+pub use seamline_job::Window;
 pub use seamline_protocol::{JobId, Priority};
 pub(crate) use users::UserRequest;

@@ -49,7 +49,11 @@ impl Worker {
 
         let all_spilled = plans().map(|plan| (plan.copy_disk() + plan.spill_disk()).saturating_mul(plan.shards.into()));
         let may_spill_all = all_spilled.fold(0, u64::saturating_add) <= disk;
-        Budget { lanes: lanes as usize, cache, room: if may_spill_all { room.min(cx.config.resident_bytes) } else { room } }
+        Budget {
+            lanes: lanes as usize,
+            cache,
+            room: if may_spill_all { room.min(cx.config.resident_bytes) } else { room },
+        }
     }
 
     /// Starts as many tasks as there are threads and memory for: for frontier rounds, then for other nodes' frontier

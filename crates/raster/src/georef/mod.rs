@@ -88,7 +88,20 @@ impl Georef {
 
     /// That of the window which begins at this pixel.
     pub fn window(&self, top: u64, left: u64) -> Georef {
+        self.moved([top as i64, left as i64])
+    }
+
+    /// The same, where the row and the column may be negative.
+    pub(crate) fn moved(&self, [top, left]: [i64; 2]) -> Georef {
         Georef { transform: self.transform.map(|it| shifted(it, top as f64, left as f64)), ..self.clone() }
+    }
+
+    /// The row and the column of a point, with their fractions.
+    pub(crate) fn pixel_at(&self, x: f64, y: f64) -> Option<[f64; 2]> {
+        let [left, a, b, top, d, e] = self.transform?;
+        let (x, y, determinant) = (x - left, y - top, a * e - b * d);
+        Some([(a * y - d * x) / determinant, (e * x - b * y) / determinant])
+            .filter(|it| it.iter().all(|it| it.is_finite()))
     }
 
     pub(crate) fn epsg(&self) -> Option<u16> {

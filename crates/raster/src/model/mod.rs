@@ -13,6 +13,7 @@ mod pins;
 mod quantise;
 mod scores;
 mod sparse;
+mod window;
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub use pins::Pins;
 use quantise::Quantiser;
 pub(crate) use scores::STRIPE_BYTES;
 use scores::Scores;
+pub use window::{Bounds, windowed};
 
 /// A nat has at most 2^this steps, which leaves room for scores from -128 to 128.
 const FRACTION_BITS_MAX: u32 = 8;
@@ -93,7 +95,9 @@ impl Scored {
         let header = &self.raster.header;
         if bands == 1 && self.kind == ScoreKind::Probabilities && header.is_whole && !header.is_byte {
             let fix = "give floats from 0 to 1, or bytes from 0 to 255";
-            return invalid(format!("{name} has one band of integers, and which of them means certain is not known; {fix}"));
+            return invalid(format!(
+                "{name} has one band of integers, and which of them means certain is not known; {fix}"
+            ));
         }
         if !(0.0..=f64::from(EDGE_COST_MAX / 2)).contains(&self.smoothing) {
             return invalid(format!("the smoothing is {}; give nats from 0 up, such as 1.5", self.smoothing));
@@ -190,7 +194,7 @@ impl Grid for ScoredGrid {
 
     fn expect(&self, rect: Rect) {
         let rim = rect.grown(1, self.shape.rect());
-        self.scores.raster.expect(if self.has_holes { rim } else { rect });
+        self.scores.expect(rect);
         self.guide.iter().for_each(|(_, image)| image.expect(rim));
     }
 

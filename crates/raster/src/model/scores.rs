@@ -6,20 +6,23 @@
 //! of neighbours that are long done.
 
 use std::cell::RefCell;
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use seamline_model::{Image, InputError, Pixels, Rect};
 
 use super::ScoreKind;
 use super::quantise::Quantiser;
 use super::sparse::{Sparse, Table};
-use crate::cache::{Owner, Room};
+use crate::cache::{Key, Owner, Room};
 use crate::read::{Bytes, Opened, TILE_SIDE, reading_once};
 use crate::rects;
 
 /// A block is read in stripes of about this many bytes, which stay in the processor's cache.
 pub(crate) const STRIPE_BYTES: usize = 256 << 10;
+
+const EXPECTED_MAX: usize = 16;
 
 /// The kinds of entry in the cache.
 const CELL: u64 = 0;
@@ -32,6 +35,8 @@ pub(super) struct Scores {
     /// If the values are bytes, and each has a score of its own whatever else its pixel holds.
     table: Option<Table>,
     owner: Owner,
+    /// The blocks that tiles will soon want, each with one of its cells, soonest first.
+    expected: Mutex<VecDeque<(Rect, Key)>>,
 }
 
 /// The scores of a rectangle.
@@ -57,7 +62,37 @@ impl Scores {
         let bands = raster.header().bands;
         let table = raster.byte_values().filter(|_| bands > 1).and_then(|values| quantiser.table(&values));
         let table = table.map(|scores| Table::new(scores, quantiser.isa));
-        Scores { raster, labels: bands.max(2), quantiser, table, owner: Owner::new() }
+        Scores { raster, labels: bands.max(2), quantiser, table, owner: Owner::new(), expected: Mutex::default() }
+    }
+
+    /// Has the blocks of `rect` fetched, as far as their cells are not here.
+    pub fn expect(&self, rect: Rect) {
+        if self.raster.block_around(rect.top, rect.left).is_none() {
+            return self.raster.expect(rect);
+        }
+        for (block, part) in self.blocks(rect) {
+            let cell = self.owner.key(CELL, rects::cell_around(part.top, part.left, (TILE_SIDE, TILE_SIDE), block));
+            if cell.is_there() || self.owner.key(VALID, block).is_coming() {
+                continue;
+            }
+            self.raster.expect(block);
+            let mut expected = self.expected.lock().unwrap();
+            expected.push_back((block, cell));
+            if expected.len() > EXPECTED_MAX {
+                expected.pop_front();
+            }
+        }
+    }
+
+    /// Rather than wait while another thread converts `block`, converts those that are expected next.
+    fn work_ahead_of(&self, block: Rect) {
+        let next = || self.expected.lock().unwrap().pop_front();
+        while self.owner.key(VALID, block).is_coming()
+            && let Some((other, cell)) = next()
+        {
+            // If it is damaged, the tile that reads it will say so.
+            cell.make_if_missing(self.owner.key(VALID, other), || drop(self.load(other)));
+        }
     }
 
     /// Fills in the scores of `rect`, and says which pixels of `rim`, around it, have data.
@@ -70,6 +105,9 @@ impl Scores {
         for (block, part) in self.blocks(rect) {
             for place in rects::cells(part, TILE_SIDE, TILE_SIDE).filter_map(|cell| cell.intersection(block)) {
                 let key = self.owner.key(CELL, place);
+                if !key.is_there() {
+                    self.work_ahead_of(block);
+                }
                 let cell = key.get_or_make(self.owner.key(VALID, block), || {
                     let (cells, _) = self.load(block)?;
                     Ok(cells.into_iter().find(|cell| cell.rect == place).expect("it lies in the block"))
@@ -108,7 +146,8 @@ impl Scores {
     fn blocks(&self, rect: Rect) -> Vec<(Rect, Rect)> {
         let (mut blocks, mut rest) = (Vec::new(), vec![rect]);
         while let Some(rect) = rest.pop() {
-            let tile = || rects::cell_around(rect.top, rect.left, (TILE_SIDE, TILE_SIDE), self.raster.header().extent());
+            let tile =
+                || rects::cell_around(rect.top, rect.left, (TILE_SIDE, TILE_SIDE), self.raster.header().extent());
             let block = self.raster.block_around(rect.top, rect.left).unwrap_or_else(tile);
             let part = block.intersection(rect).expect("both hold the corner");
             let below = Rect { top: part.bottom(), height: rect.height - part.height, ..rect };
@@ -121,6 +160,7 @@ impl Scores {
 
     /// Converts a block, and leaves all of it in the cache.
     fn load(&self, block: Rect) -> Result<(Vec<Arc<Cell>>, Arc<Valid>), InputError> {
+        self.expected.lock().unwrap().retain(|(expected, _)| *expected != block);
         let room = Room::make(Scores::bytes_max((block.area() * self.labels) as u64, self.table.is_some()));
         let (cells, valid) = reading_once(|| self.convert(block, rects::parts(block, TILE_SIDE, TILE_SIDE).collect()))?;
         drop(room);

@@ -28,7 +28,8 @@ pub(crate) struct Text {
 }
 
 /// How GDAL spells our URLs.
-const GDAL_PREFIXES: [(&str, &str); 4] = [("/vsis3/", "s3://"), ("/vsigs/", "gs://"), ("/vsiaz/", "az://"), ("/vsicurl/", "")];
+const GDAL_PREFIXES: [(&str, &str); 4] =
+    [("/vsis3/", "s3://"), ("/vsigs/", "gs://"), ("/vsiaz/", "az://"), ("/vsicurl/", "")];
 
 /// Nanoseconds since 1970, by the clock of whoever keeps the file.
 pub(crate) type Moment = i64;
@@ -211,7 +212,8 @@ impl Place {
         match self {
             Place::Path(path) if !access::to_read(path)?.is_dir() => Ok(Vec::new()),
             Place::Path(path) => {
-                let names = fs::read_dir(access::to_read(path)?)?.map(|entry| Ok(entry?.file_name().into_string().ok()));
+                let names =
+                    fs::read_dir(access::to_read(path)?)?.map(|entry| Ok(entry?.file_name().into_string().ok()));
                 names.filter_map(Result::transpose).collect()
             }
             Place::Url(url) => Remote::to_read(url)?.entries(),

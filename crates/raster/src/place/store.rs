@@ -49,9 +49,7 @@ pub(super) fn connect(site: &str, wanted: Use) -> io::Result<Arc<dyn ObjectStore
             Arc::new(azure(container).with_retry(retries()).with_http_connector(connector).build()?)
         }
         Some(("s3", bucket)) => Arc::new(s3(bucket).with_retry(retries()).with_http_connector(connector).build()?),
-        _ => {
-            Arc::new(HttpBuilder::new().with_url(site).with_retry(retries()).with_http_connector(connector).build()?)
-        }
+        _ => Arc::new(HttpBuilder::new().with_url(site).with_retry(retries()).with_http_connector(connector).build()?),
     };
     Ok(stores.entry(key).or_insert(store).clone())
 }

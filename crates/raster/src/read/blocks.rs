@@ -3,12 +3,14 @@
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use seamline_io::{Blob, Element};
 use seamline_model::{InputError, Pixels, Rect};
 
-use super::guarded;
 use super::scratch::{Corner, Kept};
+use super::{ahead, guarded};
 use crate::cache::Room;
 use crate::interleave::interleave;
 use crate::model::STRIPE_BYTES;
@@ -26,6 +28,9 @@ pub(crate) const TILE_SIDE: usize = 256;
 
 /// A longer block, such as a strip across a wide image, belongs to too many tiles to wait for them in memory.
 const CACHED_SIDE_MAX: usize = 1024;
+
+/// A fetch that could not begin within this time has probably been overtaken by its reader.
+const HINT_LIFETIME: Duration = Duration::from_millis(100);
 
 thread_local!(static IS_READING_ONCE: Cell<bool> = const { Cell::new(false) });
 
@@ -46,6 +51,9 @@ pub(super) struct Decoded {
     pub steps: [usize; 3],
 }
 
+/// A block's chunks as they are stored, each if the file has it.
+pub(super) type Packed = Vec<Option<Bytes>>;
+
 struct Cached {
     decoded: Decoded,
     /// The pixels that are still to be [read once](reading_once).
@@ -53,14 +61,20 @@ struct Cached {
 }
 
 /// What a format must be able to do.
-pub(super) trait Decoder: Send + Sync {
+pub(super) trait Decoder: Send + Sync + 'static {
     fn layout(&self) -> Layout;
 
     /// The memory that it takes to decode a block.
     fn reading_bytes(&self) -> u64;
 
-    /// The block whose pixels are `rect`.
-    fn decode(&self, rect: Rect) -> Result<Decoded, InputError>;
+    /// The part of that which is for the block as it is stored.
+    fn packed_bytes_max(&self) -> u64;
+
+    /// Does the waiting for the block whose pixels are `rect`.
+    fn fetch(&self, rect: Rect) -> Result<Packed, InputError>;
+
+    /// Does the computing.
+    fn decode(&self, rect: Rect, packed: Packed) -> Result<Decoded, InputError>;
 
     /// If the values lie in a file on this machine just as they are read: that file, and where this pixel's begin.
     fn in_place(&self, _y: u64, _x: u64) -> Option<(&dyn Blob, u64)> {
@@ -71,7 +85,7 @@ pub(super) trait Decoder: Send + Sync {
 pub(super) struct Blocks<D> {
     pub place: Place,
     pub corner: Corner,
-    pub decoder: D,
+    pub decoder: Arc<D>,
 }
 
 impl Layout {
@@ -96,14 +110,49 @@ impl Layout {
             return Ok(self);
         }
         let ((height, width), fix) = (self.block, place.how_to_convert());
-        Err(place.invalid(format!("it is stored in blocks of {height} x {width} pixels, and needs smaller tiles or chunks; {fix}")))
+        Err(place.invalid(format!(
+            "it is stored in blocks of {height} x {width} pixels, and needs smaller tiles or chunks; {fix}"
+        )))
     }
 }
 
 impl<D: Decoder> Blocks<D> {
+    fn decode(&self, block: Rect) -> Result<Decoded, InputError> {
+        let key = self.corner.packed_key(block);
+        guarded(&self.place, || {
+            // This waits for a fetch that is under way, and keeps any other from beginning.
+            let packed = key.get_or_make(key, || self.decoder.fetch(block).map(Arc::new))?;
+            key.remove();
+            self.decoder.decode(block, Arc::unwrap_or_clone(packed))
+        })
+    }
+
+    /// Has another thread fetch a block, unless it is here already or on its way. If that fails, its reader will see why.
+    fn fetch_ahead(&self, block: Rect) {
+        let (key, decoded) = (self.corner.packed_key(block), self.corner.key(block));
+        if key.is_there_or_coming() || decoded.is_there_or_coming() {
+            return;
+        }
+        let (decoder, place, corner) = (self.decoder.clone(), self.place.clone(), self.corner.clone());
+        let deadline = Instant::now() + HINT_LIFETIME;
+        ahead::soon(move || {
+            let _owner_of_the_key = corner;
+            key.make_if_missing(key, || {
+                if Instant::now() > deadline || decoded.is_there_or_coming() {
+                    return;
+                }
+                let Some(room) = Room::if_spare(decoder.packed_bytes_max()) else { return };
+                let Ok(packed) = guarded(&place, || decoder.fetch(block)) else { return };
+                drop(room);
+                let bytes = packed.iter().flatten().map(Bytes::len).sum::<usize>() + size_of_val(&packed[..]);
+                key.put(Arc::new(packed), bytes as u64);
+            });
+        });
+    }
+
     /// Decodes a block, and keeps it as `[height][width][bands]`. A little at a time, so that it is never held twice.
     fn keep(&self, block: Rect, kept: &Kept) -> Result<(), InputError> {
-        let Decoded { values, steps } = guarded(&self.place, || self.decoder.decode(block))?;
+        let Decoded { values, steps } = self.decode(block)?;
         let Layout { bands, element, .. } = self.decoder.layout();
         let size = element.size();
         if steps == [block.width * bands, bands, 1] {
@@ -117,8 +166,13 @@ impl<D: Decoder> Blocks<D> {
         })
     }
 
-    /// Has the disk begin on values that are read in place, since a row at a time it would mostly wait.
+    /// Has the disk or the store begin on these pixels.
     pub fn expect(&self, rect: Rect) {
+        if self.is_cached() {
+            let Layout { extent, block: (height, width), .. } = self.decoder.layout();
+            let blocks = rects::cells(rect, height, width).filter_map(|block| block.intersection(extent));
+            return blocks.for_each(|block| self.fetch_ahead(block));
+        }
         let (layout, Some((file, _))) = (self.decoder.layout(), self.decoder.in_place(rect.top, rect.left)) else {
             return;
         };
@@ -149,14 +203,15 @@ impl<D: Decoder> Blocks<D> {
     /// Whether decoded blocks wait in memory. Otherwise the file is read in place, or they go to the scratch space.
     fn is_cached(&self) -> bool {
         let Layout { extent, block: (height, width), .. } = self.decoder.layout();
-        height.min(extent.height).max(width.min(extent.width)) <= CACHED_SIDE_MAX && self.decoder.in_place(0, 0).is_none()
+        height.min(extent.height).max(width.min(extent.width)) <= CACHED_SIDE_MAX
+            && self.decoder.in_place(0, 0).is_none()
     }
 
     fn cached(&self, block: Rect, part: Rect) -> Result<Arc<Cached>, InputError> {
         let key = self.corner.key(block);
         let cached = key.get_or_make(key, || {
             let room = Room::make(self.decoder.reading_bytes());
-            let decoded = guarded(&self.place, || self.decoder.decode(block))?;
+            let decoded = self.decode(block)?;
             drop(room);
             let bytes = decoded.values.len() as u64;
             let cached = Arc::new(Cached { decoded, unread: block.area().into() });
@@ -201,7 +256,8 @@ impl<D: Decoder> Blocks<D> {
             let part = block.intersection(rect).expect("the block touches the rectangle");
             let start = |y: u64| rects::index(rect, y, part.left) * pixel_bytes;
             let mut read_rows = |read_row: ReadAt| {
-                (part.top..part.bottom()).try_for_each(|y| read_row(y, &mut into[start(y)..][..part.width * pixel_bytes]))
+                (part.top..part.bottom())
+                    .try_for_each(|y| read_row(y, &mut into[start(y)..][..part.width * pixel_bytes]))
             };
             if file.is_some() {
                 read_rows(&|y, into| {

@@ -50,7 +50,7 @@ pub(super) fn open(
     };
     header.check(place)?;
     let reading_bytes = decoder.reading_bytes().saturating_add(mask.as_ref().map_or(0, Mask::reading_bytes));
-    let image = Blocks { place: place.clone(), corner, decoder };
+    let image = Blocks { place: place.clone(), corner, decoder: decoder.into() };
     Ok(Source {
         header,
         scales: notes.scales,

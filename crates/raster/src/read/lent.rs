@@ -68,10 +68,26 @@ pub(super) fn open(place: &Place, known: Option<&Version>) -> Result<Source, Inp
     let is_whole = !array.element.is_float();
     let has_holes = !is_whole || array.nodata.is_some();
     let (height, width, georef) = (height as u64, width as u64, array.georef.clone().finite());
-    let header = Header { height, width, bands, is_byte: array.element == Element::U8, is_whole, has_holes, georef, names: Vec::new() };
+    let header = Header {
+        height,
+        width,
+        bands,
+        is_byte: array.element == Element::U8,
+        is_whole,
+        has_holes,
+        georef,
+        names: Vec::new(),
+    };
     header.check(place)?;
     let version = Version::confirm(place, Stamp::of(place), known)?;
-    Ok(Source { header, scales: vec![[1.0, 0.0]; bands], version, reading_bytes: 0, block_pixels: 0, values: Box::new(array) })
+    Ok(Source {
+        header,
+        scales: vec![[1.0, 0.0]; bands],
+        version,
+        reading_bytes: 0,
+        block_pixels: 0,
+        values: Box::new(array),
+    })
 }
 
 impl Array {

@@ -1,5 +1,6 @@
 //! Rasters as [`Image`]s. Each format only says how to get at one block: `blocks` does the rest.
 
+mod ahead;
 mod blocks;
 mod file;
 pub(crate) mod lent;
@@ -142,7 +143,11 @@ impl Raster {
     /// How many pixels it helps to keep decoded. With more than this, hardly any block is decoded twice.
     pub(crate) fn waiting_pixels(&self) -> u64 {
         const WAITING_PIXELS_MAX: u64 = 1 << 23;
-        if self.block_pixels == 0 { 0 } else { self.header.height.saturating_mul(self.header.width).min(WAITING_PIXELS_MAX) }
+        if self.block_pixels == 0 {
+            0
+        } else {
+            self.header.height.saturating_mul(self.header.width).min(WAITING_PIXELS_MAX)
+        }
     }
 
     /// The memory that a process could use for its decoded blocks, beyond [each thread's](Raster::reading_bytes).
@@ -197,7 +202,7 @@ impl Header {
         };
         let (right, bottom) = (left + across * width, top + down * height);
         let bounds = format!("{} {} {} {}", left.min(right), top.min(bottom), left.max(right), top.max(bottom));
-        let crs = self.georef.code().map_or(String::new(), |code| format!(" -t_srs EPSG:{code}"));
+        let crs = self.georef.epsg().map_or(String::new(), |code| format!(" -t_srs EPSG:{code}"));
         format!("warp it with: gdalwarp -of COG{crs} -te {bounds} -ts {width} {height} {name} OUT.tif")
     }
 
@@ -225,7 +230,9 @@ impl Source {
     fn open(place: &Place, version: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
         let source = guarded(place, || match Format::of(&place.to_string()) {
             _ if lent::is_lent(place) => lent::open(place, version),
-            _ if version.map_or_else(|| vrt::is_list(place), |it| !it.mosaic.is_empty()) => vrt::open(place, version, corner),
+            _ if version.map_or_else(|| vrt::is_list(place), |it| !it.mosaic.is_empty()) => {
+                vrt::open(place, version, corner)
+            }
             Some(Format::Vrt) => vrt::open(place, version, corner),
             Some(Format::Zarr) => zarr::open(place, version, corner),
             None if picture::is_picture(place) => picture::open(place, version, corner),
@@ -324,7 +331,10 @@ impl Opened {
         pixels.resize(rect, bands);
         let pairs = pixels.values.chunks_exact_mut(bands).zip(floats.values.chunks_exact(bands));
         for ((bytes, floats), _) in pairs.zip(&floats.valid).filter(|(_, valid)| **valid) {
-            if !self.isa.run(#[inline(always)] || to_bytes(floats, bytes)) {
+            if !self.isa.run(
+                #[inline(always)]
+                || to_bytes(floats, bytes),
+            ) {
                 let why = "says that it is of bytes, but one of its files is not; build it again with gdalbuildvrt";
                 return Err(InputError::Invalid(format!("{} {why}", self.name)));
             }

@@ -8,7 +8,7 @@ use jpeg_decoder::PixelFormat;
 use seamline_io::Element;
 use seamline_model::{InputError, Rect};
 
-use super::blocks::{Decoded, Decoder, Layout};
+use super::blocks::{Decoded, Decoder, Layout, Packed};
 use super::scratch::Corner;
 use super::sidecars::Notes;
 use super::{Source, Version, file};
@@ -106,8 +106,16 @@ impl Decoder for Picture {
         self.object.size() + 4 * self.layout.block_bytes()
     }
 
-    fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {
-        let file = self.object.read(0..self.object.size())?;
+    fn packed_bytes_max(&self) -> u64 {
+        self.object.size()
+    }
+
+    fn fetch(&self, _: Rect) -> Result<Packed, InputError> {
+        Ok(vec![Some(self.object.read(0..self.object.size())?)])
+    }
+
+    fn decode(&self, rect: Rect, mut packed: Packed) -> Result<Decoded, InputError> {
+        let file = packed.pop().flatten().expect("it was fetched");
         let values = self.values(&file).map_err(|why| damaged(&self.object.place, &*why))?;
         Ok(Decoded { values, steps: [rect.width * self.layout.bands, self.layout.bands, 1] })
     }

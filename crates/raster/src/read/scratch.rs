@@ -76,7 +76,12 @@ impl Corner {
 
     /// The name of one of this file's blocks in the cache.
     pub fn key(&self, block: Rect) -> cache::Key {
-        self.owner.key(self.part, block)
+        self.owner.key(2 * self.part, block)
+    }
+
+    /// The name of the same block before it is decoded.
+    pub fn packed_key(&self, block: Rect) -> cache::Key {
+        self.owner.key(2 * self.part + 1, block)
     }
 
     /// Finds a block of so many bytes, or has `decode` write it. Other threads that want it meanwhile wait, rather than

@@ -124,13 +124,24 @@ fn confine(arguments: &Arguments) -> Result<Credentials, Failure> {
     let credentials = Credentials::read(&path).map_err(Failure::BadInput)?;
     let private =
         [path, arguments.data.clone()].into_iter().chain(options.etcd_key.clone()).chain(arguments.private.clone());
-    // The keys to the stores are in the environment, which /proc shows, or in AWS's own files.
-    let named = ["AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE"].into_iter().filter_map(std::env::var_os);
-    let aws = named.map(PathBuf::from).chain(std::env::home_dir().map(|home| home.join(".aws")));
+    // The keys to the stores are in the environment, which /proc shows, or in the clouds' own files.
+    let named = [
+        "AWS_SHARED_CREDENTIALS_FILE",
+        "AWS_CONFIG_FILE",
+        "GOOGLE_APPLICATION_CREDENTIALS",
+        "GOOGLE_SERVICE_ACCOUNT",
+        "GOOGLE_SERVICE_ACCOUNT_PATH",
+        "AZURE_FEDERATED_TOKEN_FILE",
+    ]
+    .into_iter()
+    .filter_map(std::env::var_os);
+    let usual =
+        std::env::home_dir().into_iter().flat_map(|home| [".aws", ".config/gcloud", ".azure"].map(|it| home.join(it)));
+    let keys = named.map(PathBuf::from).chain(usual);
     access::confine(Fence {
         read: options.allow_read.clone(),
         write: options.allow_write.clone(),
-        private: private.chain(aws).chain(["/proc".into()]).collect(),
+        private: private.chain(keys).chain(["/proc".into()]).collect(),
         memory_bytes: options.memory_bytes(),
     });
     Ok(credentials)

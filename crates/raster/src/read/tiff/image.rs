@@ -3,19 +3,19 @@
 //! The library can read any window, but one request at a time and with several copies. So for the lossless compressions
 //! we fetch a block's chunks together, and call its decompressors ourselves. JPEG, WebP, LERC and packed bits go its way.
 
-use std::io::Read;
+use std::io::{Cursor, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use seamline_io::{Blob, Element};
 use seamline_model::{InputError, Rect};
 use tiff_core::{Compression, PhotometricInterpretation, RasterLayout};
 use tiff_reader::{ByteOrder, TiffFile, filters};
 
-use super::explain;
+use super::{explain, predictor};
 use crate::place::Object;
-use crate::read::blocks::{Decoded, Decoder, Layout};
+use crate::read::blocks::{Decoded, Decoder, Layout, Packed};
+use crate::rects;
 
 /// The library does not know this compression.
 const LZMA: u16 = 34925;
@@ -43,6 +43,8 @@ pub(in crate::read) struct TiffImage {
     /// One value of such a chunk.
     blank: Vec<u8>,
     is_in_place: bool,
+    /// The most that the chunks of one block take as they are stored.
+    longest_block: u64,
 }
 
 impl TiffImage {
@@ -97,7 +99,13 @@ impl TiffImage {
             chunks,
             blank: element.bytes_of(nodata.unwrap_or(0.0)),
             is_in_place: false,
+            longest_block: 0,
         };
+        let stored_bytes = |block: Rect| {
+            let chunks = image.chunks_in(block).map(|(plane, y)| image.chunk_at(plane, y, block.left));
+            chunks.map(|chunk| chunk.end - chunk.start + CHUNK_LIST_BYTES).fold(0, u64::saturating_add)
+        };
+        image.longest_block = rects::parts(extent, layout.block.0, layout.block.1).map(stored_bytes).max().unwrap_or(0);
         image.is_in_place =
             compression == Some(Compression::None) && object.near().is_some() && image.lies_as_it_is_read();
         Ok(image)
@@ -136,60 +144,63 @@ impl TiffImage {
         self.chunks[plane * (self.chunks.len() / self.planes) + number].clone()
     }
 
-    /// What is damaged may come out short.
-    fn decompress(&self, packed: Bytes, bytes_max: usize) -> Result<Vec<u8>, InputError> {
+    /// Appends a chunk's bytes, of which there should be no more than `bytes_max`. What is damaged may come out short.
+    fn decompress(&self, packed: &[u8], bytes_max: usize, values: &mut Vec<u8>) -> Result<(), InputError> {
+        let start = values.len();
         match self.compression {
-            Some(Compression::None) => Ok(packed.into()),
-            // The library's own decoder for this one is several times slower.
-            Some(Compression::Zstd) => Ok(zstd::bulk::decompress(&packed, bytes_max).unwrap_or_default()),
-            Some(other) => filters::decompress(other.to_code(), &packed, 0, None, bytes_max)
-                .map_err(|error| explain(&self.object.place, error)),
-            None => {
-                let (reader, mut unpacked) = (lzma_rust2::XzReader::new(&packed[..], false), Vec::new());
-                Ok(reader.take(bytes_max as u64).read_to_end(&mut unpacked).map(|_| unpacked).unwrap_or_default())
+            Some(Compression::None) => values.extend_from_slice(&packed[..packed.len().min(bytes_max)]),
+            // The library's own decoders for these two are several times slower.
+            Some(Compression::Zstd) => {
+                let mut end = Cursor::new(values);
+                end.set_position(start as u64);
+                let _ = zstd::bulk::Decompressor::new().and_then(|mut it| it.decompress_to_buffer(packed, &mut end));
             }
-        }
-    }
-
-    /// Appends the first `rows` rows of a chunk.
-    fn unpack(&self, packed: Bytes, rows: usize, values: &mut Vec<u8>) -> Result<(), InputError> {
-        let (place, samples) = (&self.object.place, self.layout.bands / self.planes);
-        let row_bytes = self.chunk.1 * samples * self.layout.element.size();
-        if packed.is_empty() {
-            values.extend(self.blank.iter().cycle().take(rows * row_bytes));
-            return Ok(());
-        }
-        let mut unpacked = self.decompress(packed, self.chunk.0 * row_bytes)?;
-        if unpacked.len() < rows * row_bytes {
-            return Err(place.invalid("a tile or a strip of it is damaged; write it again"));
-        }
-        unpacked.truncate(rows * row_bytes);
-        let (bits, order, predictor) = (self.stored.bits_per_sample, self.file.byte_order(), self.stored.predictor);
-        for row in unpacked.chunks_exact_mut(row_bytes) {
-            filters::fix_endianness_and_predict(row, bits, samples as u16, order, predictor)
-                .map_err(|error| explain(place, error))?;
-        }
-        if values.capacity() == 0 {
-            *values = unpacked
-        } else {
-            values.append(&mut unpacked)
+            Some(Compression::Deflate | Compression::DeflateOld) => {
+                values.resize(start + bytes_max, 0);
+                let bytes = libdeflater::Decompressor::new().zlib_decompress(packed, &mut values[start..]);
+                values.truncate(start + bytes.unwrap_or(0));
+            }
+            Some(other) => {
+                let unpacked = filters::decompress(other.to_code(), packed, 0, None, bytes_max);
+                values.append(&mut unpacked.map_err(|error| explain(&self.object.place, error))?);
+            }
+            None => {
+                if lzma_rust2::XzReader::new(packed, false).take(bytes_max as u64).read_to_end(values).is_err() {
+                    values.truncate(start);
+                }
+            }
         }
         Ok(())
     }
 
-    fn decode_plain(&self, rect: Rect) -> Result<Decoded, InputError> {
-        let tops = (rect.top..rect.bottom()).step_by(self.chunk.0);
-        let chunks: Vec<_> = (0..self.planes).flat_map(|plane| tops.clone().map(move |y| (plane, y))).collect();
-        let ranges: Vec<_> = chunks.iter().map(|&(plane, y)| self.chunk_at(plane, y, rect.left)).collect();
+    /// Appends the first `rows` rows of a chunk.
+    fn unpack(&self, packed: &[u8], rows: usize, values: &mut Vec<u8>) -> Result<(), InputError> {
+        let (place, samples) = (&self.object.place, self.layout.bands / self.planes);
+        let (start, row_bytes) = (values.len(), self.chunk.1 * samples * self.layout.element.size());
+        if packed.is_empty() {
+            values.extend(self.blank.iter().cycle().take(rows * row_bytes));
+            return Ok(());
+        }
+        self.decompress(packed, self.chunk.0 * row_bytes, values)?;
+        if !(rows * row_bytes..=self.chunk.0 * row_bytes).contains(&(values.len() - start)) {
+            return Err(place.invalid("a tile or a strip of it is damaged; write it again"));
+        }
+        values.truncate(start + rows * row_bytes);
+        predictor::undo(&mut values[start..], row_bytes, samples, self.stored, self.file.byte_order())
+            .map_err(|error| explain(place, error))
+    }
+
+    /// The plane and the first row of each chunk of a block.
+    fn chunks_in(&self, rect: Rect) -> impl Iterator<Item = (usize, u64)> {
+        (0..self.planes).flat_map(move |plane| (rect.top..rect.bottom()).step_by(self.chunk.0).map(move |y| (plane, y)))
+    }
+
+    fn decode_plain(&self, rect: Rect, packed: Packed) -> Result<Decoded, InputError> {
         let (bands, stride) = (self.layout.bands, self.chunk.1);
         let mut values =
-            Vec::with_capacity(if chunks.len() > 1 { rect.height * stride * self.layout.pixel_bytes() } else { 0 });
-        // A far file is asked for all at once. From a near one, that would only take more memory.
-        let at_once = if self.object.near().is_some() { 1 } else { chunks.len() };
-        for (ranges, chunks) in ranges.chunks(at_once).zip(chunks.chunks(at_once)) {
-            for (packed, (_, y)) in self.object.read_all(ranges)?.into_iter().zip(chunks) {
-                self.unpack(packed, self.chunk.0.min((rect.bottom() - y) as usize), &mut values)?;
-            }
+            Vec::with_capacity(rect.height.next_multiple_of(self.chunk.0) * stride * self.layout.pixel_bytes());
+        for (packed, (_, y)) in packed.into_iter().zip(self.chunks_in(rect)) {
+            self.unpack(&packed.unwrap_or_default(), self.chunk.0.min((rect.bottom() - y) as usize), &mut values)?;
         }
         let steps = if self.planes == 1 { [stride * bands, bands, 1] } else { [stride, 1, rect.height * stride] };
         Ok(Decoded { values, steps })
@@ -220,18 +231,31 @@ impl Decoder for TiffImage {
     }
 
     fn reading_bytes(&self) -> u64 {
-        let copies = if self.is_plain() { 2 } else { 5 };
-        // A chunk may be far longer than its values. Those of a far file are all fetched at once.
-        let longest = self.chunks.iter().map(|chunk| chunk.end - chunk.start).max().unwrap_or(0);
-        let in_block = (self.planes * (self.layout.block.0 / self.chunk.0)) as u64;
-        let at_once = if self.object.near().is_some() && self.is_plain() { 1 } else { in_block };
-        let packed = longest.saturating_mul(at_once).saturating_add(in_block * CHUNK_LIST_BYTES);
-        if self.is_in_place { 0 } else { packed.saturating_add(copies * self.layout.block_bytes()) }
+        if self.is_in_place {
+            return 0;
+        }
+        let copies = match self.compression {
+            _ if !self.is_plain() => 5,
+            Some(Compression::Lzw | Compression::PackBits) => 3,
+            _ => 1,
+        };
+        self.packed_bytes_max().saturating_add(copies * self.layout.block_bytes())
     }
 
-    fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {
+    /// A chunk may be far longer than its values.
+    fn packed_bytes_max(&self) -> u64 {
+        self.longest_block
+    }
+
+    fn fetch(&self, rect: Rect) -> Result<Packed, InputError> {
+        let ranges: Vec<_> = self.chunks_in(rect).map(|(plane, y)| self.chunk_at(plane, y, rect.left)).collect();
+        // The library fetches for itself.
+        Ok(self.object.read_all(if self.is_plain() { &ranges } else { &[] })?.into_iter().map(Some).collect())
+    }
+
+    fn decode(&self, rect: Rect, packed: Packed) -> Result<Decoded, InputError> {
         if self.is_plain() {
-            return self.decode_plain(rect);
+            return self.decode_plain(rect, packed);
         }
         let bands = self.layout.bands;
         self.decode_by_library(rect).map(|values| Decoded { values, steps: [rect.width * bands, bands, 1] })

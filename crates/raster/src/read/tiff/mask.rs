@@ -50,7 +50,7 @@ impl Mask {
 
     fn new(object: &Arc<Object>, file: &Arc<TiffFile>, index: usize, corner: &Corner) -> Result<Mask, InputError> {
         let decoder = TiffImage::new(object, file, index, None)?;
-        Ok(Mask(Blocks { place: object.place.clone(), corner: corner.mask(), decoder }))
+        Ok(Mask(Blocks { place: object.place.clone(), corner: corner.mask(), decoder: decoder.into() }))
     }
 
     pub fn stamp(&self) -> Result<Stamp, InputError> {

@@ -2,6 +2,7 @@
 
 mod image;
 mod mask;
+mod predictor;
 mod tags;
 
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -31,19 +31,23 @@ pub(super) fn plan(list: &Place, corner: &Corner) -> Result<(Plan, Needs), Input
             names.map(|name| make_room(file(name)?)).collect::<Result<_, _>>()?
         }
     };
-    let none = || list.invalid("it names no files; give a pattern such as 'tiles/*.tif', or a list with one file a line");
+    let none =
+        || list.invalid("it names no files; give a pattern such as 'tiles/*.tif', or a list with one file a line");
     let first = open_file(files.first().ok_or_else(none)?, None, corner.clone())?;
     let (model, scales) = (first.header, first.scales);
 
     let placed = side_by_side(&files, checks_at_once(list), |place| {
         let file = open_file(place, None, corner.clone())?;
         let header = &file.header;
-        if (header.bands, header.is_byte, header.is_whole, &file.scales) != (model.bands, model.is_byte, model.is_whole, &scales) {
+        if (header.bands, header.is_byte, header.is_whole, &file.scales)
+            != (model.bands, model.is_byte, model.is_whole, &scales)
+        {
             let fix = "give files that are alike, or stack them with gdalbuildvrt -separate";
             return Err(place.invalid(format!("its bands, type or scale differ from those of {}; {fix}", files[0])));
         }
         let corner = offset(&model, header).map_err(|why| {
-            let fix = format!("warp them into one with: gdalwarp -of COG -co COMPRESS=ZSTD {} OUT.tif", as_arguments(list));
+            let fix =
+                format!("warp them into one with: gdalwarp -of COG -co COMPRESS=ZSTD {} OUT.tif", as_arguments(list));
             place.invalid(format!("it is on a different grid from {}: {why}; {fix}", files[0]))
         })?;
         Ok((corner, header.extent(), file.version.stamp, Needs::of(&file, model.bands, model.bands)))
@@ -51,7 +55,8 @@ pub(super) fn plan(list: &Place, corner: &Corner) -> Result<(Plan, Needs), Input
 
     let origin = [0, 1].map(|axis| placed.iter().map(|(corner, ..)| corner[axis]).min().expect("there is a file"));
     let header = Header { height: 0, width: 0, has_holes: true, georef: model.georef.moved(origin), ..model };
-    let mut plan = Plan { header, scales, nodata: Nodata::Unset, pieces: Vec::new(), reservation: Reservation::default() };
+    let mut plan =
+        Plan { header, scales, nodata: Nodata::Unset, pieces: Vec::new(), reservation: Reservation::default() };
     let mut needs = Needs::default();
     for (place, (corner, extent, stamp, own_needs)) in files.into_iter().zip(placed) {
         let [top, left] = [0, 1].map(|axis| corner[axis] - origin[axis]);

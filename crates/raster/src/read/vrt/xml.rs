@@ -38,7 +38,8 @@ pub(super) fn parse(parts: Parts, place: &Place) -> Result<Plan, InputError> {
         });
         let Some(piece) = found.map_err(|why| not_plain(place, &why))? else { continue };
         let Rect { top, left, height, width } = piece.rect;
-        let index = *known.entry((piece.place.to_string(), top, left, height, width, piece.shift)).or_insert(plan.pieces.len());
+        let index =
+            *known.entry((piece.place.to_string(), top, left, height, width, piece.shift)).or_insert(plan.pieces.len());
         match plan.pieces.get_mut(index) {
             Some(same) => {
                 plan.reservation.grow(piece.bytes(), place)?;

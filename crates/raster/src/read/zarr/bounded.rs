@@ -5,10 +5,9 @@
 
 use std::any::Any;
 use std::borrow::Cow;
-use std::io::Read;
 use std::sync::{Arc, Once};
 
-use flate2::bufread::{GzDecoder, ZlibDecoder};
+use libdeflater::Decompressor;
 use zarrs::array::codec::api::{
     CodecRuntimePluginV2, CodecRuntimePluginV3, PartialDecoderCapability, PartialEncoderCapability, register_codec_v2,
     register_codec_v3,
@@ -38,8 +37,8 @@ struct Bounded {
 pub(super) fn register() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
-        replace::<ZlibCodec>(|packed, bytes_max| read_at_most(ZlibDecoder::new(packed), bytes_max));
-        replace::<GzipCodec>(|packed, bytes_max| read_at_most(GzDecoder::new(packed), bytes_max));
+        replace::<ZlibCodec>(|packed, bytes_max| inflate(bytes_max, |it, into| it.zlib_decompress(packed, into).ok()));
+        replace::<GzipCodec>(|packed, bytes_max| inflate(bytes_max, |it, into| it.gzip_decompress(packed, into).ok()));
         replace::<ZstdCodec>(|packed, bytes_max| zstd::bulk::decompress(packed, bytes_max).ok());
         replace::<BloscCodec>(|packed, bytes_max| {
             let bytes = blosc_validate(packed).filter(|&bytes| bytes <= bytes_max)?;
@@ -48,10 +47,11 @@ pub(super) fn register() {
     });
 }
 
-fn read_at_most(reader: impl Read, bytes_max: usize) -> Option<Vec<u8>> {
-    let mut values = Vec::with_capacity(bytes_max + 1);
-    reader.take(bytes_max as u64 + 1).read_to_end(&mut values).ok()?;
-    (values.len() <= bytes_max).then_some(values)
+fn inflate(bytes_max: usize, into: impl FnOnce(&mut Decompressor, &mut [u8]) -> Option<usize>) -> Option<Vec<u8>> {
+    let mut values = vec![0; bytes_max];
+    let bytes = into(&mut Decompressor::new(), &mut values)?;
+    values.truncate(bytes);
+    Some(values)
 }
 
 fn replace<C>(decompress: Decompress)

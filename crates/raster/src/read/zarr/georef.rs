@@ -89,7 +89,7 @@ impl Centres {
         let _reservation = coordinate.reserve(1)?;
         let at = |i: u64| {
             let subset = ArraySubset::new_with_ranges(std::slice::from_ref(&(i..i + 1)));
-            coordinate.read(&subset, None).map(|value| element.value_of(&value))
+            coordinate.read(&subset).map(|value| element.value_of(&value))
         };
         let (first, middle, last) = (at(0)?, at(count / 2)?, at(count - 1)?);
         let precision = if element == seamline_io::Element::F32 { f32::EPSILON.into() } else { 0.0 };

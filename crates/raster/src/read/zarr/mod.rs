@@ -10,9 +10,9 @@ mod store;
 mod variable;
 
 use seamline_model::{InputError, Rect};
-use zarrs::array::ArraySubset;
+use zarrs::array::{ArrayShardedExt, ArraySubset};
 
-use super::blocks::{Blocks, Decoded, Decoder, Layout};
+use super::blocks::{Blocks, Decoded, Decoder, Layout, Packed};
 use super::file::Masked;
 use super::scratch::Corner;
 use super::{Header, Source, Version};
@@ -37,7 +37,7 @@ struct Chunks {
     variables: Vec<Variable>,
     axes: Axes,
     layout: Layout,
-    is_one_chunk: bool,
+    packed_bytes: u64,
     reading_bytes: u64,
     newest: Option<Moment>,
 }
@@ -71,9 +71,16 @@ pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Re
             .unwrap_or_default(),
     };
     let scales = variables.iter().map(Variable::scale).cycle().take(bands).collect();
-    let blocks = Blocks { place, corner, decoder };
+    let blocks = Blocks { place, corner, decoder: decoder.into() };
     let block_pixels = blocks.block_pixels();
-    Ok(Source { header, scales, version, reading_bytes, block_pixels, values: Box::new(Masked::by_value(blocks, nodata)) })
+    Ok(Source {
+        header,
+        scales,
+        version,
+        reading_bytes,
+        block_pixels,
+        values: Box::new(Masked::by_value(blocks, nodata)),
+    })
 }
 
 impl Axes {
@@ -118,11 +125,25 @@ impl Chunks {
         let layout = Layout { extent: size.extent(), bands, element, block }.check(place)?;
         let chunk_values = chunk.iter().fold(1u64, |values, &side| values.saturating_mul(side));
         let chunk_bytes = Layout { bands: 1, block: (1, chunk_values as usize), ..layout }.check(place)?.block_bytes();
-        let packed_bytes = first.packed_bytes_max(layout.block_bytes() / element.size() as u64)?;
+        // The last chunk of bands may be padded.
+        let stored_bands = axes.band.map_or(bands, |band| bands.next_multiple_of(chunk[band] as usize));
+        let packed_bytes =
+            first.packed_bytes_max(Layout { bands: stored_bands, ..layout }.block_bytes() / element.size() as u64)?;
         // A block that is one whole chunk is decompressed where it stays.
         let is_one_chunk = chunk_bytes == layout.block_bytes() && first.is_only_compressed();
-        let reading_bytes = packed_bytes.saturating_add(layout.block_bytes() + if is_one_chunk { 0 } else { chunk_bytes });
-        Ok(Chunks { variables, axes, layout, is_one_chunk, reading_bytes, newest })
+        let reading_bytes =
+            packed_bytes.saturating_add(layout.block_bytes() + if is_one_chunk { 0 } else { chunk_bytes });
+        Ok(Chunks { variables, axes, layout, packed_bytes, reading_bytes, newest })
+    }
+
+    /// All the bands of a block. A chunk at the edge is stored whole, and to cut it would be to copy it.
+    fn subset(&self, rect: Rect) -> ArraySubset {
+        let array = &self.variables[0].array;
+        let (height, width) = if array.is_sharded() { (rect.height, rect.width) } else { self.layout.block };
+        let mut ranges: Vec<_> = array.shape().iter().map(|&side| 0..side).collect();
+        ranges[self.axes.y] = rect.top..rect.top + height as u64;
+        ranges[self.axes.x] = rect.left..rect.left + width as u64;
+        ArraySubset::new_with_ranges(&ranges)
     }
 }
 
@@ -135,19 +156,27 @@ impl Decoder for Chunks {
         self.reading_bytes
     }
 
-    fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {
-        let Axes { y, x, band } = self.axes;
-        let mut ranges: Vec<_> = self.variables[0].array.shape().iter().map(|&side| 0..side).collect();
-        // A chunk at the edge is stored whole, and to cut it would be to copy it.
-        let (height, width) = if self.is_one_chunk { self.layout.block } else { (rect.height, rect.width) };
-        (ranges[y], ranges[x]) = (rect.top..rect.top + height as u64, rect.left..rect.left + width as u64);
-        let subset = ArraySubset::new_with_ranges(&ranges);
-        let mut values = self.variables[0].read(&subset, self.newest)?;
+    fn packed_bytes_max(&self) -> u64 {
+        self.packed_bytes
+    }
+
+    /// The parts of a shard are found through its index, so `zarrs` fetches those for itself.
+    fn fetch(&self, rect: Rect) -> Result<Packed, InputError> {
+        let (subset, mut packed) = (self.subset(rect), Vec::new());
+        for variable in &self.variables {
+            packed.append(&mut variable.fetch(&subset, self.newest)?);
+        }
+        Ok(packed)
+    }
+
+    fn decode(&self, rect: Rect, packed: Packed) -> Result<Decoded, InputError> {
+        let (Axes { y, x, band }, subset, mut packed) = (self.axes, self.subset(rect), packed.into_iter());
+        let mut values = self.variables[0].decode(&subset, self.newest, &mut packed)?;
         values.reserve_exact(values.len() * (self.variables.len() - 1));
         for variable in &self.variables[1..] {
-            values.append(&mut variable.read(&subset, self.newest)?);
+            values.append(&mut variable.decode(&subset, self.newest, &mut packed)?);
         }
-        let step = |axis: usize| ranges[axis + 1..].iter().map(|range| (range.end - range.start) as usize).product();
-        Ok(Decoded { values, steps: [step(y), step(x), band.map_or(height * width, step)] })
+        let step = |axis: usize| subset.shape()[axis + 1..].iter().product::<u64>() as usize;
+        Ok(Decoded { values, steps: [step(y), step(x), band.map_or(subset.num_elements_usize(), step)] })
     }
 }

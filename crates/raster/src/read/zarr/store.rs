@@ -1,5 +1,6 @@
 //! Lets `zarrs` read through a [`Place`].
 
+use std::collections::HashMap;
 use std::sync::Mutex;
 
 use seamline_model::InputError;
@@ -15,13 +16,19 @@ pub(super) struct Store {
     newest: Option<Moment>,
     /// The most that one request may fetch.
     bytes_max: u64,
+    /// Files that have been fetched already, until they are asked for.
+    fetched: Mutex<HashMap<StoreKey, MaybeBytes>>,
     /// `zarrs` keeps only the text of an error, and we need its kind.
     failure: Mutex<Option<InputError>>,
 }
 
 impl Store {
     pub fn new(place: &Place, newest: Option<Moment>, bytes_max: u64) -> Store {
-        Store { place: place.clone(), newest, bytes_max, failure: Mutex::default() }
+        Store { place: place.clone(), newest, bytes_max, fetched: Mutex::default(), failure: Mutex::default() }
+    }
+
+    pub fn holding(self, fetched: impl Iterator<Item = (StoreKey, MaybeBytes)>) -> Store {
+        Store { fetched: Mutex::new(fetched.collect()), ..self }
     }
 
     /// Tells an array that could not be read from one that is wrong.
@@ -57,6 +64,9 @@ impl Store {
 
 impl ReadableStorageTraits for Store {
     fn get(&self, key: &StoreKey) -> Result<MaybeBytes, StorageError> {
+        if let Some(fetched) = self.fetched.lock().unwrap().remove(key) {
+            return Ok(fetched);
+        }
         let file = self.noting(self.place.join(key.as_str()).get(|bytes| self.check_size(key, bytes)))?;
         file.map(|(bytes, written, ())| self.check_age(key, written).map(|()| bytes)).transpose()
     }
@@ -66,6 +76,18 @@ impl ReadableStorageTraits for Store {
         key: &StoreKey,
         ranges: ByteRangeIterator<'a>,
     ) -> Result<MaybeBytesIterator<'a>, StorageError> {
+        if let Some(fetched) = self.fetched.lock().unwrap().get(key) {
+            let Some(bytes) = fetched.clone() else { return Ok(None) };
+            let size = bytes.len() as u64;
+            let part = move |range: ByteRange| match range {
+                ByteRange::FromStart(start, length) if start.saturating_add(length.unwrap_or(0)) <= size => {
+                    Ok(bytes.slice(range.to_range_usize(size)))
+                }
+                ByteRange::Suffix(length) if length <= size => Ok(bytes.slice(range.to_range_usize(size))),
+                _ => Err(StorageError::Other("a chunk is too short".into())),
+            };
+            return Ok(Some(Box::new(ranges.map(part))));
+        }
         let Some(file) = self.open(key)? else { return Ok(None) };
         let place = |range| match range {
             ByteRange::FromStart(start, bytes) => start..bytes.map_or(file.size(), |bytes| start.saturating_add(bytes)),

@@ -4,16 +4,19 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
 use seamline_io::Element;
 use seamline_io::memory::{self, Reservation};
 use seamline_model::InputError;
 use serde_json::{Value, json};
 use zarrs::array::{Array, ArrayBytes, ArrayMetadata, ArrayShardedExt, ArraySubset, CodecOptions};
 use zarrs::plugin::ExtensionName;
+use zarrs::storage::{ReadableStorageTraits, StoreKey};
 
 use super::bounded;
 use super::store::Store;
 use crate::place::{Moment, Place};
+use crate::read::blocks::Packed;
 
 /// Besides its attributes, an array's metadata says little. `zarrs` copies it for every read.
 const METADATA_BYTES_MAX: usize = 16 << 10;
@@ -139,7 +142,9 @@ impl Variable {
     /// Whether a file is one chunk, whose values only have to be decompressed.
     pub fn is_only_compressed(&self) -> bool {
         let codecs = self.array.codecs();
-        !self.array.is_sharded() && codecs.array_to_array_codecs().is_empty() && codecs.bytes_to_bytes_codecs().len() <= 1
+        !self.array.is_sharded()
+            && codecs.array_to_array_codecs().is_empty()
+            && codecs.bytes_to_bytes_codecs().len() <= 1
     }
 
     /// The most that is fetched at once to read so many values: those or a whole chunk, a little longer if they could
@@ -209,8 +214,31 @@ impl Variable {
     }
 
     /// The values of a box, in the order of the dimensions.
-    pub fn read(&self, subset: &ArraySubset, newest: Option<Moment>) -> Result<Vec<u8>, InputError> {
-        let store = Arc::new(Store::new(&self.place, newest, self.packed_bytes_max(subset.num_elements())?));
+    pub fn read(&self, subset: &ArraySubset) -> Result<Vec<u8>, InputError> {
+        self.decode(subset, None, &mut std::iter::empty())
+    }
+
+    /// The files of the chunks in a box, unless they are shards.
+    fn keys(&self, subset: &ArraySubset) -> Vec<StoreKey> {
+        let chunks = self.array.chunks_in_array_subset(subset).ok().flatten().filter(|_| !self.array.is_sharded());
+        chunks.map_or(Vec::new(), |chunks| chunks.indices().iter().map(|chunk| self.array.chunk_key(&chunk)).collect())
+    }
+
+    /// What those files hold.
+    pub fn fetch(&self, subset: &ArraySubset, newest: Option<Moment>) -> Result<Packed, InputError> {
+        let store = Store::new(&self.place, newest, self.packed_bytes_max(1)?);
+        self.keys(subset).iter().map(|key| store.get(key).map_err(|error| store.explain(error))).collect()
+    }
+
+    /// As [`Variable::read`], from what was [fetched](Variable::fetch).
+    pub fn decode(
+        &self,
+        subset: &ArraySubset,
+        newest: Option<Moment>,
+        packed: &mut impl Iterator<Item = Option<Bytes>>,
+    ) -> Result<Vec<u8>, InputError> {
+        let store = Store::new(&self.place, newest, self.packed_bytes_max(subset.num_elements())?);
+        let store = Arc::new(store.holding(self.keys(subset).into_iter().zip(packed)));
         // The job's own threads keep the cores busy.
         let options = CodecOptions::default().with_concurrent_target(1);
         let values = self.array.with_storage(store.clone()).retrieve_array_subset_opt::<ArrayBytes>(subset, &options);

@@ -4,7 +4,7 @@
 Each row is printed against its bar. The files are a few sheets that are linked many times, so they take little disk and
 stay in the page cache, while every block must still be read and decoded. Each job may use a tenth of its input's decoded
 size as memory, up to --memory, and has no scratch space. Decodes are counted from outside, as the bytes that the process
-read over those of the files. Linux only. It needs `pip install zstandard deflate`.
+read over those of the files, less what a dry run reads: the headers and the guide's sample. Linux only. It needs `pip install zstandard deflate`.
 """
 import json
 import os
@@ -41,8 +41,8 @@ def label(binary, model, folder, *options):
     os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
     bytes_read = int(Path(f"/proc/{process.pid}/io").read_text().split()[1])
     _, status, usage = os.wait4(process.pid, 0)
-    check.require(status == 0 and events[-1]["status"] == "converged", f"{model}: {events[-1:]}")
-    return events[-1]["digest"], usage.ru_utime + usage.ru_stime, time.perf_counter() - started, bytes_read
+    check.require(status == 0 and ("--dry-run" in options or events[-1]["status"] == "converged"), f"{model}: {events[-1:]}")
+    return events[-1].get("digest"), usage.ru_utime + usage.ru_stime, time.perf_counter() - started, bytes_read
 
 
 def stored_bytes(*folders):
@@ -149,7 +149,9 @@ def run(a, seed, folder):
             model, files, bare = floats(folder, logits, kind, form, size)
             stored = stored_bytes(files)
         yardstick = label(a.yardstick or jobs.binary(), f"mosaic:{size}x{size},seed={seed}", folder, *threads)[1]
-        digest, cpu, wall, bytes_read = label(jobs.binary(), model, folder, *options, "--smoothing", 2, *threads, *memory(np.dtype(kind).itemsize))
+        options = *options, "--smoothing", 2, *threads, *memory(np.dtype(kind).itemsize)
+        digest, cpu, wall, bytes_read = label(jobs.binary(), model, folder, *options)
+        bytes_read -= label(jobs.binary(), model, folder, *options, "--dry-run")[3]
         check.require(digests.setdefault(kind, digest) == digest, f"{row} gives other bits than the same values did before")
         ratio, decodes = cpu / (yardstick + bare), bytes_read / stored
         verdict = lambda value, bar: f"{value:.2f} ({bar}: {'met' if value <= bar else 'MISSED'})"

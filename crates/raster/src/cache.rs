@@ -210,10 +210,18 @@ impl Drop for Visit {
 
 impl Room {
     pub fn make(bytes: u64) -> Room {
-        let mut cache = cache();
-        cache.trim(bytes);
-        cache.in_the_making += bytes;
-        Room(bytes)
+        let mut room = Room(0);
+        room.grow_to(bytes);
+        room
+    }
+
+    pub fn grow_to(&mut self, bytes: u64) {
+        if let Some(more @ 1..) = bytes.checked_sub(self.0) {
+            let mut cache = cache();
+            cache.trim(more);
+            cache.in_the_making += more;
+            self.0 = bytes;
+        }
     }
 
     /// Room for what no tile has asked for yet, and so no thread was admitted with.

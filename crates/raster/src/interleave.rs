@@ -1,5 +1,7 @@
 //! From a plane for each band to pixels that hold their bands together.
 
+use seamline_model::Isa;
+
 /// Fills `pixels` with `[height][width][bands]`, from values of `size` bytes whose three indices advance by `steps`.
 pub(crate) fn interleave(values: &[u8], size: usize, shape: [usize; 3], steps: [usize; 3], pixels: &mut [u8]) {
     match size {
@@ -28,7 +30,26 @@ fn sized<const SIZE: usize, const N: usize>(values: &[u8], shape: [usize; 3], st
         }
         return x86::sse2::<SIZE, N>(values, shape, steps, pixels);
     }
+    if steps[1] == 1 && bands == 3 {
+        return three_planes::<SIZE>(values, shape, steps, pixels);
+    }
     plain::<SIZE>(values, shape, steps, pixels);
+}
+
+/// A photograph has too few bands for a square, but the compiler knows what to do with exactly three.
+fn three_planes<const SIZE: usize>(values: &[u8], [_, width, _]: [usize; 3], steps: [usize; 3], pixels: &mut [u8]) {
+    let (values, pixels) = (values.as_chunks::<SIZE>().0, pixels.as_chunks_mut::<SIZE>().0.as_chunks_mut::<3>().0);
+    Isa::best().run(
+        #[inline(always)]
+        || {
+            for (y, row) in pixels.chunks_exact_mut(width).enumerate() {
+                let plane = |band: usize| &values[y * steps[0] + band * steps[2]..][..width];
+                for (((pixel, &red), &green), &blue) in row.iter_mut().zip(plane(0)).zip(plane(1)).zip(plane(2)) {
+                    *pixel = [red, green, blue];
+                }
+            }
+        },
+    );
 }
 
 fn plain<const SIZE: usize>(values: &[u8], [_, width, bands]: [usize; 3], steps: [usize; 3], pixels: &mut [u8]) {
@@ -46,6 +67,8 @@ fn plain<const SIZE: usize>(values: &[u8], [_, width, bands]: [usize; 3], steps:
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
+
+    const FETCH_AHEAD_BYTES: usize = 512;
 
     /// A vector of one or more lanes of 16 bytes. Each lane holds a row of its own square.
     trait Vector: Copy {
@@ -97,28 +120,31 @@ mod x86 {
         let (span, pixel_bytes) = (N * V::LANES, bands * SIZE);
         assert!(width >= span && bands >= N && pixels.len() >= height * width * pixel_bytes);
         assert!(values.len() >= ((height - 1) * row_step + (bands - 1) * band_step + width) * SIZE);
-        for band in (0..bands).step_by(N).map(|band| band.min(bands - N)) {
-            for y in 0..height {
-                for x in (0..width).step_by(span).map(|x| x.min(width - span)) {
-                    // SAFETY: the squares lie inside both arrays, by the assertions above. A prefetch may point anywhere.
-                    unsafe {
-                        let from = values.as_ptr().add((y * row_step + band * band_step + x) * SIZE);
-                        let mut rows = [V::load(from); N];
-                        for (i, row) in rows.iter_mut().enumerate() {
-                            *row = V::load(from.add(i * band_step * SIZE));
-                            // The planes are too many for the processor to foresee.
-                            _mm_prefetch::<_MM_HINT_T1>(from.wrapping_add((N + i) * band_step * SIZE).cast());
-                        }
-                        // A perfect shuffle rotates the bits of each value's index by one, so log2(N) swap its halves.
-                        rows = shuffled::<V, SIZE, N>(rows);
-                        rows = if N > 2 { shuffled::<V, SIZE, N>(rows) } else { rows };
-                        rows = if N > 4 { shuffled::<V, SIZE, N>(rows) } else { rows };
-                        rows = if N > 8 { shuffled::<V, SIZE, N>(rows) } else { rows };
-                        let to = pixels.as_mut_ptr().add((y * width + x) * pixel_bytes + band * SIZE);
-                        for (i, row) in rows.iter().enumerate() {
-                            row.scatter(to.add(i * pixel_bytes), N * pixel_bytes);
-                        }
-                    }
+        let places = (0..bands).step_by(N).flat_map(|band| {
+            let columns = move |y| (0..width).step_by(span).map(move |x| (band.min(bands - N), y, x.min(width - span)));
+            (0..height).flat_map(columns)
+        });
+        let source = |(band, y, x)| values.as_ptr().wrapping_add((y * row_step + band * band_step + x) * SIZE);
+        // The planes are too many for the processor to foresee. They also share its cache's sets, so a fetch that went
+        // much further ahead would push out what is needed sooner.
+        let mut later = places.clone().skip(FETCH_AHEAD_BYTES / (span * SIZE)).map(source);
+        for (band, y, x) in places {
+            let (from, later) = (source((band, y, x)), later.next().unwrap_or(values.as_ptr()));
+            // SAFETY: the squares lie inside both arrays, by the assertions above. A prefetch may point anywhere.
+            unsafe {
+                let mut rows = [V::load(from); N];
+                for (i, row) in rows.iter_mut().enumerate() {
+                    *row = V::load(from.add(i * band_step * SIZE));
+                    _mm_prefetch::<_MM_HINT_T1>(later.wrapping_add(i * band_step * SIZE).cast());
+                }
+                // A perfect shuffle rotates the bits of each value's index by one, so log2(N) of them swap its halves.
+                rows = shuffled::<V, SIZE, N>(rows);
+                rows = if N > 2 { shuffled::<V, SIZE, N>(rows) } else { rows };
+                rows = if N > 4 { shuffled::<V, SIZE, N>(rows) } else { rows };
+                rows = if N > 8 { shuffled::<V, SIZE, N>(rows) } else { rows };
+                let to = pixels.as_mut_ptr().add((y * width + x) * pixel_bytes + band * SIZE);
+                for (i, row) in rows.iter().enumerate() {
+                    row.scatter(to.add(i * pixel_bytes), N * pixel_bytes);
                 }
             }
         }

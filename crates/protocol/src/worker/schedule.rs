@@ -19,7 +19,8 @@ use crate::{JobId, Output, Profile};
 /// Most jobs end within so many rounds, and then work done ahead is wasted.
 const ROUNDS_FEW: Round = 2;
 
-/// Of the memory that a node does not need for one task, at most one part in so many keeps decoded input.
+/// Of the memory that a node does not need for one task, one part in so many keeps decoded input before
+/// there are more lanes. Of what the lanes then leave, it may have two thirds.
 const CACHE_PART: u64 = 3;
 
 /// How a node's memory is divided.
@@ -42,9 +43,12 @@ impl Worker {
         let memory = job_memory(memory).saturating_sub(most(Plan::node_memory));
         let shards: u64 = self.runs.values().map(|run| run.shard_count() * run.header.plan.shard_memory()).sum();
         let spare = memory.saturating_sub(shards).saturating_sub(most(Plan::task_memory));
-        let cache = most(|plan| plan.outline.needs.cache_bytes).min(spare / CACHE_PART);
+        let wanted = most(|plan| plan.outline.needs.cache_bytes);
+        let for_more_lanes = spare - wanted.min(spare / CACHE_PART);
+        let lanes = (1 + for_more_lanes / most(Plan::task_memory).max(1)).min(threads.max(1).into());
+        let beside_lanes = spare - (lanes - 1) * most(Plan::task_memory);
+        let cache = wanted.min((spare / CACHE_PART).max(beside_lanes / 3 * 2));
         let memory = memory - cache;
-        let lanes = (memory.saturating_sub(shards) / most(Plan::task_memory).max(1)).clamp(1, threads.max(1).into());
         let room = memory.saturating_sub(lanes * most(|plan| plan.outline.needs.workspace_bytes));
 
         let all_spilled = plans().map(|plan| (plan.copy_disk() + plan.spill_disk()).saturating_mul(plan.shards.into()));

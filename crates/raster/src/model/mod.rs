@@ -93,11 +93,10 @@ impl Scored {
             return invalid(format!("{name} has {bands} bands; give one for each of 2 to {LABELS_MAX} classes"));
         }
         let header = &self.raster.header;
-        if bands == 1 && self.kind == ScoreKind::Probabilities && header.is_whole && !header.is_byte {
-            let fix = "give floats from 0 to 1, or bytes from 0 to 255";
-            return invalid(format!(
-                "{name} has one band of integers, and which of them means certain is not known; {fix}"
-            ));
+        // One band of integers is more likely a map of classes than a sigmoid.
+        if bands == 1 && header.is_whole && !(header.is_byte && self.kind == ScoreKind::Probabilities) {
+            let fix = "give one for each class, or for two classes a sigmoid's floats, or its probabilities as bytes";
+            return invalid(format!("{name} has 1 band of integers; {fix}"));
         }
         if !(0.0..=f64::from(EDGE_COST_MAX / 2)).contains(&self.smoothing) {
             return invalid(format!("the smoothing is {}; give nats from 0 up, such as 1.5", self.smoothing));

@@ -161,9 +161,7 @@ impl Scores {
     /// Converts a block, and leaves all of it in the cache.
     fn load(&self, block: Rect) -> Result<(Vec<Arc<Cell>>, Arc<Valid>), InputError> {
         self.expected.lock().unwrap().retain(|(expected, _)| *expected != block);
-        let room = Room::make(Scores::bytes_max((block.area() * self.labels) as u64, self.table.is_some()));
         let (cells, valid) = reading_once(|| self.convert(block, rects::parts(block, TILE_SIDE, TILE_SIDE).collect()))?;
-        drop(room);
         let (cells, valid): (Vec<_>, _) = (cells.into_iter().map(Arc::new).collect(), Arc::new(valid));
         for cell in &cells {
             self.owner.key(CELL, cell.rect).put(cell.clone(), cell.bytes() as u64);
@@ -184,11 +182,12 @@ impl Scores {
         thread_local!(static STRIPE: RefCell<(Bytes, Pixels)> = RefCell::default());
         let (mut bytes, mut floats) = STRIPE.take();
         let mut cells: Vec<_> = places.into_iter().map(|place| Cell::new(place, self.labels, &self.table)).collect();
-        let mut valid = Vec::with_capacity(block.area());
+        let (mut valid, mut room) = (Vec::with_capacity(block.area()), Room::make(0));
         let value_bytes = if self.table.is_some() { 1 } else { size_of::<f32>() };
         let rows = (STRIPE_BYTES / (block.width * self.labels * value_bytes)).max(1);
         for top in (block.top..block.bottom()).step_by(rows) {
             let stripe = Rect { top, height: rows.min((block.bottom() - top) as usize), ..block };
+            room.grow_to(cells.iter().map(Cell::bytes).sum::<usize>() as u64);
             if self.table.is_some() {
                 self.raster.read_bytes(stripe, &mut bytes)?;
                 valid.extend_from_slice(&bytes.valid);
@@ -273,7 +272,7 @@ impl Cell {
     fn bytes(&self) -> usize {
         match &self.rows {
             Rows::Sparse(sparse) => sparse.bytes(),
-            Rows::Dense(scores) => size_of_val(&scores[..]),
+            Rows::Dense(scores) => scores.capacity() * size_of::<i16>(),
         }
     }
 

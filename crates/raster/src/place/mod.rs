@@ -34,6 +34,13 @@ const GDAL_PREFIXES: [(&str, &str); 4] =
 /// Nanoseconds since 1970, by the clock of whoever keeps the file.
 pub(crate) type Moment = i64;
 
+/// When the last of some files was written, and the length of the longest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub newest: Moment,
+    pub longest: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Place {
@@ -244,22 +251,19 @@ impl Place {
             .collect())
     }
 
-    /// When the last of all the files under this folder was written, if that can be known.
-    pub fn newest(&self) -> io::Result<Option<Moment>> {
-        fn walk(folder: &Path) -> io::Result<Option<Moment>> {
-            fs::read_dir(folder)?.try_fold(None, |newest, entry| {
-                let (entry, moment) = (entry?, |file: fs::Metadata| moment(file.mtime(), file.mtime_nsec()));
-                let path = entry.path();
-                Ok(newest.max(if entry.file_type()?.is_dir() {
-                    walk(&path)?
-                } else {
-                    path.metadata().ok().map(moment)
-                }))
+    /// What a listing says of all the files under this folder, if there are any and it can be listed.
+    pub fn listing(&self) -> io::Result<Option<Listing>> {
+        fn walk(folder: &Path) -> io::Result<Option<Listing>> {
+            fs::read_dir(folder)?.try_fold(None, |listing, entry| {
+                let entry = entry?;
+                let of_file = |file: fs::Metadata| Listing { newest: moment(file.mtime(), file.mtime_nsec()), longest: file.len() };
+                let own = if entry.file_type()?.is_dir() { walk(&entry.path())? } else { entry.path().metadata().ok().map(of_file) };
+                Ok(Listing::join(listing, own))
             })
         }
         match self {
             Place::Path(path) => walk(&access::to_read(path)?),
-            Place::Url(url) => Remote::to_read(url)?.newest(),
+            Place::Url(url) => Remote::to_read(url)?.listing(),
         }
     }
 
@@ -295,6 +299,13 @@ impl Place {
     /// Removes those objects under a folder of a store whose relative paths are picked.
     pub fn remove_where(&self, is_picked: impl Fn(&str) -> bool + Send + 'static) -> io::Result<()> {
         Remote::to_write(&self.to_string())?.remove_where(is_picked)
+    }
+}
+
+impl Listing {
+    pub fn join(one: Option<Listing>, other: Option<Listing>) -> Option<Listing> {
+        let both = |a: Listing, b: Listing| Listing { newest: a.newest.max(b.newest), longest: a.longest.max(b.longest) };
+        one.into_iter().chain(other).reduce(both)
     }
 }
 

@@ -14,7 +14,7 @@ use seamline_io::access;
 use tokio::runtime::{Builder, Runtime};
 
 use super::store::{Use, connect, root_cause};
-use super::{Moment, moment};
+use super::{Listing, Moment, moment};
 
 /// The requests that one call has under way at a time.
 const REQUESTS_MAX: usize = 8;
@@ -131,12 +131,14 @@ impl Remote {
         Ok(keys.filter_map(|key| key.filename().map(str::to_owned)).collect())
     }
 
-    pub fn newest(&self) -> io::Result<Option<Moment>> {
+    pub fn listing(&self) -> io::Result<Option<Listing>> {
         if !self.can_list {
             return Ok(None);
         }
-        let later = |newest: Option<Moment>, file| async move { Ok(newest.max(Some(modified(&file)))) };
-        self.run(|it| it.store.list(Some(&it.key)).try_fold(None, later))
+        let join = |listing, file: ObjectMeta| {
+ ready(Ok(Listing::join(listing, Some(Listing { newest: modified(&file), longest: file.size }))))
+};
+        self.run(|it| it.store.list(Some(&it.key)).try_fold(None, join))
     }
 
     /// The object appears only when all of it is there.

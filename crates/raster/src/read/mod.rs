@@ -20,7 +20,7 @@ use seamline_io::access;
 use seamline_model::{Image, InputError, Isa, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
-use crate::place::{Moment, Place, Stamp};
+use crate::place::{Listing, Place, Stamp};
 use crate::{Format, Georef, Nodata};
 pub(crate) use blocks::{TILE_SIDE, reading_once};
 use scratch::Corner;
@@ -69,8 +69,8 @@ struct Version {
     stamp: Stamp,
     /// The files of a mosaic, each with its place and its stamp, packed.
     mosaic: String,
-    /// No chunk of a Zarr array was written later.
-    newest: Option<Moment>,
+    /// No chunk of a Zarr array is newer or longer.
+    chunks: Option<Listing>,
 }
 
 /// An open raster of some format.
@@ -137,7 +137,7 @@ impl Raster {
 
     /// A short name for the state that it is in, for the record.
     pub fn version(&self) -> String {
-        Stamp::of(&(self.version.stamp, self.version.newest)).to_string()
+        Stamp::of(&(self.version.stamp, self.version.chunks.map(|chunks| chunks.newest))).to_string()
     }
 
     /// How many pixels it helps to keep decoded. With more than this, hardly any block is decoded twice.
@@ -257,7 +257,7 @@ impl Source {
 
 impl Version {
     fn new(stamp: Stamp) -> Version {
-        Version { stamp, mosaic: String::new(), newest: None }
+        Version { stamp, mosaic: String::new(), chunks: None }
     }
 
     /// That of a raster which has this stamp now, and must be `known` if anything is.

@@ -90,7 +90,7 @@ pub(super) fn check_replaceable(place: &Place) -> Result<(), String> {
     let is_ours = attributes.is_some_and(|attributes| attributes.get(PROVENANCE).is_some());
     let is_taken = match place {
         Place::Path(path) => path.read_dir().map_or(path.exists(), |mut entries| entries.next().is_some()),
-        Place::Url(_) => place.newest().map_err(|error| error.to_string())?.is_some(),
+        Place::Url(_) => place.listing().map_err(|error| error.to_string())?.is_some(),
     };
     if is_ours || !is_taken {
         Ok(())

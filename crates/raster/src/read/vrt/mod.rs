@@ -65,8 +65,9 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
     // Keys say a CRS exactly to the GeoTIFF that we write. This also shows early if a machine lacks the files.
     if !mosaic.plan.pieces.is_empty() {
         let first = &mosaic.file(0)?.header.georef;
-        header.georef.keys =
-            first.keys.clone().filter(|_| header.georef.crs.is_some() && header.georef.crs_differs(first).is_none());
+        if header.georef.crs.is_some() && header.georef.crs_differs(first).is_none() {
+            header.georef.keys = first.keys.clone();
+        }
     }
     let Needs { reading_bytes, block_pixels } = needs;
     Ok(Source { header, scales, version, reading_bytes, block_pixels, values: Box::new(mosaic) })

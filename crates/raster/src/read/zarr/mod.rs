@@ -17,7 +17,7 @@ use super::file::Masked;
 use super::scratch::Corner;
 use super::{Header, Source, Version};
 use crate::Nodata;
-use crate::place::{Moment, Place, Stamp};
+use crate::place::{Listing, Place, Stamp};
 use variable::Variable;
 
 const NAMES_OF_Y: [&str; 7] = ["y", "northing", "lat", "latitude", "row", "rows", "height"];
@@ -39,7 +39,7 @@ struct Chunks {
     layout: Layout,
     packed_bytes: u64,
     reading_bytes: u64,
-    newest: Option<Moment>,
+    listing: Option<Listing>,
 }
 
 pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
@@ -48,10 +48,10 @@ pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Re
     let metadata: Vec<_> = arrays.iter().map(|(_, metadata)| &metadata.value).collect();
     let mut version = Version::confirm(&place, Stamp::of(&metadata), known)?;
     for (array, _) in arrays.iter().filter(|_| known.is_none()) {
-        version.newest = version.newest.max(array.newest().map_err(|why| array.unreadable(why))?);
+        version.chunks = Listing::join(version.chunks, array.listing().map_err(|why| array.unreadable(why))?);
     }
     let variables = arrays.into_iter().map(|(place, metadata)| Variable::new(place, metadata));
-    let decoder = Chunks::new(variables.collect::<Result<_, _>>()?, version.newest)?;
+    let decoder = Chunks::new(variables.collect::<Result<_, _>>()?, version.chunks)?;
 
     let &Chunks { ref variables, axes, layout: Layout { extent, bands, element, .. }, reading_bytes, .. } = &decoder;
     let (first, dimensions) = (&variables[0], variables[0].dimensions());
@@ -105,7 +105,7 @@ impl Axes {
 }
 
 impl Chunks {
-    fn new(variables: Vec<Variable>, newest: Option<Moment>) -> Result<Chunks, InputError> {
+    fn new(variables: Vec<Variable>, listing: Option<Listing>) -> Result<Chunks, InputError> {
         let (first, place) = (&variables[0], &variables[0].place);
         let element = first.element().ok_or_else(|| place.invalid("its values are neither integers nor floats"))?;
         let (shape, names, chunk) = (first.array.shape(), first.dimensions(), first.chunk()?);
@@ -126,14 +126,18 @@ impl Chunks {
         let chunk_values = chunk.iter().fold(1u64, |values, &side| values.saturating_mul(side));
         let chunk_bytes = Layout { bands: 1, block: (1, chunk_values as usize), ..layout }.check(place)?.block_bytes();
         // The last chunk of bands may be padded.
-        let stored_bands = axes.band.map_or(bands, |band| bands.next_multiple_of(chunk[band] as usize));
-        let packed_bytes =
-            first.packed_bytes_max(Layout { bands: stored_bands, ..layout }.block_bytes() / element.size() as u64)?;
+        let (files, stored_bands) = match axes.band {
+            Some(band) => (bands.div_ceil(chunk[band] as usize), bands.next_multiple_of(chunk[band] as usize)),
+            None => (bands, bands),
+        };
+        let values = Layout { bands: stored_bands, ..layout }.block_bytes() / element.size() as u64;
+        let listed_bytes = listing.map_or(u64::MAX, |listing| listing.longest.saturating_mul(files as u64));
+        let packed_bytes = first.packed_bytes_max(values)?.min(listed_bytes);
         // A block that is one whole chunk is decompressed where it stays.
         let is_one_chunk = chunk_bytes == layout.block_bytes() && first.is_only_compressed();
         let reading_bytes =
             packed_bytes.saturating_add(layout.block_bytes() + if is_one_chunk { 0 } else { chunk_bytes });
-        Ok(Chunks { variables, axes, layout, packed_bytes, reading_bytes, newest })
+        Ok(Chunks { variables, axes, layout, packed_bytes, reading_bytes, listing })
     }
 
     /// All the bands of a block. A chunk at the edge is stored whole, and to cut it would be to copy it.
@@ -164,17 +168,17 @@ impl Decoder for Chunks {
     fn fetch(&self, rect: Rect) -> Result<Packed, InputError> {
         let (subset, mut packed) = (self.subset(rect), Vec::new());
         for variable in &self.variables {
-            packed.append(&mut variable.fetch(&subset, self.newest)?);
+            packed.append(&mut variable.fetch(&subset, self.listing)?);
         }
         Ok(packed)
     }
 
     fn decode(&self, rect: Rect, packed: Packed) -> Result<Decoded, InputError> {
         let (Axes { y, x, band }, subset, mut packed) = (self.axes, self.subset(rect), packed.into_iter());
-        let mut values = self.variables[0].decode(&subset, self.newest, &mut packed)?;
+        let mut values = self.variables[0].decode(&subset, self.listing, &mut packed)?;
         values.reserve_exact(values.len() * (self.variables.len() - 1));
         for variable in &self.variables[1..] {
-            values.append(&mut variable.decode(&subset, self.newest, &mut packed)?);
+            values.append(&mut variable.decode(&subset, self.listing, &mut packed)?);
         }
         let step = |axis: usize| subset.shape()[axis + 1..].iter().product::<u64>() as usize;
         Ok(Decoded { values, steps: [step(y), step(x), band.map_or(subset.num_elements_usize(), step)] })

@@ -7,13 +7,13 @@ use seamline_model::InputError;
 use zarrs::storage::byte_range::{ByteRange, ByteRangeIterator};
 use zarrs::storage::{MaybeBytes, MaybeBytesIterator, ReadableStorageTraits, StorageError, StoreKey};
 
-use crate::place::{Moment, Object, Place};
+use crate::place::{Listing, Moment, Object, Place};
 
 /// One array's folder, for the length of one call of `zarrs`.
 pub(super) struct Store {
     place: Place,
-    /// A file that was written after this is no part of the array that the job began on.
-    newest: Option<Moment>,
+    /// A file that was written after the newest of these, or is longer than the longest, is no part of the array that the job began on.
+    listing: Option<Listing>,
     /// The most that one request may fetch.
     bytes_max: u64,
     /// Files that have been fetched already, until they are asked for.
@@ -23,8 +23,8 @@ pub(super) struct Store {
 }
 
 impl Store {
-    pub fn new(place: &Place, newest: Option<Moment>, bytes_max: u64) -> Store {
-        Store { place: place.clone(), newest, bytes_max, fetched: Mutex::default(), failure: Mutex::default() }
+    pub fn new(place: &Place, listing: Option<Listing>, bytes_max: u64) -> Store {
+        Store { place: place.clone(), listing, bytes_max, fetched: Mutex::default(), failure: Mutex::default() }
     }
 
     pub fn holding(self, fetched: impl Iterator<Item = (StoreKey, MaybeBytes)>) -> Store {
@@ -42,6 +42,9 @@ impl Store {
     }
 
     fn check_size(&self, key: &StoreKey, bytes: u64) -> Result<(), InputError> {
+        if self.listing.is_some_and(|listing| bytes > listing.longest) {
+            return Err(self.place.join(key.as_str()).changed());
+        }
         if bytes <= self.bytes_max {
             return Ok(());
         }
@@ -52,7 +55,7 @@ impl Store {
     }
 
     fn check_age(&self, key: &StoreKey, written: Moment) -> Result<(), StorageError> {
-        let is_newer = self.newest.is_some_and(|newest| written > newest);
+        let is_newer = self.listing.is_some_and(|listing| written > listing.newest);
         self.noting(if is_newer { Err(self.place.join(key.as_str()).changed()) } else { Ok(()) })
     }
 

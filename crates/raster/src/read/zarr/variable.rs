@@ -15,7 +15,7 @@ use zarrs::storage::{ReadableStorageTraits, StoreKey};
 
 use super::bounded;
 use super::store::Store;
-use crate::place::{Moment, Place};
+use crate::place::{Listing, Place};
 use crate::read::blocks::Packed;
 
 /// Besides its attributes, an array's metadata says little. `zarrs` copies it for every read.
@@ -225,8 +225,8 @@ impl Variable {
     }
 
     /// What those files hold.
-    pub fn fetch(&self, subset: &ArraySubset, newest: Option<Moment>) -> Result<Packed, InputError> {
-        let store = Store::new(&self.place, newest, self.packed_bytes_max(1)?);
+    pub fn fetch(&self, subset: &ArraySubset, listing: Option<Listing>) -> Result<Packed, InputError> {
+        let store = Store::new(&self.place, listing, self.packed_bytes_max(1)?);
         self.keys(subset).iter().map(|key| store.get(key).map_err(|error| store.explain(error))).collect()
     }
 
@@ -234,10 +234,10 @@ impl Variable {
     pub fn decode(
         &self,
         subset: &ArraySubset,
-        newest: Option<Moment>,
+        listing: Option<Listing>,
         packed: &mut impl Iterator<Item = Option<Bytes>>,
     ) -> Result<Vec<u8>, InputError> {
-        let store = Store::new(&self.place, newest, self.packed_bytes_max(subset.num_elements())?);
+        let store = Store::new(&self.place, listing, self.packed_bytes_max(subset.num_elements())?);
         let store = Arc::new(store.holding(self.keys(subset).into_iter().zip(packed)));
         // The job's own threads keep the cores busy.
         let options = CodecOptions::default().with_concurrent_target(1);

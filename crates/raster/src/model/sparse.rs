@@ -73,13 +73,19 @@ impl Sparse {
         }
     }
 
+    /// The numbers of masks and of values in a row, or zeros for the last.
+    #[cfg(target_arch = "x86_64")]
+    fn row_lengths(&self, y: usize) -> (usize, usize) {
+        self.rows.get(y + 1).map_or((0, 0), |next| (next.0 - self.rows[y].0, next.1 - self.rows[y].1))
+    }
+
     /// Fills `scores` with those of row `y`, from its byte `first` on.
     pub fn read(&self, y: usize, first: usize, table: &Table, scores: &mut [i16]) {
         let (masks, values) = (&self.masks[self.rows[y].0..], &self.values[self.rows[y].1..]);
         #[cfg(target_arch = "x86_64")]
         if table.is_vectorised {
             // SAFETY: as above.
-            return unsafe { x86::expand(masks, values, first, &table.halves, scores) };
+            return unsafe { x86::expand(masks, values, first, self.row_lengths(y), &table.halves, scores) };
         }
         scores.fill(table.scores[0]);
         for_each_group(masks, values, first, scores, |mask, values, scores| {
@@ -190,12 +196,17 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx512bw,avx512vbmi,avx512vbmi2,popcnt")]
-    pub fn expand(masks: &[u64], values: &[u8], first: usize, halves: &[[u8; 256]; 2], scores: &mut [i16]) {
+    pub fn expand(masks: &[u64], values: &[u8], first: usize, row: (usize, usize), halves: &[[u8; 256]; 2], scores: &mut [i16]) {
         let zero = opaque_zero();
         let halves: [[__m512i; 4]; 2] = cast(*halves);
         // Byte i of the low halves and byte i of the high ones make score i.
         let pairs: [__m512i; 2] = cast(from_fn::<u8, 128, _>(|i| (i / 2 + i % 2 * GROUP) as u8));
+        let mut mask_below = masks.as_ptr().wrapping_add(row.0 + first / GROUP);
         for_each_group(masks, values, first, scores, |mask, values, scores| {
+            // A cell has waited, so it is no longer in the processor's cache, and the same part of the next row is due.
+            _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().wrapping_add(row.1).cast());
+            _mm_prefetch::<_MM_HINT_T0>(mask_below.cast());
+            mask_below = mask_below.wrapping_add(1);
             let bytes = _mm512_mask_expand_epi8(zero, mask, cast(*values));
             let look_up = |[a, b, c, d]: [__m512i; 4]| {
                 let (below, above) = (_mm512_permutex2var_epi8(a, bytes, b), _mm512_permutex2var_epi8(c, bytes, d));

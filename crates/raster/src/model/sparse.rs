@@ -196,7 +196,14 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx512bw,avx512vbmi,avx512vbmi2,popcnt")]
-    pub fn expand(masks: &[u64], values: &[u8], first: usize, row: (usize, usize), halves: &[[u8; 256]; 2], scores: &mut [i16]) {
+    pub fn expand(
+        masks: &[u64],
+        values: &[u8],
+        first: usize,
+        row: (usize, usize),
+        halves: &[[u8; 256]; 2],
+        scores: &mut [i16],
+    ) {
         let zero = opaque_zero();
         let halves: [[__m512i; 4]; 2] = cast(*halves);
         // Byte i of the low halves and byte i of the high ones make score i.

@@ -256,8 +256,15 @@ impl Place {
         fn walk(folder: &Path) -> io::Result<Option<Listing>> {
             fs::read_dir(folder)?.try_fold(None, |listing, entry| {
                 let entry = entry?;
-                let of_file = |file: fs::Metadata| Listing { newest: moment(file.mtime(), file.mtime_nsec()), longest: file.len() };
-                let own = if entry.file_type()?.is_dir() { walk(&entry.path())? } else { entry.path().metadata().ok().map(of_file) };
+                let of_file = |file: fs::Metadata| Listing {
+                    newest: moment(file.mtime(), file.mtime_nsec()),
+                    longest: file.len(),
+                };
+                let own = if entry.file_type()?.is_dir() {
+                    walk(&entry.path())?
+                } else {
+                    entry.path().metadata().ok().map(of_file)
+                };
                 Ok(Listing::join(listing, own))
             })
         }
@@ -334,7 +341,8 @@ impl StagedFile {
 
 impl Listing {
     pub fn join(one: Option<Listing>, other: Option<Listing>) -> Option<Listing> {
-        let both = |a: Listing, b: Listing| Listing { newest: a.newest.max(b.newest), longest: a.longest.max(b.longest) };
+        let both =
+            |a: Listing, b: Listing| Listing { newest: a.newest.max(b.newest), longest: a.longest.max(b.longest) };
         one.into_iter().chain(other).reduce(both)
     }
 }

@@ -1,6 +1,7 @@
 //! Requests to a store, as plain blocking calls. `object_store` signs them, and retries them on time-outs and throttling.
 
 use std::fs::File;
+use std::future::ready;
 use std::io::{self, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, mpsc};
@@ -137,8 +138,8 @@ impl Remote {
             return Ok(None);
         }
         let join = |listing, file: ObjectMeta| {
- ready(Ok(Listing::join(listing, Some(Listing { newest: modified(&file), longest: file.size }))))
-};
+            ready(Ok(Listing::join(listing, Some(Listing { newest: modified(&file), longest: file.size }))))
+        };
         self.run(|it| it.store.list(Some(&it.key)).try_fold(None, join))
     }
 

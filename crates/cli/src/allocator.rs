@@ -20,6 +20,9 @@ pub fn keep_within(memory_bytes: u64) {
     if memory_bytes < TIGHT_BYTES {
         return stop_keeping();
     }
+    // Otherwise a raster's block, which is often over 32 MiB, would be given back and faulted in again each time.
+    const NO_BLOCK_IS_LARGER_KIB: std::ffi::c_long = 4 << 20;
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, NO_BLOCK_IS_LARGER_KIB);
     std::thread::spawn(move || {
         let usual_delay = mimalloc::option_get(PURGE_DELAY);
         let mut is_keeping = true;

@@ -89,7 +89,6 @@ impl Spec {
             Source::Shared(model) => (model.open()?, model.reading_bytes()),
             Source::Uploaded(upload) => upload.open(blobs)?,
         };
-        let cache_bytes = if let Source::Shared(model) = &self.source { model.cache_bytes() } else { 0 };
         let about = self.source.about();
         // Results are cut up by what the description says, and that may come over the network.
         if opened.grid().is_some_and(|grid| Some(grid.shape()) != about.shape()) {
@@ -100,6 +99,7 @@ impl Spec {
 
     fn assemble(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
         let (opened, reading_bytes) = self.open(blobs)?;
+        let cache_bytes = if let Source::Shared(model) = &self.source { model.cache_bytes() } else { 0 };
         let about = self.source.about();
         let holed = opened.grid().cloned().filter(|_| about.map.has_holes);
         let mut program = self.task.program(opened, &about)?;

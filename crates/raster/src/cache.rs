@@ -45,8 +45,12 @@ pub(crate) struct Key(u64, u64, [u64; 4]);
 
 /// One round of one tile, on this thread.
 pub struct Visit {
-    reading_bytes: u64,
+    _reader: Reader,
 }
+
+/// Lends the cache the memory that was counted for one reading thread. Without that, threads could push out each other's
+/// blocks between two rows, and decode them again for each.
+pub struct Reader(u64);
 
 /// Memory that counts as the cache's while something is being made for it.
 pub(crate) struct Room(u64);
@@ -79,7 +83,7 @@ struct Cache {
     makers: BTreeMap<Key, Weak<Mutex<()>>>,
     granted: u64,
     visits: usize,
-    lent_by_visits: u64,
+    lent: u64,
     in_the_making: u64,
 }
 
@@ -180,14 +184,14 @@ impl Visit {
     /// `reading_bytes` is what admission counted for reading on this thread.
     pub fn begin(reading_bytes: u64) -> Visit {
         READ_WHOLE.set(Some(Vec::new()));
+        let reader = Reader::new(reading_bytes);
         let mut cache = cache();
         cache.visits += 1;
-        cache.lent_by_visits += reading_bytes;
         // What was kept outside any job gives way.
         if cache.visits == 1 && reading_bytes == 0 {
             cache.trim(0);
         }
-        Visit { reading_bytes }
+        Visit { _reader: reader }
     }
 
     /// Ends it. What a tile has read is kept for it if it will probably run again.
@@ -202,9 +206,21 @@ impl Visit {
 impl Drop for Visit {
     fn drop(&mut self) {
         READ_WHOLE.set(None);
-        let mut cache = cache();
-        cache.visits -= 1;
-        cache.lent_by_visits -= self.reading_bytes;
+        cache().visits -= 1;
+    }
+}
+
+impl Reader {
+    /// For as long as it is held.
+    pub fn new(reading_bytes: u64) -> Reader {
+        cache().lent += reading_bytes;
+        Reader(reading_bytes)
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        cache().lent -= self.0;
     }
 }
 
@@ -227,7 +243,7 @@ impl Room {
     /// Room for what no tile has asked for yet, and so no thread was admitted with.
     pub fn if_spare(bytes: u64) -> Option<Room> {
         let mut cache = cache();
-        let spare = cache.limit().saturating_sub(cache.lent_by_visits.max(cache.in_the_making));
+        let spare = cache.limit().saturating_sub(cache.lent.max(cache.in_the_making));
         (bytes <= spare / 2).then(|| {
             cache.trim(bytes);
             cache.in_the_making += bytes;
@@ -251,13 +267,14 @@ impl Cache {
             makers: BTreeMap::new(),
             granted: 0,
             visits: 0,
-            lent_by_visits: 0,
+            lent: 0,
             in_the_making: 0,
         }
     }
 
     fn limit(&self) -> u64 {
-        if self.visits > 0 { self.granted + self.lent_by_visits } else { memory::allowance().min(OUTSIDE_BYTES_MAX) }
+        let shared = if self.visits > 0 { self.granted } else { memory::allowance().min(OUTSIDE_BYTES_MAX) };
+        shared + self.lent
     }
 
     fn maker(&mut self, work: Key) -> Arc<Mutex<()>> {

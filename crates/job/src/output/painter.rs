@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use seamline_io::OutputError;
 use seamline_model::{InputError, Rect, TileId, Tiling};
-use seamline_raster::{Attempt, Block, Content, Encoder, Output, PieceWriter, rects, z_order};
+use seamline_raster::{cache, Attempt, Block, Content, Encoder, Output, PieceWriter, rects, z_order};
 use serde::{Deserialize, Serialize};
 
 use super::confidence::Conditionals;
@@ -43,6 +43,7 @@ pub struct Painter {
 /// One piece, while it is painted.
 pub struct Canvas<'a> {
     painter: &'a Painter,
+    _reader: cache::Reader,
     layer: &'a Layer,
     output: Output,
     encoder: Encoder,
@@ -134,6 +135,7 @@ impl Painter {
         }
         Ok(Canvas {
             painter: self,
+            _reader: cache::Reader::new(self.reading_bytes),
             layer: &piece.layer,
             encoder: output.encoder(piece.rect)?,
             output,

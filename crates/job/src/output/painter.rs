@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use seamline_io::OutputError;
 use seamline_model::{InputError, Rect, TileId, Tiling};
-use seamline_raster::{cache, Attempt, Block, Content, Encoder, Output, PieceWriter, rects, z_order};
+use seamline_raster::{Attempt, Block, Content, Encoder, Output, PieceWriter, cache, rects, z_order};
 use serde::{Deserialize, Serialize};
 
 use super::confidence::Conditionals;

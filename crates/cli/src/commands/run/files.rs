@@ -27,8 +27,9 @@ const NO_OUTPUT: [&str; 2] = ["detach", "dry_run"];
 
 pub const MODELS: &str = "\
 MODEL is one of:
-  NAME.tif, .vrt, .zarr  A raster, at a path, https:// or s3://. Its bands are
-                         classes, with --scores, or features, with --weights
+  NAME.tif, .vrt, .zarr  A raster, at a path, https://, s3://, gs:// or az://. Its
+                         bands are classes, with --scores, or features, with --weights
+  'DIR/*.tif', LIST.txt  The same, as a mosaic of these GeoTIFFs
   a folder               A grid: scores.npy, right.npy, down.npy and perhaps
                          penalty.npy; or features.npy, with --weights
   a folder of chunks     A region graph: graph.json and its chunks
@@ -99,7 +100,7 @@ pub struct Learn {
 pub fn for_scenes(flag: Arg) -> Arg {
     match flag.get_id().as_str() {
         "weights" => flag.help("Start from these weights"),
-        "scores" | "smoothing" | "guide" | "legend" | "pins" | "evidence" => flag.hide(true),
+        "scores" | "smoothing" | "guide" | "legend" | "pins" | "window" | "bbox" | "evidence" => flag.hide(true),
         _ => flag,
     }
 }

@@ -176,13 +176,13 @@ impl Mosaic {
         touching
     }
 
-    /// The top piece, its file and where `rect` is in that, if it has all of those pixels with their bands in order.
-    fn covering(&self, touching: &[usize], rect: Rect) -> Result<Option<(&Piece, Arc<Source>, Rect)>, InputError> {
+    /// The top piece and its file, if it has all of those pixels with their bands in order.
+    fn covering(&self, touching: &[usize], rect: Rect) -> Result<Option<(&Piece, Arc<Source>)>, InputError> {
         let Some(&number) = touching.last() else { return Ok(None) };
         let (piece, file) = (&self.plan.pieces[number], self.file(number)?);
         let covers = piece.in_mosaic(file.header.extent()).and_then(|shown| shown.intersection(rect)) == Some(rect);
         let is_alike = file.header.bands == self.bands() && piece.bands.are_all(self.bands());
-        Ok((covers && is_alike).then(|| (piece, file, piece.in_file(rect))))
+        Ok((covers && is_alike).then_some((piece, file)))
     }
 
     /// Lays a piece's valid pixels over those that are there.
@@ -247,8 +247,8 @@ impl Values for Mosaic {
 
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         let (touching, bands) = (self.touching(rect), self.bands());
-        if let Some((piece, file, window)) = self.covering(&touching, rect)? {
-            file.values.read(window, pixels)?;
+        if let Some((piece, file)) = self.covering(&touching, rect)? {
+            file.values.read(piece.in_file(rect), pixels)?;
             if piece.nodata != file.values.nodata() {
                 piece.nodata.mark(pixels, bands);
             }
@@ -271,8 +271,8 @@ impl Values for Mosaic {
 
     fn read_bytes(&self, rect: Rect, pixels: &mut Bytes) -> Result<bool, InputError> {
         let touching = self.touching(rect);
-        let Some((piece, file, window)) = self.covering(&touching, rect)? else { return Ok(false) };
-        if !file.values.read_bytes(window, pixels)? {
+        let Some((piece, file)) = self.covering(&touching, rect)? else { return Ok(false) };
+        if !file.values.read_bytes(piece.in_file(rect), pixels)? {
             return Ok(false);
         }
         if piece.nodata != file.values.nodata() {

@@ -6,6 +6,7 @@ mod interrupt;
 mod nodes;
 mod order;
 mod pieces;
+mod recovery;
 mod remote;
 mod users;
 
@@ -81,6 +82,14 @@ impl Client {
     pub fn patient(mut self) -> Client {
         if let Place::Cluster(remote) = &mut self.place {
             remote.is_patient = true;
+        }
+        self
+    }
+
+    /// Has `explain` told why a call waits for the cluster, whenever one has for some seconds.
+    pub fn explaining(mut self, explain: fn(&str)) -> Client {
+        if let Place::Cluster(remote) = &mut self.place {
+            remote.explain = explain;
         }
         self
     }

@@ -2,9 +2,9 @@
 """What it costs to label 180 classes from real files, in CPU time against the built-in mosaic of the same size.
 
 Each row is printed against its bar. The files are a few sheets that are linked many times, so they take little disk and
-stay in the page cache, while every block must still be read and decoded. Each job may use a tenth of its input's decoded
-size as memory, up to --memory, and has no scratch space. Decodes are counted from outside, as the bytes that the process
-read over those of the files, less what a dry run reads: the headers and the guide's sample. Linux only. It needs `pip install zstandard deflate`.
+stay in the page cache, while every block must still be read and decoded. Each job may use 1 GiB of scratch space, and so much memory
+that the two make a tenth of its input's decoded size, but from 1 GiB to --memory. Decodes are counted from outside, as the bytes
+that the process read from the scores' files, which `strace` sees, over their size. Linux only. It needs strace, and `pip install zstandard deflate`.
 """
 import json
 import os
@@ -29,24 +29,25 @@ import survey
 
 CLASSES, CHUNK = 180, survey.CHUNK
 FLOAT_SHEET = 1024
+SCRATCH_BYTES = 1 << 30
 ROWS = ["survey", "cogs", *(f"{kind}-{form}" for kind in ("float32", "float16") for form in ("zarr", "zstd", "deflate"))]
 
 
-def label(binary, model, folder, *options):
-    """The digest, the CPU seconds, the wall seconds and the bytes that were read."""
-    command = [str(word) for word in (binary, "label", model, "-o", folder / "map.zarr", "--json", *options)]
-    started = time.perf_counter()
-    process = subprocess.Popen(command, stdout=subprocess.PIPE, env=os.environ | {"SEAMLINE_SCRATCH": "0"})
-    events = jobs.events_of(process.stdout.read())
-    os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
-    bytes_read = int(Path(f"/proc/{process.pid}/io").read_text().split()[1])
-    _, status, usage = os.wait4(process.pid, 0)
-    check.require(status == 0 and ("--dry-run" in options or events[-1]["status"] == "converged"), f"{model}: {events[-1:]}")
-    return events[-1].get("digest"), usage.ru_utime + usage.ru_stime, time.perf_counter() - started, bytes_read
+def label(binary, model, folder, *options, wrapper=()):
+    """The last event, and what the job cost."""
+    process, cost = bench.measure(*wrapper, binary, "label", model, "-o", folder / "map.zarr", "--json", *options)
+    done = jobs.events_of(jobs.output_of(process))[-1]
+    check.require(done["status"] == "converged", f"{model}: {done}")
+    return done, cost
 
 
-def stored_bytes(*folders):
-    return sum(file.stat().st_size for folder in folders for file in folder.iterdir())
+def bytes_read(files, model, folder, *options):
+    """What the job reads from the files in one folder. This is a run of its own, since tracing takes time."""
+    with bench.scratch() as logs:
+        tracer = shutil.which("strace"), "--seccomp-bpf", "-ff", "-y", "-s0", "-e", "trace=pread64", "-o", Path(logs, "thread")
+        label(jobs.binary(), model, folder, *options, wrapper=tracer)
+        lines = (line for log in Path(logs).iterdir() for line in log.read_text().splitlines())
+        return sum(int(line.rsplit("= ")[-1]) for line in lines if f"<{files.resolve()}/" in line)
 
 
 def write_cog(path, bands, **options):
@@ -98,6 +99,7 @@ def logits_of_a_sheet(seed):
 def floats(folder, logits, kind, form, size):
     """The model, its folder of files, and the CPU seconds that libzstd or libdeflate alone take over all of those."""
     files, along = folder / ("floats.zarr" if form == "zarr" else "floats"), FLOAT_SHEET // CHUNK
+    shutil.rmtree(files, ignore_errors=True)
     if form == "zarr":
         files.mkdir()
         part = lambda row, column: logits[:, row * CHUNK : (row + 1) * CHUNK, column * CHUNK : (column + 1) * CHUNK]
@@ -133,7 +135,7 @@ def seconds_to_decompress(blocks, form, block_bytes):
 
 def run(a, seed, folder):
     size, threads = a.size, ("--threads", a.threads)
-    memory = lambda value_bytes: ("--memory", max(1 << 30, min(a.memory << 30, size**2 * CLASSES * value_bytes // 10)))
+    memory = lambda value_bytes: ("--memory", max(1 << 30, min(a.memory << 30, size**2 * CLASSES * value_bytes // 10 - SCRATCH_BYTES)))
     if {"survey", "cogs"} & set(a.rows):
         subprocess.run([sys.executable, survey.__file__, folder, "--clear", f"--size={size}x{size}", f"--seed={seed}"], check=True)
     logits = logits_of_a_sheet(seed) if any(row.startswith("float") for row in a.rows) else None
@@ -142,20 +144,20 @@ def run(a, seed, folder):
         if row in ("survey", "cogs"):
             kind, bar, bare = "uint8", 1.5, 0
             model = folder / "probabilities.zarr" if row == "survey" else survey_as_cogs(folder, seed, size)
-            stored = stored_bytes(model if row == "survey" else folder / "cogs", folder / "image.zarr")
+            files = model if row == "survey" else folder / "cogs"
             options = "--scores", "probabilities", "--guide", folder / "image.zarr"
         else:
             (kind, form), bar, options = row.split("-"), 1.25, ("--scores", "logits")
             model, files, bare = floats(folder, logits, kind, form, size)
-            stored = stored_bytes(files)
-        yardstick = label(a.yardstick or jobs.binary(), f"mosaic:{size}x{size},seed={seed}", folder, *threads)[1]
+        yardstick = label(a.yardstick or jobs.binary(), f"mosaic:{size}x{size},seed={seed}", folder, *threads)[1].cpu_seconds
         options = *options, "--smoothing", 2, *threads, *memory(np.dtype(kind).itemsize)
-        digest, cpu, wall, bytes_read = label(jobs.binary(), model, folder, *options)
-        bytes_read -= label(jobs.binary(), model, folder, *options, "--dry-run")[3]
-        check.require(digests.setdefault(kind, digest) == digest, f"{row} gives other bits than the same values did before")
-        ratio, decodes = cpu / (yardstick + bare), bytes_read / stored
+        done, cost = label(jobs.binary(), model, folder, *options)
+        check.require(digests.setdefault(kind, done["digest"]) == done["digest"], f"{row} gives other bits than the same values did before")
+        check.require(cost.peak_bytes <= options[-1], f"{row} took {cost.peak_bytes} bytes of memory")
+        ratio = cost.cpu_seconds / (yardstick + bare)
+        decodes = bytes_read(files, model, folder, *options) / sum(file.stat().st_size for file in files.iterdir())
         verdict = lambda value, bar: f"{value:.2f} ({bar}: {'met' if value <= bar else 'MISSED'})"
-        bench.row(seed, row, *(f"{seconds:.1f}" for seconds in (yardstick, bare, cpu, wall)), verdict(ratio, bar), verdict(decodes, 1.2))
+        bench.row(seed, row, *(f"{seconds:.1f}" for seconds in (yardstick, bare, cost.cpu_seconds, cost.seconds)), verdict(ratio, bar), verdict(decodes, 1.2))
         met &= ratio <= bar and decodes <= 1.2
         if row.startswith("float") and not a.keep:
             shutil.rmtree(files)
@@ -171,6 +173,7 @@ if __name__ == "__main__":
     cli.add_argument("--yardstick", metavar="PROGRAM", help="another build of seamline, to time the mosaic with")
     cli.add_argument("--keep", type=Path, metavar="FOLDER", help="make the files here, and keep them")
     a = cli.parse_args()
+    os.environ["SEAMLINE_SCRATCH"] = str(SCRATCH_BYTES)
     seeds = bench.seeds(a)
     bench.header("seed", "input", "mosaic, CPU s", "bare decompression", "job, CPU s", "job, wall s", "job over both (bar)", "decodes (bar)")
     all_met = True

@@ -5,7 +5,8 @@
 //! halve the map again and again, so what has waited longest is also what is needed last. Hence the cache drops
 //!
 //! 1. what is *spent*: read whole by a tile that does not expect to run again;
-//! 2. what was used least recently, except that small entries have a share of their own.
+//! 2. what was used least recently, except that small entries have a share of their own. If it was dear to make, it is
+//!    first [spilled](Value::spill) to the scratch space.
 //!
 //! There is one cache to a process. While tiles run it may hold what the node has [granted](grant), and what admission
 //! counted for reading on each of their threads.
@@ -36,6 +37,12 @@ thread_local! {
     static READ_WHOLE: RefCell<Option<Vec<Key>>> = const { RefCell::new(None) };
 }
 
+/// What an entry holds.
+pub(crate) trait Value: Any + Send + Sync {
+    /// It is about to be dropped, although some tile will probably still want it.
+    fn spill(&self) {}
+}
+
 /// One opened raster's entries, which go when it does.
 pub(crate) struct Owner(u64);
 
@@ -63,7 +70,7 @@ enum Class {
 }
 
 struct Entry {
-    value: Arc<dyn Any + Send + Sync>,
+    value: Arc<dyn Value>,
     bytes: u64,
     class: Class,
     used: u64,
@@ -91,6 +98,14 @@ fn cache() -> MutexGuard<'static, Cache> {
     CACHE.lock().unwrap()
 }
 
+/// Writing takes time, so other threads are let in first.
+fn spill(cache: MutexGuard<Cache>, pushed_out: Vec<Arc<dyn Value>>) {
+    drop(cache);
+    for value in pushed_out {
+        value.spill();
+    }
+}
+
 /// Says how much the node can spare for decoded input, beyond what each tile's thread was admitted with.
 pub fn grant(bytes: u64) {
     cache().granted = bytes;
@@ -111,24 +126,23 @@ impl Drop for Owner {
     fn drop(&mut self) {
         let mut cache = cache();
         let own = cache.entries.range(Key(self.0, 0, [0; 4])..Key(self.0 + 1, 0, [0; 4]));
-        for key in own.map(|(&key, _)| key).collect::<Vec<_>>() {
-            cache.remove(key);
-        }
+        let keys: Vec<_> = own.map(|(&key, _)| key).collect();
+        let removed: Vec<_> = keys.into_iter().map(|key| cache.remove(key)).collect();
+        // A value may hold another owner, which takes the lock as it goes.
+        drop(cache);
+        drop(removed);
     }
 }
 
 impl Key {
-    pub fn get<T: Any + Send + Sync>(self) -> Option<Arc<T>> {
-        cache().touch(self, None)?.downcast().ok()
+    pub fn get<T: Value>(self) -> Option<Arc<T>> {
+        let value: Arc<dyn Any + Send + Sync> = cache().touch(self, None)?;
+        value.downcast().ok()
     }
 
     /// The entry, or else what `make` gives, which is to [put](Key::put) it. Of the threads that name the same `work`,
     /// one makes and the others wait.
-    pub fn get_or_make<T: Any + Send + Sync, E>(
-        self,
-        work: Key,
-        make: impl FnOnce() -> Result<Arc<T>, E>,
-    ) -> Result<Arc<T>, E> {
+    pub fn get_or_make<T: Value, E>(self, work: Key, make: impl FnOnce() -> Result<Arc<T>, E>) -> Result<Arc<T>, E> {
         if let Some(value) = self.get() {
             return Ok(value);
         }
@@ -161,12 +175,13 @@ impl Key {
     }
 
     /// Keeps a value of so many bytes, unless there is one already.
-    pub fn put<T: Any + Send + Sync>(self, value: Arc<T>, bytes: u64) {
+    pub fn put<T: Value>(self, value: Arc<T>, bytes: u64) {
         let mut cache = cache();
         if !cache.entries.contains_key(&self) {
-            cache.trim(bytes);
+            let pushed_out = cache.trim(bytes);
             let class = if bytes <= SMALL_BYTES { Class::Small } else { Class::Large };
             cache.insert(self, Entry { value, bytes: bytes + ENTRY_OVERHEAD_BYTES, class, used: 0 });
+            spill(cache, pushed_out);
         }
     }
 
@@ -234,21 +249,19 @@ impl Room {
     pub fn grow_to(&mut self, bytes: u64) {
         if let Some(more @ 1..) = bytes.checked_sub(self.0) {
             let mut cache = cache();
-            cache.trim(more);
+            let pushed_out = cache.trim(more);
             cache.in_the_making += more;
             self.0 = bytes;
+            spill(cache, pushed_out);
         }
     }
 
     /// Room for what no tile has asked for yet, and so no thread was admitted with.
     pub fn if_spare(bytes: u64) -> Option<Room> {
-        let mut cache = cache();
+        let cache = cache();
         let spare = cache.limit().saturating_sub(cache.lent.max(cache.in_the_making));
-        (bytes <= spare / 2).then(|| {
-            cache.trim(bytes);
-            cache.in_the_making += bytes;
-            Room(bytes)
-        })
+        drop(cache);
+        (bytes <= spare / 2).then(|| Room::make(bytes))
     }
 }
 
@@ -301,16 +314,16 @@ impl Cache {
     }
 
     /// Makes an entry the newest of its class, or of another.
-    fn touch(&mut self, key: Key, class: Option<Class>) -> Option<Arc<dyn Any + Send + Sync>> {
+    fn touch(&mut self, key: Key, class: Option<Class>) -> Option<Arc<dyn Value>> {
         let entry = self.remove(key)?;
         let value = entry.value.clone();
         self.insert(key, Entry { class: class.unwrap_or(entry.class), ..entry });
         Some(value)
     }
 
-    /// Drops entries until so many more bytes fit, or none is left.
-    fn trim(&mut self, wanted: u64) {
-        let limit = self.limit();
+    /// Drops entries until so many more bytes fit, or none is left. Returns those that may be worth spilling.
+    fn trim(&mut self, wanted: u64) -> Vec<Arc<dyn Value>> {
+        let (limit, mut pushed_out) = (self.limit(), Vec::new());
         loop {
             let [spent, large, small] = self.queues.each_ref().map(|queue| queue.bytes);
             let is_full = spent + large + small + self.in_the_making + wanted > limit;
@@ -321,10 +334,10 @@ impl Cache {
             } else if is_full && large > 0 {
                 Class::Large
             } else {
-                return;
+                return pushed_out;
             };
             let (_, &oldest) = self.queues[class as usize].keys.first_key_value().expect("it has bytes");
-            self.remove(oldest);
+            pushed_out.extend(self.remove(oldest).filter(|_| class == Class::Large).map(|entry| entry.value));
         }
     }
 }
@@ -332,6 +345,8 @@ impl Cache {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Value for () {}
 
     #[test]
     fn what_is_spent_goes_first_then_what_waited_longest_and_small_entries_stay() {

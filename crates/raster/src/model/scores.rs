@@ -15,8 +15,8 @@ use seamline_model::{Image, InputError, Pixels, Rect};
 use super::ScoreKind;
 use super::quantise::Quantiser;
 use super::sparse::{Sparse, Table};
-use crate::cache::{Key, Owner, Room};
-use crate::read::{Bytes, Opened, TILE_SIDE, reading_once};
+use crate::cache::{Key, Owner, Room, Value};
+use crate::read::{Bytes, Corner, Kept, Opened, TILE_SIDE, reading_once};
 use crate::rects;
 
 /// A block is read in stripes of about this many bytes, which stay in the processor's cache.
@@ -35,6 +35,7 @@ pub(super) struct Scores {
     /// If the values are bytes, and each has a score of its own whatever else its pixel holds.
     table: Option<Table>,
     owner: Owner,
+    scratch: Corner,
     /// The blocks that tiles will soon want, each with one of its cells, soonest first.
     expected: Mutex<VecDeque<(Rect, Key)>>,
 }
@@ -45,6 +46,7 @@ struct Cell {
     rows: Rows,
     /// A bit for each of 8 x 8 pixels, evenly spread, that has not been read yet.
     unread: AtomicU64,
+    scratch: Corner,
 }
 
 enum Rows {
@@ -62,7 +64,15 @@ impl Scores {
         let bands = raster.header().bands;
         let table = raster.byte_values().filter(|_| bands > 1).and_then(|values| quantiser.table(&values));
         let table = table.map(|scores| Table::new(scores, quantiser.isa));
-        Scores { raster, labels: bands.max(2), quantiser, table, owner: Owner::new(), expected: Mutex::default() }
+        Scores {
+            raster,
+            labels: bands.max(2),
+            quantiser,
+            table,
+            owner: Owner::new(),
+            scratch: Corner::new(),
+            expected: Mutex::default(),
+        }
     }
 
     /// Has the blocks of `rect` fetched, as far as their cells are not here.
@@ -71,8 +81,9 @@ impl Scores {
             return self.raster.expect(rect);
         }
         for (block, part) in self.blocks(rect) {
-            let cell = self.owner.key(CELL, rects::cell_around(part.top, part.left, (TILE_SIDE, TILE_SIDE), block));
-            if cell.is_there() || self.owner.key(VALID, block).is_coming() {
+            let place = rects::cell_around(part.top, part.left, (TILE_SIDE, TILE_SIDE), block);
+            let cell = self.owner.key(CELL, place);
+            if cell.is_there() || self.scratch.spilled(place).is_some() || self.owner.key(VALID, block).is_coming() {
                 continue;
             }
             self.raster.expect(block);
@@ -105,14 +116,18 @@ impl Scores {
         for (block, part) in self.blocks(rect) {
             for place in rects::cells(part, TILE_SIDE, TILE_SIDE).filter_map(|cell| cell.intersection(block)) {
                 let key = self.owner.key(CELL, place);
+                let part = part.intersection(place).expect("the cell touches the part");
                 if !key.is_there() {
+                    if let Some(kept) = self.scratch.spilled(place) {
+                        self.copy_spilled((&kept, place), part, (scores, rect))?;
+                        continue;
+                    }
                     self.work_ahead_of(block);
                 }
                 let cell = key.get_or_make(self.owner.key(VALID, block), || {
                     let (cells, _) = self.load(block)?;
                     Ok(cells.into_iter().find(|cell| cell.rect == place).expect("it lies in the block"))
                 })?;
-                let part = part.intersection(place).expect("the cell touches the part");
                 self.copy(&cell, part, (scores, rect));
                 if cell.note_read(part) {
                     key.was_read_whole();
@@ -181,7 +196,7 @@ impl Scores {
     fn convert(&self, block: Rect, places: Vec<Rect>) -> Result<(Vec<Cell>, Valid), InputError> {
         thread_local!(static STRIPE: RefCell<(Bytes, Pixels)> = RefCell::default());
         let (mut bytes, mut floats) = STRIPE.take();
-        let mut cells: Vec<_> = places.into_iter().map(|place| Cell::new(place, self.labels, &self.table)).collect();
+        let mut cells: Vec<_> = places.into_iter().map(|place| self.empty_cell(place)).collect();
         let (mut valid, mut room) = (Vec::with_capacity(block.area()), Room::make(0));
         let value_bytes = if self.table.is_some() { 1 } else { size_of::<f32>() };
         let rows = (STRIPE_BYTES / (block.width * self.labels * value_bytes)).max(1);
@@ -222,6 +237,14 @@ impl Scores {
         Ok((cells, Valid(if valid.contains(&false) { valid } else { Vec::new() })))
     }
 
+    fn empty_cell(&self, rect: Rect) -> Cell {
+        let rows = match self.table {
+            Some(_) => Rows::Sparse(Sparse::with_capacity(rect.height, rect.width * self.labels)),
+            None => Rows::Dense(Vec::with_capacity(rect.area() * self.labels)),
+        };
+        Cell { rect, rows, unread: u64::MAX.into(), scratch: self.scratch.clone() }
+    }
+
     /// A value for each label.
     fn read_floats(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         self.raster.read(rect, pixels)?;
@@ -243,6 +266,19 @@ impl Scores {
         ))
     }
 
+    fn copy_spilled(
+        &self,
+        (kept, place): (&Kept, Rect),
+        part: Rect,
+        (scores, rect): (&mut [i16], Rect),
+    ) -> Result<(), InputError> {
+        (part.top..part.bottom()).try_for_each(|y| {
+            let into = &mut scores[rects::index(rect, y, part.left) * self.labels..][..part.width * self.labels];
+            let offset = rects::index(place, y, part.left) * self.labels * size_of::<i16>();
+            kept.read_at(offset as u64, bytemuck::cast_slice_mut(into))
+        })
+    }
+
     /// Copies `part` of a cell into the scores of a rectangle that holds it.
     fn copy(&self, cell: &Cell, part: Rect, (scores, rect): (&mut [i16], Rect)) {
         let first = (part.left - cell.rect.left) as usize * self.labels;
@@ -260,15 +296,18 @@ impl Scores {
     }
 }
 
-impl Cell {
-    fn new(rect: Rect, labels: usize, table: &Option<Table>) -> Cell {
-        let rows = match table {
-            Some(_) => Rows::Sparse(Sparse::with_capacity(rect.height, rect.width * labels)),
-            None => Rows::Dense(Vec::with_capacity(rect.area() * labels)),
-        };
-        Cell { rect, rows, unread: u64::MAX.into() }
-    }
+impl Value for Valid {}
 
+/// Sparse bytes are decoded again about as fast as they could be written.
+impl Value for Cell {
+    fn spill(&self) {
+        if let Rows::Dense(scores) = &self.rows {
+            self.scratch.spill(self.rect, bytemuck::cast_slice(scores));
+        }
+    }
+}
+
+impl Cell {
     fn bytes(&self) -> usize {
         match &self.rows {
             Rows::Sparse(sparse) => sparse.bytes(),

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use seamline_io::{Blob, Element};
 use seamline_model::{InputError, Pixels, Rect};
 
-use super::scratch::{Corner, Kept};
+use super::scratch::{Corner, Kept, ROOM_BYTES_MIN};
 use super::{ahead, guarded};
-use crate::cache::Room;
+use crate::cache::{Room, Value};
 use crate::interleave::interleave;
 use crate::model::STRIPE_BYTES;
 use crate::place::{Place, ReadAt};
@@ -20,7 +20,6 @@ use crate::rects;
 /// A block must be decoded whole, so one that is larger than this is refused.
 pub(super) const BLOCK_BYTES_MAX: u64 = 2 << 30;
 
-/// Also the least room that a block takes in the scratch space, which bounds how many that must keep track of.
 const KEPT_AT_ONCE: usize = 256 << 10;
 
 /// The side of the solver's usual tile.
@@ -59,6 +58,10 @@ struct Cached {
     /// The pixels that are still to be [read once](reading_once).
     unread: AtomicUsize,
 }
+
+impl Value for Cached {}
+
+impl Value for Packed {}
 
 /// What a format must be able to do.
 pub(super) trait Decoder: Send + Sync + 'static {
@@ -273,7 +276,7 @@ impl<D: Decoder> Blocks<D> {
                     interleave(&values[first * size..], size, [rows, part.width, bands], *steps, &mut into[start(y)..]);
                 }
             } else {
-                let room = (block.area() * pixel_bytes).max(KEPT_AT_ONCE);
+                let room = (block.area() * pixel_bytes).max(ROOM_BYTES_MIN);
                 let kept = self.corner.block(number, room, |kept| self.keep(block, kept))?;
                 read_rows(&|y, into| kept.read_at((rects::index(block, y, part.left) * pixel_bytes) as u64, into))?;
             }

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::place::{Listing, Place, Stamp};
 use crate::{Format, Georef, Nodata};
 pub(crate) use blocks::{TILE_SIDE, reading_once};
-use scratch::Corner;
+pub(crate) use scratch::{Corner, Kept};
 
 /// No raster is higher or wider, in any format, since a GeoTIFF of the result could not be.
 const SIDE_MAX: u64 = i32::MAX as u64;

@@ -2,6 +2,7 @@
 //!
 //! A compressed strip may be 40 tiles wide, and a picture is all one block. Such a block is decoded once, and from then on
 //! read like a `.npy` file. The system keeps as much of it in memory as there is room for, and takes that back when it must.
+//! Scores of floats that the cache has no room for come here too, since to read them back is far cheaper than to decode them.
 //!
 //! There is one scratch space to a process, for as long as any raster is open. It is a queue of segments: blocks are
 //! appended to the newest, and the oldest is dropped when the space is full. Nothing here can change what is read.
@@ -22,13 +23,16 @@ use crate::cache::{self, Owner};
 const BYTES_MAX: u64 = 16 << 30;
 const SEGMENTS: u64 = 16;
 
+/// The least room that callers ask for, which bounds how many blocks there are to keep track of.
+pub(super) const ROOM_BYTES_MIN: usize = 256 << 10;
+
 /// An opened raster, a file or a mask of it, and a block of that.
 type Key = (u64, u64, u64);
 type Slot = Arc<OnceLock<Result<Kept, InputError>>>;
 
 /// One file's part of the scratch space, and of the cache.
 #[derive(Clone)]
-pub(super) struct Corner {
+pub(crate) struct Corner {
     scratch: Arc<Mutex<Scratch>>,
     raster: u64,
     owner: Arc<Owner>,
@@ -37,7 +41,7 @@ pub(super) struct Corner {
 
 /// A block, which stays readable while this is held.
 #[derive(Clone)]
-pub(super) struct Kept {
+pub(crate) struct Kept {
     file: Arc<File>,
     offset: u64,
 }
@@ -84,6 +88,24 @@ impl Corner {
         self.owner.key(2 * self.part + 1, block)
     }
 
+    /// Keeps a rectangle's bytes, unless the scratch space is too small to hold many such, or cannot be written.
+    pub fn spill(&self, rect: Rect, bytes: &[u8]) {
+        let bytes_max = self.scratch.lock().unwrap().bytes_max;
+        if bytes.len() as u64 <= bytes_max / 4 {
+            let _ = self.keep(self.spill_key(rect), bytes.len().max(ROOM_BYTES_MIN), |kept| kept.write_at(0, bytes));
+        }
+    }
+
+    /// What [`Corner::spill`] kept, if it is still there.
+    pub fn spilled(&self, rect: Rect) -> Option<Kept> {
+        let slot = self.scratch.lock().unwrap().slots.get(&self.spill_key(rect))?.clone();
+        slot.get()?.clone().ok()
+    }
+
+    fn spill_key(&self, Rect { top, left, height, width }: Rect) -> Key {
+        (self.raster, top << 32 | left, (height as u64) << 32 | width as u64)
+    }
+
     /// Finds a block of so many bytes, or has `decode` write it. Other threads that want it meanwhile wait, rather than
     /// do the same work.
     pub fn block(
@@ -92,7 +114,15 @@ impl Corner {
         bytes: usize,
         decode: impl FnOnce(&Kept) -> Result<(), InputError>,
     ) -> Result<Kept, InputError> {
-        let key = (self.raster, self.part, block);
+        self.keep((self.raster, self.part, block), bytes, decode)
+    }
+
+    fn keep(
+        &self,
+        key: Key,
+        bytes: usize,
+        decode: impl FnOnce(&Kept) -> Result<(), InputError>,
+    ) -> Result<Kept, InputError> {
         let slot = self.scratch.lock().unwrap().slots.entry(key).or_default().clone();
         let kept = slot.get_or_init(|| {
             let kept = self.scratch.lock().unwrap().reserve(key, bytes as u64).map_err(no_room)?;

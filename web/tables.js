@@ -42,7 +42,7 @@ const hasEnded = (job) => ["done", "failed", "cancelled"].includes(job.state);
 // The jobs at work come first, then the queue in its order, then the rest from the newest.
 export function inOrder(jobs) {
   const having = (...states) => jobs.filter((job) => states.includes(job.state));
-  return [...having("paused", "running"), ...having("queued"), ...jobs.filter(hasEnded).reverse()];
+  return [...having("paused", "running", "publishing"), ...having("queued"), ...jobs.filter(hasEnded).reverse()];
 }
 
 export function showJobs(table, jobs, chosen) {

@@ -1,6 +1,6 @@
 //! Drives the protocol's state machines with real threads, disks and sockets.
 //!
-//! Nothing here decides anything about a job. One process alone is the same code without peers, sockets or etcd.
+//! Nothing here decides anything about a job's answer. One process alone is the same code without peers, sockets or etcd.
 //!
 //! | Module | Purpose |
 //! |---|---|
@@ -10,6 +10,7 @@
 //! | `programs` | From a job's spec to its program, on any node |
 //! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
 //! | `painting` | A node's part in writing a raster: one piece at a time on each thread |
+//! | `publisher` | The leader's part in writing the outputs of jobs whose clients have left |
 //! | `quota` | How much of a node they may take |
 //! | `client` | The other end, which outlasts any node; or a driver of its own, to run a job alone |
 
@@ -26,6 +27,7 @@ mod node;
 mod painting;
 mod pool;
 mod programs;
+mod publisher;
 mod quota;
 mod service;
 mod tiles;

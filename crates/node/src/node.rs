@@ -16,8 +16,8 @@ use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig};
 use crate::net::{self, Links, Traffic};
 use crate::quota::Quotas;
-use crate::trust::{Credentials, Registry};
-use crate::{NodeConfig, http, machine};
+use crate::trust::{Credentials, Registry, User};
+use crate::{NodeConfig, http, machine, publisher};
 
 /// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
 const OWN_MEMORY_BYTES: u64 = 32 << 20;
@@ -52,6 +52,7 @@ impl Node {
         let store_thread = StoreThread::start().map_err(no_thread)?;
         let store = Arc::new(store_thread.enter(|| Etcd::start(&config, etcd, &identity)).map_err(unusable)?);
         let http = identity.http().pool_max_idle_per_host(0).build().map_err(|error| error.to_string())?;
+        let operator_token = credentials.operator_token();
         let registry = Registry::new(credentials, store.clone(), http, config.data.clone());
 
         let traffic = Arc::new(Traffic::default());
@@ -83,6 +84,7 @@ impl Node {
             store: store.clone(),
             registry,
         };
+        tasks.spawn(publisher::supervise(host.acting_for(User::first_operator()), operator_token));
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
         Ok(Node { driver, store, _tasks: tasks, _store_thread: store_thread })
     }

@@ -1,15 +1,17 @@
 //! What a node does for a client, whether that calls over HTTP or from the same process.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{Stream, stream};
-use seamline_job::{Spec, engine};
+use seamline_io::OutputError;
+use seamline_job::{Destination, Source, Spec, engine};
 use seamline_model::{Round, TileId};
-use seamline_protocol::{Best, BlobId, Claim, JobId, Outline, Reply, Request, Submission};
+use seamline_protocol::{Best, BlobId, Claim, JobId, Outline, Publication, Reply, Request, Submission};
 use serde_json::Value;
 
-use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position, UsageView};
+use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position, UsageView, Window};
 use crate::driver::Driver;
 use crate::painting::Painters;
 use crate::quota::{Quotas, Share};
@@ -17,6 +19,9 @@ use crate::tiles;
 use crate::trust::{Role, User};
 
 const KEY_BYTES_MAX: usize = 256;
+
+/// How often the leader is asked how a publication stands, for a client that follows its job.
+const PUBLICATION_POLL: Duration = Duration::from_millis(250);
 
 /// Asks the driver, and takes apart the one kind of reply that the request has.
 macro_rules! ask {
@@ -108,6 +113,16 @@ impl Service {
         ask!(self, Request::Forget(job), Reply::Forgotten => ())
     }
 
+    /// Moves a job's publication on, unless it is further already, and gives where it then stands.
+    pub async fn record(&self, job: JobId, publication: Publication) -> Result<Publication, Error> {
+        let status = ask!(self, Request::Publish(job, publication), Reply::Status(status) => status)?;
+        match status.output {
+            Some((_, publication)) if status.confirmed => Ok(publication),
+            Some(_) => Err(Error::Unavailable("no leader confirms this".into())),
+            None => Err(Error::Invalid(format!("job {job} has no output of its own"))),
+        }
+    }
+
     /// A job's name follows from its user's, so the answer cannot go out of date.
     async fn check_owner(&self, job: JobId) -> Result<(), Error> {
         if self.user.role == Role::Operator {
@@ -122,6 +137,11 @@ impl Service {
     /// A job's events in batches, at least one a second, up to its last event or the first error.
     pub fn events(&self, job: JobId, position: Position) -> impl Stream<Item = Result<Vec<Value>, Error>> + use<> {
         stream::try_unfold((self.clone(), Narrator::new(position)), move |(service, mut narrator)| async move {
+            if narrator.awaits_publication() {
+                tokio::time::sleep(PUBLICATION_POLL).await;
+                let status = ask!(service, Request::Status(job), Reply::Status(status) => status)?;
+                return Ok(Some((vec![narrator.tell_ending(&status)], (service, narrator))));
+            }
             let Some(cursor) = narrator.cursor() else { return Ok(None) };
             let update = ask!(service, Request::Watch(job, cursor), Reply::Update(update) => update)?;
             Ok(Some((narrator.tell(update), (service, narrator))))
@@ -192,7 +212,23 @@ fn submission(request: JobRequest, claim: Claim, driver: &Driver) -> Result<Subm
     let (title, outline) = (spec.source.about().name, Outline::of(&*spec.program(Arc::new(driver.clone()))?));
     let blobs = spec.source.blobs().into_iter().map(str::parse).collect::<Result<_, _>>().map_err(Error::Invalid)?;
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
+    let output = request.output.as_ref().map(|to| checked_output(to, &spec)).transpose()?;
     // Hashed, so that nobody can work out a key of their own that would name another user's job.
     let key = blake3::hash(format!("{}/{}", claim.user, request.key).as_bytes()).to_string();
-    Ok(Submission { key, claim, title, spec: spec.encode(), outline, blobs, shards, window })
+    Ok(Submission { key, claim, title, spec: spec.encode(), outline, blobs, shards, window, output })
+}
+
+/// Makes sure that this node could publish a job's output, and gives that as the protocol carries it.
+fn checked_output(to: &Destination, spec: &Spec) -> Result<Bytes, Error> {
+    if to.absolute() != *to {
+        return Err(Error::Invalid("an output must be an absolute path or a URL".into()));
+    }
+    let about = spec.source.about();
+    to.window.map(|window| Window(window).within(&about)).transpose()?;
+    let inputs = if let Source::Shared(model) = &spec.source { model.files() } else { Vec::new() };
+    match to.claim(&spec.task, &about).and_then(|_| Destination::check_apart(to.paths(), &inputs)) {
+        Ok(()) => Ok(serde_json::to_vec(to).expect("it came as JSON").into()),
+        Err(full @ OutputError::NoRoom { .. }) => Err(Error::Refused(full.to_string())),
+        Err(why) => Err(Error::Unreadable(why.to_string())),
+    }
 }

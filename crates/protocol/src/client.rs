@@ -8,7 +8,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, Needs, Program, Round, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, Profile};
+use crate::{Claim, Profile, Publication};
 
 /// A job's name: 16 hexadecimal digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -103,11 +103,18 @@ pub struct Submission {
     pub shards: Option<u32>,
     /// How many rounds beyond the last saved one a shard may run: 1 is a barrier. At most, and by default, the lag.
     pub window: Option<Round>,
+    /// What the leader's driver is to write once the job is done. The protocol does not look inside.
+    pub output: Option<Bytes>,
 }
 
 impl Submission {
     /// The most bytes in a submission.
     pub const BYTES_MAX: usize = 1 << 20;
+
+    /// Whether another submission with the same key asks for nothing that this one does not give.
+    pub(crate) fn is_repeated_by(&self, other: &Submission) -> bool {
+        self.spec == other.spec && (other.output.is_none() || self.output == other.output)
+    }
 }
 
 /// A client's request. Each is answered within a few failure timeouts, if only by [`Refusal::Unavailable`].
@@ -123,10 +130,12 @@ pub enum Request {
     Jobs,
     /// What each node that is up is doing: [`Reply::Usage`].
     Usage,
-    /// Stop a job, unless it has ended: [`Reply::Status`]. Its saved rounds can still be fetched.
+    /// Stop a job or its publication, unless that has ended: [`Reply::Status`]. Its saved rounds can still be fetched.
     Cancel(JobId),
     /// Remove an ended job, with its results and its input: [`Reply::Forgotten`].
     Forget(JobId),
+    /// Move the publication of a job that is done on, unless it is further already: [`Reply::Status`].
+    Publish(JobId, Publication),
     /// Wait for something that the cursor has not seen, but no longer than two heartbeats: [`Reply::Update`].
     /// Ask again with the update's cursor, of this node or any other.
     Watch(JobId, Cursor),
@@ -236,6 +245,8 @@ pub struct JobStatus {
     pub elapsed: Duration,
     /// The bytes that nodes had sent each other for it by that round, replication included.
     pub wire_bytes: u64,
+    /// Its [output](Submission::output), if it owns one, and how far that has been written.
+    pub output: Option<(Bytes, Publication)>,
 }
 
 /// How much of a job a watcher has seen. The default is nothing.

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::encoded_len;
 use crate::plan::{Plan, RunId};
+use crate::publication::Publication;
 use crate::ruling::{Cause, Ruling, Stop};
 use crate::{Generation, JobId, JobState, JobStatus, Recomputed, Submission};
 
@@ -53,6 +54,7 @@ pub struct Fate {
     /// How often the job has been started again from round 0, and how often it has caught up with its saved rounds.
     pub rewinds: u32,
     pub caught_up: u32,
+    pub publication: Publication,
     pub recomputed: Vec<Recomputed>,
 }
 
@@ -63,19 +65,27 @@ pub struct FateVersion {
     forgotten: bool,
     rewinds: u32,
     caught_up: u32,
+    publication: u8,
     pub recomputed: u32,
 }
 
 impl FateVersion {
     /// It sorts after all others.
-    pub const MAX: FateVersion =
-        FateVersion { failed: true, forgotten: true, rewinds: u32::MAX, caught_up: u32::MAX, recomputed: u32::MAX };
+    pub const MAX: FateVersion = FateVersion {
+        failed: true,
+        forgotten: true,
+        rewinds: u32::MAX,
+        caught_up: u32::MAX,
+        publication: u8::MAX,
+        recomputed: u32::MAX,
+    };
 
     fn covers(&self, other: &FateVersion) -> bool {
         self.failed >= other.failed
             && self.forgotten >= other.forgotten
             && self.rewinds >= other.rewinds
             && self.caught_up >= other.caught_up
+            && self.publication >= other.publication
             && self.recomputed >= other.recomputed
     }
 }
@@ -84,12 +94,13 @@ impl Fate {
     fn version(&self) -> FateVersion {
         let Fate { forgotten, rewinds, caught_up, .. } = *self;
         let (failed, recomputed) = (self.failure.is_some(), self.recomputed.len() as u32);
-        FateVersion { failed, forgotten, rewinds, caught_up, recomputed }
+        FateVersion { failed, forgotten, rewinds, caught_up, publication: self.publication.rank(), recomputed }
     }
 
     fn merge(&mut self, other: &Fate) {
         self.failure = self.failure.take().or_else(|| other.failure.clone());
         self.forgotten |= other.forgotten;
+        self.publication.merge(&other.publication);
         self.rewinds = self.rewinds.max(other.rewinds);
         self.caught_up = self.caught_up.max(other.caught_up);
         self.recomputed.extend(other.recomputed.iter().skip(self.recomputed.len()));
@@ -225,6 +236,13 @@ impl Ledger {
         self.ending(&self.version()).is_some() || self.header.is_none()
     }
 
+    /// Whether the job is done, and has an output of its own that is neither published nor abandoned yet.
+    pub fn is_publishing(&self) -> bool {
+        self.header.as_ref().is_some_and(|header| header.submission.output.is_some())
+            && !self.fate.publication.has_ended()
+            && matches!(self.ending(&self.version()), Some(JobState::Done(_)))
+    }
+
     /// The best round as of a saved round.
     pub fn best_at(&self, round: Round) -> Option<Round> {
         self.rounds.get(round as usize).map(|saved| saved.verdict.best_round)
@@ -330,6 +348,7 @@ impl Ledger {
             submitted: header.submitted,
             elapsed: last.map_or(Duration::ZERO, |last| last.elapsed),
             wire_bytes: last.map_or(0, |last| last.wire_bytes),
+            output: header.submission.output.clone().map(|output| (output, self.fate.publication.clone())),
         })
     }
 }

@@ -51,6 +51,7 @@ mod message;
 mod node;
 mod plan;
 mod programs;
+mod publication;
 mod roster;
 mod ruling;
 mod share;
@@ -67,6 +68,7 @@ pub use driver::{DiskOp, DiskReply, Input, Lane, MemoryStore, Output, StoreOp, S
 pub use election::SEAT_KEY;
 pub use link::Packet;
 pub use node::Node;
+pub use publication::Publication;
 pub use roster::{Epoch, Generation, Roster, Voice, is_majority, vouch};
 pub use share::{Claim, Priority};
 pub use worker::{Finished, Task};

@@ -21,6 +21,7 @@ impl fmt::Display for Exchange<'_> {
             Request::Fetch(job) => write!(f, "fetch {job}"),
             Request::Outputs(job, round, tiles) => write!(f, "{} outputs of {job} in round {round}", tiles.len()),
             Request::PutBlob(blob) => write!(f, "put {} bytes", blob.len()),
+            Request::Publish(job, publication) => write!(f, "publish {job}: {publication:?}"),
             Request::GetBlob(blob) => write!(f, "get {blob:.8}"),
         }?;
         let status = |f: &mut fmt::Formatter<'_>, status: &JobStatus| {

@@ -223,6 +223,7 @@ impl Job {
             blobs: blobs.iter().map(|blob| BlobId::of(blob)).collect(),
             shards: dice.percent(50).then(|| dice.scale(1..=30) as u32),
             window: dice.percent(30).then(|| dice.scale(1..=outline.lag.into()) as Round),
+            output: None,
         };
         let (source, start) = (Source::new(program, Box::new(cost)), dice.among(0..=storm / 4));
         let work = 3 * usual * u64::from(outline.tiles * (truth.last_round() + 1));

@@ -244,6 +244,7 @@ impl Trial {
             blobs: Vec::new(),
             shards: None,
             window: self.window,
+            output: None,
         };
         cluster.sources.insert(submission.spec.clone(), source);
         (0..self.nodes).for_each(|number| cluster.join(self.host(&mut dice, number)));

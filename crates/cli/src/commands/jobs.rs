@@ -43,7 +43,7 @@ pub enum Command {
         #[arg(long, value_name = "TOP,LEFT,HxW")]
         window: Option<Window>,
     },
-    /// Stop a job. What it has saved can still be fetched
+    /// Stop a job, or the writing of its output. What it has saved can still be fetched
     Cancel(Job),
     /// Remove a job that has ended, with its results and its uploaded input
     Forget(Job),
@@ -117,7 +117,8 @@ impl Job {
             if event["event"] == "round" {
                 reporter.remark(listing::of_round(event))?;
             }
-            reporter.event(event)
+            reporter.event(event)?;
+            event["stats"]["published"].as_str().map_or(Ok(()), |files| reporter.remark(format_args!("wrote {files}")))
         })
     }
 

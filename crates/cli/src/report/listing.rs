@@ -45,6 +45,15 @@ pub fn of_job(job: &JobView) -> String {
     if matches!(job.state, State::Running | State::Paused) {
         add("next", &format!("round {} is {:.0}% done", job.saved_round + 1, 100.0 * job.progress));
     }
+    if let Some(output) = &job.output {
+        let standing = match job.state {
+            State::Publishing => format!("{:.0}% written", 100.0 * output.progress),
+            _ if output.published => "published".into(),
+            _ => "not published".into(),
+        };
+        let confidence = output.confidence.as_ref().map_or(String::new(), |path| format!(" and {}", path.display()));
+        add("output", &format!("{}{confidence}: {standing}", output.path.display()));
+    }
     if !job.confirmed {
         add("note", "no leader confirms this; the job may have got further");
     }
@@ -95,6 +104,7 @@ fn state(job: &JobView) -> &str {
         State::Queued => "queued",
         State::Running => "running",
         State::Paused => "paused",
+        State::Publishing => "publishing",
         State::Done => job.done.as_ref().and_then(|done| done["status"].as_str()).unwrap_or("done"),
         State::Cancelled => "cancelled",
         State::Failed => "failed",

@@ -44,6 +44,7 @@ impl Reporter {
         match event["event"].as_str() {
             Some("round") => self.progress.set_standing(summary::standing(event)),
             Some("progress") => return self.progress(event),
+            Some("publishing") => self.step("publishing", event["progress"].as_f64().unwrap_or(0.0) as f32),
             Some("done") => self.progress.clear(),
             _ => {}
         }

@@ -70,7 +70,7 @@ pub fn standing(event: &Value) -> String {
 /// What to tell a person of an event before the last, if anything. Rounds show in the progress bar, and a bad
 /// ending as the command's error.
 pub fn of_news(event: &Value) -> Option<String> {
-    let name = event["event"].as_str().filter(|name| !["round", "failed", "cancelled"].contains(name))?;
+    let name = event["event"].as_str().filter(|name| !["round", "publishing", "failed", "cancelled"].contains(name))?;
     let details = event.as_object()?.iter().filter(|(key, _)| *key != "event");
     let details: Vec<String> = details
         .map(|(key, value)| if key == "reason" { text(value) } else { format!("{key} {}", text(value)) })

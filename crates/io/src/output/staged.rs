@@ -33,6 +33,8 @@ impl Staged {
             let fix = "name a file in a folder that exists and that you may write to";
             OutputError::Unusable(format!("{} cannot be written: {error}; {fix}", path.display()))
         };
+        // First, so that a refusal tells nothing of what lies outside the roots.
+        to_write(path).map_err(unusable)?;
         let real = replaceable(path).map_err(unusable)?;
         let target = to_write(&real).map_err(unusable)?;
         let file = nameless::create(folder_of(&target)).map_err(unusable)?;

@@ -17,7 +17,7 @@ pub enum Error {
     /// The user may not do that.
     #[error("{0}")]
     Forbidden(String),
-    /// The node cannot read the input, or sees another under its name.
+    /// The node cannot read the input, sees another under its name, or cannot write the output.
     #[error("{0}")]
     Unreadable(String),
     /// There is too little memory or disk for the job.

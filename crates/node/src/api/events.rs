@@ -4,7 +4,7 @@
 //! now. A reader that loses its stream tells the next node its [`Position`], and misses nothing and sees nothing twice.
 
 use seamline_model::{InputError, Round};
-use seamline_protocol::{Cursor, JobState, JobStatus, Update};
+use seamline_protocol::{Cursor, JobState, JobStatus, Publication, Update};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -39,6 +39,8 @@ impl Position {
 pub(crate) struct Narrator {
     cursor: Cursor,
     paused: bool,
+    /// Whether the job is done, and its last event waits for its output.
+    is_publishing: bool,
     /// The state that the reader was last told of in this stream.
     told: Option<JobState>,
 }
@@ -46,7 +48,7 @@ pub(crate) struct Narrator {
 impl Narrator {
     pub fn new(Position { from, recomputed, paused }: Position) -> Narrator {
         let cursor = Cursor { round: from.saturating_sub(1), recomputed, ..Cursor::default() };
-        Narrator { cursor, paused, told: None }
+        Narrator { cursor, paused, is_publishing: false, told: None }
     }
 
     /// What to ask for next, unless the job's last event has been told.
@@ -71,7 +73,7 @@ impl Narrator {
         events.push(match &status.state {
             JobState::Queued(reason) if is_news => json!({"event": "queued", "reason": reason}),
             JobState::Paused(reason) if is_news => json!({"event": "paused", "reason": reason}),
-            JobState::Done(_) => done(&status).expect("the job is done"),
+            JobState::Done(_) => self.tell_ending(&status),
             JobState::Cancelled => json!({"event": "cancelled"}),
             JobState::Failed(error) => {
                 json!({"event": "failed", "reason": error.to_string(), "bad_input": matches!(error, InputError::Invalid(_))})
@@ -81,6 +83,32 @@ impl Narrator {
         self.paused = matches!(status.state, JobState::Paused(_));
         (self.cursor, self.told) = (cursor, Some(status.state));
         events
+    }
+
+    /// Whether all that is left to tell comes from [`Narrator::tell_ending`].
+    pub fn awaits_publication(&self) -> bool {
+        self.is_publishing
+    }
+
+    /// The last event of a job that is done, or how far its output has been written.
+    pub fn tell_ending(&mut self, status: &JobStatus) -> Value {
+        let publishing = |percent: u8| json!({"event": "publishing", "progress": f64::from(percent) / 100.0});
+        let event = match (done(status), publication(status)) {
+            // A node without a leader may be behind.
+            (None, _) | (_, Some(Publication::Abandoning(_))) => publishing(0),
+            (_, Some(Publication::Pending(percent))) => publishing(*percent),
+            (_, Some(Publication::Abandoned(None))) => json!({"event": "cancelled"}),
+            (_, Some(Publication::Abandoned(Some(why)))) => {
+                json!({"event": "failed", "reason": unpublished(why), "bad_input": false})
+            }
+            (Some(mut done), Some(Publication::Published(files))) => {
+                done["stats"]["published"] = files.as_str().into();
+                done
+            }
+            (Some(done), None) => done,
+        };
+        self.is_publishing = event["event"] == "publishing";
+        event
     }
 
     /// How the job ended, if this is its last event.
@@ -113,4 +141,15 @@ pub(super) fn done(status: &JobStatus) -> Option<Value> {
     event["stats"]["shards"] = json!(status.shards);
     event["stats"]["wire_bytes"] = json!(status.wire_bytes);
     Some(event)
+}
+
+/// How the publication stands, if the job has an output of its own and an answer to put there.
+pub(super) fn publication(status: &JobStatus) -> Option<&Publication> {
+    let (_, publication) = status.output.as_ref()?;
+    (done(status)?["event"] == "done").then_some(publication)
+}
+
+/// The reason why a job has failed though it has its answer.
+pub(super) fn unpublished(why: &str) -> String {
+    format!("its output was not published: {why}. The answer is safe, and `seamline fetch` can still write it")
 }

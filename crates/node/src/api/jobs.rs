@@ -1,15 +1,17 @@
 //! Jobs, as clients ask for them and see them.
 
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::str::FromStr;
 
-use seamline_job::{About, Goal, Model, Reading, Settings, Source, Spec, Task, Upload};
+use seamline_job::{About, Destination, Goal, Model, Reading, Settings, Source, Spec, Task, Upload};
 use seamline_model::{InputError, Rect, Round};
-use seamline_protocol::{Estimate, JobState, JobStatus, Priority};
+use seamline_protocol::{Estimate, JobState, JobStatus, Priority, Publication};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::Error;
+use super::events::{publication, unpublished};
 
 /// A job to run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +38,9 @@ pub struct JobRequest {
     pub priority: Option<Priority>,
     /// The fingerprint of the engine that must run it. By default, that of the node which takes the request.
     pub engine: Option<String>,
+    /// Where the cluster is to publish the result, with no client's help. Every node must be able to write there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub output: Option<Destination>,
 }
 
 impl JobRequest {
@@ -50,6 +55,7 @@ impl JobRequest {
             shards: None,
             rounds_ahead: None,
             priority: None,
+            output: None,
             engine: Some(seamline_job::engine().into()),
         }
     }
@@ -89,11 +95,13 @@ pub enum State {
     Running,
     /// It cannot go on, and will resume by itself.
     Paused,
-    /// It has its answer.
+    /// It has its answer, and the cluster is writing that to the job's output.
+    Publishing,
+    /// It has its answer, and its output is in place if it has one.
     Done,
     /// A client stopped it.
     Cancelled,
-    /// Its input is bad or has changed.
+    /// Its input is bad or has changed, or its output cannot be written.
     Failed,
 }
 
@@ -130,6 +138,39 @@ pub struct JobView {
     pub submitted: f64,
     /// The time from then until the last saved round.
     pub seconds: f64,
+    /// The output that the cluster writes for it, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub output: Option<OutputView>,
+}
+
+/// A job's own output.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutputView {
+    /// OUT.
+    pub path: PathBuf,
+    /// The map of confidence.
+    pub confidence: Option<PathBuf>,
+    /// The part that has been written, from 0 to 1.
+    pub progress: f64,
+    /// Whether the files are in place.
+    pub published: bool,
+}
+
+/// Where the cluster is to write a job's result, if anywhere.
+pub(crate) fn destination(status: &JobStatus) -> Option<Destination> {
+    serde_json::from_slice(&status.output.as_ref()?.0).ok()
+}
+
+impl OutputView {
+    fn of(status: &JobStatus) -> Option<OutputView> {
+        let Destination { path, confidence, .. } = destination(status)?;
+        let (progress, published) = match status.output.as_ref()?.1 {
+            Publication::Pending(percent) => (f64::from(percent) / 100.0, false),
+            Publication::Abandoning(_) | Publication::Abandoned(_) => (0.0, false),
+            Publication::Published(_) => (1.0, true),
+        };
+        Some(OutputView { path, confidence, progress, published })
+    }
 }
 
 impl From<JobStatus> for JobView {
@@ -138,7 +179,12 @@ impl From<JobStatus> for JobView {
             JobState::Queued(reason) => (State::Queued, Some(reason.clone())),
             JobState::Running => (State::Running, None),
             JobState::Paused(reason) => (State::Paused, Some(reason.clone())),
-            JobState::Done(_) => (State::Done, None),
+            JobState::Done(_) => match publication(&status) {
+                None | Some(Publication::Published(_)) => (State::Done, None),
+                Some(Publication::Pending(_) | Publication::Abandoning(_)) => (State::Publishing, None),
+                Some(Publication::Abandoned(None)) => (State::Cancelled, None),
+                Some(Publication::Abandoned(Some(why))) => (State::Failed, Some(unpublished(why))),
+            },
             JobState::Cancelled => (State::Cancelled, None),
             JobState::Failed(error) => (State::Failed, Some(error.to_string())),
         };
@@ -157,6 +203,7 @@ impl From<JobStatus> for JobView {
             shards: status.shards,
             submitted: status.submitted.as_secs_f64(),
             seconds: status.elapsed.as_secs_f64(),
+            output: OutputView::of(&status),
             model: status.title,
         }
     }

@@ -8,7 +8,8 @@ mod users;
 
 pub use error::Error;
 pub(crate) use events::{Narrator, Position};
-pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, State, Window};
+pub(crate) use jobs::destination;
+pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, OutputView, State, Window};
 pub use nodes::{MemberView, NodeView, UsageView};
 pub use seamline_protocol::{JobId, Priority};
 pub(crate) use users::UserRequest;

@@ -28,6 +28,8 @@ struct Follower<'a, Sink> {
     waiting: Option<Value>,
     /// The most of the next round that any node has said is done. A new leader begins by knowing of none.
     progress: f64,
+    /// The same for the job's own output.
+    published: Option<f64>,
     /// Whether any node has known the job.
     is_known: bool,
     /// When the first of the attempts that have failed since the last event did.
@@ -49,6 +51,7 @@ pub(super) async fn follow<E: From<Error>>(
         sink,
         waiting: None,
         progress: 0.0,
+        published: None,
         is_known: remote.is_patient,
         failing: None,
     };
@@ -114,6 +117,8 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
             Some("resumed") => self.waiting = None,
             Some("round") => (self.waiting, self.progress) = (None, 0.0),
             Some("progress") if event["progress"].as_f64() < Some(self.progress) => return Ok(()),
+            Some("publishing") if event["progress"].as_f64() <= self.published => return Ok(()),
+            Some("publishing") => self.published = event["progress"].as_f64(),
             Some("progress") => self.progress = event["progress"].as_f64().unwrap_or_default(),
             _ => {}
         }

@@ -112,7 +112,7 @@ impl Client {
         }
     }
 
-    /// Gives [`Error::Unreadable`] if some node cannot read a job's model, which must then be uploaded.
+    /// Gives [`Error::Unreadable`] if some node cannot read a job's model, or write its output.
     fn check_readable(&self, request: &JobRequest) -> Result<(), Error> {
         match &self.place {
             Place::Alone(..) => Ok(()),

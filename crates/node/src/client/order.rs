@@ -23,6 +23,7 @@ pub struct Order<'a> {
 impl Client {
     /// Finds out whether a request's model has to be uploaded, unless `upload` says so. Only a small graph is sent yet.
     pub fn order(&self, mut request: JobRequest, model: &Model, upload: bool) -> Result<Order<'_>, Error> {
+        let output = request.output.take();
         let (has_files, upload) = (!model.files().is_empty(), upload || model.is_held());
         let unreadable = match (has_files && !upload).then(|| self.check_readable(&request)) {
             Some(Err(Error::Unreadable(why))) => Some(why),
@@ -39,6 +40,13 @@ impl Client {
         let mut order = Order { client: self, request, unsent, unreadable };
         if order.unsent.as_ref().is_some_and(Opened::is_read_at_once) {
             order.send(|_| ())?;
+        }
+        if output.is_some() {
+            order.request.output = output;
+            self.check_readable(&order.request).map_err(|error| match error {
+                Error::Unreadable(why) => Error::Invalid(format!("the cluster cannot publish the output: {why}")),
+                error => error,
+            })?;
         }
         Ok(order)
     }

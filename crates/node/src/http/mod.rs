@@ -75,7 +75,7 @@ pub(crate) fn routes(host: Host) -> Router {
 }
 
 impl Host {
-    fn acting_for(&self, user: User) -> Service {
+    pub fn acting_for(&self, user: User) -> Service {
         Service { driver: self.driver.clone(), quotas: self.quotas.clone(), painters: self.painters.clone(), user }
     }
 

@@ -124,7 +124,7 @@ impl Credentials {
     }
 
     /// It follows from the key, so the operator gets in when there is no store to say who the users are.
-    pub(super) fn operator_token(&self) -> Token {
+    pub(crate) fn operator_token(&self) -> Token {
         self.token("")
     }
 

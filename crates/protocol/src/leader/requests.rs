@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::ledger::{Header, Version};
 use crate::message::Message;
 use crate::plan::{Plan, job_memory};
+use crate::publication::Publication;
 use crate::ruling::Cause;
 use crate::{Address, Best, JobId, JobStatus, Profile, Refusal, Reply, Request, Submission};
 
@@ -139,9 +140,19 @@ impl Leader {
         let id = match request {
             Request::Submit(submission) => return self.submit(cx, submission).map(Some),
             Request::Status(id) | Request::Cancel(id) | Request::Forget(id) | Request::Fetch(id) => *id,
+            Request::Publish(id, _) => *id,
             _ => return Ok(None),
         };
         match (request, self.jobs.get_mut(&id).map(|job| &mut job.draft)) {
+            (Request::Publish(_, next), Some(draft)) if draft.is_publishing() => draft.fate.publication.merge(next),
+            (Request::Cancel(_), Some(draft)) if draft.is_publishing() => {
+                draft.fate.publication.merge(&Publication::Abandoning(None));
+            }
+            (Request::Forget(_), Some(draft)) if draft.is_publishing() => {
+                return Err(Refusal::Invalid(format!(
+                    "job {id} is still writing its output; wait, or cancel it first"
+                )));
+            }
             (Request::Cancel(_), Some(draft)) => draft.stop(cx.generation(), Cause::Cancelled),
             (Request::Forget(_), Some(draft)) if draft.has_ended() => draft.forget(),
             (Request::Forget(_), Some(_)) => {
@@ -161,10 +172,10 @@ impl Leader {
             .map(|job| &job.draft)
             .filter(|draft| draft.version() != Version { nonce: draft.nonce, ..Version::default() })
         {
-            let same = draft.header.as_ref().is_some_and(|header| header.submission.spec == submission.spec);
+            let same = draft.header.as_ref().is_some_and(|header| header.submission.is_repeated_by(submission));
             return same.then_some(id).ok_or_else(|| {
                 Refusal::Invalid(format!(
-                    "that key belongs to job {id}, which has another model, settings or engine, or has been forgotten"
+                    "that key belongs to job {id}, which has another model, settings, engine or output, or has been forgotten"
                 ))
             });
         }
@@ -211,6 +222,7 @@ impl Leader {
             Request::DryRun(submission) => Ok(Reply::Estimate(self.plan(cx, submission)?.1)),
             Request::Status(id) | Request::Cancel(id) => self.status(*id).map(Reply::Status),
             Request::Forget(id) => self.jobs.get(id).map(|_| Reply::Forgotten).ok_or(Refusal::NoSuchJob(*id)),
+            Request::Publish(id, _) => self.status(*id).map(Reply::Status),
             Request::Fetch(id) => self.best(cx, *id).map(Reply::Best),
             Request::Usage => Ok(Reply::Usage(self.usage(cx))),
             Request::Jobs => {
@@ -220,6 +232,14 @@ impl Leader {
             }
             _ => Err(Refusal::Invalid("any node answers that by itself".into())),
         }
+    }
+
+    /// The jobs that are [publishing](crate::ledger::Ledger::is_publishing), oldest first.
+    pub fn unpublished(&self) -> Vec<JobStatus> {
+        let publishing = self.jobs.iter().filter(|(_, job)| job.committed.is_publishing());
+        let mut jobs: Vec<JobStatus> = publishing.filter_map(|(&id, _)| self.status(id).ok()).collect();
+        jobs.sort_by_key(|status| status.submitted);
+        jobs
     }
 
     fn best(&mut self, cx: &Context, id: JobId) -> Result<Best, Refusal> {

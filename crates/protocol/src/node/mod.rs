@@ -136,6 +136,11 @@ impl Node {
         Membership { members, leader: leader.map(|place| place as usize), ready: self.follower.is_current }
     }
 
+    /// If this node leads, the jobs that are done and whose outputs its driver has yet to write.
+    pub fn unpublished(&self) -> Option<Vec<crate::JobStatus>> {
+        self.leader.as_ref().map(|leader| leader.unpublished())
+    }
+
     /// The most bytes in one output of a job, if this node has heard of it.
     pub fn output_bytes(&self, job: crate::JobId) -> Option<u64> {
         self.world.plan(job).map(|plan| plan.outline.needs.output_bytes)

@@ -56,7 +56,7 @@ pub struct Label {
     output: Option<PathBuf>,
 
     /// For a grid, also write a map of how sure each label is, from 0 to 1
-    #[arg(long, value_name = "MAP.tif", conflicts_with = "detach")]
+    #[arg(long, value_name = "MAP.tif", requires = "output")]
     confidence: Option<PathBuf>,
 
     /// For a grid that fits in memory, also write the multipliers that prove the bound to tools/check.py
@@ -76,7 +76,7 @@ pub struct Marginals {
     output: Option<PathBuf>,
 
     /// For a grid, also write a map of each pixel's greatest probability
-    #[arg(long, value_name = "MAP.tif", conflicts_with = "detach")]
+    #[arg(long, value_name = "MAP.tif", requires = "output")]
     confidence: Option<PathBuf>,
 }
 

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use seamline_io::Size;
-use seamline_job::{Goal, Model, Reading, Settings, Task};
+use seamline_job::{Destination, Goal, Model, Reading, Settings, Task};
 use seamline_node::api::{Input, JobId, JobRequest, Priority};
 use seamline_node::{Alone, Client, Order};
 use serde::Serialize;
@@ -98,7 +98,7 @@ struct OnCluster {
     #[arg(long, requires = "cluster")]
     priority: Option<Priority>,
 
-    /// Leave once the job is safely submitted. `seamline watch` follows it, and `seamline fetch` writes its result
+    /// Leave once the job is safely submitted. The cluster writes OUT by itself; without one, `seamline fetch` does later
     #[arg(long, requires = "cluster")]
     detach: bool,
 
@@ -140,7 +140,9 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
     }
 
     let (client, mut reporter) = start_client(&flags)?;
-    let order = client.order(request(goal, &model, settings, &flags), &model, flags.on.upload)?;
+    let owned_by_the_job = destination.as_ref().filter(|_| flags.on.detach).map(Destination::absolute);
+    let request = JobRequest { output: owned_by_the_job, ..request(goal, &model, settings, &flags) };
+    let order = client.order(request, &model, flags.on.upload)?;
     if let Some(why) = &order.unreadable {
         // The advice at its end is for somebody whose job has failed, and this one will run.
         let cause = why.rsplit_once("; ").map_or(why.as_str(), |(cause, _)| cause);
@@ -156,9 +158,6 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
         reporter.event(&json!({"event": "submitted", "job": job.to_string()}))?;
     }
     let Some((outputs, to)) = outputs.zip(claimed_here) else {
-        if let Some(output) = &files.output {
-            terminal::note(format!("--detach writes nothing; `seamline fetch {job} -o {}` will", output.display()));
-        }
         return reporter.remark(job);
     };
 

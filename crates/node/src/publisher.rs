@@ -1,0 +1,217 @@
+//! Writes the outputs of the jobs that own theirs. The leader's node does it, as an ordinary client of its own cluster.
+//!
+//! Nothing of the work is remembered: a new leader starts each output again. That is safe because all publishers of one
+//! job write as the same [writer](Destination::claim_as), and because none removes anything until the job's record
+//! says that the output is [no longer wanted](Publication::Abandoning).
+
+use std::collections::BTreeMap;
+use std::error::Error as AnyError;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use seamline_job::Destination;
+use seamline_protocol::{JobId, JobStatus, Node, Publication};
+use tokio::runtime::Handle;
+
+use crate::api::{BestView, Error};
+use crate::service::Service;
+use crate::trust::Token;
+use crate::{Client, Interrupt};
+
+/// How often the leader looks for work, and how often any other node looks whether it leads.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const LOOK_EVERY_AS_FOLLOWER: Duration = Duration::from_secs(1);
+
+/// Each report of progress is a commit, so they are this far apart at least.
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+const REPORT_PERCENT: u8 = 5;
+
+const JOBS_AT_ONCE: usize = 8;
+
+/// Each request to a store is repeated too. These tries are for when a predecessor has woken and got in the way.
+const TRIES: usize = 3;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// A job's publisher, as its supervisor sees it. To drop it is to stop it.
+struct Running {
+    to: Destination,
+    interrupt: Interrupt,
+    percent: Arc<AtomicU8>,
+    reported: Instant,
+    thread: thread::JoinHandle<()>,
+}
+
+struct Publisher {
+    service: Service,
+    runtime: Handle,
+    token: Token,
+    job: JobId,
+    to: Destination,
+    /// Raised once this node no longer leads, or the output is no longer wanted.
+    interrupt: Interrupt,
+    percent: Arc<AtomicU8>,
+}
+
+/// Keeps a publisher running for each job that needs one, whenever this node leads.
+pub(crate) async fn supervise(service: Service, token: Token) {
+    let mut running: BTreeMap<JobId, Running> = BTreeMap::new();
+    loop {
+        let due = service.driver.look(Node::unpublished).await.flatten();
+        let pause = if due.is_some() { LOOK_EVERY } else { LOOK_EVERY_AS_FOLLOWER };
+        let due = due.unwrap_or_default();
+        running.retain(|_, publisher| !publisher.thread.is_finished());
+        for (&job, publisher) in &mut running {
+            match due.iter().find(|status| status.job == job).and_then(|status| status.output.as_ref()) {
+                Some(&(_, Publication::Pending(shown))) => publisher.report_progress(&service, job, shown),
+                _ => publisher.interrupt.raise(),
+            }
+        }
+        for status in due {
+            let Some(to) = crate::api::destination(&status) else { continue };
+            // Jobs with the same output take turns, oldest first.
+            let is_in_the_way = |other: &Running| other.to.paths().any(|path| to.paths().any(|own| own == path));
+            if running.len() < JOBS_AT_ONCE && !running.values().any(is_in_the_way) {
+                match Running::start(&service, &token, &status, to) {
+                    Ok(publisher) => drop(running.insert(status.job, publisher)),
+                    Err(error) => tracing::warn!(%error, "cannot start a thread"),
+                }
+            }
+        }
+        tokio::time::sleep(pause).await;
+    }
+}
+
+impl Running {
+    fn start(service: &Service, token: &Token, status: &JobStatus, to: Destination) -> std::io::Result<Running> {
+        let interrupt = Interrupt::default();
+        let percent = Arc::new(AtomicU8::new(0));
+        let publisher = Publisher {
+            service: service.clone(),
+            runtime: Handle::current(),
+            token: token.clone(),
+            job: status.job,
+            to: to.clone(),
+            interrupt: interrupt.clone(),
+            percent: percent.clone(),
+        };
+        let thread = thread::Builder::new().name("publisher".into()).spawn(move || {
+            tracing::info!(job = %publisher.job, "this node is publishing");
+            if let Err(error) = publisher.run() {
+                tracing::info!(job = %publisher.job, %error, "publishing is put off");
+                thread::sleep(RETRY_AFTER);
+            }
+            tracing::info!(job = %publisher.job, "this node has stopped publishing");
+        })?;
+        Ok(Running { to, interrupt, percent, reported: Instant::now(), thread })
+    }
+
+    fn report_progress(&mut self, service: &Service, job: JobId, shown: u8) {
+        let percent = self.percent.load(Relaxed);
+        if percent >= shown + REPORT_PERCENT && self.reported.elapsed() >= REPORT_EVERY {
+            self.reported = Instant::now();
+            let service = service.clone();
+            tokio::spawn(async move { service.record(job, Publication::Pending(percent)).await });
+        }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.interrupt.raise();
+    }
+}
+
+impl Publisher {
+    /// Takes the job's publication to its end, unless another node is in charge by then.
+    fn run(&self) -> Result<(), Error> {
+        let best = match self.runtime.block_on(self.service.best(self.job)) {
+            Err(hopeless @ (Error::NothingSaved(_) | Error::Unreadable(_))) => {
+                return self.record(Publication::Abandoned(Some(hopeless.to_string()))).map(drop);
+            }
+            best => best?,
+        };
+        if let Publication::Pending(_) = self.record(Publication::default())? {
+            match self.publish_persistently(&best) {
+                Ok(files) => return self.record(Publication::Published(files)).map(drop),
+                Err(why) if self.interrupt.check().is_ok() && self.leads() => {
+                    self.record(Publication::Abandoning(Some(why)))?;
+                }
+                Err(_) => {}
+            }
+        }
+        let abandon = || self.to.abandon(self.writer(), &best.task, &best.model);
+        match self.record(Publication::default())? {
+            Publication::Abandoning(reason) if self.leads() => {
+                if let Err(error) = abandon() {
+                    tracing::warn!(job = %self.job, %error, "some pieces are left for the next writer to remove");
+                }
+                self.record(Publication::Abandoned(reason))?;
+            }
+            // A successor has finished without knowing of what this node wrote after it woke.
+            ended if ended.has_ended() => drop(abandon()),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn publish_persistently(&self, best: &BestView) -> Result<String, String> {
+        let mut tries = 0;
+        loop {
+            let attempt = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| self.publish(best)));
+            let why = match attempt.unwrap_or_else(|_| Err("that is a bug in Seamline: please report it".into())) {
+                Ok(files) => return Ok(files),
+                Err(why) => why.to_string(),
+            };
+            tracing::info!(job = %self.job, why, "publishing has broken off");
+            tries += 1;
+            if tries == TRIES || self.interrupt.check().is_err() {
+                return Err(why);
+            }
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    fn publish(&self, best: &BestView) -> Result<String, Box<dyn AnyError>> {
+        let done = best.status.done.as_ref().filter(|ending| ending["event"] == "done").ok_or("the job has failed")?;
+        let members = self.runtime.block_on(self.service.driver.membership()).members;
+        let urls: Vec<_> =
+            members.iter().filter(|it| it.up).map(|it| format!("https://{}", it.profile.address)).collect();
+        let client =
+            Client::connect(&urls.join(","), Some(self.token.clone()))?.patient().heeding(self.interrupt.clone());
+
+        let claim = |best: &BestView| {
+            Ok::<_, Box<dyn AnyError>>(self.to.claim_as(Some(self.writer()), &best.task, &best.model)?)
+        };
+        let (_, draft) = client.write(self.job, claim, |done| self.percent.store((done * 99.0) as u8, Relaxed))?;
+        let prepared = draft.prepare(done)?;
+        if !matches!(self.record(Publication::default())?, Publication::Pending(_)) || !self.leads() {
+            self.interrupt.raise();
+        }
+        self.interrupt.check()?;
+        let files = prepared.commit()?;
+        tracing::info!(job = %self.job, files, "published");
+        Ok(files)
+    }
+
+    fn writer(&self) -> u32 {
+        self.job.0 as u32
+    }
+
+    fn leads(&self) -> bool {
+        self.runtime.block_on(self.service.driver.look(Node::unpublished)).flatten().is_some()
+    }
+
+    /// Moves the publication on, unless it is further already, and gives where it then stands as etcd has it.
+    fn record(&self, publication: Publication) -> Result<Publication, Error> {
+        loop {
+            match self.runtime.block_on(self.service.record(self.job, publication.clone())) {
+                Err(Error::Unavailable(_)) if self.runtime.block_on(self.service.driver.look(|_| ())).is_some() => {
+                    thread::sleep(RETRY_AFTER);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}

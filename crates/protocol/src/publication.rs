@@ -1,0 +1,48 @@
+//! How far the cluster has come with writing the output of a job that owns one.
+//!
+//! The writing is done by the leader's driver, and can be repeated from the start. So all that has to be agreed is
+//! whether it is still wanted, and how it ended.
+
+use serde::{Deserialize, Serialize};
+
+/// It only ever moves down this list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Publication {
+    /// It is wanted, and so many percent have been written.
+    Pending(u8),
+    /// It has failed for this reason, or without one was cancelled. What was written has yet to be removed.
+    Abandoning(Option<String>),
+    /// That has been done.
+    Abandoned(Option<String>),
+    /// These files are in place.
+    Published(String),
+}
+
+impl Default for Publication {
+    fn default() -> Publication {
+        Publication::Pending(0)
+    }
+}
+
+impl Publication {
+    /// Whether nothing is left to do.
+    pub fn has_ended(&self) -> bool {
+        matches!(self, Publication::Abandoned(_) | Publication::Published(_))
+    }
+
+    pub(crate) fn rank(&self) -> u8 {
+        match self {
+            Publication::Pending(percent) => *percent.min(&100),
+            Publication::Abandoning(_) => 101,
+            Publication::Abandoned(_) => 102,
+            Publication::Published(_) => 103,
+        }
+    }
+
+    /// Takes the other, if that is further on.
+    pub(crate) fn merge(&mut self, other: &Publication) {
+        if other.rank() > self.rank() {
+            *self = other.clone();
+        }
+    }
+}

@@ -1,0 +1,213 @@
+"""Jobs that own their output: the cluster writes it with no client alive, whole or not at all."""
+import contextlib
+import json
+import threading
+import uuid
+
+import numpy as np
+import pytest
+
+xarray = pytest.importorskip("xarray")
+pytest.importorskip("rasterio")
+
+import jobs  # noqa: E402
+import rasters  # noqa: E402
+import rig  # noqa: E402
+import stores  # noqa: E402
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+MODEL, EARLIER = "mosaic:70x8000,seed=5", "mosaic:70x8000,seed=6"
+
+
+def values_of(path):
+    if path.suffix == ".zarr":
+        [values] = xarray.open_zarr(path, chunks=None).data_vars.values()
+        return values.values
+    return np.load(path) if path.suffix == ".npy" else rasters.read(path)
+
+
+@pytest.fixture(scope="module")
+def expected(tmp_path_factory):
+    """The labels and the confidence from one process, in a folder with its files."""
+    folder = tmp_path_factory.mktemp("expected")
+    rasters.run("label", MODEL, "-o", folder / "map.tif", "--confidence", folder / "sure.tif")
+    return folder
+
+
+def detach(cluster, *arguments, goal="label"):
+    return cluster.ask(goal, *arguments, "--detach")[0]["job"]
+
+
+def ending(cluster, job):
+    return rig.until(lambda: status if (status := cluster.status(job))["state"] in ("done", "failed", "cancelled") else None, "the end")
+
+
+def assert_published(folder, expected, ending_of_both):
+    for name in ("map", "sure"):
+        assert (values_of(folder / f"{name}{ending_of_both}") == values_of(expected / f"{name}.tif")).all()
+    assert not [path for path in folder.rglob("*") if "unfinished" in path.name or "seamline" in path.name]
+
+
+class Store:
+    """An S3 server behind a proxy that holds or denies the writing of whatever `victims` picks."""
+
+    def __init__(self, s3):
+        self.s3, self.victims, self.mischief, self.struck = s3, lambda path: False, "hang", threading.Event()
+
+    def judge(self, method, path):
+        if method == "PUT" and self.victims(path):
+            self.struck.set()
+            return self.mischief
+
+    def strike(self, *endings, mischief="hang"):
+        self.struck.clear()
+        self.victims, self.mischief = lambda path: path.endswith(endings), mischief
+
+    def heal(self):
+        self.victims = lambda path: False
+
+    def outputs(self, ending):
+        return "-o", f"{self.s3.url}/map{ending}", "--confidence", f"{self.s3.url}/sure{ending}"
+
+
+@pytest.fixture
+def store(monkeypatch):
+    with stores.s3(uuid.uuid4().hex) as s3, contextlib.ExitStack() as stack:
+        store = Store(s3)
+        port = stack.enter_context(stores.serving(stores.Proxy(s3.port, store.judge)))
+        for name, value in (s3.env(port) | {"SEAMLINE_STORE_TIMEOUT": "2"}).items():
+            monkeypatch.setenv(name, value)
+        yield store
+
+
+@pytest.fixture
+def cluster(folders, store):
+    return folders().up("--nodes", 4, "--threads", 1, f"--allow-write={store.s3.url}")
+
+
+LAST_PIECE = ("map.zarr/labels/0.15", "map.zarr/labels/0/15", "0-7168.tif")
+
+
+def test_every_format_and_goal_with_no_client(folders, expected, tmp_path):
+    (out := tmp_path / "out").mkdir()
+    cluster = folders().up("--nodes", 3, "--threads", 2, f"--allow-write={out}")
+    endings = (".tif", ".vrt", ".zarr")
+    submitted = [detach(cluster, MODEL, "-o", out / f"map{it}", "--confidence", out / f"sure{it}") for it in endings]
+    submitted.append(detach(cluster, MODEL, "-o", out / "map.npy"))
+    for job in submitted:
+        assert cluster.ask("watch", job)[-1]["event"] == "done"
+        assert cluster.status(job)["output"]["published"]
+    for it in endings:
+        assert_published(out, expected, it)
+    assert (values_of(out / "map.npy") == values_of(expected / "map.tif")).all()
+    for name in ("map.tif", "sure.tif"):
+        assert (out / name).read_bytes() == (expected / name).read_bytes(), "so the provenance is the same too"
+
+    scenes = ("scenes:2x40x40,seed=1,labels=3", "--labels", 3, "--max-rounds", 5)
+    assert ending(cluster, detach(cluster, *scenes, "-o", out / "w.json", goal="learn"))["state"] == "done"
+    jobs.succeed("learn", *scenes, "-o", tmp_path / "w.json")
+    assert (out / "w.json").read_bytes() == (tmp_path / "w.json").read_bytes()
+
+    # A key names one job with one output, and nothing is published twice.
+    keyed = ("label", "mosaic:9x9,seed=1", "--cluster", cluster.folder, "--detach", "--key", "nightly", "-o")
+    job = rig.succeed(*keyed, out / "a.npy").strip()
+    assert "wrote" in rig.succeed("watch", job, "--cluster", cluster.folder)
+    (out / "a.npy").unlink()
+    assert rig.succeed(*keyed, out / "a.npy").strip() == job and jobs.run(*keyed, out / "b.npy").returncode == 2
+    leader = cluster.leader()
+    cluster.kill(leader)
+    cluster.start(leader)
+    assert ending(cluster, detach(cluster, "mosaic:9x9,seed=2", "-o", out / "c.npy"))["state"] == "done"
+    assert cluster.status(job)["state"] == "done" and not (out / "a.npy").exists()
+
+
+def test_an_output_that_the_nodes_may_not_write_is_refused_before_any_work(folders, tmp_path):
+    (out := tmp_path / "out").mkdir()
+    (out / "away").symlink_to(tmp_path)
+    (tmp_path / "folder.npy").mkdir()
+    model = rasters.write(out / "in.tif", rasters.speckled(1, 9, 9)[1])
+    cluster = folders().up("--nodes", 1, f"--allow-write={out}")
+    submit = lambda *outputs: jobs.run("label", model, *rasters.LOGITS, "--cluster", cluster.folder, "--detach", "-o", *outputs)
+    outside = [tmp_path / "a.tif", tmp_path / "folder.npy", out / "away/a.zarr", out / "../a.vrt", "s3://maps/a.zarr"]
+    for outputs in [(it,) for it in outside] + [(out / "a.tif", "--confidence", tmp_path / "b.tif")]:
+        process = submit(*outputs)
+        assert process.returncode == 2 and "--allow-write" in process.stderr, process.stderr
+    assert "part of the model" in submit(model).stderr
+    request = {"key": "a", "model": "mosaic:9x9", "output": {"path": "relative.tif"}}
+    headers = {"Authorization": f"Bearer {cluster.token()}", "Content-Type": "application/json"}
+    assert cluster.call(cluster.addresses()[0], "POST", "jobs", request, headers)[0].status == 400
+    assert cluster.jobs() == [] and sorted(path.name for path in out.iterdir()) == ["away", "in.tif"]
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+@pytest.mark.parametrize(
+    "out, moment",
+    [(".zarr", LAST_PIECE), (".zarr", ("map.zarr/.zmetadata",)), (".vrt", LAST_PIECE), (".vrt", ("/map.vrt",)), (".tif", ("/map.tif",))],
+    ids=["zarr-pieces", "zarr-commit", "vrt-pieces", "vrt-commit", "tif-commit"],
+)
+def test_the_next_leader_publishes(cluster, store, expected, tmp_path, fault, out, moment):
+    """An earlier map is in the way. A leader that was only frozen wakes after its successor has finished."""
+    rasters.run("label", EARLIER, *store.outputs(out))
+    earlier, files = values_of(store.s3.download(tmp_path / "earlier") / f"map{out}"), len(store.s3.keys())
+    store.strike(*moment)
+    job = detach(cluster, MODEL, *store.outputs(out))
+    assert store.struck.wait(rig.HANG_SECONDS)
+    assert cluster.status(job)["state"] == "publishing"
+    assert jobs.run("forget", job, "--cluster", cluster.folder).returncode == 2
+    leader = cluster.leader()
+    getattr(cluster, fault)(leader)
+    assert (values_of(store.s3.download(tmp_path / "meanwhile") / f"map{out}") == earlier).all()
+    store.heal()
+    assert ending(cluster, job)["state"] == "done"
+    assert_published(store.s3.download(tmp_path / "then"), expected, out)
+    if fault == "freeze":
+        cluster.thaw(leader)
+        rig.until(lambda: "has stopped publishing" in (cluster.folder / f"logs/{leader}.log").read_text(), "the old leader to stop")
+        assert_published(store.s3.download(tmp_path / "later"), expected, out)
+    assert len(store.s3.keys()) == files
+
+
+@pytest.mark.parametrize("ending_of_both", [".zarr", ".vrt", ".tif"])
+def test_every_node_is_killed_while_it_writes_to_a_path(folders, tmp_path, ending_of_both):
+    (out := tmp_path / "out").mkdir()
+    (alone := tmp_path / "alone").mkdir()
+    model = "mosaic:2500x4000,seed=7"
+    cluster = folders().up("--nodes", 3, "--threads", 1, f"--allow-write={out}")
+    leader = cluster.leader()
+    job = detach(cluster, model, "-o", out / f"map{ending_of_both}", "--confidence", out / f"sure{ending_of_both}")
+    rig.until(lambda: "is publishing" in (cluster.folder / f"logs/{leader}.log").read_text(), "the job to be done")
+    rig.until(lambda: ending_of_both == ".tif" or list(out.glob("*/*/[0-9]*")), "a first piece")
+    cluster.kill(*cluster.pids)
+    assert not list(out.glob(f"*{ending_of_both}")), "it was over before the fault"
+    cluster.up()
+    assert ending(cluster, job)["state"] == "done"
+    rasters.run("label", model, "-o", alone / "map.tif", "--confidence", alone / "sure.tif")
+    assert_published(out, alone, ending_of_both)
+
+
+@pytest.mark.parametrize("out, victims", [(".zarr", LAST_PIECE), (".vrt", LAST_PIECE), (".zarr", ("sure.zarr/.zmetadata",))])
+def test_a_store_that_fails_fails_the_job_and_keeps_the_earlier_map(cluster, store, expected, tmp_path, out, victims):
+    rasters.run("label", EARLIER, *store.outputs(out))
+    content = lambda: {key: store.s3.client.get_object(Bucket=store.s3.bucket, Key=key)["Body"].read() for key in store.s3.keys()}
+    before = content()
+    store.strike(*victims, mischief="deny")
+    job = detach(cluster, MODEL, *store.outputs(out))
+    watched = jobs.run("watch", job, "--cluster", cluster.folder)
+    status = cluster.status(job)
+    assert watched.returncode == 1 and status["state"] == "failed" and not status["output"]["published"]
+    assert all("InvalidAccessKeyId" in text and stores.KEY not in text for text in (watched.stderr, json.dumps(status)))
+    assert content() == before
+    assert (cluster.fetch(job) == values_of(expected / "map.tif")).all()
+
+
+def test_a_cancel_removes_the_pieces_even_if_the_leader_dies(cluster, store):
+    store.strike(*LAST_PIECE)
+    job = detach(cluster, MODEL, *store.outputs(".zarr"))
+    rig.until(lambda: cluster.status(job)["output"]["progress"] > 0 and store.struck.is_set(), "some progress")
+    assert store.s3.keys()
+    leader = cluster.leader()
+    cluster.ask("cancel", job)
+    cluster.kill(leader)
+    assert ending(cluster, job)["state"] == "cancelled" and store.s3.keys() == []
+    cluster.ask("forget", job)

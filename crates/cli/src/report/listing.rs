@@ -54,6 +54,9 @@ pub fn of_job(job: &JobView) -> String {
         let confidence = output.confidence.as_ref().map_or(String::new(), |path| format!(" and {}", path.display()));
         add("output", &format!("{}{confidence}: {standing}", output.path.display()));
     }
+    if let Some(round) = job.recovered_at {
+        add("note", &format!("the cluster was recovered, and the job went on from round {round}"));
+    }
     if !job.confirmed {
         add("note", "no leader confirms this; the job may have got further");
     }

@@ -4,6 +4,7 @@ mod error;
 mod events;
 mod jobs;
 mod nodes;
+mod recovery;
 mod users;
 
 pub use error::Error;
@@ -11,5 +12,7 @@ pub(crate) use events::{Narrator, Position};
 pub(crate) use jobs::destination;
 pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, OutputView, State, Window};
 pub use nodes::{MemberView, NodeView, UsageView};
+pub(crate) use recovery::RecoverRequest;
+pub use recovery::{RecoverView, RecoveryView};
 pub use seamline_protocol::{JobId, Priority};
 pub(crate) use users::UserRequest;

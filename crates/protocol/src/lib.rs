@@ -54,6 +54,7 @@ mod mirror;
 mod node;
 mod plan;
 mod programs;
+mod publication;
 mod result;
 mod share;
 mod storage;
@@ -70,6 +71,7 @@ pub use election::{EtcdHealth, SEAT_KEY};
 pub use identity::{ClusterIdentity, IDENTITY_KEY, Meeting};
 pub use link::Packet;
 pub use node::Node;
+pub use publication::Publication;
 pub use share::{Claim, Priority};
 #[cfg(feature = "planted-bugs")]
 pub use worker::replay_check::check_replay;

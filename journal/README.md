@@ -39,6 +39,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | Data in and out | |
 |---|---|
 | [Reading model folders](reading-model-folders.md) | How to read a tile of a file that is larger than memory |
+| [Publishing without a client](publishing-without-a-client.md) | Who makes the confidence and the blocks, and why a new leader may simply start again |
 | [Reading rasters](reading-rasters.md) | What to do when a file's blocks are not our tiles |
 | [Hostile input](hostile-input.md) | How to keep a few kilobytes from taking gigabytes, and to tell `chmod` from a write |
 | [Reading what GDAL reads](reading-what-gdal-reads.md) | Sidecars, and the files that we misread without a word |
@@ -53,6 +54,8 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Gradients and weights](gradients-and-weights.md) | How a runtime made for small tallies carries large sums and dense state |
 | [A crowd of nodes](a-crowd-of-nodes.md) | Why an overloaded leader made more work for itself, and how to get round a dead link |
 | [The engine's fingerprint](the-engines-fingerprint.md) | How a half-upgraded cluster gives the answer of one build, and not of neither |
+| [The lost result](the-lost-result.md) | Why an old disk took away a finished job, and what an ended job shrinks to |
+| [Poison](poison.md) | How to tell a tile that kills its node from bad luck |
 | [Placement](placement.md) | Who runs and who holds each shard |
 | [Stragglers](stragglers.md) | How not to wait for the slowest machine |
 | [The transport](the-transport-between-nodes.md) | How a frozen peer delays nobody else |
@@ -71,6 +74,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 |---|---|
 | [Testing the solver from outside](testing-the-solver-from-outside.md) | How to know the right answer to a hard scene |
 | [The simulator](the-simulator.md) | How to meet rare faults, and replay them |
+| [Six seeds](six-seeds.md) | Where a node held memory that nobody counted |
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
 | [The small side](the-small-side.md) | What a new store may not take back: the roster's majorities, old disks, and rulings |
 | [One authority](one-authority.md) | Why the second consensus protocol went, and how an etcd that is lost or has gone backwards is noticed and recovered |

@@ -20,6 +20,7 @@
 //! | Modules | What they are |
 //! |---|---|
 //! | `plan`, `entry`, `ledger`, `view` | The data: shards and their needs, logs, what is agreed, who does what |
+//! | `result` | What is left of a shard once its job has ended |
 //! | `worker` | Runners, their tasks, spilling, and lending tiles to idle nodes |
 //! | `holder`, `mirror`, `blobs`, on `storage` | What a node keeps on disk: logs, ledgers, uploaded input |
 //! | `leader` | Saving rounds, placement, admission, and answers that must be up to date |
@@ -53,6 +54,8 @@ mod mirror;
 mod node;
 mod plan;
 mod programs;
+mod publication;
+mod result;
 mod share;
 mod storage;
 mod view;
@@ -68,5 +71,8 @@ pub use election::{EtcdHealth, SEAT_KEY};
 pub use identity::{ClusterIdentity, IDENTITY_KEY, Meeting};
 pub use link::Packet;
 pub use node::Node;
+pub use publication::Publication;
 pub use share::{Claim, Priority};
-pub use worker::{Finished, Task};
+#[cfg(feature = "planted-bugs")]
+pub use worker::replay_check::check_replay;
+pub use worker::{Finished, Suspect, Task, panic_message};

@@ -256,12 +256,12 @@ impl Room {
         }
     }
 
-    /// Room for what no tile has asked for yet, and so no thread was admitted with.
+    /// Room for what no tile has asked for yet, unless it is so large that it would push out what they have.
     pub fn if_spare(bytes: u64) -> Option<Room> {
         let cache = cache();
-        let spare = cache.limit().saturating_sub(cache.lent.max(cache.in_the_making));
+        let spare = cache.limit().saturating_sub(cache.in_the_making);
         drop(cache);
-        (bytes <= spare / 2).then(|| Room::make(bytes))
+        (bytes <= spare / 8).then(|| Room::make(bytes))
     }
 }
 

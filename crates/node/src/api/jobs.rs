@@ -9,7 +9,6 @@ use seamline_protocol::{Estimate, JobState, JobStatus, Priority, Publication};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::Error;
 use super::events::{publication, unpublished};
 
 /// A job to run.

@@ -14,9 +14,9 @@ use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
-use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::gcp::{GcpCredential, GoogleCloudStorageBuilder};
 use object_store::http::HttpBuilder;
-use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider};
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::redirect::Policy;
 use seamline_io::access;
@@ -75,10 +75,16 @@ fn s3(bucket: &str) -> AmazonS3Builder {
 /// Takes the variables of Google's own libraries, and GDAL's for a public bucket.
 fn google(bucket: &str) -> GoogleCloudStorageBuilder {
     let mut builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket);
-    if let Some(host) = variable("STORAGE_EMULATOR_HOST") {
-        builder = builder.with_base_url(&host).with_skip_signature(true);
+    let emulator = variable("STORAGE_EMULATOR_HOST");
+    if let Some(host) = &emulator {
+        builder = builder.with_base_url(host);
     }
-    if is_on("GS_NO_SIGN_REQUEST") == Some(true) { builder.with_skip_signature(true) } else { builder }
+    if emulator.is_some() || is_on("GS_NO_SIGN_REQUEST") == Some(true) {
+        // Some writes are signed all the same, and would ask the machine's metadata service for a token.
+        let no_token = StaticCredentialProvider::new(GcpCredential { bearer: String::new() });
+        builder = builder.with_skip_signature(true).with_credentials(Arc::new(no_token));
+    }
+    builder
 }
 
 /// Takes the variables of `object_store`, the connection string of Azure's own tools, and what GDAL adds.

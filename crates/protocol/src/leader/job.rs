@@ -41,6 +41,8 @@ pub struct Job {
     /// The rounds that clients are fetching, and when they last said so.
     pub pins: BTreeMap<Round, Duration>,
     pub retired: bool,
+    /// An earlier leader took it, and may have started it.
+    pub is_inherited: bool,
     /// When it last ran, or was being fetched.
     pub last_active: Duration,
     /// When it was last given runners, having had none.
@@ -74,6 +76,7 @@ impl Job {
             stuck: None,
             pins: BTreeMap::new(),
             retired: false,
+            is_inherited: false,
             last_active: cx.now,
             running_since: cx.now,
             spares_leader: false,
@@ -103,6 +106,22 @@ impl Job {
         }
         let now = ledger.version();
         self.unsettled |= Version { rounds: then.rounds, ..now } != then || ledger.has_ended();
+    }
+
+    /// The first round that no runner can have begun.
+    pub fn horizon(&self) -> Round {
+        self.committed.len().saturating_add(self.plan().map_or(0, |plan| plan.window))
+    }
+
+    /// Drops what only a job with logs needs.
+    pub fn put_to_rest(&mut self) {
+        self.set_state(JobState::Running, false);
+        self.retired = true;
+        self.stuck = None;
+        self.hold = Hold::None;
+        self.totals = Totals::default();
+        self.memos.clear();
+        self.remade.clear();
     }
 
     pub fn fail(&mut self, cx: &mut Context, error: InputError) {
@@ -135,8 +154,16 @@ impl Job {
             if !self.all(shards, |shard| copies.of(shard).iter().any(|copy| copy.vouches_for(round))) {
                 return;
             }
-            if copies.disagree_by(round) || copies.digest(round).0 != self.draft.rounds[round as usize].digest {
+            if copies.disagree_by(round)
+                || Some(copies.digest(round).0) != self.draft.last_round().map(|last| last.digest)
+            {
                 return self.diverged(cx, round);
+            }
+            if self.draft.is_archived() {
+                // This run counts only once it is archived in its turn, and there is no reason to wait with that.
+                self.verified = true;
+                self.retired = true;
+                return;
             }
             let shards = if rewound { shards } else { std::mem::take(&mut self.remade).len() as u32 };
             if shards > 0 {
@@ -188,7 +215,7 @@ impl Job {
     /// What etcd need no longer keep, and what it lacks of the draft.
     pub fn uncommitted(&self) -> Delta {
         let mut delta = self.draft.since(&self.committed.version());
-        if self.draft.header.is_some() && self.draft.nonce == self.committed.nonce {
+        if self.draft.header.is_some() && !self.draft.is_archived() && self.draft.nonce == self.committed.nonce {
             delta.parts.splice(..0, self.committed.shedding(self.sheddable()).parts);
         }
         delta

@@ -6,7 +6,7 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{LANES, Lanes, Simd, Vector, ones};
+use super::{Chunk, LANES, Lanes, ScoreVector, Simd, Vector, ones};
 
 /// Work that can be compiled for wider instructions.
 ///
@@ -33,8 +33,9 @@ impl<R, F: FnOnce() -> R> Kernel<R> for F {}
 pub(crate) struct Avx2;
 
 impl Simd for Avx2 {
-    type Narrow = Narrow;
+    type Narrow = Narrow<false>;
     type Wide = WidePair;
+    type Scores = ScorePair;
 
     #[inline(always)]
     fn apart<R>(body: impl FnOnce() -> R) -> R {
@@ -46,8 +47,9 @@ impl Simd for Avx2 {
 pub(crate) struct Avx512;
 
 impl Simd for Avx512 {
-    type Narrow = Narrow;
+    type Narrow = Narrow<true>;
     type Wide = Wide;
+    type Scores = Scores;
 
     #[inline(always)]
     fn apart<R>(body: impl FnOnce() -> R) -> R {
@@ -67,10 +69,11 @@ macro_rules! intrinsic {
     )*};
 }
 
+/// AVX-512 has the same registers for these, and better masks and shuffles.
 #[derive(Clone, Copy)]
-pub(crate) struct Narrow(__m256i);
+pub(crate) struct Narrow<const IS_AVX512: bool>(__m256i);
 
-impl Vector<u16> for Narrow {
+impl<const IS_AVX512: bool> Vector<u16> for Narrow<IS_AVX512> {
     intrinsic! {
         fn load(lanes: &Lanes<u16>) -> Self { Self(_mm256_loadu_si256(lanes.as_ptr().cast())) }
         fn widen(lanes: &Lanes<u16>) -> Self { Self(_mm256_loadu_si256(lanes.as_ptr().cast())) }
@@ -90,37 +93,79 @@ impl Vector<u16> for Narrow {
             _mm_cvtsi128_si32(_mm_minpos_epu16(eight)) as u16
         }
         fn equal(self, other: Self) -> u16 {
+            if IS_AVX512 {
+                return _mm256_cmpeq_epi16_mask(self.0, other.0);
+            }
             let same = _mm256_cmpeq_epi16(self.0, other.0);
             _mm_movemask_epi8(_mm_packs_epi16(_mm256_castsi256_si128(same), _mm256_extracti128_si256::<1>(same))) as u16
         }
+        fn with_last(self, word: u16) -> Self {
+            let last = _mm256_set_epi64x(-1 << 48, 0, 0, 0);
+            Self(_mm256_blendv_epi8(self.0, Self::splat(word).0, last))
+        }
     }
 
-    /// A shuffle picks bytes from eight words, so there is one for each eight that a source lies in.
+    /// AVX2 picks bytes from eight words at a time, so it needs a shuffle for each eight that a source lies in.
+    /// AVX-512 picks from four vectors at a time, or else from one, into the lanes whose source lies there.
     #[inline(always)]
-    fn gatherer(sources: &Lanes<u8>) -> impl Fn(&[Lanes<u16>]) -> Lanes<u16> {
-        let (mut shuffles, mut count) = ([(0, Self::splat(0)); LANES], 0);
+    fn gatherer(sources: Lanes<u8>, vectors: usize) -> impl Fn(&[Lanes<u16>]) -> Self {
         let places = Self::load(&sources.map(u16::from));
-        for eight in ones(sources.iter().fold(0u32, |eights, source| eights | 1 << (source / 8))) {
-            // The two bytes of each place among these eight. Any other place gets bytes that give 0.
-            let place = places.sub(Self::splat(8 * eight as u16)).min(Self::splat(8));
-            let bytes = place.mul(Self::splat(0x0202)).add(Self::splat(0x7170));
-            (shuffles[count], count) = ((eight, bytes), count + 1);
+        let (mut shuffles, mut count, mut masks) = ([(0, Self::splat(0)); LANES], 0, [0; LANES]);
+        if IS_AVX512 {
+            for (vector, mask) in masks[..vectors].iter_mut().enumerate() {
+                *mask = !places.below(Self::splat((vector * LANES) as u16));
+            }
+        } else {
+            let in_use = || sources.iter().fold(0u32, |eights, source| eights | 1 << (source / 8));
+            for eight in ones(if vectors == 1 { 0b11 } else { in_use() }) {
+                // The two bytes of each place among these eight. Any other place gets bytes that give 0.
+                let place = places.sub(Self::splat(8 * eight as u16)).min(Self::splat(8));
+                let bytes = place.mul(Self::splat(0x0202)).add(Self::splat(0x7170));
+                (shuffles[count], count) = ((eight, bytes), count + 1);
+            }
         }
         #[inline(always)]
         move |vectors| {
+            if IS_AVX512 {
+                let ((fours, others), mut all) = (vectors.as_chunks::<4>(), places);
+                for (i, four) in fours.iter().enumerate() {
+                    all = if i == 0 {
+                        places.permute_four(four)
+                    } else {
+                        all.blend(places.permute_four(four), masks[4 * i])
+                    };
+                }
+                for (i, lanes) in (4 * fours.len()..).zip(others) {
+                    all = if i == 0 { places.permute(lanes) } else { all.blend(places.permute(lanes), masks[i]) };
+                }
+                return all;
+            }
             let (eights, mut all) = (vectors.as_flattened().as_chunks().0, Self::splat(0));
             for &(eight, bytes) in &shuffles[..count] {
                 all = all.or(bytes.shuffle(&eights[eight]));
             }
-            all.lanes()
+            all
         }
     }
 }
 
-impl Narrow {
+impl<const IS_AVX512: bool> Narrow<IS_AVX512> {
     intrinsic! {
         fn shuffle(self, eight: &[u16; 8]) -> Self {
             Self(_mm256_shuffle_epi8(_mm256_broadcastsi128_si256(_mm_loadu_si128(eight.as_ptr().cast())), self.0))
+        }
+        fn permute(self, lanes: &Lanes<u16>) -> Self {
+            assert!(IS_AVX512);
+            Self(_mm256_permutexvar_epi16(self.0, Self::load(lanes).0))
+        }
+        fn permute_four(self, four: &[Lanes<u16>; 4]) -> Self {
+            assert!(IS_AVX512);
+            let (low, high) = (_mm512_loadu_si512(four.as_ptr().cast()), _mm512_loadu_si512(four[2..].as_ptr().cast()));
+            Self(_mm512_castsi512_si256(_mm512_permutex2var_epi16(low, _mm512_zextsi256_si512(self.0), high)))
+        }
+        fn blend(self, other: Self, mask: u16) -> Self {
+            assert!(IS_AVX512);
+            Self(_mm256_mask_blend_epi16(mask, self.0, other.0))
         }
     }
 }
@@ -185,5 +230,70 @@ impl Vector<u32> for Wide {
         fn halved(self, times: u32) -> Self { Self(_mm512_srl_epi32(self.0, _mm_cvtsi32_si128(times as i32))) }
         fn least(self) -> u32 { _mm512_reduce_min_epu32(self.0) }
         fn equal(self, other: Self) -> u16 { _mm512_cmpeq_epu32_mask(self.0, other.0) }
+    }
+}
+
+/// Transposes eight registers while it reduces them: word `i` of each 128 bits of the result is the greatest in those
+/// bits of register `i`.
+macro_rules! transposed_max {
+    ($eight:expr, $max:ident, $($low:ident $high:ident),*) => {{
+        let (mut registers, mut count) = ($eight, 8);
+        $(
+            count /= 2;
+            for i in 0..count {
+                let (first, second) = (registers[2 * i], registers[2 * i + 1]);
+                registers[i] = $max($low(first, second), $high(first, second));
+            }
+        )*
+        registers[0]
+    }};
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ScorePair(__m256i, __m256i);
+
+impl ScoreVector for ScorePair {
+    intrinsic! {
+        fn load(chunk: &Chunk) -> Self {
+            Self(_mm256_loadu_si256(chunk.as_ptr().cast()), _mm256_loadu_si256(chunk[LANES..].as_ptr().cast()))
+        }
+        fn chunk(self) -> Chunk { transmute::<[__m256i; 2], Chunk>([self.0, self.1]) }
+        fn splat(score: i16) -> Self { Self(_mm256_set1_epi16(score), _mm256_set1_epi16(score)) }
+        fn add(self, other: Self) -> Self { Self(_mm256_add_epi16(self.0, other.0), _mm256_add_epi16(self.1, other.1)) }
+        fn min(self, other: Self) -> Self { Self(_mm256_min_epi16(self.0, other.0), _mm256_min_epi16(self.1, other.1)) }
+        fn max(self, other: Self) -> Self { Self(_mm256_max_epi16(self.0, other.0), _mm256_max_epi16(self.1, other.1)) }
+        fn greatest(eight: [Self; 8]) -> [i16; 8] {
+            let mut halves = [eight[0].0; 8];
+            for i in 0..8 {
+                halves[i] = _mm256_max_epi16(eight[i].0, eight[i].1);
+            }
+            let two = transposed_max!(halves, _mm256_max_epi16,
+                _mm256_unpacklo_epi16 _mm256_unpackhi_epi16,
+                _mm256_unpacklo_epi32 _mm256_unpackhi_epi32,
+                _mm256_unpacklo_epi64 _mm256_unpackhi_epi64);
+            transmute::<__m128i, [i16; 8]>(_mm_max_epi16(_mm256_castsi256_si128(two), _mm256_extracti128_si256::<1>(two)))
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Scores(__m512i);
+
+impl ScoreVector for Scores {
+    intrinsic! {
+        fn load(chunk: &Chunk) -> Self { Self(_mm512_loadu_si512(chunk.as_ptr().cast())) }
+        fn chunk(self) -> Chunk { transmute::<__m512i, Chunk>(self.0) }
+        fn splat(score: i16) -> Self { Self(_mm512_set1_epi16(score)) }
+        fn add(self, other: Self) -> Self { Self(_mm512_add_epi16(self.0, other.0)) }
+        fn min(self, other: Self) -> Self { Self(_mm512_min_epi16(self.0, other.0)) }
+        fn max(self, other: Self) -> Self { Self(_mm512_max_epi16(self.0, other.0)) }
+        fn greatest(eight: [Self; 8]) -> [i16; 8] {
+            let four = transposed_max!(eight.map(|scores| scores.0), _mm512_max_epi16,
+                _mm512_unpacklo_epi16 _mm512_unpackhi_epi16,
+                _mm512_unpacklo_epi32 _mm512_unpackhi_epi32,
+                _mm512_unpacklo_epi64 _mm512_unpackhi_epi64);
+            let two = _mm256_max_epi16(_mm512_castsi512_si256(four), _mm512_extracti64x4_epi64::<1>(four));
+            transmute::<__m128i, [i16; 8]>(_mm_max_epi16(_mm256_castsi256_si128(two), _mm256_extracti128_si256::<1>(two)))
+        }
     }
 }

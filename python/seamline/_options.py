@@ -61,12 +61,10 @@ class MarginalsOptions(InferenceOptions, total=False):
 class LearnOptions(Options, total=False):
     labels: int
     validate: Scenes
-    max_margin: Union[bool, float]
+    objective: Literal["errors", "likelihood"]
     class_weights: Sequence[float]
     learn_penalty: bool
-    trust_annotations: bool
     windows: int
-    max_strength: float
     regularisation: float
     lag: int
     sweeps: int

@@ -25,7 +25,8 @@ pub use output::{
     BeliefFile, CertificateFile, Finished, GraphLabelFile, GraphMarginalFile, LabelFile, OutputError, Staged, colour,
     export,
 };
-pub use scenes::{ImageFolder, Parcels, SceneSet, annotated};
+pub use scenes::{ArrayFile, Codes, Parcels, annotated, guided};
+pub use blob::full_path;
 pub use size::Size;
 
 /// Describes and opens a folder or a mosaic in one step.

@@ -51,7 +51,11 @@ impl Task {
     pub fn new(goal: Goal, settings: &Settings, model: &About) -> Result<Task, InputError> {
         match (goal, &model.form) {
             (Goal::Label, Form::Grid(_)) => complete(settings, "label a grid").map(Task::LabelGrid),
-            (Goal::Learn, Form::Scenes(_)) => complete(settings, "learn from scenes").map(Task::LearnScenes),
+            (Goal::Learn, Form::Scenes(survey)) => {
+                let mut settings = settings.clone();
+                settings.entry("labels").or_insert(survey.plan().labels().into());
+                complete(&settings, "learn from scenes").map(Task::LearnScenes)
+            }
             (Goal::Marginals, &Form::Grid(shape)) => complete(settings, "find a grid's marginals")
                 .map(|config: MarginalsConfig| Task::GridMarginals(config.fitted(shape))),
             (Goal::Learn, Form::AnnotatedGraph(_)) => complete(settings, "learn from a graph").map(Task::LearnGraph),

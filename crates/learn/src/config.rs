@@ -1,14 +1,12 @@
 //! What a user may say about learning.
 
-use seamline_model::{InputError, LABELS_MAX, Round, math};
+use seamline_model::{InputError, LABELS_MAX, Round};
 use serde::{Deserialize, Serialize};
 
+use crate::classes::FEW_LABELS;
 use crate::features::WINDOWS_MAX;
 use crate::training::Schedule;
-use crate::weights::{EDGE_NATS_MAX, PENALTY_MAX};
 
-/// With no more classes than this, inference is cheap and settles sooner than the weights do.
-const FEW_LABELS: usize = 32;
 /// The lag of an ordinary job.
 const LAG: Round = 4;
 /// Scenes with fewer scores than this take one core a second or two a round, and nobody spreads them widely.
@@ -20,12 +18,25 @@ const SCORES_IN_FLIGHT: u64 = 1 << 35;
 /// A longer lag would hide no more, since a tile waits for its neighbours too.
 const LONG_LAG: Round = 12;
 
+/// What training makes as small as it can.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Objective {
+    /// The expected number of wrong labels. This makes the best maps.
+    #[default]
+    Errors,
+    /// The negative log likelihood of the annotations. This makes the truest marginals.
+    Likelihood,
+}
+
 /// Everything, besides the annotated data and a warm start, that decides the weights.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LearnConfig {
     /// The number of classes.
     pub labels: usize,
+    /// What is minimised.
+    pub objective: Objective,
     /// How small the gradient and the beliefs' disagreement must be for the job to end.
     pub tolerance: f64,
     /// The round after which it must.
@@ -40,22 +51,17 @@ pub struct LearnConfig {
     pub windows: Option<usize>,
     /// Multiplies the pull of every class's weights towards where they start from.
     pub regularisation: f64,
-    /// The greatest strength of an edge, in nats, if not what suits the number of classes.
-    pub max_strength: Option<f64>,
-    /// The nats by which the annotated class must beat each other one. 0 is the likelihood.
-    pub margin: f64,
     /// What a mistake on each class costs, compared with the others. Empty means the same for all.
     pub class_weights: Vec<f64>,
     /// Whether to learn a penalty for each pair of classes.
     pub learn_penalty: bool,
-    /// Whether to learn even from polygons that the rest of the annotations flatly contradict.
-    pub trust_annotations: bool,
 }
 
 impl Default for LearnConfig {
     fn default() -> LearnConfig {
         LearnConfig {
             labels: 0,
+            objective: Objective::Errors,
             tolerance: 0.01,
             max_rounds: 200,
             tile: None,
@@ -63,11 +69,8 @@ impl Default for LearnConfig {
             sweeps: 1,
             windows: None,
             regularisation: 1.0,
-            max_strength: None,
-            margin: 0.0,
             class_weights: Vec::new(),
             learn_penalty: false,
-            trust_annotations: false,
         }
     }
 }
@@ -99,23 +102,9 @@ impl LearnConfig {
         Schedule { tolerance: self.tolerance, max_rounds: self.max_rounds, lag: self.lag.unwrap_or(LAG) }
     }
 
-    /// What is added to the score of every wrong label, by the right one.
-    pub(crate) fn margins(&self) -> Vec<f32> {
-        let lightest = self.class_weights.iter().copied().fold(f64::MAX, f64::min);
-        let weight = |label| self.class_weights.get(label).map_or(0.0, |weight| math::ln(weight / lightest));
-        (0..self.labels).map(|label| (self.margin + weight(label)) as f32).collect()
-    }
-
-    /// The greatest strength of an edge. Drawn polygons are so smooth that the likelihood alone would have edges far
-    /// stronger than scores. Such a model loses thin things, and is slow both to train and to label with.
-    pub(crate) fn strength_max(&self) -> f64 {
-        self.max_strength.unwrap_or((0.75 * math::ln(self.labels as f64)).max(1.0))
-    }
-
     /// Refuses what makes no sense.
     pub(crate) fn check(&self) -> Result<(), InputError> {
         let (labels, weights) = (self.labels, &self.class_weights);
-        let strength_limit = f64::from(EDGE_NATS_MAX / PENALTY_MAX);
         let rules = [
             ((2..=LABELS_MAX).contains(&labels), format!("--labels is {labels}; give 2 to {LABELS_MAX} classes")),
             (self.tile() > 0, "the tile size must be at least 1".into()),
@@ -123,10 +112,9 @@ impl LearnConfig {
             (self.windows <= Some(WINDOWS_MAX), format!("give 0 to {WINDOWS_MAX} windows")),
             ((1e-6..=1e6).contains(&self.regularisation), "give a regularisation from 1e-6 to 1e6".into()),
             (
-                self.max_strength.is_none_or(|most| (0.0..=strength_limit).contains(&most)),
-                format!("give a greatest strength from 0 to {strength_limit} nats"),
+                weights.is_empty() || self.objective == Objective::Errors,
+                "class weights would spoil the likelihood's marginals; leave out one or the other".into(),
             ),
-            ((0.0..=16.0).contains(&self.margin), "give a margin from 0 to 16 nats".into()),
             ([0, labels].contains(&weights.len()), format!("give {labels} class weights, not {}", weights.len())),
             (weights.iter().all(|weight| (1e-9..=1e9).contains(weight)), "give class weights above 0".into()),
         ];

@@ -10,8 +10,8 @@ pub struct Layout {
     pub labels: usize,
     /// With the constant one.
     pub features: usize,
-    /// The number of strengths: the kinds of edge, or a graph's terms.
-    pub kinds: usize,
+    /// The number of weights that make the strengths.
+    pub terms: usize,
     pub has_penalty: bool,
 }
 
@@ -21,7 +21,7 @@ impl Layout {
     }
 
     pub fn strengths(self) -> Range<usize> {
-        self.classes().end..self.classes().end + self.kinds
+        self.classes().end..self.classes().end + self.terms
     }
 
     pub fn penalty(self) -> Range<usize> {

@@ -20,6 +20,7 @@
 mod classes;
 mod config;
 mod confusion;
+mod evidence;
 mod features;
 mod graphs;
 mod layout;
@@ -29,12 +30,19 @@ mod training;
 mod weighted;
 mod weights;
 
-pub use classes::Class;
-pub use config::LearnConfig;
+pub use classes::Linear;
+pub use config::{LearnConfig, Objective};
 pub use confusion::Confusion;
-pub use features::{Band, Recipe};
+pub use features::{Band, Contrast, Recipe};
 pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
 pub use scenes::{Learning, Plan};
 pub use training::Nested;
 pub use weighted::forget_blocks;
 pub use weights::Weights;
+
+#[allow(clippy::all)]
+fn knob(name: &str, default: f64) -> f64 {
+    static ALL: std::sync::OnceLock<Vec<(String, f64)>> = std::sync::OnceLock::new();
+    let all = ALL.get_or_init(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect());
+    all.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}

@@ -1,4 +1,4 @@
-//! The two pieces of linear algebra that learning needs, with every operation in a fixed order.
+//! The linear algebra that learning needs, with every operation in a fixed order.
 
 use bytemuck::Pod;
 use seamline_model::{Isa, Level};
@@ -88,10 +88,10 @@ fn blocked<Sum: Pod>(
     }
     assert!(width.is_multiple_of(LANES) && (rows - 1) * left.steps.0 + (inner - 1) * left.steps.1 < left.values.len());
     let (right, product) = (right.as_chunks::<LANES>().0, product.as_chunks_mut::<LANES>().0);
-    for first in (0..rows).step_by(ROWS) {
-        // A last block that is short makes its last row several times.
-        let row = |i: usize| (first + i).min(rows - 1);
-        for vector in 0..vectors {
+    for vector in 0..vectors {
+        for first in (0..rows).step_by(ROWS) {
+            // A last block that is short makes its last row several times.
+            let row = |i: usize| (first + i).min(rows - 1);
             let mut sums = [Sum::zeroed(); ROWS];
             for k in 0..inner {
                 let lanes = &right[k * vectors + vector];
@@ -116,6 +116,49 @@ pub fn dot(left: &[f64], right: &[f64]) -> f64 {
 /// Adds `factor` times `vector` to `sum`.
 pub fn add_scaled(sum: &mut [f64], factor: f64, vector: &[f64]) {
     sum.iter_mut().zip(vector).for_each(|(sum, entry)| *sum += factor * entry);
+}
+
+/// A vector in double precision.
+pub fn wide(vector: &[f32]) -> Vec<f64> {
+    vector.iter().map(|&entry| entry.into()).collect()
+}
+
+/// A vector in single precision.
+pub fn narrow(vector: &[f64]) -> Vec<f32> {
+    vector.iter().map(|&entry| entry as f32).collect()
+}
+
+/// The lower triangular factor of a positive definite matrix.
+pub struct Cholesky(Vec<Vec<f64>>);
+
+impl Cholesky {
+    /// Factors `matrix + ridge * I`, where the matrix is a covariance.
+    pub fn new(matrix: &[Vec<f64>], ridge: f64) -> Cholesky {
+        let mut factor: Vec<Vec<f64>> = Vec::new();
+        for (i, given) in matrix.iter().enumerate() {
+            let mut row = Vec::with_capacity(i + 1);
+            for (j, earlier) in factor.iter().enumerate() {
+                row.push((given[j] - dot(&row, earlier)) / earlier[j]);
+            }
+            row.push((given[i] + ridge - dot(&row, &row)).max(ridge).sqrt());
+            factor.push(row);
+        }
+        Cholesky(factor)
+    }
+
+    /// Divides a vector by the matrix.
+    pub fn solve(&self, vector: &[f64]) -> Vec<f64> {
+        let mut quotient = Vec::with_capacity(vector.len());
+        for (i, row) in self.0.iter().enumerate() {
+            quotient.push((vector[i] - dot(&quotient, row)) / row[i]);
+        }
+        for (i, row) in self.0.iter().enumerate().rev() {
+            quotient[i] /= row[i];
+            let entry = quotient[i];
+            add_scaled(&mut quotient[..i], -entry, row);
+        }
+        quotient
+    }
 }
 
 /// The eigenvalues of a symmetric matrix, greatest first, each with its unit vector. By cyclic Jacobi rotations.

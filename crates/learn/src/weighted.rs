@@ -59,7 +59,7 @@ impl Weights {
         let steps = (1 << Weights::FRACTION_BITS) as f32 / self.penalty.as_ref().map_or(1.0, |_| PENALTY_STEPS);
         Ok(Arc::new(Weighted {
             matrix: self.layout().matrix(&self.vector()),
-            strengths: whole(&self.strengths, steps),
+            strengths: whole(&vec![self.recipe.contrast.strengths(&self.strengths)], steps),
             penalty: self.penalty.as_ref().map(|penalty| whole(penalty, PENALTY_STEPS)),
             weights: self.clone(),
             identity: Arc::default(),

@@ -1,20 +1,18 @@
 //! What is learned, and the file that holds it.
 
-use std::ops::Range;
-
 use seamline_model::{InputError, LABELS_MAX};
 use serde::{Deserialize, Serialize};
 
-use crate::classes::Class;
-use crate::features::Recipe;
+use crate::classes::Linear;
+use crate::features::{Recipe, TERMS};
 use crate::layout::Layout;
 
-/// The most that an edge may cost, in nats. Neighbours that far apart differ once in millions of edges.
+/// The most that an edge may cost, in nats. It is the range of the fast kernel of inference.
 pub const EDGE_NATS_MAX: f32 = 10.0;
 /// The greatest entry of a penalty table. Potts has 1.
 pub const PENALTY_MAX: f32 = 2.0;
 
-const FORMAT: &str = "seamline weights 1";
+const FORMAT: &str = "seamline weights 2";
 
 /// A model of any image with certain bands. All scores are in nats.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,18 +20,19 @@ pub struct Weights {
     /// How a pixel's features, and an edge's kind, follow from the bands.
     pub recipe: Recipe,
     /// One for each label.
-    pub classes: Vec<Class>,
-    /// An edge's strength, by the contrast between its pixels and then by that between its windows.
-    pub strengths: Vec<Vec<f32>>,
+    pub classes: Vec<Linear>,
+    /// The weights that make an edge's strength from its [contrast](crate::Contrast). Their sum is the most that it can be.
+    pub strengths: Vec<f32>,
     /// What the strength is multiplied by, for the first and the second pixel's labels. `None` is Potts.
     pub penalty: Option<Vec<Vec<f32>>>,
 }
 
 #[derive(Serialize)]
-struct File<'a, Provenance> {
+struct File<'a, Legend, Provenance> {
     format: &'a str,
     labels: usize,
     bands: usize,
+    legend: Legend,
     made_from: Provenance,
     features: Vec<String>,
     #[serde(flatten)]
@@ -46,14 +45,22 @@ impl Weights {
         let invalid = |why: &dyn std::fmt::Display| {
             InputError::Invalid(format!("{name} does not hold weights: {why}; give a file that `seamline learn` wrote"))
         };
+        #[derive(Deserialize)]
+        struct Head {
+            format: String,
+        }
+        if serde_json::from_slice(text).is_ok_and(|head: Head| head.format == "seamline weights 1") {
+            let fix = "its edges are of a kind that this one does not make, so run `seamline learn` again";
+            return Err(InputError::Invalid(format!("{name} was learned by an earlier version; {fix}")));
+        }
         let weights: Weights = serde_json::from_slice(text).map_err(|error| invalid(&error))?;
         if weights.is_sound() { Ok(weights) } else { Err(invalid(&"its numbers do not fit each other")) }
     }
 
-    /// The text of a weights file, with a record of what it was `made_from`.
-    pub fn to_json(&self, made_from: impl Serialize) -> String {
+    /// The text of a weights file, with the legend of its classes and a record of what it was `made_from`.
+    pub fn to_json(&self, legend: impl Serialize, made_from: impl Serialize) -> String {
         let (labels, bands, features) = (self.classes.len(), self.recipe.bands.len(), self.recipe.names());
-        let file = File { format: FORMAT, labels, bands, made_from, features, weights: self };
+        let file = File { format: FORMAT, labels, bands, legend, made_from, features, weights: self };
         readable(&file)
     }
 
@@ -65,35 +72,31 @@ impl Weights {
     /// Whether the parts fit each other, and every number is within its limits.
     pub fn is_sound(&self) -> bool {
         let labels = self.classes.len();
-        let is_table = |table: &Vec<Vec<f32>>, rows: usize, columns: usize, most: f32| {
-            let is_row = |row: &Vec<f32>| row.len() == columns && row.iter().all(|entry| (0.0..=most).contains(entry));
-            table.len() == rows && table.iter().all(is_row)
-        };
-        let (rows, columns) = (self.recipe.pixel_contrasts.len() + 1, self.recipe.window_contrasts.len() + 1);
+        let is_row = |row: &Vec<f32>| row.len() == labels && row.iter().all(|it| (0.0..=PENALTY_MAX).contains(it));
         self.recipe.is_sound()
             && (2..=LABELS_MAX).contains(&labels)
-            && self.classes.iter().all(|class| class.weights.len() == self.recipe.features())
-            && self.vector().iter().all(|weight| weight.is_finite())
-            && is_table(&self.strengths, rows, columns, EDGE_NATS_MAX)
-            && self.penalty.iter().all(|penalty| is_table(penalty, labels, labels, PENALTY_MAX))
+            && self.classes.iter().all(|class| class.fits(self.recipe.features()))
+            && self.strengths.len() == TERMS
+            && self.strengths.iter().all(|weight| (0.0..=100.0).contains(weight))
+            && self.penalty.iter().all(|penalty| penalty.len() == labels && penalty.iter().all(is_row))
     }
 
     pub(crate) fn layout(&self) -> Layout {
-        let (features, kinds) = (self.recipe.features() + 1, self.recipe.kinds());
-        Layout { labels: self.classes.len(), features, kinds, has_penalty: self.penalty.is_some() }
+        let features = self.recipe.features() + 1;
+        Layout { labels: self.classes.len(), features, terms: TERMS, has_penalty: self.penalty.is_some() }
     }
 
     pub(crate) fn vector(&self) -> Vec<f32> {
-        let classes = self.classes.iter().flat_map(Class::entries);
-        classes.chain(self.strengths.iter().chain(self.penalty.iter().flatten()).flatten()).copied().collect()
+        let classes = self.classes.iter().flat_map(Linear::entries);
+        classes.chain(&self.strengths).chain(self.penalty.iter().flatten().flatten()).copied().collect()
     }
 
     pub(crate) fn from_vector(recipe: Recipe, layout: Layout, vector: &[f32]) -> Weights {
-        let table = |part: Range<usize>, columns| vector[part].chunks_exact(columns).map(<[f32]>::to_vec).collect();
+        let table = || vector[layout.penalty()].chunks_exact(layout.labels).map(<[f32]>::to_vec).collect();
         Weights {
-            classes: Class::all_in(vector, layout),
-            strengths: table(layout.strengths(), recipe.window_contrasts.len() + 1),
-            penalty: layout.has_penalty.then(|| table(layout.penalty(), layout.labels)),
+            classes: Linear::all_in(vector, layout),
+            strengths: vector[layout.strengths()].to_vec(),
+            penalty: layout.has_penalty.then(table),
             recipe,
         }
     }

@@ -35,6 +35,11 @@ pub trait Image: Send + Sync {
     /// How many numbers a pixel has, at least 1.
     fn bands(&self) -> usize;
 
+    /// How many of those, at the end, are not features but the *guide*: the image whose contrast edges follow.
+    fn guide_bands(&self) -> usize {
+        0
+    }
+
     /// Says that `rect` will be read soon. It is only a hint.
     fn expect(&self, _rect: Rect) {}
 
@@ -44,6 +49,7 @@ pub trait Image: Send + Sync {
 
 /// An image with annotations, to learn from or to be scored against.
 pub trait Scene: Image {
-    /// Fills `labels`, `[height][width]`, with the class of each pixel of `rect`, or [`UNLABELED`].
+    /// Fills `labels`, `[height][width]`, with the class of each pixel of `rect`, or [`UNLABELED`]. The numbers after
+    /// those of the classes stand for groups of classes.
     fn annotations(&self, rect: Rect, labels: &mut [Label]) -> Result<(), InputError>;
 }

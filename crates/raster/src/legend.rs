@@ -1,6 +1,7 @@
-//! What the classes are called, how they are drawn, and which are akin.
+//! What the classes are called, how they are coded and drawn, and which are akin.
 
-use seamline_model::InputError;
+use seamline_io::Codes;
+use seamline_model::{InputError, Label, UNLABELED};
 use serde::{Deserialize, Serialize};
 
 use crate::place::Place;
@@ -12,6 +13,17 @@ const DEPTH_MAX: usize = 8;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Legend {
     classes: Vec<Class>,
+    /// The groups that annotations may name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    groups: Vec<Group>,
+}
+
+/// An annotation with this value means one of the classes that have this name in their `group`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Group {
+    name: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    value: Option<u16>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +35,9 @@ struct Class {
     /// The groups that it belongs to, from the widest down, such as `vegetation/forest`.
     #[serde(default, alias = "parent", skip_serializing_if = "String::is_empty")]
     group: String,
+    /// Its code in annotations and in maps, if that is not its index.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    value: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,30 +45,86 @@ struct Class {
 struct Colour([u8; 3]);
 
 impl Legend {
-    /// Reads the JSON file at a path or a URL, which must have so many classes.
-    pub fn read(name: &str, classes: usize) -> Result<Legend, InputError> {
+    /// Reads the JSON file at a path or a URL, which must have so many classes, if that is known.
+    pub fn read(name: &str, classes: Option<usize>) -> Result<Legend, InputError> {
         let place = Place::parse(name).map_err(InputError::Invalid)?;
         let text = place.text()?.ok_or_else(|| place.invalid("there is no such legend; check the name"))?;
         let fix = r##"write it as {"classes": [{"name": "oak", "color": "#1b7837", "group": "plants/trees"}, ...]}"##;
         let legend: Legend = serde_json::from_slice(&text).map_err(|why| place.invalid(format!("{why}; {fix}")))?;
-        if legend.classes.len() != classes {
-            let found = legend.classes.len();
-            return Err(
-                place.invalid(format!("it has {found} classes, and the model {classes}; list each once, in order"))
-            );
+        legend.check(classes.unwrap_or(legend.classes.len())).map_err(|why| place.invalid(why))?;
+        Ok(legend)
+    }
+
+    /// Says what is wrong with it as the legend of so many classes.
+    pub fn check(&self, classes: usize) -> Result<(), String> {
+        if self.classes.len() != classes {
+            return Err(format!("it has {} classes, and the model {classes}; list each once, in order", self.classes.len()));
         }
-        match legend.classes.iter().position(|class| !class.is_sound()) {
-            Some(class) => Err(place.invalid(format!(
+        if let Some(class) = self.classes.iter().position(|class| !class.is_sound()) {
+            return Err(format!(
                 "class {class} needs a name of 1 to {NAME_BYTES_MAX} bytes, and at most {DEPTH_MAX} levels of groups"
-            ))),
-            None => Ok(legend),
+            ));
         }
+        if let Some(class) = self.classes.iter().find(|class| class.value >= Some(UNLABELED.into())) {
+            let (name, value) = (&class.name, class.value.unwrap_or_default());
+            return Err(format!("the class {name:?} has the value {value}, but maps hold bytes; give it one from 0 to 254"));
+        }
+        if let Some((group, _)) = self.coded_groups().zip(self.members()).find(|(_, members)| members.is_empty()) {
+            let name = &group.name;
+            return Err(format!("the group {name:?} has no class; give some class \"group\": {name:?}, or remove it"));
+        }
+        let Codes(codes) = self.codes();
+        if codes.len() > classes.max(UNLABELED.into()) {
+            return Err(format!("it has {} classes and groups with values; give at most 255", codes.len()));
+        }
+        let names: Vec<_> = self.names().chain(self.coded_groups().map(|group| &*group.name)).collect();
+        for (later, code) in codes.iter().enumerate() {
+            if let Some(earlier) = codes[..later].iter().position(|other| other == code) {
+                let (first, second) = (names[earlier], names[later]);
+                return Err(format!("{first:?} and {second:?} both have the value {code}; give each its own"));
+            }
+        }
+        Ok(())
+    }
+
+    /// A class's code in maps. Any other number, such as that for no data, stays as it is.
+    pub fn value(&self, class: Label) -> u8 {
+        self.classes.get(usize::from(class)).and_then(|class| class.value).map_or(class, |value| value as u8)
+    }
+
+    /// The class that has each code in maps.
+    pub fn classes_by_value(&self, classes: usize) -> [Option<Label>; 256] {
+        let mut table = [None; 256];
+        for class in (0..=Label::MAX).take(classes) {
+            table[usize::from(self.value(class))] = Some(class);
+        }
+        table
+    }
+
+    /// The codes of the classes in annotations, and then those of the groups.
+    pub fn codes(&self) -> Codes {
+        let classes = self.classes.iter().zip(0..).map(|(class, index)| class.value.unwrap_or(index));
+        Codes(classes.chain(self.groups.iter().filter_map(|group| group.value)).collect())
+    }
+
+    /// The classes in each group that has a code. A group is named by its own name, or by its whole path.
+    pub fn members(&self) -> Vec<Vec<Label>> {
+        let members = |group: &Group| {
+            let wanted: Vec<_> = group.name.split('/').map(str::trim).collect();
+            let belongs = |class: &Class| class.groups().collect::<Vec<_>>().windows(wanted.len()).any(|it| it == wanted);
+            (0..=Label::MAX).zip(&self.classes).filter(|(_, class)| belongs(class)).map(|(label, _)| label).collect()
+        };
+        self.coded_groups().map(members).collect()
+    }
+
+    fn coded_groups(&self) -> impl Iterator<Item = &Group> {
+        self.groups.iter().filter(|group| group.value.is_some())
     }
 
     /// One that has only these names, if they will do.
     pub fn of_names(names: &[String]) -> Legend {
         let classes: Vec<_> = names.iter().map(|name| Class { name: name.clone(), ..Class::default() }).collect();
-        Legend { classes: if classes.iter().all(Class::is_sound) { classes } else { Vec::new() } }
+        Legend { classes: if classes.iter().all(Class::is_sound) { classes } else { Vec::new() }, groups: Vec::new() }
     }
 
     /// The name of each class, or none.
@@ -115,8 +186,8 @@ mod tests {
     use super::*;
 
     fn penalty(groups: &[&str]) -> Option<Vec<u32>> {
-        Legend { classes: groups.iter().map(|&group| Class { group: group.into(), ..Class::default() }).collect() }
-            .penalty()
+        let classes = groups.iter().map(|&group| Class { group: group.into(), ..Class::default() }).collect();
+        Legend { classes, groups: Vec::new() }.penalty()
     }
 
     #[test]

@@ -35,7 +35,7 @@ pub use model::{Holes, Pins, ScoreKind, Scored, with_holes};
 use nodata::Nodata;
 pub use read::lent::{Array, Loan};
 pub use read::{Header, Raster};
-pub use scenes::RasterScenes;
+pub use scenes::{FeatureFiles, ImageFile, SceneFiles};
 pub use write::{Canvas, Content, NO_CLASS, Output, Product, Provenance};
 
 /// The kinds of raster file.

@@ -1,42 +1,192 @@
-//! Scenes to learn from, as rasters: a folder for each, with `features` and `annotations` in any of the formats.
+//! The files of scenes to learn from, and of images for weights to score. Each is a raster or a `.npy` array.
+//!
+//! ```text
+//! SCENES/NAME/features.tif        or        SCENES/images/NAME.tif
+//! SCENES/NAME/annotations.tif               SCENES/masks/NAME.tif
+//! SCENES/NAME/guide.tif, optional           SCENES/guides/NAME.tif, optional
+//! ```
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use seamline_model::{InputError, Scene};
+use seamline_io::{ArrayFile, Codes};
+use seamline_model::{Image, InputError, Scene};
 use serde::{Deserialize, Serialize};
 
 use crate::place::Place;
 use crate::{Raster, side_by_side};
 
 const SCENES_AT_ONCE: usize = 8;
+/// In the order in which they are looked for. A folder of arrays may well keep the pictures that those were made from.
+const ENDINGS: [&str; 8] = ["npy", "tif", "tiff", "vrt", "zarr", "png", "jpg", "jpeg"];
+const LAYOUTS: &str = "give a folder of scenes, each a folder with features.tif and annotations.tif, \
+                       or with features.npy [H,W,F] and annotations.npy [H,W]; or a folder with images/ and masks/";
+
+/// An image that has been checked, pinned as it was then.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum ImageFile {
+    Array(ArrayFile),
+    Raster(Box<Raster>),
+}
+
+/// Features, and perhaps the image whose contrast the edges follow.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FeatureFiles {
+    /// The features.
+    pub features: ImageFile,
+    guide: Option<ImageFile>,
+}
 
 /// Scenes that have been checked, in the order of their names.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RasterScenes {
+pub struct SceneFiles {
     place: Place,
-    /// The features and the annotations of each.
-    scenes: Vec<[Raster; 2]>,
+    scenes: Vec<Annotated>,
+    codes: Codes,
 }
 
-impl RasterScenes {
-    /// The scenes in a folder, or the one that it is itself. `None` if it is a path and holds none of this kind.
-    pub fn find(name: &str) -> Result<Option<RasterScenes>, InputError> {
-        let place = Place::parse(name).map_err(InputError::Invalid)?;
-        let mut scenes = match (place.folders(), &place) {
-            (Ok(names), _) => scenes_in(&place, names)?,
-            (Err(_), Place::Path(_)) => return Ok(None),
-            (Err(why), Place::Url(_)) => return Err(place.unreadable(why)),
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Annotated {
+    name: String,
+    image: FeatureFiles,
+    annotations: ImageFile,
+}
+
+impl ImageFile {
+    /// Where it is.
+    pub fn name(&self) -> String {
+        match self {
+            ImageFile::Array(array) => array.name(),
+            ImageFile::Raster(raster) => raster.name(),
+        }
+    }
+
+    /// The raster, if it is one.
+    pub fn raster(&self) -> Option<&Raster> {
+        if let ImageFile::Raster(raster) = self { Some(raster) } else { None }
+    }
+
+    fn describe(place: &Place) -> Result<ImageFile, InputError> {
+        match place {
+            Place::Path(path) if path.extension().is_some_and(|ending| ending == "npy") => {
+                ArrayFile::describe(path).map(ImageFile::Array)
+            }
+            _ => Ok(ImageFile::Raster(Raster::describe(&place.to_string())?.into())),
+        }
+    }
+
+    /// The one in a folder that has this name before its ending.
+    fn find(folder: &Place, stem: &str) -> Result<Option<ImageFile>, InputError> {
+        for ending in ENDINGS.into_iter().filter(|&ending| ending != "npy" || matches!(folder, Place::Path(_))) {
+            let name = format!("{stem}.{ending}");
+            let telltales: &[&str] = if ending == "zarr" { &["/zarr.json", "/.zgroup", "/.zarray"] } else { &[""] };
+            for telltale in telltales {
+                if folder.join(&format!("{name}{telltale}")).open()?.is_some() {
+                    return ImageFile::describe(&folder.join(&name)).map(Some);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn open(&self) -> Result<Arc<dyn Image>, InputError> {
+        match self {
+            ImageFile::Array(array) => array.open(),
+            ImageFile::Raster(raster) => raster.open(),
+        }
+    }
+
+    /// Refuses another image unless its pixels are this one's.
+    fn check_same_grid(&self, other: &ImageFile) -> Result<(), InputError> {
+        if let Some((own, other)) = self.raster().zip(other.raster()) {
+            return own.check_same_grid(other);
+        }
+        let [wanted, found] = [self, other].map(|file| match file {
+            ImageFile::Array(array) => array.size,
+            ImageFile::Raster(raster) => [raster.header.height, raster.header.width],
+        });
+        if found == wanted {
+            return Ok(());
+        }
+        let (name, own) = (other.name(), self.name());
+        Err(InputError::Invalid(format!("{name} has shape {found:?}, but {own} has [H,W] = {wanted:?}; make them alike")))
+    }
+
+    /// Thousands of scenes must fit in a job's description, and weights lie nowhere.
+    fn without_georef(self) -> ImageFile {
+        match self {
+            ImageFile::Raster(raster) => ImageFile::Raster(raster.without_georef().into()),
+            array => array,
+        }
+    }
+}
+
+impl FeatureFiles {
+    /// Checks a raster of features, or a folder with `features` and perhaps `guide`. A guide that is named comes first.
+    pub fn describe(name: &str, guide: Option<&str>) -> Result<FeatureFiles, InputError> {
+        let parse = |name: &str| Place::parse(name).map_err(InputError::Invalid);
+        let (place, mut guide) = (parse(name)?, guide.map(|name| ImageFile::describe(&parse(name)?)).transpose()?);
+        if crate::is_raster(name) {
+            return FeatureFiles::new(ImageFile::describe(&place)?, guide);
+        }
+        let fix = "with --weights, give a raster of features, or a folder with features.npy [H,W,F]";
+        let folder = parse(&seamline_io::full_path(name, fix)?)?;
+        let missing = || InputError::Invalid(format!("{folder}/features.npy is missing; {fix}"));
+        let features = ImageFile::find(&folder, "features")?.ok_or_else(missing)?;
+        if guide.is_none() {
+            guide = ImageFile::find(&folder, "guide")?;
+        }
+        FeatureFiles::new(features, guide)
+    }
+
+    /// All that they consist of.
+    pub fn files(&self) -> impl Iterator<Item = &ImageFile> {
+        [&self.features].into_iter().chain(&self.guide)
+    }
+
+    /// Opens them as one image, if they are still what was described.
+    pub fn open(&self) -> Result<Arc<dyn Image>, InputError> {
+        let features = self.features.open()?;
+        let Some(guide) = &self.guide else { return Ok(features) };
+        // A description may come over the network.
+        self.features.check_same_grid(guide)?;
+        Ok(seamline_io::guided(features, guide.open()?))
+    }
+
+    fn new(features: ImageFile, guide: Option<ImageFile>) -> Result<FeatureFiles, InputError> {
+        if let ImageFile::Array(array) = &features {
+            array.check_has_bands()?;
+        }
+        guide.iter().try_for_each(|guide| features.check_same_grid(guide))?;
+        Ok(FeatureFiles { features, guide })
+    }
+}
+
+impl SceneFiles {
+    /// Checks the scenes in a folder, or the one that it is itself. `codes` says what their annotations stand for.
+    pub fn describe(name: &str, codes: Codes) -> Result<SceneFiles, InputError> {
+        let mut place = Place::parse(name).map_err(InputError::Invalid)?;
+        if let Place::Path(_) = place {
+            place = Place::Path(seamline_io::full_path(name, LAYOUTS)?.into());
+        }
+        let folders = place.folders().map_err(|why| place.unreadable(why))?;
+        let has = |name: &str| folders.iter().any(|folder| folder == name);
+        let mut scenes = if has("images") && has("masks") {
+            paired_by_name(&place, has("guides"))?
+        } else {
+            in_folders(&place, folders)?
         };
         if scenes.is_empty() {
-            scenes.extend(scene(&place)?);
+            scenes.extend(Annotated::in_folder(&place)?);
         }
         if scenes.is_empty() && place.is_on_the_web() {
-            scenes = scenes_in(&place, place.linked_folders()?)?;
+            scenes = in_folders(&place, place.linked_folders()?)?;
         }
-        if let (true, Place::Url(_)) = (scenes.is_empty(), &place) {
-            return Err(place.invalid("it lists no scenes; give each a folder with features.tif and annotations.tif"));
+        if scenes.is_empty() {
+            return Err(InputError::Invalid(format!("{place} holds no scenes; {LAYOUTS}")));
         }
-        Ok((!scenes.is_empty()).then_some(RasterScenes { place, scenes }))
+        Ok(SceneFiles { place, scenes, codes })
     }
 
     /// Where they are.
@@ -45,53 +195,78 @@ impl RasterScenes {
     }
 
     /// All that they consist of.
-    pub fn rasters(&self) -> &[Raster] {
-        self.scenes.as_flattened()
+    pub fn files(&self) -> impl Iterator<Item = &ImageFile> {
+        self.scenes.iter().flat_map(|scene| scene.image.files().chain([&scene.annotations]))
     }
 
     /// Opens them, if they are still what was described.
     pub fn open(&self) -> Result<Vec<Arc<dyn Scene>>, InputError> {
-        side_by_side(&self.scenes, SCENES_AT_ONCE, |[features, annotations]| {
+        side_by_side(&self.scenes, SCENES_AT_ONCE, |scene| {
             // A description may come over the network.
-            check(features, annotations)?;
-            Ok(seamline_io::annotated(features.open()?, annotations.open()?))
+            scene.image.features.check_same_grid(&scene.annotations)?;
+            seamline_io::annotated(&scene.name, scene.image.open()?, scene.annotations.open()?, &self.codes)
         })
     }
 }
 
-fn scenes_in(folder: &Place, mut names: Vec<String>) -> Result<Vec<[Raster; 2]>, InputError> {
-    names.sort();
-    names.dedup();
-    Ok(side_by_side(&names, SCENES_AT_ONCE, |name| scene(&folder.join(name)))?.into_iter().flatten().collect())
-}
-
-fn scene(folder: &Place) -> Result<Option<[Raster; 2]>, InputError> {
-    let Some(features) = raster(folder, "features")? else { return Ok(None) };
-    let missing = || folder.invalid("it has features but no annotations.tif, .vrt or .zarr");
-    let annotations = raster(folder, "annotations")?.ok_or_else(missing)?;
-    check(&features, &annotations)?;
-    // Thousands of scenes must fit in a job's description, and weights lie nowhere.
-    Ok(Some([features, annotations].map(Raster::without_georef)))
-}
-
-fn raster(folder: &Place, stem: &str) -> Result<Option<Raster>, InputError> {
-    // A folder of arrays may well keep the pictures that those were made from.
-    if matches!(folder, Place::Path(path) if path.join("features.npy").exists()) {
-        return Ok(None);
+impl Annotated {
+    fn new(
+        place: &Place,
+        features: ImageFile,
+        guide: Option<ImageFile>,
+        annotations: ImageFile,
+    ) -> Result<Annotated, InputError> {
+        let FeatureFiles { features, guide } = FeatureFiles::new(features, guide)?;
+        features.check_same_grid(&annotations)?;
+        let image = FeatureFiles { features: features.without_georef(), guide: guide.map(ImageFile::without_georef) };
+        Ok(Annotated { name: place.to_string(), image, annotations: annotations.without_georef() })
     }
-    for telltale in [".tif", ".tiff", ".vrt", ".zarr/zarr.json", ".zarr/.zgroup", ".zarr/.zarray"] {
-        if folder.join(&format!("{stem}{telltale}")).open()?.is_some() {
-            let ending = telltale.split_once('/').map_or(telltale, |(store, _)| store);
-            return Raster::describe(&folder.join(&format!("{stem}{ending}")).to_string()).map(Some);
+
+    fn in_folder(folder: &Place) -> Result<Option<Annotated>, InputError> {
+        let missing = |what: &str| folder.invalid(format!("it has no {what}.npy, .tif, .vrt or .zarr; {LAYOUTS}"));
+        match (ImageFile::find(folder, "features")?, ImageFile::find(folder, "annotations")?) {
+            (None, None) => Ok(None),
+            (None, Some(_)) => Err(missing("features")),
+            (Some(_), None) => Err(missing("annotations")),
+            (Some(features), Some(annotations)) => {
+                Annotated::new(folder, features, ImageFile::find(folder, "guide")?, annotations).map(Some)
+            }
         }
     }
-    Ok(None)
 }
 
-fn check(features: &Raster, annotations: &Raster) -> Result<(), InputError> {
-    if annotations.header.bands != 1 {
-        let fix = "give one band of classes, with 255 or no data where a pixel is unlabeled";
-        return Err(InputError::Invalid(format!("{} has several bands; {fix}", annotations.name())));
+fn in_folders(parent: &Place, mut names: Vec<String>) -> Result<Vec<Annotated>, InputError> {
+    names.sort();
+    names.dedup();
+    let found = side_by_side(&names, SCENES_AT_ONCE, |name| Annotated::in_folder(&parent.join(name)))?;
+    Ok(found.into_iter().flatten().collect())
+}
+
+/// The scenes whose files have one name, apart from their endings, in `images/`, `masks/` and `guides/`.
+fn paired_by_name(parent: &Place, has_guides: bool) -> Result<Vec<Annotated>, InputError> {
+    let images: Vec<_> = images_in(&parent.join("images"))?.into_iter().collect();
+    let masks = images_in(&parent.join("masks"))?;
+    let guides = has_guides.then(|| images_in(&parent.join("guides"))).transpose()?;
+    side_by_side(&images, SCENES_AT_ONCE, |(stem, image)| {
+        let partner = |files: &BTreeMap<String, Place>, folder: &str| {
+            let missing = || image.invalid(format!("{folder}/ has no image called {stem}; add one, or move this away"));
+            ImageFile::describe(files.get(stem).ok_or_else(missing)?)
+        };
+        let guide = guides.as_ref().map(|guides| partner(guides, "guides")).transpose()?;
+        Annotated::new(image, ImageFile::describe(image)?, guide, partner(&masks, "masks")?)
+    })
+}
+
+/// The images in a folder, by their names without the ending.
+fn images_in(folder: &Place) -> Result<BTreeMap<String, Place>, InputError> {
+    let names = folder.names().map_err(|why| folder.unreadable(why))?;
+    let mut images = BTreeMap::new();
+    for wanted in ENDINGS {
+        for name in names.iter().filter(|name| !name.starts_with('.')) {
+            if let Some((stem, _)) = name.rsplit_once('.').filter(|(_, ending)| ending.eq_ignore_ascii_case(wanted)) {
+                images.entry(stem.to_owned()).or_insert_with(|| folder.join(name));
+            }
+        }
     }
-    features.check_same_grid(annotations)
+    Ok(images)
 }

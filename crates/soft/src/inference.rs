@@ -51,10 +51,8 @@ pub struct Tile<'a> {
 /// What a round starts from, and what it is to do.
 #[derive(Clone, Copy, Debug)]
 pub struct Visit<'a> {
-    /// That of the tile's last round, without its prefix; empty at first.
+    /// That of the tile's last round; empty at first.
     pub state: &'a [u8],
-    /// The caller's own bytes, to be put before the new state. That saves it a copy of megabytes.
-    pub prefix: &'a [u8],
     /// For each [`Side`] that has a neighbour, its border of the round before; empty at first.
     pub inbox: [Option<&'a [u8]>; 4],
     /// How many passes improve the multipliers. Two more, one before and one after, only send messages.
@@ -216,7 +214,7 @@ impl Call<'_> {
             (*border, outcome.slack) = (sent, outcome.slack + slack);
         }
         let kept_reach = if visit.passes == 0 { kept.reach } else { reach as f32 };
-        outcome.state = apart!(D::Target, kept.next(visit.prefix, &mut sheet, &seams, kept_reach));
+        outcome.state = apart!(D::Target, kept.next(&mut sheet, &seams, kept_reach));
         outcome.slack += rounding(&sheet, depth + 3.0 * reach.max(kept_reach.into()) + plan.knee_depth);
         if visit.statistics {
             outcome.pairs = sheet.penalty.settle_counts().to_vec();

@@ -145,7 +145,7 @@ impl Program for Marginals {
             inbox[side] = Some(turn.inbox.get(place).map_or(&[][..], |border| border));
         }
         let (patch, input) = self.read(rect, (turn.round > 0).then_some(last.input))?;
-        let visit = Visit { state: turn.state, prefix: &[], inbox, passes, statistics: false };
+        let visit = Visit { state: turn.state, inbox, passes, statistics: false };
         let mut planes = is_wanted.then(|| Planes::new(patch.scores.len()));
         let outcome = self.infer(rect, &patch, visit, &mut planes);
 

@@ -86,15 +86,13 @@ impl<'a> Kept<'a> {
     #[inline(always)]
     pub fn next<D: Domain>(
         &self,
-        prefix: &[u8],
         sheet: &mut Sheet<'_, D>,
         seams: &[Option<Seam<D>>],
         reach: f32,
     ) -> Bytes {
         let (plan, labels, seams) = (sheet.plan, sheet.plan.settings.labels, seams.iter().flatten());
         let cut_edges = seams.clone().map(|seam| seam.ours.len() / sheet.vectors).sum();
-        let mut bytes = Vec::with_capacity(prefix.len() + bytes_max(plan, sheet.tile.pixels(), cut_edges));
-        bytes.extend_from_slice(prefix);
+        let mut bytes = Vec::with_capacity(bytes_max(plan, sheet.tile.pixels(), cut_edges));
         bytes.extend(reach.to_le_bytes());
         for levels in seams.flat_map(|seam| [&seam.ours, &seam.theirs]) {
             bytes.extend_from_slice(cast_slice(levels));

@@ -202,7 +202,7 @@ fn round(inference: &Inference, model: &Parameters, last: &[Outcome], passes: u3
         let row = |y| ((top + y) * SIZE + left) * labels..((top + y) * SIZE + left + 2) * labels;
         let outcome = inference.run(
             tile,
-            Visit { state: &last[id.0 as usize].state, prefix: &[], inbox, passes, statistics: true },
+            Visit { state: &last[id.0 as usize].state, inbox, passes, statistics: true },
             &mut |y, scores| scores.copy_from_slice(&model[0][row(y)]),
             &mut |y, beliefs| row(y).zip(beliefs).for_each(|(i, &belief)| slopes[0][i] = belief.into()),
         );
@@ -257,7 +257,7 @@ fn skipped_pixels_are_as_if_they_were_not_there() {
         let (tile, mut beliefs) = (Tile { height: 3, width, across, along, penalty: None, skip }, Vec::new());
         let outcome = Inference::new(settings, Isa::best()).run(
             tile,
-            Visit { state: &[], prefix: &[], inbox: [None; 4], passes: 3, statistics: false },
+            Visit { state: &[], inbox: [None; 4], passes: 3, statistics: false },
             &mut |y, row| row.copy_from_slice(&scores[(3 * y + 3 - width) * labels..][..width * labels]),
             &mut |_, row| beliefs.extend_from_slice(&row[(width - 2) * labels..]),
         );

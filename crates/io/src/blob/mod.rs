@@ -65,7 +65,7 @@ impl Directory {
 }
 
 /// The path, without links, of a folder that a user named.
-pub(crate) fn full_path(folder: &str, fix: &str) -> Result<String, InputError> {
+pub fn full_path(folder: &str, fix: &str) -> Result<String, InputError> {
     let invalid = |why: &dyn std::fmt::Display| InputError::Invalid(format!("{folder}: {why}; {fix}"));
     let path = access::to_read(folder).and_then(|path| path.canonicalize());
     let path = path.map_err(|error| access::or_refusal(folder, error, |why| invalid(&why)))?;

@@ -1,51 +1,82 @@
-//! `features.npy` and `annotations.npy` as [`Image`]s.
+//! `.npy` files as [`Image`]s.
+
+use std::path::Path;
+use std::sync::Arc;
 
 use seamline_model::{Image, InputError, Pixels, Rect};
+use serde::{Deserialize, Serialize};
 
+use crate::blob::full_path;
 use crate::npy::Array;
-use crate::{Blob, changed};
+use crate::{Blob, Directory, Files, Fingerprint, changed};
 
-/// `[height][width][bands]`, or `[height][width]` for one band.
-pub struct ArrayImage(Array);
+/// An array `[height][width][bands]`, or `[height][width]` for one band, that has been checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArrayFile {
+    folder: String,
+    /// The file, as it was.
+    pub file: Fingerprint,
+    /// Its height and width.
+    pub size: [u64; 2],
+    has_bands: bool,
+}
+
+impl ArrayFile {
+    /// Refuses what is not a number. Any integer is one, so an ordinary image need not be read.
+    pub fn describe(path: &Path) -> Result<ArrayFile, InputError> {
+        let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+        let folder = full_path(&folder.to_string_lossy(), "check the name")?;
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let missing = || InputError::Invalid(format!("{folder}/{name} is missing; check the name"));
+        let image = ArrayImage::new(Array::open(Directory::new(&folder).open(&name)?.ok_or_else(missing)?)?)?;
+        let file = Fingerprint::take(&name, image.blob())?;
+        if image.0.element().is_float() {
+            let fix = "make every value a finite float32, with numpy.nan_to_num for example";
+            image.0.scan(f32::MIN.into()..=f32::MAX.into(), fix)?;
+        }
+        image.blob().check_unchanged()?;
+        let shape = image.0.shape();
+        Ok(ArrayFile { file, size: [shape[0], shape[1]], has_bands: shape.len() == 3, folder })
+    }
+
+    /// Its full path.
+    pub fn name(&self) -> String {
+        format!("{}/{}", self.folder, self.file.name)
+    }
+
+    /// Refuses an array of two axes, which as features is more likely a mistake than one band.
+    pub fn check_has_bands(&self) -> Result<(), InputError> {
+        if self.has_bands {
+            return Ok(());
+        }
+        let fix = "give it three axes, [height, width, bands]";
+        Err(InputError::Invalid(format!("{} has shape {:?}; {fix}", self.name(), self.size)))
+    }
+
+    /// Opens it, if it is still what was described.
+    pub fn open(&self) -> Result<Arc<dyn Image>, InputError> {
+        let image = ArrayImage::new(Array::open(self.file.reopen(&self.folder, &Directory::new(&self.folder))?)?)?;
+        if image.0.shape()[..2] != self.size {
+            return Err(changed(image.name()));
+        }
+        Ok(Arc::new(image))
+    }
+}
+
+struct ArrayImage(Array);
 
 impl ArrayImage {
-    pub fn features(array: Array) -> Result<ArrayImage, InputError> {
+    fn new(array: Array) -> Result<ArrayImage, InputError> {
         let fix = match array.shape() {
-            shape @ [_, _, _] if !shape.contains(&0) => return Ok(ArrayImage(array)),
-            [_, _, _] => "give it at least one pixel and one band",
-            _ => "give it three axes, [height, width, bands]",
+            shape @ ([_, _] | [_, _, _]) if !shape.contains(&0) => return Ok(ArrayImage(array)),
+            [_, _] | [_, _, _] => "give it at least one pixel and one band",
+            _ => "give it three axes, [height, width, bands], or for annotations two",
         };
         Err(array.invalid(format_args!("has shape {:?}; {fix}", array.shape())))
     }
 
-    pub fn annotations(array: Array, features: &ArrayImage) -> Result<ArrayImage, InputError> {
-        let (found, wanted) = (array.shape(), features.0.shape());
-        if found == &wanted[..2] {
-            return Ok(ArrayImage(array));
-        }
-        let fix = format!("make it [H,W] = {:?}", &wanted[..2]);
-        Err(array.invalid(format_args!("has shape {found:?}, but features.npy has [H,W,F] = {wanted:?}; {fix}")))
-    }
-
-    pub fn blob(&self) -> &dyn Blob {
+    fn blob(&self) -> &dyn Blob {
         self.0.blob()
-    }
-
-    /// Refuses what is not a number. Any integer is one, so an ordinary image need not be read.
-    pub fn check_features(&self) -> Result<(), InputError> {
-        if self.0.element().is_float() {
-            let fix = "make every feature a finite float32, with numpy.nan_to_num for example";
-            self.0.scan(f32::MIN.into()..=f32::MAX.into(), fix)?;
-        }
-        self.blob().check_unchanged()
-    }
-
-    pub fn check_annotations(&self) -> Result<(), InputError> {
-        let fix = "make every annotation the number of a class, from 0, or 255 for unlabeled";
-        if self.0.scan(0.0..=255.0, fix)?.has_fractions {
-            return Err(self.0.invalid(format_args!("holds fractions; {fix}")));
-        }
-        self.blob().check_unchanged()
     }
 }
 

@@ -43,7 +43,8 @@ pub struct Parcels {
 }
 
 impl Parcels {
-    pub(super) fn open(&self) -> Result<Vec<Arc<dyn Scene>>, InputError> {
+    /// The scenes.
+    pub fn open(&self) -> Result<Vec<Arc<dyn Scene>>, InputError> {
         self.check()?;
         let means: Arc<[f32]> = (0..self.labels * self.bands).map(|i| bell(mix(0, i.into()) as u32)).collect();
         let scene = |index: u32| {

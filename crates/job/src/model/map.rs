@@ -81,7 +81,7 @@ impl MapReading {
             let fix = "say --scores logits or --scores probabilities, or if they are features, give --weights";
             InputError::Invalid(format!("what the bands of {} hold is never guessed; {fix}", raster.name()))
         })?;
-        let given = self.legend.as_ref().map(|name| Legend::read(name, raster.header.bands)).transpose()?;
+        let given = self.legend.as_ref().map(|name| Legend::read(name, Some(raster.header.bands))).transpose()?;
         let legend = given.unwrap_or_else(|| Legend::of_names(&raster.header.names));
         let smoothing = self.smoothing.unwrap_or(SMOOTHING);
         let scored = Scored::describe(raster, kind, smoothing, legend, self.guide.as_deref())?;
@@ -99,7 +99,7 @@ impl MapReading {
             return invalid("has edges of its own, and --scores, --smoothing and --guide are for a raster of scores");
         }
         let Form::Grid(shape) = form else { return invalid("is not a grid, so it takes no --legend and no --pins") };
-        self.finish(Base::Other(model), self.legend.as_ref().map(|name| Legend::read(name, shape.labels)).transpose()?)
+        self.finish(Base::Other(model), self.legend.as_ref().map(|name| Legend::read(name, Some(shape.labels))).transpose()?)
     }
 
     fn finish(&self, base: Base, legend: Option<Legend>) -> Result<Model, InputError> {

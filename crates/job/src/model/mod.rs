@@ -107,7 +107,15 @@ impl Model {
         if seamline_raster::is_raster(model) && goal != Goal::Learn && reading.weights.is_none() {
             return reading.map.scored(model);
         }
-        reading.map.dress(Model::describe_plain(model, reading, goal, settings)?)
+        let plain = Model::describe_plain(model, reading, goal, settings)?;
+        // Scenes have used the legend, and an image with weights the guide.
+        let mut rest = reading.map.clone();
+        match plain {
+            Model::Scenes(_) => rest.legend = None,
+            Model::Weighted(_) => rest.guide = None,
+            _ => {}
+        }
+        rest.dress(plain)
     }
 
     fn describe_plain(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
@@ -115,10 +123,10 @@ impl Model {
             return Ok(Model::Graph(GraphModel::describe(model, reading, goal, settings)?.into()));
         }
         if goal == Goal::Learn {
-            return Scenes::describe(model, reading.weights.as_deref(), settings).map(Model::Scenes);
+            return Scenes::describe(model, reading, settings).map(Model::Scenes);
         }
         if let Some(weights) = &reading.weights {
-            return Weighted::describe(model, weights).map(Model::Weighted);
+            return Weighted::describe(model, reading.map.guide.as_deref(), weights).map(Model::Weighted);
         }
         if model.starts_with("mosaic:") {
             return model.parse().map(Model::Mosaic);

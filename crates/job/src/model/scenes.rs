@@ -1,18 +1,17 @@
 //! What a SCENES argument means: annotated scenes, to learn weights from.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use seamline_io::{Fingerprint, SceneSet};
+use seamline_io::Parcels;
 use seamline_learn::{LearnConfig, Plan, Weights};
 use seamline_model::{InputError, Scene};
-use seamline_raster::{Raster, RasterScenes};
+use seamline_raster::{ImageFile, Legend, SceneFiles};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::packed::Packed;
-use super::paths;
-use crate::{About, Form, Settings, read_weights};
+use crate::{About, Form, Reading, Settings, read_weights};
 
 /// Annotated scenes that have been surveyed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +24,8 @@ pub struct Scenes {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Survey {
     plan: Packed<Plan>,
+    /// The classes, if they were given by a legend.
+    pub legend: Legend,
     /// What the weights file says of its data.
     pub(crate) record: Value,
 }
@@ -32,10 +33,10 @@ pub struct Survey {
 /// Where annotated scenes are, once they have been checked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SceneSource {
-    /// Folders of `.npy` files, or the built-in scenes.
-    Arrays(SceneSet),
-    /// Folders of rasters.
-    Rasters(RasterScenes),
+    /// The built-in scenes.
+    Parcels(Parcels),
+    /// Arrays or rasters.
+    Files(SceneFiles),
 }
 
 impl About {
@@ -56,11 +57,17 @@ impl Survey {
 }
 
 impl Scenes {
-    pub(crate) fn describe(scenes: &str, warm: Option<&Path>, settings: &Settings) -> Result<Scenes, InputError> {
-        let config: LearnConfig = crate::task::complete(settings, "learn from scenes")?;
-        let (weights, source) = (warm.map(read_weights).transpose()?, SceneSource::describe(scenes)?);
+    pub(crate) fn describe(scenes: &str, reading: &Reading, settings: &Settings) -> Result<Scenes, InputError> {
+        let mut config: LearnConfig = crate::task::complete(settings, "learn from scenes")?;
+        let mut legend = Legend::default();
+        if let Some(name) = &reading.map.legend {
+            legend = Legend::read(name, settings.contains_key("labels").then_some(config.labels))?;
+            config.labels = legend.names().len();
+        }
+        let weights = reading.weights.as_deref().map(read_weights).transpose()?.map(|(weights, _)| weights);
+        let source = SceneSource::describe(scenes, &legend)?;
         let opened = source.open()?;
-        let plan = Plan::survey(&opened, &config, weights.as_ref(), seamline_io::chosen_isa()?)?;
+        let plan = Plan::survey(&opened, &config, &legend.members(), weights.as_ref(), seamline_io::chosen_isa()?)?;
         let scene = |(scene, annotated): (&Arc<dyn Scene>, &u64)| {
             let (name, extent) = (scene.name().rsplit('/').next(), scene.extent());
             json!({"name": name, "height": extent.height, "width": extent.width, "annotated": annotated})
@@ -70,9 +77,10 @@ impl Scenes {
             "scenes": opened.iter().zip(&plan.scene_pixels).map(scene).collect::<Vec<_>>(),
             "files": source.record(),
             "class_pixels": plan.class_pixels,
+            "start": plan.choice(),
             "warm_start": weights.as_ref().map(Weights::digest),
         });
-        Ok(Scenes { source, survey: Survey { plan: plan.into(), record } })
+        Ok(Scenes { source, survey: Survey { plan: plan.into(), legend, record } })
     }
 
     pub(crate) fn about(&self) -> About {
@@ -81,52 +89,54 @@ impl Scenes {
 }
 
 impl SceneSource {
-    /// Checks the scenes that a user named.
-    pub fn describe(scenes: &str) -> Result<SceneSource, InputError> {
-        match RasterScenes::find(scenes)? {
-            Some(rasters) => Ok(SceneSource::Rasters(rasters)),
-            None => SceneSet::describe(scenes).map(SceneSource::Arrays),
+    /// Checks the scenes that a user named, whose annotations have the codes of this legend.
+    pub fn describe(scenes: &str, legend: &Legend) -> Result<SceneSource, InputError> {
+        if scenes.starts_with("scenes:") {
+            return scenes.parse().map(SceneSource::Parcels);
         }
+        SceneFiles::describe(scenes, legend.codes()).map(SceneSource::Files)
     }
 
     /// Opens them where they were described.
     pub fn open(&self) -> Result<Vec<Arc<dyn Scene>>, InputError> {
         match self {
-            SceneSource::Arrays(set) => set.open(),
-            SceneSource::Rasters(rasters) => rasters.open(),
+            SceneSource::Parcels(parcels) => parcels.open(),
+            SceneSource::Files(files) => files.open(),
         }
     }
 
     pub(super) fn name(&self) -> String {
         match self {
-            SceneSource::Arrays(set) => set.name(),
-            SceneSource::Rasters(rasters) => rasters.name(),
+            SceneSource::Parcels(parcels) => parcels.to_string(),
+            SceneSource::Files(files) => files.name(),
         }
     }
 
     pub(crate) fn files(&self) -> Vec<PathBuf> {
-        match self {
-            SceneSource::Arrays(set) => paths(&set.name(), set.files()),
-            SceneSource::Rasters(rasters) => rasters.rasters().iter().map(|raster| raster.name().into()).collect(),
-        }
-    }
-
-    /// What a weights file says of each file.
-    fn record(&self) -> Value {
-        let array = |file: &Fingerprint| {
-            let sample = format!("{:032x}", u128::from_be_bytes(file.sample));
-            json!({"name": file.name, "bytes": file.size, "sample_digest": sample})
-        };
-        let raster = |raster: &Raster| json!({"name": raster.name(), "version": raster.version()});
-        match self {
-            SceneSource::Arrays(set) => set.files().iter().map(array).collect(),
-            SceneSource::Rasters(rasters) => rasters.rasters().iter().map(raster).collect(),
-        }
+        self.images().map(|image| image.name().into()).collect()
     }
 
     /// The memory that reading them takes on each thread.
     pub(crate) fn reading_bytes(&self) -> u64 {
-        let SceneSource::Rasters(rasters) = self else { return 0 };
-        rasters.rasters().iter().map(|raster| raster.reading_bytes).max().unwrap_or(0)
+        self.images().filter_map(ImageFile::raster).map(|raster| raster.reading_bytes).max().unwrap_or(0)
+    }
+
+    fn images(&self) -> impl Iterator<Item = &ImageFile> {
+        let files = if let SceneSource::Files(files) = self { Some(files) } else { None };
+        files.into_iter().flat_map(SceneFiles::files)
+    }
+
+    /// What a weights file says of each file.
+    fn record(&self) -> Value {
+        let folder = format!("{}/", self.name());
+        let entry = |image: &ImageFile| match image {
+            ImageFile::Array(array) => {
+                let (name, sample) = (array.name(), format!("{:032x}", u128::from_be_bytes(array.file.sample)));
+                let name = name.strip_prefix(&folder).unwrap_or(&name);
+                json!({"name": name, "bytes": array.file.size, "sample_digest": sample})
+            }
+            ImageFile::Raster(raster) => json!({"name": raster.name(), "version": raster.version()}),
+        };
+        self.images().map(entry).collect()
     }
 }

@@ -3,14 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use seamline_io::{Directory, ImageFolder};
 use seamline_learn::Weights;
 use seamline_model::{Image, InputError, Shape};
-use seamline_raster::{Raster, with_holes};
+use seamline_raster::{FeatureFiles, ImageFile, Legend, Raster, with_holes};
 use serde::{Deserialize, Serialize};
 
 use super::packed::Packed;
-use super::paths;
 use crate::{About, Form, Map, Opened, SceneSource};
 
 /// An image, and the weights that score it.
@@ -21,22 +19,31 @@ pub struct Weighted {
     shape: Shape,
     weights: Packed<Weights>,
     weights_digest: String,
+    /// The legend that they were learned with.
+    legend: Legend,
 }
 
 /// Where an image of features is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ImageSource {
-    /// A folder with `features.npy`.
-    Folder(ImageFolder),
-    /// A raster with a band for each feature.
-    Raster(Box<Raster>),
+    /// Arrays or rasters.
+    Files(FeatureFiles),
     /// The scene of this number, without its annotations.
     Scene(SceneSource, usize),
 }
 
-/// Reads a weights file.
-pub fn read_weights(path: &Path) -> Result<Weights, InputError> {
-    Weights::from_json(&path.display().to_string(), read_text(path)?.as_bytes())
+/// Reads a weights file, and the legend in it.
+pub fn read_weights(path: &Path) -> Result<(Weights, Legend), InputError> {
+    #[derive(Deserialize)]
+    struct File {
+        legend: Option<Legend>,
+    }
+    let (name, text) = (path.display().to_string(), read_text(path)?);
+    let weights = Weights::from_json(&name, text.as_bytes())?;
+    let invalid = |why: String| InputError::Invalid(format!("the legend in {name} will not do: {why}"));
+    let File { legend } = serde_json::from_str(&text).map_err(|why| invalid(why.to_string()))?;
+    legend.iter().try_for_each(|legend| legend.check(weights.classes.len())).map_err(invalid)?;
+    Ok((weights, legend.unwrap_or_default()))
 }
 
 pub(super) fn read_text(path: &Path) -> Result<String, InputError> {
@@ -56,19 +63,17 @@ impl Weighted {
     pub fn new(image: ImageSource, weights: Weights) -> Result<Weighted, InputError> {
         let grid = weights.grid(image.open()?, seamline_io::chosen_isa()?)?;
         let (name, shape, weights_digest) = (grid.name().to_owned(), grid.shape(), weights.digest().to_string());
-        Ok(Weighted { image, name, shape, weights: weights.into(), weights_digest })
+        Ok(Weighted { image, name, shape, weights: weights.into(), weights_digest, legend: Legend::default() })
     }
 
-    pub(crate) fn describe(image: &str, weights: &Path) -> Result<Weighted, InputError> {
-        let weights = read_weights(weights)?;
-        if seamline_raster::is_raster(image) {
-            return Weighted::new(ImageSource::Raster(Raster::describe(image)?.into()), weights);
-        }
-        Weighted::new(ImageSource::Folder(ImageFolder::describe(image)?), weights)
+    pub(crate) fn describe(image: &str, guide: Option<&str>, weights: &Path) -> Result<Weighted, InputError> {
+        let (weights, legend) = read_weights(weights)?;
+        Ok(Weighted { legend, ..Weighted::new(ImageSource::Files(FeatureFiles::describe(image, guide)?), weights)? })
     }
 
     pub(crate) fn about(&self) -> About {
         let mut map = self.raster().map_or_else(Map::default, Map::of);
+        map.legend = self.legend.clone();
         map.reading.insert("weights".into(), self.weights_digest.clone().into());
         About {
             fraction_bits: Some(Weights::FRACTION_BITS),
@@ -79,18 +84,21 @@ impl Weighted {
 
     pub(crate) fn files(&self) -> Vec<PathBuf> {
         match &self.image {
-            ImageSource::Folder(folder) => paths(&folder.path, &folder.files),
-            ImageSource::Raster(raster) => vec![raster.name().into()],
+            ImageSource::Files(files) => files.files().map(|file| file.name().into()).collect(),
             ImageSource::Scene(set, _) => set.files(),
         }
     }
 
     pub(crate) fn reading_bytes(&self) -> u64 {
-        self.weights.reading_bytes() + self.raster().map_or(0, |raster| raster.reading_bytes)
+        let files = match &self.image {
+            ImageSource::Files(files) => files.files().filter_map(ImageFile::raster).map(|it| it.reading_bytes).sum(),
+            ImageSource::Scene(set, _) => set.reading_bytes(),
+        };
+        self.weights.reading_bytes() + files
     }
 
     fn raster(&self) -> Option<&Raster> {
-        if let ImageSource::Raster(raster) = &self.image { Some(raster) } else { None }
+        if let ImageSource::Files(files) = &self.image { files.features.raster() } else { None }
     }
 
     pub(crate) fn open(&self) -> Result<Opened, InputError> {
@@ -104,8 +112,7 @@ impl Weighted {
 impl ImageSource {
     fn open(&self) -> Result<Arc<dyn Image>, InputError> {
         match self {
-            ImageSource::Folder(folder) => folder.open(&Directory::new(&folder.path)),
-            ImageSource::Raster(raster) => raster.open(),
+            ImageSource::Files(files) => files.open(),
             ImageSource::Scene(set, index) => match set.open()?.get(*index) {
                 Some(scene) => Ok(scene.clone()),
                 None => Err(InputError::Invalid(format!("{} has no scene {index}", set.name()))),

@@ -15,6 +15,7 @@ pub(super) struct ScenesCut {
     /// The height and width of each scene.
     sizes: Vec<(u32, u32)>,
     bands: u16,
+    guide_bands: u16,
     /// The height and width of a block, and how much further its piece reaches.
     block: u64,
     margin: u8,
@@ -26,8 +27,9 @@ impl ScenesCut {
         let size = |Rect { height, width, .. }| height.try_into().ok().zip(width.try_into().ok());
         let sizes: Vec<_> = scenes.iter().map(|scene| size(scene.extent())).collect::<Option<_>>()?;
         let (bands, margin) = (scenes.first()?.bands().try_into().ok()?, margin.try_into().ok()?);
+        let guide_bands = scenes[0].guide_bands().try_into().ok()?;
         let blocks = (1..=1024).map(|tiles| tile.saturating_mul(tiles)).filter(|&block| block >= 32);
-        let mut cuts = blocks.map(|block| ScenesCut { sizes: sizes.clone(), bands, block, margin });
+        let mut cuts = blocks.map(|block| ScenesCut { sizes: sizes.clone(), bands, guide_bands, block, margin });
         cuts.find_map(|cut| cut.blocks().map(|(_, pieces)| (cut, pieces)))
     }
 
@@ -47,7 +49,7 @@ impl ScenesCut {
 
     /// The scenes, and the size of the largest piece.
     pub fn open(&self, shelf: Shelf) -> Result<(Opened, u64), InputError> {
-        let blocks = self.blocks().filter(|(_, pieces)| *pieces as usize == shelf.pieces() && self.bands > 0);
+        let blocks = self.blocks().filter(|(_, pieces)| *pieces as usize == shelf.pieces() && self.bands > self.guide_bands);
         let (blocks, _) = blocks.ok_or_else(|| shelf.invalid("its description breaks the limits of a model"))?;
         let edge = blocks.iter().map(|(_, blocks)| blocks.edge()).max().unwrap_or(0) + 2 * u64::from(self.margin);
         let shared = Arc::new((self.clone(), shelf));
@@ -110,6 +112,10 @@ impl Image for Uploaded {
 
     fn bands(&self) -> usize {
         self.shared.0.bands.into()
+    }
+
+    fn guide_bands(&self) -> usize {
+        self.shared.0.guide_bands.into()
     }
 
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {

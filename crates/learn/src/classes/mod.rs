@@ -1,7 +1,11 @@
 //! The classes' weights, which are learned in the same way on grids and on region graphs.
 
+mod discriminant;
 mod errors;
+mod examples;
+mod perceptron;
 mod shape;
+mod start;
 
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +13,12 @@ use crate::LearnConfig;
 use crate::layout::Layout;
 use crate::training::Unknown;
 pub use errors::Errors;
-pub use shape::{LossShape, RUN_MAX, Run};
+pub use examples::{Examples, RUN_MAX};
+pub use shape::LossShape;
+pub use start::{Choice, Start};
+
+/// With no more classes than this, a pixel's scores are cheap enough for many features.
+pub const FEW_LABELS: usize = 32;
 
 /// The bias of a class that was never annotated, and so is never predicted.
 const ABSENT: f32 = -1e6;
@@ -18,19 +27,19 @@ const ABSENT: f32 = -1e6;
 /// polygons each has to learn from.
 const RIDGE: f64 = 1.5;
 
-/// A label's score at a pixel or a variable: the bias, plus each feature times its weight.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// A class's score, or a hidden unit's input: the bias, plus each feature times its weight.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub struct Class {
+pub struct Linear {
     pub bias: f32,
     pub weights: Vec<f32>,
 }
 
-impl Class {
+impl Linear {
     /// The classes in a vector of weights.
-    pub(crate) fn all_in(vector: &[f32], layout: Layout) -> Vec<Class> {
+    pub(crate) fn all_in(vector: &[f32], layout: Layout) -> Vec<Linear> {
         let last = layout.features - 1;
-        let class = |entries: &[f32]| Class { bias: entries[last], weights: entries[..last].to_vec() };
+        let class = |entries: &[f32]| Linear { bias: entries[last], weights: entries[..last].to_vec() };
         vector[layout.classes()].chunks_exact(layout.features).map(class).collect()
     }
 
@@ -38,37 +47,46 @@ impl Class {
     pub(crate) fn entries(&self) -> impl Iterator<Item = &f32> {
         self.weights.iter().chain([&self.bias])
     }
+
+    /// Whether it has a finite weight for each of so many features.
+    pub(crate) fn fits(&self, features: usize) -> bool {
+        self.weights.len() == features && self.entries().all(|entry| entry.is_finite())
+    }
+
+    fn absent(features: usize) -> Linear {
+        Linear { bias: ABSENT, weights: vec![0.0; features] }
+    }
+
+    pub(crate) fn is_absent(&self) -> bool {
+        self.bias == ABSENT
+    }
+
+    pub(crate) fn scale(&mut self, factor: f32) {
+        if !self.is_absent() {
+            self.weights.iter_mut().chain([&mut self.bias]).for_each(|entry| *entry *= factor);
+        }
+    }
 }
 
-/// The sum of the classes' examples. The counts may have come over the network.
-pub fn examples(counts: &[u64]) -> u64 {
+/// The sum of some counts, which may have come over the network.
+pub fn total(counts: &[u64]) -> u64 {
     counts.iter().fold(0, |sum, &count| sum.saturating_add(count))
 }
 
-/// The weights and the bias of each class, given how many examples it has. The prior pulls them towards its
-/// discriminant, so a class keeps that until its examples say otherwise.
-pub fn unknowns(shape: &LossShape, examples: &[u64], config: &LearnConfig) -> Vec<Unknown> {
+/// The weights and the bias of each class. The prior pulls them towards `centres`, so a class keeps those until its
+/// examples say otherwise. They start from there too, unless `warm` weights know the class.
+pub fn unknowns(centres: &[Linear], warm: Option<&[Linear]>, shape: &LossShape, config: &LearnConfig) -> Vec<Unknown> {
+    let ridge = (config.regularisation * RIDGE * shape.run() * centres.len().max(16) as f64) as f32;
     let mut unknowns = Vec::new();
-    let ridge = (config.regularisation * RIDGE * shape.run() * examples.len().max(16) as f64) as f32;
-    for (label, &count) in examples.iter().enumerate() {
-        let free = |start| Unknown { start, centre: start, ridge, limits: (f32::MIN, f32::MAX) };
-        let start = shape.discriminant(label);
-        if count > 0 {
-            unknowns.extend(start.into_iter().map(free));
-        } else {
-            unknowns.extend((1..start.len()).map(|_| 0.0).chain([ABSENT]).map(Unknown::fixed));
+    for (label, class) in centres.iter().enumerate() {
+        let start = warm.map(|warm| &warm[label]).filter(|warm| !warm.is_absent()).unwrap_or(class);
+        for (&centre, &start) in class.entries().zip(start.entries()) {
+            unknowns.push(if class.is_absent() {
+                Unknown::fixed(centre)
+            } else {
+                Unknown { start, centre, ridge, limits: (f32::MIN, f32::MAX) }
+            });
         }
     }
     unknowns
-}
-
-/// Starts from `warm` weights. A class that they never saw starts afresh.
-pub fn start_warm(unknowns: &mut [Unknown], warm: &[f32], layout: Layout) {
-    for (at, (unknown, weight)) in unknowns.iter_mut().zip(warm).enumerate() {
-        let bias = (at + 1).next_multiple_of(layout.features) - 1;
-        let is_new = layout.classes().contains(&at) && warm.get(bias) == Some(&ABSENT);
-        if !is_new {
-            unknown.start = weight.clamp(unknown.limits.0, unknown.limits.1);
-        }
-    }
 }

@@ -19,6 +19,7 @@ impl Plane {
     }
 
     /// The values from a row and column on, both counted from the rectangle's first pixel.
+    #[inline(always)]
     pub fn at(&self, y: i64, x: i64) -> &[f32] {
         &self.values[self.index(y, x)..]
     }
@@ -29,18 +30,21 @@ impl Plane {
     }
 
     /// The rows of the rectangle, with so many more above and below it, and so many more columns on either side.
+    #[inline(always)]
     pub fn rows(&self, taller: usize, wider: usize) -> impl Iterator<Item = &[f32]> {
         let rows = -(taller as i64)..(self.rect.height + taller) as i64;
         rows.map(move |y| &self.at(y, -(wider as i64))[..self.rect.width + 2 * wider])
     }
 
     /// The same with a margin of at most this.
+    #[inline(always)]
     pub fn within(&self, margin: usize) -> Plane {
         let margin = margin.min(self.margin);
         Plane { margin, values: self.rows(margin, margin).collect::<Vec<_>>().concat(), ..*self }
     }
 
     /// A function of two planes, wherever both have values.
+    #[inline(always)]
     pub fn zip(&self, other: &Plane, function: impl Fn(f32, f32) -> f32) -> Plane {
         let margin = self.margin.min(other.margin);
         let mut values = Vec::with_capacity(self.values.len().min(other.values.len()));
@@ -52,6 +56,7 @@ impl Plane {
 
     /// Adds up nine values that lie `reach` apart. From sums over windows that wide, it makes sums over windows three
     /// times as wide. The margin shrinks by `reach`.
+    #[inline(always)]
     pub fn widen(&self, reach: usize) -> Plane {
         fn add<'a>(a: &'a [f32], b: &'a [f32], c: &'a [f32]) -> impl Iterator<Item = f32> {
             a.iter().zip(b).zip(c).map(|((a, b), c)| a + b + c)

@@ -4,9 +4,8 @@
 //! score(x) = sum over variables of  given[x_v] + class[x_v] . features_v  +  sum over regions of  strength_r * table_r(x_r)
 //! ```
 //!
-//! The strength is linear in its weights, so the loss is convex. The judge is the one that learns grids.
+//! The objective and the step are those that learn grids.
 
-mod example;
 mod plan;
 mod sample;
 #[cfg(test)]
@@ -22,7 +21,8 @@ use seamline_model::graph::Graph;
 use seamline_model::{InputError, Isa, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
 
 use crate::LearnConfig;
-use crate::training::{Sums, Trainer};
+use crate::evidence::{Evidence, needs_of_both};
+use crate::training::{Scale, Sums, Trainer};
 pub use plan::GraphPlan;
 pub use weights::{GraphWeights, Kind, Ramp, Term};
 
@@ -30,8 +30,7 @@ pub use weights::{GraphWeights, Kind, Ramp, Term};
 pub struct GraphLearning {
     graph: Arc<dyn Graph>,
     form: GraphWeights,
-    /// What is added to the score of every wrong label, by the right one.
-    margins: Vec<f32>,
+    evidence: Evidence,
     sweeps: u32,
     needs: Needs,
     trainer: Trainer,
@@ -54,21 +53,24 @@ impl GraphLearning {
         let trainer = Trainer {
             schedule: config.schedule(),
             unknowns: plan.unknowns(config),
+            // The graph's own scores are not learned, so they set the scale.
+            scale: Scale::NONE,
             metric: Box::new(plan.shape.clone()),
             curvatures: plan.form.layout().curvatures(),
             examples: plan.examples(),
             cut_edges: plan.cut_regions,
         };
         // Besides what inference holds there are two more copies of the piece, and the features twice.
-        let (inference, largest) = (seamline_regions::relax_needs(&weighted), weighted.largest);
+        let largest = weighted.largest;
+        let inference = needs_of_both(seamline_regions::relax_needs(&weighted), largest.cut_links);
         let features = largest.own * (plan.form.layout().features + config.labels) as u64
             + largest.regions * u64::from(plan.form.region_features);
-        let workspace_bytes = inference.workspace_bytes + 2 * largest.bytes() + 12 * features;
+        let workspace_bytes = inference.workspace_bytes + 3 * largest.bytes() + 16 * features;
         let needs = trainer.needs(Needs { workspace_bytes, output_bytes: 0, ..inference });
         Ok(GraphLearning {
             graph,
             form: plan.form.clone(),
-            margins: config.margins(),
+            evidence: Evidence::new(config, &[]),
             sweeps: config.sweeps,
             needs,
             trainer,

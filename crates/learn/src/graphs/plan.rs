@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 use super::sample::Sample;
 use super::weights::{GraphWeights, Kind, Ramp, Term};
 use crate::LearnConfig;
-use crate::classes::{self, Class, LossShape};
+use crate::classes::{self, Linear, LossShape, Start};
+use crate::evidence::Meanings;
 use crate::training::{Unknown, decode_weights};
-use crate::weights::EDGE_NATS_MAX;
 
+/// The most nats that one term can make a typical table worth.
+const TERM_MAX: f32 = 100.0;
 /// Dense tables get a strength of their own for each region only if a tile can hold so many entries.
 const ENTRIES_MAX: u64 = 1 << 22;
 
@@ -20,6 +22,8 @@ pub struct GraphPlan {
     /// The weights of a warm start, or else weights that only give the model's form.
     pub(super) form: GraphWeights,
     is_warm: bool,
+    /// The classifier of single variables that the prior is centred on.
+    centres: Vec<Linear>,
     pub(super) shape: LossShape,
     /// The annotated variables of each class.
     pub class_variables: Vec<u64>,
@@ -70,13 +74,15 @@ impl GraphPlan {
             }
             None => GraphWeights {
                 standardise: sample.standardise(),
-                classes: vec![Class { bias: 0.0, weights: vec![0.0; width] }; labels],
+                classes: vec![Linear { bias: 0.0, weights: vec![0.0; width] }; labels],
                 region_features: header.region_features,
                 terms: Kind::ALL.into_iter().zip(kinds).flat_map(|(kind, census)| census.terms(kind, header)).collect(),
             },
         };
-        let shape = LossShape::of_runs(&sample.into_runs(&form.standardise), labels, width, isa);
-        Ok(GraphPlan { form, is_warm: warm.is_some(), shape, class_variables, cut_regions })
+        let examples = sample.into_examples(&form.standardise);
+        let centres = Start::choose(&examples, &Meanings::new(labels, &[]), false, isa).classes;
+        let shape = LossShape::of(&examples, labels, isa);
+        Ok(GraphPlan { form, is_warm: warm.is_some(), centres, shape, class_variables, cut_regions })
     }
 
     /// The weights in the first tile's output, or `None` if that is not what it holds.
@@ -99,20 +105,22 @@ impl GraphPlan {
     pub(super) fn fits(&self, config: &LearnConfig) -> bool {
         (self.form.classes.len(), self.class_variables.len()) == (config.labels, config.labels)
             && self.shape.fits(config.labels, self.form.standardise.len())
+            && self.centres.len() == config.labels
+            && self.centres.iter().all(|class| class.fits(self.form.standardise.len()))
             && self.examples() > 0
     }
 
     pub(super) fn examples(&self) -> u64 {
-        classes::examples(&self.class_variables)
+        classes::total(&self.class_variables)
     }
 
     /// The start, the prior and the limits of each weight.
     pub(super) fn unknowns(&self, config: &LearnConfig) -> Vec<Unknown> {
-        let mut unknowns = classes::unknowns(&self.shape, &self.class_variables, config);
-        let term = |term: &Term| Unknown { start: term.weight, centre: 0.0, ridge: 1.0, limits: (0.0, EDGE_NATS_MAX) };
-        unknowns.extend(self.form.terms.iter().map(term));
-        if self.is_warm {
-            classes::start_warm(&mut unknowns, &self.form.vector(), self.form.layout());
+        let warm = self.is_warm.then_some(&self.form.classes[..]);
+        let mut unknowns = classes::unknowns(&self.centres, warm, &self.shape, config);
+        for term in &self.form.terms {
+            let start = term.weight.min(TERM_MAX);
+            unknowns.push(Unknown { start, centre: 0.0, ridge: 1.0, limits: (0.0, TERM_MAX) });
         }
         unknowns
     }

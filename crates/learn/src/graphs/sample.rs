@@ -1,11 +1,8 @@
 //! The annotated variables, as the optimiser wants to know them before it starts.
-//!
-//! Neighbours change their labels together, so the loss curves with the summed features of a *run*: a few connected
-//! variables of one class. On a grid that is a part of a row.
 
 use seamline_model::graph::{Header, Piece};
 
-use crate::classes::{RUN_MAX, Run};
+use crate::classes::{Examples, RUN_MAX};
 
 /// The most features that are held.
 const VALUES_MAX: u64 = 1 << 23;
@@ -13,7 +10,7 @@ const VALUES_MAX: u64 = 1 << 23;
 pub struct Sample {
     /// One run in this many is kept, of each class.
     stride: u64,
-    runs: Vec<Run>,
+    examples: Examples,
     class_runs: Vec<u64>,
     /// The annotated variables of each class.
     pub class_variables: Vec<u64>,
@@ -25,7 +22,7 @@ impl Sample {
     pub fn new(header: &Header, labels: usize) -> Sample {
         Sample {
             stride: (header.variables * u64::from(header.variable_features.max(16))).div_ceil(VALUES_MAX),
-            runs: Vec::new(),
+            examples: Examples::new(header.variable_features as usize),
             class_runs: vec![0; labels],
             class_variables: vec![0; labels],
             moments: vec![[0.0; 2]; header.variable_features as usize],
@@ -38,9 +35,8 @@ impl Sample {
         for members in runs(piece) {
             let Some(label) = members.first().map(|&first| annotations[first] as usize) else { continue };
             let Some(count) = self.class_variables.get_mut(label) else { continue };
-            let mut run = Run::empty(label, width);
-            for features in members.iter().map(|&member| &piece.features.variables[member * width..]) {
-                run.add(features.iter().copied());
+            let rows = members.iter().map(|&member| &piece.features.variables[member * width..]);
+            for features in rows.clone() {
                 seen += 1.0;
                 for ([mean, squares], &value) in self.moments.iter_mut().zip(features) {
                     let distance = f64::from(value) - *mean;
@@ -50,7 +46,7 @@ impl Sample {
             }
             *count += members.len() as u64;
             if self.class_runs[label].is_multiple_of(self.stride) {
-                self.runs.push(run);
+                self.examples.push(label, rows.map(|features| features.iter().copied()));
             }
             self.class_runs[label] += 1;
         }
@@ -63,12 +59,12 @@ impl Sample {
         self.moments.iter().map(|&[mean, squares]| [mean as f32, scale(squares).unwrap_or(0.0)]).collect()
     }
 
-    /// The runs, with their features standardised.
-    pub fn into_runs(mut self, standardise: &[[f32; 2]]) -> Vec<Run> {
-        for Run { length, sum, .. } in &mut self.runs {
-            sum.iter_mut().zip(standardise).for_each(|(sum, [offset, scale])| *sum = (*sum - *length * offset) * scale);
+    /// The examples, with their features standardised.
+    pub fn into_examples(mut self, standardise: &[[f32; 2]]) -> Examples {
+        for (value, [offset, scale]) in self.examples.values.iter_mut().zip(standardise.iter().cycle()) {
+            *value = (*value - offset) * scale;
         }
-        self.runs
+        self.examples
     }
 }
 

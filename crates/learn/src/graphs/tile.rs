@@ -1,4 +1,4 @@
-//! One round of one tile: scores from the weights, a sweep of inference, and the tile's part of the loss and gradient.
+//! One round of one tile: scores from the weights, a sweep of each inference, and the tile's part of the loss and gradient.
 
 use bytes::Bytes;
 use seamline_model::graph::{FORBIDDEN, Piece, Region, Score, Table, UNLABELED};
@@ -6,8 +6,9 @@ use seamline_model::{InputError, Record, Step, Turn};
 use seamline_regions::{RegionBelief, Relaxed, Visit, relax};
 
 use super::weighted::{FRACTION_BITS, NAT};
-use super::{GraphLearning, GraphWeights, example};
+use super::{GraphLearning, GraphWeights};
 use crate::classes::Errors;
+use crate::evidence::{Evidence, Place, join, split};
 use crate::matrix::Strided;
 use crate::training::{Sums, Trainer};
 
@@ -18,63 +19,87 @@ const REGION_COUNT: f32 = 0.1;
 pub fn advance(job: &GraphLearning, turn: Turn<'_>, sweeps: u32) -> Result<Step, InputError> {
     let (header, vector) = (job.graph.header(), job.trainer.weights(turn.directive));
     let weights = job.form.with_vector(&vector);
-    let given = example::annotated(&*job.graph.read(turn.tile)?, header.region_features as usize);
-    let mut piece = weights.apply(&given, header.fraction_bits, job.isa);
+    let given = job.graph.read(turn.tile)?;
     let forbidden = || {
         let (name, tile) = (job.graph.name(), turn.tile.0);
         InputError::Invalid(format!(
             "the annotations of {name} are forbidden by a score or table in tile {tile}; mend either"
         ))
     };
-    let labels: Vec<u32> =
-        given.features.annotations.iter().map(|&label| if label == UNLABELED { 0 } else { label }).collect();
-    let score = piece.score(&labels).ok_or_else(forbidden)?;
-    add_margins(&mut piece, &job.margins);
+    if turn.round == 0 && forbids_its_annotations(&given) {
+        return Err(forbidden());
+    }
+    let mut piece = weights.apply(&given, header.fraction_bits, job.isa);
     piece.regions.iter_mut().for_each(|region| region.count = region.count.or(Some(REGION_COUNT)));
 
-    let relaxed = relax(Visit {
-        piece: &piece,
-        neighbours: &job.graph.neighbours(turn.tile),
-        fraction_bits: FRACTION_BITS,
-        temperature: 1.0,
-        sweeps,
-        state: turn.state,
-        borders: &turn.record.borders,
-        inbox: turn.inbox,
-    });
-    let mut sums = class_sums(job, &weights, &given, &relaxed);
-    sums.loss.add(relaxed.dual.ok_or_else(forbidden)? - score as f64 / NAT);
-    sums.disagreement.add(relaxed.disagreement.iter().copied().map(f64::from).sum());
-    sums.border_bytes = relaxed.borders.iter().map(|border| border.len() as u64).sum();
-    add_terms(job, &weights, &given, &labels, &relaxed, &mut sums);
-    let record = Record { borders: relaxed.borders, note: Bytes::new(), output: Trainer::output(turn.tile, &vector) };
-    Ok(Step { record, state: relaxed.state, sums: sums.encode() })
+    let neighbours = job.graph.neighbours(turn.tile);
+    let infer = |piece: &Piece, which: usize| {
+        let halves = |all: &[Bytes]| all.iter().map(|both| both.slice_ref(split(both)[which])).collect::<Vec<_>>();
+        relax(Visit {
+            piece,
+            neighbours: &neighbours,
+            fraction_bits: FRACTION_BITS,
+            temperature: 1.0,
+            sweeps,
+            state: split(turn.state)[which],
+            borders: &halves(&turn.record.borders),
+            inbox: &halves(turn.inbox),
+        })
+    };
+    let free = infer(&piece, 0);
+    add_evidence(&mut piece, &job.evidence);
+    let informed = infer(&piece, 1);
+
+    let mut sums = class_sums(job, &weights, &given, &free, &informed);
+    sums.loss.add(job.evidence.factor() * (free.dual.ok_or_else(forbidden)? - informed.dual.ok_or_else(forbidden)?));
+    sums.disagreement.add(free.disagreement.iter().chain(&informed.disagreement).map(|&it| f64::from(it) / 2.0).sum());
+    sums.variables = given.own as u64;
+    add_terms(job, &weights, &given, &free, &informed, &mut sums);
+    let borders: Vec<Bytes> = free.borders.iter().zip(&informed.borders).map(|(a, b)| join(a, b)).collect();
+    sums.border_bytes = borders.iter().map(|border| border.len() as u64).sum();
+    let record = Record { borders, note: Bytes::new(), output: Trainer::output(turn.tile, &vector) };
+    Ok(Step { record, state: join(&free.state, &informed.state), sums: sums.encode() })
 }
 
-/// Adds the annotated label's margin to the score of every other.
-fn add_margins(piece: &mut Piece, margins: &[f32]) {
+/// Whether an annotated variable's score, or the table of a region that is annotated throughout, rules them out.
+fn forbids_its_annotations(given: &Piece) -> bool {
+    let labels = &given.features.annotations;
+    let is_annotated = |&variable: &u32| labels.get(variable as usize).is_some_and(|&label| label != UNLABELED);
+    let mut annotated = given.regions.iter().filter(|region| region.scope.iter().all(is_annotated));
+    given.own_scores().zip(labels).any(|(scores, &label)| scores.get(label as usize) == Some(&FORBIDDEN))
+        || annotated.any(|region| given.entry(region, labels) == FORBIDDEN)
+}
+
+fn add_evidence(piece: &mut Piece, evidence: &Evidence) {
     let mut rest = &mut piece.scores[..];
     for (variable, &label) in piece.variables[..piece.own].iter().zip(&piece.features.annotations) {
         let scores = rest.split_off_mut(..variable.labels as usize).expect("a score for each label");
-        let margin = margins.get(label as usize).map_or(0, |&margin| (f64::from(margin) * NAT) as Score);
-        let others = (0..).zip(scores).filter(|(other, score)| *other != label && **score != FORBIDDEN);
-        others.for_each(|(_, score)| *score += margin);
+        if label == UNLABELED {
+            continue;
+        }
+        let units = (f64::from(evidence.nats(label as usize, Place::Anywhere)) * NAT) as Score;
+        for (score, &is_allowed) in scores.iter_mut().zip(evidence.meanings.allowed(label as usize)) {
+            if !is_allowed && *score != FORBIDDEN {
+                *score -= units;
+            }
+        }
     }
 }
 
 /// Sums that hold the classes' part of the gradient.
-fn class_sums(job: &GraphLearning, weights: &GraphWeights, given: &Piece, relaxed: &Relaxed) -> Sums {
-    let (layout, mut rest) = (weights.layout(), &relaxed.variables[..]);
-    let variables = given.own_variables().iter().zip(&given.features.annotations).map(|(variable, &label)| {
-        let beliefs = rest.split_off(..variable.labels as usize).expect("a belief for each label");
-        (beliefs, (label != UNLABELED).then_some(label as usize))
+fn class_sums(job: &GraphLearning, weights: &GraphWeights, given: &Piece, free: &Relaxed, informed: &Relaxed) -> Sums {
+    let (layout, mut first) = (weights.layout(), 0);
+    let beliefs = given.own_variables().iter().map(|variable| {
+        let labels = first..first + variable.labels as usize;
+        first = labels.end;
+        (&free.variables[labels.clone()], &informed.variables[labels])
     });
     let mut errors = Errors::new(layout, given.own, job.isa);
-    errors.add(Strided { values: &weights.inputs(given), steps: (1, layout.features) }, variables);
-    errors.into_sums()
+    errors.add(Strided { values: &weights.inputs(given), steps: (1, layout.features) }, beliefs);
+    errors.into_sums(job.evidence.factor())
 }
 
-/// The terms' part: what the annotations lose to each table, less what the beliefs expect to.
+/// The terms' part: what the informed beliefs expect to lose to each table, less what the free ones do.
 ///
 /// A loss that falls exponentially with its strength curves as much as it is large. A region's terms all move that one
 /// strength, so each is charged for the sum of their factors.
@@ -82,22 +107,21 @@ fn add_terms(
     job: &GraphLearning,
     weights: &GraphWeights,
     given: &Piece,
-    labels: &[u32],
-    relaxed: &Relaxed,
+    free: &Relaxed,
+    informed: &Relaxed,
     sums: &mut Sums,
 ) {
     let (layout, unit) = (weights.layout(), (1u64 << job.graph.header().fraction_bits) as f64);
-    let mut totals = vec![[0.0; 2]; layout.kinds];
+    let mut totals = vec![[0.0; 2]; layout.terms];
     let owned = given.regions.iter().enumerate().filter(|(_, region)| region.owner == given.tile);
-    for ((place, region), belief) in owned.zip(&relaxed.regions) {
-        let best = given.top(region.table);
-        let (paid, expected) =
-            ((best - given.entry(region, labels)) as f64 / unit, expected_loss(given, region, best, belief) / unit);
+    for ((place, region), (free, informed)) in owned.zip(free.regions.iter().zip(&informed.regions)) {
+        let loss = |belief| expected_loss(given, region, given.top(region.table), belief) / unit;
+        let slope = job.evidence.factor() * (loss(informed) - loss(free));
         let factors = weights.factors(given, place);
         let nats = factors.clone().map(|(term, factor)| factor / f64::from(weights.terms[term].unit)).sum::<f64>();
         for (term, factor) in factors {
-            totals[term][0] += factor * (paid - expected);
-            totals[term][1] += factor * (paid + expected) * nats;
+            totals[term][0] += factor * slope;
+            totals[term][1] += factor * slope.abs() * nats;
         }
     }
     for (term, [slope, curvature]) in totals.into_iter().enumerate() {

@@ -4,7 +4,7 @@ use seamline_model::InputError;
 use seamline_model::graph::{Header, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::classes::Class;
+use crate::classes::Linear;
 use crate::layout::Layout;
 use crate::training::digest;
 
@@ -16,7 +16,7 @@ pub struct GraphWeights {
     /// What is taken from each feature of a variable, and what it is then multiplied by.
     pub standardise: Vec<[f32; 2]>,
     /// One for each label. Its score is added to the one that the graph gives.
-    pub classes: Vec<Class>,
+    pub classes: Vec<Linear>,
     /// The number of features of a region.
     pub region_features: u32,
     /// A region's table is multiplied by its *strength*: the sum of the terms for its kind. A kind that has no terms
@@ -130,11 +130,11 @@ impl GraphWeights {
 
     pub(super) fn layout(&self) -> Layout {
         let (labels, features) = (self.classes.len(), self.standardise.len() + 1);
-        Layout { labels, features, kinds: self.terms.len(), has_penalty: false }
+        Layout { labels, features, terms: self.terms.len(), has_penalty: false }
     }
 
     pub(super) fn vector(&self) -> Vec<f32> {
-        let classes = self.classes.iter().flat_map(Class::entries);
+        let classes = self.classes.iter().flat_map(Linear::entries);
         classes.chain(self.terms.iter().map(|term| &term.weight)).copied().collect()
     }
 
@@ -143,7 +143,7 @@ impl GraphWeights {
         let layout = self.layout();
         let term = |(term, &weight): (&Term, &f32)| Term { weight, ..*term };
         GraphWeights {
-            classes: Class::all_in(vector, layout),
+            classes: Linear::all_in(vector, layout),
             terms: self.terms.iter().zip(&vector[layout.strengths()]).map(term).collect(),
             standardise: self.standardise.clone(),
             ..*self

@@ -1,8 +1,8 @@
 //! Learning from annotated scenes, as a [`Program`]. Each scene is cut into tiles, exactly as for labeling.
 
+mod annotations;
 mod plan;
 mod sample;
-mod screen;
 #[cfg(test)]
 mod tests;
 mod tile;
@@ -16,13 +16,13 @@ use seamline_model::{
 use seamline_soft::{Inference, Settings};
 
 use crate::LearnConfig;
-use crate::classes::LossShape;
+use crate::evidence::{Evidence, needs_of_both};
 use crate::features::Recipe;
 use crate::layout::Layout;
 use crate::training::{Sums, Trainer};
 use crate::weights::EDGE_NATS_MAX;
 pub use plan::Plan;
-pub(crate) use sample::Sample;
+pub(crate) use sample::{Sample, Window};
 
 /// How far borders go in a round. With one sweep a round and strong edges, small tiles swing for ever at 0.85.
 const STRIDE: f64 = 0.5;
@@ -33,10 +33,7 @@ pub struct Learning {
     parts: Vec<Part>,
     recipe: Recipe,
     layout: Layout,
-    /// What is added to the score of every wrong label, by the right one.
-    margins: Vec<f32>,
-    /// What annotations are screened against, unless all are trusted.
-    screen: Option<LossShape>,
+    evidence: Evidence,
     sweeps: u32,
     inference: Inference,
     trainer: Trainer,
@@ -78,6 +75,7 @@ impl Learning {
         let trainer = Trainer {
             schedule: config.schedule(),
             unknowns: plan.unknowns(config),
+            scale: plan.scale(config),
             metric: Box::new(plan.shape.clone()),
             curvatures: layout.curvatures(),
             examples: plan.examples(),
@@ -88,12 +86,11 @@ impl Learning {
         let settings = Settings { labels, temperature: 1.0, cost_max: EDGE_NATS_MAX.into(), tolerance, row_share: 0.5 };
         Ok(Learning {
             parts,
-            recipe: plan.recipe.clone(),
+            recipe: plan.start.recipe.clone(),
             layout,
-            margins: config.margins(),
-            screen: (!config.trust_annotations).then(|| plan.shape.clone()),
+            evidence: Evidence::new(config, &plan.groups),
             sweeps: config.sweeps,
-            inference: Inference::new(settings, isa).with_stride(STRIDE),
+            inference: Inference::new(settings, isa).with_stride(crate::knob("STRIDE", STRIDE)),
             trainer,
             isa,
         })
@@ -124,19 +121,20 @@ impl Program for Learning {
         let largest = || self.parts.iter().map(|part| part.tiling.rect(TileId(0)));
         let height = largest().map(|rect| rect.height).max().unwrap_or(0);
         let width = largest().map(|rect| rect.width).max().unwrap_or(0);
-        let inference = self.inference.needs(height, width);
+        let inference = needs_of_both(self.inference.needs(height, width), 4);
         let entries = (height * width * self.layout.labels.next_multiple_of(16)) as u64;
-        let [height, width] = [height, width].map(|size| size as u64 + 2 * screen::REACH);
+        let annotations = 6 * (height + 2 * annotations::REACH + 2) * (width + 2 * annotations::REACH + 2);
+        // The scores and the free beliefs are held while the informed inference runs.
+        let own = 8 * entries + annotations as u64 + self.recipe.bytes(height as u64, width as u64);
         self.trainer.needs(Needs {
-            workspace_bytes: inference.workspace_bytes + inference.state_bytes + self.recipe.bytes(height, width),
-            state_bytes: inference.state_bytes + height * width,
-            tile_micros: entries * (self.layout.features as u64 + 100) / 250,
+            workspace_bytes: inference.workspace_bytes + own,
+            tile_micros: entries * (self.layout.features as u64 + 200) / 250,
             ..inference
         })
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        tile::advance(self, turn)
+        tile::advance(self, turn, 2 * self.sweeps)
     }
 
     /// A tile's part of the loss is whole without its neighbours' records, so all of it is in its sums.

@@ -2,58 +2,102 @@
 
 use std::sync::Arc;
 
-use seamline_model::{InputError, Isa, Scene, UNLABELED, math};
+use seamline_model::{InputError, Isa, Label, Scene, UNLABELED};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
-use super::Sample;
-use super::tile::DOUBT;
-use crate::LearnConfig;
-use crate::classes::{self, LossShape, RUN_MAX, Run};
-use crate::features::{NO_EDGE, Recipe};
+use super::{Sample, annotations};
+use crate::classes::{self, Choice, Examples, FEW_LABELS, Linear, LossShape, RUN_MAX, Start};
+use crate::evidence::Meanings;
+use crate::features::{Recipe, TERMS};
 use crate::layout::Layout;
-use crate::training::{Unknown, decode_weights};
-use crate::weights::{PENALTY_MAX, Weights};
+use crate::training::{Scale, Unknown, decode_weights};
+use crate::weights::{EDGE_NATS_MAX, PENALTY_MAX, Weights};
+use crate::{LearnConfig, Objective};
 
-/// About the most features that are held of the sample's runs.
+/// About the most features that are held of the sample's pixels.
 const VALUES_MAX: usize = 1 << 24;
+/// The edges' weights at first, in nats: a little for every edge, and most for those that cross no contrast.
+const FIRST_STRENGTHS: [f32; TERMS] = [0.3, 0.5, 0.5, 0.2, 0.5, 1.0, 0.5, 0.2, 0.5, 0.5, 0.5, 0.2, 0.2, 0.2, 0.2, 0.2];
+/// Without any edges, scores would be this many times as sure as they are right.
+const SHARPNESS: f64 = 3.0;
 
-/// The features to learn from, the shape of the loss, and how much is annotated.
+/// The features to learn from, where to start, the shape of the loss, and how much is annotated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
-    pub(super) recipe: Recipe,
-    pub(super) shape: LossShape,
-    /// The share of each kind of edge whose ends are annotated differently.
-    differing: Vec<f32>,
-    /// The classes' weights and the strengths of a warm start, and its penalties if it has any.
+    /// The classifier of single pixels, with the first strengths.
+    pub(super) start: Weights,
+    /// How it was chosen, unless it came from a warm start.
+    choice: Option<Choice>,
+    /// The weights of a warm start, as a vector.
     warm: Option<Vec<f32>>,
-    /// The annotated pixels of each class.
+    pub(super) shape: LossShape,
+    /// The classes in each group.
+    pub(super) groups: Vec<Vec<Label>>,
+    /// The annotated pixels of each class, and then of each group.
     pub class_pixels: Vec<u64>,
     /// The annotated pixels of each scene.
     pub scene_pixels: Vec<u64>,
 }
 
 impl Plan {
-    /// Reads all annotations and a sample of the features. With `warm` weights, training starts from those and keeps
-    /// their features.
+    /// Reads all annotations and a sample of the features. The annotation `labels + i` stands for the classes in
+    /// `groups[i]`. With `warm` weights, training starts from those and keeps their features.
     pub fn survey(
         scenes: &[Arc<dyn Scene>],
         config: &LearnConfig,
+        groups: &[Vec<Label>],
         warm: Option<&Weights>,
         isa: Isa,
     ) -> Result<Plan, InputError> {
         config.check()?;
-        let (labels, sample) = (config.labels, Sample::take(scenes, config.labels)?);
-        let recipe = match warm {
-            Some(warm) if warm.classes.len() != labels => {
+        let meanings = Meanings::new(config.labels, groups);
+        let sample = Sample::take(scenes, &meanings)?;
+        let mut recipe = match warm {
+            Some(warm) if warm.classes.len() != config.labels => {
                 let (has, fix) = (warm.classes.len(), "give the same --labels, or start afresh");
                 return Err(InputError::Invalid(format!("the weights to start from have {has} classes; {fix}")));
             }
             Some(warm) => warm.recipe.check_bands(&*scenes[0]).map(|()| warm.recipe.clone())?,
             None => Recipe::fit(&sample, config, isa)?,
         };
-        let (runs, differing) = runs_and_edges(&sample, &recipe, isa)?;
-        let (shape, warm) = (LossShape::of_runs(&runs, labels, recipe.features(), isa), warm.map(Weights::vector));
-        Ok(Plan { recipe, shape, differing, warm, class_pixels: sample.counts, scene_pixels: sample.annotated })
+        let mut examples = examples_of(&sample, &recipe, config.labels, isa)?;
+        let start = Start::choose(&examples, &meanings, warm.is_none() && config.labels <= FEW_LABELS, isa);
+        if !start.hidden.is_empty() {
+            examples = examples.with_hidden(&start.hidden, isa);
+            recipe.hidden = start.hidden;
+        }
+        let (mut classes, mut choice) = (start.classes, Some(start.choice));
+        // Hidden units were made for the weights that came with them, and no discriminant would do as well.
+        if let Some(warm) = warm.filter(|warm| !warm.recipe.hidden.is_empty()) {
+            choice = None;
+            for (class, known) in classes.iter_mut().zip(&warm.classes) {
+                if !class.is_absent() {
+                    let unknown = Linear { bias: 0.0, weights: vec![0.0; recipe.features()] };
+                    *class = if known.is_absent() { unknown } else { known.clone() };
+                }
+            }
+        }
+        let strengths = FIRST_STRENGTHS.map(|it| it * crate::knob("S0", 1.0) as f32).to_vec();
+        Ok(Plan {
+            start: Weights { recipe, classes, strengths, penalty: None },
+            choice,
+            warm: warm.map(Weights::vector),
+            shape: LossShape::of(&examples, config.labels, isa),
+            groups: groups.to_vec(),
+            class_pixels: sample.counts,
+            scene_pixels: sample.annotated,
+        })
+    }
+
+    /// The number of classes.
+    pub fn labels(&self) -> usize {
+        self.start.classes.len()
+    }
+
+    /// The classifier that cross-validation chose, for the record.
+    pub fn choice(&self) -> Value {
+        json!(self.choice)
     }
 
     /// The config with the tile size and the lag filled in.
@@ -63,86 +107,106 @@ impl Plan {
 
     /// How far beyond a tile its pixels are read.
     pub fn margin(&self) -> usize {
-        self.recipe.margin() + super::screen::REACH as usize
+        self.start.recipe.margin().max(annotations::REACH + 1)
     }
 
     /// Refuses scenes that the weights to come cannot be scored on.
     pub fn check_held_out(&self, scenes: &[Arc<dyn Scene>]) -> Result<(), InputError> {
-        Sample::take(scenes, self.class_pixels.len())?;
-        self.recipe.check_bands(&*scenes[0])
+        Sample::take(scenes, &Meanings::new(self.labels(), &self.groups))?;
+        self.start.recipe.check_bands(&*scenes[0])
     }
 
     /// The weights in the first tile's output, or `None` if that is not what it holds.
     pub fn weights(&self, config: &LearnConfig, output: &[u8]) -> Option<Weights> {
         let (layout, vector) = (self.layout(config), decode_weights(output));
-        let weights =
-            (vector.len() == layout.len()).then(|| Weights::from_vector(self.recipe.clone(), layout, &vector));
-        weights.filter(Weights::is_sound)
+        let recipe = self.start.recipe.clone();
+        (vector.len() == layout.len()).then(|| Weights::from_vector(recipe, layout, &vector)).filter(Weights::is_sound)
     }
 
     /// Whether this can be a plan for these scenes. It may have come over the network.
     pub(super) fn fits(&self, scenes: &[Arc<dyn Scene>], config: &LearnConfig) -> bool {
-        self.recipe.is_sound()
-            && self.shape.fits(config.labels, self.recipe.features())
-            && self.differing.len() == self.recipe.kinds()
-            && (self.class_pixels.len(), self.scene_pixels.len()) == (config.labels, scenes.len())
+        self.start.is_sound()
+            && self.labels() == config.labels
+            && self.shape.fits(config.labels, self.start.recipe.features())
+            && self.warm.as_ref().is_none_or(|warm| warm.len() >= self.start.layout().len())
+            && self.groups.len() <= usize::from(UNLABELED)
+            && (self.class_pixels.len(), self.scene_pixels.len()) == (config.labels + self.groups.len(), scenes.len())
             && self.examples() > 0
-            && scenes.iter().all(|scene| scene.bands() == self.recipe.bands.len())
+            && scenes.iter().all(|scene| self.start.recipe.check_bands(&**scene).is_ok())
     }
 
     pub(super) fn examples(&self) -> u64 {
-        classes::examples(&self.class_pixels)
+        classes::total(&self.class_pixels)
     }
 
     pub(super) fn layout(&self, config: &LearnConfig) -> Layout {
-        let (features, kinds) = (self.recipe.features() + 1, self.recipe.kinds());
-        Layout { labels: config.labels, features, kinds, has_penalty: config.learn_penalty }
+        Layout { has_penalty: config.learn_penalty, ..self.start.layout() }
+    }
+
+    /// What sets the overall size of the weights.
+    pub(super) fn scale(&self, config: &LearnConfig) -> Scale {
+        let layout = self.layout(config);
+        let strength_max = f64::from(if layout.has_penalty { EDGE_NATS_MAX / PENALTY_MAX } else { EDGE_NATS_MAX });
+        let scores = (config.objective == Objective::Errors).then(|| {
+            let lead = self.shape.lead(&self.start.classes);
+            let first: f64 = lead.iter().zip(self.start.vector()).map(|(lead, weight)| lead * f64::from(weight)).sum();
+            lead.iter().map(|lead| lead / (crate::knob("SHARP", SHARPNESS) * first.max(0.1))).collect()
+        });
+        Scale { scores, strengths: layout.strengths(), strength_max }
     }
 
     /// The start, the prior and the limits of each weight.
     pub(super) fn unknowns(&self, config: &LearnConfig) -> Vec<Unknown> {
-        let (layout, mut unknowns) = (self.layout(config), classes::unknowns(&self.shape, &self.class_pixels, config));
-
-        // A chain without scores changes its label at these odds. Its edges count twice.
-        let others = (config.labels - 1) as f64;
-        let most = config.strength_max() as f32;
-        let strength = |&differing: &f32| {
-            let differing = f64::from(differing) + DOUBT;
-            let start = ((math::ln(others * (1.0 - differing).max(1e-3) / differing) / 2.0) as f32).clamp(0.0, most);
-            Unknown { start, centre: start, ridge: 1.0, limits: (0.0, most) }
-        };
-        unknowns.extend(self.differing.iter().map(strength));
+        let layout = self.layout(config);
+        let warm = self.warm.as_ref().map(|warm| self.rescaled(warm, config));
+        let warm_classes = warm.as_ref().map(|warm| Linear::all_in(warm, layout));
+        let mut unknowns = classes::unknowns(&self.start.classes, warm_classes.as_deref(), &self.shape, config);
+        let ridge = crate::knob("ER", 1.0) as f32;
+        let strength = |&first: &f32| Unknown { start: first, centre: first, ridge, limits: (0.0, f32::MAX) };
+        unknowns.extend(self.start.strengths.iter().map(strength));
         let penalty = Unknown { start: 1.0, centre: 1.0, ridge: 100.0, limits: (0.0, PENALTY_MAX) };
-        let is_diagonal = |at: usize| at.is_multiple_of(config.labels + 1);
+        for pair in 0..layout.penalty().len() {
+            unknowns.push(if pair.is_multiple_of(config.labels + 1) { Unknown::fixed(0.0) } else { penalty });
+        }
+        for (unknown, weight) in unknowns.iter_mut().zip(warm.unwrap_or_default()).skip(layout.classes().end) {
+            unknown.start = weight.clamp(unknown.limits.0, unknown.limits.1);
+        }
         unknowns
-            .extend((0..layout.penalty().len()).map(|at| if is_diagonal(at) { Unknown::fixed(0.0) } else { penalty }));
+    }
 
-        classes::start_warm(&mut unknowns, self.warm.as_deref().unwrap_or_default(), layout);
-        unknowns
+    /// Warm weights, with scores of the size that the prior has.
+    fn rescaled(&self, warm: &[f32], config: &LearnConfig) -> Vec<f32> {
+        let (scale, layout) = (self.scale(config), self.layout(config));
+        let factor = (scale.of_scores(&self.start.vector()) / scale.of_scores(warm)) as f32;
+        let mut classes = Linear::all_in(warm, layout);
+        classes.iter_mut().for_each(|class| class.scale(factor));
+        let mut vector: Vec<f32> = classes.iter().flat_map(Linear::entries).copied().collect();
+        vector.extend(warm[layout.strengths()].iter().map(|weight| factor * weight));
+        vector.extend(&warm[layout.strengths().end..]);
+        vector
     }
 }
 
-/// The runs in a sample's rows, and the share of each kind of edge there whose ends are annotated differently.
-fn runs_and_edges(sample: &Sample<'_>, recipe: &Recipe, isa: Isa) -> Result<(Vec<Run>, Vec<f32>), InputError> {
-    let (mut runs, mut edges) = (Vec::new(), vec![[0.0, 0.0]; recipe.kinds()]);
-    for window in sample.windows(VALUES_MAX / recipe.features().max(64)) {
-        let (features, width) = (recipe.read(window.scene, window.rect, isa)?, window.rect.width);
-        for (y, row) in window.labels.chunks_exact(width).enumerate().step_by(window.stride) {
-            let mut first = y * width;
-            for labels in row.chunk_by(|a, b| a == b).flat_map(|same| same.chunks(RUN_MAX)) {
-                if labels[0] != UNLABELED {
-                    let mut run = Run::empty(labels[0].into(), recipe.features());
-                    (first..first + labels.len()).for_each(|at| run.add(features.of_pixel(at)));
-                    runs.push(run);
+/// Some of the runs in a sample's rows, with their features. Each annotation keeps its share, and at least one run.
+fn examples_of(sample: &Sample<'_>, recipe: &Recipe, labels: usize, isa: Isa) -> Result<Examples, InputError> {
+    let wanted = VALUES_MAX / recipe.features().max(64);
+    let (of_classes, of_groups) = sample.sampled.split_at(labels);
+    let strides = [of_classes, of_groups].map(|counts| counts.iter().sum::<usize>().div_ceil(wanted));
+    let (mut examples, mut seen) = (Examples::new(recipe.features()), vec![0usize; sample.sampled.len()]);
+    for window in sample.windows(usize::MAX) {
+        let features = recipe.read(window.scene, window.rect, isa)?;
+        let rows = window.labels.chunks_exact(window.rect.width);
+        let mut first = 0;
+        for run in rows.flat_map(|row| row.chunk_by(|a, b| a == b)).flat_map(|same| same.chunks(RUN_MAX)) {
+            if run[0] != UNLABELED {
+                let annotation = usize::from(run[0]);
+                if seen[annotation].is_multiple_of(strides[usize::from(annotation >= labels)]) {
+                    examples.push(annotation, (first..first + run.len()).map(|at| features.of_pixel(at)));
                 }
-                first += labels.len();
+                seen[annotation] += 1;
             }
-            for (ends, &kind) in row.windows(2).zip(&features.kinds[0][y * (width + 1) + 1..]) {
-                if !ends.contains(&UNLABELED) && kind != NO_EDGE {
-                    edges[usize::from(kind)][usize::from(ends[0] != ends[1])] += 1.0;
-                }
-            }
+            first += run.len();
         }
     }
-    Ok((runs, edges.iter().map(|[same, different]| (different + 0.5) / (same + different + 5.0)).collect()))
+    Ok(examples)
 }

@@ -5,17 +5,22 @@ use std::sync::Arc;
 
 use seamline_model::{InputError, Label, Rect, Scene, UNLABELED};
 
+use super::annotations::checked;
+use crate::evidence::Meanings;
+
 /// The height and width of a window.
 const EDGE: usize = 48;
 /// How many windows are picked evenly.
-const WINDOWS_MAX: usize = 512;
+const WINDOWS_MAX: usize = 1024;
 
 /// Windows spread evenly over the annotated parts of some scenes.
 pub struct Sample<'a> {
     scenes: &'a [Arc<dyn Scene>],
     windows: Vec<(usize, Rect, Vec<Label>)>,
-    /// The annotated pixels of each class, in all the scenes.
+    /// The pixels that have each annotation, in all the scenes.
     pub counts: Vec<u64>,
+    /// The same in the windows.
+    pub sampled: Vec<usize>,
     /// The annotated pixels of each scene.
     pub annotated: Vec<u64>,
 }
@@ -38,18 +43,15 @@ impl Window<'_> {
 }
 
 impl<'a> Sample<'a> {
-    /// Refuses scenes that do not go together, a class beyond `labels`, and a set with nothing annotated.
-    pub fn take(scenes: &'a [Arc<dyn Scene>], labels: usize) -> Result<Sample<'a>, InputError> {
-        let mut sample = Sample { scenes, windows: Vec::new(), counts: vec![0; labels], annotated: Vec::new() };
-        let (mut places, mut richest) = (Vec::new(), vec![(0, 0); labels]);
+    /// Refuses scenes that do not go together, an annotation that means nothing, and a set with nothing annotated.
+    pub fn take(scenes: &'a [Arc<dyn Scene>], meanings: &Meanings) -> Result<Sample<'a>, InputError> {
+        let (counts, sampled) = (vec![0; meanings.len()], vec![0; meanings.len()]);
+        let mut sample = Sample { scenes, windows: Vec::new(), counts, sampled, annotated: Vec::new() };
+        let (mut places, mut richest) = (Vec::new(), vec![(0, 0); meanings.len()]);
         for (index, scene) in scenes.iter().enumerate() {
-            if scene.bands() != scenes[0].bands() {
-                let [(first, wanted), (name, found)] = [&scenes[0], scene].map(|scene| (scene.name(), scene.bands()));
-                let fix = "give every scene the same features";
-                return Err(InputError::Invalid(format!("{name} has {found} bands, but {first} has {wanted}; {fix}")));
-            }
+            check_alike(&*scenes[0], &**scene)?;
             sample.annotated.push(0);
-            count(&**scene, labels, |rect, counts| {
+            count(&**scene, meanings, |rect, counts| {
                 for ((total, richest), &count) in sample.counts.iter_mut().zip(&mut richest).zip(counts) {
                     (*total, *richest) = (*total + count, (count, places.len()).max(*richest));
                     sample.annotated[index] += count;
@@ -62,14 +64,21 @@ impl<'a> Sample<'a> {
         let taken: BTreeSet<usize> =
             evenly.chain(richest.iter().filter(|(count, _)| *count > 0).map(|(_, place)| *place)).collect();
         for &(index, rect) in taken.into_iter().filter_map(|place| places.get(place)) {
-            let (mut labels, mut pixels) = (annotations(&*scenes[index], rect, labels)?, Default::default());
+            let (mut labels, mut pixels) = (checked(&*scenes[index], rect, meanings)?, Default::default());
             scenes[index].read(rect, &mut pixels)?;
             labels.iter_mut().zip(pixels.valid).filter(|(_, valid)| !valid).for_each(|(label, _)| *label = UNLABELED);
+            for &label in labels.iter().filter(|&&label| label != UNLABELED) {
+                sample.sampled[usize::from(label)] += 1;
+            }
             sample.windows.push((index, rect, labels));
         }
-        if sample.windows(usize::MAX).all(|window| window.annotated().next().is_none()) {
+        if sample.sampled.iter().all(|&count| count == 0) {
             let fix = "mark some pixels that have data with their class, from 0";
             return Err(InputError::Invalid(format!("nothing is annotated: every pixel is unlabeled (255); {fix}")));
+        }
+        if sample.sampled[..meanings.labels].iter().all(|&count| count == 0) {
+            let fix = "mark a few pixels of each class as well";
+            return Err(InputError::Invalid(format!("only groups are annotated, which tells no classes apart; {fix}")));
         }
         Ok(sample)
     }
@@ -78,9 +87,13 @@ impl<'a> Sample<'a> {
         self.scenes[0].bands()
     }
 
+    pub fn guide_bands(&self) -> usize {
+        self.scenes[0].guide_bands()
+    }
+
     /// The windows, which together want about this many pixels at most.
     pub fn windows(&self, pixels: usize) -> impl Iterator<Item = Window<'_>> {
-        let all = self.windows.iter().flat_map(|(.., labels)| labels).filter(|&&label| label != UNLABELED).count();
+        let all: usize = self.sampled.iter().sum();
         // An odd stride does not fall into step with the rows.
         let stride = all.div_ceil(pixels) | 1;
         self.windows.iter().map(move |(index, rect, labels)| Window {
@@ -92,14 +105,26 @@ impl<'a> Sample<'a> {
     }
 }
 
+fn check_alike(first: &dyn Scene, other: &dyn Scene) -> Result<(), InputError> {
+    let [wanted, found] = [first, other].map(|scene| match scene.guide_bands() {
+        0 => format!("{} bands", scene.bands()),
+        guide => format!("{} bands and a guide of {guide}", scene.bands() - guide),
+    });
+    if found == wanted {
+        return Ok(());
+    }
+    let fix = "give every scene the same features and the same kind of guide";
+    Err(InputError::Invalid(format!("{} has {found}, but {} has {wanted}; {fix}", other.name(), first.name())))
+}
+
 /// Gives `take` each window of a scene that has annotations, with its pixels of each class.
-fn count(scene: &dyn Scene, labels: usize, mut take: impl FnMut(Rect, &[u64])) -> Result<(), InputError> {
+fn count(scene: &dyn Scene, meanings: &Meanings, mut take: impl FnMut(Rect, &[u64])) -> Result<(), InputError> {
     let extent = scene.extent();
     for top in (0..extent.height).step_by(EDGE) {
         let strip = Rect { top: top as u64, height: EDGE.min(extent.height - top), ..extent };
-        let read = annotations(scene, strip, labels)?;
+        let read = checked(scene, strip, meanings)?;
         for left in (0..extent.width).step_by(EDGE) {
-            let (width, mut counts) = (EDGE.min(extent.width - left), vec![0; labels]);
+            let (width, mut counts) = (EDGE.min(extent.width - left), vec![0; meanings.len()]);
             let window = read.chunks_exact(extent.width).flat_map(|row| &row[left..][..width]);
             window.filter(|&&label| label != UNLABELED).for_each(|&label| counts[usize::from(label)] += 1);
             if counts.iter().any(|&count| count > 0) {
@@ -108,20 +133,4 @@ fn count(scene: &dyn Scene, labels: usize, mut take: impl FnMut(Rect, &[u64])) -
         }
     }
     Ok(())
-}
-
-/// Reads the annotations of a rectangle, and refuses any that is no class.
-pub fn annotations(scene: &dyn Scene, rect: Rect, labels: usize) -> Result<Vec<Label>, InputError> {
-    let mut read = vec![0; rect.area()];
-    scene.annotations(rect, &mut read)?;
-    let Some(at) = read.iter().position(|&label| label != UNLABELED && usize::from(label) >= labels) else {
-        return Ok(read);
-    };
-    let (name, label, place) =
-        (scene.name(), read[at], [rect.top + (at / rect.width) as u64, rect.left + (at % rect.width) as u64]);
-    Err(InputError::Invalid(format!(
-        "{name} has the annotation {label} at {place:?}, which is out of range for {labels} labels; \
-         annotations run from 0 to {}, and 255 means unlabeled",
-        labels - 1
-    )))
 }

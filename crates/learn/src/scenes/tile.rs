@@ -1,107 +1,87 @@
-//! One round of one tile: features, scores, a sweep of inference, and the tile's part of the loss and its gradient.
-//!
-//! An unlabeled pixel is left out of the model, with its four edges. So the loss stays convex, and costs nothing where
-//! nothing is annotated. Such a pixel still shows in its neighbours' features.
+//! One round of one tile: features, scores, a sweep of each inference, and the tile's part of the loss and its gradient.
 
 use bytes::Bytes;
-use seamline_model::{InputError, Label, Record, Rect, Scene, Side, Step, Turn, UNLABELED};
+use seamline_model::{InputError, Record, Rect, Scene, Side, Step, Turn};
 use seamline_soft::{Outcome, Tile, Visit};
 
 use super::Learning;
-use super::sample::annotations;
-use super::screen::screened;
+use super::annotations::Annotations;
 use crate::classes::Errors;
+use crate::evidence::{join, split};
 use crate::features::{Features, NO_EDGE};
 use crate::matrix::{multiply, padded};
 use crate::training::{Sums, Trainer};
 
-/// The share by which every edge's annotations count as differing. Polygons that never touch would otherwise teach that
-/// neighbours never differ.
-pub const DOUBT: f64 = 0.005;
+/// Scores are held within this, so that no sum of them overflows.
+const SCORE_MAX: f32 = 1e9;
 
-/// A tile's state begins with its annotations, which it screens in round 0. One that has none keeps nothing, and sleeps.
-pub fn advance(job: &Learning, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+/// A tile that is far from all annotations keeps nothing, and sleeps.
+pub fn advance(job: &Learning, turn: Turn<'_>, passes: u32) -> Result<Option<Step>, InputError> {
     if turn.round > 0 && turn.state.is_empty() && turn.tile.0 > 0 {
         return Ok(None);
     }
-    let ((part, tile), weights) = (job.locate(turn.tile), job.trainer.weights(turn.directive));
-    let (scene, rect) = (&*part.scene, part.tiling.rect(tile));
-    let (kept, state) = turn.state.split_at(turn.state.len().min((rect.height + 2) * (rect.width + 2)));
-    let framed = if turn.round == 0 { framed_annotations(job, scene, rect)? } else { kept.to_vec() };
+    let (part, tile) = job.locate(turn.tile);
+    let weights = job.trainer.weights(turn.directive);
     let sides: Vec<Side> = part.tiling.neighbours(tile).map(|(side, _)| side).collect();
     let output = Trainer::output(turn.tile, &weights);
-    let Some(example) = Example::read(job, scene, rect, &framed)? else {
+    let Some(example) = Example::read(job, &*part.scene, part.tiling.rect(tile))? else {
         let record = Record { borders: vec![Bytes::new(); sides.len()], note: Bytes::new(), output };
         return Ok(Some(Step { record, ..Step::default() }));
     };
 
-    let mut inbox = [None; 4];
-    for (i, &side) in sides.iter().enumerate().filter(|(_, side)| example.is_joined(**side)) {
-        inbox[side as usize] = Some(turn.inbox.get(i).map_or(&[][..], |border| border));
-    }
-    let (outcome, sums) =
-        example.visit(&weights, Visit { state, prefix: &framed, inbox, passes: 2 * job.sweeps, statistics: true });
-    let borders = sides.iter().map(|&side| outcome.borders[side as usize].clone()).collect();
-    Ok(Some(Step { record: Record { borders, note: Bytes::new(), output }, state: outcome.state, sums: sums.encode() }))
+    let visits = [0, 1].map(|which| {
+        let mut inbox = [None; 4];
+        for (i, &side) in sides.iter().enumerate().filter(|(_, side)| example.is_joined(**side)) {
+            inbox[side as usize] = Some(turn.inbox.get(i).map_or(&[][..], |border| split(border)[which]));
+        }
+        Visit { state: split(turn.state)[which], inbox, passes, statistics: true }
+    });
+    let ([free, informed], mut sums) = example.visit(&weights, visits);
+    let border = |&side: &Side| join(&free.borders[side as usize], &informed.borders[side as usize]);
+    let borders: Vec<Bytes> = sides.iter().map(border).collect();
+    sums.border_bytes = borders.iter().map(|border| border.len() as u64).sum();
+    let record = Record { borders, note: Bytes::new(), output };
+    Ok(Some(Step { record, state: join(&free.state, &informed.state), sums: sums.encode() }))
 }
 
 /// A tile's features and annotations.
-pub struct Example<'a> {
+struct Example<'a> {
     job: &'a Learning,
     rect: Rect,
+    /// Edges that leave the model have the kind [`NO_EDGE`].
     features: Features,
-    labels: Vec<Label>,
-    /// The edges to the left of each pixel and those above, laid out as in a `Patch`.
-    edges: [Vec<Option<Edge>>; 2],
-}
-
-/// An edge between two annotated pixels.
-#[derive(Clone, Copy)]
-struct Edge {
-    kind: u8,
-    ends: [Label; 2],
-    /// Whether its second pixel is in this tile, which then counts its annotations.
-    is_own: bool,
+    annotations: Annotations,
+    /// The pixels that are no part of the model.
+    skip: Vec<bool>,
 }
 
 impl<'a> Example<'a> {
-    /// `None` if nothing is annotated there.
-    pub fn read(
-        job: &'a Learning,
-        scene: &dyn Scene,
-        rect: Rect,
-        framed: &[Label],
-    ) -> Result<Option<Example<'a>>, InputError> {
-        let pitch = rect.width + 2;
-        let rows = framed.chunks_exact(pitch).skip(1).take(rect.height);
-        let mut labels: Vec<Label> = rows.flat_map(|row| &row[1..=rect.width]).copied().collect();
-        if labels.iter().all(|&label| label == UNLABELED) {
+    /// `None` if no pixel there is near an annotation.
+    fn read(job: &'a Learning, scene: &dyn Scene, rect: Rect) -> Result<Option<Example<'a>>, InputError> {
+        let annotations = Annotations::read(scene, rect, &job.evidence.meanings)?;
+        let places = (rect.top..rect.bottom()).flat_map(|y| (rect.left..rect.right()).map(move |x| (y, x)));
+        let mut skip: Vec<bool> = places.map(|(y, x)| !annotations.is_modelled(y, x)).collect();
+        if !skip.contains(&false) {
             return Ok(None);
         }
-        let features = job.recipe.read(scene, rect, job.isa)?;
-        labels.iter_mut().zip(&features.valid).filter(|(_, valid)| !**valid).for_each(|(label, _)| *label = UNLABELED);
-        let edges = [(0, rect.width + 1, 1), (1, rect.width, pitch)].map(|(axis, width, back)| {
-            let mut edges = Vec::with_capacity(features.kinds[axis].len());
-            for (y, kinds) in features.kinds[axis].chunks_exact(width).enumerate() {
-                edges.extend(kinds.iter().enumerate().map(|(x, &kind)| {
-                    let second = (y + 1) * pitch + x + 1;
-                    let (ends, is_own) = ([framed[second - back], framed[second]], y < rect.height && x < rect.width);
-                    (kind != NO_EDGE && ends[0] != UNLABELED && ends[1] != UNLABELED).then_some(Edge {
-                        kind,
-                        ends,
-                        is_own,
-                    })
-                }));
+        let mut features = job.recipe.read(scene, rect, job.isa)?;
+        skip.iter_mut().zip(&features.valid).for_each(|(skips, valid)| *skips |= !valid);
+        for (kinds, (down, right)) in features.kinds.iter_mut().zip([(0, 1), (1, 0)]) {
+            for (y, row) in (rect.top..).zip(kinds.chunks_exact_mut(rect.width + right as usize)) {
+                for (x, kind) in (rect.left..).zip(row).filter(|(_, kind)| **kind != NO_EDGE) {
+                    if !annotations.is_modelled(y, x) || !annotations.is_modelled(y - down, x - right) {
+                        *kind = NO_EDGE;
+                    }
+                }
             }
-            edges
-        });
-        Ok(Some(Example { job, rect, features, labels, edges }))
+        }
+        Ok(Some(Example { job, rect, features, annotations, skip }))
     }
 
     /// Whether any edge crosses a side. The tile beyond it finds the same.
     fn is_joined(&self, side: Side) -> bool {
-        let ([across, along], Rect { height, width, .. }) = (&self.edges, self.rect);
-        let is_any = |edges: &[Option<Edge>], step, count| edges.iter().step_by(step).take(count).any(Option::is_some);
+        let ([across, along], Rect { height, width, .. }) = (&self.features.kinds, self.rect);
+        let is_any = |kinds: &[u8], step, count| kinds.iter().step_by(step).take(count).any(|&kind| kind != NO_EDGE);
         match side {
             Side::Left => is_any(across, width + 1, height),
             Side::Right => is_any(&across[width..], width + 1, height),
@@ -110,106 +90,88 @@ impl<'a> Example<'a> {
         }
     }
 
-    /// Runs inference with these weights, and adds up the loss and its derivatives.
-    pub fn visit(&self, weights: &[f32], visit: Visit<'_>) -> (Outcome, Sums) {
+    /// Runs the free and the informed inference with these weights, and adds up the loss and its derivatives.
+    fn visit(&self, weights: &[f32], [free, informed]: [Visit<'_>; 2]) -> ([Outcome; 2], Sums) {
         let (job, Rect { height, width, .. }) = (self.job, self.rect);
-        let (layout, lanes) = (job.layout, padded(job.layout.labels));
-        let strength =
-            |edge: &Option<Edge>| edge.map_or(0.0, |edge| weights[layout.strengths()][usize::from(edge.kind)]);
-        let [across, along] = self.edges.each_ref().map(|edges| edges.iter().map(strength).collect::<Vec<_>>());
-        let skip: Vec<bool> = self.labels.iter().map(|&label| label == UNLABELED).collect();
+        let (layout, row) = (job.layout, width * job.layout.labels);
+        let strengths = job.recipe.contrast.strengths(&weights[layout.strengths()]);
+        let strength = |&kind: &u8| strengths.get(usize::from(kind)).copied().unwrap_or(0.0);
+        let [across, along] = self.features.kinds.each_ref().map(|kinds| kinds.iter().map(strength).collect::<Vec<_>>());
         let penalty = layout.has_penalty.then(|| &weights[layout.penalty()]);
-        let tile = Tile { height, width, across: &across, along: &along, penalty, skip: Some(&skip) };
+        let tile = Tile { height, width, across: &across, along: &along, penalty, skip: Some(&self.skip) };
 
-        let (matrix, mut row) = (layout.matrix(weights), vec![0.0; width * lanes]);
-        let mut scores = |y: usize, scores: &mut [f32]| {
-            multiply(job.isa, self.features.by_pixel(y), &matrix, lanes, &mut row);
-            self.measure_from_annotations(y, &row, scores);
-        };
+        let scores = self.scores(weights);
+        let mut beliefs = Vec::with_capacity(scores.len());
+        let mut read = |y: usize, into: &mut [f32]| into.copy_from_slice(&scores[y * row..][..row]);
+        let free = job.inference.run(tile, free, &mut read, &mut |_, row| beliefs.extend_from_slice(row));
+
         let mut errors = Errors::new(layout, width, job.isa);
-        let mut beliefs = |y: usize, beliefs: &[f32]| {
-            let annotations =
-                self.labels[y * width..].iter().map(|&label| (label != UNLABELED).then_some(label.into()));
-            errors.add(self.features.by_feature(y), beliefs.chunks_exact(layout.labels).zip(annotations));
+        let mut read_with_evidence = |y: usize, into: &mut [f32]| {
+            read(y, into);
+            self.add_evidence(y, into);
         };
-        let outcome = job.inference.run(tile, visit, &mut scores, &mut beliefs);
+        let mut compare = |y: usize, informed: &[f32]| {
+            let pairs = beliefs[y * row..].chunks_exact(layout.labels).zip(informed.chunks_exact(layout.labels));
+            errors.add(self.features.by_feature(y), pairs);
+        };
+        let informed = job.inference.run(tile, informed, &mut read_with_evidence, &mut compare);
 
-        let mut sums = errors.into_sums();
-        sums.loss.add(outcome.dual + outcome.slack);
-        sums.disagreement.add(outcome.total_disagreement);
-        sums.border_bytes = outcome.borders.iter().map(|border| border.len() as u64).sum();
-        self.add_edges(weights, &outcome, &mut sums);
-        (outcome, sums)
+        let mut sums = errors.into_sums(job.evidence.factor());
+        sums.loss.add(job.evidence.factor() * (free.dual - informed.dual));
+        sums.disagreement.add((free.total_disagreement + informed.total_disagreement) / 2.0);
+        sums.variables = self.skip.iter().filter(|&&skips| !skips).count() as u64;
+        self.add_edges(&strengths, &free, &informed, &mut sums);
+        ([free, informed], sums)
     }
 
-    /// Takes the annotated label's score from each of a pixel's, so that the dual is already the loss, and adds the
-    /// margin to the others.
-    fn measure_from_annotations(&self, y: usize, row: &[f32], scores: &mut [f32]) {
-        let labels = self.job.layout.labels;
-        let pixels = scores.chunks_exact_mut(labels).zip(row.chunks_exact(padded(labels)));
-        for ((scores, raw), &label) in pixels.zip(&self.labels[y * self.rect.width..]) {
-            if label == UNLABELED {
-                scores.fill(0.0);
-                continue;
+    /// `[pixel][label]`.
+    fn scores(&self, weights: &[f32]) -> Vec<f32> {
+        let (layout, lanes) = (self.job.layout, padded(self.job.layout.labels));
+        let (matrix, mut row) = (layout.matrix(weights), vec![0.0; self.rect.width * lanes]);
+        let mut scores = Vec::with_capacity(self.rect.area() * layout.labels);
+        for y in 0..self.rect.height {
+            multiply(self.job.isa, self.features.by_pixel(y), &matrix, lanes, &mut row);
+            for pixel in row.chunks_exact(lanes) {
+                scores.extend(pixel[..layout.labels].iter().map(|score| score.clamp(-SCORE_MAX, SCORE_MAX)));
             }
-            let level = raw[usize::from(label)] - self.job.margins[usize::from(label)];
-            scores.iter_mut().zip(raw).for_each(|(score, raw)| *score = (raw - level).clamp(-1e9, 1e9));
-            scores[usize::from(label)] = 0.0;
+        }
+        scores
+    }
+
+    fn add_evidence(&self, y: usize, scores: &mut [f32]) {
+        let evidence = &self.job.evidence;
+        for (x, scores) in (self.rect.left..).zip(scores.chunks_exact_mut(self.job.layout.labels)) {
+            let Some((annotation, place)) = self.annotations.at(self.rect.top + y as u64, x) else { continue };
+            let nats = evidence.nats(annotation, place);
+            for (score, &is_allowed) in scores.iter_mut().zip(evidence.meanings.allowed(annotation)) {
+                *score -= if is_allowed { 0.0 } else { nats };
+            }
         }
     }
 
-    /// The edges' part: what the annotations pay, less what the beliefs expect to.
-    fn add_edges(&self, weights: &[f32], outcome: &Outcome, sums: &mut Sums) {
-        let layout = self.job.layout;
-        let (strengths, table) = (&weights[layout.strengths()], &weights[layout.penalty()]);
-        let others = (layout.labels * (layout.labels - 1)) as f64;
-        let mean_penalty =
-            if layout.has_penalty { table.iter().map(|&entry| f64::from(entry)).sum::<f64>() / others } else { 1.0 };
-        // `[paid, expected]`, by kind and by pair.
-        let (mut kinds, mut pairs, mut doubted) = (vec![[0.0; 2]; layout.kinds], vec![0.0; table.len()], 0.0);
-        let edges = self.edges[0].iter().zip(&outcome.across).chain(self.edges[1].iter().zip(&outcome.along));
-        for (edge, expected) in edges.filter_map(|(edge, &expected)| edge.zip(Some(expected))) {
-            let (kind, pair) =
-                (usize::from(edge.kind), usize::from(edge.ends[0]) * layout.labels + usize::from(edge.ends[1]));
-            kinds[kind][1] += f64::from(expected);
-            if edge.is_own {
-                let penalty = table.get(pair).map_or(f64::from(edge.ends[0] != edge.ends[1]), |&entry| entry.into());
-                kinds[kind][0] += penalty + DOUBT * mean_penalty;
-                if layout.has_penalty {
-                    pairs[pair] += f64::from(strengths[kind]);
-                    doubted += DOUBT * f64::from(strengths[kind]) / others;
-                }
+    /// The edges' part: the penalties that the informed beliefs expect, less those that the free ones do.
+    ///
+    /// A count that falls exponentially with its weight curves as much as it is large. All terms move the one strength
+    /// of an edge, so each is charged for the sum of their factors.
+    fn add_edges(&self, strengths: &[f32], free: &Outcome, informed: &Outcome, sums: &mut Sums) {
+        let (layout, factor) = (self.job.layout, self.job.evidence.factor());
+        let (mut slopes, mut sizes) = ([0.0; 256], [0.0; 256]);
+        let penalties = free.across.iter().chain(&free.along).zip(informed.across.iter().chain(&informed.along));
+        for (&kind, (free, informed)) in self.features.kinds.iter().flatten().zip(penalties) {
+            slopes[usize::from(kind)] += factor * f64::from(informed - free);
+            sizes[usize::from(kind)] += factor * f64::from(informed - free).abs();
+        }
+        for (kind, terms) in self.job.recipe.contrast.factors().iter().enumerate() {
+            let all = f64::from(terms.iter().sum::<f32>());
+            for (term, &share) in terms.iter().enumerate() {
+                sums.gradient[layout.strengths().start + term].add(f64::from(share) * slopes[kind]);
+                sums.curvature[layout.labels + term].add(f64::from(share) * all * sizes[kind]);
             }
         }
-        kinds.iter().zip(strengths).for_each(|([paid, _], &strength)| sums.loss.add(paid * f64::from(strength)));
-
-        // A count that falls exponentially with its weight curves as much as it is large. Edges count twice in a chain.
         let typical = f64::from(strengths.iter().sum::<f32>()) / strengths.len() as f64;
-        let pairs = pairs.iter().zip(&outcome.pairs).map(|(paid, &expected)| ([paid + doubted, expected], typical));
-        for (at, ([paid, expected], scale)) in
-            kinds.into_iter().map(|kind| (kind, mean_penalty)).chain(pairs).enumerate()
-        {
-            sums.gradient[layout.classes().end + at].add(paid - expected);
-            sums.curvature[layout.labels + at].add((paid + expected) * scale);
+        for (pair, (free, informed)) in free.pairs.iter().zip(&informed.pairs).enumerate() {
+            sums.gradient[layout.penalty().start + pair].add(factor * (informed - free));
+            sums.curvature[layout.labels + layout.terms + pair].add(typical * (informed + free));
         }
     }
-}
-
-/// The annotations to learn from, of a rectangle and of one more pixel on every side, with unlabeled pixels for what lies
-/// outside the scene. Empty if there are none.
-pub fn framed_annotations(job: &Learning, scene: &dyn Scene, rect: Rect) -> Result<Vec<Label>, InputError> {
-    let around = rect.grown(1, scene.extent());
-    let mut read = annotations(scene, around, job.layout.labels)?;
-    if read.iter().all(|&label| label == UNLABELED) {
-        return Ok(Vec::new());
-    }
-    if let Some(shape) = &job.screen {
-        read = screened(scene, around, &job.recipe, shape, job.isa)?;
-    }
-    let mut framed = vec![UNLABELED; (rect.height + 2) * (rect.width + 2)];
-    let rows = framed.chunks_exact_mut(rect.width + 2).skip(usize::from(rect.top == 0));
-    for (into, row) in rows.zip(read.chunks_exact(around.width)) {
-        into[usize::from(rect.left == 0)..][..around.width].copy_from_slice(row);
-    }
-    Ok(framed)
 }

@@ -8,7 +8,6 @@ use serde_json::{Value, json};
 
 use super::memo::{self, Head, Standing, Window, encode_weights};
 use super::step::{Secant, newton};
-use super::sums::Exact;
 use super::{Sums, Trainer, Unknown, WINDOW};
 use crate::matrix::dot;
 
@@ -55,8 +54,8 @@ impl Trainer {
             round,
             objective: point.objective,
             gradient: (dot(&slope, &solved) / self.examples as f64).sqrt(),
-            disagreement: sums.disagreement.get() / self.examples as f64,
-            digest: memo::digest(&point.weights),
+            disagreement: sums.disagreement.get() / sums.variables.max(1) as f64,
+            digest: memo::digest(&self.scale.apply(&point.weights, &self.unknowns)),
         };
         let (head, status) = self.review(&window, now, sums.border_bytes);
 
@@ -86,10 +85,12 @@ impl Trainer {
     fn point(&self, weights: Vec<f32>, sums: &Sums) -> Point {
         let (mut objective, mut gradient, mut free) = (sums.loss.get(), Vec::new(), Vec::new());
         // If every tile sleeps there are no sums at all.
-        let slopes = sums.gradient.iter().copied().chain(std::iter::repeat(Exact::default()));
+        let mut slopes: Vec<f64> = sums.gradient.iter().map(|sum| sum.get()).collect();
+        slopes.resize(weights.len(), 0.0);
+        self.scale.pull_back(&weights, &self.unknowns, &mut slopes);
         for ((unknown, &weight), slope) in self.unknowns.iter().zip(&weights).zip(slopes) {
             let (distance, ridge) = (f64::from(weight) - f64::from(unknown.centre), f64::from(unknown.ridge));
-            let slope = slope.get() + ridge * distance;
+            let slope = slope + ridge * distance;
             objective += ridge * distance * distance / 2.0;
             gradient.push(slope);
             free.push((weight > unknown.limits.0 || slope < 0.0) && (weight < unknown.limits.1 || slope > 0.0));

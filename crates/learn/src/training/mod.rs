@@ -16,6 +16,7 @@
 mod judge;
 mod memo;
 mod nested;
+mod scale;
 mod step;
 mod sums;
 #[cfg(test)]
@@ -27,6 +28,7 @@ use seamline_model::{InputError, Needs, Round, TileId};
 use memo::encode_weights;
 pub use memo::{decode_weights, digest};
 pub use nested::Nested;
+pub use scale::Scale;
 pub use sums::Sums;
 
 /// The longest lag.
@@ -63,6 +65,10 @@ impl Unknown {
     pub fn fixed(value: f32) -> Unknown {
         Unknown { start: value, centre: value, ridge: 1.0, limits: (value, value) }
     }
+
+    fn is_fixed(&self) -> bool {
+        self.limits.0 == self.limits.1
+    }
 }
 
 /// A model's guess at the Hessian of its loss and prior. It need be right only to within a modest factor.
@@ -95,6 +101,8 @@ pub struct Trainer {
     pub schedule: Schedule,
     /// One for each weight.
     pub unknowns: Vec<Unknown>,
+    /// What they are divided by before tiles use them.
+    pub scale: Scale,
     /// The guess at the Hessian.
     pub metric: Box<dyn Metric>,
     /// The length of [`Sums::curvature`].
@@ -124,7 +132,8 @@ impl Schedule {
 impl Trainer {
     /// The weights that a tile is to use, given its directive.
     pub fn weights(&self, directive: &[u8]) -> Vec<f32> {
-        if directive.is_empty() { self.start() } else { decode_weights(directive) }
+        let weights = if directive.is_empty() { self.start() } else { decode_weights(directive) };
+        self.scale.apply(&weights, &self.unknowns)
     }
 
     /// The output of a tile in a round with these weights. The first tile's is the job's result.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 /// Each number is a whole multiple of the inverse of this. Totals up to 8e12 fit, whatever the sums on the way.
 const STEPS: f64 = (1u64 << 20) as f64;
-const HEAD: usize = 3;
+const HEAD: usize = 4;
 
 /// A number in fixed point. Adding these is exact.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,10 +27,12 @@ impl Exact {
 /// Some tiles' part of one round, at that round's weights.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Sums {
-    /// The bound on log Z less the annotations' score, in nats.
+    /// The difference between the two inferences.
     pub loss: Exact,
     /// How far neighbouring beliefs disagree, summed over the variables.
     pub disagreement: Exact,
+    /// The number of those variables.
+    pub variables: u64,
     /// The bytes of all borders.
     pub border_bytes: u64,
     /// The loss's derivative by each weight, with the messages fixed.
@@ -53,7 +55,7 @@ impl Sums {
 
     /// For [`Step::sums`](seamline_model::Step::sums).
     pub fn encode(&self) -> Bytes {
-        let head: [i64; HEAD] = [self.loss.0, self.disagreement.0, self.border_bytes as i64];
+        let head: [i64; HEAD] = [self.loss.0, self.disagreement.0, self.variables as i64, self.border_bytes as i64];
         let rest = self.gradient.iter().chain(&self.curvature).map(|sum| sum.0);
         head.into_iter().chain(rest).map(i64::to_le_bytes).collect::<Vec<_>>().into_flattened().into()
     }
@@ -71,8 +73,9 @@ impl Sums {
     /// Reads a total for so many weights.
     pub fn decode(total: &[u8], weights: usize) -> Sums {
         let mut numbers = total.as_chunks().0.iter().map(|&bytes| Exact(i64::from_le_bytes(bytes)));
-        let [loss, disagreement, border_bytes] = [(); HEAD].map(|()| numbers.next().unwrap_or_default());
+        let [loss, disagreement, variables, border_bytes] = [(); HEAD].map(|()| numbers.next().unwrap_or_default());
         let gradient = numbers.by_ref().take(weights).collect();
-        Sums { loss, disagreement, border_bytes: border_bytes.0 as u64, gradient, curvature: numbers.collect() }
+        let (variables, border_bytes) = (variables.0 as u64, border_bytes.0 as u64);
+        Sums { loss, disagreement, variables, border_bytes, gradient, curvature: numbers.collect() }
     }
 }

@@ -173,6 +173,17 @@ impl Place {
         }
     }
 
+    /// The names of the files and the folders in this one. A web server does not tell.
+    pub fn names(&self) -> io::Result<Vec<String>> {
+        match self {
+            Place::Path(path) => {
+                let entries = fs::read_dir(access::to_read(path)?)?.collect::<io::Result<Vec<_>>>()?;
+                Ok(entries.iter().filter_map(|entry| entry.file_name().into_string().ok()).collect())
+            }
+            Place::Url(url) => Remote::to_read(url)?.names(),
+        }
+    }
+
     pub fn is_on_the_web(&self) -> bool {
         matches!(self, Place::Url(url) if url.starts_with("http"))
     }

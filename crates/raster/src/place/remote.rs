@@ -121,6 +121,15 @@ impl Remote {
         Ok(listing.common_prefixes.iter().filter_map(|key| key.filename().map(str::to_owned)).collect())
     }
 
+    pub fn names(&self) -> io::Result<Vec<String>> {
+        if !self.can_list {
+            return Ok(Vec::new());
+        }
+        let listing = self.run(|it| async move { it.store.list_with_delimiter(Some(&it.key)).await })?;
+        let keys = listing.objects.iter().map(|file| &file.location).chain(&listing.common_prefixes);
+        Ok(keys.filter_map(|key| key.filename().map(str::to_owned)).collect())
+    }
+
     pub fn newest(&self) -> io::Result<Option<Moment>> {
         if !self.can_list {
             return Ok(None);

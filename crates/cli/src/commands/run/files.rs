@@ -31,7 +31,9 @@ MODEL is one of:
 pub const SCENES: &str = "\
 SCENES is one of:
   a folder, or s3://...  A folder in it for each scene, with features.tif and
-                         annotations.tif (or .vrt, .zarr, or on disk .npy)
+                         annotations.tif, and perhaps guide.tif (or .vrt, .zarr,
+                         .png, .jpg, or on disk .npy). Or the three kinds of
+                         file in images/, masks/ and guides/
   a folder of chunks     An annotated region graph, or a folder of those
   scenes:NxHxW,seed=S    N made-up scenes, of 180 classes or ,labels=L
   regions:N,seed=S       A made-up region graph of N parcels, likewise";
@@ -91,7 +93,8 @@ pub struct Learn {
 pub fn for_scenes(flag: Arg) -> Arg {
     match flag.get_id().as_str() {
         "weights" => flag.help("Start from these weights"),
-        "scores" | "smoothing" | "guide" | "legend" | "pins" | "evidence" => flag.hide(true),
+        "legend" => flag.help("The classes and their codes, instead of --labels. Annotations may also name its groups"),
+        "scores" | "smoothing" | "guide" | "pins" | "evidence" => flag.hide(true),
         _ => flag,
     }
 }

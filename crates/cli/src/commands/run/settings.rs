@@ -63,16 +63,17 @@ pub struct Marginals {
 #[derive(clap::Args, Serialize)]
 pub struct Learn {
     /// The number of classes. Annotations run from 0 to L - 1, and 255 means unlabeled
-    #[arg(long, value_name = "L")]
-    labels: usize,
+    #[arg(long, value_name = "L", required_unless_present = "legend")]
+    labels: Option<usize>,
+
+    /// What to minimise: the expected errors, for the best maps, or the likelihood's loss, for calibrated marginals
+    /// [default: errors]
+    #[arg(long, value_name = "NAME", value_parser = ["errors", "likelihood"])]
+    objective: Option<String>,
 
     /// How small the gradient and the beliefs' disagreement must be at the end [default: 0.01]
     #[arg(long, value_name = "T", value_parser = tolerance)]
     tolerance: Option<f64>,
-
-    /// Train for a margin of so many nats over every wrong class, and not for the likelihood
-    #[arg(long = "max-margin", value_name = "NATS", num_args = 0..=1, require_equals = true, default_missing_value = "4")]
-    margin: Option<f64>,
 
     /// What a mistake on each class costs, compared with the others [default: all the same]
     #[arg(long, value_name = "W0,W1,...", value_delimiter = ',')]
@@ -82,21 +83,13 @@ pub struct Learn {
     #[arg(long, num_args = 0, default_missing_value = "true")]
     learn_penalty: Option<bool>,
 
-    /// Learn even from polygons that the other annotations flatly contradict. By default they count as unlabeled
-    #[arg(long, num_args = 0, default_missing_value = "true")]
-    trust_annotations: Option<bool>,
-
     /// Take local features over this many windows, of 3, 9, 27 and 81 pixels [default: by the bands and classes]
     #[arg(long, value_name = "N")]
     windows: Option<usize>,
 
-    /// Multiplies the pull of the weights towards each class's linear discriminant [default: 1]
+    /// Multiplies the pull of the weights towards the classifier that cross-validation chose [default: 1]
     #[arg(long, value_name = "C")]
     regularisation: Option<f64>,
-
-    /// The most nats that an edge may cost [default: 0.75 ln L, and at least 1]
-    #[arg(long, value_name = "NATS")]
-    max_strength: Option<f64>,
 
     /// The rounds from a gradient to the weights that follow from it: the slack for a machine that pauses [default: 2
     /// to 12 for scenes, by their size; 4 for a region graph]

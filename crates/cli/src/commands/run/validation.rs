@@ -33,7 +33,8 @@ impl Validation {
                 let source = GraphSource::describe_all(scenes, Options { needs_features: true, ..Options::default() })?;
                 return survey.plan().check_held_out(&*source.open()?).map(|()| Validation::Graphs(source.into()));
             }
-            let (survey, source) = (model.survey()?, SceneSource::describe(scenes)?);
+            let survey = model.survey()?;
+            let source = SceneSource::describe(scenes, &survey.legend)?;
             survey.plan().check_held_out(&source.open()?).map(|()| Validation::Scenes(source))
         };
         checked().map_err(|error| Failure::BadInput(format!("--validate: {error}")))
@@ -55,7 +56,7 @@ fn score_on_scenes(
     client: &Client,
     reporter: &mut Reporter,
 ) -> Result<Value, Failure> {
-    let (weights, scenes) = (read_weights(weights)?, source.open()?);
+    let ((weights, _), scenes) = (read_weights(weights)?, source.open()?);
     let mut confusion = Confusion::new(weights.classes.len());
     for (index, scene) in scenes.iter().enumerate() {
         reporter.step("validating", index as f32 / scenes.len() as f32);

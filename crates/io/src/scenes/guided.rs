@@ -1,0 +1,50 @@
+//! An image of features and its guide, as one [`Image`].
+
+use std::sync::Arc;
+
+use seamline_model::{Image, InputError, Pixels, Rect};
+
+struct Guided {
+    features: Arc<dyn Image>,
+    guide: Arc<dyn Image>,
+}
+
+/// The image that has the guide's bands after the features. Both have one extent.
+///
+/// Only the features decide which pixels have data. Where the guide has none it is 0, and so shows no edges inside.
+pub fn guided(features: Arc<dyn Image>, guide: Arc<dyn Image>) -> Arc<dyn Image> {
+    Arc::new(Guided { features, guide })
+}
+
+impl Image for Guided {
+    fn name(&self) -> &str {
+        self.features.name()
+    }
+
+    fn extent(&self) -> Rect {
+        self.features.extent()
+    }
+
+    fn bands(&self) -> usize {
+        self.features.bands() + self.guide.bands()
+    }
+
+    fn guide_bands(&self) -> usize {
+        self.guide.bands()
+    }
+
+    fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+        let mut features = Pixels::default();
+        let mut guide = Pixels::default();
+        self.features.read(rect, &mut features)?;
+        self.guide.read(rect, &mut guide)?;
+        pixels.values.clear();
+        let guides = guide.values.chunks_exact(self.guide.bands()).zip(guide.valid);
+        for (own, (shown, is_valid)) in features.values.chunks_exact(self.features.bands()).zip(guides) {
+            pixels.values.extend_from_slice(own);
+            pixels.values.extend(shown.iter().map(|&value| if is_valid { value } else { 0.0 }));
+        }
+        pixels.valid = features.valid;
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! A sample of annotated pixels or variables with their features, held in memory while a job is planned.
+
+use std::ops::Range;
+
+use seamline_model::Isa;
+
+use super::Linear;
+use crate::matrix::{Strided, multiply, padded};
+
+/// The most pixels in a run.
+pub const RUN_MAX: usize = 16;
+/// The parts into which cross-validation cuts a sample.
+pub const FOLDS: usize = 3;
+/// Each fold consists of so many stretches of the sample. Neighbours must share a fold, or it would test nothing new.
+const STRETCHES: usize = 4;
+
+/// The examples come in *runs*: some pixels in a row, or some connected variables, that have one annotation. Neighbours
+/// change their labels together, so it is the sum over a run that a smoothed labeling responds to.
+pub struct Examples {
+    /// The number of features.
+    pub width: usize,
+    /// `[example][feature]`.
+    pub values: Vec<f32>,
+    pub runs: Vec<Run>,
+}
+
+#[derive(Clone)]
+pub struct Run {
+    /// A class, or after those a group.
+    pub annotation: usize,
+    pub examples: Range<usize>,
+}
+
+impl Examples {
+    pub fn new(width: usize) -> Examples {
+        Examples { width, values: Vec::new(), runs: Vec::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.runs.last().map_or(0, |run| run.examples.end)
+    }
+
+    /// Adds a run, given the features of each of its members.
+    pub fn push(&mut self, annotation: usize, members: impl Iterator<Item = impl Iterator<Item = f32>>) {
+        let mut examples = self.len()..self.len();
+        for features in members {
+            self.values.extend(features.take(self.width));
+            examples.end += 1;
+        }
+        self.runs.push(Run { annotation, examples });
+    }
+
+    pub fn features(&self, example: usize) -> &[f32] {
+        &self.values[example * self.width..][..self.width]
+    }
+
+    /// The sum of the features in a run.
+    pub fn sum(&self, run: &Run) -> Vec<f32> {
+        let mut sum = vec![0.0; self.width];
+        for example in run.examples.clone() {
+            sum.iter_mut().zip(self.features(example)).for_each(|(sum, feature)| *sum += feature);
+        }
+        sum
+    }
+
+    /// The runs outside a fold, and those in it.
+    pub fn split(&self, fold: usize) -> (Vec<Run>, Vec<Run>) {
+        self.runs.iter().cloned().partition(|run| run.examples.start * FOLDS * STRETCHES / self.len() % FOLDS != fold)
+    }
+
+    /// The same examples, with these hidden units as further features.
+    pub fn with_hidden(&self, hidden: &[Linear], isa: Isa) -> Examples {
+        let units = evaluate(hidden, &self.values, self.len(), isa);
+        let mut values = Vec::with_capacity(self.values.len() + units.len());
+        for example in 0..self.len() {
+            values.extend(self.features(example));
+            values.extend(units[example * hidden.len()..][..hidden.len()].iter().map(|unit| unit.max(0.0)));
+        }
+        Examples { width: self.width + hidden.len(), values, runs: self.runs.clone() }
+    }
+}
+
+/// The value of each function on each of so many rows of features, as `[row][function]`.
+pub fn evaluate(functions: &[Linear], features: &[f32], rows: usize, isa: Isa) -> Vec<f32> {
+    const BATCH: usize = 240;
+    let (width, lanes) = (features.len() / rows.max(1), padded(functions.len().max(1)));
+    let mut matrix = vec![0.0; width * lanes];
+    for (lane, function) in functions.iter().enumerate() {
+        matrix.chunks_exact_mut(lanes).zip(&function.weights).for_each(|(row, &weight)| row[lane] = weight);
+    }
+    let (mut values, mut product) = (Vec::with_capacity(rows * functions.len()), vec![0.0; BATCH * lanes]);
+    for first in (0..rows).step_by(BATCH) {
+        let product = &mut product[..BATCH.min(rows - first) * lanes];
+        multiply(isa, Strided { values: &features[first * width..], steps: (width, 1) }, &matrix, lanes, product);
+        for row in product.chunks_exact(lanes) {
+            values.extend(row.iter().zip(functions).map(|(sum, function)| sum + function.bias));
+        }
+    }
+    values
+}

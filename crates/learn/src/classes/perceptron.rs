@@ -1,0 +1,172 @@
+//! A perceptron with one hidden layer, trained on single pixels by Adam (Kingma and Ba 2015).
+//!
+//! The loss of a pixel is `-ln` of the probability of all the classes that its annotation allows, so a group teaches
+//! too. Batches are drawn by a fixed sequence, and every sum has a fixed order.
+
+use seamline_model::{Isa, math};
+
+use super::examples::{Examples, Run};
+use super::Linear;
+use crate::evidence::Meanings;
+use crate::matrix::{Strided, multiply, padded};
+
+/// Hidden units, a whole number of vectors.
+const UNITS: usize = 32;
+const BATCH: usize = 192;
+/// Training sees each example about this often, but takes no more than `STEPS_MAX` steps.
+const EPOCHS: usize = 30;
+const STEPS_MAX: usize = 4000;
+/// The first step's size. It falls linearly to 0.
+const RATE: f32 = 0.01;
+
+pub struct Perceptron {
+    pub hidden: Vec<Linear>,
+    /// Each class's score, from the hidden units.
+    pub classes: Vec<Linear>,
+}
+
+impl Perceptron {
+    /// Trains on some runs, with a penalty of `decay / 2` times the squared weights on the mean loss.
+    pub fn train(examples: &Examples, runs: &[Run], meanings: &Meanings, decay: f32, seed: u64, isa: Isa) -> Perceptron {
+        let (width, labels, mut dice) = (examples.width, meanings.labels, Dice(seed));
+        // A few scribbles must not drown in a coarse map, so classes and groups each fill half of a batch.
+        let members = runs.iter().flat_map(|run| run.examples.clone().map(|example| (example, run.annotation)));
+        let (fine, coarse): (Vec<_>, Vec<_>) = members.partition(|&(_, annotation)| annotation < labels);
+        let pools: Vec<_> = [fine, coarse].into_iter().filter(|pool| !pool.is_empty()).collect();
+        let steps = (EPOCHS * pools.iter().map(Vec::len).sum::<usize>()).div_ceil(BATCH).min(STEPS_MAX);
+
+        let means = mean_features(examples);
+        let (mut first, mut second) = (Layer::new(width, UNITS, &mut dice), Layer::new(UNITS, labels, &mut dice));
+        let (mut inputs, mut annotations) = (vec![0.0; BATCH * width], [0; BATCH]);
+        for step in 0..steps {
+            for (place, annotation) in annotations.iter_mut().enumerate() {
+                let pool = &pools[place % pools.len()];
+                let (example, given) = pool[dice.next() as usize % pool.len()];
+                *annotation = given;
+                let centred = examples.features(example).iter().zip(&means).map(|(feature, mean)| feature - mean);
+                inputs[place * width..].iter_mut().zip(centred).for_each(|(input, feature)| *input = feature);
+            }
+            let mut units = first.forward(&inputs, isa);
+            units.iter_mut().for_each(|unit| *unit = unit.max(0.0));
+            let mut slopes = second.forward(&units, isa);
+            for (scores, &annotation) in slopes.chunks_exact_mut(second.lanes).zip(&annotations) {
+                differentiate(scores, labels, meanings.allowed(annotation));
+            }
+            let mut back = second.backward(&slopes, isa);
+            for (slope, &unit) in back.iter_mut().zip(&units) {
+                *slope = if unit > 0.0 { *slope } else { 0.0 };
+            }
+            let rate = RATE * (1.0 - step as f32 / steps as f32);
+            second.step(&units, &slopes, rate, decay, isa);
+            first.step(&inputs, &back, rate, decay, isa);
+        }
+
+        let mut hidden = first.functions(UNITS);
+        for unit in &mut hidden {
+            unit.bias -= unit.weights.iter().zip(&means).map(|(weight, mean)| weight * mean).sum::<f32>();
+        }
+        Perceptron { hidden, classes: second.functions(labels) }
+    }
+
+    /// The one whose scores are the mean of several others'.
+    pub fn average(members: Vec<Perceptron>) -> Perceptron {
+        let share = 1.0 / members.len() as f32;
+        let mut classes = vec![Linear::default(); members[0].classes.len()];
+        for member in &members {
+            for (class, part) in classes.iter_mut().zip(&member.classes) {
+                class.bias += share * part.bias;
+                class.weights.extend(part.weights.iter().map(|weight| share * weight));
+            }
+        }
+        Perceptron { hidden: members.into_iter().flat_map(|member| member.hidden).collect(), classes }
+    }
+}
+
+/// Turns a pixel's scores into the derivatives of its loss: the softmax, less the softmax of the allowed classes.
+fn differentiate(scores: &mut [f32], labels: usize, allowed: &[bool]) {
+    let (scores, padding) = scores.split_at_mut(labels);
+    padding.fill(0.0);
+    let top = scores.iter().copied().fold(f32::MIN, f32::max);
+    let (mut all, mut inside) = (0.0, 0.0);
+    for (score, &is_allowed) in scores.iter_mut().zip(allowed) {
+        *score = math::exp_f32((*score - top).max(-30.0));
+        all += *score;
+        inside += if is_allowed { *score } else { 0.0 };
+    }
+    for (odds, &is_allowed) in scores.iter_mut().zip(allowed) {
+        *odds = *odds / all - if is_allowed { *odds / inside } else { 0.0 };
+    }
+}
+
+fn mean_features(examples: &Examples) -> Vec<f32> {
+    let all = Run { annotation: 0, examples: 0..examples.len() };
+    examples.sum(&all).iter().map(|sum| sum / examples.len() as f32).collect()
+}
+
+/// `[input][lane]`, with the biases as a last row, and Adam's two moments of each.
+struct Layer {
+    inputs: usize,
+    lanes: usize,
+    weights: Vec<f32>,
+    moments: [Vec<f32>; 2],
+}
+
+impl Layer {
+    /// Starts as Glorot and Bengio (2010) advise.
+    fn new(inputs: usize, outputs: usize, dice: &mut Dice) -> Layer {
+        let (lanes, range) = (padded(outputs), (6.0 / (inputs + outputs) as f32).sqrt());
+        let mut weights: Vec<f32> = (0..inputs * lanes).map(|_| range * (dice.next() as i32 as f32 / i32::MAX as f32)).collect();
+        weights.resize((inputs + 1) * lanes, 0.0);
+        Layer { inputs, lanes, moments: [vec![0.0; weights.len()], vec![0.0; weights.len()]], weights }
+    }
+
+    fn forward(&self, batch: &[f32], isa: Isa) -> Vec<f32> {
+        let ((weights, biases), mut outputs) = (self.weights.split_at(self.inputs * self.lanes), vec![0.0; BATCH * self.lanes]);
+        multiply(isa, Strided { values: batch, steps: (self.inputs, 1) }, weights, self.lanes, &mut outputs);
+        for row in outputs.chunks_exact_mut(self.lanes) {
+            row.iter_mut().zip(biases).for_each(|(output, bias)| *output += bias);
+        }
+        outputs
+    }
+
+    /// From the derivatives by the outputs to those by the inputs.
+    fn backward(&self, slopes: &[f32], isa: Isa) -> Vec<f32> {
+        let transposed = (0..self.lanes * self.inputs).map(|at| self.weights[at % self.inputs * self.lanes + at / self.inputs]);
+        let mut back = vec![0.0; BATCH * self.inputs];
+        multiply(isa, Strided { values: slopes, steps: (self.lanes, 1) }, &transposed.collect::<Vec<_>>(), self.inputs, &mut back);
+        back
+    }
+
+    fn step(&mut self, batch: &[f32], slopes: &[f32], rate: f32, decay: f32, isa: Isa) {
+        let mut gradient = vec![0.0; self.weights.len()];
+        let (of_weights, of_biases) = gradient.split_at_mut(self.inputs * self.lanes);
+        multiply(isa, Strided { values: batch, steps: (1, self.inputs) }, slopes, self.lanes, of_weights);
+        multiply(isa, Strided { values: &[1.0], steps: (0, 0) }, slopes, self.lanes, of_biases);
+        let [means, squares] = &mut self.moments;
+        for (((weight, sum), mean), square) in self.weights.iter_mut().zip(gradient).zip(means).zip(squares) {
+            // The small constants keep the numbers of a dead unit from becoming subnormal, which is very slow.
+            let slope = sum / BATCH as f32 + decay * *weight + 1e-12;
+            *mean += 0.1 * (slope - *mean);
+            *square += 0.01 * (slope * slope + 1e-12 - *square);
+            *weight -= rate * *mean / square.sqrt();
+        }
+    }
+
+    fn functions(&self, outputs: usize) -> Vec<Linear> {
+        let function = |lane: usize| {
+            let mut weights: Vec<f32> = self.weights[lane..].iter().copied().step_by(self.lanes).collect();
+            Linear { bias: weights.pop().expect("the last row has the biases"), weights }
+        };
+        (0..outputs).map(function).collect()
+    }
+}
+
+/// Knuth's linear congruential generator for MMIX.
+struct Dice(u64);
+
+impl Dice {
+    fn next(&mut self) -> u32 {
+        self.0 = self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (self.0 >> 32) as u32
+    }
+}

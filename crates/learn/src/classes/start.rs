@@ -1,0 +1,165 @@
+//! The classifier of single pixels that training starts from, and that its prior is centred on.
+//!
+//! How much a model may learn by heart is decided here, by cross-validation on the sample. The candidates run from a
+//! strongly shrunken linear discriminant to a perceptron with little weight decay. The one that gets most held-out runs
+//! right is fitted to the whole sample, and its scores are scaled until they are as sure as they were right.
+
+use seamline_model::{Isa, math};
+use serde::{Deserialize, Serialize};
+
+use super::discriminant::Moments;
+use super::examples::{Examples, FOLDS, Run, evaluate};
+use super::perceptron::Perceptron;
+use super::Linear;
+use crate::evidence::Meanings;
+
+/// From the simplest on.
+const CANDIDATES: [Classifier; 6] = [
+    Classifier::Discriminant { shrinkage: 1.0 },
+    Classifier::Discriminant { shrinkage: 0.1 },
+    Classifier::Discriminant { shrinkage: 0.01 },
+    Classifier::Perceptron { decay: 1e-2 },
+    Classifier::Perceptron { decay: 2e-3 },
+    Classifier::Perceptron { decay: 2e-4 },
+];
+/// The share of errors that a candidate must save in order to replace a simpler one.
+const GAIN_MIN: f64 = 0.01;
+/// So many perceptrons are averaged.
+const MEMBERS: u64 = 3;
+/// The most held-out runs of a fold that are scored.
+const TRIALS_MAX: usize = 3000;
+/// Calibration expects this share of the annotations to be arbitrary.
+const OUTLIERS: f64 = 0.1;
+
+/// A kind of classifier, with its regularisation.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Classifier {
+    Discriminant { shrinkage: f64 },
+    Perceptron { decay: f64 },
+}
+
+/// What cross-validation chose.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Choice {
+    pub classifier: Classifier,
+    /// The share of the held-out examples whose run it got right.
+    pub held_out_accuracy: f64,
+}
+
+pub struct Start {
+    pub choice: Choice,
+    pub hidden: Vec<Linear>,
+    /// Each class's score, from the features and then the hidden units.
+    pub classes: Vec<Linear>,
+}
+
+/// A candidate's record on held-out runs.
+#[derive(Default)]
+struct Trials {
+    examples: f64,
+    errors: f64,
+    /// The annotation and the scores of one example from each run.
+    scores: Vec<(usize, Vec<f32>)>,
+}
+
+impl Start {
+    pub fn choose(examples: &Examples, meanings: &Meanings, may_add_units: bool, isa: Isa) -> Start {
+        let is_allowed = |candidate: &Classifier| may_add_units || matches!(candidate, Classifier::Discriminant { .. });
+        let mut candidates: Vec<_> = CANDIDATES.into_iter().filter(is_allowed).map(|it| (it, Trials::default())).collect();
+        for fold in 0..FOLDS {
+            let (seen, held_out) = examples.split(fold);
+            let moments = Moments::robust(examples, &seen, meanings.labels, isa);
+            for (candidate, trials) in &mut candidates {
+                let (hidden, classes) = candidate.fit(examples, &seen, &moments, meanings, 1, isa);
+                trials.add(examples, &held_out, &hidden, &classes, meanings, isa);
+            }
+        }
+        if crate::knob("V", 0.0) > 0.0 {
+            candidates.iter().for_each(|(c, t)| eprintln!("{c:?} {:.4} x{}", 1.0 - t.errors / t.examples, t.calibration()));
+        }
+        let (classifier, trials) = candidates
+            .into_iter()
+            .reduce(|best, next| if next.1.errors < (1.0 - GAIN_MIN) * best.1.errors { next } else { best })
+            .expect("there are candidates");
+
+        let moments = Moments::robust(examples, &examples.runs, meanings.labels, isa);
+        let (hidden, mut classes) = classifier.fit(examples, &examples.runs, &moments, meanings, MEMBERS, isa);
+        let factor = trials.calibration();
+        classes.iter_mut().for_each(|class| class.scale(factor));
+        let held_out_accuracy = 1.0 - trials.errors / trials.examples.max(1.0);
+        Start { choice: Choice { classifier, held_out_accuracy }, hidden, classes }
+    }
+}
+
+impl Classifier {
+    /// The hidden units and the classes, fitted to some runs that have these moments.
+    fn fit(
+        self,
+        examples: &Examples,
+        runs: &[Run],
+        moments: &Moments,
+        meanings: &Meanings,
+        members: u64,
+        isa: Isa,
+    ) -> (Vec<Linear>, Vec<Linear>) {
+        match self {
+            Classifier::Discriminant { shrinkage } => (Vec::new(), moments.discriminants(shrinkage)),
+            Classifier::Perceptron { decay } => {
+                let train = |seed| Perceptron::train(examples, runs, meanings, decay as f32, seed, isa);
+                let Perceptron { hidden, mut classes } = Perceptron::average((1..=members).map(train).collect());
+                for (class, &pixels) in classes.iter_mut().zip(&moments.pixels) {
+                    class.weights.splice(..0, vec![0.0; examples.width]);
+                    if pixels == 0.0 {
+                        *class = Linear::absent(class.weights.len());
+                    }
+                }
+                (hidden, classes)
+            }
+        }
+    }
+}
+
+impl Trials {
+    /// Scores the runs that are annotated with a class.
+    fn add(&mut self, examples: &Examples, runs: &[Run], hidden: &[Linear], classes: &[Linear], meanings: &Meanings, isa: Isa) {
+        let labels = meanings.labels;
+        let runs: Vec<&Run> = runs.iter().filter(|run| run.annotation < labels).collect();
+        let mut tried = Examples::new(examples.width);
+        for run in runs.iter().step_by(runs.len().div_ceil(TRIALS_MAX).max(1)) {
+            tried.push(run.annotation, run.examples.clone().map(|example| examples.features(example).iter().copied()));
+        }
+        // The scores are linear in the features and the hidden units, so a run's mean gives its mean scores.
+        let tried = tried.with_hidden(hidden, isa);
+        let mut rows = Vec::new();
+        for run in &tried.runs {
+            rows.extend(tried.sum(run).iter().map(|sum| sum / run.examples.len() as f32));
+            rows.extend(tried.features(run.examples.start + run.examples.len() / 2));
+        }
+        let scores = evaluate(classes, &rows, 2 * tried.runs.len(), isa);
+        for (run, scores) in tried.runs.iter().zip(scores.chunks_exact(2 * labels)) {
+            let (mean, middle) = scores.split_at(labels);
+            let length = run.examples.len() as f64;
+            self.examples += length;
+            if mean.iter().any(|&score| score > mean[run.annotation]) {
+                self.errors += length;
+            }
+            self.scores.push((run.annotation, middle.to_vec()));
+        }
+    }
+
+    /// The factor on all scores, of a few from 1/16 to 16, under which the held-out annotations are likeliest.
+    fn calibration(&self) -> f32 {
+        let likelihood = |factor: f32| -> f64 {
+            let of_example = |(class, scores): &(usize, Vec<f32>)| {
+                let odds = scores.iter().map(|score| math::exp_f32((factor * (score - scores[*class])).clamp(-30.0, 30.0)));
+                math::ln((1.0 - OUTLIERS) / f64::from(odds.sum::<f32>()) + OUTLIERS / scores.len() as f64)
+            };
+            // The last term settles a tie, or a case without any errors, in favour of 1.
+            self.scores.iter().map(of_example).sum::<f64>() - 5.0 * math::ln(factor.into()).abs()
+        };
+        let factors = (-8..=8).map(|step| math::exp(f64::from(step) * std::f64::consts::LN_2 / 2.0) as f32);
+        let tried = factors.map(|factor| (likelihood(factor), factor));
+        tried.max_by(|a, b| a.0.total_cmp(&b.0)).map_or(1.0, |(_, factor)| factor)
+    }
+}

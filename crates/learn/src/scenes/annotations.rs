@@ -1,0 +1,88 @@
+//! What the annotations around a tile say about each of its pixels. None of it depends on the tiles.
+
+use seamline_model::{InputError, Label, Rect, Scene, UNLABELED};
+
+use crate::evidence::{Meanings, Place};
+
+/// An unlabeled pixel is part of the model if an annotation lies within so many rows and columns of it. Pixels further
+/// away would change next to nothing, and so a few polygons in a huge scene cost little.
+pub const REACH: usize = 16;
+/// A pixel is near a border if one that touches the border lies within so many rows and columns of it.
+const BORDER_REACH: usize = 2;
+
+/// The annotations of a rectangle and of what lies around it.
+pub struct Annotations {
+    around: Rect,
+    labels: Vec<Label>,
+    is_modelled: Vec<bool>,
+    is_near_border: Vec<bool>,
+}
+
+impl Annotations {
+    /// They are right for the rectangle and for one more pixel on every side.
+    pub fn read(scene: &dyn Scene, rect: Rect, meanings: &Meanings) -> Result<Annotations, InputError> {
+        let around = rect.grown(REACH as u64 + 1, scene.extent());
+        let (labels, width) = (checked(scene, around, meanings)?, around.width);
+        let is_annotated: Vec<bool> = labels.iter().map(|&label| label != UNLABELED).collect();
+        let mut is_at_border = vec![false; labels.len()];
+        for at in (0..labels.len()).filter(|&at| is_annotated[at]) {
+            let right = Some(at + 1).filter(|next| next % width > 0);
+            for next in right.into_iter().chain([at + width]).filter(|&next| is_annotated.get(next) == Some(&true)) {
+                if meanings.exclude(labels[at].into(), labels[next].into()) {
+                    is_at_border[at] = true;
+                    is_at_border[next] = true;
+                }
+            }
+        }
+        let is_modelled = dilate(is_annotated, width, REACH);
+        Ok(Annotations { around, labels, is_modelled, is_near_border: dilate(is_at_border, width, BORDER_REACH) })
+    }
+
+    /// Whether the pixel at a row and a column of the scene is part of the model.
+    pub fn is_modelled(&self, y: u64, x: u64) -> bool {
+        self.is_modelled[self.index(y, x)]
+    }
+
+    /// Its annotation, if it has one.
+    pub fn at(&self, y: u64, x: u64) -> Option<(usize, Place)> {
+        let at = self.index(y, x);
+        let place = if self.is_near_border[at] { Place::NearBorder } else { Place::Interior };
+        (self.labels[at] != UNLABELED).then_some((self.labels[at].into(), place))
+    }
+
+    fn index(&self, y: u64, x: u64) -> usize {
+        (y - self.around.top) as usize * self.around.width + (x - self.around.left) as usize
+    }
+}
+
+/// Marks every pixel that is within `reach` rows and columns of a marked one.
+fn dilate(mut marks: Vec<bool>, width: usize, reach: usize) -> Vec<bool> {
+    let spread = |marks: &mut [bool], step: usize| {
+        let before = marks.to_vec();
+        for shift in (1..=reach).map(|distance| distance * step).take_while(|&shift| shift < before.len()) {
+            marks.iter_mut().zip(&before[shift..]).for_each(|(mark, other)| *mark |= other);
+            marks[shift..].iter_mut().zip(&before).for_each(|(mark, other)| *mark |= other);
+        }
+    };
+    marks.chunks_exact_mut(width).for_each(|row| spread(row, 1));
+    spread(&mut marks, width);
+    marks
+}
+
+/// Reads the annotations of a rectangle, and refuses any that means nothing.
+pub fn checked(scene: &dyn Scene, rect: Rect, meanings: &Meanings) -> Result<Vec<Label>, InputError> {
+    let mut read = vec![0; rect.area()];
+    scene.annotations(rect, &mut read)?;
+    let Some(at) = read.iter().position(|&label| label != UNLABELED && usize::from(label) >= meanings.len()) else {
+        return Ok(read);
+    };
+    let place = [rect.top + (at / rect.width) as u64, rect.left + (at % rect.width) as u64];
+    Err(InputError::Invalid(format!(
+        "{} has the annotation {} at {place:?}, which is out of range for {} labels; \
+         annotations run from 0 to {}, and 255 means unlabeled. For other codes, give --legend",
+        scene.name(),
+        read[at],
+        meanings.labels,
+        meanings.labels - 1
+    )))
+}

@@ -58,9 +58,10 @@ pub struct Recipe {
 /// The features of a rectangle of pixels, and the kinds of the edges that touch it.
 pub struct Features {
     width: usize,
-    /// Feature `f` of pixel `i` is `values[f * step + i]`. The last feature is 1, for the bias.
+    /// `[row][feature][column]`, with room for `pitch` columns. The last feature is 1, for the bias.
     values: Vec<f32>,
-    step: usize,
+    pitch: usize,
+    depth: usize,
     /// Whether each pixel has data.
     pub valid: Vec<bool>,
     /// The kinds of the edges to the left of each pixel, and of those above, laid out as in a `Patch`.
@@ -70,17 +71,21 @@ pub struct Features {
 impl Features {
     /// The features of one row, as `[pixel][feature]`.
     pub fn by_pixel(&self, y: usize) -> Strided<'_> {
-        Strided { values: &self.values[y * self.width..], steps: (1, self.step) }
+        Strided { values: self.row(y), steps: (1, self.pitch) }
     }
 
     /// The same as `[feature][pixel]`.
     pub fn by_feature(&self, y: usize) -> Strided<'_> {
-        Strided { values: &self.values[y * self.width..], steps: (self.step, 1) }
+        Strided { values: self.row(y), steps: (self.pitch, 1) }
     }
 
     /// The features of the pixel that is `at` pixels from the first.
     pub fn of_pixel(&self, at: usize) -> impl Iterator<Item = f32> {
-        self.values[at..].iter().copied().step_by(self.step)
+        self.row(at / self.width)[at % self.width..].iter().copied().step_by(self.pitch)
+    }
+
+    fn row(&self, y: usize) -> &[f32] {
+        &self.values[y * self.depth * self.pitch..][..self.depth * self.pitch]
     }
 }
 
@@ -158,27 +163,30 @@ impl Recipe {
         let margin = 2 * self.margin() as u64;
         let around = 2 * (self.bands.len() + self.guide.len()) + self.components.len() + 2 * self.leading + 8;
         4 * ((height + margin) * (width + margin) * around as u64
-            + (height * width + 48) * (self.features() as u64 + 8))
+            + height * (width + 32) * (self.features() as u64 + 8))
     }
 
     /// Makes the features of a rectangle of an image that has this recipe's bands.
     pub fn read(&self, image: &dyn Image, rect: Rect, isa: Isa) -> Result<Features, InputError> {
         let layers = self.layers(image, rect, self.margin(), isa)?;
         // Features that lay a power of two apart would fight for the same lines of the cache.
-        let step = rect.area().next_multiple_of(32) + 16;
-        let mut values = Vec::with_capacity((self.features() + 1) * step);
+        let (pitch, depth) = (padded(rect.width) | 16, self.features() + 1);
+        let (mut values, mut feature) = (vec![0.0; rect.height * depth * pitch], 0);
         let mut append = |plane: &Plane| {
-            plane.rows(0, 0).for_each(|row| values.extend_from_slice(row));
-            values.resize(values.len() + step - rect.area(), 0.0);
+            for (into, row) in values.chunks_exact_mut(depth * pitch).zip(plane.rows(0, 0)) {
+                into[feature * pitch..][..rect.width].copy_from_slice(row);
+            }
+            feature += 1;
         };
         layers.components.iter().for_each(&mut append);
-        self.append_windows(&layers, append);
-        values.resize(self.features() * step, 0.0);
-        self.fill_hidden(&mut values, step, isa);
-        values.resize(values.len() + step, 1.0);
+        isa.run(
+            #[inline(always)]
+            || self.append_windows(&layers, append),
+        );
+        self.complete(&mut values, pitch, isa);
 
         let valid = layers.present.rows(0, 0).flatten().map(|&present| present > 0.0).collect();
-        Ok(Features { width: rect.width, values, step, valid, kinds: self.contrast.kinds(&layers, isa) })
+        Ok(Features { width: rect.width, values, pitch, depth, valid, kinds: self.contrast.kinds(&layers, isa) })
     }
 
     /// The number of features before the hidden units.
@@ -191,6 +199,7 @@ impl Recipe {
         (3usize.pow(self.windows as u32) / 2).max(contrast::REACH)
     }
 
+    #[inline(always)]
     fn append_windows(&self, layers: &Layers, mut append: impl FnMut(&Plane)) {
         let leading = &layers.components[..if self.windows > 0 { self.leading } else { 0 }];
         let mut counts = layers.present.clone();
@@ -211,13 +220,17 @@ impl Recipe {
         }
     }
 
-    /// Makes the hidden units, which follow their inputs in `values`.
-    fn fill_hidden(&self, values: &mut [f32], step: usize, isa: Isa) {
-        let (inputs, units) = values.split_at_mut(self.inputs() * step);
+    /// Adds the hidden units and the constant to each row of features.
+    fn complete(&self, values: &mut [f32], pitch: usize, isa: Isa) {
         let weights: Vec<f32> = self.hidden.iter().flat_map(|unit| &unit.weights).copied().collect();
-        multiply(isa, Strided { values: &weights, steps: (self.inputs(), 1) }, inputs, step, units);
-        for (values, unit) in units.chunks_exact_mut(step).zip(&self.hidden) {
-            values.iter_mut().for_each(|value| *value = (*value + unit.bias).max(0.0));
+        for row in values.chunks_exact_mut((self.features() + 1) * pitch) {
+            let (inputs, rest) = row.split_at_mut(self.inputs() * pitch);
+            let (units, ones) = rest.split_at_mut(self.hidden.len() * pitch);
+            multiply(isa, Strided { values: &weights, steps: (self.inputs(), 1) }, inputs, pitch, units);
+            for (values, unit) in units.chunks_exact_mut(pitch).zip(&self.hidden) {
+                values.iter_mut().for_each(|value| *value = (*value + unit.bias).max(0.0));
+            }
+            ones.fill(1.0);
         }
     }
 

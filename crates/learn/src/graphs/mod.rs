@@ -55,8 +55,7 @@ impl GraphLearning {
             unknowns: plan.unknowns(config),
             // The graph's own scores are not learned, so they set the scale.
             scale: Scale::NONE,
-            metric: Box::new(plan.shape.clone()),
-            curvatures: plan.form.layout().curvatures(),
+            basis: plan.basis.clone(),
             examples: plan.examples(),
             cut_edges: plan.cut_regions,
         };

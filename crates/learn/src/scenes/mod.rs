@@ -76,8 +76,7 @@ impl Learning {
             schedule: config.schedule(),
             unknowns: plan.unknowns(config),
             scale: plan.scale(config),
-            metric: Box::new(plan.shape.clone()),
-            curvatures: layout.curvatures(),
+            basis: plan.basis.clone(),
             examples: plan.examples(),
             cut_edges: parts.iter().map(|part| part.tiling.cut_edges()).sum(),
         };

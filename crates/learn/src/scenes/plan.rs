@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{Sample, annotations};
-use crate::classes::{self, Choice, Examples, FEW_LABELS, Linear, LossShape, RUN_MAX, Start};
+use crate::classes::{self, Choice, Examples, FEW_LABELS, Linear, ClassBasis, RUN_MAX, Start};
 use crate::evidence::Meanings;
 use crate::features::{Recipe, TERMS};
 use crate::layout::Layout;
@@ -22,7 +22,7 @@ const FIRST_STRENGTHS: [f32; TERMS] = [0.3, 0.5, 0.5, 0.2, 0.5, 1.0, 0.5, 0.2, 0
 /// Without any edges, scores would be this many times as sure as they are right.
 const SHARPNESS: f64 = 3.0;
 
-/// The features to learn from, where to start, the shape of the loss, and how much is annotated.
+/// The features to learn from, where to start, the coordinates of the step, and how much is annotated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     /// The classifier of single pixels, with the first strengths.
@@ -31,7 +31,7 @@ pub struct Plan {
     choice: Option<Choice>,
     /// The weights of a warm start, as a vector.
     warm: Option<Vec<f32>>,
-    pub(super) shape: LossShape,
+    pub(super) basis: ClassBasis,
     /// The classes in each group.
     pub(super) groups: Vec<Vec<Label>>,
     /// The annotated pixels of each class, and then of each group.
@@ -83,7 +83,7 @@ impl Plan {
             start: Weights { recipe, classes, strengths, penalty: None },
             choice,
             warm: warm.map(Weights::vector),
-            shape: LossShape::of(&examples, config.labels, isa),
+            basis: ClassBasis::of(&examples, config.labels, isa),
             groups: groups.to_vec(),
             class_pixels: sample.counts,
             scene_pixels: sample.annotated,
@@ -127,7 +127,7 @@ impl Plan {
     pub(super) fn fits(&self, scenes: &[Arc<dyn Scene>], config: &LearnConfig) -> bool {
         self.start.is_sound()
             && self.labels() == config.labels
-            && self.shape.fits(config.labels, self.start.recipe.features())
+            && self.basis.fits(config.labels, self.start.recipe.features())
             && self.warm.as_ref().is_none_or(|warm| warm.len() >= self.start.layout().len())
             && self.groups.len() <= usize::from(UNLABELED)
             && (self.class_pixels.len(), self.scene_pixels.len()) == (config.labels + self.groups.len(), scenes.len())
@@ -148,7 +148,7 @@ impl Plan {
         let layout = self.layout(config);
         let strength_max = f64::from(if layout.has_penalty { EDGE_NATS_MAX / PENALTY_MAX } else { EDGE_NATS_MAX });
         let scores = (config.objective == Objective::Errors).then(|| {
-            let lead = self.shape.lead(&self.start.classes);
+            let lead = self.basis.lead(&self.start.classes);
             let first: f64 = lead.iter().zip(self.start.vector()).map(|(lead, weight)| lead * f64::from(weight)).sum();
             lead.iter().map(|lead| lead / (crate::knob("SHARP", SHARPNESS) * first.max(0.1))).collect()
         });
@@ -160,11 +160,11 @@ impl Plan {
         let layout = self.layout(config);
         let warm = self.warm.as_ref().map(|warm| self.rescaled(warm, config));
         let warm_classes = warm.as_ref().map(|warm| Linear::all_in(warm, layout));
-        let mut unknowns = classes::unknowns(&self.start.classes, warm_classes.as_deref(), &self.shape, config);
+        let mut unknowns = classes::unknowns(&self.start.classes, warm_classes.as_deref(), &self.basis, config);
         let ridge = crate::knob("ER", 1.0) as f32;
-        let strength = |&first: &f32| Unknown { start: first, centre: first, ridge, limits: (0.0, f32::MAX) };
+        let strength = |&first: &f32| Unknown { start: first, centre: first, ridge, limits: (0.0, f32::MAX), pace: crate::knob("ES", 0.15) as f32 };
         unknowns.extend(self.start.strengths.iter().map(strength));
-        let penalty = Unknown { start: 1.0, centre: 1.0, ridge: 100.0, limits: (0.0, PENALTY_MAX) };
+        let penalty = Unknown { start: 1.0, centre: 1.0, ridge: 100.0, limits: (0.0, PENALTY_MAX), pace: 0.03 };
         for pair in 0..layout.penalty().len() {
             unknowns.push(if pair.is_multiple_of(config.labels + 1) { Unknown::fixed(0.0) } else { penalty });
         }

@@ -1,34 +1,28 @@
-//! What the judge remembers of each round. All memos of a job have one length, so a window of them needs no index.
+//! What the controller remembers of each round. All memos of a job have one length, so a window of them needs no index.
 
 use bytes::Bytes;
 use seamline_model::Round;
 use seamline_model::report::Digest;
 
-const HEAD_BYTES: usize = 8 * 8 + 32;
-
 /// The few numbers in a memo.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
 pub struct Head {
     /// This round's objective.
     pub objective: f64,
-    /// The greater of its gradient and its disagreement.
-    pub residual: f64,
-    /// The part of a full step that may be taken.
-    pub trust: f64,
-    /// The round with the least objective so far, and what was reported of it.
-    pub best: Standing,
+    /// The length of this round's step, as a part of the first one.
+    pub step: f64,
     /// The bytes of all borders so far.
     pub border_bytes: u64,
+    /// The round from which the steps have been shrinking, or 0.
+    pub cooling_since: u64,
 }
 
-/// What is reported of a round.
+/// Adam's running mean of a coordinate's slope, and that of its square.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Standing {
-    pub round: Round,
-    pub objective: f64,
-    pub gradient: f64,
-    pub disagreement: f64,
-    pub digest: Digest,
+pub struct Moments {
+    pub mean: f32,
+    pub square: f32,
 }
 
 /// The name of some weights, bit for bit.
@@ -37,22 +31,17 @@ pub fn digest(weights: &[f32]) -> Digest {
 }
 
 pub fn bytes(weights: usize) -> usize {
-    HEAD_BYTES + 8 * weights
+    size_of::<Head>() + 8 * weights
 }
 
-/// A round's memo: its head, its gradient, and the weights that it sent out.
-pub fn encode(head: Head, gradient: &[f64], sent: &[u8]) -> Bytes {
-    let best = head.best;
-    let floats =
-        [head.objective, head.residual, head.trust, best.objective, best.gradient, best.disagreement].map(f64::to_bits);
-    let numbers = floats.into_iter().chain([best.round.into(), head.border_bytes]).flat_map(u64::to_le_bytes);
-    let gradient = gradient.iter().flat_map(|&entry| (entry as f32).to_le_bytes());
-    numbers
-        .chain(best.digest.0.into_iter().flat_map(u128::to_le_bytes))
-        .chain(gradient)
-        .chain(sent.iter().copied())
-        .collect::<Vec<_>>()
-        .into()
+/// A round's memo: its head, the moments with 16 bits each, and the weights that it sent out.
+pub fn encode(head: Head, moments: &[Moments], sent: &[u8]) -> Bytes {
+    let mut memo = bytemuck::bytes_of(&head).to_vec();
+    for number in moments.iter().flat_map(|moments| [moments.mean, moments.square]) {
+        memo.extend(&number.to_bits().wrapping_add(1 << 15).to_le_bytes()[2..]);
+    }
+    memo.extend(sent);
+    memo.into()
 }
 
 pub fn encode_weights(weights: &[f32]) -> Bytes {
@@ -64,35 +53,27 @@ pub fn decode_weights(bytes: &[u8]) -> Vec<f32> {
     bytes.as_chunks().0.iter().map(|&weight| f32::from_le_bytes(weight)).collect()
 }
 
-/// The memos of the rounds just before one.
+/// The memos of the rounds just before one. Each method takes how many rounds ago, from 1.
 pub struct Window<'a> {
     pub memos: &'a [u8],
     pub weights: usize,
 }
 
 impl Window<'_> {
-    /// The head of so many rounds ago, from 1.
     pub fn head(&self, ago: Round) -> Option<Head> {
-        let (numbers, digest) = self.memo(ago)?[..HEAD_BYTES].split_last_chunk::<32>()?;
-        let number = |i: usize| u64::from_le_bytes(numbers.as_chunks().0[i]);
-        let [objective, residual, trust, least, gradient, disagreement] =
-            std::array::from_fn(|i| f64::from_bits(number(i)));
-        let best = Standing {
-            round: number(6) as Round,
-            objective: least,
-            gradient,
-            disagreement,
-            digest: Digest([0, 1].map(|i| u128::from_le_bytes(digest.as_chunks().0[i]))),
-        };
-        Some(Head { objective, residual, trust, best, border_bytes: number(7) })
+        Some(bytemuck::pod_read_unaligned(&self.memo(ago)?[..size_of::<Head>()]))
     }
 
-    pub fn gradient(&self, ago: Round) -> Option<Vec<f32>> {
-        Some(decode_weights(&self.memo(ago)?[HEAD_BYTES..][..4 * self.weights]))
+    pub fn moments(&self, ago: Round) -> Option<Vec<Moments>> {
+        let decode = |&[a, b, c, d]: &[u8; 4]| Moments {
+            mean: f32::from_le_bytes([0, 0, a, b]),
+            square: f32::from_le_bytes([0, 0, c, d]),
+        };
+        Some(self.memo(ago)?[size_of::<Head>()..][..4 * self.weights].as_chunks().0.iter().map(decode).collect())
     }
 
     pub fn sent(&self, ago: Round) -> Option<Vec<f32>> {
-        Some(decode_weights(&self.memo(ago)?[HEAD_BYTES + 4 * self.weights..]))
+        Some(decode_weights(&self.memo(ago)?[size_of::<Head>() + 4 * self.weights..]))
     }
 
     fn memo(&self, ago: Round) -> Option<&[u8]> {

@@ -17,7 +17,6 @@ mod judge;
 mod memo;
 mod nested;
 mod scale;
-mod step;
 mod sums;
 #[cfg(test)]
 pub mod testing;
@@ -25,6 +24,7 @@ pub mod testing;
 use bytes::Bytes;
 use seamline_model::{InputError, Needs, Round, TileId};
 
+use crate::classes::ClassBasis;
 use memo::encode_weights;
 pub use memo::{decode_weights, digest};
 pub use nested::Nested;
@@ -34,7 +34,7 @@ pub use sums::Sums;
 /// The longest lag.
 const LAG_MAX: Round = 16;
 /// The rounds that the judge looks back over.
-const WINDOW: Round = 60;
+const WINDOW: Round = 24;
 
 /// When weights arrive, and when training ends.
 #[derive(Clone, Copy, Debug)]
@@ -58,40 +58,18 @@ pub struct Unknown {
     pub ridge: f32,
     /// Its least and greatest value. If they are equal it stays there.
     pub limits: (f32, f32),
+    /// How far a full step moves it, in units of the [basis](ClassBasis) if it is a class's.
+    pub pace: f32,
 }
 
 impl Unknown {
     /// A weight that stays as it is.
     pub fn fixed(value: f32) -> Unknown {
-        Unknown { start: value, centre: value, ridge: 1.0, limits: (value, value) }
+        Unknown { start: value, centre: value, ridge: 1.0, limits: (value, value), pace: 0.0 }
     }
 
     fn is_fixed(&self) -> bool {
         self.limits.0 == self.limits.1
-    }
-}
-
-/// A model's guess at the Hessian of its loss and prior. It need be right only to within a modest factor.
-pub trait Metric: Send + Sync {
-    /// Divides `vector` by the guess, which may depend on a round's [`Sums::curvature`]. The guess must not couple a
-    /// weight that can reach its limits to any other.
-    fn solve(&self, curvature: &[f64], unknowns: &[Unknown], vector: &mut [f64]);
-
-    /// Shortens those parts of a step that would change some score by more than a few nats. The loss is exponential in
-    /// the scores, so no curvature that was measured here holds that far away.
-    fn restrain(&self, step: &mut [f64]) {
-        step.iter_mut().for_each(|entry| *entry = entry.clamp(-1.0, 1.0));
-    }
-}
-
-/// The [`Metric`] for sums that hold one second derivative for each weight.
-pub struct Diagonal;
-
-impl Metric for Diagonal {
-    fn solve(&self, curvature: &[f64], unknowns: &[Unknown], vector: &mut [f64]) {
-        for ((entry, curvature), unknown) in vector.iter_mut().zip(curvature).zip(unknowns) {
-            *entry /= curvature + f64::from(unknown.ridge);
-        }
     }
 }
 
@@ -103,10 +81,8 @@ pub struct Trainer {
     pub unknowns: Vec<Unknown>,
     /// What they are divided by before tiles use them.
     pub scale: Scale,
-    /// The guess at the Hessian.
-    pub metric: Box<dyn Metric>,
-    /// The length of [`Sums::curvature`].
-    pub curvatures: usize,
+    /// The coordinates of the classes' weights, which come first.
+    pub basis: ClassBasis,
     /// The number of annotated variables. The objective and the disagreement are reported for one of them.
     pub examples: u64,
     /// The number of edges between tiles, for the last report.
@@ -143,7 +119,7 @@ impl Trainer {
 
     /// Completes the needs of a program's tiles with those of training.
     pub fn needs(&self, tiles: Needs) -> Needs {
-        let (weights, sums_bytes) = (self.unknowns.len(), Sums::bytes(self.unknowns.len(), self.curvatures));
+        let (weights, sums_bytes) = (self.unknowns.len(), Sums::bytes(self.unknowns.len()));
         Needs {
             workspace_bytes: tiles.workspace_bytes + 4 * sums_bytes,
             output_bytes: tiles.output_bytes + 4 * weights as u64,

@@ -37,7 +37,7 @@ pub struct LearnConfig {
     pub labels: usize,
     /// What is minimised.
     pub objective: Objective,
-    /// How small the gradient and the beliefs' disagreement must be for the job to end.
+    /// How well the beliefs must agree, and the weights have settled, for the job to end.
     pub tolerance: f64,
     /// The round after which it must.
     pub max_rounds: u32,

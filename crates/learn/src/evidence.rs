@@ -78,6 +78,17 @@ pub enum Place {
     Anywhere,
 }
 
+impl Place {
+    /// What a mistake costs there.
+    pub fn cost(self) -> f32 {
+        match self {
+            Place::NearBorder => crate::knob("BC", BORDER_COST.into()) as f32,
+            Place::Interior => crate::knob("IC", INTERIOR_COST.into()) as f32,
+            Place::Anywhere => 1.0,
+        }
+    }
+}
+
 /// What annotations do to scores.
 pub struct Evidence {
     pub meanings: Meanings,
@@ -106,13 +117,10 @@ impl Evidence {
 
     /// The nats that an annotation takes from each class that it does not allow.
     pub fn nats(&self, annotation: usize, place: Place) -> f32 {
-        let cost = match (self.objective, place) {
-            (Objective::Likelihood, _) => return FORBIDDING,
-            (Objective::Errors, Place::NearBorder) => BORDER_COST,
-            (Objective::Errors, Place::Interior) => INTERIOR_COST,
-            (Objective::Errors, Place::Anywhere) => 1.0,
-        };
-        (1.0 / self.factor()) as f32 * cost * self.costs[annotation]
+        match self.objective {
+            Objective::Errors => (1.0 / self.factor()) as f32 * place.cost() * self.costs[annotation],
+            Objective::Likelihood => FORBIDDING,
+        }
     }
 }
 

@@ -32,6 +32,11 @@ impl Layout {
         self.penalty().end
     }
 
+    /// How many curvatures are summed: one for each class, and one for each weight of the edges.
+    pub fn curvatures(self) -> usize {
+        self.labels + self.len() - self.classes().end
+    }
+
     /// The classes' part of a vector as `[feature][label]`, padded for multiplying.
     pub fn matrix(self, vector: &[f32]) -> Vec<f32> {
         let mut matrix = vec![0.0; self.features * padded(self.labels)];

@@ -18,6 +18,8 @@ pub struct Errors {
     /// `[feature][label]` for one batch, and for all so far.
     product: Vec<f32>,
     total: Vec<f64>,
+    /// The errors' magnitudes, by label.
+    sizes: Vec<f32>,
 }
 
 impl Errors {
@@ -30,12 +32,13 @@ impl Errors {
             batch: vec![0.0; variables * lanes],
             product: vec![0.0; layout.features * lanes],
             total: vec![0.0; layout.features * lanes],
+            sizes: vec![0.0; lanes],
         }
     }
 
     /// Adds a batch: its features as `[feature][variable]`, and each variable's beliefs without and with the evidence.
     pub fn add<'a>(&mut self, features: Strided<'_>, beliefs: impl Iterator<Item = (&'a [f32], &'a [f32])>) {
-        let lanes = padded(self.layout.labels);
+        let lanes = self.sizes.len();
         self.isa.run(
             #[inline(always)]
             || {
@@ -44,6 +47,7 @@ impl Errors {
                         *error = if (free - informed).abs() < ERROR_MIN { 0.0 } else { free - informed };
                     }
                     errors[free.len()..].fill(0.0);
+                    self.sizes.iter_mut().zip(&*errors).for_each(|(size, error)| *size += error.abs());
                 }
             },
         );
@@ -51,14 +55,16 @@ impl Errors {
         self.total.iter_mut().zip(&self.product).for_each(|(total, &part)| *total += f64::from(part));
     }
 
-    /// Sums that hold the classes' gradient, times `factor`, and nothing else yet.
+    /// Sums that hold the classes' gradient and curvatures, times `factor`, and nothing else yet.
     pub fn into_sums(self, factor: f64) -> Sums {
-        let (layout, lanes) = (self.layout, padded(self.layout.labels));
-        let mut sums = Sums::zero(layout.len());
+        let (layout, lanes) = (self.layout, self.sizes.len());
+        let mut sums = Sums::zero(layout.len(), layout.curvatures());
         for (label, class) in sums.gradient[layout.classes()].chunks_exact_mut(layout.features).enumerate() {
             for (sum, total) in class.iter_mut().zip(self.total[label..].iter().step_by(lanes)) {
                 sum.add(factor * total);
             }
+            // For beliefs that are calibrated this is b (1 - b), and unlike that it does not vanish when they are wrong.
+            sums.curvature[label].add(factor * f64::from(self.sizes[label]) / 2.0);
         }
         sums
     }

@@ -9,6 +9,8 @@ use crate::matrix::{Strided, multiply, padded};
 
 /// The most pixels in a run.
 pub const RUN_MAX: usize = 16;
+/// So many runs are enough to score a classifier, or to find the moments of hidden units.
+const RUNS_MAX: usize = 4000;
 /// The parts into which cross-validation cuts a sample.
 pub const FOLDS: usize = 3;
 /// Each fold consists of so many stretches of the sample. Neighbours must share a fold, or it would test nothing new.
@@ -21,6 +23,8 @@ pub struct Examples {
     pub width: usize,
     /// `[example][feature]`.
     pub values: Vec<f32>,
+    /// What a mistake on each example costs.
+    pub costs: Vec<f32>,
     pub runs: Vec<Run>,
 }
 
@@ -33,21 +37,21 @@ pub struct Run {
 
 impl Examples {
     pub fn new(width: usize) -> Examples {
-        Examples { width, values: Vec::new(), runs: Vec::new() }
+        Examples { width, values: Vec::new(), costs: Vec::new(), runs: Vec::new() }
     }
 
     pub fn len(&self) -> usize {
-        self.runs.last().map_or(0, |run| run.examples.end)
+        self.costs.len()
     }
 
-    /// Adds a run, given the features of each of its members.
-    pub fn push(&mut self, annotation: usize, members: impl Iterator<Item = impl Iterator<Item = f32>>) {
-        let mut examples = self.len()..self.len();
-        for features in members {
+    /// Adds a run, given the cost and the features of each of its members.
+    pub fn push(&mut self, annotation: usize, members: impl Iterator<Item = (f32, impl Iterator<Item = f32>)>) {
+        let first = self.len();
+        for (cost, features) in members {
+            self.costs.push(cost);
             self.values.extend(features.take(self.width));
-            examples.end += 1;
         }
-        self.runs.push(Run { annotation, examples });
+        self.runs.push(Run { annotation, examples: first..self.len() });
     }
 
     pub fn features(&self, example: usize) -> &[f32] {
@@ -68,15 +72,24 @@ impl Examples {
         self.runs.iter().cloned().partition(|run| run.examples.start * FOLDS * STRETCHES / self.len() % FOLDS != fold)
     }
 
-    /// The same examples, with these hidden units as further features.
-    pub fn with_hidden(&self, hidden: &[Linear], isa: Isa) -> Examples {
-        let units = evaluate(hidden, &self.values, self.len(), isa);
-        let mut values = Vec::with_capacity(self.values.len() + units.len());
-        for example in 0..self.len() {
-            values.extend(self.features(example));
-            values.extend(units[example * hidden.len()..][..hidden.len()].iter().map(|unit| unit.max(0.0)));
+    /// The runs whose annotations are in a range.
+    pub fn annotated(runs: &[Run], annotations: Range<usize>) -> Vec<Run> {
+        runs.iter().filter(|run| annotations.contains(&run.annotation)).cloned().collect()
+    }
+
+    /// At most `RUNS_MAX` of these runs, evenly chosen, with these hidden units as further features.
+    pub fn extended(&self, runs: &[Run], hidden: &[Linear], isa: Isa) -> Examples {
+        let mut extended = Examples::new(self.width + hidden.len());
+        for run in runs.iter().step_by(runs.len().div_ceil(RUNS_MAX).max(1)) {
+            let features = &self.values[run.examples.start * self.width..run.examples.end * self.width];
+            let units = evaluate(hidden, features, run.examples.len(), isa);
+            let member = |(place, example): (usize, usize)| {
+                let units = units[place * hidden.len()..].iter().map(|unit| unit.max(0.0));
+                (self.costs[example], self.features(example).iter().copied().chain(units))
+            };
+            extended.push(run.annotation, run.examples.clone().enumerate().map(member));
         }
-        Examples { width: self.width + hidden.len(), values, runs: self.runs.clone() }
+        extended
     }
 }
 
@@ -88,7 +101,7 @@ pub fn evaluate(functions: &[Linear], features: &[f32], rows: usize, isa: Isa) -
     for (lane, function) in functions.iter().enumerate() {
         matrix.chunks_exact_mut(lanes).zip(&function.weights).for_each(|(row, &weight)| row[lane] = weight);
     }
-    let (mut values, mut product) = (Vec::with_capacity(rows * functions.len()), vec![0.0; BATCH * lanes]);
+    let (mut values, mut product) = (Vec::with_capacity(rows * functions.len()), vec![0.0; BATCH.min(rows) * lanes]);
     for first in (0..rows).step_by(BATCH) {
         let product = &mut product[..BATCH.min(rows - first) * lanes];
         multiply(isa, Strided { values: &features[first * width..], steps: (width, 1) }, &matrix, lanes, product);

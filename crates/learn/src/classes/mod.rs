@@ -4,7 +4,7 @@ mod discriminant;
 mod errors;
 mod examples;
 mod perceptron;
-mod basis;
+mod shape;
 mod start;
 
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use crate::layout::Layout;
 use crate::training::Unknown;
 pub use errors::Errors;
 pub use examples::{Examples, RUN_MAX};
-pub use basis::ClassBasis;
+pub use shape::LossShape;
 pub use start::{Choice, Start};
 
 /// With no more classes than this, a pixel's scores are cheap enough for many features.
@@ -25,7 +25,7 @@ const ABSENT: f32 = -1e6;
 
 /// The prior's pull on a class's weights, for each pixel of a run and each class: the more classes there are, the fewer
 /// polygons each has to learn from.
-const RIDGE: f64 = 1.5;
+const RIDGE: f64 = 0.005;
 
 /// A class's score, or a hidden unit's input: the bias, plus each feature times its weight.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -75,8 +75,8 @@ pub fn total(counts: &[u64]) -> u64 {
 
 /// The weights and the bias of each class. The prior pulls them towards `centres`, so a class keeps those until its
 /// examples say otherwise. They start from there too, unless `warm` weights know the class.
-pub fn unknowns(centres: &[Linear], warm: Option<&[Linear]>, basis: &ClassBasis, config: &LearnConfig) -> Vec<Unknown> {
-    let ridge = (config.regularisation * RIDGE * basis.run() * centres.len().max(16) as f64) as f32;
+pub fn unknowns(centres: &[Linear], warm: Option<&[Linear]>, shape: &LossShape, config: &LearnConfig) -> Vec<Unknown> {
+    let ridge = (config.regularisation * crate::knob("RIDGE", RIDGE) * shape.run() * (centres.len() * centres.len()) as f64) as f32;
     let mut unknowns = Vec::new();
     for (label, class) in centres.iter().enumerate() {
         let start = warm.map(|warm| &warm[label]).filter(|warm| !warm.is_absent()).unwrap_or(class);
@@ -84,7 +84,7 @@ pub fn unknowns(centres: &[Linear], warm: Option<&[Linear]>, basis: &ClassBasis,
             unknowns.push(if class.is_absent() {
                 Unknown::fixed(centre)
             } else {
-                Unknown { start, centre, ridge, limits: (f32::MIN, f32::MAX), pace: 1.0 }
+                Unknown { start, centre, ridge, limits: (f32::MIN, f32::MAX) }
             });
         }
     }

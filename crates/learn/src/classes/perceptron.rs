@@ -12,7 +12,11 @@ use crate::matrix::{Strided, multiply, padded};
 
 /// Hidden units, a whole number of vectors.
 const UNITS: usize = 32;
+/// More would make the plan too large to be sent with a job.
+const INPUTS_MAX: usize = 256;
 const BATCH: usize = 192;
+/// So many examples in a batch are annotated with a class, if the others can be with a group.
+const FINE_MIN: usize = 24;
 /// Training sees each example about this often, but takes no more than `STEPS_MAX` steps.
 const EPOCHS: usize = 30;
 const STEPS_MAX: usize = 4000;
@@ -26,31 +30,38 @@ pub struct Perceptron {
 }
 
 impl Perceptron {
+    /// Whether there are a few examples for each weight. With fewer, held-out runs are too much like the others to show
+    /// what it has learned by heart.
+    pub fn is_affordable(examples: &Examples) -> bool {
+        (1..=INPUTS_MAX).contains(&examples.width) && examples.len() >= crate::knob("AFF", 4.0) as usize * UNITS * examples.width
+    }
+
     /// Trains on some runs, with a penalty of `decay / 2` times the squared weights on the mean loss.
     pub fn train(examples: &Examples, runs: &[Run], meanings: &Meanings, decay: f32, seed: u64, isa: Isa) -> Perceptron {
         let (width, labels, mut dice) = (examples.width, meanings.labels, Dice(seed));
-        // A few scribbles must not drown in a coarse map, so classes and groups each fill half of a batch.
+        // A few scribbles must not drown in a coarse map, so they fill a fixed part of each batch.
         let members = runs.iter().flat_map(|run| run.examples.clone().map(|example| (example, run.annotation)));
         let (fine, coarse): (Vec<_>, Vec<_>) = members.partition(|&(_, annotation)| annotation < labels);
-        let pools: Vec<_> = [fine, coarse].into_iter().filter(|pool| !pool.is_empty()).collect();
-        let steps = (EPOCHS * pools.iter().map(Vec::len).sum::<usize>()).div_ceil(BATCH).min(STEPS_MAX);
+        let steps = (EPOCHS * (fine.len() + coarse.len())).div_ceil(BATCH).min(STEPS_MAX);
 
         let means = mean_features(examples);
         let (mut first, mut second) = (Layer::new(width, UNITS, &mut dice), Layer::new(UNITS, labels, &mut dice));
-        let (mut inputs, mut annotations) = (vec![0.0; BATCH * width], [0; BATCH]);
+        let (mut inputs, mut annotations) = (vec![0.0; BATCH * width], [(0, 0.0); BATCH]);
         for step in 0..steps {
             for (place, annotation) in annotations.iter_mut().enumerate() {
-                let pool = &pools[place % pools.len()];
+                let is_fine = coarse.is_empty() || (!fine.is_empty() && place < crate::knob("FINE", FINE_MIN as f64) as usize);
+                let pool = if is_fine { &fine } else { &coarse };
                 let (example, given) = pool[dice.next() as usize % pool.len()];
-                *annotation = given;
+                *annotation = (given, if crate::knob("MC", 1.0) > 0.0 { examples.costs[example] } else { 1.0 });
                 let centred = examples.features(example).iter().zip(&means).map(|(feature, mean)| feature - mean);
                 inputs[place * width..].iter_mut().zip(centred).for_each(|(input, feature)| *input = feature);
             }
             let mut units = first.forward(&inputs, isa);
             units.iter_mut().for_each(|unit| *unit = unit.max(0.0));
             let mut slopes = second.forward(&units, isa);
-            for (scores, &annotation) in slopes.chunks_exact_mut(second.lanes).zip(&annotations) {
+            for (scores, &(annotation, cost)) in slopes.chunks_exact_mut(second.lanes).zip(&annotations) {
                 differentiate(scores, labels, meanings.allowed(annotation));
+                scores.iter_mut().for_each(|slope| *slope *= cost);
             }
             let mut back = second.backward(&slopes, isa);
             for (slope, &unit) in back.iter_mut().zip(&units) {

@@ -26,8 +26,6 @@ const CANDIDATES: [Classifier; 6] = [
 const GAIN_MIN: f64 = 0.01;
 /// So many perceptrons are averaged.
 const MEMBERS: u64 = 3;
-/// The most held-out runs of a fold that are scored.
-const TRIALS_MAX: usize = 3000;
 /// Calibration expects this share of the annotations to be arbitrary.
 const OUTLIERS: f64 = 0.1;
 
@@ -43,8 +41,10 @@ pub enum Classifier {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Choice {
     pub classifier: Classifier,
-    /// The share of the held-out examples whose run it got right.
-    pub held_out_accuracy: f64,
+    /// The share of the examples whose run it got wrong, when they were held out.
+    pub held_out_error: f64,
+    /// The same when they were not.
+    pub training_error: f64,
 }
 
 pub struct Start {
@@ -54,17 +54,20 @@ pub struct Start {
     pub classes: Vec<Linear>,
 }
 
-/// A candidate's record on held-out runs.
+/// A classifier's record on some runs.
 #[derive(Default)]
 struct Trials {
-    examples: f64,
-    errors: f64,
-    /// The annotation and the scores of one example from each run.
+    /// The examples that are annotated with a class, and those with a group.
+    examples: [f64; 2],
+    /// Those among them whose run was labeled wrongly.
+    errors: [f64; 2],
+    /// The class and the scores of one example from each run that has a class.
     scores: Vec<(usize, Vec<f32>)>,
 }
 
 impl Start {
     pub fn choose(examples: &Examples, meanings: &Meanings, may_add_units: bool, isa: Isa) -> Start {
+        let may_add_units = may_add_units && Perceptron::is_affordable(examples);
         let is_allowed = |candidate: &Classifier| may_add_units || matches!(candidate, Classifier::Discriminant { .. });
         let mut candidates: Vec<_> = CANDIDATES.into_iter().filter(is_allowed).map(|it| (it, Trials::default())).collect();
         for fold in 0..FOLDS {
@@ -76,19 +79,30 @@ impl Start {
             }
         }
         if crate::knob("V", 0.0) > 0.0 {
-            candidates.iter().for_each(|(c, t)| eprintln!("{c:?} {:.4} x{}", 1.0 - t.errors / t.examples, t.calibration()));
+            candidates.iter().for_each(|(c, t)| eprintln!("{c:?} {:.4} x{}", t.error_rate(), t.calibration()));
         }
-        let (classifier, trials) = candidates
+        let (classifier, held_out) = candidates
             .into_iter()
-            .reduce(|best, next| if next.1.errors < (1.0 - GAIN_MIN) * best.1.errors { next } else { best })
+            .reduce(|best, next| if next.1.error_rate() < (1.0 - GAIN_MIN) * best.1.error_rate() { next } else { best })
             .expect("there are candidates");
 
+        let classifier = if crate::knob("DEC", 0.0) > 0.0 { Classifier::Perceptron { decay: crate::knob("DEC", 0.0) } } else { classifier };
         let moments = Moments::robust(examples, &examples.runs, meanings.labels, isa);
         let (hidden, mut classes) = classifier.fit(examples, &examples.runs, &moments, meanings, MEMBERS, isa);
-        let factor = trials.calibration();
+        let mut seen = Trials::default();
+        seen.add(examples, &examples.runs, &hidden, &classes, meanings, isa);
+        let factor = held_out.calibration();
         classes.iter_mut().for_each(|class| class.scale(factor));
-        let held_out_accuracy = 1.0 - trials.errors / trials.examples.max(1.0);
-        Start { choice: Choice { classifier, held_out_accuracy }, hidden, classes }
+        let choice = Choice { classifier, held_out_error: held_out.error_rate(), training_error: seen.error_rate() };
+        Start { choice, hidden, classes }
+    }
+}
+
+impl Choice {
+    /// The part of its errors on new data that the classifier also makes on its own sample. Near 0, it knows the sample
+    /// by heart.
+    pub fn honesty(&self) -> f64 {
+        ((self.training_error + 0.01) / (self.held_out_error + 0.01)).min(1.0)
     }
 }
 
@@ -121,31 +135,36 @@ impl Classifier {
 }
 
 impl Trials {
-    /// Scores the runs that are annotated with a class.
     fn add(&mut self, examples: &Examples, runs: &[Run], hidden: &[Linear], classes: &[Linear], meanings: &Meanings, isa: Isa) {
         let labels = meanings.labels;
-        let runs: Vec<&Run> = runs.iter().filter(|run| run.annotation < labels).collect();
-        let mut tried = Examples::new(examples.width);
-        for run in runs.iter().step_by(runs.len().div_ceil(TRIALS_MAX).max(1)) {
-            tried.push(run.annotation, run.examples.clone().map(|example| examples.features(example).iter().copied()));
-        }
-        // The scores are linear in the features and the hidden units, so a run's mean gives its mean scores.
-        let tried = tried.with_hidden(hidden, isa);
-        let mut rows = Vec::new();
-        for run in &tried.runs {
-            rows.extend(tried.sum(run).iter().map(|sum| sum / run.examples.len() as f32));
-            rows.extend(tried.features(run.examples.start + run.examples.len() / 2));
-        }
-        let scores = evaluate(classes, &rows, 2 * tried.runs.len(), isa);
-        for (run, scores) in tried.runs.iter().zip(scores.chunks_exact(2 * labels)) {
-            let (mean, middle) = scores.split_at(labels);
-            let length = run.examples.len() as f64;
-            self.examples += length;
-            if mean.iter().any(|&score| score > mean[run.annotation]) {
-                self.errors += length;
+        for (kind, annotations) in [0..labels, labels..meanings.len()].into_iter().enumerate() {
+            let tried = examples.extended(&Examples::annotated(runs, annotations), hidden, isa);
+            // The scores are linear in the features and the hidden units, so a run's mean gives its mean scores.
+            let mut rows = Vec::new();
+            for run in &tried.runs {
+                rows.extend(tried.sum(run).iter().map(|sum| sum / run.examples.len() as f32));
+                rows.extend(tried.features(run.examples.start + run.examples.len() / 2));
             }
-            self.scores.push((run.annotation, middle.to_vec()));
+            let scores = evaluate(classes, &rows, 2 * tried.runs.len(), isa);
+            for (run, scores) in tried.runs.iter().zip(scores.chunks_exact(2 * labels)) {
+                let (mean, middle) = scores.split_at(labels);
+                let best = (0..labels).max_by(|&a, &b| mean[a].total_cmp(&mean[b])).expect("there are classes");
+                self.examples[kind] += run.examples.len() as f64;
+                if !meanings.allowed(run.annotation)[best] {
+                    self.errors[kind] += run.examples.len() as f64;
+                }
+                if run.annotation < labels {
+                    self.scores.push((run.annotation, middle.to_vec()));
+                }
+            }
         }
+    }
+
+    /// Classes and groups count alike, however few examples either has.
+    fn error_rate(&self) -> f64 {
+        let kinds = self.errors.iter().zip(self.examples).filter(|(_, examples)| *examples > 0.0);
+        let rates: Vec<f64> = kinds.map(|(errors, examples)| errors / examples).collect();
+        rates.iter().sum::<f64>() / rates.len().max(1) as f64
     }
 
     /// The factor on all scores, of a few from 1/16 to 16, under which the held-out annotations are likeliest.

@@ -55,7 +55,8 @@ impl GraphLearning {
             unknowns: plan.unknowns(config),
             // The graph's own scores are not learned, so they set the scale.
             scale: Scale::NONE,
-            basis: plan.basis.clone(),
+            metric: Box::new(plan.shape.clone()),
+            curvatures: plan.form.layout().curvatures(),
             examples: plan.examples(),
             cut_edges: plan.cut_regions,
         };

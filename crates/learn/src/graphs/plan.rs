@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::sample::Sample;
 use super::weights::{GraphWeights, Kind, Ramp, Term};
 use crate::LearnConfig;
-use crate::classes::{self, Linear, ClassBasis, Start};
+use crate::classes::{self, Linear, LossShape, Start};
 use crate::evidence::Meanings;
 use crate::training::{Unknown, decode_weights};
 
@@ -16,7 +16,7 @@ const TERM_MAX: f32 = 100.0;
 /// Dense tables get a strength of their own for each region only if a tile can hold so many entries.
 const ENTRIES_MAX: u64 = 1 << 22;
 
-/// The features and terms to learn weights for, the coordinates of the step, and how much is annotated.
+/// The features and terms to learn weights for, the shape of the loss, and how much is annotated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GraphPlan {
     /// The weights of a warm start, or else weights that only give the model's form.
@@ -24,7 +24,7 @@ pub struct GraphPlan {
     is_warm: bool,
     /// The classifier of single variables that the prior is centred on.
     centres: Vec<Linear>,
-    pub(super) basis: ClassBasis,
+    pub(super) shape: LossShape,
     /// The annotated variables of each class.
     pub class_variables: Vec<u64>,
     /// The regions that lie in more than one tile.
@@ -81,8 +81,8 @@ impl GraphPlan {
         };
         let examples = sample.into_examples(&form.standardise);
         let centres = Start::choose(&examples, &Meanings::new(labels, &[]), false, isa).classes;
-        let basis = ClassBasis::of(&examples, labels, isa);
-        Ok(GraphPlan { form, is_warm: warm.is_some(), centres, basis, class_variables, cut_regions })
+        let shape = LossShape::of(&examples, labels, isa);
+        Ok(GraphPlan { form, is_warm: warm.is_some(), centres, shape, class_variables, cut_regions })
     }
 
     /// The weights in the first tile's output, or `None` if that is not what it holds.
@@ -104,7 +104,7 @@ impl GraphPlan {
     /// Whether this can be a plan for that config. It may have come over the network.
     pub(super) fn fits(&self, config: &LearnConfig) -> bool {
         (self.form.classes.len(), self.class_variables.len()) == (config.labels, config.labels)
-            && self.basis.fits(config.labels, self.form.standardise.len())
+            && self.shape.fits(config.labels, self.form.standardise.len())
             && self.centres.len() == config.labels
             && self.centres.iter().all(|class| class.fits(self.form.standardise.len()))
             && self.examples() > 0
@@ -117,10 +117,10 @@ impl GraphPlan {
     /// The start, the prior and the limits of each weight.
     pub(super) fn unknowns(&self, config: &LearnConfig) -> Vec<Unknown> {
         let warm = self.is_warm.then_some(&self.form.classes[..]);
-        let mut unknowns = classes::unknowns(&self.centres, warm, &self.basis, config);
+        let mut unknowns = classes::unknowns(&self.centres, warm, &self.shape, config);
         for term in &self.form.terms {
             let start = term.weight.min(TERM_MAX);
-            unknowns.push(Unknown { start, centre: 0.0, ridge: 1.0, limits: (0.0, TERM_MAX), pace: crate::knob("GS", 0.15) as f32 });
+            unknowns.push(Unknown { start, centre: 0.0, ridge: 1.0, limits: (0.0, TERM_MAX) });
         }
         unknowns
     }

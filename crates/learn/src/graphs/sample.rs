@@ -46,7 +46,7 @@ impl Sample {
             }
             *count += members.len() as u64;
             if self.class_runs[label].is_multiple_of(self.stride) {
-                self.examples.push(label, rows.map(|features| features.iter().copied()));
+                self.examples.push(label, rows.map(|features| (1.0, features.iter().copied())));
             }
             self.class_runs[label] += 1;
         }

@@ -100,6 +100,9 @@ fn class_sums(job: &GraphLearning, weights: &GraphWeights, given: &Piece, free: 
 }
 
 /// The terms' part: what the informed beliefs expect to lose to each table, less what the free ones do.
+///
+/// A loss that falls exponentially with its strength curves as much as it is large. A region's terms all move that one
+/// strength, so each is charged for the sum of their factors.
 fn add_terms(
     job: &GraphLearning,
     weights: &GraphWeights,
@@ -109,16 +112,22 @@ fn add_terms(
     sums: &mut Sums,
 ) {
     let (layout, unit) = (weights.layout(), (1u64 << job.graph.header().fraction_bits) as f64);
-    let mut totals = vec![0.0; layout.terms];
+    let mut totals = vec![[0.0; 2]; layout.terms];
     let owned = given.regions.iter().enumerate().filter(|(_, region)| region.owner == given.tile);
     for ((place, region), (free, informed)) in owned.zip(free.regions.iter().zip(&informed.regions)) {
         let loss = |belief| expected_loss(given, region, given.top(region.table), belief) / unit;
         let slope = job.evidence.factor() * (loss(informed) - loss(free));
-        for (term, factor) in weights.factors(given, place) {
-            totals[term] += factor * slope;
+        let factors = weights.factors(given, place);
+        let nats = factors.clone().map(|(term, factor)| factor / f64::from(weights.terms[term].unit)).sum::<f64>();
+        for (term, factor) in factors {
+            totals[term][0] += factor * slope;
+            totals[term][1] += factor * slope.abs() * nats * crate::knob("GC", 1.0);
         }
     }
-    sums.gradient[layout.strengths()].iter_mut().zip(totals).for_each(|(sum, total)| sum.add(total));
+    for (term, [slope, curvature]) in totals.into_iter().enumerate() {
+        sums.gradient[layout.classes().end + term].add(slope);
+        sums.curvature[layout.labels + term].add(curvature);
+    }
 }
 
 /// How far below its `best` entry a region's table, as given, is expected to lie.

@@ -35,7 +35,7 @@ impl Annotations {
             }
         }
         let is_modelled = dilate(is_annotated, width, REACH);
-        Ok(Annotations { around, labels, is_modelled, is_near_border: dilate(is_at_border, width, BORDER_REACH) })
+        Ok(Annotations { around, labels, is_modelled, is_near_border: dilate(is_at_border, width, crate::knob("BR", BORDER_REACH as f64) as usize) })
     }
 
     /// Whether the pixel at a row and a column of the scene is part of the model.
@@ -44,10 +44,13 @@ impl Annotations {
     }
 
     /// Its annotation, if it has one.
-    pub fn at(&self, y: u64, x: u64) -> Option<(usize, Place)> {
-        let at = self.index(y, x);
-        let place = if self.is_near_border[at] { Place::NearBorder } else { Place::Interior };
-        (self.labels[at] != UNLABELED).then_some((self.labels[at].into(), place))
+    pub fn at(&self, y: u64, x: u64) -> Option<usize> {
+        Some(self.labels[self.index(y, x)]).filter(|&label| label != UNLABELED).map(usize::from)
+    }
+
+    /// Whether it is near an annotated border.
+    pub fn place(&self, y: u64, x: u64) -> Place {
+        if self.is_near_border[self.index(y, x)] { Place::NearBorder } else { Place::Interior }
     }
 
     fn index(&self, y: u64, x: u64) -> usize {

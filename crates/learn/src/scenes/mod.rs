@@ -76,7 +76,8 @@ impl Learning {
             schedule: config.schedule(),
             unknowns: plan.unknowns(config),
             scale: plan.scale(config),
-            basis: plan.basis.clone(),
+            metric: Box::new(plan.shape.clone()),
+            curvatures: layout.curvatures(),
             examples: plan.examples(),
             cut_edges: parts.iter().map(|part| part.tiling.cut_edges()).sum(),
         };

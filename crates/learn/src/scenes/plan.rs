@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use seamline_model::{InputError, Isa, Label, Scene, UNLABELED};
+use seamline_model::{InputError, Isa, Label, Rect, Scene, UNLABELED};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{Sample, annotations};
-use crate::classes::{self, Choice, Examples, FEW_LABELS, Linear, ClassBasis, RUN_MAX, Start};
+use super::Sample;
+use super::annotations::{self, Annotations};
+use crate::classes::{self, Choice, Examples, FEW_LABELS, Linear, LossShape, RUN_MAX, Start};
 use crate::evidence::Meanings;
 use crate::features::{Recipe, TERMS};
 use crate::layout::Layout;
@@ -22,16 +23,16 @@ const FIRST_STRENGTHS: [f32; TERMS] = [0.3, 0.5, 0.5, 0.2, 0.5, 1.0, 0.5, 0.2, 0
 /// Without any edges, scores would be this many times as sure as they are right.
 const SHARPNESS: f64 = 3.0;
 
-/// The features to learn from, where to start, the coordinates of the step, and how much is annotated.
+/// The features to learn from, where to start, the shape of the loss, and how much is annotated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     /// The classifier of single pixels, with the first strengths.
     pub(super) start: Weights,
-    /// How it was chosen, unless it came from a warm start.
-    choice: Option<Choice>,
+    /// How it was chosen.
+    choice: Choice,
     /// The weights of a warm start, as a vector.
     warm: Option<Vec<f32>>,
-    pub(super) basis: ClassBasis,
+    pub(super) shape: LossShape,
     /// The classes in each group.
     pub(super) groups: Vec<Vec<Label>>,
     /// The annotated pixels of each class, and then of each group.
@@ -61,16 +62,15 @@ impl Plan {
             Some(warm) => warm.recipe.check_bands(&*scenes[0]).map(|()| warm.recipe.clone())?,
             None => Recipe::fit(&sample, config, isa)?,
         };
-        let mut examples = examples_of(&sample, &recipe, config.labels, isa)?;
+        let mut examples = examples_of(&sample, &recipe, &meanings, isa)?;
         let start = Start::choose(&examples, &meanings, warm.is_none() && config.labels <= FEW_LABELS, isa);
         if !start.hidden.is_empty() {
-            examples = examples.with_hidden(&start.hidden, isa);
+            examples = examples.extended(&Examples::annotated(&examples.runs, 0..config.labels), &start.hidden, isa);
             recipe.hidden = start.hidden;
         }
-        let (mut classes, mut choice) = (start.classes, Some(start.choice));
+        let (mut classes, choice) = (start.classes, start.choice);
         // Hidden units were made for the weights that came with them, and no discriminant would do as well.
         if let Some(warm) = warm.filter(|warm| !warm.recipe.hidden.is_empty()) {
-            choice = None;
             for (class, known) in classes.iter_mut().zip(&warm.classes) {
                 if !class.is_absent() {
                     let unknown = Linear { bias: 0.0, weights: vec![0.0; recipe.features()] };
@@ -83,7 +83,7 @@ impl Plan {
             start: Weights { recipe, classes, strengths, penalty: None },
             choice,
             warm: warm.map(Weights::vector),
-            basis: ClassBasis::of(&examples, config.labels, isa),
+            shape: LossShape::of(&examples, config.labels, isa),
             groups: groups.to_vec(),
             class_pixels: sample.counts,
             scene_pixels: sample.annotated,
@@ -127,7 +127,7 @@ impl Plan {
     pub(super) fn fits(&self, scenes: &[Arc<dyn Scene>], config: &LearnConfig) -> bool {
         self.start.is_sound()
             && self.labels() == config.labels
-            && self.basis.fits(config.labels, self.start.recipe.features())
+            && self.shape.fits(config.labels, self.start.recipe.features())
             && self.warm.as_ref().is_none_or(|warm| warm.len() >= self.start.layout().len())
             && self.groups.len() <= usize::from(UNLABELED)
             && (self.class_pixels.len(), self.scene_pixels.len()) == (config.labels + self.groups.len(), scenes.len())
@@ -148,9 +148,10 @@ impl Plan {
         let layout = self.layout(config);
         let strength_max = f64::from(if layout.has_penalty { EDGE_NATS_MAX / PENALTY_MAX } else { EDGE_NATS_MAX });
         let scores = (config.objective == Objective::Errors).then(|| {
-            let lead = self.basis.lead(&self.start.classes);
+            let sharpness = (crate::knob("SHARP", SHARPNESS) * self.choice.honesty()).max(1.0);
+            let lead = self.shape.lead(&self.start.classes);
             let first: f64 = lead.iter().zip(self.start.vector()).map(|(lead, weight)| lead * f64::from(weight)).sum();
-            lead.iter().map(|lead| lead / (crate::knob("SHARP", SHARPNESS) * first.max(0.1))).collect()
+            lead.iter().map(|lead| lead / (sharpness * first.max(0.1))).collect()
         });
         Scale { scores, strengths: layout.strengths(), strength_max }
     }
@@ -160,11 +161,11 @@ impl Plan {
         let layout = self.layout(config);
         let warm = self.warm.as_ref().map(|warm| self.rescaled(warm, config));
         let warm_classes = warm.as_ref().map(|warm| Linear::all_in(warm, layout));
-        let mut unknowns = classes::unknowns(&self.start.classes, warm_classes.as_deref(), &self.basis, config);
+        let mut unknowns = classes::unknowns(&self.start.classes, warm_classes.as_deref(), &self.shape, config);
         let ridge = crate::knob("ER", 1.0) as f32;
-        let strength = |&first: &f32| Unknown { start: first, centre: first, ridge, limits: (0.0, f32::MAX), pace: crate::knob("ES", 0.15) as f32 };
+        let strength = |&first: &f32| Unknown { start: first, centre: first, ridge, limits: (0.0, f32::MAX) };
         unknowns.extend(self.start.strengths.iter().map(strength));
-        let penalty = Unknown { start: 1.0, centre: 1.0, ridge: 100.0, limits: (0.0, PENALTY_MAX), pace: 0.03 };
+        let penalty = Unknown { start: 1.0, centre: 1.0, ridge: 100.0, limits: (0.0, PENALTY_MAX) };
         for pair in 0..layout.penalty().len() {
             unknowns.push(if pair.is_multiple_of(config.labels + 1) { Unknown::fixed(0.0) } else { penalty });
         }
@@ -188,20 +189,24 @@ impl Plan {
 }
 
 /// Some of the runs in a sample's rows, with their features. Each annotation keeps its share, and at least one run.
-fn examples_of(sample: &Sample<'_>, recipe: &Recipe, labels: usize, isa: Isa) -> Result<Examples, InputError> {
+fn examples_of(sample: &Sample<'_>, recipe: &Recipe, meanings: &Meanings, isa: Isa) -> Result<Examples, InputError> {
+    let labels = meanings.labels;
     let wanted = VALUES_MAX / recipe.features().max(64);
     let (of_classes, of_groups) = sample.sampled.split_at(labels);
     let strides = [of_classes, of_groups].map(|counts| counts.iter().sum::<usize>().div_ceil(wanted));
     let (mut examples, mut seen) = (Examples::new(recipe.features()), vec![0usize; sample.sampled.len()]);
     for window in sample.windows(usize::MAX) {
         let features = recipe.read(window.scene, window.rect, isa)?;
+        let annotations = Annotations::read(window.scene, window.rect, meanings)?;
+        let Rect { top, left, width, .. } = window.rect;
+        let cost = |at: usize| annotations.place(top + (at / width) as u64, left + (at % width) as u64).cost();
         let rows = window.labels.chunks_exact(window.rect.width);
         let mut first = 0;
         for run in rows.flat_map(|row| row.chunk_by(|a, b| a == b)).flat_map(|same| same.chunks(RUN_MAX)) {
             if run[0] != UNLABELED {
                 let annotation = usize::from(run[0]);
                 if seen[annotation].is_multiple_of(strides[usize::from(annotation >= labels)]) {
-                    examples.push(annotation, (first..first + run.len()).map(|at| features.of_pixel(at)));
+                    examples.push(annotation, (first..first + run.len()).map(|at| (cost(at), features.of_pixel(at))));
                 }
                 seen[annotation] += 1;
             }

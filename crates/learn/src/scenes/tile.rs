@@ -120,7 +120,7 @@ impl<'a> Example<'a> {
         sums.loss.add(job.evidence.factor() * (free.dual - informed.dual));
         sums.disagreement.add((free.total_disagreement + informed.total_disagreement) / 2.0);
         sums.variables = self.skip.iter().filter(|&&skips| !skips).count() as u64;
-        self.add_edges(&free, &informed, &mut sums);
+        self.add_edges(&strengths, &free, &informed, &mut sums);
         ([free, informed], sums)
     }
 
@@ -139,10 +139,10 @@ impl<'a> Example<'a> {
     }
 
     fn add_evidence(&self, y: usize, scores: &mut [f32]) {
-        let evidence = &self.job.evidence;
+        let (evidence, y) = (&self.job.evidence, self.rect.top + y as u64);
         for (x, scores) in (self.rect.left..).zip(scores.chunks_exact_mut(self.job.layout.labels)) {
-            let Some((annotation, place)) = self.annotations.at(self.rect.top + y as u64, x) else { continue };
-            let nats = evidence.nats(annotation, place);
+            let Some(annotation) = self.annotations.at(y, x) else { continue };
+            let nats = evidence.nats(annotation, self.annotations.place(y, x));
             for (score, &is_allowed) in scores.iter_mut().zip(evidence.meanings.allowed(annotation)) {
                 *score -= if is_allowed { 0.0 } else { nats };
             }
@@ -150,20 +150,27 @@ impl<'a> Example<'a> {
     }
 
     /// The edges' part: the penalties that the informed beliefs expect, less those that the free ones do.
-    fn add_edges(&self, free: &Outcome, informed: &Outcome, sums: &mut Sums) {
+    ///
+    /// A count that falls exponentially with its weight curves as much as it is large. That gives each term's curvature.
+    fn add_edges(&self, strengths: &[f32], free: &Outcome, informed: &Outcome, sums: &mut Sums) {
         let (layout, factor) = (self.job.layout, self.job.evidence.factor());
-        let mut slopes = [0.0; 256];
+        let (mut slopes, mut sizes) = ([0.0; 256], [0.0; 256]);
         let penalties = free.across.iter().chain(&free.along).zip(informed.across.iter().chain(&informed.along));
         for (&kind, (free, informed)) in self.features.kinds.iter().flatten().zip(penalties) {
             slopes[usize::from(kind)] += factor * f64::from(informed - free);
+            sizes[usize::from(kind)] += factor * f64::from(informed - free).abs();
         }
-        for (terms, slope) in self.job.recipe.contrast.factors().iter().zip(slopes) {
-            for (sum, &share) in sums.gradient[layout.strengths()].iter_mut().zip(terms) {
-                sum.add(f64::from(share) * slope);
+        for (kind, terms) in self.job.recipe.contrast.factors().iter().enumerate() {
+            let mean = f64::from(terms.iter().sum::<f32>()) / terms.len() as f64;
+            for (term, &share) in terms.iter().enumerate() {
+                sums.gradient[layout.strengths().start + term].add(f64::from(share) * slopes[kind]);
+                sums.curvature[layout.labels + term].add(f64::from(share) * mean * sizes[kind]);
             }
         }
-        for (sum, (free, informed)) in sums.gradient[layout.penalty()].iter_mut().zip(free.pairs.iter().zip(&informed.pairs)) {
-            sum.add(factor * (informed - free));
+        let typical = f64::from(strengths.iter().sum::<f32>()) / strengths.len() as f64;
+        for (pair, (free, informed)) in free.pairs.iter().zip(&informed.pairs).enumerate() {
+            sums.gradient[layout.penalty().start + pair].add(factor * (informed - free));
+            sums.curvature[layout.labels + layout.terms + pair].add(typical * (informed + free));
         }
     }
 }

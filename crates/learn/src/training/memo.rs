@@ -1,28 +1,37 @@
-//! What the controller remembers of each round. All memos of a job have one length, so a window of them needs no index.
+//! What the judge remembers of each round. All memos of a job have one length, so a window of them needs no index.
 
+use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use seamline_model::Round;
 use seamline_model::report::Digest;
 
+const HEAD_BYTES: usize = size_of::<Head>();
+
 /// The few numbers in a memo.
-#[derive(Clone, Copy, Debug, bytemuck::Pod, bytemuck::Zeroable)]
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
 pub struct Head {
     /// This round's objective.
     pub objective: f64,
-    /// The length of this round's step, as a part of the first one.
-    pub step: f64,
+    /// The part of a full step that may be taken.
+    pub trust: f64,
+    /// The best round so far.
+    pub best: Standing,
     /// The bytes of all borders so far.
     pub border_bytes: u64,
-    /// The round from which the steps have been shrinking, or 0.
-    pub cooling_since: u64,
 }
 
-/// Adam's running mean of a coordinate's slope, and that of its square.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Moments {
-    pub mean: f32,
-    pub square: f32,
+/// What is reported of a round.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct Standing {
+    pub round: Round,
+    /// How many weights a limit keeps from growing.
+    pub at_limit: u32,
+    pub objective: f64,
+    pub gradient: f64,
+    pub disagreement: f64,
+    pub digest: [[u8; 16]; 2],
 }
 
 /// The name of some weights, bit for bit.
@@ -31,15 +40,13 @@ pub fn digest(weights: &[f32]) -> Digest {
 }
 
 pub fn bytes(weights: usize) -> usize {
-    size_of::<Head>() + 8 * weights
+    HEAD_BYTES + 8 * weights
 }
 
-/// A round's memo: its head, the moments with 16 bits each, and the weights that it sent out.
-pub fn encode(head: Head, moments: &[Moments], sent: &[u8]) -> Bytes {
+/// A round's memo: its head, its gradient, and the weights that it sent out.
+pub fn encode(head: Head, gradient: &[f64], sent: &[u8]) -> Bytes {
     let mut memo = bytemuck::bytes_of(&head).to_vec();
-    for number in moments.iter().flat_map(|moments| [moments.mean, moments.square]) {
-        memo.extend(&number.to_bits().wrapping_add(1 << 15).to_le_bytes()[2..]);
-    }
+    memo.extend(gradient.iter().flat_map(|&entry| (entry as f32).to_le_bytes()));
     memo.extend(sent);
     memo.into()
 }
@@ -53,27 +60,24 @@ pub fn decode_weights(bytes: &[u8]) -> Vec<f32> {
     bytes.as_chunks().0.iter().map(|&weight| f32::from_le_bytes(weight)).collect()
 }
 
-/// The memos of the rounds just before one. Each method takes how many rounds ago, from 1.
+/// The memos of the rounds just before one.
 pub struct Window<'a> {
     pub memos: &'a [u8],
     pub weights: usize,
 }
 
 impl Window<'_> {
+    /// The head of so many rounds ago, from 1.
     pub fn head(&self, ago: Round) -> Option<Head> {
-        Some(bytemuck::pod_read_unaligned(&self.memo(ago)?[..size_of::<Head>()]))
+        Some(bytemuck::pod_read_unaligned(&self.memo(ago)?[..HEAD_BYTES]))
     }
 
-    pub fn moments(&self, ago: Round) -> Option<Vec<Moments>> {
-        let decode = |&[a, b, c, d]: &[u8; 4]| Moments {
-            mean: f32::from_le_bytes([0, 0, a, b]),
-            square: f32::from_le_bytes([0, 0, c, d]),
-        };
-        Some(self.memo(ago)?[size_of::<Head>()..][..4 * self.weights].as_chunks().0.iter().map(decode).collect())
+    pub fn gradient(&self, ago: Round) -> Option<Vec<f32>> {
+        Some(decode_weights(&self.memo(ago)?[HEAD_BYTES..][..4 * self.weights]))
     }
 
     pub fn sent(&self, ago: Round) -> Option<Vec<f32>> {
-        Some(decode_weights(&self.memo(ago)?[size_of::<Head>() + 4 * self.weights..]))
+        Some(decode_weights(&self.memo(ago)?[HEAD_BYTES + 4 * self.weights..]))
     }
 
     fn memo(&self, ago: Round) -> Option<&[u8]> {

@@ -4,9 +4,8 @@
 //! objective(w, messages) = (loss(w, messages) + sum_i ridge_i (w_i - centre_i)^2 / 2) / examples
 //! ```
 //!
-//! The loss is a dual bound on log Z less the annotations' score. It is convex in the weights and the messages together,
-//! and whatever the messages, it is no less than the true loss (Hazan, Schwing and Urtasun 2016). So tiles lower it by
-//! passing messages while the judge lowers it by moving the weights, and neither waits for the other.
+//! The loss is [the difference between two inferences](crate::evidence). Tiles improve their messages while the judge
+//! moves the weights, and neither waits for the other (Hazan, Schwing and Urtasun 2016).
 //!
 //! **The lag.** The judge of round `r` sees the gradient at the weights of round `r`, but those of the next `lag - 1`
 //! rounds are already on their way. Adding a step to the newest of them would take that step `lag` times over. So the
@@ -17,6 +16,7 @@ mod judge;
 mod memo;
 mod nested;
 mod scale;
+mod step;
 mod sums;
 #[cfg(test)]
 pub mod testing;
@@ -24,7 +24,6 @@ pub mod testing;
 use bytes::Bytes;
 use seamline_model::{InputError, Needs, Round, TileId};
 
-use crate::classes::ClassBasis;
 use memo::encode_weights;
 pub use memo::{decode_weights, digest};
 pub use nested::Nested;
@@ -34,12 +33,12 @@ pub use sums::Sums;
 /// The longest lag.
 const LAG_MAX: Round = 16;
 /// The rounds that the judge looks back over.
-const WINDOW: Round = 24;
+const WINDOW: Round = 60;
 
 /// When weights arrive, and when training ends.
 #[derive(Clone, Copy, Debug)]
 pub struct Schedule {
-    /// Both the gradient and the disagreement must be this small.
+    /// How well the beliefs must agree, and the weights have settled.
     pub tolerance: f64,
     /// The round after which the job must end.
     pub max_rounds: Round,
@@ -58,18 +57,40 @@ pub struct Unknown {
     pub ridge: f32,
     /// Its least and greatest value. If they are equal it stays there.
     pub limits: (f32, f32),
-    /// How far a full step moves it, in units of the [basis](ClassBasis) if it is a class's.
-    pub pace: f32,
 }
 
 impl Unknown {
     /// A weight that stays as it is.
     pub fn fixed(value: f32) -> Unknown {
-        Unknown { start: value, centre: value, ridge: 1.0, limits: (value, value), pace: 0.0 }
+        Unknown { start: value, centre: value, ridge: 1.0, limits: (value, value) }
     }
 
     fn is_fixed(&self) -> bool {
         self.limits.0 == self.limits.1
+    }
+}
+
+/// A model's guess at the Hessian of its loss and prior. It need be right only to within a modest factor.
+pub trait Metric: Send + Sync {
+    /// Divides `vector` by the guess, which may depend on a round's [`Sums::curvature`]. The guess must not couple a
+    /// weight that can reach its limits to any other.
+    fn solve(&self, curvature: &[f64], unknowns: &[Unknown], vector: &mut [f64]);
+
+    /// Shortens those parts of a step that would change some score by more than a few nats. The loss is exponential in
+    /// the scores, so no curvature that was measured here holds that far away.
+    fn restrain(&self, step: &mut [f64]) {
+        step.iter_mut().for_each(|entry| *entry = entry.clamp(-1.0, 1.0));
+    }
+}
+
+/// The [`Metric`] for sums that hold one second derivative for each weight.
+pub struct Diagonal;
+
+impl Metric for Diagonal {
+    fn solve(&self, curvature: &[f64], unknowns: &[Unknown], vector: &mut [f64]) {
+        for ((entry, curvature), unknown) in vector.iter_mut().zip(curvature).zip(unknowns) {
+            *entry /= curvature + f64::from(unknown.ridge);
+        }
     }
 }
 
@@ -81,8 +102,10 @@ pub struct Trainer {
     pub unknowns: Vec<Unknown>,
     /// What they are divided by before tiles use them.
     pub scale: Scale,
-    /// The coordinates of the classes' weights, which come first.
-    pub basis: ClassBasis,
+    /// The guess at the Hessian.
+    pub metric: Box<dyn Metric>,
+    /// The length of [`Sums::curvature`].
+    pub curvatures: usize,
     /// The number of annotated variables. The objective and the disagreement are reported for one of them.
     pub examples: u64,
     /// The number of edges between tiles, for the last report.
@@ -119,7 +142,7 @@ impl Trainer {
 
     /// Completes the needs of a program's tiles with those of training.
     pub fn needs(&self, tiles: Needs) -> Needs {
-        let (weights, sums_bytes) = (self.unknowns.len(), Sums::bytes(self.unknowns.len()));
+        let (weights, sums_bytes) = (self.unknowns.len(), Sums::bytes(self.unknowns.len(), self.curvatures));
         Needs {
             workspace_bytes: tiles.workspace_bytes + 4 * sums_bytes,
             output_bytes: tiles.output_bytes + 4 * weights as u64,

@@ -37,23 +37,26 @@ pub struct Sums {
     pub border_bytes: u64,
     /// The loss's derivative by each weight, with the messages fixed.
     pub gradient: Vec<Exact>,
+    /// Whatever the [`Metric`](super::Metric) wants to know.
+    pub curvature: Vec<Exact>,
 }
 
 impl Sums {
-    /// Nothing yet, with room for so many weights.
-    pub fn zero(weights: usize) -> Sums {
-        Sums { gradient: vec![Exact::default(); weights], ..Sums::default() }
+    /// Nothing yet, with room for so many weights and curvatures.
+    pub fn zero(weights: usize, curvatures: usize) -> Sums {
+        let zeros = |count| vec![Exact::default(); count];
+        Sums { gradient: zeros(weights), curvature: zeros(curvatures), ..Sums::default() }
     }
 
     /// The length of the encoding.
-    pub fn bytes(weights: usize) -> u64 {
-        8 * (HEAD + weights) as u64
+    pub fn bytes(weights: usize, curvatures: usize) -> u64 {
+        8 * (HEAD + weights + curvatures) as u64
     }
 
     /// For [`Step::sums`](seamline_model::Step::sums).
     pub fn encode(&self) -> Bytes {
         let head: [i64; HEAD] = [self.loss.0, self.disagreement.0, self.variables as i64, self.border_bytes as i64];
-        let rest = self.gradient.iter().map(|sum| sum.0);
+        let rest = self.gradient.iter().chain(&self.curvature).map(|sum| sum.0);
         head.into_iter().chain(rest).map(i64::to_le_bytes).collect::<Vec<_>>().into_flattened().into()
     }
 
@@ -71,8 +74,8 @@ impl Sums {
     pub fn decode(total: &[u8], weights: usize) -> Sums {
         let mut numbers = total.as_chunks().0.iter().map(|&bytes| Exact(i64::from_le_bytes(bytes)));
         let [loss, disagreement, variables, border_bytes] = [(); HEAD].map(|()| numbers.next().unwrap_or_default());
-        let gradient = numbers.take(weights).collect();
+        let gradient = numbers.by_ref().take(weights).collect();
         let (variables, border_bytes) = (variables.0 as u64, border_bytes.0 as u64);
-        Sums { loss, disagreement, variables, border_bytes, gradient }
+        Sums { loss, disagreement, variables, border_bytes, gradient, curvature: numbers.collect() }
     }
 }

@@ -7,6 +7,7 @@ pub mod access;
 mod blob;
 mod folder;
 pub mod graph;
+pub mod memory;
 mod mosaic;
 mod npy;
 mod output;
@@ -23,7 +24,7 @@ pub use mosaic::Mosaic;
 pub use npy::Element;
 pub use output::{
     BeliefFile, CertificateFile, Finished, GraphLabelFile, GraphMarginalFile, LabelFile, OutputError, Staged, colour,
-    export,
+    export, leftovers,
 };
 pub use scenes::{ArrayFile, Codes, Parcels, annotated, guided};
 pub use blob::full_path;

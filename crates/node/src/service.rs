@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{Stream, stream};
-use seamline_job::Spec;
+use seamline_job::{Spec, engine};
 use seamline_model::{Round, TileId};
-use seamline_protocol::{BlobId, Claim, JobId, Outline, Reply, Request, Submission};
+use seamline_protocol::{Best, BlobId, Claim, JobId, Outline, Reply, Request, Submission};
 use serde_json::Value;
 
 use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position, UsageView};
 use crate::driver::Driver;
+use crate::painting::Painters;
 use crate::quota::{Quotas, Share};
 use crate::tiles;
 use crate::trust::{Role, User};
@@ -33,6 +34,7 @@ macro_rules! ask {
 pub(crate) struct Service {
     pub driver: Driver,
     pub quotas: Arc<Quotas>,
+    pub painters: Arc<Painters>,
     pub user: User,
 }
 
@@ -56,6 +58,9 @@ impl Service {
             return Err(Error::Invalid(format!("a job's key must have 1 to {KEY_BYTES_MAX} bytes")));
         }
         let claim = self.user.claim(request.priority)?;
+        if let Some(wanted) = request.engine.as_deref().filter(|&wanted| wanted != engine()) {
+            return Err(self.turn_away(wanted).await);
+        }
         let (driver, turn) = (self.driver.clone(), self.quotas.checks.take(&self.user.name, 1).await);
         let prepared = tokio::task::spawn_blocking(move || {
             let _turn = turn;
@@ -63,6 +68,20 @@ impl Service {
         })
         .await;
         prepared.unwrap_or_else(|_| Err(Error::Invalid("the job's description makes no sense".into())))
+    }
+
+    /// The answer to a request for another engine. If some node may have that engine, the client is to try the others.
+    async fn turn_away(&self, wanted: &str) -> Error {
+        let membership = self.driver.membership().await;
+        let own = engine();
+        if !membership.ready || membership.members.iter().any(|member| member.profile.engine == wanted) {
+            return Error::Unavailable(format!(
+                "the job needs a node with engine {wanted:.16}, and this one has {own}"
+            ));
+        }
+        Error::Refused(format!(
+            "the job needs engine {wanted:.16}, and no node has it; use the build that the nodes run, with engine {own}"
+        ))
     }
 
     pub async fn jobs(&self) -> Result<Vec<JobView>, Error> {
@@ -109,8 +128,12 @@ impl Service {
         })
     }
 
+    pub async fn best_as_saved(&self, job: JobId) -> Result<Best, Error> {
+        ask!(self, Request::Fetch(job), Reply::Best(best) => best)
+    }
+
     pub async fn best(&self, job: JobId) -> Result<BestView, Error> {
-        let best = ask!(self, Request::Fetch(job), Reply::Best(best) => best)?;
+        let best = self.best_as_saved(job).await?;
         let report = serde_json::from_str(&best.report).expect("the judge writes JSON");
         let spec = Spec::decode(&best.spec)?;
         Ok(BestView {
@@ -150,10 +173,13 @@ impl Service {
         let share = self.quotas.memory.take_soon(&self.user.name, tiles.len() * output_bytes as usize).await?;
         // The protocol goes on gathering though the client has gone, and so must the share be held.
         let service = self.clone();
-        let gathering = async move {
-            ask!(service, Request::Outputs(job, round, tiles), Reply::Outputs(outputs) => (outputs, share))
-        };
+        let gathering = async move { Ok((service.gather_unmetered(job, round, tiles).await?, share)) };
         tokio::spawn(gathering).await.map_err(|why| Error::Unavailable(why.to_string()))?
+    }
+
+    /// For a caller who has the memory for the outputs already.
+    pub async fn gather_unmetered(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
+        ask!(self, Request::Outputs(job, round, tiles), Reply::Outputs(outputs) => outputs)
     }
 
     pub async fn put_blob(&self, content: Bytes) -> Result<BlobId, Error> {

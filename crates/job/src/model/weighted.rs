@@ -1,8 +1,10 @@
 //! A grid that learned weights make of an image.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use seamline_io::{access, memory};
 use seamline_learn::Weights;
 use seamline_model::{Image, InputError, Shape};
 use seamline_raster::{FeatureFiles, ImageFile, Legend, Raster, with_holes};
@@ -34,28 +36,33 @@ pub enum ImageSource {
 
 /// Reads a weights file, and the legend in it.
 pub fn read_weights(path: &Path) -> Result<(Weights, Legend), InputError> {
+    read_json(path, parse_weights)
+}
+
+fn parse_weights(name: &str, text: &[u8]) -> Result<(Weights, Legend), InputError> {
     #[derive(Deserialize)]
     struct File {
         legend: Option<Legend>,
     }
-    let (name, text) = (path.display().to_string(), read_text(path)?);
-    let weights = Weights::from_json(&name, text.as_bytes())?;
+    let weights = Weights::from_json(name, text)?;
     let invalid = |why: String| InputError::Invalid(format!("the legend in {name} will not do: {why}"));
-    let File { legend } = serde_json::from_str(&text).map_err(|why| invalid(why.to_string()))?;
+    let File { legend } = serde_json::from_slice(text).map_err(|why| invalid(why.to_string()))?;
     legend.iter().try_for_each(|legend| legend.check(weights.classes.len())).map_err(invalid)?;
     Ok((weights, legend.unwrap_or_default()))
 }
 
-pub(super) fn read_text(path: &Path) -> Result<String, InputError> {
-    const BYTES_MAX: u64 = 64 << 20;
-    seamline_io::access::open(path)
-        .and_then(|file| std::io::read_to_string(std::io::Read::take(file, BYTES_MAX)))
-        .map_err(|error| {
-            InputError::Unreadable(format!(
-                "{} cannot be read: {error}; give weights that `learn` wrote",
-                path.display()
-            ))
-        })
+/// Gives `parse` the name and the text of a weights file.
+pub(super) fn read_json<T>(path: &Path, parse: fn(&str, &[u8]) -> Result<T, InputError>) -> Result<T, InputError> {
+    let name = path.display().to_string();
+    let unreadable =
+        |error| InputError::Unreadable(format!("{name} cannot be read: {error}; give weights that `learn` wrote"));
+    let file = access::open(path).map_err(unreadable)?;
+    let size = file.metadata().map_err(unreadable)?.len();
+    let mut reservation = memory::reserve(size, &name)?;
+    let mut text = Vec::with_capacity(size as usize);
+    file.take(size).read_to_end(&mut text).map_err(unreadable)?;
+    reservation.grow(memory::parsed_bytes(&text), &name)?;
+    parse(&name, &text)
 }
 
 impl Weighted {

@@ -13,16 +13,16 @@ use super::perceptron::Perceptron;
 use super::Linear;
 use crate::evidence::Meanings;
 
-/// From the simplest on.
+/// In the order of preference.
 const CANDIDATES: [Classifier; 6] = [
-    Classifier::Discriminant { shrinkage: 1.0 },
     Classifier::Discriminant { shrinkage: 0.1 },
+    Classifier::Discriminant { shrinkage: 1.0 },
     Classifier::Discriminant { shrinkage: 0.01 },
     Classifier::Perceptron { decay: 1e-2 },
     Classifier::Perceptron { decay: 2e-3 },
     Classifier::Perceptron { decay: 2e-4 },
 ];
-/// The share of errors that a candidate must save in order to replace a simpler one.
+/// The share of errors that a candidate must save in order to replace an earlier one.
 const GAIN_MIN: f64 = 0.01;
 /// So many perceptrons are averaged.
 const MEMBERS: u64 = 3;

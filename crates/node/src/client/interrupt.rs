@@ -14,6 +14,11 @@ impl Interrupt {
         self.0.send_replace(true);
     }
 
+    /// Fails if it has been raised.
+    pub fn check(&self) -> Result<(), Error> {
+        if *self.0.borrow() { Err(interrupted()) } else { Ok(()) }
+    }
+
     /// Does `work`, unless this is raised first.
     pub(super) async fn unless_raised<T, E: From<Error>>(
         &self,
@@ -22,8 +27,12 @@ impl Interrupt {
         let mut raised = self.0.subscribe();
         tokio::select! {
             biased;
-            _ = raised.wait_for(|&is_raised| is_raised) => Err(Error::Stopped("interrupted".into()).into()),
+            _ = raised.wait_for(|&is_raised| is_raised) => Err(interrupted().into()),
             result = work => result,
         }
     }
+}
+
+fn interrupted() -> Error {
+    Error::Stopped("interrupted".into())
 }

@@ -4,6 +4,7 @@ mod object;
 mod remote;
 mod store;
 
+use std::borrow::Cow;
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -11,15 +12,20 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use seamline_io::{Directory, Files, Size, access};
+use seamline_io::memory::{self, Reservation};
+use seamline_io::{Directory, Files, access};
 use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use object::{Object, ReadAt, Stamp};
-use remote::Remote;
+use remote::{Remote, Whole};
 
-/// A legend, a VRT or a Zarr's metadata is held whole, and anybody can give an image such a name.
-const TEXT_BYTES_MAX: u64 = 256 << 20;
+/// A file that is held whole, such as a legend or a Zarr's metadata.
+pub(crate) struct Text {
+    pub bytes: Bytes,
+    /// Enough for the bytes, and for what a parser makes of them.
+    pub reservation: Reservation,
+}
 
 /// Nanoseconds since 1970, by the clock of whoever keeps the file.
 pub(crate) type Moment = i64;
@@ -122,12 +128,14 @@ impl Place {
     }
 
     /// The [text](Place::text) of a file that is only looked for.
-    pub fn sidecar_text(&self) -> Result<Option<String>, InputError> {
-        let text = match self {
-            Place::Path(_) => self.text()?,
-            Place::Url(url) => self.look_for(url, |remote| remote.get(TEXT_BYTES_MAX))?.map(|(text, _)| text),
-        };
-        Ok(text.map(|text| String::from_utf8_lossy(&text).into_owned()))
+    pub fn sidecar_text(&self) -> Result<Option<Text>, InputError> {
+        match self {
+            Place::Path(_) => self.text(),
+            Place::Url(url) => {
+                let found = self.look_for(url, |remote| remote.get(self.room_for_text()))?;
+                found.transpose()?.map(|(bytes, _, reservation)| self.make_text(bytes, reservation)).transpose()
+            }
+        }
     }
 
     /// To those who may not list it, a store says "denied" of what it does not have. Our own refusal is still an error.
@@ -143,21 +151,33 @@ impl Place {
     }
 
     /// The whole of a file that describes others.
-    pub fn text(&self) -> Result<Option<Bytes>, InputError> {
-        Ok(self.get(TEXT_BYTES_MAX)?.map(|(text, _)| text))
+    pub fn text(&self) -> Result<Option<Text>, InputError> {
+        let found = self.get(self.room_for_text())?;
+        found.map(|(bytes, _, reservation)| self.make_text(bytes, reservation)).transpose()
     }
 
-    /// The whole file and when it was written, in one request.
-    pub fn get(&self, bytes_max: u64) -> Result<Option<(Bytes, Moment)>, InputError> {
-        let too_large = || self.invalid(format!("it is larger than {}; is it what its name says?", Size(bytes_max)));
+    fn room_for_text(&self) -> impl FnOnce(u64) -> Result<Reservation, InputError> {
+        let place = self.clone();
+        move |size| memory::reserve(size, place)
+    }
+
+    fn make_text(&self, bytes: Bytes, mut reservation: Reservation) -> Result<Text, InputError> {
+        reservation.grow(memory::parsed_bytes(&bytes), self)?;
+        Ok(Text { bytes, reservation })
+    }
+
+    /// The whole file and when it was written, in one request, and what `admit` gave for its size.
+    pub fn get<T>(&self, admit: impl FnOnce(u64) -> Result<T, InputError>) -> Result<Option<Whole<T>>, InputError> {
         match self {
-            Place::Path(_) => match self.open()? {
-                Some(file) if file.size() > bytes_max => Err(too_large()),
-                file => file.map(|file| Ok((file.read(0..file.size())?, file.modified()))).transpose(),
-            },
-            Place::Url(url) => Remote::to_read(url)
-                .and_then(|remote| remote.get(bytes_max))
-                .map_err(|why| if why.kind() == ErrorKind::FileTooLarge { too_large() } else { self.unreadable(why) }),
+            Place::Path(_) => {
+                let Some(file) = self.open()? else { return Ok(None) };
+                let admitted = admit(file.size())?;
+                Ok(Some((file.read(0..file.size())?, file.modified(), admitted)))
+            }
+            Place::Url(url) => {
+                let found = Remote::to_read(url).and_then(|remote| remote.get(admit));
+                found.map_err(|why| self.unreadable(why))?.transpose()
+            }
         }
     }
 
@@ -190,7 +210,8 @@ impl Place {
 
     /// The folders that the page of this one links to, as the index of any usual web server does.
     pub fn linked_folders(&self) -> Result<Vec<String>, InputError> {
-        let page = self.sidecar_text()?.unwrap_or_default();
+        let Some(page) = self.sidecar_text()? else { return Ok(Vec::new()) };
+        let page = page.as_str();
         let names = page.split("href=\"").skip(1).filter_map(|rest| rest.split_once('"')?.0.strip_suffix('/'));
         let names = names.map(|name| name.trim_start_matches("./"));
         Ok(names
@@ -218,17 +239,26 @@ impl Place {
         }
     }
 
-    /// Makes or replaces the file, whole and durably, with what `content` holds. Folders are made as needed.
+    /// Makes or replaces the file, whole and durably, with what `content` holds.
     pub fn put(&self, content: &mut dyn io::Read) -> io::Result<()> {
+        self.stage(content)?.commit()
+    }
+
+    /// Does all of a [put](Place::put) but its last step.
+    pub fn stage(&self, content: &mut dyn io::Read) -> io::Result<StagedFile> {
         match self {
             Place::Path(path) => {
-                access::make_folders_for(path)?;
                 let file = seamline_io::Staged::create(path, 0).map_err(io::Error::other)?;
                 let written = file.write(|mut file: &File| io::copy(content, &mut file));
-                written.and_then(|_| file.finish()?.publish()).map_err(io::Error::other)
+                written.and_then(|_| file.finish()).map(StagedFile::Local).map_err(io::Error::other)
             }
-            Place::Url(url) => Remote::to_write(url)?.put(content),
+            Place::Url(url) => Remote::to_write(url)?.upload(content).map(StagedFile::Remote),
         }
+    }
+
+    /// Makes the folders that this file needs. A store has none.
+    pub fn make_folders(&self) -> io::Result<()> {
+        if let Place::Path(path) = self { access::make_folders_for(path) } else { Ok(()) }
     }
 
     /// Removes the file, if there is one.
@@ -243,13 +273,41 @@ impl Place {
     pub fn remove_all(&self) -> io::Result<()> {
         match self {
             Place::Path(path) => absent_is_fine(access::to_write(path).and_then(|path| fs::remove_dir_all(&*path))),
-            Place::Url(url) => Remote::to_write(url)?.remove_where(|_| true),
+            Place::Url(_) => self.remove_files(&self.files()?),
         }
     }
 
-    /// Removes those objects under a folder of a store whose relative paths are picked.
-    pub fn remove_where(&self, is_picked: impl Fn(&str) -> bool + Send + 'static) -> io::Result<()> {
-        Remote::to_write(&self.to_string())?.remove_where(is_picked)
+    /// The relative paths of all objects under a folder of a store.
+    pub fn files(&self) -> io::Result<Vec<String>> {
+        Remote::to_read(&self.to_string())?.files()
+    }
+
+    /// Removes some of the [files](Place::files) under a folder of a store.
+    pub fn remove_files(&self, files: &[String]) -> io::Result<()> {
+        Remote::to_write(&self.to_string())?.remove_files(files)
+    }
+}
+
+/// A file that is written and has no name yet. To drop it is to discard it.
+pub(crate) enum StagedFile {
+    Local(seamline_io::Finished),
+    Remote(remote::Upload),
+}
+
+impl StagedFile {
+    /// Puts it in its place, in one rename or one request.
+    pub fn commit(self) -> io::Result<()> {
+        match self {
+            StagedFile::Local(file) => file.publish().map_err(io::Error::other),
+            StagedFile::Remote(upload) => upload.complete(),
+        }
+    }
+}
+
+impl Text {
+    /// What is not UTF-8 is replaced.
+    pub fn as_str(&self) -> Cow<'_, str> {
+        String::from_utf8_lossy(&self.bytes)
     }
 }
 

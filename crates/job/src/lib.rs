@@ -17,9 +17,11 @@
 //! | `contained` | A panic that ends its job and not the node |
 //! | `masked` | Outputs that say which pixels have no data |
 //! | `output` | From the tiles' outputs to a file |
+//! | `evaluate` | How well a finished map matches its annotations |
 //! | `sketch` | From some of them to a small picture |
 
 mod contained;
+mod evaluate;
 mod masked;
 mod model;
 mod output;
@@ -29,6 +31,7 @@ mod spec;
 mod task;
 mod upload;
 
+pub use evaluate::evaluate;
 pub use model::{
     About, Form, GraphModel, GraphSurvey, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey, Weighted,
     read_graph_weights, read_weights,

@@ -13,6 +13,7 @@
 //! | `scenes` | [`Learning`] from annotated scenes, and the [`Plan`] that is made for it first |
 //! | `graphs` | The same for region graphs: [`GraphWeights`], [`GraphPlan`] and [`GraphLearning`] |
 //! | `confusion` | Accuracy and IoU on held-out scenes |
+//! | `evaluation` | Those and the quality of borders, for a map of any size |
 //! | `matrix` | Products and eigenvectors, with the same bits on every processor |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -20,6 +21,7 @@
 mod classes;
 mod config;
 mod confusion;
+mod evaluation;
 mod evidence;
 mod features;
 mod graphs;
@@ -33,6 +35,7 @@ mod weights;
 pub use classes::Linear;
 pub use config::{LearnConfig, Objective};
 pub use confusion::Confusion;
+pub use evaluation::{ClassScores, Counts, LabelWindow, PatchCounter, Scores};
 pub use features::{Band, Contrast, Recipe};
 pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
 pub use scenes::{Learning, Plan};

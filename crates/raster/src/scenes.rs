@@ -67,6 +67,11 @@ impl ImageFile {
         if let ImageFile::Raster(raster) = self { Some(raster) } else { None }
     }
 
+    /// Checks the array or the raster at a path or a URL.
+    pub fn named(name: &str) -> Result<ImageFile, InputError> {
+        ImageFile::describe(&Place::parse(name).map_err(InputError::Invalid)?)
+    }
+
     fn describe(place: &Place) -> Result<ImageFile, InputError> {
         match place {
             Place::Path(path) if path.extension().is_some_and(|ending| ending == "npy") => {
@@ -90,7 +95,8 @@ impl ImageFile {
         Ok(None)
     }
 
-    fn open(&self) -> Result<Arc<dyn Image>, InputError> {
+    /// Opens it, if it is still what was described.
+    pub fn open(&self) -> Result<Arc<dyn Image>, InputError> {
         match self {
             ImageFile::Array(array) => array.open(),
             ImageFile::Raster(raster) => raster.open(),
@@ -98,7 +104,7 @@ impl ImageFile {
     }
 
     /// Refuses another image unless its pixels are this one's.
-    fn check_same_grid(&self, other: &ImageFile) -> Result<(), InputError> {
+    pub fn check_same_grid(&self, other: &ImageFile) -> Result<(), InputError> {
         if let Some((own, other)) = self.raster().zip(other.raster()) {
             return own.check_same_grid(other);
         }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod cluster;
+mod evaluate;
 mod export;
 mod jobs;
 mod node;
@@ -30,6 +31,9 @@ pub enum Command {
     /// Learn a model's weights from annotated scenes
     #[command(after_help = files::SCENES, mut_args = files::for_scenes)]
     Learn(run::Arguments<files::Learn, settings::Learn>),
+    /// Score a map against annotations: accuracy, IoU, the quality of borders, and speckle
+    #[command(after_help = evaluate::EXAMPLE)]
+    Evaluate(evaluate::Arguments),
     /// Start, inspect and stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -57,6 +61,7 @@ impl Command {
             Command::Label(arguments) => arguments.run(Goal::Label),
             Command::Marginals(arguments) => arguments.run(Goal::Marginals),
             Command::Learn(arguments) => arguments.run(Goal::Learn),
+            Command::Evaluate(arguments) => evaluate::run(arguments),
             Command::Cluster(command) => cluster::run(command),
             Command::Node(arguments) => node::run(arguments),
             Command::Credentials { folder } => users::make_credentials(&folder),

@@ -1,0 +1,69 @@
+"""`seamline evaluate` gives what tools/score.py does, which holds the whole map and shares no code with it."""
+import json
+
+import numpy as np
+import pytest
+from scipy import ndimage
+
+import jobs
+import rasters
+import score
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def pair(seed, height, width):
+    """Winding patches that cross strips and windows, against annotations with straight borders and gaps."""
+    draw = np.random.default_rng(seed)
+    truth = draw.integers(0, 4, (height // 23 + 1, width // 23 + 1), np.uint8).repeat(23, 0).repeat(23, 1)[:height, :width]
+    noise = ndimage.gaussian_filter(draw.normal(size=(5, height, width)), (0, 3, 3))
+    labels = (12 * noise + (truth == np.arange(5)[:, None, None])).argmax(0).astype(np.uint8)
+    truth[noise[0] > 0.15] = 255
+    labels[noise[1] > 0.25] = 255
+    return labels, truth
+
+
+def evaluate(*arguments):
+    return json.loads(jobs.succeed("evaluate", *arguments, "--json"))
+
+
+def save(folder, *arrays):
+    for number, array in enumerate(arrays):
+        np.save(folder / f"{number}.npy", array)
+    return [folder / f"{number}.npy" for number in range(len(arrays))]
+
+
+@pytest.mark.parametrize("shapes", [[(1100, 1300)], [(1, 700)], [(700, 1)], [(513, 515), (40, 30)]])
+def test_the_scores_are_the_reference_tools(tmp_path, shapes):
+    pairs = [pair(seed, *shape) for seed, shape in enumerate(shapes)]
+    found, expected = evaluate(*save(tmp_path, *sum(pairs, ())), "--threads", 2), score.score(pairs)
+    assert {key: found[key] for key in expected} == pytest.approx(expected, rel=1e-12)
+
+
+def test_a_raster_with_codes_and_a_legend(tmp_path):
+    labels, truth = pair(7, 300, 200)
+    codes = np.full(256, 255, np.uint16)
+    codes[:5] = [41, 42, 11, 21, 90]
+    coded = codes[truth]
+    coded[:50], truth[:50] = 400, 255
+    classes = [dict(name=name, value=int(code), group=group) for name, code, group in zip("abcde", codes, "ttuuu")]
+    (tmp_path / "legend.json").write_text(json.dumps({"classes": classes, "groups": [{"name": "t", "value": 400}]}))
+    files = rasters.write(tmp_path / "map.tif", codes[labels].astype(np.uint8), nodata=255), rasters.write(tmp_path / "truth.tif", coded)
+
+    found = evaluate(*files, "--legend", tmp_path / "legend.json")
+    assert found["boundary_f"] == pytest.approx(score.score([(labels, truth)])["boundary_f"])
+    names = [entry["name"] for entry in found["classes"]]
+    assert found["confusion"][names.index("a")][names.index("c")] == ((truth == 0) & (labels == 2)).sum() > 0
+    assert "labeled as" in jobs.succeed("evaluate", *files, "--legend", tmp_path / "legend.json")
+
+    refused = jobs.run("evaluate", *files)
+    assert refused.returncode == 2 and "truth.tif has the code 400 at row 0, column 0" in refused.stderr
+
+
+@pytest.mark.parametrize(
+    "truth, words",
+    [(np.zeros((5, 6)), "make them alike"), (np.zeros((6, 6, 3)), "3 bands"), (np.full((6, 6), 0.5), "code 0.5"), (np.full((6, 6), 255), "no pixel")],
+)
+def test_bad_input(tmp_path, truth, words):
+    process = jobs.run("evaluate", *save(tmp_path, np.zeros((6, 6), np.uint8), truth))
+    assert process.returncode == 2 and words in process.stderr, process.stderr

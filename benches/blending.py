@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Blended against nested training: one thread's time to come close to the optimum, with a plot.
 
-    cargo build --release -p seamline-learn --example race && benches/blending.py SCENES --labels L --plot blending.png
+    cargo build --release -p seamline-job --example race && benches/blending.py SCENES --labels L --plot blending.png
 
 Both have the same start, preconditioner and quasi-Newton step. Nested training runs inference until the beliefs agree
 before each step: from nothing, as a library call would, or from the last step's messages. It has no lag.

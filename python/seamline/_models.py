@@ -62,16 +62,21 @@ class Grid:
 
 @dataclass(frozen=True)
 class Scene:
-    """Something to learn from: `features` is (bands, y, x), and `annotations` is (y, x) with 255 for unlabeled."""
+    """Something to learn from: `features` is (bands, y, x), and `annotations` is (y, x) with 255 for unlabeled.
+
+    `guide`, also (bands, y, x), is the image whose contrast the edges follow. Without it the features serve.
+    """
 
     features: ArrayLike
     annotations: ArrayLike
+    guide: ArrayLike | None = None
 
     def save(self, folder: str | os.PathLike[str]) -> None:
         """Writes it as one scene's folder."""
         annotations = np.ma.filled(self.annotations, 255) if np.ma.isMA(self.annotations) else self.annotations
         annotations = first_bands(annotations)
-        save_arrays(folder, features=last_bands(self.features, "features"), annotations=annotations)
+        guide = {} if self.guide is None else {"guide": last_bands(self.guide, "guide")}
+        save_arrays(folder, features=last_bands(self.features, "features"), annotations=annotations, **guide)
 
 
 class Graph:

@@ -6,7 +6,7 @@
 use std::error::Error;
 use std::time::Instant;
 
-use seamline_io::SceneSet;
+use seamline_job::SceneSource;
 use seamline_learn::{LearnConfig, Learning, Nested, Plan};
 use seamline_model::{Isa, Lockstep};
 use serde_json::Value;
@@ -18,8 +18,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let lag = if is_blended { setting.parse().ok() } else { Some(1) };
     let config =
         LearnConfig { labels: labels.parse()?, tolerance: 0.0, max_rounds: u32::MAX, lag, ..LearnConfig::default() };
-    let scenes = SceneSet::describe(scenes)?.open()?;
-    let plan = Plan::survey(&scenes, &config, None, Isa::best())?;
+    let scenes = SceneSource::describe(scenes, &Default::default())?.open()?;
+    let plan = Plan::survey(&scenes, &config, &[], None, Isa::best())?;
     let program = Learning::new(scenes, &plan, &config, Isa::best())?;
     let tolerance = if is_blended { 0.0 } else { setting.parse()? };
     let nested = Nested { program: &program, tolerance, keeps_messages: method == "nested-warm" };

@@ -22,7 +22,7 @@ const LONG_LAG: Round = 12;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Objective {
-    /// The expected number of wrong labels. This makes the best maps.
+    /// The expected number of wrong labels. This makes the best maps of images.
     #[default]
     Errors,
     /// The negative log likelihood of the annotations. This makes the truest marginals.
@@ -35,8 +35,8 @@ pub enum Objective {
 pub struct LearnConfig {
     /// The number of classes.
     pub labels: usize,
-    /// What is minimised.
-    pub objective: Objective,
+    /// What is minimised, if not what makes the best labelings of this form of model.
+    pub objective: Option<Objective>,
     /// How well the beliefs must agree, and the weights have settled, for the job to end.
     pub tolerance: f64,
     /// The round after which it must.
@@ -61,7 +61,7 @@ impl Default for LearnConfig {
     fn default() -> LearnConfig {
         LearnConfig {
             labels: 0,
-            objective: Objective::Errors,
+            objective: None,
             tolerance: 0.01,
             max_rounds: 200,
             tile: None,
@@ -79,6 +79,11 @@ impl LearnConfig {
     /// The height and width of a tile. Its messages then take a megabyte or two.
     pub fn tile(&self) -> u64 {
         self.tile.unwrap_or(if self.labels <= FEW_LABELS { 128 } else { 64 })
+    }
+
+    /// The objective, with that for scenes unless one was chosen.
+    pub(crate) fn objective(&self) -> Objective {
+        self.objective.unwrap_or_default()
     }
 
     /// The lag for scenes with so many annotated pixels.
@@ -112,7 +117,7 @@ impl LearnConfig {
             (self.windows <= Some(WINDOWS_MAX), format!("give 0 to {WINDOWS_MAX} windows")),
             ((1e-6..=1e6).contains(&self.regularisation), "give a regularisation from 1e-6 to 1e6".into()),
             (
-                weights.is_empty() || self.objective == Objective::Errors,
+                weights.is_empty() || self.objective() == Objective::Errors,
                 "class weights would spoil the likelihood's marginals; leave out one or the other".into(),
             ),
             ([0, labels].contains(&weights.len()), format!("give {labels} class weights, not {}", weights.len())),

@@ -10,7 +10,7 @@
 //! and its gradient is the difference between the expected features of two inferences, one *free* and one *informed*.
 //!
 //! - With `v = epsilon * cost` for a small `epsilon`, `G` is the expected cost of the model's mistakes, to first order
-//!   (Hazan, Keshet and McAllester 2010; Domke 2010). That is the default. No pixel can add more than its cost, so a
+//!   (Hazan, Keshet and McAllester 2010; Domke 2010). That is the default for scenes. No pixel can add more than its cost, so a
 //!   wrong polygon does little harm.
 //! - With an infinite `v` and `epsilon = 1`, it is the negative log likelihood, in which pixels that are unlabeled or
 //!   annotated with a group are latent variables (Schwing, Hazan, Pollefeys and Urtasun 2012).
@@ -23,7 +23,8 @@ use seamline_model::{Label, Needs};
 
 use crate::{LearnConfig, Objective};
 
-const EPSILON: f64 = 0.1;
+/// A greater one favours stronger edges and boxier maps.
+const EPSILON: f64 = 0.05;
 /// So many nats rule a class out.
 const FORBIDDING: f32 = 1e4;
 /// What a mistake costs near an annotated border, and elsewhere. Most pixels lie inside patches, but a map is judged
@@ -82,8 +83,8 @@ impl Place {
     /// What a mistake costs there.
     pub fn cost(self) -> f32 {
         match self {
-            Place::NearBorder => crate::knob("BC", BORDER_COST.into()) as f32,
-            Place::Interior => crate::knob("IC", INTERIOR_COST.into()) as f32,
+            Place::NearBorder => BORDER_COST,
+            Place::Interior => INTERIOR_COST,
             Place::Anywhere => 1.0,
         }
     }
@@ -103,14 +104,20 @@ impl Evidence {
         let mean = config.class_weights.iter().sum::<f64>() / config.labels as f64;
         let weight = |class: usize| config.class_weights.get(class).map_or(1.0, |weight| (weight / mean) as f32);
         let mut costs: Vec<f32> = (0..config.labels).map(weight).collect();
-        costs.resize(meanings.len(), crate::knob("GROUP", GROUP_COST.into()) as f32);
-        Evidence { meanings, objective: config.objective, costs }
+        costs.resize(meanings.len(), GROUP_COST);
+        Evidence { meanings, objective: config.objective(), costs }
+    }
+
+    /// The number of examples, given how many have each annotation. Each counts as much as a mistake on it costs.
+    pub fn examples(&self, counts: &[u64]) -> f64 {
+        let weight = |cost: f32| if self.objective == Objective::Errors { f64::from(cost) } else { 1.0 };
+        counts.iter().zip(&self.costs).map(|(&count, &cost)| count as f64 * weight(cost)).sum()
     }
 
     /// What the difference between the two inferences is multiplied by: `1 / epsilon`.
     pub fn factor(&self) -> f64 {
         match self.objective {
-            Objective::Errors => 1.0 / crate::knob("EPS", EPSILON),
+            Objective::Errors => 1.0 / EPSILON,
             Objective::Likelihood => 1.0,
         }
     }
@@ -118,7 +125,7 @@ impl Evidence {
     /// The nats that an annotation takes from each class that it does not allow.
     pub fn nats(&self, annotation: usize, place: Place) -> f32 {
         match self.objective {
-            Objective::Errors => (1.0 / self.factor()) as f32 * place.cost() * self.costs[annotation],
+            Objective::Errors => EPSILON as f32 * place.cost() * self.costs[annotation],
             Objective::Likelihood => FORBIDDING,
         }
     }

@@ -1,13 +1,14 @@
 //! Learns a model's weights while its inference is still running.
 //!
-//! A round is a sweep in every tile, an exchange of borders, and a step in the weights. The messages are kept, and
-//! nothing ever waits for them to converge.
+//! A round is a sweep of two inferences in every tile, an exchange of borders, and a step in the weights. The messages are
+//! kept, and nothing ever waits for them to converge.
 //!
 //! | Module | What it holds |
 //! |---|---|
+//! | `evidence` | The objective, and what an annotation means for it. Start here |
 //! | `training` | The judge of any learning job: exact sums, the step under a lag, the reports. It knows no grids |
 //! | `config`, `layout` | [`LearnConfig`]; where each weight is in the vector that training sees |
-//! | `classes` | The classes' weights: their start, prior, gradient and curvature |
+//! | `classes` | The classes' weights: the classifier that they start from, their prior, gradient and curvature |
 //! | `features` | From an image's bands to features and kinds of edge |
 //! | `weights`, `weighted` | [`Weights`] and their file; the grid that they make of an image |
 //! | `scenes` | [`Learning`] from annotated scenes, and the [`Plan`] that is made for it first |
@@ -42,10 +43,3 @@ pub use scenes::{Learning, Plan};
 pub use training::Nested;
 pub use weighted::forget_blocks;
 pub use weights::Weights;
-
-#[allow(clippy::all)]
-fn knob(name: &str, default: f64) -> f64 {
-    static ALL: std::sync::OnceLock<Vec<(String, f64)>> = std::sync::OnceLock::new();
-    let all = ALL.get_or_init(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect());
-    all.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}

@@ -92,6 +92,22 @@ impl Legend {
         self.classes.get(usize::from(class)).and_then(|class| class.value).map_or(class, |value| value as u8)
     }
 
+    /// Turns classes into their codes.
+    pub fn to_values(&self, mut labels: Vec<Label>) -> Vec<u8> {
+        if self.classes.iter().any(|class| class.value.is_some()) {
+            labels.iter_mut().for_each(|label| *label = self.value(*label));
+        }
+        labels
+    }
+
+    /// For each code from 0 to the greatest, the name and the colour of its class. A code without one has no name.
+    pub(crate) fn palette(&self, classes: usize) -> Vec<(&str, [u8; 3])> {
+        let by_value = self.classes_by_value(classes);
+        let used = by_value.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+        let entry = |class: Label| (self.names().nth(class.into()).unwrap_or_default(), self.colour(class));
+        by_value[..used].iter().map(|class| class.map_or(("", [0; 3]), entry)).collect()
+    }
+
     /// The class that has each code in maps.
     pub fn classes_by_value(&self, classes: usize) -> [Option<Label>; 256] {
         let mut table = [None; 256];

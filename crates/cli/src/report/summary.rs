@@ -19,7 +19,7 @@ pub fn of_ending(done: &Value) -> String {
     if let Some(bound) = done.get("log_z_bound") {
         add("log Z", format!("at most {bound}"));
     } else if let Some(objective) = done["objective"].as_f64() {
-        add("objective", format!("{objective:.6} nats for each annotation, in round {}", done["best_round"]));
+        add("objective", format!("about {objective:.6} for each annotation, in round {}", done["best_round"]));
         add("gradient", format!("{:.1e}", done["gradient"].as_f64().unwrap_or(f64::NAN)));
     } else {
         add("score", number(&done["score"]));

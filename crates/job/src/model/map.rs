@@ -161,6 +161,6 @@ impl MapModel {
                 .ok_or_else(|| InputError::Invalid(format!("{} is no grid", about.name)))?,
         };
         let Some(pins) = &self.pins else { return Ok(Opened::Grid(grid)) };
-        pins.hold(grid, about.map.has_holes).map(Opened::Grid)
+        pins.hold(grid, about.map.has_holes, self.legend.as_ref().unwrap_or(&about.map.legend)).map(Opened::Grid)
     }
 }

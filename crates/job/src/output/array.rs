@@ -38,7 +38,10 @@ impl Sink for ArraySink {
         let (rect, labels, garbled) =
             (self.tiling.rect(tile), self.tiling.shape().labels, || garbled(&self.to.path, tile));
         match &mut self.file {
-            File::Labels(file) => file.write(rect, &self.map.decode_labels(output, rect).ok_or_else(garbled)?),
+            File::Labels(file) => {
+                let classes = self.map.decode_labels(output, rect).ok_or_else(garbled)?;
+                file.write(rect, &self.map.legend.to_values(classes))
+            }
             File::Marginals(file) => {
                 file.write(rect, &self.map.decode_beliefs(output, rect, labels).ok_or_else(garbled)?)
             }

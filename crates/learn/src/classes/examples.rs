@@ -11,10 +11,9 @@ use crate::matrix::{Strided, multiply, padded};
 pub const RUN_MAX: usize = 16;
 /// So many runs are enough to score a classifier, or to find the moments of hidden units.
 const RUNS_MAX: usize = 4000;
-/// The parts into which cross-validation cuts a sample.
+/// The parts into which cross-validation cuts a sample. Each is one stretch of it, and so has scenes or areas of its
+/// own: held-out pixels that lay among the others would test nothing new.
 pub const FOLDS: usize = 3;
-/// Each fold consists of so many stretches of the sample. Neighbours must share a fold, or it would test nothing new.
-const STRETCHES: usize = 4;
 
 /// The examples come in *runs*: some pixels in a row, or some connected variables, that have one annotation. Neighbours
 /// change their labels together, so it is the sum over a run that a smoothed labeling responds to.
@@ -69,7 +68,7 @@ impl Examples {
 
     /// The runs outside a fold, and those in it.
     pub fn split(&self, fold: usize) -> (Vec<Run>, Vec<Run>) {
-        self.runs.iter().cloned().partition(|run| run.examples.start * FOLDS * STRETCHES / self.len() % FOLDS != fold)
+        self.runs.iter().cloned().partition(|run| run.examples.start * FOLDS / self.len() != fold)
     }
 
     /// The runs whose annotations are in a range.

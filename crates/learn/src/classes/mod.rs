@@ -9,7 +9,7 @@ mod start;
 
 use serde::{Deserialize, Serialize};
 
-use crate::LearnConfig;
+use crate::{LearnConfig, Objective};
 use crate::layout::Layout;
 use crate::training::Unknown;
 pub use errors::Errors;
@@ -22,10 +22,6 @@ pub const FEW_LABELS: usize = 32;
 
 /// The bias of a class that was never annotated, and so is never predicted.
 const ABSENT: f32 = -1e6;
-
-/// The prior's pull on a class's weights, for each pixel of a run and each class: the more classes there are, the fewer
-/// polygons each has to learn from.
-const RIDGE: f64 = 0.005;
 
 /// A class's score, or a hidden unit's input: the bias, plus each feature times its weight.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -76,7 +72,14 @@ pub fn total(counts: &[u64]) -> u64 {
 /// The weights and the bias of each class. The prior pulls them towards `centres`, so a class keeps those until its
 /// examples say otherwise. They start from there too, unless `warm` weights know the class.
 pub fn unknowns(centres: &[Linear], warm: Option<&[Linear]>, shape: &LossShape, config: &LearnConfig) -> Vec<Unknown> {
-    let ridge = (config.regularisation * crate::knob("RIDGE", RIDGE) * shape.run() * (centres.len() * centres.len()) as f64) as f32;
+    // The pull for each pixel of a run. The more classes there are, the fewer polygons each has to learn from. The
+    // likelihood needs more, since a single wrong polygon can raise it without limit.
+    let labels = centres.len() as f64;
+    let pull = match config.objective() {
+        Objective::Errors => 0.005 * labels * labels,
+        Objective::Likelihood => 1.5 * labels.max(16.0),
+    };
+    let ridge = (config.regularisation * pull * shape.run()) as f32;
     let mut unknowns = Vec::new();
     for (label, class) in centres.iter().enumerate() {
         let start = warm.map(|warm| &warm[label]).filter(|warm| !warm.is_absent()).unwrap_or(class);

@@ -33,7 +33,7 @@ impl Perceptron {
     /// Whether there are a few examples for each weight. With fewer, held-out runs are too much like the others to show
     /// what it has learned by heart.
     pub fn is_affordable(examples: &Examples) -> bool {
-        (1..=INPUTS_MAX).contains(&examples.width) && examples.len() >= crate::knob("AFF", 4.0) as usize * UNITS * examples.width
+        (1..=INPUTS_MAX).contains(&examples.width) && examples.len() >= 4 * UNITS * examples.width
     }
 
     /// Trains on some runs, with a penalty of `decay / 2` times the squared weights on the mean loss.
@@ -49,10 +49,10 @@ impl Perceptron {
         let (mut inputs, mut annotations) = (vec![0.0; BATCH * width], [(0, 0.0); BATCH]);
         for step in 0..steps {
             for (place, annotation) in annotations.iter_mut().enumerate() {
-                let is_fine = coarse.is_empty() || (!fine.is_empty() && place < crate::knob("FINE", FINE_MIN as f64) as usize);
+                let is_fine = coarse.is_empty() || (!fine.is_empty() && place < FINE_MIN);
                 let pool = if is_fine { &fine } else { &coarse };
                 let (example, given) = pool[dice.next() as usize % pool.len()];
-                *annotation = (given, if crate::knob("MC", 1.0) > 0.0 { examples.costs[example] } else { 1.0 });
+                *annotation = (given, examples.costs[example]);
                 let centred = examples.features(example).iter().zip(&means).map(|(feature, mean)| feature - mean);
                 inputs[place * width..].iter_mut().zip(centred).for_each(|(input, feature)| *input = feature);
             }

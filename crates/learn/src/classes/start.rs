@@ -78,15 +78,11 @@ impl Start {
                 trials.add(examples, &held_out, &hidden, &classes, meanings, isa);
             }
         }
-        if crate::knob("V", 0.0) > 0.0 {
-            candidates.iter().for_each(|(c, t)| eprintln!("{c:?} {:.4} x{}", t.error_rate(), t.calibration()));
-        }
         let (classifier, held_out) = candidates
             .into_iter()
             .reduce(|best, next| if next.1.error_rate() < (1.0 - GAIN_MIN) * best.1.error_rate() { next } else { best })
             .expect("there are candidates");
 
-        let classifier = if crate::knob("DEC", 0.0) > 0.0 { Classifier::Perceptron { decay: crate::knob("DEC", 0.0) } } else { classifier };
         let moments = Moments::robust(examples, &examples.runs, meanings.labels, isa);
         let (hidden, mut classes) = classifier.fit(examples, &examples.runs, &moments, meanings, MEMBERS, isa);
         let mut seen = Trials::default();

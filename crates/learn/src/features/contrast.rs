@@ -34,7 +34,6 @@ const STRIDE: usize = 7;
 /// A constant, a curve that gives way only at the sharpest edges, a gentle one, and one that holds only flat areas.
 fn curves(rank: f32) -> [f32; CURVES] {
     let sixth = |base: f32| (base * base * base) * (base * base * base);
-    if crate::knob("CURVE", 0.0) > 0.0 { let v = 1.0 - rank; return [v.sqrt().sqrt(), v, v * v * v, sixth(v) * v * v]; }
     [1.0, 1.0 - sixth(rank), (1.0 - rank) * (1.0 - rank).sqrt(), sixth(1.0 - rank)]
 }
 

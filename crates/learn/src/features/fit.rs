@@ -32,7 +32,7 @@ impl Recipe {
         let annotated = sample.counts.iter().sum();
         let mut recipe = Recipe {
             windows: config.windows.unwrap_or_else(|| windows(components.len(), config.labels, annotated)),
-            leading: components.len().min(crate::knob("LEAD", LEADING_MAX as f64) as usize),
+            leading: components.len().min(LEADING_MAX),
             hidden: Vec::new(),
             contrast: Contrast::default(),
             bands,

@@ -46,10 +46,12 @@ impl GraphLearning {
         isa: Isa,
     ) -> Result<GraphLearning, InputError> {
         config.check()?;
+        let config = &plan.settled(config);
         let weighted = plan.form.header(graph.name(), graph.header())?;
         if !plan.fits(config) {
             return Err(InputError::Invalid("the graph does not fit its description; submit it again".into()));
         }
+        let evidence = Evidence::new(config, &[]);
         let trainer = Trainer {
             schedule: config.schedule(),
             unknowns: plan.unknowns(config),
@@ -57,7 +59,7 @@ impl GraphLearning {
             scale: Scale::NONE,
             metric: Box::new(plan.shape.clone()),
             curvatures: plan.form.layout().curvatures(),
-            examples: plan.examples(),
+            examples: evidence.examples(&plan.class_variables),
             cut_edges: plan.cut_regions,
         };
         // Besides what inference holds there are two more copies of the piece, and the features twice.
@@ -70,7 +72,7 @@ impl GraphLearning {
         Ok(GraphLearning {
             graph,
             form: plan.form.clone(),
-            evidence: Evidence::new(config, &[]),
+            evidence,
             sweeps: config.sweeps,
             needs,
             trainer,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::sample::Sample;
 use super::weights::{GraphWeights, Kind, Ramp, Term};
-use crate::LearnConfig;
+use crate::{LearnConfig, Objective};
 use crate::classes::{self, Linear, LossShape, Start};
 use crate::evidence::Meanings;
 use crate::training::{Unknown, decode_weights};
@@ -91,9 +91,13 @@ impl GraphPlan {
         (vector.len() == self.form.layout().len()).then(|| self.form.with_vector(&vector))
     }
 
-    /// The config with the lag filled in.
+    /// The config with the objective and the lag filled in.
+    ///
+    /// A graph's relaxation counts entropy many times, so its beliefs expect errors nearly everywhere, even where the
+    /// labeling is right. The likelihood learns more from those, but only the other objective has class weights.
     pub fn settled(&self, config: &LearnConfig) -> LearnConfig {
-        LearnConfig { lag: Some(config.schedule().lag), ..config.clone() }
+        let usual = if config.class_weights.is_empty() { Objective::Likelihood } else { Objective::Errors };
+        LearnConfig { objective: config.objective.or(Some(usual)), lag: Some(config.schedule().lag), ..config.clone() }
     }
 
     /// Refuses a graph that the weights to come cannot score.

@@ -1,11 +1,12 @@
-//! The loss against brute force, and its gradient against differences, on a graph with every kind of region.
+//! Training against brute force, and its gradient against differences, on a graph with every kind of region.
 
 use seamline_model::Lockstep;
 use seamline_model::graph::{FORBIDDEN, MemoryGraph, Piece, Table, UNLABELED};
-use seamline_model::math::{exp, ln};
+use seamline_model::math::exp;
 
 use super::weighted::NAT;
 use super::*;
+use crate::Objective;
 use crate::training::testing::last_sums;
 
 const SIZES: [u32; 7] = [3, 3, 2, 3, 3, 3, 3];
@@ -33,9 +34,9 @@ fn whole(annotations: [u32; 7]) -> Piece {
     graph
 }
 
-fn learning(whole: &Piece, tile: usize) -> GraphLearning {
+fn learning(whole: &Piece, tile: usize, objective: Objective) -> GraphLearning {
     let graph = Arc::new(MemoryGraph::in_ranges(whole, 5, tile));
-    let config = LearnConfig { labels: 3, max_rounds: 12, tolerance: 0.0, ..LearnConfig::default() };
+    let config = LearnConfig { labels: 3, objective: Some(objective), max_rounds: 12, tolerance: 0.0, ..LearnConfig::default() };
     let plan = GraphPlan::survey(&*graph, &config, None, Isa::best()).unwrap();
     GraphLearning::new(graph, &plan, &config, Isa::best()).unwrap()
 }
@@ -51,10 +52,10 @@ fn sums_after(job: &GraphLearning, rounds: Round, weights: &[f32]) -> Sums {
 
 #[test]
 fn the_gradient_is_that_of_the_loss_long_before_the_beliefs_agree() {
-    for (tile, annotations) in
-        [(7, [0, 0, 1, 1, 2, 2, 0]), (2, [0, 0, 1, 1, 2, 2, 0]), (3, [UNLABELED, 0, 1, 1, 2, UNLABELED, 0])]
-    {
-        let job = learning(&whole(annotations), tile);
+    let (all, some) = ([0, 0, 1, 1, 2, 2, 0], [UNLABELED, 0, 1, 1, 2, UNLABELED, 0]);
+    let (errors, likelihood) = (Objective::Errors, Objective::Likelihood);
+    for (tile, annotations, objective) in [(7, all, likelihood), (2, all, errors), (3, some, errors), (3, some, likelihood)] {
+        let job = learning(&whole(annotations), tile, objective);
         let weights = job.trainer.weights(&[]);
         let gradient = sums_after(&job, 2, &weights).gradient;
         for (i, slope) in gradient.iter().enumerate() {
@@ -73,29 +74,31 @@ fn the_gradient_is_that_of_the_loss_long_before_the_beliefs_agree() {
     }
 }
 
+/// Enumeration gives the true expected number of mistakes, which the relaxation's loss only estimates.
 #[test]
-fn the_loss_bounds_the_true_one_and_training_lowers_it() {
-    let annotations = [0, 0, 1, 1, 2, 2, 0];
+fn training_lowers_the_true_expected_errors() {
+    let annotations = [0, UNLABELED, 1, 1, 2, 2, 0];
     let whole = whole(annotations);
-    let job = learning(&whole, 2);
-    let weights = job.trainer.weights(&[]);
-    let weighted = job.form.with_vector(&weights).apply(&whole, 5, job.isa);
-    let labeling = |mut code: u32| SIZES.map(|size| (code % size, code /= size).0);
-    let nats = |labels: [u32; 7]| weighted.score(&labels).map(|score| score as f64 / NAT);
-    let log_z = ln((0..SIZES.iter().product()).map(labeling).filter_map(nats).map(exp).sum());
-    for rounds in [1, 2, 30] {
-        assert!(sums_after(&job, rounds, &weights).loss.get() >= log_z - nats(annotations).unwrap());
-    }
-    let run = Lockstep::run(&job).unwrap();
-    let objective = |round: usize| {
-        let report: serde_json::Value = serde_json::from_str(run.verdicts()[round].report.as_ref().unwrap()).unwrap();
-        report["objective"].as_f64().unwrap()
+    let job = learning(&whole, 2, Objective::Errors);
+    let expected_errors = |weights: &[f32]| {
+        let weighted = job.form.with_vector(weights).apply(&whole, 5, job.isa);
+        let (mut errors, mut total) = (0.0, 0.0);
+        for mut code in 0..SIZES.iter().product::<u32>() {
+            let labels = SIZES.map(|size| (code % size, code /= size).0);
+            let odds = weighted.score(&labels).map_or(0.0, |score| exp(score as f64 / NAT));
+            let wrong = labels.iter().zip(annotations).filter(|&(&label, given)| given != UNLABELED && label != given);
+            errors += odds * wrong.count() as f64;
+            total += odds;
+        }
+        errors / total
     };
-    assert!(objective(12) < objective(1));
+    let learned = crate::training::decode_weights(&Lockstep::run(&job).unwrap().records()[0].output);
+    let (before, after) = (expected_errors(&job.trainer.start()), expected_errors(&learned));
+    assert!(after < 0.95 * before, "from {before} to {after}");
 }
 
 #[test]
 fn annotations_that_the_graph_forbids_are_bad_input() {
-    let job = learning(&whole([0, 0, 1, 0, 2, 2, 0]), 2);
+    let job = learning(&whole([0, 0, 1, 0, 2, 2, 0]), 2, Objective::Likelihood);
     assert!(matches!(Lockstep::run(&job), Err(InputError::Invalid(why)) if why.contains("forbidden")));
 }

@@ -121,7 +121,7 @@ fn add_terms(
         let nats = factors.clone().map(|(term, factor)| factor / f64::from(weights.terms[term].unit)).sum::<f64>();
         for (term, factor) in factors {
             totals[term][0] += factor * slope;
-            totals[term][1] += factor * slope.abs() * nats * crate::knob("GC", 1.0);
+            totals[term][1] += factor * slope.abs() * nats;
         }
     }
     for (term, [slope, curvature]) in totals.into_iter().enumerate() {

@@ -35,7 +35,7 @@ impl Annotations {
             }
         }
         let is_modelled = dilate(is_annotated, width, REACH);
-        Ok(Annotations { around, labels, is_modelled, is_near_border: dilate(is_at_border, width, crate::knob("BR", BORDER_REACH as f64) as usize) })
+        Ok(Annotations { around, labels, is_modelled, is_near_border: dilate(is_at_border, width, BORDER_REACH) })
     }
 
     /// Whether the pixel at a row and a column of the scene is part of the model.

@@ -72,13 +72,14 @@ impl Learning {
         }
 
         let layout = plan.layout(config);
+        let evidence = Evidence::new(config, &plan.groups);
         let trainer = Trainer {
             schedule: config.schedule(),
             unknowns: plan.unknowns(config),
             scale: plan.scale(config),
             metric: Box::new(plan.shape.clone()),
             curvatures: layout.curvatures(),
-            examples: plan.examples(),
+            examples: evidence.examples(&plan.class_pixels),
             cut_edges: parts.iter().map(|part| part.tiling.cut_edges()).sum(),
         };
         // A tolerance of 0 asks for every round, and not for the slow kernel that the very smallest ones need.
@@ -88,9 +89,9 @@ impl Learning {
             parts,
             recipe: plan.start.recipe.clone(),
             layout,
-            evidence: Evidence::new(config, &plan.groups),
+            evidence,
             sweeps: config.sweeps,
-            inference: Inference::new(settings, isa).with_stride(crate::knob("STRIDE", STRIDE)),
+            inference: Inference::new(settings, isa).with_stride(STRIDE),
             trainer,
             isa,
         })

@@ -18,9 +18,10 @@ use crate::{LearnConfig, Objective};
 
 /// About the most features that are held of the sample's pixels.
 const VALUES_MAX: usize = 1 << 24;
-/// The edges' weights at first, in nats: a little for every edge, and most for those that cross no contrast.
-const FIRST_STRENGTHS: [f32; TERMS] = [0.3, 0.5, 0.5, 0.2, 0.5, 1.0, 0.5, 0.2, 0.5, 0.5, 0.5, 0.2, 0.2, 0.2, 0.2, 0.2];
-/// Without any edges, scores would be this many times as sure as they are right.
+/// The edges' weights at first, in nats: a fifth for every edge, and the rest the more as contrast is less.
+const FIRST_STRENGTHS: [f32; TERMS] = [1.2, 0.8, 0.4, 0.1, 0.8, 0.8, 0.4, 0.1, 0.4, 0.4, 0.4, 0.1, 0.1, 0.1, 0.1, 0.1];
+/// Without any edges, scores would be this many times as sure as they are right. A classifier that knows
+/// its sample by heart gets down to 1, so that it still expects some errors there, and learns a margin against them.
 const SHARPNESS: f64 = 3.0;
 
 /// The features to learn from, where to start, the shape of the loss, and how much is annotated.
@@ -78,7 +79,7 @@ impl Plan {
                 }
             }
         }
-        let strengths = FIRST_STRENGTHS.map(|it| it * crate::knob("S0", 1.0) as f32).to_vec();
+        let strengths = FIRST_STRENGTHS.to_vec();
         Ok(Plan {
             start: Weights { recipe, classes, strengths, penalty: None },
             choice,
@@ -100,9 +101,10 @@ impl Plan {
         json!(self.choice)
     }
 
-    /// The config with the tile size and the lag filled in.
+    /// The config with the objective, the tile size and the lag filled in.
     pub fn settled(&self, config: &LearnConfig) -> LearnConfig {
-        LearnConfig { tile: Some(config.tile()), lag: Some(config.lag_for(self.examples())), ..config.clone() }
+        let lag = Some(config.lag_for(self.examples()));
+        LearnConfig { objective: Some(config.objective()), tile: Some(config.tile()), lag, ..config.clone() }
     }
 
     /// How far beyond a tile its pixels are read.
@@ -147,8 +149,8 @@ impl Plan {
     pub(super) fn scale(&self, config: &LearnConfig) -> Scale {
         let layout = self.layout(config);
         let strength_max = f64::from(if layout.has_penalty { EDGE_NATS_MAX / PENALTY_MAX } else { EDGE_NATS_MAX });
-        let scores = (config.objective == Objective::Errors).then(|| {
-            let sharpness = (crate::knob("SHARP", SHARPNESS) * self.choice.honesty()).max(1.0);
+        let scores = (config.objective() == Objective::Errors).then(|| {
+            let sharpness = (2.0 * SHARPNESS * self.choice.honesty()).clamp(1.0, SHARPNESS);
             let lead = self.shape.lead(&self.start.classes);
             let first: f64 = lead.iter().zip(self.start.vector()).map(|(lead, weight)| lead * f64::from(weight)).sum();
             lead.iter().map(|lead| lead / (sharpness * first.max(0.1))).collect()
@@ -162,8 +164,7 @@ impl Plan {
         let warm = self.warm.as_ref().map(|warm| self.rescaled(warm, config));
         let warm_classes = warm.as_ref().map(|warm| Linear::all_in(warm, layout));
         let mut unknowns = classes::unknowns(&self.start.classes, warm_classes.as_deref(), &self.shape, config);
-        let ridge = crate::knob("ER", 1.0) as f32;
-        let strength = |&first: &f32| Unknown { start: first, centre: first, ridge, limits: (0.0, f32::MAX) };
+        let strength = |&first: &f32| Unknown { start: first, centre: first, ridge: 1.0, limits: (0.0, f32::MAX) };
         unknowns.extend(self.start.strengths.iter().map(strength));
         let penalty = Unknown { start: 1.0, centre: 1.0, ridge: 100.0, limits: (0.0, PENALTY_MAX) };
         for pair in 0..layout.penalty().len() {

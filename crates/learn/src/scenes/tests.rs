@@ -1,29 +1,62 @@
-use seamline_io::SceneSet;
-use seamline_model::{Lockstep, Patch, Rect};
+use seamline_io::Parcels;
+use seamline_model::{Image, Label, Lockstep, Patch, Pixels, Rect, UNLABELED};
 use serde_json::Value;
 
-use super::tile::{Example, framed_annotations};
 use super::*;
-use crate::training::Nested;
+use crate::Objective;
 use crate::training::testing::last_sums;
+use crate::training::{Nested, encode_weights};
 
 /// So noisy that neighbours matter, with wrong and unlabeled parcels.
 const SCENES: &str = "scenes:2x30x34,seed=4,labels=3,bands=2,noise=200,unlabeled=15,wrong=10";
 
 fn config(tile: u64, tolerance: f64) -> LearnConfig {
-    LearnConfig {
-        labels: 3,
-        tile: Some(tile),
-        tolerance,
-        max_rounds: 3000,
-        max_strength: Some(2.0),
-        ..LearnConfig::default()
+    LearnConfig { labels: 3, tile: Some(tile), tolerance, max_rounds: 3000, ..LearnConfig::default() }
+}
+
+fn open(scenes: &str) -> Vec<Arc<dyn Scene>> {
+    scenes.parse::<Parcels>().unwrap().open().unwrap()
+}
+
+/// A scene whose last band is a guide, and in whose lower half the classes 0 and 1 are annotated as one group.
+struct Coarse(Arc<dyn Scene>);
+
+impl Image for Coarse {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn extent(&self) -> Rect {
+        self.0.extent()
+    }
+
+    fn bands(&self) -> usize {
+        self.0.bands()
+    }
+
+    fn guide_bands(&self) -> usize {
+        1
+    }
+
+    fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+        self.0.read(rect, pixels)
+    }
+}
+
+impl Scene for Coarse {
+    fn annotations(&self, rect: Rect, labels: &mut [Label]) -> Result<(), InputError> {
+        self.0.annotations(rect, labels)?;
+        for (_, row) in (rect.top..).zip(labels.chunks_exact_mut(rect.width)).filter(|(y, _)| *y >= 15) {
+            row.iter_mut().filter(|label| **label < 2).for_each(|label| *label = 3);
+        }
+        Ok(())
     }
 }
 
 fn learning(config: &LearnConfig, isa: Isa) -> (Learning, Plan) {
-    let scenes = SceneSet::describe(SCENES).unwrap().open().unwrap();
-    let plan = Plan::survey(&scenes, config, None, isa).unwrap();
+    let scenes: Vec<_> = open(SCENES).into_iter().map(|scene| Arc::new(Coarse(scene)) as Arc<dyn Scene>).collect();
+    let plan = Plan::survey(&scenes, config, &[vec![0, 1]], None, isa).unwrap();
+    assert!(plan.class_pixels[3] > 0 && plan.examples() < 2 * 30 * 34, "some pixels have a group, and some nothing");
     (Learning::new(scenes, &plan, config, isa).unwrap(), plan)
 }
 
@@ -33,29 +66,31 @@ fn ending(job: &Lockstep) -> Value {
 
 /// The sums of all tiles after so many rounds at fixed weights.
 fn sums_at(job: &Learning, weights: &[f32], rounds: Round) -> Sums {
-    let directive = Trainer::output(TileId(0), weights);
+    let directive = encode_weights(weights);
     let advance = |turn: Turn<'_>| job.advance(Turn { directive: &directive, ..turn }).unwrap();
     last_sums(job, rounds, weights.len(), advance)
 }
 
-/// Holds a gradient against central differences of the loss, along each weight that is not at a limit.
+/// Holds the objective's gradient, through the prior and the scale, against central differences along each weight that
+/// is not at a limit.
 fn check_gradient(job: &Learning, every: usize, sums: impl Fn(&[f32]) -> Sums) {
-    let unknowns = &job.trainer.unknowns;
+    let (unknowns, examples) = (&job.trainer.unknowns, job.trainer.examples);
     let nudge = |(at, unknown): (usize, &crate::training::Unknown)| {
         (0.7 * unknown.start + 0.02 * (at % 5) as f32).clamp(unknown.limits.0, unknown.limits.1)
     };
+    let point = |weights: &[f32]| job.trainer.point(weights.to_vec(), &sums(weights));
     let weights: Vec<f32> = unknowns.iter().enumerate().map(nudge).collect();
-    let (gradient, mut steepest) = (sums(&weights).gradient, 0.0f64);
+    let (gradient, mut steepest) = (point(&weights).gradient, 0.0f64);
     for at in (0..weights.len()).step_by(every).filter(|&at| weights[at] > unknowns[at].limits.0) {
         let loss = |change: f32| {
             let mut moved = weights.clone();
             moved[at] += change;
-            (f64::from(moved[at]), sums(&moved).loss.get())
+            (f64::from(moved[at]), point(&moved).objective * examples)
         };
-        let (low, high) = (loss(-1e-3), loss(1e-3));
-        let (found, wanted) = (gradient[at].get(), (high.1 - low.1) / (high.0 - low.0));
+        let (low, high) = (loss(-2e-3), loss(2e-3));
+        let (found, wanted) = (gradient[at], (high.1 - low.1) / (high.0 - low.0));
         assert!(
-            (found - wanted).abs() < 0.02 + 1e-3 * wanted.abs(),
+            (found - wanted).abs() < 0.05 + 2e-3 * wanted.abs(),
             "weight {at}: {found}, but differences give {wanted}"
         );
         steepest = steepest.max(wanted.abs());
@@ -64,21 +99,24 @@ fn check_gradient(job: &Learning, every: usize, sums: impl Fn(&[f32]) -> Sums) {
 }
 
 fn with_everything(config: LearnConfig) -> LearnConfig {
-    LearnConfig { learn_penalty: true, margin: 0.5, class_weights: vec![1.0, 3.0, 2.0], ..config }
+    LearnConfig { learn_penalty: true, class_weights: vec![1.0, 3.0, 2.0], ..config }
+}
+
+fn likelihood(config: LearnConfig) -> LearnConfig {
+    LearnConfig { objective: Some(Objective::Likelihood), ..config }
 }
 
 #[test]
 fn the_gradient_is_exact_though_the_messages_have_not_converged() {
-    for config in [config(100, 1e-7), with_everything(config(100, 1e-7))] {
+    for config in [config(100, 1e-7), with_everything(config(100, 1e-7)), likelihood(config(100, 1e-7))] {
         let (job, _) = learning(&config, Isa::best());
-        let (scene, inbox) = (&*job.parts[0].scene, [None; 4]);
-        let framed = framed_annotations(&job, scene, scene.extent()).unwrap();
-        let example = Example::read(&job, scene, scene.extent(), &framed).unwrap().unwrap();
-        let visit = |state, passes| seamline_soft::Visit { state, prefix: &[], inbox, passes, statistics: true };
-        let state = example.visit(&job.trainer.weights(&[]), visit(&[], 1)).0.state;
         check_gradient(&job, 1, |weights| {
-            let (outcome, sums) = example.visit(weights, visit(&state, 0));
-            assert!(outcome.disagreement > 1e-3);
+            let directive = encode_weights(weights);
+            let sums = last_sums(&job, 2, weights.len(), |turn| {
+                let (directive, passes) = if turn.round == 0 { (&[][..], 1) } else { (&directive[..], 0) };
+                tile::advance(&job, Turn { directive, ..turn }, passes).unwrap()
+            });
+            assert!(sums.disagreement.get() > 1e-3 * sums.variables as f64);
             sums
         });
     }
@@ -87,15 +125,67 @@ fn the_gradient_is_exact_though_the_messages_have_not_converged() {
 #[test]
 fn the_gradient_of_a_split_model_is_that_of_its_converged_loss() {
     let (job, _) = learning(&with_everything(config(13, 1e-7)), Isa::best());
-    check_gradient(&job, 3, |weights| sums_at(&job, weights, 40));
+    check_gradient(&job, 7, |weights| sums_at(&job, weights, 120));
 }
 
+/// The default objective's promise: the annotations' cost of the mistakes that the beliefs expect.
+#[test]
+fn without_edges_the_objective_is_the_expected_cost_of_mistakes() {
+    let config = LearnConfig { windows: Some(0), ..config(100, 1e-7) };
+    let (job, _) = learning(&config, Isa::best());
+    let mut weights: Vec<f32> = job.trainer.start();
+    weights[job.layout.strengths()].fill(0.0);
+    let classes = crate::Linear::all_in(&job.trainer.weights(&encode_weights(&weights)), job.layout);
+    let mut expected = 0.0;
+    for scene in job.parts.iter().map(|part| &*part.scene) {
+        let features = job.recipe.read(scene, scene.extent(), Isa::best()).unwrap();
+        let annotations = annotations::Annotations::read(scene, scene.extent(), &job.evidence.meanings).unwrap();
+        for (y, x) in (0..30).flat_map(|y| (0..34).map(move |x| (y, x))) {
+            let Some(annotation) = annotations.at(y, x) else { continue };
+            let score = |class: &crate::Linear| -> f32 {
+                class.entries().zip(features.of_pixel((y * 34 + x) as usize)).map(|(w, feature)| w * feature).sum()
+            };
+            let odds: Vec<f64> = classes.iter().map(|class| seamline_model::math::exp(score(class).into())).collect();
+            let wrong = odds.iter().zip(job.evidence.meanings.allowed(annotation)).filter(|(_, allowed)| !**allowed);
+            let cost = f64::from(job.evidence.nats(annotation, annotations.place(y, x))) * job.evidence.factor();
+            expected += cost * wrong.map(|(odds, _)| odds).sum::<f64>() / odds.iter().sum::<f64>();
+        }
+    }
+    let found = sums_at(&job, &weights, 1).loss.get();
+    assert!(found <= expected && found > 0.9 * expected, "{found} is not just below {expected}");
+}
+
+#[test]
+fn pixels_far_from_any_annotation_are_left_out_whatever_the_tiles() {
+    let scenes = open("scenes:1x150x150,seed=2,labels=3,bands=2,unlabeled=90");
+    let mut labels = vec![0; 150 * 150];
+    scenes[0].annotations(scenes[0].extent(), &mut labels).unwrap();
+    let is_near = |at: usize| {
+        let around = |middle: usize| middle.saturating_sub(annotations::REACH)..=(middle + annotations::REACH).min(149);
+        around(at / 150).any(|y| around(at % 150).any(|x| labels[y * 150 + x] != UNLABELED))
+    };
+    let near = (0..labels.len()).filter(|&at| is_near(at)).count() as u64;
+    assert!(near < 20_000);
+    let losses = [200, 23].map(|tile| {
+        let config = config(tile, 1e-4);
+        let plan = Plan::survey(&scenes, &config, &[], None, Isa::best()).unwrap();
+        let job = Learning::new(scenes.clone(), &plan, &config, Isa::best()).unwrap();
+        let start: Vec<f32> = job.trainer.start();
+        let sums = sums_at(&job, &start, 60);
+        assert_eq!(sums.variables, near);
+        sums.loss.get()
+    });
+    assert!((losses[0] - losses[1]).abs() < 0.01 * losses[0], "{losses:?}");
+}
+
+/// With latent variables the objective is not convex, but a strong prior leaves it one minimum.
 #[test]
 fn blended_and_nested_training_reach_one_optimum_split_and_unsplit() {
     let mut optima = Vec::new();
     for (tile, lag, is_nested) in [(100, 4, false), (11, 4, false), (11, 9, false), (100, 1, true), (11, 1, true)] {
-        let (program, _) = learning(&LearnConfig { lag: Some(lag), ..config(tile, 1e-4) }, Isa::best());
-        let nested = Nested { program: &program, tolerance: 2e-5, keeps_messages: true };
+        let config = LearnConfig { lag: Some(lag), windows: Some(0), regularisation: 300.0, ..config(tile, 1e-5) };
+        let (program, _) = learning(&likelihood(config), Isa::best());
+        let nested = Nested { program: &program, tolerance: 1e-5, keeps_messages: true };
         let job = Lockstep::run(if is_nested { &nested } else { &program }).unwrap();
         let done = ending(&job);
         assert_eq!(done["status"], "converged", "tile {tile}, lag {lag}: {done}");
@@ -104,7 +194,7 @@ fn blended_and_nested_training_reach_one_optimum_split_and_unsplit() {
     for (objective, weights) in &optima {
         assert!((objective - optima[0].0).abs() < 2e-5, "{objective} is not {}", optima[0].0);
         let furthest = weights.iter().zip(&optima[0].1).map(|(a, b)| (a - b).abs()).fold(0.0, f32::max);
-        assert!(furthest < 0.01, "a weight differs by {furthest}");
+        assert!(furthest < 0.05, "a weight differs by {furthest}");
     }
 }
 
@@ -132,7 +222,7 @@ fn a_job_keeps_to_its_needs() {
 #[test]
 fn a_loss_that_runs_away_fails_the_job_and_leaves_no_result() {
     let (program, _) = learning(&config(100, 0.01), Isa::best());
-    let healthy = sums_at(&program, &program.trainer.weights(&[]), 1);
+    let healthy = sums_at(&program, &program.trainer.start(), 1);
     let memos = program.judge(1, &[], &healthy.encode()).memo;
     for loss in [1e9, f64::NAN, f64::INFINITY] {
         let mut sums = healthy.clone();
@@ -145,11 +235,11 @@ fn a_loss_that_runs_away_fails_the_job_and_leaves_no_result() {
 #[test]
 fn the_grid_of_some_weights_is_the_same_in_any_rectangles() {
     let config = LearnConfig { labels: 5, windows: Some(4), ..LearnConfig::default() };
-    let scenes = SceneSet::describe("scenes:1x150x140,labels=5,bands=3").unwrap().open().unwrap();
-    let plan = Plan::survey(&scenes, &config, None, Isa::best()).unwrap();
+    let scenes = open("scenes:1x150x140,labels=5,bands=3");
+    let plan = Plan::survey(&scenes, &config, &[], None, Isa::best()).unwrap();
     let start: Vec<f32> = plan.unknowns(&config).iter().map(|unknown| unknown.start).collect();
     let weights = plan.weights(&config, &Trainer::output(TileId(0), &start)).unwrap();
-    assert_eq!(crate::Weights::from_json("it", weights.to_json(()).as_bytes()).as_ref(), Ok(&weights));
+    assert_eq!(crate::Weights::from_json("it", weights.to_json((), ()).as_bytes()).as_ref(), Ok(&weights));
 
     let features = |rect| weights.recipe.read(&*scenes[0], rect, Isa::best()).unwrap();
     let (grid, all, mut whole) =

@@ -21,15 +21,13 @@ const DIVERGED: f64 = 1e3;
 const SETTLING: Round = 8;
 /// That is this part of the tolerance.
 const GAIN_MIN: f64 = 0.25;
-/// A job has stalled when its best round lies so many times as far back.
-const STALLING: Round = 3;
 
 /// The objective at one round's weights.
-struct Point {
+pub struct Point {
     weights: Vec<f32>,
-    objective: f64,
+    pub objective: f64,
     /// Of the objective times the number of examples.
-    gradient: Vec<f64>,
+    pub gradient: Vec<f64>,
     /// False for a weight that presses against a limit, and so takes no part in the step.
     free: Vec<bool>,
 }
@@ -59,7 +57,7 @@ impl Trainer {
             round,
             at_limit: self.count_at_limit(&point.weights),
             objective: point.objective,
-            gradient: (dot(&slope, &solved) / self.examples as f64).sqrt(),
+            gradient: (dot(&slope, &solved) / self.examples).sqrt(),
             disagreement: sums.disagreement.get() / sums.variables.max(1) as f64,
             digest: memo::digest(&self.scale.apply(&point.weights, &self.unknowns)).0.map(u128::to_le_bytes),
         };
@@ -68,7 +66,7 @@ impl Trainer {
         let mut step = newton(&slope, self.secants(&window, &point), solve);
         self.metric.restrain(&mut step);
         // The loss cannot fall below 0, so a step that promises more than that is too long.
-        let (possible, promised) = (point.objective.max(0.0) * self.examples as f64, dot(&slope, &step));
+        let (possible, promised) = (point.objective.max(0.0) * self.examples, dot(&slope, &step));
         let length = head.trust * if promised > possible { possible / promised } else { 1.0 };
         let next = self.follow(&window, &point, length, &step);
 
@@ -87,8 +85,8 @@ impl Trainer {
         }
     }
 
-    /// Adds the prior to a round's sums.
-    fn point(&self, weights: Vec<f32>, sums: &Sums) -> Point {
+    /// Takes a round's sums back through the scale, and adds the prior.
+    pub fn point(&self, weights: Vec<f32>, sums: &Sums) -> Point {
         let (mut objective, mut gradient, mut free) = (sums.loss.get(), Vec::new(), Vec::new());
         // If every tile sleeps there are no sums at all.
         let mut slopes: Vec<f64> = sums.gradient.iter().map(|sum| sum.get()).collect();
@@ -101,7 +99,7 @@ impl Trainer {
             gradient.push(slope);
             free.push((weight > unknown.limits.0 || slope < 0.0) && (weight < unknown.limits.1 || slope > 0.0));
         }
-        Point { weights, objective: objective / self.examples as f64, gradient, free }
+        Point { weights, objective: objective / self.examples, gradient, free }
     }
 
     /// The head of this round's memo, and the status with which the job ends now, if it does.
@@ -125,7 +123,7 @@ impl Trainer {
             best: if has_converged { now } else { best },
             border_bytes: last.border_bytes + border_bytes,
         };
-        let has_stalled = schedule.tolerance > 0.0 && now.round >= best.round + STALLING * span;
+        let has_stalled = now.round >= best.round + WINDOW;
         (head, Status::of(has_converged, has_stalled, now.round >= schedule.max_rounds))
     }
 

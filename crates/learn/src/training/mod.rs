@@ -24,8 +24,7 @@ pub mod testing;
 use bytes::Bytes;
 use seamline_model::{InputError, Needs, Round, TileId};
 
-use memo::encode_weights;
-pub use memo::{decode_weights, digest};
+pub use memo::{decode_weights, digest, encode_weights};
 pub use nested::Nested;
 pub use scale::Scale;
 pub use sums::Sums;
@@ -106,8 +105,8 @@ pub struct Trainer {
     pub metric: Box<dyn Metric>,
     /// The length of [`Sums::curvature`].
     pub curvatures: usize,
-    /// The number of annotated variables. The objective and the disagreement are reported for one of them.
-    pub examples: u64,
+    /// The number of annotated variables. The objective is reported for one of them.
+    pub examples: f64,
     /// The number of edges between tiles, for the last report.
     pub cut_edges: u64,
 }
@@ -153,7 +152,8 @@ impl Trainer {
         }
     }
 
-    fn start(&self) -> Vec<f32> {
+    /// The weights of the first rounds, before they are scaled.
+    pub fn start(&self) -> Vec<f32> {
         self.unknowns.iter().map(|unknown| unknown.start).collect()
     }
 }

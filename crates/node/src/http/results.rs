@@ -132,7 +132,7 @@ pub(super) async fn labels(
             copy_overlap(&best.model.map.decode_labels(output, tile).ok_or_else(garbled)?, tile, &mut labels, window);
             Ok(())
         })?;
-        Ok(labels)
+        Ok(best.model.map.legend.to_values(labels))
     };
     let labels = decoder.run(decode).await?;
     Ok((headers, decoder.answer(labels).await?))

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::quantise::{FLOOR, above_floor};
 use super::{Amended, holes};
-use crate::{Header, Raster};
+use crate::{Header, Legend, Raster};
 
-/// A raster of one band: a class for each pinned pixel, and 255, a negative number or no data for the others.
+/// A raster of one band: a class's code for each pinned pixel, and 255, a negative number or no data for the others.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pins(pub Raster);
 
@@ -21,7 +21,7 @@ impl Pins {
     }
 
     /// The grid in which a pinned pixel's other classes are ruled out. A hole stays a hole.
-    pub fn hold(&self, grid: Arc<dyn Grid>, has_holes: bool) -> Result<Arc<dyn Grid>, InputError> {
+    pub fn hold(&self, grid: Arc<dyn Grid>, has_holes: bool, legend: &Legend) -> Result<Arc<dyn Grid>, InputError> {
         let (image, labels) = (self.0.open()?, grid.shape().labels);
         let invalid = |why: &str| Err(InputError::Invalid(format!("{} {why}", image.name())));
         if image.bands() != 1 || image.extent() != grid.shape().rect() {
@@ -31,6 +31,7 @@ impl Pins {
         let Ok(least) = i16::try_from(above_floor(grid.strength_max() * penalty_max)) else {
             return invalid("cannot hold pixels against edges as strong as this model's; scale the model down");
         };
+        let classes = legend.classes_by_value(labels);
         let amend = move |rect: Rect, patch: &mut Patch| {
             let mut pins = Pixels::default();
             image.read(rect, &mut pins)?;
@@ -38,15 +39,16 @@ impl Pins {
                 if !pins.valid[i] || pin < 0.0 || pin == f32::from(UNLABELED) || (has_holes && holes::is_hole(scores)) {
                     continue;
                 }
-                let Some(&own) = scores.get(pin as usize).filter(|_| pin.fract() == 0.0) else {
+                let Some(&Some(class)) = classes.get(pin as usize).filter(|_| pin.fract() == 0.0) else {
                     let (name, y, x) =
                         (image.name(), rect.top as usize + i / rect.width, rect.left as usize + i % rect.width);
                     return Err(InputError::Invalid(format!(
-                        "{name} holds {pin} at row {y}, column {x}; give a class below {labels}, or 255 for a free pixel"
+                        "{name} holds {pin} at row {y}, column {x}; give a class below {labels} or its value in the legend, or 255 for a free pixel"
                     )));
                 };
+                let own = scores[usize::from(class)];
                 scores.fill(FLOOR);
-                scores[pin as usize] = own.max(least);
+                scores[usize::from(class)] = own.max(least);
             }
             Ok(())
         };

@@ -183,9 +183,11 @@ fn image(product: &Product, height: usize, width: usize) -> ImageBuilder {
         .nodata()
         .into_iter()
         .fold(image, |image, it| image.tag(Tag::new(GDAL_NODATA, TagValue::Ascii(it.into()))));
-    let Content::Labels(_) = content else { return image.sample_type::<f32>() };
+    let Content::Labels(classes) = content else { return image.sample_type::<f32>() };
+    let mut palette = product.legend.palette(classes);
+    palette.resize(256, ("", [0; 3]));
     let [red, green, blue] =
-        [0, 1, 2].map(|i| (0..=255).map(|class| 257 * u16::from(product.legend.colour(class)[i])).collect());
+        [0, 1, 2].map(|i| palette.iter().map(|(_, colour)| 257 * u16::from(colour[i])).collect());
     let colours = ColorMap::new(red, green, blue).expect("all three have 256 entries");
     image.sample_type::<u8>().photometric(PhotometricInterpretation::Palette).color_map(colours)
 }

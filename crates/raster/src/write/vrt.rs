@@ -102,7 +102,7 @@ fn band(output: &Output, number: usize) -> String {
     );
     text.extend(product.nodata().map(|nodata| format!("<NoDataValue>{nodata}</NoDataValue>\n")));
     if let Content::Labels(classes) = product.content {
-        let colours = (0..=255).take(classes).map(|class| product.legend.colour(class));
+        let colours = product.legend.palette(classes).into_iter().map(|(_, colour)| colour);
         text += "<ColorInterp>Palette</ColorInterp>\n<ColorTable>\n";
         text.extend(
             colours

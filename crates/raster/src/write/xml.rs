@@ -11,8 +11,10 @@ pub(super) fn escape(text: &str) -> String {
 pub(super) fn items(product: &Product, provenance: &Provenance) -> Vec<(String, String)> {
     let text = |value: &serde_json::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
     let made = provenance.iter().map(|(key, value)| (format!("SEAMLINE_{}", key.to_uppercase()), text(value)));
-    made.chain(product.legend.names().enumerate().map(|(class, name)| (format!("CLASS_{class}"), name.into())))
-        .collect()
+    let is_coded = matches!(product.content, Content::Labels(_));
+    let number = |class: u8| if is_coded { product.legend.value(class) } else { class };
+    let names = (0..=u8::MAX).zip(product.legend.names());
+    made.chain(names.map(|(class, name)| (format!("CLASS_{}", number(class)), name.into()))).collect()
 }
 
 /// The name of each band, if the bands are classes.
@@ -41,7 +43,8 @@ pub(super) fn sidecar(product: &Product) -> Option<String> {
 
 /// The names that QGIS shows in the legend of a band of labels, or nothing.
 pub(super) fn categories(product: &Product) -> String {
-    let names: String = product.legend.names().map(|name| format!("<Category>{}</Category>\n", escape(name))).collect();
+    let palette = product.legend.palette(product.legend.names().len());
+    let names: String = palette.iter().map(|(name, _)| format!("<Category>{}</Category>\n", escape(name))).collect();
     let has_categories = matches!(product.content, Content::Labels(_)) && !names.is_empty();
     if has_categories { format!("<CategoryNames>\n{names}</CategoryNames>\n") } else { String::new() }
 }

@@ -161,6 +161,7 @@ fn attributes(product: &Product) -> Value {
     }
     if let Content::Labels(classes) = product.content {
         let colours = (0..=255).take(classes).map(|class| product.legend.colour(class));
+        attributes["class_values"] = (0..=255).take(classes).map(|class| product.legend.value(class)).collect();
         attributes["class_colors"] =
             colours.map(|[red, green, blue]| format!("#{red:02x}{green:02x}{blue:02x}")).collect();
     }

@@ -67,11 +67,11 @@ pub struct Learn {
     labels: Option<usize>,
 
     /// What to minimise: the expected errors, for the best maps, or the likelihood's loss, for calibrated marginals
-    /// [default: errors]
+    /// [default: errors for scenes, likelihood for a region graph]
     #[arg(long, value_name = "NAME", value_parser = ["errors", "likelihood"])]
     objective: Option<String>,
 
-    /// How small the gradient and the beliefs' disagreement must be at the end [default: 0.01]
+    /// How well the beliefs must agree, and the weights have settled, at the end [default: 0.01]
     #[arg(long, value_name = "T", value_parser = tolerance)]
     tolerance: Option<f64>,
 

@@ -66,7 +66,8 @@ impl Meanings {
 
     /// Whether no class fits both annotations, so that there must be a border between them.
     pub fn exclude(&self, first: usize, second: usize) -> bool {
-        first != second && !self.allowed(first).iter().zip(self.allowed(second)).any(|(&first, &second)| first && second)
+        first != second
+            && !self.allowed(first).iter().zip(self.allowed(second)).any(|(&first, &second)| first && second)
     }
 }
 

@@ -10,12 +10,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seamline_protocol::{
-    Address, Config, Epoch, Input, Lane, Membership, Node, Output, Packet, Refusal, Reply, Request, StoreOp,
+    Address, ClusterIdentity, Config, Input, Lane, Membership, Node, Output, Packet, Refusal, Reply, Request, StoreOp,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::disk::Disk;
 use crate::pool::Pool;
+use crate::quarantine::Quarantine;
 use crate::{machine, programs};
 
 /// The most inputs that are handled before their outputs are started, so that a flood cannot hold back a heartbeat.
@@ -29,8 +30,11 @@ pub(crate) trait Surroundings: Send + 'static {
     /// Starts an operation of the store, whose outcome goes to the `driver` under this number.
     fn store(&mut self, number: u64, op: StoreOp, driver: Driver);
 
-    /// Takes note of an [`Output::CaughtUp`].
-    fn catch_up(&mut self, epoch: Option<Epoch>);
+    /// Takes note of an [`Output::Met`].
+    fn met(&mut self, identity: ClusterIdentity);
+
+    /// Takes note of an [`Output::Superseded`].
+    fn superseded(&mut self, identity: ClusterIdentity);
 }
 
 enum Event {
@@ -56,7 +60,8 @@ impl Driver {
         let (events, inbox) = mpsc::channel();
         let driver = Driver { events, threads: config.profile.threads as usize };
         let state = Loop {
-            solvers: Pool::new("solver", driver.threads, niceness),
+            solvers: Pool::new("solver", driver.threads, niceness).watched(),
+            quarantine: Quarantine::new(Arc::new(driver.clone())),
             disk_thread: Pool::new("disk", 1, 0),
             openers: Pool::new("open", 2, 0),
             node: Node::new(config),
@@ -160,6 +165,7 @@ struct Loop<S> {
     clock: Clock,
     disk: Arc<Mutex<Disk>>,
     solvers: Pool,
+    quarantine: Arc<Quarantine>,
     disk_thread: Pool,
     openers: Pool,
     asked: HashMap<u64, oneshot::Sender<Reply>>,
@@ -213,13 +219,17 @@ impl<S: Surroundings> Loop<S> {
             Output::Open(job, spec) => {
                 self.openers.spawn(move || driver.input(Input::Opened(job, programs::open(&spec, &driver))));
             }
-            Output::Run(task) => self.solvers.spawn(move || driver.input(Input::Finished(task.run()))),
+            Output::Run(task) => {
+                let task = task.isolated(|suspect, program| self.quarantine.isolate(suspect, program));
+                self.solvers.spawn(move || driver.input(Input::Finished(task.run())));
+            }
             Output::Disk(number, op) => {
                 let disk = self.disk.clone();
                 self.disk_thread.spawn(move || driver.input(Input::Disk(number, disk.lock().unwrap().perform(op))));
             }
             Output::Store(number, op) => self.surroundings.store(number, op, driver),
-            Output::CaughtUp(epoch) => self.surroundings.catch_up(epoch),
+            Output::Met(identity) => self.surroundings.met(identity),
+            Output::Superseded(identity) => self.surroundings.superseded(identity),
             Output::Log(line) => tracing::info!("{line}"),
         }
     }

@@ -1,12 +1,12 @@
 //! All that is agreed about a job: what was submitted, each saved round's verdict, and how it stopped.
 //!
 //! A ledger only grows, and since rounds are deterministic two copies never disagree about one. So copies merge, and
-//! the same [`Part`]s serve as the store's values, as news, and as each node's own record, from which a lost store is
-//! filled again.
+//! the same [`Part`]s serve as etcd's values, as news, and as each node's [mirror](crate::mirror).
 //!
-//! There are two exceptions. A [`Ruling`] may be overruled. And where verdicts are large, old rounds *shed* their memos and directives, each copy in its
+//! There is one exception. Where verdicts are large, old rounds *shed* their memos and directives, each copy in its
 //! own time. A run that needs them after all is [judged again](crate::leader).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::encoded_len;
 use crate::plan::{Plan, RunId};
-use crate::ruling::{Cause, Ruling, Stop};
-use crate::{Generation, JobId, JobState, JobStatus, Recomputed, Submission};
+use crate::{JobId, JobState, JobStatus, Recomputed, Submission};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Header {
@@ -44,71 +43,118 @@ impl SavedRound {
     }
 }
 
+/// What stands in for the rounds of an [archived](crate::leader) job. Their reports are [kept apart](crate::result).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Summary {
+    /// How many rounds were saved, round 0 included.
+    rounds: Round,
+    last: Option<Arc<SavedRound>>,
+    best_report: Option<String>,
+}
+
+/// A job was unfinished when the cluster was recovered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Recovered {
+    /// Which of the cluster's recoveries it was.
+    pub recoveries: u32,
+    /// The last round that the survivors held.
+    pub round: Round,
+}
+
 /// What can happen to a job besides rounds. Each field only ever rises.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fate {
+    pub cancelled: bool,
     pub failure: Option<InputError>,
+    pub recovered: Option<Recovered>,
     /// All else is dropped. This much stays, or a node that was away would bring the job back.
     pub forgotten: bool,
     /// How often the job has been started again from round 0, and how often it has caught up with its saved rounds.
     pub rewinds: u32,
     pub caught_up: u32,
     pub recomputed: Vec<Recomputed>,
+    /// The ledger's rounds are dropped once it has this.
+    pub summary: Option<Arc<Summary>>,
 }
 
 /// How much of a [`Fate`] there is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FateVersion {
+    cancelled: bool,
     failed: bool,
+    recovered: Option<Recovered>,
     forgotten: bool,
     rewinds: u32,
     caught_up: u32,
     pub recomputed: u32,
+    pub archived: bool,
 }
 
 impl FateVersion {
     /// It sorts after all others.
-    pub const MAX: FateVersion =
-        FateVersion { failed: true, forgotten: true, rewinds: u32::MAX, caught_up: u32::MAX, recomputed: u32::MAX };
+    pub const MAX: FateVersion = FateVersion {
+        cancelled: true,
+        failed: true,
+        recovered: Some(Recovered { recoveries: u32::MAX, round: Round::MAX }),
+        forgotten: true,
+        rewinds: u32::MAX,
+        caught_up: u32::MAX,
+        recomputed: u32::MAX,
+        archived: true,
+    };
 
     fn covers(&self, other: &FateVersion) -> bool {
-        self.failed >= other.failed
+        self.cancelled >= other.cancelled
+            && self.failed >= other.failed
+            && self.recovered >= other.recovered
             && self.forgotten >= other.forgotten
             && self.rewinds >= other.rewinds
             && self.caught_up >= other.caught_up
             && self.recomputed >= other.recomputed
+            && self.archived >= other.archived
     }
 }
 
 impl Fate {
     fn version(&self) -> FateVersion {
-        let Fate { forgotten, rewinds, caught_up, .. } = *self;
+        let Fate { cancelled, recovered, forgotten, rewinds, caught_up, .. } = *self;
         let (failed, recomputed) = (self.failure.is_some(), self.recomputed.len() as u32);
-        FateVersion { failed, forgotten, rewinds, caught_up, recomputed }
+        FateVersion {
+            cancelled,
+            failed,
+            recovered,
+            forgotten,
+            rewinds,
+            caught_up,
+            recomputed,
+            archived: self.summary.is_some(),
+        }
     }
 
     fn merge(&mut self, other: &Fate) {
         self.failure = self.failure.take().or_else(|| other.failure.clone());
+        self.cancelled |= other.cancelled;
+        self.recovered = self.recovered.max(other.recovered);
         self.forgotten |= other.forgotten;
         self.rewinds = self.rewinds.max(other.rewinds);
         self.caught_up = self.caught_up.max(other.caught_up);
         self.recomputed.extend(other.recomputed.iter().skip(self.recomputed.len()));
+        self.summary = self.summary.take().or_else(|| other.summary.clone());
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Part {
     Header(Arc<Header>),
-    Ruling(Ruling),
     Round(Round, Arc<SavedRound>),
-    Fate(Fate),
+    /// It follows so many rounds. So a copy that lacks some of those cannot show an end at the wrong round.
+    Fate(Round, Fate),
 }
 
 /// A part's name. What it names never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PartName {
     Header,
-    Ruling(Ruling),
     /// And whether it is shed.
     Round(Round, bool),
     Fate(FateVersion),
@@ -118,9 +164,8 @@ impl Part {
     pub fn name(&self) -> PartName {
         match self {
             Part::Header(_) => PartName::Header,
-            Part::Ruling(ruling) => PartName::Ruling(*ruling),
             Part::Round(round, saved) => PartName::Round(*round, saved.is_shed),
-            Part::Fate(fate) => PartName::Fate(fate.version()),
+            Part::Fate(_, fate) => PartName::Fate(fate.version()),
         }
     }
 }
@@ -152,10 +197,9 @@ impl Delta {
 /// How much of a ledger there is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
-    /// Tells apart two submissions with one key, the first of which was lost before it was confirmed.
+    /// Tells apart two submissions with one key, which only an etcd that forgot the first can have taken.
     pub nonce: u32,
     pub header: bool,
-    pub ruling: Ruling,
     pub rounds: Round,
     pub fate: FateVersion,
 }
@@ -170,14 +214,13 @@ impl Version {
             return self.is_forgotten();
         }
         let is_same_job = self.header && self.nonce == other.nonce;
-        let has_rounds = self.rounds >= other.rounds || self.ruling.cause_at(self.rounds).is_some();
-        !other.header || (is_same_job && self.ruling >= other.ruling && has_rounds && self.fate.covers(&other.fate))
+        !other.header || (is_same_job && self.rounds >= other.rounds && self.fate.covers(&other.fate))
     }
 
-    /// Whether a ledger of this version has something that the leader's should take.
+    /// Whether a ledger of this version has something that the leader's lacks. Of two rivals the longer wins.
     pub fn adds_to(&self, leader: &Version) -> bool {
         let rival = leader.header && self.nonce != leader.nonce && !self.is_forgotten();
-        !leader.covers(self) && (!rival || (self.ruling.store, self.rounds) > (leader.ruling.store, leader.rounds))
+        !leader.covers(self) && (!rival || (self.rounds, self.nonce) > (leader.rounds, leader.nonce))
     }
 }
 
@@ -186,24 +229,65 @@ pub struct Ledger {
     pub job: JobId,
     pub nonce: u32,
     pub header: Option<Arc<Header>>,
-    pub ruling: Ruling,
     pub rounds: Vec<Arc<SavedRound>>,
     pub fate: Fate,
 }
 
 impl Ledger {
     pub fn new(job: JobId, nonce: u32) -> Ledger {
-        Ledger { job, nonce, header: None, ruling: Ruling::default(), rounds: Vec::new(), fate: Fate::default() }
+        Ledger { job, nonce, header: None, rounds: Vec::new(), fate: Fate::default() }
     }
 
     pub fn version(&self) -> Version {
-        let Ledger { nonce, ruling, .. } = *self;
-        Version { nonce, header: self.header.is_some(), ruling, rounds: self.len(), fate: self.fate.version() }
+        Version { nonce: self.nonce, header: self.header.is_some(), rounds: self.len(), fate: self.fate.version() }
     }
 
     /// The number of saved rounds, round 0 included.
     pub fn len(&self) -> Round {
-        self.rounds.len() as Round
+        self.fate.summary.as_ref().map_or(self.rounds.len() as Round, |summary| summary.rounds)
+    }
+
+    /// A saved round. An archived job has only its last.
+    pub fn round(&self, round: Round) -> Option<&SavedRound> {
+        match &self.fate.summary {
+            Some(summary) => summary.last.as_deref().filter(|_| round == summary.rounds - 1),
+            None => self.rounds.get(round as usize).map(|saved| &**saved),
+        }
+    }
+
+    pub fn last_round(&self) -> Option<&SavedRound> {
+        self.round(self.len().checked_sub(1)?)
+    }
+
+    /// The report of a round that is, or once was, the best.
+    pub fn report_of_best(&self, best: Round) -> Option<String> {
+        match &self.fate.summary {
+            Some(summary) => summary.best_report.clone(),
+            None => self.round(best)?.verdict.report.clone(),
+        }
+    }
+
+    pub fn is_archived(&self) -> bool {
+        self.fate.summary.is_some()
+    }
+
+    /// Whether the job is archived, and no results of it are being made again. It then has no place in the view.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_archived() && !self.is_rewound()
+    }
+
+    /// Whether old memos and directives may be gone, so that a rewound run has to be judged again.
+    pub fn drops_verdicts(&self) -> bool {
+        self.is_archived() || self.header.as_ref().is_some_and(|header| header.plan.sheds())
+    }
+
+    /// Replaces an ended job's rounds by a summary.
+    pub fn archive(&mut self) {
+        let last = self.last_round();
+        let best_report = last.and_then(|last| self.report_of_best(last.verdict.best_round));
+        let summary = Summary { rounds: self.len(), last: last.map(SavedRound::shed), best_report };
+        self.fate.summary = Some(Arc::new(summary));
+        self.rounds = Vec::new();
     }
 
     /// The run whose records count. If a rewind fails, that is the run before it again: its copies may yet return.
@@ -212,9 +296,19 @@ impl Ledger {
         RunId { job: self.job, attempt: self.nonce.wrapping_add(attempt) }
     }
 
+    /// The last run that reached the saved rounds. Clients read its results while a rewound run is under way.
+    pub fn run_with_results(&self) -> RunId {
+        RunId { job: self.job, attempt: self.nonce.wrapping_add(self.fate.caught_up) }
+    }
+
+    /// Whether a run has been given up or succeeded for good. That holds even if this ledger is out of date.
+    pub fn has_replaced(&self, run: RunId) -> bool {
+        self.fate.forgotten || (self.has_outlived(run) && run.attempt.wrapping_sub(self.nonce) <= self.fate.rewinds)
+    }
+
     /// Whether a run's records are of no more use.
     pub fn has_outlived(&self, run: RunId) -> bool {
-        self.fate.forgotten || (run != self.run() && run.attempt != self.nonce.wrapping_add(self.fate.caught_up))
+        self.fate.forgotten || (run != self.run() && run != self.run_with_results())
     }
 
     pub fn is_rewound(&self) -> bool {
@@ -225,19 +319,22 @@ impl Ledger {
         self.ending(&self.version()).is_some() || self.header.is_none()
     }
 
-    /// The best round as of a saved round.
+    /// The best round as of a saved round. To an archived job only the final best matters, and each round before
+    /// that one counts as the best so far.
     pub fn best_at(&self, round: Round) -> Option<Round> {
-        self.rounds.get(round as usize).map(|saved| saved.verdict.best_round)
+        let saved = if self.is_archived() && round < self.len() { self.last_round() } else { self.round(round) };
+        saved.map(|saved| saved.verdict.best_round.min(round))
     }
 
     /// The parts that a ledger of some version lacks.
     pub fn since(&self, version: &Version) -> Delta {
         let version = if version.nonce == self.nonce { *version } else { Version::default() };
         let header = self.header.clone().filter(|_| !version.header).map(Part::Header);
-        let ruling = (self.ruling > version.ruling).then_some(Part::Ruling(self.ruling));
-        let rounds = (version.rounds..self.len()).map(|round| Part::Round(round, self.rounds[round as usize].clone()));
-        let fate = (self.fate.version() != version.fate).then(|| Part::Fate(self.fate.clone()));
-        let parts = header.into_iter().chain(ruling).chain(rounds).chain(fate).collect();
+        let rounds = (version.rounds..self.rounds.len() as Round)
+            .map(|round| Part::Round(round, self.rounds[round as usize].clone()));
+        let fate =
+            (self.fate.version() != version.fate).then(|| Part::Fate(self.rounds.len() as Round, self.fate.clone()));
+        let parts = header.into_iter().chain(rounds).chain(fate).collect();
         Delta { job: self.job, nonce: self.nonce, parts }
     }
 
@@ -250,7 +347,7 @@ impl Ledger {
 
     /// Takes what follows on from what it has. A rival submission's header replaces everything.
     pub fn apply(&mut self, delta: &Delta) {
-        let forgets = delta.parts.iter().any(|part| matches!(part, Part::Fate(fate) if fate.forgotten));
+        let forgets = delta.parts.iter().any(|part| matches!(part, Part::Fate(_, fate) if fate.forgotten));
         if delta.nonce != self.nonce && !self.fate.forgotten {
             if !forgets && !matches!(delta.parts.first(), Some(Part::Header(_))) {
                 return;
@@ -260,18 +357,20 @@ impl Ledger {
         for part in &delta.parts {
             match part {
                 Part::Header(header) => self.header = Some(header.clone()),
-                Part::Ruling(ruling) => self.ruling = self.ruling.max(*ruling),
+                Part::Round(..) if self.is_archived() => {}
                 Part::Round(round, saved) if *round == self.len() && self.header.is_some() => {
                     self.rounds.push(saved.clone());
                 }
                 Part::Round(round, saved) if *round < self.len() && saved.is_shed => {
                     self.rounds[*round as usize] = saved.clone();
                 }
-                Part::Round(..) => {}
-                Part::Fate(fate) => self.fate.merge(fate),
+                Part::Fate(rounds, fate) if *rounds <= self.len() => self.fate.merge(fate),
+                Part::Round(..) | Part::Fate(..) => {}
             }
         }
-        self.rounds.truncate(self.ruling.stop.map_or(usize::MAX, |stop| stop.rounds as usize));
+        if self.is_archived() {
+            self.rounds = Vec::new();
+        }
         if self.fate.forgotten {
             self.forget();
         }
@@ -282,39 +381,31 @@ impl Ledger {
     }
 
     /// Stops the job where it is, unless it has ended.
-    pub fn stop(&mut self, store: Generation, cause: Cause) {
+    pub fn cancel(&mut self) {
         if !self.has_ended() {
-            self.ruling = self.ruling.overruled(store, Some(Stop { rounds: self.len(), cause }));
+            self.fate.cancelled = true;
         }
     }
 
-    /// Makes the ruling that of this store. A failure and its stop may have come from different ones, or not at all.
-    pub fn affirm(&mut self, store: Generation) {
-        let has_failed = self.fate.failure.is_some();
-        let stop = self.ruling.stop.filter(|stop| stop.cause == Cause::Cancelled || has_failed);
-        if self.header.is_some() && (self.ruling.store < store || stop != self.ruling.stop) {
-            self.ruling = self.ruling.overruled(store, stop);
-        }
-        if has_failed {
-            self.stop(store, Cause::Failed);
-        }
+    /// Whether it has shed verdicts that its next rounds need, as a copy that was far behind may have.
+    pub fn lacks_verdicts(&self) -> bool {
+        let kept = self.header.as_ref().map_or(0, |header| header.plan.verdicts_kept());
+        !self.has_ended() && self.rounds.iter().rev().take(kept as usize).any(|saved| saved.is_shed)
     }
 
     fn ending(&self, shown: &Version) -> Option<JobState> {
-        let last = self.rounds[..shown.rounds.min(self.len()) as usize].last();
+        let last = shown.rounds.min(self.len()).checked_sub(1).and_then(|last| self.round(last));
         // A failure after the end only means that lost results cannot be made again.
         let done = last.and_then(|last| last.verdict.ending.clone()).map(JobState::Done);
-        done.or_else(|| match shown.ruling.cause_at(shown.rounds)? {
-            Cause::Cancelled => Some(JobState::Cancelled),
-            Cause::Failed => self.fate.failure.clone().filter(|_| shown.fate.failed).map(JobState::Failed),
-        })
+        let cancelled = shown.fate.cancelled.then_some(JobState::Cancelled);
+        done.or(cancelled).or_else(|| self.fate.failure.clone().filter(|_| shown.fate.failed).map(JobState::Failed))
     }
 
     /// The job as of the version that clients may see, in `state` unless it has ended.
     pub fn status(&self, shown: &Version, state: JobState, progress: f32) -> Option<JobStatus> {
         let header = self.header.as_ref()?;
         let rounds = shown.rounds.min(self.len());
-        let last = self.rounds[..rounds as usize].last();
+        let last = rounds.checked_sub(1).and_then(|last| self.round(last));
         let ending = self.ending(&Version { rounds, ..*shown }).filter(|_| rounds == shown.rounds);
         Some(JobStatus {
             job: self.job,
@@ -325,6 +416,7 @@ impl Ledger {
             saved_round: rounds.saturating_sub(1),
             report: last.and_then(|last| last.verdict.report.clone()),
             confirmed: false,
+            recovered_at: self.fate.recovered.map(|mark| mark.round),
             tiles: header.plan.outline.tiles,
             shards: header.plan.shards,
             submitted: header.submitted,
@@ -332,4 +424,13 @@ impl Ledger {
             wire_bytes: last.map_or(0, |last| last.wire_bytes),
         })
     }
+}
+
+/// The ledgers that some parts make, in any order of jobs but each job's in the order of their names.
+pub fn assemble(deltas: impl IntoIterator<Item = Delta>) -> Vec<Ledger> {
+    let mut ledgers = BTreeMap::new();
+    for delta in deltas {
+        ledgers.entry((delta.job, delta.nonce)).or_insert_with(|| Ledger::new(delta.job, delta.nonce)).apply(&delta);
+    }
+    ledgers.into_values().collect()
 }

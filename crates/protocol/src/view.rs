@@ -1,7 +1,7 @@
 //! Who is up, and who runs and holds each shard. The leader decides it, and every node has a copy.
 //!
 //! A view is advice. No promise rests on it: any node may compute any shard, and only what holders report from their
-//! disks saves a round. So it is not in the store, and a new leader simply starts from its own copy.
+//! disks saves a round. So it is not in etcd, and a new leader simply starts from its own copy.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,6 @@ use bytes::Bytes;
 use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::Version;
 use crate::plan::{RunId, SHARDS_MAX, Shard, ShardId};
 use crate::{Address, JobId, JobState, Member};
 
@@ -23,6 +22,9 @@ pub struct Slot {
     pub holders: Vec<Place>,
     /// No copy reaches the last saved round, so the runner must make the log again.
     pub lost: bool,
+    /// A node has died while it may have been running the rounds before this one, and a tile may have been the cause.
+    /// So those rounds are [run where they can do no harm](crate::Task::isolated).
+    pub suspect_until: Round,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,17 +32,19 @@ pub struct Standing {
     pub run: RunId,
     /// Queued, running or paused. An ended job runs only to make lost results again.
     pub state: JobState,
+    /// Why the job last had to pause for its input, if it has got no further since. Its runners are only trying again.
+    pub unreadable: Option<String>,
     /// The first round of this run that is not saved.
     pub frontier: Round,
     /// The copies are known to hold what was committed.
     pub verified: bool,
-    /// How much of the ledger clients may see: what would outlast the loss of the store.
-    pub shown: Version,
+    /// The number of saved rounds. Only in a rewound run is the frontier behind it.
+    pub saved: Round,
     /// Logs may be folded up to the rounds before this one.
     pub foldable: Round,
     /// Ledgers may shed the memos and directives of the rounds before this one.
     pub sheddable: Round,
-    /// The job ended a while ago, and only its results need be kept.
+    /// The job ended a while ago, and its logs are to be folded into results.
     pub retired: bool,
     /// The thousandths of the frontier round that are done.
     pub progress: u16,
@@ -54,13 +58,16 @@ impl Standing {
         self.state == JobState::Running
     }
 
+    /// The state that clients are told. A job that tries its input again and again has not resumed.
+    pub fn state_to_report(&self) -> JobState {
+        self.unreadable.clone().map_or_else(|| self.state.clone(), JobState::Paused)
+    }
+
     /// How near the next report is, from 0 to 1.
     pub fn progress_to_report(&self) -> f32 {
         let done = f32::from(self.progress) / 1000.0;
         match self.frontier {
-            // Saved, but not yet shown.
-            frontier if frontier > self.shown.rounds.max(1) => 1.0,
-            frontier if frontier < self.shown.rounds => 0.0,
+            frontier if frontier < self.saved => 0.0,
             0 => OPENING_SHARE * done,
             1 => OPENING_SHARE + (1.0 - OPENING_SHARE) * done,
             _ => done,
@@ -75,6 +82,8 @@ pub struct JobView {
     pub slots: Vec<Slot>,
     /// In a rewound run, the directives of some rounds that the ledger has shed.
     pub directives: BTreeMap<Round, Bytes>,
+    /// In the rewound run of an archived job, the report of each round so far.
+    pub reports: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,7 +104,11 @@ pub enum Change {
         directive: Bytes,
         first: Round,
     },
+    /// The report of an archived job's next round that was judged again.
+    Report(RunId, String),
     Remove(JobId),
+    /// A member that has long been down is dropped, and the last member takes its place.
+    Depart(Place),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -114,10 +127,15 @@ impl View {
             Change::Standing(standing) => match self.jobs.get_mut(&standing.run.job) {
                 Some(job) if job.standing.run == standing.run => {
                     job.standing.clone_from(standing);
-                    job.directives.retain(|_, _| !standing.verified);
+                    job.directives.retain(|&round, _| !standing.verified || round >= standing.sheddable);
                 }
                 _ => {
-                    let job = JobView { standing: standing.clone(), slots: Vec::new(), directives: BTreeMap::new() };
+                    let job = JobView {
+                        standing: standing.clone(),
+                        slots: Vec::new(),
+                        directives: BTreeMap::new(),
+                        reports: Vec::new(),
+                    };
                     self.jobs.insert(standing.run.job, job);
                 }
             },
@@ -132,7 +150,25 @@ impl View {
                 job.directives = job.directives.split_off(first);
                 job.directives.insert(*round, directive.clone());
             }
+            Change::Report(run, report) => {
+                let Some(job) = self.jobs.get_mut(&run.job).filter(|job| job.standing.run == *run) else { return };
+                job.reports.push(report.clone());
+            }
             Change::Remove(job) => _ = self.jobs.remove(job),
+            Change::Depart(place) if (*place as usize) < self.members.len() => self.drop_member(*place),
+            Change::Depart(_) => {}
+        }
+    }
+
+    fn drop_member(&mut self, gone: Place) {
+        self.members.swap_remove(gone as usize);
+        let moved = self.members.len() as Place;
+        for slot in self.jobs.values_mut().flat_map(|job| &mut job.slots) {
+            slot.runner.take_if(|runner| *runner == gone);
+            slot.holders.retain(|&holder| holder != gone);
+            for place in slot.runner.iter_mut().chain(&mut slot.holders).filter(|place| **place == moved) {
+                *place = gone;
+            }
         }
     }
 
@@ -145,6 +181,7 @@ impl View {
             changes.extend(slot_changes(job, &[], &view.slots));
             let (run, directives) = (view.standing.run, view.directives.clone().into_iter());
             changes.extend(directives.map(|(round, directive)| Change::Directive { run, round, directive, first: 0 }));
+            changes.extend(view.reports.iter().map(|report| Change::Report(run, report.clone())));
         }
         changes
     }

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use seamline_model::Round;
 
 use crate::ledger::Ledger;
+use crate::mirror::Mirror;
 use crate::plan::{Plan, RunId};
 use crate::view::{Place, Slot, View};
-use crate::witness::Witness;
 use crate::{BlobId, JobId};
 
 #[derive(Default)]
@@ -14,12 +14,12 @@ pub struct World {
     pub view: View,
     /// This node's place in the view.
     pub me: Option<Place>,
-    pub witness: Witness,
+    pub mirror: Mirror,
 }
 
 impl World {
     pub fn ledger(&self, job: JobId) -> Option<&Ledger> {
-        self.witness.ledgers.get(&job)
+        self.mirror.ledgers.get(&job)
     }
 
     pub fn plan(&self, job: JobId) -> Option<&Plan> {
@@ -31,6 +31,17 @@ impl World {
         let Some(source) = round.checked_sub(self.plan(run.job)?.outline.lag) else { return Some(Bytes::new()) };
         let saved = self.ledger(run.job)?.rounds.get(source as usize).filter(|saved| !saved.is_shed);
         saved.map(|saved| &saved.verdict.directive).or_else(|| self.view.run(run)?.directives.get(&source)).cloned()
+    }
+
+    /// The report of every round of an ended job, if this node has them all. Round 0's is empty.
+    pub fn all_reports(&self, run: RunId) -> Option<Vec<String>> {
+        let ledger = self.ledger(run.job)?;
+        let reports = if ledger.is_archived() {
+            self.view.run(run)?.reports.clone()
+        } else {
+            ledger.rounds.iter().map(|round| round.verdict.report.clone().unwrap_or_default()).collect()
+        };
+        (reports.len() == ledger.len() as usize).then_some(reports)
     }
 
     /// The first round that an ended job does not have.
@@ -52,7 +63,7 @@ impl World {
 
     /// The blobs that jobs name.
     pub fn claimed_blobs(&self) -> impl Iterator<Item = BlobId> {
-        let headers = self.witness.ledgers.values().filter_map(|ledger| ledger.header.as_ref());
+        let headers = self.mirror.ledgers.values().filter_map(|ledger| ledger.header.as_ref());
         headers.flat_map(|header| header.submission.blobs.iter().copied())
     }
 

@@ -50,7 +50,8 @@ impl Legend {
         let place = Place::parse(name).map_err(InputError::Invalid)?;
         let text = place.text()?.ok_or_else(|| place.invalid("there is no such legend; check the name"))?;
         let fix = r##"write it as {"classes": [{"name": "oak", "color": "#1b7837", "group": "plants/trees"}, ...]}"##;
-        let legend: Legend = serde_json::from_slice(&text.bytes).map_err(|why| place.invalid(format!("{why}; {fix}")))?;
+        let legend: Legend =
+            serde_json::from_slice(&text.bytes).map_err(|why| place.invalid(format!("{why}; {fix}")))?;
         legend.check(classes.unwrap_or(legend.classes.len())).map_err(|why| place.invalid(why))?;
         Ok(legend)
     }
@@ -58,7 +59,10 @@ impl Legend {
     /// Says what is wrong with it as the legend of so many classes.
     pub fn check(&self, classes: usize) -> Result<(), String> {
         if self.classes.len() != classes {
-            return Err(format!("it has {} classes, and the model {classes}; list each once, in order", self.classes.len()));
+            return Err(format!(
+                "it has {} classes, and the model {classes}; list each once, in order",
+                self.classes.len()
+            ));
         }
         if let Some(class) = self.classes.iter().position(|class| !class.is_sound()) {
             return Err(format!(
@@ -67,7 +71,9 @@ impl Legend {
         }
         if let Some(class) = self.classes.iter().find(|class| class.value >= Some(UNLABELED.into())) {
             let (name, value) = (&class.name, class.value.unwrap_or_default());
-            return Err(format!("the class {name:?} has the value {value}, but maps hold bytes; give it one from 0 to 254"));
+            return Err(format!(
+                "the class {name:?} has the value {value}, but maps hold bytes; give it one from 0 to 254"
+            ));
         }
         if let Some((group, _)) = self.coded_groups().zip(self.members()).find(|(_, members)| members.is_empty()) {
             let name = &group.name;
@@ -127,7 +133,8 @@ impl Legend {
     pub fn members(&self) -> Vec<Vec<Label>> {
         let members = |group: &Group| {
             let wanted: Vec<_> = group.name.split('/').map(str::trim).collect();
-            let belongs = |class: &Class| class.groups().collect::<Vec<_>>().windows(wanted.len()).any(|it| it == wanted);
+            let belongs =
+                |class: &Class| class.groups().collect::<Vec<_>>().windows(wanted.len()).any(|it| it == wanted);
             (0..=Label::MAX).zip(&self.classes).filter(|(_, class)| belongs(class)).map(|(label, _)| label).collect()
         };
         self.coded_groups().map(members).collect()

@@ -116,7 +116,9 @@ impl ImageFile {
             return Ok(());
         }
         let (name, own) = (other.name(), self.name());
-        Err(InputError::Invalid(format!("{name} has shape {found:?}, but {own} has [H,W] = {wanted:?}; make them alike")))
+        Err(InputError::Invalid(format!(
+            "{name} has shape {found:?}, but {own} has [H,W] = {wanted:?}; make them alike"
+        )))
     }
 
     /// Thousands of scenes must fit in a job's description, and weights lie nowhere.

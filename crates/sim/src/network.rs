@@ -86,6 +86,11 @@ impl Network {
         }
     }
 
+    /// Keeps a machine's bulk lane busy with other traffic until some time.
+    pub fn jam(&mut self, machine: usize, until: Micros) {
+        self.sending_until.insert((machine, Lane::Bulk), until);
+    }
+
     /// Mends every cut.
     pub fn heal(&mut self) {
         self.cut.clear();

@@ -84,12 +84,7 @@ impl<'a> Kept<'a> {
 
     /// The state for the next round.
     #[inline(always)]
-    pub fn next<D: Domain>(
-        &self,
-        sheet: &mut Sheet<'_, D>,
-        seams: &[Option<Seam<D>>],
-        reach: f32,
-    ) -> Bytes {
+    pub fn next<D: Domain>(&self, sheet: &mut Sheet<'_, D>, seams: &[Option<Seam<D>>], reach: f32) -> Bytes {
         let (plan, labels, seams) = (sheet.plan, sheet.plan.settings.labels, seams.iter().flatten());
         let cut_edges = seams.clone().map(|seam| seam.ours.len() / sheet.vectors).sum();
         let mut bytes = Vec::with_capacity(bytes_max(plan, sheet.tile.pixels(), cut_edges));

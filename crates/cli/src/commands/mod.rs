@@ -35,7 +35,7 @@ pub enum Command {
     /// Score a map against annotations: accuracy, IoU, the quality of borders, and speckle
     #[command(after_help = evaluate::EXAMPLE)]
     Evaluate(evaluate::Arguments),
-    /// Start, inspect and stop a cluster on this machine
+    /// Start, inspect and stop a cluster on this machine; create or recover any cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Run one node of a cluster
@@ -54,6 +54,9 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Write a grid as a folder of int16 arrays, or a region graph as chunks
     Export(export::Arguments),
+    /// Run suspect tiles for a node, which starts this by itself
+    #[command(hide = true)]
+    Quarantine,
 }
 
 impl Command {
@@ -70,6 +73,7 @@ impl Command {
             Command::Jobs(command) => command.run(),
             Command::Audit(arguments) => audit::run(arguments),
             Command::Export(arguments) => export::run(arguments),
+            Command::Quarantine => node::run_quarantine(),
         }
     }
 }

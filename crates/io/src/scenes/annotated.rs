@@ -71,7 +71,8 @@ impl Scene for Annotated {
         self.annotations.read(rect, &mut pixels)?;
         for (at, (label, &value)) in labels.iter_mut().zip(&pixels.values).enumerate() {
             let code = Some(value as usize).filter(|&code| code as f32 == value);
-            let meaning = if pixels.valid[at] { code.and_then(|code| *self.meanings.get(code)?) } else { Some(UNLABELED) };
+            let meaning =
+                if pixels.valid[at] { code.and_then(|code| *self.meanings.get(code)?) } else { Some(UNLABELED) };
             *label = meaning.ok_or_else(|| {
                 let place = [rect.top + (at / rect.width) as u64, rect.left + (at % rect.width) as u64];
                 InputError::Invalid(format!("{} holds {value} at {place:?}; {}", self.annotations.name(), self.fix))

@@ -99,7 +99,10 @@ impl MapReading {
             return invalid("has edges of its own, and --scores, --smoothing and --guide are for a raster of scores");
         }
         let Form::Grid(shape) = form else { return invalid("is not a grid, so it takes no --legend and no --pins") };
-        self.finish(Base::Other(model), self.legend.as_ref().map(|name| Legend::read(name, Some(shape.labels))).transpose()?)
+        self.finish(
+            Base::Other(model),
+            self.legend.as_ref().map(|name| Legend::read(name, Some(shape.labels))).transpose()?,
+        )
     }
 
     fn finish(&self, base: Base, legend: Option<Legend>) -> Result<Model, InputError> {

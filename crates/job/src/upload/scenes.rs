@@ -49,7 +49,8 @@ impl ScenesCut {
 
     /// The scenes, and the size of the largest piece.
     pub fn open(&self, shelf: Shelf) -> Result<(Opened, u64), InputError> {
-        let blocks = self.blocks().filter(|(_, pieces)| *pieces as usize == shelf.pieces() && self.bands > self.guide_bands);
+        let blocks =
+            self.blocks().filter(|(_, pieces)| *pieces as usize == shelf.pieces() && self.bands > self.guide_bands);
         let (blocks, _) = blocks.ok_or_else(|| shelf.invalid("its description breaks the limits of a model"))?;
         let edge = blocks.iter().map(|(_, blocks)| blocks.edge()).max().unwrap_or(0) + 2 * u64::from(self.margin);
         let shared = Arc::new((self.clone(), shelf));

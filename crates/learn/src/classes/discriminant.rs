@@ -6,8 +6,8 @@
 
 use seamline_model::{Isa, math};
 
-use super::examples::{Examples, RUN_MAX, Run, evaluate};
 use super::Linear;
+use super::examples::{Examples, RUN_MAX, Run, evaluate};
 use crate::matrix::{Cholesky, Strided, add_scaled, dot, multiply, narrow, padded, wide};
 
 /// Runs are added to the covariance this many at a time.
@@ -87,7 +87,8 @@ impl Moments {
             squared_lengths += f64::from(sum.credit * sum.length * sum.length);
             add_scaled(&mut totals[sum.class], sum.credit.into(), &wide(&sum.features));
         }
-        let mean = |(total, pixels): (&Vec<f64>, &f64)| total.iter().map(|sum| (sum / pixels.max(1e-9)) as f32).collect();
+        let mean =
+            |(total, pixels): (&Vec<f64>, &f64)| total.iter().map(|sum| (sum / pixels.max(1e-9)) as f32).collect();
         let means: Vec<Vec<f32>> = totals.iter().zip(&pixels).map(mean).collect();
         let all = pixels.iter().sum::<f64>().max(1.0);
 

@@ -9,9 +9,9 @@ mod start;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LearnConfig, Objective};
 use crate::layout::Layout;
 use crate::training::Unknown;
+use crate::{LearnConfig, Objective};
 pub use errors::Errors;
 pub use examples::{Examples, RUN_MAX};
 pub use shape::LossShape;

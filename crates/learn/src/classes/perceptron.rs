@@ -5,8 +5,8 @@
 
 use seamline_model::{Isa, math};
 
-use super::examples::{Examples, Run};
 use super::Linear;
+use super::examples::{Examples, Run};
 use crate::evidence::Meanings;
 use crate::matrix::{Strided, multiply, padded};
 
@@ -37,7 +37,14 @@ impl Perceptron {
     }
 
     /// Trains on some runs, with a penalty of `decay / 2` times the squared weights on the mean loss.
-    pub fn train(examples: &Examples, runs: &[Run], meanings: &Meanings, decay: f32, seed: u64, isa: Isa) -> Perceptron {
+    pub fn train(
+        examples: &Examples,
+        runs: &[Run],
+        meanings: &Meanings,
+        decay: f32,
+        seed: u64,
+        isa: Isa,
+    ) -> Perceptron {
         let (width, labels, mut dice) = (examples.width, meanings.labels, Dice(seed));
         // A few scribbles must not drown in a coarse map, so they fill a fixed part of each batch.
         let members = runs.iter().flat_map(|run| run.examples.clone().map(|example| (example, run.annotation)));
@@ -126,13 +133,15 @@ impl Layer {
     /// Starts as Glorot and Bengio (2010) advise.
     fn new(inputs: usize, outputs: usize, dice: &mut Dice) -> Layer {
         let (lanes, range) = (padded(outputs), (6.0 / (inputs + outputs) as f32).sqrt());
-        let mut weights: Vec<f32> = (0..inputs * lanes).map(|_| range * (dice.next() as i32 as f32 / i32::MAX as f32)).collect();
+        let mut weights: Vec<f32> =
+            (0..inputs * lanes).map(|_| range * (dice.next() as i32 as f32 / i32::MAX as f32)).collect();
         weights.resize((inputs + 1) * lanes, 0.0);
         Layer { inputs, lanes, moments: [vec![0.0; weights.len()], vec![0.0; weights.len()]], weights }
     }
 
     fn forward(&self, batch: &[f32], isa: Isa) -> Vec<f32> {
-        let ((weights, biases), mut outputs) = (self.weights.split_at(self.inputs * self.lanes), vec![0.0; BATCH * self.lanes]);
+        let ((weights, biases), mut outputs) =
+            (self.weights.split_at(self.inputs * self.lanes), vec![0.0; BATCH * self.lanes]);
         multiply(isa, Strided { values: batch, steps: (self.inputs, 1) }, weights, self.lanes, &mut outputs);
         for row in outputs.chunks_exact_mut(self.lanes) {
             row.iter_mut().zip(biases).for_each(|(output, bias)| *output += bias);
@@ -142,9 +151,16 @@ impl Layer {
 
     /// From the derivatives by the outputs to those by the inputs.
     fn backward(&self, slopes: &[f32], isa: Isa) -> Vec<f32> {
-        let transposed = (0..self.lanes * self.inputs).map(|at| self.weights[at % self.inputs * self.lanes + at / self.inputs]);
+        let transposed =
+            (0..self.lanes * self.inputs).map(|at| self.weights[at % self.inputs * self.lanes + at / self.inputs]);
         let mut back = vec![0.0; BATCH * self.inputs];
-        multiply(isa, Strided { values: slopes, steps: (self.lanes, 1) }, &transposed.collect::<Vec<_>>(), self.inputs, &mut back);
+        multiply(
+            isa,
+            Strided { values: slopes, steps: (self.lanes, 1) },
+            &transposed.collect::<Vec<_>>(),
+            self.inputs,
+            &mut back,
+        );
         back
     }
 

@@ -54,7 +54,8 @@ impl LossShape {
     /// The *lead* says how far a class's score is above the average class's, at the mean of its own features, for the
     /// average class. It is linear in the weights, and this gives its coefficients.
     pub fn lead(&self, classes: &[Linear]) -> Vec<f64> {
-        let point = |(class, mean): (&Linear, &Vec<f32>)| (!class.is_absent()).then(|| [wide(mean), vec![1.0]].concat());
+        let point =
+            |(class, mean): (&Linear, &Vec<f32>)| (!class.is_absent()).then(|| [wide(mean), vec![1.0]].concat());
         let points: Vec<Option<Vec<f64>>> = classes.iter().zip(&self.means).map(point).collect();
         let share = 1.0 / points.iter().flatten().count() as f64;
         let mut centre = vec![0.0; self.features() + 1];

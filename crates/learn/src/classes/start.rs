@@ -7,10 +7,10 @@
 use seamline_model::{Isa, math};
 use serde::{Deserialize, Serialize};
 
+use super::Linear;
 use super::discriminant::Moments;
 use super::examples::{Examples, FOLDS, Run, evaluate};
 use super::perceptron::Perceptron;
-use super::Linear;
 use crate::evidence::Meanings;
 
 /// In the order of preference.
@@ -69,7 +69,8 @@ impl Start {
     pub fn choose(examples: &Examples, meanings: &Meanings, may_add_units: bool, isa: Isa) -> Start {
         let may_add_units = may_add_units && Perceptron::is_affordable(examples);
         let is_allowed = |candidate: &Classifier| may_add_units || matches!(candidate, Classifier::Discriminant { .. });
-        let mut candidates: Vec<_> = CANDIDATES.into_iter().filter(is_allowed).map(|it| (it, Trials::default())).collect();
+        let mut candidates: Vec<_> =
+            CANDIDATES.into_iter().filter(is_allowed).map(|it| (it, Trials::default())).collect();
         for fold in 0..FOLDS {
             let (seen, held_out) = examples.split(fold);
             let moments = Moments::robust(examples, &seen, meanings.labels, isa);
@@ -131,7 +132,15 @@ impl Classifier {
 }
 
 impl Trials {
-    fn add(&mut self, examples: &Examples, runs: &[Run], hidden: &[Linear], classes: &[Linear], meanings: &Meanings, isa: Isa) {
+    fn add(
+        &mut self,
+        examples: &Examples,
+        runs: &[Run],
+        hidden: &[Linear],
+        classes: &[Linear],
+        meanings: &Meanings,
+        isa: Isa,
+    ) {
         let labels = meanings.labels;
         for (kind, annotations) in [0..labels, labels..meanings.len()].into_iter().enumerate() {
             let tried = examples.extended(&Examples::annotated(runs, annotations), hidden, isa);
@@ -167,7 +176,8 @@ impl Trials {
     fn calibration(&self) -> f32 {
         let likelihood = |factor: f32| -> f64 {
             let of_example = |(class, scores): &(usize, Vec<f32>)| {
-                let odds = scores.iter().map(|score| math::exp_f32((factor * (score - scores[*class])).clamp(-30.0, 30.0)));
+                let odds =
+                    scores.iter().map(|score| math::exp_f32((factor * (score - scores[*class])).clamp(-30.0, 30.0)));
                 math::ln((1.0 - OUTLIERS) / f64::from(odds.sum::<f32>()) + OUTLIERS / scores.len() as f64)
             };
             // The last term settles a tie, or a case without any errors, in favour of 1.

@@ -69,15 +69,7 @@ impl GraphLearning {
             + largest.regions * u64::from(plan.form.region_features);
         let workspace_bytes = inference.workspace_bytes + 3 * largest.bytes() + 16 * features;
         let needs = trainer.needs(Needs { workspace_bytes, output_bytes: 0, ..inference });
-        Ok(GraphLearning {
-            graph,
-            form: plan.form.clone(),
-            evidence,
-            sweeps: config.sweeps,
-            needs,
-            trainer,
-            isa,
-        })
+        Ok(GraphLearning { graph, form: plan.form.clone(), evidence, sweeps: config.sweeps, needs, trainer, isa })
     }
 }
 

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::sample::Sample;
 use super::weights::{GraphWeights, Kind, Ramp, Term};
-use crate::{LearnConfig, Objective};
 use crate::classes::{self, Linear, LossShape, Start};
 use crate::evidence::Meanings;
 use crate::training::{Unknown, decode_weights};
+use crate::{LearnConfig, Objective};
 
 /// The most nats that one term can make a typical table worth.
 const TERM_MAX: f32 = 100.0;

@@ -36,7 +36,8 @@ fn whole(annotations: [u32; 7]) -> Piece {
 
 fn learning(whole: &Piece, tile: usize, objective: Objective) -> GraphLearning {
     let graph = Arc::new(MemoryGraph::in_ranges(whole, 5, tile));
-    let config = LearnConfig { labels: 3, objective: Some(objective), max_rounds: 12, tolerance: 0.0, ..LearnConfig::default() };
+    let config =
+        LearnConfig { labels: 3, objective: Some(objective), max_rounds: 12, tolerance: 0.0, ..LearnConfig::default() };
     let plan = GraphPlan::survey(&*graph, &config, None, Isa::best()).unwrap();
     GraphLearning::new(graph, &plan, &config, Isa::best()).unwrap()
 }
@@ -54,7 +55,9 @@ fn sums_after(job: &GraphLearning, rounds: Round, weights: &[f32]) -> Sums {
 fn the_gradient_is_that_of_the_loss_long_before_the_beliefs_agree() {
     let (all, some) = ([0, 0, 1, 1, 2, 2, 0], [UNLABELED, 0, 1, 1, 2, UNLABELED, 0]);
     let (errors, likelihood) = (Objective::Errors, Objective::Likelihood);
-    for (tile, annotations, objective) in [(7, all, likelihood), (2, all, errors), (3, some, errors), (3, some, likelihood)] {
+    for (tile, annotations, objective) in
+        [(7, all, likelihood), (2, all, errors), (3, some, errors), (3, some, likelihood)]
+    {
         let job = learning(&whole(annotations), tile, objective);
         let weights = job.trainer.weights(&[]);
         let gradient = sums_after(&job, 2, &weights).gradient;

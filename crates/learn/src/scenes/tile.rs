@@ -96,7 +96,8 @@ impl<'a> Example<'a> {
         let (layout, row) = (job.layout, width * job.layout.labels);
         let strengths = job.recipe.contrast.strengths(&weights[layout.strengths()]);
         let strength = |&kind: &u8| strengths.get(usize::from(kind)).copied().unwrap_or(0.0);
-        let [across, along] = self.features.kinds.each_ref().map(|kinds| kinds.iter().map(strength).collect::<Vec<_>>());
+        let [across, along] =
+            self.features.kinds.each_ref().map(|kinds| kinds.iter().map(strength).collect::<Vec<_>>());
         let penalty = layout.has_penalty.then(|| &weights[layout.penalty()]);
         let tile = Tile { height, width, across: &across, along: &along, penalty, skip: Some(&self.skip) };
 

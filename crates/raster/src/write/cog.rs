@@ -186,8 +186,7 @@ fn image(product: &Product, height: usize, width: usize) -> ImageBuilder {
     let Content::Labels(classes) = content else { return image.sample_type::<f32>() };
     let mut palette = product.legend.palette(classes);
     palette.resize(256, ("", [0; 3]));
-    let [red, green, blue] =
-        [0, 1, 2].map(|i| palette.iter().map(|(_, colour)| 257 * u16::from(colour[i])).collect());
+    let [red, green, blue] = [0, 1, 2].map(|i| palette.iter().map(|(_, colour)| 257 * u16::from(colour[i])).collect());
     let colours = ColorMap::new(red, green, blue).expect("all three have 256 entries");
     image.sample_type::<u8>().photometric(PhotometricInterpretation::Palette).color_map(colours)
 }

@@ -1,14 +1,15 @@
 //! One shard on the node that runs it.
 //!
 //! ```text
-//! Loading -> Restoring -> Resting -> Advancing -> Listening -> Sealing
-//!                            ^____________________________________|
+//! Waiting -> Loading -> Restoring -> Resting -> Advancing -> Listening -> Sealing
+//!                                       ^____________________________________|
 //! ```
 //!
 //! Neighbours are told a round's borders as soon as its tiles have advanced, before anything is durable: a lost record
 //! is made again bit for bit. The round's entry goes to the holders once the neighbours' borders have come.
 
 mod log;
+mod unsaved;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_model::{Program, Round, TileId};
 
+use self::unsaved::SpilledEntries;
 use super::cargo::Cargo;
 use super::helper::{Loan, Repayment};
 use super::run::TaskLimits;
@@ -34,6 +36,8 @@ use crate::world::World;
 const LOAN_BYTES_MAX: u64 = 2 << 20;
 
 enum Stage {
+    /// For memory to load the log into.
+    Waiting,
     /// Getting the log from the holders. These have given all that they have.
     Loading(Retry, BTreeSet<Address>),
     Restoring,
@@ -67,6 +71,10 @@ pub struct Runner {
     /// The round being worked on.
     pub next: Round,
     pub tasks: u32,
+    /// See [`Slot::suspect_until`](crate::view::Slot::suspect_until).
+    suspect_until: Round,
+    /// A loan of this round was never repaid. Its tiles may have killed their borrower, and get no other.
+    defaulted: Option<Round>,
 
     layout: Option<Arc<Layout>>,
     pub cargo: Cargo,
@@ -76,6 +84,7 @@ pub struct Runner {
     pub seams: Seams,
     /// The log while it is being loaded, and then the entries that holders may still need from us.
     kept: BTreeMap<Round, Sealed>,
+    spilled: SpilledEntries,
     /// The digest and the sums of each round that is sealed and not saved.
     pub sums: BTreeMap<Round, (u64, Bytes)>,
     timesheet: Timesheet,
@@ -88,9 +97,11 @@ impl Runner {
             plan,
             life: cx.new_id(),
             born: cx.now,
-            stage: Stage::Loading(Retry::default(), BTreeSet::new()),
+            stage: Stage::Waiting,
             next: 0,
             tasks: 0,
+            suspect_until: world.view.slot(id).map_or(0, |slot| slot.suspect_until),
+            defaulted: None,
             layout: None,
             cargo: Cargo::default(),
             books: Books::default(),
@@ -98,11 +109,29 @@ impl Runner {
             awake: Vec::new(),
             seams: Seams::default(),
             kept: BTreeMap::new(),
+            spilled: BTreeMap::new(),
             sums: BTreeMap::new(),
             timesheet: Timesheet::default(),
         };
-        runner.load(cx, world, false);
+        if runner.frontier(world) == 0 {
+            runner.begin_loading(cx, world);
+        }
         runner
+    }
+
+    pub fn begin_loading(&mut self, cx: &mut Context, world: &World) {
+        self.stage = Stage::Loading(Retry::default(), BTreeSet::new());
+        self.born = cx.now;
+        self.load(cx, world, false);
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.stage, Stage::Waiting)
+    }
+
+    /// Whether it has, or is getting, a log that cannot be spilled.
+    pub fn is_loading(&self) -> bool {
+        matches!(self.stage, Stage::Loading(..) | Stage::Restoring)
     }
 
     fn frontier(&self, world: &World) -> Round {
@@ -113,8 +142,18 @@ impl Runner {
         world.view.slot(self.id).is_some_and(|slot| slot.lost)
     }
 
+    /// Whether the round being worked on may have killed an earlier runner.
+    pub fn is_suspect(&self) -> bool {
+        self.next < self.suspect_until
+    }
+
+    pub fn may_lend(&self) -> bool {
+        self.cargo.is_here() && !self.is_suspect() && self.defaulted != Some(self.next)
+    }
+
     /// Follows a change in the job's slots or frontier.
     pub fn reconcile(&mut self, cx: &mut Context, world: &World) {
+        self.suspect_until = world.view.slot(self.id).map_or(0, |slot| slot.suspect_until);
         if self.layout.is_none() {
             return self.load(cx, world, false);
         }
@@ -123,7 +162,7 @@ impl Runner {
         self.timesheet.forget_before(frontier.min(self.next).saturating_sub(1));
         if !self.is_lost(world) {
             self.seams.forget_before(frontier);
-            self.kept = self.kept.split_off(&frontier);
+            self.forget_entries(cx, frontier);
         }
         self.seams.follow(cx, world, self.id, self.next);
     }
@@ -135,6 +174,9 @@ impl Runner {
             Stage::Advancing { out, .. } => {
                 let overdue = out.iter().rev().filter(|(_, due)| due.is_some_and(|due| due <= cx.now));
                 let overdue: Vec<Index> = overdue.map(|(&index, _)| index).collect();
+                if !overdue.is_empty() {
+                    self.defaulted = Some(self.next);
+                }
                 self.put_back(&overdue);
             }
             Stage::Listening => self.seams.ask(cx, world, self.id, self.next, false),
@@ -275,6 +317,7 @@ impl Runner {
                 self.timesheet.spend(time);
                 if let Some(step) = step {
                     self.cargo.tiles[index as usize].take(step);
+                    self.cargo.changes += 1;
                     self.awake.push(index);
                 }
             }

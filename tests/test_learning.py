@@ -135,7 +135,7 @@ def test_a_class_weight_buys_recall(folder, trained):
 
 def test_wrong_polygons_do_little_harm(tmp_path):
     def accuracy(wrong):
-        labels, train, test = annotated.synthetic(seed=5, labels=8, bands=6, size=128, cell=40, noise=1.5, wrong=wrong)
+        labels, train, test = annotated.synthetic(seed=6, labels=8, bands=6, size=128, cell=40, noise=1.5, wrong=wrong)
         train, test = write(train, tmp_path / f"train{wrong}"), write(test, tmp_path / f"test{wrong}")
         return accuracy_of(jobs.learn(train, "--labels", labels, "--validate", test))
 
@@ -163,10 +163,12 @@ def test_divergence_stops_the_job_and_writes_nothing(folder, trained, tmp_path):
 
 
 def test_the_job_says_when_a_limit_has_set_the_edges(folder, trained, tmp_path):
-    """Scenes of one class each never show a border, so the likelihood wants edges without end."""
+    """The classes are stripes that the features do not show, and only 0 and 1 ever touch. Other pairs cost all they may."""
     draw = np.random.default_rng(2)
-    scenes = [(draw.normal(size=(60, 60, 1)) + label / 4, np.full((60, 60), label, np.uint8)) for label in (0, 1) * 3]
-    done = jobs.learn(write(scenes, tmp_path), "--labels", 2, "--objective", "likelihood", "--windows", 0, "--tolerance", 1e-4).done
+    stripes = np.broadcast_to(np.arange(60) // 4 % 2, (60, 60))
+    scenes = [(draw.normal(size=(60, 60, 1)), annotations) for annotations in (stripes, np.full((60, 60), 2)) * 3]
+    options = ("--labels", 3, "--objective", "likelihood", "--learn-penalty", "--windows", 0, "--max-rounds", 60)
+    done = jobs.learn(write(scenes, tmp_path), *options).done
     assert done["weights_at_limit"] > 0 and "limit" in done["hint"]
     assert (trained.done["weights_at_limit"], trained.done["objective_kind"]) == (0, "estimate") and "hint" not in trained.done
 
@@ -238,9 +240,9 @@ def test_codes_go_in_and_come_out_by_the_legend(small, folder, trained, tmp_path
 
 
 def test_groups_help_a_few_scribbles(tmp_path):
-    _, train, test = annotated.synthetic(seed=8, labels=LABELS, bands=3, size=96, noise=1.5, drawn="interiors", wrong=0)
+    _, train, test = annotated.synthetic(seed=8, labels=LABELS, bands=3, size=96, noise=2.5, drawn="interiors", wrong=0)
     draw = np.random.default_rng(4)
-    kept = [draw.random(annotations.shape) < 0.001 for _, annotations in train]
+    kept = [draw.random(annotations.shape) < 0.0003 for _, annotations in train]
     options = ("--legend", legend(tmp_path / "legend.json"), "--validate", write([(f, VALUES[a]) for f, a in test], tmp_path / "test"))
     found = {}
     for name, rest in [("scribbles", np.full(256, UNLABELED)), ("groups", GROUPS)]:

@@ -62,7 +62,7 @@ pub struct MapModel {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Base {
     Scores(Box<Scored>),
-    Other(Model),
+    Other(Box<Model>),
 }
 
 impl Map {

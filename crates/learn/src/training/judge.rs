@@ -1,5 +1,7 @@
 //! One round's verdict: the report, whether the job ends, and the weights for `lag` rounds later.
 
+use std::ops::Range;
+
 use seamline_model::report::{Digest, Status};
 use seamline_model::{Round, Verdict};
 use serde_json::{Value, json};
@@ -105,13 +107,14 @@ impl Trainer {
     /// The head of this round's memo, and the status with which the job ends now, if it does.
     fn review(&self, window: &Window, now: Standing, border_bytes: u64) -> (Head, Option<Status>) {
         let (schedule, last) = (self.schedule, window.head(1).unwrap_or(Head { trust: 1.0, ..Head::default() }));
-        // While beliefs disagree the objective may be too low as well as too high, so that counts against a round.
-        let merit = |standing: Standing| standing.objective + standing.disagreement;
-        let best = if now.round <= 1 || merit(now) < merit(last.best) { now } else { last.best };
+        let best = if now.round <= 1 || now.objective < last.best.objective { now } else { last.best };
         let span = SETTLING.max(2 * schedule.lag);
-        let is_near_best = |objective: f64| objective < best.objective + GAIN_MIN * schedule.tolerance;
-        let then = window.head(span).filter(|then| then.best.round > 0);
-        let has_settled = is_near_best(now.objective) && then.is_some_and(|then| is_near_best(then.best.objective));
+        let least = |rounds: Range<Round>| {
+            let reported = rounds.filter(|&ago| ago < now.round).filter_map(|ago| window.head(ago));
+            reported.fold(f64::INFINITY, |least, head| least.min(head.objective))
+        };
+        let level = least(1..span).min(now.objective) + GAIN_MIN * schedule.tolerance;
+        let has_settled = now.objective < level && least(span..2 * span) < level;
         let is_flat = now.gradient <= schedule.tolerance;
         let has_converged = now.round > 0 && now.disagreement <= schedule.tolerance && (has_settled || is_flat);
         // These weights came of a step from those of `lag` rounds ago. One bad step shows in that many rounds.

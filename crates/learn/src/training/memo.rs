@@ -15,7 +15,7 @@ pub struct Head {
     pub objective: f64,
     /// The part of a full step that may be taken.
     pub trust: f64,
-    /// The best round so far.
+    /// The round with the least objective so far, and what was reported of it.
     pub best: Standing,
     /// The bytes of all borders so far.
     pub border_bytes: u64,

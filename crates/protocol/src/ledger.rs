@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::encoded_len;
 use crate::plan::{Plan, RunId};
+use crate::publication::Publication;
 use crate::{JobId, JobState, JobStatus, Recomputed, Submission};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,6 +73,7 @@ pub struct Fate {
     /// How often the job has been started again from round 0, and how often it has caught up with its saved rounds.
     pub rewinds: u32,
     pub caught_up: u32,
+    pub publication: Publication,
     pub recomputed: Vec<Recomputed>,
     /// The ledger's rounds are dropped once it has this.
     pub summary: Option<Arc<Summary>>,
@@ -86,6 +88,7 @@ pub struct FateVersion {
     forgotten: bool,
     rewinds: u32,
     caught_up: u32,
+    publication: u8,
     pub recomputed: u32,
     pub archived: bool,
 }
@@ -99,6 +102,7 @@ impl FateVersion {
         forgotten: true,
         rewinds: u32::MAX,
         caught_up: u32::MAX,
+        publication: u8::MAX,
         recomputed: u32::MAX,
         archived: true,
     };
@@ -110,6 +114,7 @@ impl FateVersion {
             && self.forgotten >= other.forgotten
             && self.rewinds >= other.rewinds
             && self.caught_up >= other.caught_up
+            && self.publication >= other.publication
             && self.recomputed >= other.recomputed
             && self.archived >= other.archived
     }
@@ -126,6 +131,7 @@ impl Fate {
             forgotten,
             rewinds,
             caught_up,
+            publication: self.publication.rank(),
             recomputed,
             archived: self.summary.is_some(),
         }
@@ -136,6 +142,7 @@ impl Fate {
         self.cancelled |= other.cancelled;
         self.recovered = self.recovered.max(other.recovered);
         self.forgotten |= other.forgotten;
+        self.publication.merge(&other.publication);
         self.rewinds = self.rewinds.max(other.rewinds);
         self.caught_up = self.caught_up.max(other.caught_up);
         self.recomputed.extend(other.recomputed.iter().skip(self.recomputed.len()));
@@ -319,6 +326,13 @@ impl Ledger {
         self.ending(&self.version()).is_some() || self.header.is_none()
     }
 
+    /// Whether the job is done, and has an output of its own that is neither published nor abandoned yet.
+    pub fn is_publishing(&self) -> bool {
+        self.header.as_ref().is_some_and(|header| header.submission.output.is_some())
+            && !self.fate.publication.has_ended()
+            && matches!(self.ending(&self.version()), Some(JobState::Done(_)))
+    }
+
     /// The best round as of a saved round. To an archived job only the final best matters, and each round before
     /// that one counts as the best so far.
     pub fn best_at(&self, round: Round) -> Option<Round> {
@@ -422,6 +436,7 @@ impl Ledger {
             submitted: header.submitted,
             elapsed: last.map_or(Duration::ZERO, |last| last.elapsed),
             wire_bytes: last.map_or(0, |last| last.wire_bytes),
+            output: header.submission.output.clone().map(|output| (output, self.fate.publication.clone())),
         })
     }
 }

@@ -141,6 +141,11 @@ impl Node {
         Membership { members, leader: leader.map(|place| place as usize), ready: self.follower.is_current }
     }
 
+    /// If this node leads, the jobs that are done and whose outputs its driver has yet to write.
+    pub fn unpublished(&self) -> Option<Vec<crate::JobStatus>> {
+        self.leader.as_ref().map(|leader| leader.unpublished())
+    }
+
     /// The users as this node last heard of them, unless no leader has checked them since it started.
     pub fn users(&self) -> Option<&Users> {
         Some(&self.world.mirror.users).filter(|_| self.world.mirror.has_checked_users)

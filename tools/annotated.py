@@ -2,7 +2,7 @@
 
     python3 tools/annotated.py NAME FOLDER        writes FOLDER/train/* and FOLDER/test/*
 
-A scene is a pair of features [H,W,F] and annotations [H,W]. Each maker gives (labels, training scenes, test scenes).
+A scene is features [H,W,F], annotations [H,W] and perhaps a guide [H,W,G]. Each maker gives (labels, training scenes, test scenes).
 """
 import os
 import sys
@@ -16,18 +16,31 @@ from scipy.spatial import cKDTree
 UNLABELED = 255
 
 
-def dubai():
-    """Plain RGB of four mosaics. Parts 1, 5 and 9 of each are for training."""
+def dubai_scene(tile, part):
     from PIL import Image
 
-    colours = [0x3C1098, 0x8429F6, 0x6EC1E4, 0xFEDD3A, 0xE2A929]
-    train, test = [], []
-    for path in sorted(Path(os.environ["SEAMLINE_TEST_DATA"]).glob("dubai/*/images/*.jpg")):
-        mask = np.asarray(Image.open(path.parent.parent / "masks" / f"{path.stem}.png").convert("RGB"))
-        code = mask.astype(int) @ [1 << 16, 1 << 8, 1]
-        annotations = np.select([code == colour for colour in colours], range(5), UNLABELED).astype(np.uint8)
-        (train if path.stem[-1] in "159" else test).append((np.asarray(Image.open(path)), annotations))
-    return 5, train, test
+    folder, colours = Path(os.environ["SEAMLINE_TEST_DATA"], "dubai", tile), [0x3C1098, 0x8429F6, 0x6EC1E4, 0xFEDD3A, 0xE2A929]
+    code = np.asarray(Image.open(folder / f"masks/image_part_{part}.png").convert("RGB")).astype(int) @ [1 << 16, 1 << 8, 1]
+    annotations = np.select([code == colour for colour in colours], range(5), UNLABELED).astype(np.uint8)
+    return np.asarray(Image.open(folder / f"images/image_part_{part}.jpg")), annotations
+
+
+def dubai():
+    """Plain RGB of four mosaics. Parts 1, 5 and 9 of each are for training."""
+    return 5, *([dubai_scene(f"tile{tile}", f"00{part}") for tile in "1346" for part in parts] for parts in ("159", "234678"))
+
+
+def dubai_network():
+    """A U-Net's logits, in eighths of a nat, and then the RGB of scenes that it never saw. The RGB is also the guide."""
+    import rasterio
+
+    def scene(path):
+        image, annotations = dubai_scene(*path.name.removesuffix(".logits.tif").split("_part"))
+        with rasterio.open(path) as file:
+            return np.dstack([*file.read(), image]), annotations, image
+
+    folder = Path(os.environ["SEAMLINE_TEST_DATA"], "dubai-network")
+    return 5, *([scene(path) for path in sorted(folder.glob(f"{split}/*.logits.tif"))] for split in ("learn", "test"))
 
 
 def landsat():
@@ -100,11 +113,11 @@ CATALOGUE = {
 
 def write(scenes, folder):
     """Saves scenes as `learn` reads them, and gives the folder."""
-    for number, (features, annotations) in enumerate(scenes):
+    for number, arrays in enumerate(scenes):
         scene = Path(folder) / f"{number:02}"
         scene.mkdir(parents=True, exist_ok=True)
-        np.save(scene / "features.npy", features)
-        np.save(scene / "annotations.npy", annotations)
+        for name, array in zip(("features", "annotations", "guide"), arrays):
+            np.save(scene / f"{name}.npy", array)
     return Path(folder)
 
 

@@ -100,7 +100,7 @@ impl MapReading {
         }
         let Form::Grid(shape) = form else { return invalid("is not a grid, so it takes no --legend and no --pins") };
         self.finish(
-            Base::Other(model),
+            Base::Other(model.into()),
             self.legend.as_ref().map(|name| Legend::read(name, Some(shape.labels))).transpose()?,
         )
     }

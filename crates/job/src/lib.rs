@@ -37,7 +37,7 @@ pub use engine::engine;
 pub use evaluate::evaluate;
 pub use model::{
     About, Form, GraphModel, GraphSurvey, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey, Weighted,
-    read_graph_weights, read_weights,
+    Window, read_graph_weights, read_weights,
 };
 pub use output::{Block, Canvas, Destination, Draft, Painter, Piece, PieceWriter, Prepared, Sink};
 pub use sketch::{Layer, Sketch};

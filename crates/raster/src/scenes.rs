@@ -267,7 +267,7 @@ fn paired_by_name(parent: &Place, has_guides: bool) -> Result<Vec<Annotated>, In
 
 /// The images in a folder, by their names without the ending.
 fn images_in(folder: &Place) -> Result<BTreeMap<String, Place>, InputError> {
-    let names = folder.names().map_err(|why| folder.unreadable(why))?;
+    let names = folder.entries().map_err(|why| folder.unreadable(why))?;
     let mut images = BTreeMap::new();
     for wanted in ENDINGS {
         for name in names.iter().filter(|name| !name.starts_with('.')) {

@@ -83,7 +83,7 @@ impl Weighted {
         map.legend = self.legend.clone();
         map.reading.insert("weights".into(), self.weights_digest.clone().into());
         About {
-            fraction_bits: Some(Weights::FRACTION_BITS),
+            fraction_bits: Some(self.weights.fraction_bits()),
             map,
             ..About::new(self.name.clone(), Form::Grid(self.shape))
         }
@@ -104,7 +104,7 @@ impl Weighted {
         self.weights.reading_bytes() + files
     }
 
-    fn raster(&self) -> Option<&Raster> {
+    pub(super) fn raster(&self) -> Option<&Raster> {
         if let ImageSource::Files(files) = &self.image { files.features.raster() } else { None }
     }
 

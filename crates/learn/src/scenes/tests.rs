@@ -233,9 +233,14 @@ fn a_loss_that_runs_away_fails_the_job_and_leaves_no_result() {
 }
 
 #[test]
-fn the_grid_of_some_weights_is_the_same_in_any_rectangles() {
-    let config = LearnConfig { labels: 5, windows: Some(4), ..LearnConfig::default() };
-    let scenes = open("scenes:1x150x140,labels=5,bands=3");
+fn the_grid_of_some_weights_is_the_same_in_any_rectangles_and_on_any_instruction_set() {
+    check_grid(5, 4);
+    check_grid(37, 0);
+}
+
+fn check_grid(labels: usize, windows: usize) {
+    let config = LearnConfig { labels, windows: Some(windows), ..LearnConfig::default() };
+    let scenes = open(&format!("scenes:1x150x140,labels={labels},bands=3"));
     let plan = Plan::survey(&scenes, &config, &[], None, Isa::best()).unwrap();
     let start: Vec<f32> = plan.unknowns(&config).iter().map(|unknown| unknown.start).collect();
     let weights = plan.weights(&config, &Trainer::output(TileId(0), &start)).unwrap();
@@ -245,6 +250,12 @@ fn the_grid_of_some_weights_is_the_same_in_any_rectangles() {
     let (grid, all, mut whole) =
         (weights.grid(scenes[0].clone(), Isa::best()).unwrap(), features(scenes[0].extent()), Patch::default());
     grid.read(grid.shape().rect(), &mut whole).unwrap();
+    assert!((900..=1819).contains(&grid.strength_max()), "the units are the finest that fit 16-bit words");
+    for isa in Isa::available() {
+        let mut patch = Patch::default();
+        weights.grid(scenes[0].clone(), isa).unwrap().read(grid.shape().rect(), &mut patch).unwrap();
+        assert!(patch == whole, "{isa:?} differs");
+    }
     for (top, left) in [(0, 0), (127, 127), (128, 60), (149, 139)] {
         let (rect, at, mut patch) =
             (Rect { top, left, height: 1, width: 1 }, (top * 140 + left) as usize, Patch::default());
@@ -252,7 +263,7 @@ fn the_grid_of_some_weights_is_the_same_in_any_rectangles() {
         assert_eq!(features(rect).kinds[0], all.kinds[0][at + top as usize..][..2]);
         assert_eq!(features(rect).kinds[1], [at, at + 140].map(|at| all.kinds[1][at]));
         grid.read(rect, &mut patch).unwrap();
-        assert_eq!(patch.scores, whole.scores[5 * at..][..5]);
+        assert_eq!(patch.scores, whole.scores[labels * at..][..labels]);
         assert_eq!(patch.across, whole.across[at + top as usize..][..2]);
     }
 }

@@ -61,6 +61,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | For its users | |
 |---|---|
 | [Python runs the commands](python-runs-the-commands.md) | How a library gives the same bits as the program |
+| [Storing a network's output](storing-a-networks-output.md) | Why a network and a lazy array are computed once, into a store |
 | [The locked door](the-locked-door.md) | How to be secure with no step for each machine |
 | [Trying to break it](trying-to-break-it.md) | What odd files and hostile requests found |
 | [Fair shares](fair-shares.md) | Why small jobs waited behind a huge one |

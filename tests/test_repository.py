@@ -22,7 +22,7 @@ MAY_USE = {
     "job": {"learn", "soft", "raster", "model", "regions", "solve", "io"},
     "node": {"model", "solve", "protocol", "io", "job"},
     "cli": {"learn", "model", "solve", "io", "job", "node"},
-    "python": {"io", "raster", "cli"},
+    "python": {"model", "io", "raster", "cli"},
     "sim": {"model", "solve", "protocol", "io", "job"},
 }
 

@@ -1,6 +1,7 @@
 //! Runs the program's own commands inside an interpreter. What a Python user sees is in `seamline/`.
 
 mod loan;
+mod raster;
 
 use std::ffi::OsString;
 use std::sync::Mutex;
@@ -81,5 +82,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<Command>()?;
     module.add_class::<loan::Loan>()?;
+    module.add_class::<raster::Reader>()?;
+    module.add_class::<raster::Folder>()?;
     module.add_function(wrap_pyfunction!(main, module)?)
 }

@@ -24,3 +24,15 @@ def endless(tmp_path_factory):
     """The model and keywords of a job that outlasts any test."""
     model = rig.write_frustrated(tmp_path_factory.mktemp("endless"), 320, seed=2)
     return model, dict(tile=32, tolerance=0, max_rounds=10**6, patience=10**6)
+
+
+@pytest.fixture
+def cloud(monkeypatch):
+    from ray_cluster import TOKEN, RayCluster
+
+    monkeypatch.setenv("RAY_AUTH_MODE", "token")
+    monkeypatch.setenv("RAY_AUTH_TOKEN", TOKEN)
+    cluster = RayCluster()
+    yield cluster
+    cluster.down()
+    cluster.scratch.cleanup()

@@ -1,13 +1,6 @@
-"""A real Ray cluster of several nodes, each at a loopback address of its own."""
-import contextlib
+"""Seamline's nodes, launched on a real Ray cluster."""
 import os
-import random
-import secrets
 import signal
-import subprocess
-import sys
-import tempfile
-from pathlib import Path
 
 import pytest
 import ray
@@ -15,79 +8,9 @@ import ray
 import rig
 import seamline
 import seamline.ray
+from ray_cluster import live_processes
 
 ROUNDS = 400
-
-# Ray reads its token once in a process.
-TOKEN = secrets.token_hex()
-
-
-class RayCluster:
-    """Each node is a process group, so that it can be killed as a machine would be."""
-
-    def __init__(self):
-        self.hosts = [f"127.{random.randrange(1, 255)}.{random.randrange(256)}.{last}" for last in range(2, 7)]
-        self.machines = {}
-        # A socket's path must be short, and pytest's folders are not.
-        self.scratch = tempfile.TemporaryDirectory(prefix="ray")
-
-    def up(self, machines):
-        self.port = random.randrange(10_000, 16_000)
-        self.start(0, "--head", f"--port={self.port}", "--include-dashboard=false", f"--temp-dir={self.scratch.name}")
-        for machine in range(1, machines):
-            self.join(machine)
-
-    def join(self, machine):
-        self.start(machine, f"--address={self.hosts[0]}:{self.port}")
-
-    def start(self, machine, *options):
-        command = [Path(sys.executable).with_name("ray"), "start", "--block", f"--node-ip-address={self.hosts[machine]}"]
-        command += ["--num-cpus=0", "--object-store-memory=80000000", "--disable-usage-stats"]
-        # Workers take whatever ports are free, since these nodes share one host.
-        command += ["--min-worker-port=0", "--max-worker-port=0", "--dashboard-agent-listen-port=0", *options]
-        log = Path(self.scratch.name, f"{machine}.log")
-        with log.open("w") as out:
-            process = self.machines[machine] = subprocess.Popen(command, stdout=out, stderr=out, start_new_session=True)
-        rig.until(lambda: process.poll() is not None or "--block" in log.read_text(), "a Ray node")
-        assert process.poll() is None, log.read_text()
-        if machine == 0:
-            ray.init(address=f"{self.hosts[0]}:{self.port}", _node_ip_address=self.hosts[0], log_to_driver=False)
-
-    def kill(self, *machines):
-        """Ray gives its workers process groups of their own, but they stay in their machine's session."""
-        sessions = [self.machines.pop(machine) for machine in machines]
-        while victims := [pid for pid in live_processes() if session_of(pid) in [it.pid for it in sessions]]:
-            for pid in victims:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGKILL)
-            for process in sessions:
-                process.poll()
-
-    def down(self):
-        ray.shutdown()
-        self.kill(*self.machines)
-
-
-def live_processes():
-    for path in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError, IndexError):
-            if (path / "stat").read_text().rpartition(")")[2].split()[0] != "Z":
-                yield int(path.name)
-
-
-def session_of(pid):
-    with contextlib.suppress(ProcessLookupError):
-        return os.getsid(pid)
-
-
-@pytest.fixture
-def cloud(monkeypatch):
-    monkeypatch.setenv("RAY_AUTH_MODE", "token")
-    monkeypatch.setenv("RAY_AUTH_TOKEN", TOKEN)
-    cluster = RayCluster()
-    yield cluster
-    cluster.down()
-    cluster.scratch.cleanup()
 
 
 def advance(job):

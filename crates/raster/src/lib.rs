@@ -33,6 +33,7 @@ pub use georef::{GeoKeys, Georef};
 pub use legend::Legend;
 pub use model::{Holes, Pins, ScoreKind, Scored, with_holes};
 use nodata::Nodata;
+pub use place::WriteOnceFolder;
 pub use read::lent::{Array, Loan};
 pub use read::{Header, Raster};
 pub use scenes::RasterScenes;

@@ -62,6 +62,15 @@ impl Staged {
 pub struct Finished(Staged);
 
 impl Finished {
+    /// Gives the file its name, unless another file has that already. The error is then `AlreadyExists`.
+    pub fn publish_new(self) -> io::Result<()> {
+        let Finished(Staged { file, target, .. }) = self;
+        let folder = folder_of(&target);
+        nameless::link(&file, folder).or_else(|_| copy(&file, folder))?.persist_noclobber(&*target)?;
+        let _ = File::open(folder).and_then(|folder| folder.sync_all());
+        Ok(())
+    }
+
     /// Puts the file in its place, in one step and durably.
     pub fn publish(self) -> Result<(), OutputError> {
         let Finished(staged) = self;

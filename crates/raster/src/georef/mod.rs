@@ -99,7 +99,7 @@ impl Georef {
     }
 
     /// The CRS for a format that wants text. `None` also for keys of a rare kind that have no EPSG code.
-    pub(crate) fn to_text(&self) -> Option<String> {
+    pub fn to_text(&self) -> Option<String> {
         self.crs
             .clone()
             .or_else(|| self.epsg().map(|code| format!("EPSG:{code}")))

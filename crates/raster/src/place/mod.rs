@@ -1,6 +1,7 @@
 //! A path or a URL. Every byte that this crate reads or writes passes here, and so through [`seamline_io::access`].
 
 mod object;
+mod once;
 mod remote;
 mod store;
 
@@ -16,6 +17,7 @@ use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use object::{Object, ReadAt, Stamp};
+pub use once::WriteOnceFolder;
 use remote::Remote;
 
 /// A legend, a VRT or a Zarr's metadata is held whole, and anybody can give an image such a name.

@@ -155,6 +155,17 @@ impl Remote {
         }
     }
 
+    /// Writes a small object, if the store has none of that name.
+    pub fn put_new(&self, content: Bytes) -> io::Result<()> {
+        let is_new = self.run(|it| async move {
+            match it.store.put_opts(&it.key, content.into(), object_store::PutMode::Create.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                written => written.map(|_| true),
+            }
+        })?;
+        if is_new { Ok(()) } else { Err(ErrorKind::AlreadyExists.into()) }
+    }
+
     pub fn remove(&self) -> io::Result<()> {
         self.run(|it| async move { it.store.delete(&it.key).await })
     }

@@ -1,0 +1,55 @@
+//! A folder whose files are written once and never change.
+
+use std::io::{self, ErrorKind, Write};
+
+use bytes::Bytes;
+use seamline_io::{Staged, access};
+use seamline_model::InputError;
+
+use super::{Place, Remote};
+
+/// A folder, at a path or in an object store, in which the first writer of each file wins.
+///
+/// A network does not give the same numbers on every processor. So a chunk of its output that is made twice, by a
+/// worker that was taken for dead and by its successor, must not be replaced.
+pub struct WriteOnceFolder(Place);
+
+impl WriteOnceFolder {
+    /// The folder at a path or a URL. It need not exist yet.
+    pub fn new(name: &str) -> Result<WriteOnceFolder, InputError> {
+        Place::parse(name).map(WriteOnceFolder).map_err(InputError::Invalid)
+    }
+
+    /// Its URL or its absolute path.
+    pub fn name(&self) -> String {
+        self.0.to_string()
+    }
+
+    /// Whether a file has been written.
+    pub fn has(&self, file: &str) -> Result<bool, InputError> {
+        Ok(self.0.join(file).open()?.is_some())
+    }
+
+    /// The content of a small file, if it has been written.
+    pub fn get(&self, file: &str) -> Result<Option<Bytes>, InputError> {
+        self.0.join(file).text()
+    }
+
+    /// Writes a file, whole and durably, unless it exists.
+    pub fn put(&self, file: &str, content: Bytes) -> io::Result<()> {
+        let place = self.0.join(file);
+        let written = match &place {
+            Place::Path(path) => {
+                access::make_folders_for(path)?;
+                let staged = Staged::create(path, content.len() as u64).map_err(io::Error::other)?;
+                staged.write(|mut file| file.write_all(&content)).map_err(io::Error::other)?;
+                staged.finish().map_err(io::Error::other)?.publish_new()
+            }
+            Place::Url(url) => Remote::to_write(url)?.put_new(content),
+        };
+        match written {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            written => written.map_err(|error| io::Error::other(format!("{place} cannot be written: {error}"))),
+        }
+    }
+}

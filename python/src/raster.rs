@@ -1,0 +1,121 @@
+//! The engine's own readers and stores, for `seamline.predict` and for lazy arrays.
+
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use seamline_model::{Image, InputError, Pixels, Rect};
+use seamline_raster::{Raster, WriteOnceFolder};
+
+pyo3::import_exception!(seamline._errors, BadInput);
+pyo3::import_exception!(seamline._errors, Failed);
+
+fn raise(error: InputError) -> PyErr {
+    match error {
+        InputError::Invalid(why) | InputError::TooLarge(why) => BadInput::new_err(why),
+        InputError::Changed(why) | InputError::Unreadable(why) => Failed::new_err(why),
+    }
+}
+
+/// A raster in any format that the engine reads, pinned as it was when it was opened.
+#[pyclass(frozen)]
+pub struct Reader {
+    raster: Raster,
+    image: Arc<dyn Image>,
+}
+
+#[pymethods]
+impl Reader {
+    #[new]
+    fn open(python: Python<'_>, name: &str) -> PyResult<Reader> {
+        let raster = python.detach(|| Raster::describe(name)).map_err(raise)?;
+        let image = python.detach(|| raster.open()).map_err(raise)?;
+        Ok(Reader { raster, image })
+    }
+
+    /// Its URL or its absolute path.
+    #[getter]
+    fn name(&self) -> String {
+        self.raster.name()
+    }
+
+    /// What tells it from a later raster of the same name.
+    #[getter]
+    fn version(&self) -> String {
+        self.raster.version()
+    }
+
+    /// The number of bands, rows and columns.
+    #[getter]
+    fn shape(&self) -> (usize, u64, u64) {
+        let header = &self.raster.header;
+        (header.bands, header.height, header.width)
+    }
+
+    /// Whether any pixel could have no data.
+    #[getter]
+    fn has_holes(&self) -> bool {
+        self.raster.header.has_holes
+    }
+
+    /// Its CRS, and its transform in GDAL's order.
+    #[getter]
+    fn georeference(&self) -> (Option<String>, Option<[f64; 6]>) {
+        let georef = &self.raster.header.georef;
+        (georef.to_text(), georef.transform)
+    }
+
+    /// A window's values as float32 in the order (y, x, bands), and a byte for each pixel that is 1 if it has data.
+    fn read<'py>(
+        &self,
+        python: Python<'py>,
+        top: u64,
+        left: u64,
+        height: usize,
+        width: usize,
+    ) -> PyResult<(Bound<'py, PyBytes>, Bound<'py, PyBytes>)> {
+        let rect = Rect { top, left, height, width };
+        if self.image.extent().intersection(rect) != Some(rect) {
+            return Err(BadInput::new_err(format!("{rect:?} does not lie inside {}", self.name())));
+        }
+        let mut pixels = Pixels::default();
+        python.detach(|| self.image.read(rect, &mut pixels)).map_err(raise)?;
+        let values = PyBytes::new(python, bytemuck::cast_slice(&pixels.values));
+        Ok((values, PyBytes::new(python, bytemuck::cast_slice(&pixels.valid))))
+    }
+}
+
+/// See [`WriteOnceFolder`].
+#[pyclass(frozen)]
+pub struct Folder(WriteOnceFolder);
+
+#[pymethods]
+impl Folder {
+    #[new]
+    fn new(name: &str) -> PyResult<Folder> {
+        WriteOnceFolder::new(name).map(Folder).map_err(raise)
+    }
+
+    #[getter]
+    fn name(&self) -> String {
+        self.0.name()
+    }
+
+    fn has(&self, python: Python<'_>, file: &str) -> PyResult<bool> {
+        python.detach(|| self.0.has(file)).map_err(raise)
+    }
+
+    fn get(&self, python: Python<'_>, file: &str) -> PyResult<Option<Vec<u8>>> {
+        Ok(python.detach(|| self.0.get(file)).map_err(raise)?.map(Vec::from))
+    }
+
+    /// With `zstd`, the content is compressed first.
+    #[pyo3(signature = (file, content, zstd = false))]
+    fn put(&self, python: Python<'_>, file: &str, content: &[u8], zstd: bool) -> PyResult<()> {
+        let write = || {
+            let content = if zstd { zstd::bulk::compress(content, 1)? } else { content.to_vec() };
+            self.0.put(file, content.into())
+        };
+        python.detach(write).map_err(|error| Failed::new_err(error.to_string()))
+    }
+}

@@ -1,0 +1,170 @@
+"""A network's output is stored once, window by window, as bytes that `label` reads."""
+import itertools
+import os
+import signal
+import subprocess
+import sys
+import uuid
+
+import numpy as np
+import pytest
+import rasterio
+import zarr
+from PIL import Image
+from scipy import ndimage
+
+import rasters
+import seamline
+import stores
+
+GRID = dict(window=48, halo=4)
+WINDOWS = 3 * 4
+
+
+def blur(image):
+    """A network whose logits depend on the pixels within two of their own."""
+    return ndimage.uniform_filter(image, (1, 5, 5), mode="mirror") / 16
+
+
+def fickle(image):
+    """A network that never gives the same output twice."""
+    return blur(image) + np.random.default_rng().normal(size=image.shape)
+
+
+def chunks(store):
+    return {path: path.read_bytes() for path in store.glob("0/*/[0-9]*")}
+
+
+@pytest.fixture(scope="module")
+def image():
+    return np.random.default_rng(5).integers(1, 256, (3, 130, 170), np.uint8)
+
+
+def assert_is_one_pass(store, image):
+    expected = 255 * rasters.softmax(blur(image.astype(np.float32)))
+    stored = zarr.open(store)[:]
+    assert stored.dtype == np.uint8 and np.abs(stored - expected).max() < 0.51
+
+
+def test_windows_give_what_one_pass_does_and_label_reads_it(image, tmp_path):
+    path = rasters.write(tmp_path / "image.tif", image)
+    store = seamline.predict(blur, path, tmp_path / "out.zarr", **GRID)
+    assert_is_one_pass(store, image)
+    assert zarr.open(seamline.predict(blur, image, tmp_path / "array.zarr", **GRID))[:].tobytes() == zarr.open(store)[:].tobytes()
+
+    seamline.label(store, tmp_path / "map.tif", scores="probabilities", smoothing=0.1, guide=path)
+    with rasterio.open(tmp_path / "map.tif") as labels:
+        assert labels.crs == rasters.UTM and labels.transform == rasters.TRANSFORM
+        assert (labels.read(1) == zarr.open(store)[:].argmax(0)).mean() > 0.8
+
+
+def test_pixels_without_data_stay_so(image, tmp_path):
+    holed = image.copy()
+    holed[:, 40:70, 30:110] = 0
+    store = seamline.predict(blur, rasters.write(tmp_path / "image.tif", holed, nodata=0), tmp_path / "out.zarr", **GRID)
+    labels = seamline.label(store, scores="probabilities", smoothing=1).labels
+    assert ((labels == 255) == (holed[0] == 0)).all()
+
+
+def test_one_band_is_a_sigmoid(image, tmp_path):
+    stored = zarr.open(seamline.predict(lambda window: window[:1] - 128.5, image, tmp_path / "out.zarr", **GRID))[:]
+    assert (stored.argmax(0) == (image[0] > 128)).all()
+
+
+def raises(_):
+    raise MemoryError("out of it")
+
+
+@pytest.mark.parametrize(
+    "fault, words",
+    [
+        (raises, "raised MemoryError on"),
+        (lambda image: image * np.nan, "NaN"),
+        (lambda image: image[:, 1:], r"the shape \(3, 55, 56\)"),
+        (lambda image: image[:2], "classes 3, and not 2"),
+    ],
+)
+def test_a_fault_of_the_network_names_its_window_and_the_run_resumes(image, tmp_path, fault, words):
+    calls, store = itertools.count(), tmp_path / "out.zarr"
+    with pytest.raises(seamline.Failed, match=words) as failure:
+        seamline.predict(lambda it: fickle(it) if next(calls) < 6 else fault(it), image, store, workers=1, **GRID)
+    assert "at row 48, column 96" in str(failure.value)
+    with pytest.raises(seamline.BadInput):
+        seamline.label(store, scores="probabilities", smoothing=1)
+
+    before, again = chunks(store), []
+    seamline.predict(lambda it: again.append(1) or fickle(it), image, store, **GRID)
+    assert len(before) == 6 and len(again) == WINDOWS - 6 and before.items() <= chunks(store).items()
+
+
+@pytest.mark.parametrize("place", ["folder", "s3"])
+def test_of_two_writers_of_a_chunk_the_first_wins(image, tmp_path, place):
+    """Both runs find every chunk missing. The second is held until the first has finished."""
+    script = f"""if True:
+        import sys, threading, numpy as np, seamline
+        image, store = np.ones((3, 60, 60), np.float32), sys.argv[1]
+        has_begun, may_finish = threading.Event(), threading.Event()
+        def late(window):
+            has_begun.set()
+            may_finish.wait()
+            return window * [[[0]], [[9]], [[0]]]
+        second = threading.Thread(target=seamline.predict, args=(late, image, store), kwargs={GRID})
+        second.start()
+        has_begun.wait()
+        seamline.predict(lambda window: window * [[[0]], [[0]], [[9]]], image, store, **{GRID})
+        may_finish.set()
+        second.join()
+        assert (seamline.label(store, scores="probabilities", smoothing=1).labels == 2).all()
+    """
+    with stores.s3(uuid.uuid4().hex) as bucket:
+        store = f"{bucket.url if place == 's3' else tmp_path}/out.zarr"
+        ended = subprocess.run([sys.executable, "-c", script, store], env=os.environ | bucket.env(), capture_output=True, text=True)
+    assert ended.returncode == 0 and "Traceback" not in ended.stderr, ended.stderr
+
+
+def test_an_output_is_never_mixed_with_another_runs(image, tmp_path, caplog):
+    path, store = rasters.write(tmp_path / "image.tif", image), tmp_path / "out.zarr"
+    seamline.predict(blur, path, store, **GRID)
+    seamline.predict(raises, path, store, **GRID)
+    assert "finished already" in caplog.text
+    with pytest.raises(seamline.BadInput, match="halo 4, and not 8"):
+        seamline.predict(blur, path, store, window=48, halo=8)
+    with pytest.raises(seamline.BadInput, match="image_version"):
+        seamline.predict(blur, rasters.write(tmp_path / "other.tif", image[::-1]), store, **GRID)
+    zarr.save(tmp_path / "theirs.zarr", image)
+    with pytest.raises(seamline.BadInput, match="something else"):
+        seamline.predict(blur, path, tmp_path / "theirs.zarr")
+
+
+def test_a_real_network_in_windows_agrees_with_one_pass(test_data, tmp_path):
+    import onnxruntime
+
+    session = onnxruntime.InferenceSession(test_data / "dubai-network/unet.onnx")
+    scene = next(test_data.glob("dubai/tile4/images/*002*"))
+    image = np.asarray(Image.open(scene)).transpose(2, 0, 1)[:, :832, :1088]
+    whole = session.run(None, {"image": image[None].astype(np.float32)})[0][0].argmax(0)
+    stored = zarr.open(seamline.predict(session, image, tmp_path / "out.zarr"))[:].argmax(0)
+    assert (stored == whole)[64:-64, 64:-64].mean() >= 0.99
+
+
+@pytest.mark.parametrize("source", ["file", "array"])
+def test_on_ray_through_the_death_of_a_worker(cloud, image, tmp_path, source):
+    cloud.cpus = 1
+    cloud.up(3)
+    fuse = tmp_path / "fuse"
+    fuse.touch()
+
+    def network(window):
+        if len(list(tmp_path.glob("out.zarr/0/*/[0-9]*"))) >= 3:
+            try:
+                fuse.unlink()
+                os.kill(os.getpid(), signal.SIGKILL)
+            except FileNotFoundError:
+                pass
+        return ndimage.uniform_filter(window, (1, 5, 5), mode="mirror") / 16
+
+    given = rasters.write(tmp_path / "image.tif", image) if source == "file" else image
+    assert_is_one_pass(seamline.predict(network, given, tmp_path / "out.zarr", ray=True, **GRID), image)
+    assert not fuse.exists(), "no worker died"
+    with pytest.raises(seamline.Failed, match="NaN or infinity on the window"):
+        seamline.predict(lambda window: window * np.nan, given, tmp_path / "spoilt.zarr", ray=True, **GRID)

@@ -32,7 +32,7 @@ impl WriteOnceFolder {
 
     /// The content of a small file, if it has been written.
     pub fn get(&self, file: &str) -> Result<Option<Bytes>, InputError> {
-        self.0.join(file).text()
+        Ok(self.0.join(file).text()?.map(|text| text.bytes))
     }
 
     /// Writes a file, whole and durably, unless it exists.

@@ -25,3 +25,7 @@ and a call on a finished output logs a warning.
 
 ## Ray
 Windows are tasks rather than calls to actors, since Ray then retries them and scales the cluster by itself. Each worker process keeps its loaded network between tasks.
+
+`benches/predict_on_ray.py` ran `unet.onnx` over 32768 x 32768 pixels on four Ray nodes of seven CPUs, all on one 32-core machine. Three runs took 1.10, 1.02 and 1.11 times
+the bare inference of the same windows (63 s), and no worker held more than 0.40 GiB. With a node killed and the call interrupted and repeated, none of some 1,230 finished chunks changed.
+The halo itself is the larger cost: a window of 640 has 1.56 times the pixels of the 512 that are kept.

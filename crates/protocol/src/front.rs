@@ -3,20 +3,26 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
+use seamline_model::Round;
+
 use crate::codec::{encode, hash64};
 use crate::context::Context;
-use crate::ledger::Version;
+use crate::fetch::{Fetcher, Wanted};
+use crate::ledger::{Ledger, Version};
 use crate::message::Message;
 use crate::world::World;
-use crate::{Address, Cursor, JobId, JobState, JobStatus, Output, Refusal, Reply, Request, Update};
+use crate::{Address, Cursor, JobId, JobState, JobStatus, Output, Recomputed, Refusal, Reply, Request, Update};
 
-const REPORTS_MAX: u32 = 1024;
+/// The most reports in one update.
+pub const REPORTS_MAX: u32 = 1024;
 
 /// What this node can say for the cluster just now.
 pub struct Situation<'a> {
     pub leader: Option<&'a Address>,
     /// Why nothing can be saved, if the node has been without a leader for long.
     pub stranded: Option<String>,
+    pub is_alone: bool,
 }
 
 struct Question {
@@ -70,9 +76,15 @@ impl Front {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context, world: &World, situation: &Situation) {
+    pub fn flush(&mut self, cx: &mut Context, world: &World, situation: &Situation, fetcher: &mut Fetcher) {
         self.questions.retain(|&id, question| question.pursue(cx, world, situation, id));
         self.watches.retain(|watch| {
+            let archived = world.ledger(watch.job).filter(|ledger| ledger.is_archived());
+            if let Some(ledger) = archived.filter(|ledger| ledger.len().saturating_sub(1) > watch.cursor.round) {
+                let best = ledger.last_round().map_or(0, |last| last.verdict.best_round);
+                fetcher.ask(cx, watch.client, watch.job, best, Wanted::Reports(watch.cursor));
+                return false;
+            }
             let Some(answer) = watch.answer(cx, world, situation) else { return true };
             reply(cx, watch.client, answer);
             false
@@ -112,23 +124,31 @@ impl Watch {
         match update(world, situation, self.job, self.cursor) {
             Some(update) if is_due || is_news(&update) => Some(Ok(Reply::Update(update))),
             None if is_forgotten => Some(Err(Refusal::NoSuchJob(self.job))),
-            None if is_due => Some(Err(Refusal::Unavailable("this node has not caught up yet".into()))),
+            None if is_due => Some(Err(Refusal::Unavailable(
+                situation.stranded.clone().unwrap_or_else(|| "this node has not caught up yet".into()),
+            ))),
             _ => None,
         }
     }
 }
 
-/// What clients may see of a job. A node that has had no view since it started goes by its own disk.
-fn shown(world: &World, job: JobId) -> Option<Version> {
-    world.view.jobs.get(&job).map(|view| view.standing.shown).or_else(|| world.witness.shown(job))
+/// What clients may see of a job. A mirror holds only what etcd has committed, but a process alone commits to its disk.
+fn shown(world: &World, situation: &Situation, job: JobId) -> Version {
+    if situation.is_alone { world.mirror.saved_version(job) } else { world.mirror.version(job) }
 }
 
 /// A job as this node knows it.
 fn status(world: &World, situation: &Situation, job: JobId) -> Option<JobStatus> {
     let (ledger, standing) = (world.ledger(job)?, world.view.jobs.get(&job).map(|view| &view.standing));
-    let state = situation.stranded.clone().map(JobState::Paused).or_else(|| Some(standing?.state.clone()))?;
-    let shown = shown(world, job)?;
-    let progress = standing.map_or(0.0, |standing| standing.progress_to_report());
+    let state = match &situation.stranded {
+        Some(reason) => JobState::Paused(reason.clone()),
+        // It has no standing, and its ending takes the place of this.
+        None if ledger.is_archived() => JobState::Running,
+        None => standing?.state_to_report(),
+    };
+    let shown = shown(world, situation, job);
+    let in_step = standing.filter(|standing| standing.saved == shown.rounds);
+    let progress = in_step.map_or(0.0, |standing| standing.progress_to_report());
     ledger.status(&shown, state, progress).filter(|_| shown.header && shown.nonce == ledger.nonce)
 }
 
@@ -138,7 +158,7 @@ fn unconfirmed(world: &World, situation: &Situation, request: &Request) -> Resul
         Request::Status(job) if situation.stranded.is_some() => status(world, situation, *job).map(Reply::Status),
         Request::Jobs if situation.stranded.is_some() => {
             let mut jobs: Vec<_> =
-                world.witness.ledgers.keys().filter_map(|&job| status(world, situation, job)).collect();
+                world.mirror.ledgers.keys().filter_map(|&job| status(world, situation, job)).collect();
             jobs.sort_by_key(|status| status.submitted);
             // Each job says that it is unconfirmed, but an empty list could not.
             (!jobs.is_empty()).then_some(Reply::Jobs(jobs))
@@ -150,21 +170,40 @@ fn unconfirmed(world: &World, situation: &Situation, request: &Request) -> Resul
 
 fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> Option<Update> {
     let (ledger, mut status) = (world.ledger(job)?, status(world, situation, job)?);
-    let (shown, last) = (shown(world, job)?, status.saved_round.min(cursor.round.saturating_add(REPORTS_MAX)));
+    let (shown, last) =
+        (shown(world, situation, job), status.saved_round.min(cursor.round.saturating_add(REPORTS_MAX)));
     if last < status.saved_round {
         let state = situation.stranded.clone().map_or(JobState::Running, JobState::Paused);
         status = ledger.status(&Version { rounds: last + 1, ..Default::default() }, state, 0.0)?;
     }
-    // A node that is behind the watcher has nothing to say, unless that is a pause or an end.
-    if last < cursor.round && status.state == JobState::Running {
+    // A node that is behind the watcher has nothing to say, unless that is a pause, an end or a recovery.
+    if last < cursor.round && status.state == JobState::Running && status.recovered_at.is_none() {
         return None;
     }
     let rounds = ledger.rounds.iter().take(last as usize + 1).skip(cursor.round as usize + 1);
     let reports = rounds.filter_map(|round| round.verdict.report.clone()).collect();
-    let notes = ledger.fate.recomputed.iter().take(shown.fate.recomputed as usize);
-    let recomputed: Vec<_> = notes.skip(cursor.recomputed as usize).copied().collect();
-    let state = hash64(&[&encode(&(&status.state, status.progress))]) as u32;
-    let cursor =
-        Cursor { round: last.max(cursor.round), recomputed: cursor.recomputed + recomputed.len() as u32, state };
-    Some(Update { reports, recomputed, status, cursor })
+    let recomputed = &ledger.fate.recomputed[..ledger.fate.recomputed.len().min(shown.fate.recomputed as usize)];
+    Some(update_with(recomputed, cursor, reports, status))
+}
+
+/// The update for a watcher of an archived job, given the reports that follow its cursor.
+pub fn archived_update(ledger: &Ledger, cursor: Cursor, reports: &[Bytes]) -> Option<Update> {
+    let reports: Vec<String> = reports.iter().map(|report| String::from_utf8_lossy(report).into_owned()).collect();
+    let last = cursor.round + reports.len() as Round;
+    let mut status = ledger.status(&ledger.version(), JobState::Running, 0.0)?;
+    if last < status.saved_round {
+        status = JobStatus { state: JobState::Running, saved_round: last, report: reports.last().cloned(), ..status };
+    }
+    Some(update_with(&ledger.fate.recomputed, cursor, reports, status))
+}
+
+fn update_with(recomputed: &[Recomputed], cursor: Cursor, reports: Vec<String>, status: JobStatus) -> Update {
+    let recomputed: Vec<_> = recomputed.iter().skip(cursor.recomputed as usize).copied().collect();
+    let state = hash64(&[&encode(&(&status.state, status.progress, status.recovered_at))]) as u32;
+    let cursor = Cursor {
+        round: status.saved_round.max(cursor.round),
+        recomputed: cursor.recomputed + recomputed.len() as u32,
+        state,
+    };
+    Update { reports, recomputed, status, cursor }
 }

@@ -1,5 +1,6 @@
 //! What nodes say to each other. Any message may be lost or come twice.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,9 +10,10 @@ use serde::{Deserialize, Serialize};
 use crate::entry::{Border, Mark, Sealed};
 use crate::ledger::{Delta, Version};
 use crate::plan::{RunId, Shard, ShardId};
+use crate::result::ShardSet;
 use crate::view::Place;
 use crate::worker::{Loan, Repayment};
-use crate::{BlobId, Epoch, JobId, Lane, Profile, Reply, Request};
+use crate::{Address, BlobId, JobId, Lane, Profile, Reply, Request, Users};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -23,10 +25,16 @@ pub enum Message {
     Welcome(Join, u64),
     /// The leader does not know this ticket, or no longer.
     Expired(u64),
+    /// The leader refuses this ticket's node, whose mirror holds what a recovery has lost.
+    Superseded(u64),
     Report(Box<Report>),
     News(Box<News>),
     /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
     Parcel(u64, Delta),
+    /// The users, for a node that has an earlier version, and the session's ticket.
+    Users(u64, Users),
+    /// In a recovery, a survivor's users, for a leader that has an earlier version.
+    OfferUsers(Users),
     /// A client's request that only the leader can answer, and a number for it.
     Ask(u64, Box<Request>),
     Answer(u64, Box<Reply>),
@@ -42,8 +50,17 @@ pub enum Message {
     /// What a holder has asked for is in a queue already, so it need not ask anybody else.
     LogIsComing(ShardId),
     WantOutputs(OutputsRequest),
-    /// The request's number and shard, and the outputs in the order asked.
+    WantReports(ReportsRequest),
+    /// The request's number and shard, and the outputs in the order asked, or the reports.
     Outputs(u64, Shard, Result<Vec<Bytes>, Absent>),
+
+    /// Asks the leader who has the results of some shards of an archived job, under a request's number.
+    Locate(u64, RunId, Range<Shard>),
+    Located(u64, Vec<(Address, ShardSet)>),
+    /// The leader to a node: get these results from these nodes, and keep them.
+    CopyResults(RunId, Vec<(Address, ShardSet)>),
+    WantResult(ShardId),
+    Result(ShardId, Sealed),
 
     Sums(Sums),
     WantSums(SumsRequest),
@@ -120,6 +137,14 @@ pub struct OutputsRequest {
     pub tiles: Vec<TileId>,
 }
 
+/// Asks for the next reports of an archived job after a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportsRequest {
+    pub id: u64,
+    pub of: ShardId,
+    pub after: Round,
+}
+
 /// The merged sums of some shards in a round, from their runner to the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sums {
@@ -162,30 +187,24 @@ pub struct Report {
     /// Present until a report of the session is acknowledged. Such a report is complete.
     pub profile: Option<Profile>,
     pub view: Option<u64>,
-    pub ledgers: Vec<LedgerReport>,
-    /// What the node knows of jobs and the leader does not, because the store has lost it.
+    pub ledgers: Vec<(JobId, Version)>,
+    pub users_version: u64,
+    /// See [`Mirror::recoveries`](crate::mirror::Mirror::recoveries).
+    pub recoveries: u32,
+    /// In a recovery, what the node knows of jobs and the leader does not.
     pub offers: Vec<Delta>,
     pub copies: Vec<CopyReport>,
+    /// All the results that it has of each of these runs.
+    pub results: Vec<(RunId, ShardSet)>,
     pub loads: Vec<(RunId, Load)>,
     pub appetite: Appetite,
     pub input_errors: Vec<(JobId, InputError)>,
     pub disk_error: Option<String>,
-    /// Whether it can still write ledgers, as it can while it merely has no room for copies.
-    pub can_witness: bool,
     pub disk_used: u64,
     pub leaving: bool,
-    /// See [`Voice::Blank`](crate::Voice::Blank).
-    pub is_blank: bool,
     /// Jobs that a client is fetching, and the round.
     pub pins: Vec<(JobId, Round)>,
     pub wire_bytes: Vec<(JobId, u64)>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct LedgerReport {
-    pub job: JobId,
-    pub known: Version,
-    pub durable: Version,
 }
 
 /// What a node has on disk of one shard.
@@ -251,6 +270,11 @@ pub struct News {
     pub ticket: u64,
     /// The last report that the leader has taken in.
     pub report: u64,
+    /// That of the last transaction that the leader knows to be committed.
+    pub serial: u64,
+    /// Whether the leader still takes what survivors hold.
+    pub is_recovering: bool,
+    pub users_version: u64,
     pub ledgers: Vec<Delta>,
     /// The leader's versions of ledgers of which the node has more.
     pub lacking: Vec<(JobId, Option<Version>)>,
@@ -259,8 +283,10 @@ pub struct News {
     pub lender: Option<(RunId, Place)>,
     /// Copies that are no longer needed.
     pub discard: Vec<ShardId>,
-    /// The node has on disk all that was committed before this roster took office.
-    pub caught_up: Option<Epoch>,
+    /// Copies in that last report which contradict what an ended job has committed.
+    pub rejected: Vec<ShardId>,
+    /// Results that enough other machines have. The order is void if the node has sent a later report.
+    pub surplus: Vec<(RunId, ShardSet)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -286,12 +312,15 @@ pub enum Subject {
     Report,
     News,
     Parcel(JobId),
+    Users,
     Sums(RunId, Round, Option<Shard>),
     Request(u64, Shard),
     Reply(u64, Shard),
     Borders(SeamRound),
     Log(LogRequest),
     Loan(ShardId, Round, u32),
+    CopyResults(RunId),
+    Result(ShardId),
     KeepBlob(BlobId),
     Blob(BlobId),
     Other,
@@ -301,7 +330,10 @@ impl Message {
     pub fn lane(&self) -> Lane {
         use Message::*;
         match self {
-            Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
+            Hello | Join(_) | Welcome(..) | Expired(_) | Superseded(_) | Report(_) | News(_) | Ask(..) | Answer(..) => {
+                Lane::Control
+            }
+            Locate(..) | Located(..) | CopyResults(..) => Lane::Control,
             _ => Lane::Bulk,
         }
     }
@@ -309,7 +341,17 @@ impl Message {
     /// Whether its sender waits for the receiver, on the bulk lane.
     pub fn is_request(&self) -> bool {
         use Message::*;
-        matches!(self, WantBorders(_) | WantLog(_) | WantOutputs(_) | WantSums(_) | WantBlob(_) | KeepBlob(..))
+        matches!(
+            self,
+            WantBorders(_)
+                | WantLog(_)
+                | WantOutputs(_)
+                | WantReports(_)
+                | WantResult(_)
+                | WantSums(_)
+                | WantBlob(_)
+                | KeepBlob(..)
+        )
     }
 
     pub fn subject(&self) -> Subject {
@@ -317,9 +359,10 @@ impl Message {
             Message::Report(_) => Subject::Report,
             Message::News(_) => Subject::News,
             Message::Parcel(_, delta) => Subject::Parcel(delta.job),
+            Message::Users(..) | Message::OfferUsers(_) => Subject::Users,
             Message::Sums(sums) => Subject::Sums(sums.run, sums.round, sums.shards.first().copied()),
             Message::Ask(id, _) => Subject::Request(*id, 0),
-            Message::Answer(id, _) => Subject::Reply(*id, 0),
+            Message::Answer(id, _) | Message::Located(id, _) => Subject::Reply(*id, 0),
             Message::WantOutputs(request) => Subject::Request(request.id, request.of.shard),
             Message::Outputs(id, shard, _) => Subject::Reply(*id, *shard),
             Message::Borders(seam, _) => Subject::Borders(*seam),
@@ -329,6 +372,8 @@ impl Message {
             Message::Log(answer) => Subject::Log(answer.request),
             Message::Loan(Some(loan)) => Subject::Loan(loan.of, loan.round, loan.first_tile()),
             Message::Repayment(paid) => Subject::Loan(paid.of, paid.round, paid.first_tile()),
+            Message::CopyResults(run, _) => Subject::CopyResults(*run),
+            Message::Result(of, _) => Subject::Result(*of),
             Message::KeepBlob(id, _) => Subject::KeepBlob(*id),
             Message::Blob(id, _) => Subject::Blob(*id),
             _ => Subject::Other,

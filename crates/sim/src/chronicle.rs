@@ -10,11 +10,13 @@ use crate::agenda::{Micros, SECOND};
 const LINE_MAX: usize = 600;
 
 /// What only a node's log shows: a phrase in it, and the name under which it is counted.
-const RECOVERIES: [(&str, &str); 9] = [
+const RECOVERIES: [(&str, &str); 11] = [
+    (" is archived", "a job is archived"),
+    ("some results is gone", "an archived job is rewound"),
     ("every copy of", "shards are taken for lost"),
     ("is damaged at byte", "a damaged record is found"),
     ("the disk takes writes again", "a disk recovers"),
-    ("restoring the store", "the store is restored from a witness"),
+    ("from a survivor", "a job is restored from a survivor"),
     ("rewinding", "a job is rewound"),
     ("gives way to job", "a job is paused for one of a higher priority"),
     ("before it in line", "a job that waits holds back another"),

@@ -1,6 +1,6 @@
 //! Drives the real state machines of [`seamline_protocol`] from a seed, with faults, and checks the promises.
 //!
-//! One thread plays all machines, their disks, the network, the store and the clients, in simulated time. A seed
+//! One thread plays all machines, their disks, the network, etcd, the operator and the clients, in simulated time. A seed
 //! decides everything, so seed and commit replay any failure:
 //!
 //! ```text
@@ -11,6 +11,7 @@
 //! The checks never ask a node what it believes. They read the answers that clients get, the bytes on the disks, and
 //! the memory that a node frees when it dies.
 
+mod aftermath;
 mod agenda;
 mod chronicle;
 mod client;
@@ -19,17 +20,20 @@ mod copies;
 mod dice;
 mod disk;
 mod drift;
+mod etcd;
 mod faults;
 mod gist;
 mod heap;
 mod host;
 mod input;
-mod keeper;
 mod network;
+mod operator;
 mod real;
 mod referee;
 mod run;
 mod scenario;
+#[cfg(test)]
+mod staged;
 mod store;
 mod sweep;
 pub mod timing;
@@ -42,5 +46,5 @@ pub use cluster::Tamper;
 pub use faults::Fault;
 pub use referee::{Promise, Violation};
 pub use run::{Passed, run};
-pub use scenario::{CROWDED_SEEDS, LEARNING_SEEDS, MIXED_SEEDS, ROSTER_SEEDS};
+pub use scenario::{CROWDED_SEEDS, LEARNING_SEEDS, MIXED_SEEDS, VOTER_SEEDS};
 pub use sweep::Sweep;

@@ -11,6 +11,7 @@ use crate::cluster::Tamper;
 use crate::copies::present;
 use crate::faults::Remedy;
 use crate::referee::{Known, Promise, Violation, require};
+use crate::store::pairs;
 use crate::world::{IDLE_MEMORY_BYTES, World};
 
 /// How long jobs may stand still in the calm, and how long repairs and clean-up may take.
@@ -55,9 +56,20 @@ impl World {
         while self.cluster.now() < self.scenario.storm {
             self.run_a_second()?;
         }
+        self.settle()?;
+        if self.aftermath()? {
+            self.replay_each_job()?;
+            self.within_patience(World::check_repaired)?;
+            self.on_each_job(|world, number| vec![Request::Fetch(world.scenario.jobs[number].id())])?;
+        }
+        self.clean_up()
+    }
+
+    /// Ends the faults, and checks that everything is put right.
+    pub(crate) fn settle(&mut self) -> Result<(), Violation> {
         self.calm();
         self.finish_errands()?;
-        self.on_each_job(|world, number| vec![Request::Watch(world.scenario.jobs[number].id(), Cursor::default())])?;
+        self.replay_each_job()?;
 
         let undisturbed = !self.cluster.chronicle.reached.iter().any(|what| what.starts_with("fault"));
         if undisturbed && self.known.iter().any(|known| known.shards == Some(1) && known.ending.is_some()) {
@@ -72,8 +84,11 @@ impl World {
                 .filter(|_| !world.blobs_lost())
                 .map(|&blob| Request::GetBlob(blob));
             blobs.chain([Request::Fetch(job.id())]).collect()
-        })?;
+        })
+    }
 
+    /// Forgets every job, and checks that nothing is left of them.
+    pub(crate) fn clean_up(&mut self) -> Result<(), Violation> {
         self.on_each_job(|world, number| vec![Request::Forget(world.scenario.jobs[number].id())])?;
         self.within_patience(World::check_clean)?;
         while self.cluster.now() < self.cluster.network.last_echo + ECHO_KEPT {
@@ -87,7 +102,12 @@ impl World {
         Ok(())
     }
 
-    fn calm(&mut self) {
+    /// Has a client follow each job from its first report, and fetch its result.
+    fn replay_each_job(&mut self) -> Result<(), Violation> {
+        self.on_each_job(|world, number| vec![Request::Watch(world.scenario.jobs[number].id(), Cursor::default())])
+    }
+
+    pub(crate) fn calm(&mut self) {
         self.cluster.tell(format_args!("CALM"));
         self.storming = false;
         let of_host = |host| [Remedy::Start(host), Remedy::MendDisk(host), Remedy::MendMount(host)];
@@ -183,7 +203,8 @@ impl World {
             let files: Vec<_> = host.disk.lengths().collect();
             require!(host.disk.used() <= IDLE_DISK_BYTES + blobs, Thrift, "n{number} keeps {files:?} without a job");
         }
-        let keys = self.cluster.store.lengths();
+        let pairs = self.cluster.committed().map(pairs).unwrap_or_default();
+        let keys: Vec<(String, usize)> = pairs.into_iter().map(|(key, value)| (key, value.len())).collect();
         let bytes: usize = keys.iter().map(|(key, length)| key.len() + length).sum();
         require!(bytes as u64 <= IDLE_DISK_BYTES, Thrift, "the store keeps {keys:?} without a job");
         Ok(())

@@ -2,13 +2,15 @@
 
 use seamline_model::InputError;
 
+use super::balance::Needy;
 use super::job::Job;
 use super::peers::Peer;
 use super::{Leader, Phase};
 use crate::context::Context;
 use crate::message::{CopyReport, Join, Message, Report, Subject};
-use crate::plan::SHARDS_MAX;
-use crate::view::{Change, Place};
+use crate::plan::{RunId, SHARDS_MAX};
+use crate::result::ShardSet;
+use crate::view::{Change, Place, slot_changes};
 use crate::{Address, Bug, JobState, Lane, Member, Profile};
 
 /// The bytes of large views that may be on their way to all nodes together. Only a small part of that
@@ -41,8 +43,12 @@ impl Leader {
     fn admit(&mut self, cx: &mut Context, profile: Profile, incarnation: u64, ticket: u64) -> Place {
         let next = self.board.view.members.len() as Place;
         let place = *self.peers.places.entry(profile.address.clone()).or_insert(next);
+        self.peers.down_since.remove(&profile.address);
         self.turn_over(cx, place);
         cx.log(format!("{} has joined", profile.name));
+        if self.board.view.members.get(place as usize).is_some_and(|known| known.incarnation != incarnation) {
+            self.suspect_shards_of(place);
+        }
         let member = Member { profile, incarnation, up: true };
         if self.board.view.members.get(place as usize) != Some(&member) {
             self.post(Change::Member(place, member));
@@ -54,12 +60,28 @@ impl Leader {
 
     pub(super) fn bury(&mut self, cx: &mut Context, place: Place) {
         let member = self.board.view.members[place as usize].clone();
+        self.peers.down_since.insert(member.profile.address.clone(), cx.now);
         if member.up {
             cx.log(format!("{} is down", member.profile.name));
             self.peers.up.remove(&place);
+            self.suspect_shards_of(place);
             self.turn_over(cx, place);
             self.post(Change::Member(place, Member { up: false, ..member }));
         }
+    }
+
+    /// A node has died, and for all we know one of its tiles has killed it.
+    fn suspect_shards_of(&mut self, place: Place) {
+        let mut changes = Vec::new();
+        for (&id, view) in &self.board.view.jobs {
+            let Some(suspect_until) = self.jobs.get(&id).map(Job::horizon) else { continue };
+            let mut slots = view.slots.clone();
+            for slot in slots.iter_mut().filter(|slot| slot.runner == Some(place)) {
+                slot.suspect_until = suspect_until;
+            }
+            changes.extend(slot_changes(id, &view.slots, &slots));
+        }
+        changes.into_iter().for_each(|change| self.post(change));
     }
 
     fn turn_over(&mut self, cx: &Context, place: Place) {
@@ -72,8 +94,7 @@ impl Leader {
 
     pub(super) fn unsettle(&mut self) {
         self.jobs.values_mut().for_each(|job| job.unsettled = true);
-        self.reported
-            .extend(self.jobs.iter().filter(|(_, job)| !job.retired || !job.unshown.is_empty()).map(|(&id, _)| id));
+        self.reported.extend(self.jobs.iter().filter(|(_, job)| !job.retired).map(|(&id, _)| id));
     }
 
     pub fn report(&mut self, cx: &mut Context, from: Address, mut report: Report) {
@@ -81,6 +102,9 @@ impl Leader {
         let current = known.filter(|place| self.peers.up.get(place).is_some_and(|peer| peer.ticket == report.ticket));
         let offer = self.peers.offers.get(&from).filter(|offer| offer.1 == report.ticket).copied();
         let is_first = report.profile.is_some();
+        if (current.is_some() || offer.is_some()) && !self.accept_mirror(cx, &from, &report) {
+            return;
+        }
         let place = match (current, offer, report.profile.take().filter(|profile| profile.address == from)) {
             (Some(place), ..) => place,
             (None, Some((incarnation, ticket, _)), Some(profile)) => {
@@ -90,19 +114,22 @@ impl Leader {
             _ => return cx.send(&from, Message::Expired(report.ticket)),
         };
         let Some(peer) = self.peers.up.get_mut(&place).filter(|peer| report.number > peer.report) else { return };
+        peer.rejected.clear();
         peer.update.take_if(|_| report.view != peer.view);
         (peer.report, peer.last_heard, peer.view, peer.disk_used) =
             (report.number, cx.now, report.view, report.disk_used);
         (peer.loads, peer.appetite) = (std::mem::take(&mut report.loads).into_iter().collect(), report.appetite);
-        (peer.is_blank, peer.can_witness) = (report.is_blank, report.can_witness);
-        for ledger in &report.ledgers {
-            peer.ledgers.insert(ledger.job, *ledger);
-            peer.unequal.insert(ledger.job);
-            self.reported.insert(ledger.job);
+        peer.users_version = report.users_version;
+        for &(job, version) in &report.ledgers {
+            peer.ledgers.insert(job, version);
+            peer.unequal.insert(job);
         }
         self.unanswered.insert(place);
-        self.take_offers(cx, place, &report);
+        if self.is_recovering() {
+            self.take_offers(cx, place, &report.offers);
+        }
         self.take_troubles(cx, place, &report);
+        self.take_results(cx, place, report.results);
         report.copies.into_iter().for_each(|copy| self.take_copy(cx, place, copy, is_first));
         report.pins.into_iter().for_each(|(job, round)| self.pin(cx, job, round));
         for (id, bytes) in report.wire_bytes {
@@ -110,15 +137,29 @@ impl Leader {
         }
     }
 
-    /// Drafts again what the store has lost and a node has kept.
-    fn take_offers(&mut self, cx: &mut Context, place: Place, report: &Report) {
-        for offer in &report.offers {
-            let job = self.jobs.entry(offer.job).or_insert_with(|| Job::new(cx, offer.job, offer.nonce));
-            if self.peers.up[&place].known(offer.job).adds_to(&job.draft.version()) {
-                cx.log(format!("job {}: restoring the store from a witness", offer.job));
-                job.restore(offer, self.phase == Phase::Leading);
-                self.drafted.insert(offer.job);
-            }
+    /// Says whether a node can take part. It cannot if its mirror has more than this leader, since mirrors hold only
+    /// what was committed. Either a recovery has lost that, or etcd has, or this leader has been replaced.
+    fn accept_mirror(&mut self, cx: &mut Context, from: &Address, report: &Report) -> bool {
+        if self.is_recovering() || cx.has_bug(Bug::TrustAnOldEtcd) {
+            return true;
+        }
+        let Some(loss) = self.find_loss(report) else { return true };
+        if report.recoveries < cx.recoveries() {
+            cx.log(format!("{from} has a disk from before the recovery, with {loss}"));
+            cx.send(from, Message::Superseded(report.ticket));
+        } else {
+            self.loss = Some(format!("{from} has seen it confirm {loss}"));
+            self.resignation = Some("a node knows more than etcd had when this one took over".into());
+        }
+        false
+    }
+
+    /// What a node's mirror has and this leader has not.
+    fn find_loss(&self, report: &Report) -> Option<String> {
+        let ours = |id| self.jobs.get(id).map(|job| job.draft.version()).unwrap_or_default();
+        match report.ledgers.iter().find(|(id, theirs)| theirs.adds_to(&ours(id))) {
+            Some((id, _)) => Some(format!("more of job {id}")),
+            None => (report.users_version > self.drafted_users.version).then(|| "a later change of the users".into()),
         }
     }
 
@@ -144,14 +185,43 @@ impl Leader {
         }
     }
 
-    fn take_copy(&mut self, cx: &mut Context, place: Place, copy: CopyReport, is_first: bool) {
-        let (of, next) = (copy.of, copy.next);
+    fn take_results(&mut self, cx: &Context, place: Place, results: Vec<(RunId, ShardSet)>) {
+        for (run, shards) in results {
+            let Some(peer) = self.peers.up.get_mut(&place) else { return };
+            peer.surplus.remove(&run);
+            if shards.is_empty() {
+                peer.results.remove(&run);
+            } else {
+                peer.results.insert(run, shards);
+            }
+            self.check_results_soon(cx, run.job);
+        }
+    }
+
+    fn take_copy(&mut self, cx: &mut Context, place: Place, mut copy: CopyReport, is_first: bool) {
+        let of = copy.of;
+        let is_over = |job: &Job| job.committed.is_at_rest() || job.committed.fate.forgotten;
+        if self.jobs.get(&of.run.job).is_some_and(is_over) {
+            return;
+        }
         let job = self.jobs.get_mut(&of.run.job).filter(|job| job.draft.run() == of.run);
         if of.shard >= job.as_ref().and_then(|job| job.plan()).map_or(SHARDS_MAX, |plan| plan.shards) {
             return;
         }
         let copies = self.copies.entry(of.run).or_default();
         let (reach, own_reach) = (copies.reach(of.shard), copies.reach_at(of.shard, place));
+        if let Some(job) = job.as_ref().filter(|job| job.plan().is_some() && job.committed.has_ended()) {
+            let end = job.committed.len();
+            // Work that was done ahead of the end counts for nothing.
+            copy.marks.retain(|(round, _)| *round < end);
+            copy.forked &= copy.next < end;
+            // Once the job's records are known, a copy that differs is at fault, and not the job.
+            if job.verified && !copies.admit_to_verified(&mut copy, end) {
+                cx.log(format!("job {}: a copy of shard {} is not what was committed", of.run.job, of.shard));
+                self.peers.up.entry(place).and_modify(|peer| peer.rejected.push(of));
+            }
+        }
+        let next = copy.next;
         let outcome = copies.note(place, copy);
         let Some(job) = job else { return };
         if let Err(round) = outcome {
@@ -197,6 +267,24 @@ impl Leader {
         }
     }
 
+    /// Drops a member that has long been down, so that the view does not grow with every node that there has been.
+    pub(super) fn drop_absent_members(&mut self, cx: &mut Context) {
+        let overdue = self.peers.down_since.iter().find(|(_, since)| cx.since(**since) > cx.config.absence_kept);
+        let Some(address) = overdue.map(|(address, _)| address.clone()) else { return };
+        self.peers.down_since.remove(&address);
+        let Some(place) = self.peers.places.remove(&address) else { return };
+        self.post(Change::Depart(place));
+        let old_place = self.board.view.members.len() as Place;
+        if let Some(moved) = self.board.view.members.get(place as usize) {
+            self.peers.places.insert(moved.profile.address.clone(), place);
+        }
+        if let Some(peer) = self.peers.up.remove(&old_place) {
+            self.peers.up.insert(place, peer);
+            self.copies.values_mut().for_each(|copies| copies.renumber(old_place, place));
+        }
+        self.needy = Needy::default();
+    }
+
     pub(super) fn send_news(&mut self, cx: &mut Context) {
         if self.news_due(cx).is_some_and(|due| due <= cx.now) {
             (self.has_news, self.last_broadcast) = (false, cx.now);
@@ -208,13 +296,10 @@ impl Leader {
         let on_the_way = self.peers.up.values().filter_map(|peer| peer.update).map(|(bytes, _)| bytes).sum();
         let mut room = UPDATE_BYTES_MAX.saturating_sub(on_the_way).min(UPDATE_BYTES_MAX / 64);
         while let Some(place) = self.unanswered.pop_first() {
-            if self.phase == Phase::Leading {
-                self.settle_arrears(cx, place);
-            }
             let Some(peer) = self.peers.up.get_mut(&place) else { continue };
             let view = (self.phase == Phase::Leading).then(|| peer.view_news(cx, &mut self.board, &mut room)).flatten();
             let address = &self.board.view.members[place as usize].profile.address;
-            peer.send_news(cx, address, &self.jobs, view, &self.needy);
+            peer.send_news(cx, address, &self.jobs, view, &self.needy, (&self.committer, &self.users));
         }
     }
 }

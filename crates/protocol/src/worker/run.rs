@@ -23,6 +23,7 @@ const SPARE_SHARDS: usize = 8;
 struct Account {
     next: Round,
     wish: Option<Wish>,
+    is_loading: bool,
     cargo_bytes: u64,
     kept_bytes: u64,
 }
@@ -59,6 +60,9 @@ pub struct Run {
     rounds: BTreeSet<(Round, Shard)>,
     /// The shards whose tiles are in memory.
     pub resident: BTreeSet<(Round, Shard)>,
+    /// The shards that wait to load their logs, and how many are loading.
+    waiting: BTreeSet<Shard>,
+    loading: u64,
     pub cargo_bytes: u64,
     pub kept_bytes: u64,
     /// The sums of the rounds before this one have been sent to the leader.
@@ -72,7 +76,21 @@ pub struct Run {
 impl Run {
     pub fn new(id: RunId, header: Arc<Header>) -> Run {
         let (runners, wishes, rounds, resident, served, speeds) = Default::default();
-        Run { id, header, runners, wishes, rounds, resident, cargo_bytes: 0, kept_bytes: 0, offered: 0, served, speeds }
+        Run {
+            id,
+            header,
+            runners,
+            wishes,
+            rounds,
+            resident,
+            waiting: BTreeSet::new(),
+            loading: 0,
+            cargo_bytes: 0,
+            kept_bytes: 0,
+            offered: 0,
+            served,
+            speeds,
+        }
     }
 
     pub fn shards(&self) -> Vec<Shard> {
@@ -94,6 +112,10 @@ impl Run {
         Some(TileId(self.header.plan.tiles(shard).start))
     }
 
+    pub fn runners(&self) -> impl Iterator<Item = (Shard, &Runner)> {
+        self.runners.iter().map(|(&shard, (runner, _))| (shard, runner))
+    }
+
     pub fn runner(&self, shard: Shard) -> Option<&Runner> {
         self.runners.get(&shard).map(|(runner, _)| runner)
     }
@@ -101,17 +123,28 @@ impl Run {
     /// Does something to a runner, and keeps the indices true.
     pub fn with<T>(&mut self, shard: Shard, action: impl FnOnce(&mut Runner) -> T) -> Option<T> {
         let (runner, old) = self.runners.get_mut(&shard)?;
-        let before = (runner.tasks, runner.cargo.tiles.len());
+        let before = (runner.tasks, runner.cargo.tiles.len(), runner.cargo.changes);
         let result = action(runner);
-        // Weighing the tiles takes time, so it is done only when a task or the disk has had them.
-        let same_cargo = before == (runner.tasks, runner.cargo.tiles.len());
+        // Weighing the tiles takes time, so it is done only when a task, a borrower or the disk has had them.
+        let same_cargo = before == (runner.tasks, runner.cargo.tiles.len(), runner.cargo.changes);
         let cargo_bytes = if same_cargo { old.cargo_bytes } else { runner.cargo.bytes() };
-        let new = Account { next: runner.next, wish: runner.wish(), cargo_bytes, kept_bytes: runner.kept_bytes() };
+        let new = Account {
+            next: runner.next,
+            wish: runner.wish(),
+            is_loading: runner.is_loading(),
+            cargo_bytes,
+            kept_bytes: runner.kept_bytes(),
+        };
+        let is_waiting = runner.is_waiting();
         let old = std::mem::take(old);
         self.strike(shard, &old);
         self.wishes.extend(new.place_in_line(shard));
         self.rounds.insert((new.next, shard));
         self.resident.extend((new.cargo_bytes > 0).then_some((new.next, shard)));
+        if is_waiting {
+            self.waiting.insert(shard);
+        }
+        self.loading += u64::from(new.is_loading);
         self.cargo_bytes += new.cargo_bytes;
         self.kept_bytes += new.kept_bytes;
         self.runners.get_mut(&shard)?.1 = new;
@@ -124,6 +157,8 @@ impl Run {
         }
         self.rounds.remove(&(account.next, shard));
         self.resident.remove(&(account.next, shard));
+        self.waiting.remove(&shard);
+        self.loading -= u64::from(account.is_loading);
         self.cargo_bytes -= account.cargo_bytes;
         self.kept_bytes -= account.kept_bytes;
     }
@@ -136,9 +171,20 @@ impl Run {
         self.with(shard, |_| ());
     }
 
+    /// Lets as many shards load their logs as would fit in some memory, and one in any case.
+    pub fn load_logs(&mut self, cx: &mut Context, world: &World, memory: u64) {
+        let most = (memory / self.header.plan.copy_disk().max(1)).max(1);
+        while self.loading < most
+            && let Some(&shard) = self.waiting.first()
+        {
+            self.with(shard, |runner| runner.begin_loading(cx, world));
+        }
+    }
+
     pub fn stop(&mut self, cx: &mut Context, shard: Shard) {
         if let Some((mut runner, account)) = self.runners.remove(&shard) {
             runner.cargo.discard_file(cx);
+            runner.forget_entries(cx, Round::MAX);
             self.strike(shard, &account);
         }
     }
@@ -184,7 +230,7 @@ impl Run {
             let can_lend = matches!(runner.wish(), Some(Wish::Begin | Wish::Continue)) && runner.next == frontier;
             // Dense states take longer to send there and back than to advance.
             let bytes_max = (self.ask_time(frontier) * all).as_secs_f64() * cx.config.loan_bytes_per_second as f64;
-            if can_lend && runner.cargo.is_here() && account.cargo_bytes as f64 <= bytes_max {
+            if can_lend && runner.may_lend() && account.cargo_bytes as f64 <= bytes_max {
                 load.backlog += self.ask_time(frontier) * left / threads;
             }
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;

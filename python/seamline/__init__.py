@@ -15,12 +15,13 @@ from ._errors import BadInput, Error, Failed, NotConverged, Refused
 from ._jobs import label, learn, marginals
 from ._models import Graph, Grid, Scene
 from ._native import __version__
+from ._polygons import rasterize
 from ._predict import predict
 from ._results import Labeling, Marginals, Result, Weights
 
 __all__ = [
     "BadInput", "Client", "Error", "Failed", "Graph", "Grid", "Job", "Labeling", "Marginals", "NotConverged", "Refused",
-    "Result", "Scene", "Weights", "__version__", "label", "learn", "marginals", "predict",
+    "Result", "Scene", "Weights", "__version__", "label", "learn", "marginals", "predict", "rasterize",
 ]
 
 if TYPE_CHECKING:

@@ -18,6 +18,7 @@ from ._arrays import first_bands, georeference, numbers
 from ._command import flags, text
 from ._errors import BadInput, Error
 from ._lazy import as_lazy
+from ._polygons import is_polygons, rasterize
 from ._results import Weights
 
 # The keywords that take a raster, and so an array too.
@@ -161,6 +162,10 @@ class Stage:
         for key in NO_KEYWORDS.keys() & options:
             raise BadInput(f"{key}= is not a keyword; {NO_KEYWORDS[key]}")
         name = self._name_model(model, "model")
+        if is_polygons(options.get("pins")):
+            self._is_temporary = True
+            pins = rasterize(options["pins"], name, self.path(".tif", "pins"), legend=options.get("legend"))
+            options = options | {"pins": pins}
         named = {key: self._name_option(key, value) for key, value in options.items()}
         if self._is_temporary and options.get("cluster"):
             # The job may outlive the call.

@@ -65,9 +65,11 @@ pub struct Finished(Staged);
 impl Finished {
     /// Gives the file its name, unless another file has that already. The error is then `AlreadyExists`.
     pub fn publish_new(self) -> io::Result<()> {
-        let Finished(Staged { file, target, .. }) = self;
+        let Finished(Staged { file, path, target }) = self;
         let folder = folder_of(&target);
-        nameless::link(&file, folder).or_else(|_| copy(&file, folder))?.persist_noclobber(&*target)?;
+        let prefix = hidden_prefix(&path);
+        let named = nameless::link(&file, folder, &prefix).or_else(|_| copy(&file, folder, &prefix))?;
+        named.persist_noclobber(&*target)?;
         let _ = File::open(folder).and_then(|folder| folder.sync_all());
         Ok(())
     }

@@ -1,0 +1,67 @@
+"""Annotations and pins that are drawn as polygons."""
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pyogrio.raw
+import pytest
+import shapely
+
+import rasters
+import seamline
+
+LEGEND = {
+    "classes": [{"name": "oak", "group": "trees", "value": 41}, {"name": "pine", "group": "trees", "value": 42}, {"name": "lake", "value": 11}],
+    "groups": [{"name": "trees", "value": 400}],
+}
+
+
+def box(top, left, bottom, right):
+    return shapely.box(*(rasters.TRANSFORM @ (left, bottom)), *(rasters.TRANSFORM @ (right, top)))
+
+
+def write(path, shapes, classes, crs="EPSG:32633"):
+    pyogrio.raw.write(path, shapely.to_wkb(shapes), [np.array(classes)], ["class"], geometry_type="Unknown", crs=crs)
+    return path
+
+
+@pytest.fixture
+def image(tmp_path):
+    return rasters.write(tmp_path / "image.tif", rasters.speckled(1, 90, 4200, classes=3)[1])
+
+
+@pytest.mark.parametrize("ending", ["geojson", "gpkg"])
+def test_pixels_get_the_code_of_the_last_polygon_over_them(image, tmp_path, ending):
+    ring = box(10, 4000, 80, 4300).difference(box(30, 4050, 40, 4150))
+    drawn = write(tmp_path / f"drawn.{ending}", [ring, box(0, 0, 20, 20), box(5, 5, 15, 30)], ["oak", "trees", "lake"])
+    expected = np.full((90, 4200), 255)
+    expected[10:80, 4000:] = 41
+    expected[30:40, 4050:4150] = 255
+    expected[:20, :20] = 400
+    expected[5:15, 5:30] = 11
+    assert (rasters.read(seamline.rasterize(drawn, image, tmp_path / "out.tif", legend=LEGEND)) == expected).all()
+
+
+def test_pins_may_be_polygons(image, tmp_path):
+    pins = write(tmp_path / "pins.geojson", [box(10, 10, 60, 200)], [2])
+    read = dict(scores="logits", smoothing=1)
+    assert (seamline.label(image, pins=pins, **read).labels[10:60, 10:200] == 2).all()
+    assert (seamline.label(image, **read).labels[10:60, 10:200] != 2).any()
+
+
+@pytest.mark.parametrize(
+    "second, name, crs, words",
+    [
+        (box(5, 5, 9, 9), "elm", "EPSG:32633", "feature 1 has the unknown class 'elm'; give it"),
+        (box(500, 5, 600, 9), "oak", "EPSG:32633", "feature 1 lies outside"),
+        (box(5, 5, 9, 9), "oak", "EPSG:32634", "ogr2ogr -t_srs 'EPSG:32633'"),
+    ],
+)
+def test_bad_input_names_the_file_the_feature_and_the_fix(image, tmp_path, second, name, crs, words):
+    drawn = write(tmp_path / "drawn.geojson", [box(0, 0, 4, 4), second], ["lake", name], crs)
+    (tmp_path / "legend.json").write_text(json.dumps(LEGEND))
+    command = ["rasterize", drawn, "--like", image, "-o", tmp_path / "out.tif", "--legend", tmp_path / "legend.json"]
+    ended = subprocess.run([sys.executable, "-m", "seamline", *command], capture_output=True, text=True)
+    assert ended.returncode == 2 and "drawn.geojson" in ended.stderr and words in ended.stderr, ended.stderr
+    assert not (tmp_path / "out.tif").exists()

@@ -54,6 +54,7 @@ fn config(replicas: u32) -> Config {
 fn job(key: &str, program: impl Program + 'static, cost: Micros) -> Job {
     let (truth, outline) = (Truth::of(&program), Outline::of(&program));
     let submission = Submission {
+        output: None,
         key: key.into(),
         claim: Claim::default(),
         title: key.into(),

@@ -11,7 +11,8 @@
 //! | `relaxation` | Beliefs and the dual under given counting numbers |
 //! | `search` | From a rounded labeling to an allowed one, and on to a better one |
 //! | `seam`, `vectors` | What crosses a seam, and the multipliers that follow from it |
-//! | `frame`, `ties`, `cycles`, `whole` | Which nodes and factors a tile has |
+//! | `frame`, `ties`, `cycles` | Which nodes and factors a tile has |
+//! | `district` | How small tiles share a wider view |
 //! | `net`, `momentum` | Messages, passes and the dual |
 //! | `lanes`, `projection`, `ragged`, `scores` | The vectors and tables that those are made of |
 //!
@@ -36,6 +37,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod cycles;
+mod district;
 mod ending;
 mod frame;
 mod label;
@@ -51,9 +53,8 @@ mod seam;
 mod search;
 mod ties;
 mod vectors;
-mod whole;
 
+pub use district::is_read_at_once;
 pub use label::{LabelConfig, Labeling};
 pub use marginals::{Marginals, MarginalsConfig};
 pub use relaxation::{RegionBelief, Relaxed, Visit, relax, relax_needs};
-pub use whole::is_small;

@@ -31,12 +31,12 @@ proptest! {
         prop_assert!(score == best || (recipe.many_labels && job.done["status"] != "converged"));
     }
 
-    /// The path of a large graph: no scout, and tiles that sleep, so that records of any ages meet.
+    /// Several districts, and tiles that sleep, so that records of any ages meet.
     #[test]
-    fn tiles_alone_keep_the_bound_true(recipe: Recipe, tighten: bool, forgets: bool, tolerance in 0.0..0.02) {
+    fn tiles_alone_keep_the_bound_true(recipe: Recipe, tighten: bool, district_tiles in 1..3u32, tolerance in 0.0..0.02) {
         let (whole, graph) = recipe.make();
         let config = LabelConfig { tolerance, max_rounds: 40, tighten, ..LabelConfig::default() };
-        let job = run(&Labeling::new(graph.clone(), config).unwrap().as_if_large(forgets));
+        let job = run(&Labeling::new(graph.clone(), config).unwrap().in_districts_of(district_tiles));
         match Truth::of(&whole, recipe.unit()).best {
             Some(best) => job.check_bounds(recipe.in_model_units(best)),
             None => prop_assert!(job.done["score"].is_null()),
@@ -47,11 +47,11 @@ proptest! {
     }
 
     #[test]
-    fn log_z_is_bounded_in_every_round(recipe: Recipe, is_large: bool, counts: bool, temperature in 0.3..3.0) {
+    fn log_z_is_bounded_in_every_round(recipe: Recipe, district_tiles in 0..3u32, counts: bool, temperature in 0.3..3.0) {
         let (whole, graph) = Recipe { counts, ..recipe }.make();
         let config = MarginalsConfig { temperature, max_rounds: 30, ..MarginalsConfig::default() };
         let marginals = Marginals::new(graph.clone(), config).unwrap();
-        let job = run(&if is_large { marginals.as_if_large() } else { marginals });
+        let job = run(&if district_tiles > 0 { marginals.in_districts_of(district_tiles) } else { marginals });
         let truth = Truth::of(&whole, temperature * recipe.unit());
         prop_assume!(truth.best.is_some());
         for report in &job.reports {

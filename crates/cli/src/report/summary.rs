@@ -35,6 +35,9 @@ pub fn of_ending(done: &Value) -> String {
         add("time", format!("{seconds:.2} s"));
     }
     add("digest", text(&done["digest"]));
+    if let Some(warning) = done["warning"].as_str() {
+        add("warning", warning.to_owned());
+    }
     if let Some(hint) = done["hint"].as_str() {
         add("hint", hint.to_owned());
     }

@@ -11,9 +11,8 @@ use seamline_model::graph::Piece;
 
 /// A variable is tied to this many that follow it in a scope. Small regions become cliques, large ones thick rings.
 const REACH: usize = 2;
-/// Tiles are planned this many thousandths full, since each halving may be off by [`IMBALANCE`] thousandths.
-const FILL: usize = 960;
-const IMBALANCE: Idx = 4;
+/// Tiles are planned this many thousandths full. The halvings share the rest, and use it to find smaller cuts.
+const FILL: usize = 800;
 
 /// METIS keeps its random state in a global, which it seeds at the start of each call.
 static METIS: Mutex<()> = Mutex::new(());
@@ -33,7 +32,9 @@ pub fn partition(graph: &Piece, tile: usize) -> Vec<u32> {
             continue;
         }
         let planned = planned.max(part.variables.len().div_ceil(tile));
-        let sides = part.halve((planned / 2) as f32 / planned as f32);
+        let spare = planned * tile * 1000 / part.variables.len() - 1000;
+        let halvings = planned.next_power_of_two().ilog2() as usize;
+        let sides = part.halve((planned / 2) as f32 / planned as f32, (spare / halvings).max(1) as Idx);
         stack.push((part.side(&sides, 1), planned - planned / 2));
         stack.push((part.side(&sides, 0), planned / 2));
     }
@@ -72,15 +73,16 @@ impl Part {
         part
     }
 
-    /// The side, 0 or 1, of each variable, with about `share` of them on side 0. Neither side is empty.
-    fn halve(&self, share: f32) -> Vec<Idx> {
+    /// The side, 0 or 1, of each variable, with about `share` of them on side 0, give or take `imbalance` thousandths.
+    /// Neither side is empty.
+    fn halve(&self, share: f32, imbalance: Idx) -> Vec<Idx> {
         let (count, shares) = (self.variables.len(), [share, 1.0 - share]);
         let mut sides = vec![0; count];
         if !self.others.is_empty() {
             let _alone = METIS.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
             let graph = metis::Graph::new(1, 2, &self.starts, &self.others).expect("the rows are well formed");
             let graph = graph.set_adjwgt(&self.weights).set_tpwgts(&shares).set_option(metis::option::Seed(1));
-            graph.set_option(metis::option::UFactor(IMBALANCE)).part_recursive(&mut sides).expect("METIS has memory");
+            graph.set_option(metis::option::UFactor(imbalance)).part_recursive(&mut sides).expect("METIS has memory");
         }
         if sides.iter().all(|&side| side == sides[0]) {
             let first = ((share * count as f32) as usize).clamp(1, count - 1);

@@ -163,7 +163,9 @@ impl Leader {
         {
             let same = draft.header.as_ref().is_some_and(|header| header.submission.spec == submission.spec);
             return same.then_some(id).ok_or_else(|| {
-                Refusal::Invalid(format!("that key belongs to job {id}, which has another model, settings or engine, or has been forgotten"))
+                Refusal::Invalid(format!(
+                    "that key belongs to job {id}, which has another model, settings or engine, or has been forgotten"
+                ))
             });
         }
         // It could not be confirmed, and might be the rival of one that the store has lost.

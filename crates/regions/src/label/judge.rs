@@ -33,8 +33,6 @@ const ROUNDS_BEFORE_SQUEEZE: Round = 3;
 
 /// What a user can do about a job that has stalled.
 const LOOSE_HINT: &str = "the labeling may be optimal all the same; --tighten may bring the bound closer to it";
-const FORGETFUL_HINT: &str =
-    "a graph of this size keeps no messages and is not annealed; --tighten does both, and needs far more memory";
 
 /// The sums of some tiles for one round.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -57,6 +55,8 @@ pub(super) struct Tally {
     /// labeling loses against the ceiling. The judge does not read them.
     pub slack: f64,
     pub energy: f64,
+    /// Whether one of the tile's seams says that its district is being searched, which keeps it awake too.
+    pub is_searching: bool,
     /// Sums over all rounds so far.
     pub border_bytes: u64,
     pub variable_sweeps: u64,
@@ -84,6 +84,7 @@ impl Tally {
             cut_regions: self.cut_regions + other.cut_regions,
             slack: self.slack.max(other.slack),
             energy: self.energy.max(other.energy),
+            is_searching: self.is_searching || other.is_searching,
             border_bytes: self.border_bytes + other.border_bytes,
             variable_sweeps: self.variable_sweeps + other.variable_sweeps,
             digest: self.digest.merge(other.digest),
@@ -143,7 +144,6 @@ pub(super) struct Judge {
     pub config: LabelConfig,
     pub fraction_bits: u32,
     pub extra_bits: u32,
-    pub can_anneal: bool,
     pub lag: Round,
     pub variables: u64,
 }
@@ -168,8 +168,8 @@ impl Judge {
 
         let is_within = self.gap(&memo, &tally, memo.score()).is_some_and(|gap| gap <= self.config.tolerance);
         let patience = self.config.patience.unwrap_or(if memo.best_round == 0 { SEARCH_PATIENCE } else { PATIENCE });
-        let is_settled = memo.was_warmed || !self.can_anneal;
-        let has_stalled = is_settled && memo.directive.temperature == 0.0 && round - memo.progress_round >= patience;
+        let has_stalled =
+            memo.was_warmed && memo.directive.temperature == 0.0 && round - memo.progress_round >= patience;
         let status = Status::of(is_within, has_stalled || tally.is_infeasible, round >= self.config.max_rounds);
         Verdict {
             report: Some(self.event(json!({"event": "round"}), round, &memo, &tally).to_string()),
@@ -209,7 +209,7 @@ impl Judge {
                 memo.progress_bound - memo.bound + (gain << self.extra_bits)
             }
         };
-        let share = if self.can_anneal && !memo.was_warmed { 10 } else { 50 };
+        let share = if memo.was_warmed { 50 } else { 10 };
         if round == 1 || closed > self.excess(memo, tally) / share {
             (memo.progress_bound, memo.progress_score, memo.progress_round) = (memo.bound, memo.score(), round);
         }
@@ -222,7 +222,7 @@ impl Judge {
             memo.directive.squeeze = (memo.directive.squeeze + 1).min(8);
         }
         let excess = self.excess(memo, tally) as f64;
-        if self.can_anneal && !memo.was_warmed && waited >= COLD_PATIENCE {
+        if !memo.was_warmed && waited >= COLD_PATIENCE {
             let temperature = (excess / (tally.factors as f64).max(1.0).sqrt()).max(1.0);
             let depth = self.depth(memo, tally) as f64;
             let temperature = temperature.min((depth + excess) / (tally.factors as f64).max(1.0));
@@ -280,7 +280,7 @@ impl Judge {
             let reason = format!("no allowed labeling was found in {round} rounds, though there may be one");
             ending::fail(&mut done, "no_labeling", &reason);
         } else if status == Status::Stalled && !self.config.tighten {
-            done["hint"] = json!(if self.can_anneal { LOOSE_HINT } else { FORGETFUL_HINT });
+            done["hint"] = json!(LOOSE_HINT);
         }
         done["best_round"] = json!(memo.best_round);
         done["bound_round"] = json!(memo.bound_round);

@@ -7,20 +7,17 @@ use seamline_model::{Needs, TileId};
 
 use super::palette;
 use crate::cycles::{self, CYCLES_PER_VARIABLE};
+use crate::district::Districts;
 use crate::projection::entries;
 use crate::ties::{Joint, TABULATED_MAX, Ties};
 use crate::vectors::LANE_BYTES;
-use crate::whole::Whole;
 
-/// What all tiles of a graph that is not small may keep between rounds. If ordinary data needs more, they keep nothing,
-/// unless the user asks for tightening, which rests on it. Admission then says whether the machines have the room.
-const STATE_BYTES_MAX: u64 = 512 << 20;
 /// What a tile with few labels in play may keep for each link, and in any case. One that needs more forgets it all.
 const STATE_BYTES_PER_LINK: u64 = 160;
 const STATE_BYTES_MIN: u64 = 1 << 20;
-/// What all borders together may hold. If that could be too little, or few labels are in play anyway, a tile's
+/// What one tile's borders may hold. If that could be too little, or few labels are in play anyway, a tile's
 /// offers share so many lanes for each link of a cut region. Many such links have their variable in common.
-const BORDER_BYTES_MAX: u64 = 4 << 30;
+const BORDER_BYTES_MAX: u64 = 16 << 20;
 const LANES_PER_CUT_LINK: u64 = 16;
 const LANES_MIN: u64 = 1 << 16;
 /// The most bytes of a label, as a varint.
@@ -34,12 +31,15 @@ pub(super) struct Limits {
 }
 
 impl Limits {
-    pub fn new(header: &Header, tightens: bool, whole: Option<&Whole>, ties: &BTreeMap<TileId, Ties>) -> Limits {
-        let (piece, tiles, labels) = (header.largest, u64::from(header.tiles), u64::from(header.labels_max));
-        let (tied_lanes, tied_entries) = match whole {
-            Some(_) => (most(ties, tied_lanes), most(ties, tied_entries)),
+    /// `ties` are those of all tiles, if they are known. They change no limit, and only make the needs closer.
+    pub fn new(header: &Header, tightens: bool, districts: Districts, ties: Option<&BTreeMap<TileId, Ties>>) -> Limits {
+        let (piece, labels) = (header.largest, u64::from(header.labels_max));
+        let district_tiles = districts.tiles_max();
+        let district_variables = header.variables.min(district_tiles * piece.own);
+        let (tied_lanes, tied_entries) = match ties {
+            Some(ties) => (most(ties, tied_lanes), most(ties, tied_entries)),
             None if tightens => {
-                let ends = piece.links + 5 * CYCLES_PER_VARIABLE as u64 * piece.own;
+                let ends = piece.links * district_tiles.min(4) + 5 * CYCLES_PER_VARIABLE as u64 * district_variables;
                 let lanes = ends * labels.pow(2).min(TABULATED_MAX);
                 (lanes, cycles::TOTAL_ENTRIES_MAX + lanes)
             }
@@ -50,30 +50,27 @@ impl Limits {
         let centres = piece.links + piece.regions;
         let mut lanes = piece.link_labels + piece.labels + centres * (labels + 1) + tied_lanes;
         let mut message_bytes = 2 * LANE_BYTES * lanes;
-        let is_pruned = piece.entries == 0 && tied_lanes == 0 && labels > palette::FEW_LABELS.into();
+        let is_pruned = piece.entries == 0 && !tightens && labels > palette::FEW_LABELS.into();
         if is_pruned {
             lanes = lanes.min(palette::lanes_max(piece.links + centres + piece.own + piece.ghosts));
             message_bytes = message_bytes.min(STATE_BYTES_MIN.max(STATE_BYTES_PER_LINK * piece.links));
         }
-        let state_bytes = match whole {
-            Some(_) => message_bytes + LABEL_BYTES * header.variables + 1024,
-            None if tightens || message_bytes <= STATE_BYTES_MAX / tiles => message_bytes + 1024,
-            None => 0,
-        };
+        let state_bytes = message_bytes + LABEL_BYTES * district_variables + 1024;
 
-        let is_rationed = is_pruned || LANE_BYTES * piece.cut_link_labels > BORDER_BYTES_MAX / tiles;
+        let is_rationed = is_pruned || LANE_BYTES * piece.cut_link_labels > BORDER_BYTES_MAX;
         let ration = LANES_MIN.max(LANES_PER_CUT_LINK * piece.cut_links);
         let offered_lanes = (is_rationed && ration < piece.cut_link_labels).then_some(ration);
         let offer_bytes = LANE_BYTES * offered_lanes.unwrap_or(piece.cut_link_labels) + 32 * piece.cut_links;
-        // On a small graph joints span tiles, and labels go to the scout and back.
-        let added_bytes = LANE_BYTES * tied_lanes + LABEL_BYTES * (header.variables + piece.own) + 16 * tiles;
-        let border_bytes = offer_bytes + whole.map_or(0, |_| added_bytes) + 1024;
+        // Within a district joints span tiles, and labels go to the searcher and back.
+        let label_bytes = LABEL_BYTES * (district_variables + piece.own + piece.ghosts);
+        let district_bytes = LANE_BYTES * tied_lanes + label_bytes + 16 * district_tiles;
+        let border_bytes = offer_bytes + if district_tiles > 1 { district_bytes } else { 0 } + 1024;
 
         let entries = piece.entries + 3 * piece.table_max + tied_entries;
         let net_bytes = 8 * entries + 20 * lanes + 200 * piece.links + 4 * (state_bytes + border_bytes);
-        let scout_bytes = whole.map_or(0, |whole| 2 * whole.piece.extent().bytes());
+        let search_bytes = 3 * district_tiles * piece.bytes();
         let needs = Needs {
-            workspace_bytes: piece.bytes() + net_bytes + scout_bytes + (8 << 20),
+            workspace_bytes: piece.bytes() + net_bytes + search_bytes + (8 << 20),
             state_bytes,
             border_bytes,
             output_bytes: OUTPUT_BYTES_PER_VARIABLE * piece.own + 16 * piece.cut_links + 9 * piece.cut_rows + 1024,
@@ -81,11 +78,6 @@ impl Limits {
             ..Needs::default()
         };
         Limits { needs, offered_lanes }
-    }
-
-    /// Whether tiles keep their messages, which annealing and tightening rest on.
-    pub fn keeps_state(&self) -> bool {
-        self.needs.state_bytes > 0
     }
 }
 

@@ -5,7 +5,7 @@ mod limits;
 mod palette;
 mod record;
 mod rounding;
-mod scout;
+mod searcher;
 mod settle;
 mod tile;
 
@@ -19,11 +19,13 @@ use serde::{Deserialize, Serialize};
 
 use self::judge::{Judge, Tally};
 use self::limits::Limits;
-use self::scout::SCOUT;
+use crate::district::{District, Districts, LastDistrict, is_read_at_once};
 use crate::scores::extra_bits;
 use crate::ties::Ties;
-use crate::whole::Whole;
 use crate::{cycles, ending};
+
+/// The rounds that a change of temperature takes to reach the tiles.
+const LAG: Round = 4;
 
 /// Everything, besides the graph and its tiles, that decides a labeling job's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,56 +52,48 @@ pub struct Labeling {
     graph: Arc<dyn Graph>,
     judge: Judge,
     limits: Limits,
-    /// What is known of a small graph as a whole: itself, its tiles' cycles, and the seams that those and the scout add.
-    whole: Option<Whole>,
+    districts: Districts,
+    surveys: LastDistrict<Survey>,
+}
+
+/// A district, and the joints and cycles of each of its tiles if the job tightens.
+struct Survey {
+    district: District,
     ties: BTreeMap<TileId, Ties>,
-    added_seams: BTreeMap<TileId, Vec<TileId>>,
+}
+
+impl Survey {
+    fn new(district: District, config: LabelConfig) -> Survey {
+        let ties =
+            if config.tighten { cycles::plan(&district.joined, district.own_regions()) } else { BTreeMap::new() };
+        Survey { district, ties }
+    }
 }
 
 impl Labeling {
-    /// Checks the config. A small graph is read here, and a large one not at all.
+    /// Checks the config.
     pub fn new(graph: Arc<dyn Graph>, config: LabelConfig) -> Result<Labeling, InputError> {
         ending::check(config.tolerance, config.max_rounds)?;
-        let whole = Whole::read(&*graph)?;
-        Ok(Labeling::with(graph, config, whole))
-    }
-
-    /// The same job as it would be run on a graph that is not small, and perhaps too large to keep its messages.
-    pub fn as_if_large(self, forgets: bool) -> Labeling {
-        let mut large = Labeling::with(self.graph, self.judge.config, None);
-        if forgets {
-            (large.judge.can_anneal, large.limits.needs.state_bytes) = (false, 0);
-        }
-        large
-    }
-
-    fn with(graph: Arc<dyn Graph>, config: LabelConfig, whole: Option<Whole>) -> Labeling {
         let header = graph.header();
-        let tightened = whole.as_ref().filter(|_| config.tighten);
-        let ties = tightened.map(|whole| cycles::plan(&whole.piece, whole.piece.regions.iter())).unwrap_or_default();
-        let joints = ties.values().flat_map(|ties| &ties.joints);
-        let copies = joints.flat_map(|joint| joint.copies.iter().map(|&copy| (joint.home, copy)));
-        let scouted = (1..header.tiles).filter(|_| whole.is_some()).map(|tile| (SCOUT, TileId(tile)));
-        let mut added_seams: BTreeMap<TileId, Vec<TileId>> = BTreeMap::new();
-        for (one, other) in copies.chain(scouted).flat_map(|(one, other)| [(one, other), (other, one)]) {
-            added_seams.entry(one).or_default().push(other);
-        }
-        let limits = Limits::new(header, config.tighten, whole.as_ref(), &ties);
-        // A job that anneals is steered closely. Any other only needs room for its stragglers.
-        let lag = match header.tiles {
-            1 => 1,
-            _ if limits.keeps_state() => 4,
-            _ => 8,
-        };
+        let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
+        let ties = whole.map(|whole| Survey::new(whole, config).ties);
+        let districts = Districts::new(header);
         let judge = Judge {
             config,
             variables: header.variables,
             fraction_bits: header.fraction_bits,
             extra_bits: extra_bits(header.fraction_bits),
-            can_anneal: limits.keeps_state(),
-            lag,
+            lag: if header.tiles == 1 { 1 } else { LAG },
         };
-        Labeling { graph, judge, limits, whole, ties, added_seams }
+        let limits = Limits::new(header, config.tighten, districts, ties.as_ref());
+        Ok(Labeling { graph, judge, limits, districts, surveys: LastDistrict::default() })
+    }
+
+    /// The same job in districts of at most so many tiles, so that a test's small graph can have several.
+    pub fn in_districts_of(self, tiles: u32) -> Labeling {
+        let districts = Districts::of_tiles(self.graph.header(), tiles);
+        let limits = Limits::new(self.graph.header(), self.judge.config.tighten, districts, None);
+        Labeling { districts, limits, ..self }
     }
 }
 
@@ -110,7 +104,11 @@ impl Program for Labeling {
 
     fn neighbours(&self, tile: TileId) -> Vec<TileId> {
         let mut neighbours = self.graph.neighbours(tile);
-        neighbours.extend(self.added_seams.get(&tile).into_iter().flatten());
+        // Labels go to a district's searcher and back, and the sides of a cycle may lie in any two of its tiles.
+        let district = self.districts.around(tile);
+        let searcher = district.start;
+        let is_joined = |&other: &u32| self.judge.config.tighten || tile.0 == searcher || other == searcher;
+        neighbours.extend(district.filter(|&other| other != tile.0).filter(is_joined).map(TileId));
         neighbours.sort_unstable();
         neighbours.dedup();
         neighbours

@@ -23,8 +23,11 @@ pub(super) struct Border {
     pub choices: Vec<Choice>,
     /// The labels of the variables that are ghosts on the other side, rising in number.
     pub labels: Vec<u32>,
-    /// To the scout, a proposal for all the tile's variables. From it, advice for all the other tile's.
-    pub scouting: Vec<u32>,
+    /// To a district's searcher, a proposal for all of the tile's piece. From it, advice for the other tile's own
+    /// variables, once it has any.
+    pub search_labels: Vec<u32>,
+    /// To the searcher, that the tile has too much of the gap. From it, that it has searched in this round.
+    pub is_searching: bool,
 }
 
 /// A label or the rest, and whether the node is at home, in one small number.
@@ -144,6 +147,7 @@ pub(super) fn tally(record: &Record, inbox: &[Bytes], extra_bits: u32) -> Tally 
             slack += offered(seam.own) + (i128::from(term) - offered(seam.own) - offered(seam.other)) / 2;
         }
     }
+    tally.is_searching = own.iter().chain(&others).any(|border| border.is_searching);
     tally.slack = if tally.violations > 0 { f64::MAX } else { slack.max(0) as f64 };
     tally.energy = ((tally.ceiling - tally.score).max(0) << extra_bits) as f64;
     tally

@@ -1,6 +1,6 @@
 //! From a tile's messages to its labels, in step with neighbours that choose theirs at the same time.
 //!
-//! Without a scout, rounds are of two kinds. In *descent* a tile takes all its neighbours' last labels as given and
+//! Between districts, rounds are of two kinds. In *descent* a tile takes all its neighbours' last labels as given and
 //! keeps whatever is better than its own last, which is all that a graph with clear evidence needs. But two tiles can
 //! hold each other to a wrong label, or to different ends of a tie. So in the other rounds each link has a *leader*, the
 //! tile with the lower number: it chooses freely, and the other follows it a round later.
@@ -32,12 +32,18 @@ pub(super) struct Rounding<'a> {
     pub turn: Turn<'a>,
     pub neighbours: &'a [TileId],
     pub others: &'a [Border],
-    pub has_scout: bool,
+    /// The tiles of the district. Its searcher settles their disputes, so none of them leads another.
+    pub district: Range<u32>,
 }
 
 impl Rounding<'_> {
-    fn has_leaders(&self) -> bool {
-        !self.has_scout && self.turn.round % PERIOD >= DESCENT_ROUNDS
+    fn has_leader_with(&self, other: TileId) -> bool {
+        !self.district.contains(&other.0) && self.turn.round % PERIOD >= DESCENT_ROUNDS
+    }
+
+    /// Whether the messages' labels stand in this round, even where they seem worse.
+    pub fn is_fresh(&self) -> bool {
+        FRESH_ROUNDS.contains(&(self.turn.round % PERIOD))
     }
 
     /// A label for each node. A linked node also hears the half of its links' beliefs that the other sides took.
@@ -52,7 +58,7 @@ impl Rounding<'_> {
                 let (belief, heard) = (seam.belief(i, &net.lanes[node]), &mut heard[net.lanes.range(node)]);
                 let top = max(&belief);
                 heard.iter_mut().zip(belief).for_each(|(sum, belief)| *sum = add(*sum, (belief - top) / 2));
-                if self.has_leaders()
+                if self.has_leader_with(self.neighbours[side])
                     && self.neighbours[side] < self.turn.tile
                     && !std::mem::replace(&mut follows[node], true)
                 {
@@ -69,24 +75,31 @@ impl Rounding<'_> {
         lanes.into_iter().enumerate().map(label).collect()
     }
 
-    /// The best own labels that can be made of those `chosen` and the last ones, given what the neighbours will have.
-    pub fn polish(&self, piece: &Piece, chosen: &[u32], header: &Header) -> Vec<u32> {
-        let Turn { tile, round, record, .. } = self.turn;
+    /// A label for each variable of the piece: those `chosen` for its own, and for ghosts what their tiles will have.
+    pub fn proposal(&self, piece: &Piece, chosen: &[u32]) -> Vec<u32> {
         let mut labels = chosen[..piece.own].to_vec();
-        if round == 0 {
-            return labels;
-        }
         let mut heard: Vec<_> = self.others.iter().map(|other| other.labels.iter()).collect();
         for (ghost, &chosen) in piece.variables.iter().zip(chosen).skip(piece.own) {
-            let last = heard[place(self.neighbours, ghost.tile)].next().expect("a neighbour labels all its ghosts");
-            labels.push(if self.has_leaders() && tile < ghost.tile && chosen != REST { chosen } else { *last });
+            // In round 0 nothing has been heard.
+            let last = heard[place(self.neighbours, ghost.tile)].next().copied().unwrap_or(0);
+            let leads = self.has_leader_with(ghost.tile) && self.turn.tile < ghost.tile && chosen != REST;
+            labels.push(if leads { chosen } else { last });
         }
-        let mut search = Search::new(piece, labels);
+        labels
+    }
+
+    /// The best own labels that a quick look makes of a proposal and the last ones.
+    pub fn polish(&self, piece: &Piece, proposal: &[u32], header: &Header) -> Vec<u32> {
+        let Turn { tile, round, record, .. } = self.turn;
+        if round == 0 {
+            return proposal[..piece.own].to_vec();
+        }
+        let mut search = Search::new(piece, proposal.to_vec());
         if !search.is_allowed() {
             search.find_allowed(&mut Rng::with_seed(u64::from(round) << 32 | u64::from(tile.0)), FINDING);
         }
-        if !FRESH_ROUNDS.contains(&(round % PERIOD)) {
-            search.climb();
+        if !self.is_fresh() {
+            search.icm();
             search.fuse(&decode_labels(header, &record.output).expect("the tile's own output").values);
         }
         search.labels.truncate(piece.own);

@@ -37,7 +37,7 @@ pub(super) struct Kept {
     streak: u32,
     /// The cycles that it has added, by their places among its candidates.
     pub cycles: Vec<u32>,
-    /// The scout's best labeling.
+    /// The best labeling of the district, if this tile is its searcher.
     pub best: Vec<u32>,
 }
 

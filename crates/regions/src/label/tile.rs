@@ -1,18 +1,24 @@
 //! A tile's round: whether it wakes, and the record that it leaves.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use seamline_model::graph::{Piece, encode_labels};
-use seamline_model::{InputError, Program, Record, Step, TileId, Turn, codec};
+use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn, codec};
 
 use super::judge::{Directive, Tally};
 use super::record::{Border, Choice, Note};
 use super::rounding::Rounding;
+use super::searcher::{self, Infeasible, Searcher};
 use super::settle::{Effort, Kept};
-use super::{Labeling, scout};
-use crate::cycles;
+use super::{Labeling, Survey};
+use crate::district::District;
 use crate::frame::{Frame, place};
 use crate::seam::{Seam, decode_borders};
 use crate::ties::{self, Ties};
+
+/// Most tiles never wake after round 1. Only one that does keeps its messages, and has its district searched.
+const FIRST_HARD_ROUND: Round = 2;
 
 /// What a round asks of a tile.
 #[derive(Clone, Copy)]
@@ -20,16 +26,20 @@ pub(super) struct Orders {
     directive: Directive,
     /// The tile's tally of the round before.
     last: Tally,
+    /// Whether it is still above its share of the gap, or the job is being annealed.
+    is_hard: bool,
 }
 
 impl Labeling {
-    /// `None` if the tile sleeps: on a large graph, while its part of the gap is within the tolerance.
+    /// `None` if the tile sleeps: while its part of the gap is within the tolerance, and its district is not searched.
     pub(super) fn orders(&self, turn: Turn<'_>) -> Option<Orders> {
         let (directive, last): (Directive, Tally) = (codec::decode(turn.directive), codec::decode(turn.tally));
+        if turn.round < FIRST_HARD_ROUND {
+            return Some(Orders { directive, last, is_hard: false });
+        }
         let limit = 0.9 * self.judge.config.tolerance / f64::from(1 << directive.squeeze);
-        let is_needed =
-            self.whole.is_some() || turn.round <= 1 || directive.temperature > 0.0 || last.temperature > 0.0;
-        (is_needed || last.slack > limit * last.energy).then_some(Orders { directive, last })
+        let is_hard = directive.temperature > 0.0 || last.temperature > 0.0 || last.slack > limit * last.energy;
+        (is_hard || last.is_searching).then_some(Orders { directive, last, is_hard })
     }
 
     pub(super) fn run(&self, turn: Turn<'_>, orders: Orders) -> Result<Step, InputError> {
@@ -38,9 +48,10 @@ impl Labeling {
             [&turn.record.borders[..], turn.inbox].map(|all| decode_borders(all, neighbours.len()));
         let seams: Vec<_> =
             own.iter().zip(&others).map(|(own, other)| Seam { own: &own.offers, other: &other.offers }).collect();
-        let (mut kept, ties): (Kept, _) = (codec::decode(turn.state), self.ties(&piece));
+        let mut kept: Kept = codec::decode(turn.state);
+        let ties = self.ties(&piece)?;
         let (temperature, state_bytes) = (orders.directive.temperature, self.limits.needs.state_bytes);
-        let effort = Effort { temperature, round: turn.round, is_alone: self.tiles() == 1, state_bytes };
+        let effort = Effort { temperature, round: turn.round, is_alone: neighbours.is_empty(), state_bytes };
 
         let mut frame = Frame::bare(&piece, &neighbours, self.judge.extra_bits);
         frame.add_regions(&ties.joints, &neighbours, |_| false);
@@ -49,14 +60,12 @@ impl Labeling {
             kept.add_frustrated(&frame, &ties, temperature);
         }
 
-        let rounding = Rounding { turn, neighbours: &neighbours, others: &others, has_scout: self.whole.is_some() };
+        let rounding =
+            Rounding { turn, neighbours: &neighbours, others: &others, district: self.districts.around(turn.tile) };
         let mut chosen = rounding.round(&mut frame, &seams);
         let mut borders: Vec<Border> = neighbours.iter().map(|_| Border::default()).collect();
-        let answer = match &self.whole {
-            Some(whole) => scout::consult(whole, turn, &chosen[..piece.own], &others, &mut kept.best, &mut borders),
-            None => Some(rounding.polish(&piece, &chosen, self.graph.header())),
-        };
-        if let Some(answer) = &answer {
+        let answer = self.choose_labels(&piece, &rounding, &chosen, orders, &mut kept.best, &mut borders)?;
+        if let Ok(answer) = &answer {
             chosen[..piece.own].copy_from_slice(answer);
         }
         announce(&frame, &neighbours, &chosen, &mut borders);
@@ -67,7 +76,7 @@ impl Labeling {
         let borders: Vec<Bytes> = borders.iter().map(codec::encode).collect();
         note.sums = Tally {
             bound: bound.unwrap_or(0),
-            is_infeasible: answer.is_none() || bound.is_none(),
+            is_infeasible: answer.is_err() || bound.is_none(),
             temperature,
             warm_dual: if temperature > 0.0 { frame.net.dual(temperature, |_| true).unwrap_or(0) } else { 0 },
             factors: frame.net.factors.len() as u64,
@@ -79,22 +88,77 @@ impl Labeling {
             ..note.sums
         };
         let record = Record { borders, note: codec::encode(&note), output };
-        Ok(Step { record, state: kept.into_state(frame, state_bytes), ..Step::default() })
+        let state = if turn.round < FIRST_HARD_ROUND { Bytes::new() } else { kept.into_state(frame, state_bytes) };
+        Ok(Step { record, state, ..Step::default() })
     }
 
-    /// The user's child regions, then the sides of cycles. On a large graph those lie within one tile's own regions.
-    fn ties(&self, piece: &Piece) -> Ties {
+    /// The labels of the tile's own variables, given those `chosen` by rounding. Fills in its part in the search.
+    fn choose_labels(
+        &self,
+        piece: &Arc<Piece>,
+        rounding: &Rounding<'_>,
+        chosen: &[u32],
+        orders: Orders,
+        best: &mut Vec<u32>,
+        borders: &mut [Border],
+    ) -> Result<Result<Vec<u32>, Infeasible>, InputError> {
+        let proposal = rounding.proposal(piece, chosen);
+        let polished = || rounding.polish(piece, &proposal, self.graph.header());
+        let side_of = |tile: u32| place(rounding.neighbours, TileId(tile));
+        let searcher = rounding.district.start;
+        if piece.tile.0 != searcher {
+            let side = side_of(searcher);
+            borders[side].search_labels.clone_from(&proposal);
+            borders[side].is_searching = orders.is_hard;
+            let advice = &rounding.others[side].search_labels;
+            return Ok(Ok(if advice.is_empty() { polished() } else { advice.clone() }));
+        }
+
+        let sides: Vec<usize> = rounding.district.clone().skip(1).map(side_of).collect();
+        let is_searching = orders.is_hard || sides.iter().any(|&side| rounding.others[side].is_searching);
+        if !is_searching && best.is_empty() {
+            return Ok(Ok(polished()));
+        }
+        let survey = self.survey(piece)?;
+        let district = &survey.district;
+        // The others hear of a labeling a round late, and all must report the same one.
+        let advised = (!sides.is_empty() && !best.is_empty()).then(|| searcher::parts(district, best).swap_remove(0));
+        let mut labels = best.clone();
+        if is_searching {
+            let mut proposals = vec![&proposal[..]];
+            proposals.extend(sides.iter().map(|&side| &rounding.others[side].search_labels[..]));
+            let search = Searcher::new(district, rounding.turn.round, &proposals);
+            match search.improve(best) {
+                Ok(improved) => *best = improved,
+                Err(infeasible) => return Ok(Err(infeasible)),
+            }
+            let is_fresh = rounding.is_fresh() && sides.is_empty() && !district.is_isolated();
+            labels = if is_fresh { search.as_proposed() } else { best.clone() };
+        }
+        let mut parts = searcher::parts(district, &labels).into_iter();
+        let own = parts.next().expect("a district has a tile");
+        for (&side, part) in sides.iter().zip(parts) {
+            borders[side].search_labels = part;
+            borders[side].is_searching = is_searching;
+        }
+        Ok(Ok(advised.unwrap_or(own)))
+    }
+
+    fn survey(&self, piece: &Arc<Piece>) -> Result<Arc<Survey>, InputError> {
+        self.surveys
+            .get(&*self.graph, self.districts, piece, |district: District| Survey::new(district, self.judge.config))
+    }
+
+    /// The user's child regions, then the sides of cycles, which lie within the regions of one district.
+    fn ties(&self, piece: &Arc<Piece>) -> Result<Ties, InputError> {
         let mut ties = Ties { joints: ties::children(piece), cycles: Vec::new() };
-        let added = match self.whole {
-            None if self.judge.config.tighten => cycles::plan(piece, piece.own_regions()).remove(&piece.tile),
-            _ => self.ties.get(&piece.tile).cloned(),
-        };
+        let added = if self.judge.config.tighten { self.survey(piece)?.ties.get(&piece.tile).cloned() } else { None };
         if let Some(Ties { joints, mut cycles }) = added {
             cycles.iter_mut().flat_map(|cycle| &mut cycle.sides).for_each(|side| side.0 += ties.joints.len());
             ties.joints.extend(joints);
             ties.cycles = cycles;
         }
-        ties
+        Ok(ties)
     }
 
     /// Makes the offers, and gives the tile's part of the bound but for its links. `None` if nothing is allowed.

@@ -16,6 +16,11 @@ use crate::scores::{ERROR, is_forbidden};
 /// A job has stalled when the disagreement has not fallen by a tenth in so many rounds.
 const PATIENCE: Round = 200;
 
+/// Beyond so many nats a variable, beliefs may agree with each other and still be far from the true marginals.
+const LOOSENESS_MAX: f64 = 0.02;
+const LOOSE_WARNING: &str = "the couplings are too strong for the relaxation, so these marginals may be far from the \
+                             true ones; the bound on log Z still holds";
+
 const SEAMS_HINT: &str = "strong couplings agree only slowly across seams; a larger --tile is quicker and more exact";
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +31,10 @@ pub(super) struct Tally {
     pub terms: u64,
     pub is_infeasible: bool,
     pub disagreement: f64,
+    /// The worst tile's [looseness](super::tile::Tile::looseness).
+    pub looseness: f64,
+    /// The tiles that have their exact answer, and sleep.
+    pub exact_tiles: u64,
     pub links: u64,
     pub cut_regions: u64,
     /// Over all rounds so far.
@@ -45,6 +54,8 @@ impl Tally {
             terms: self.terms + other.terms,
             is_infeasible: self.is_infeasible || other.is_infeasible,
             disagreement: self.disagreement.max(other.disagreement),
+            looseness: self.looseness.max(other.looseness),
+            exact_tiles: self.exact_tiles + other.exact_tiles,
             links: self.links + other.links,
             cut_regions: self.cut_regions + other.cut_regions,
             border_bytes: self.border_bytes + other.border_bytes,
@@ -92,6 +103,10 @@ pub(super) fn verdict(config: MarginalsConfig, scale: Scale, round: Round, mut m
             ending::fail_as_infeasible(&mut done);
         } else if status != Status::Converged && tally.links > 0 {
             done["hint"] = json!(SEAMS_HINT);
+        }
+        done["looseness"] = json!(tally.looseness);
+        if tally.looseness > LOOSENESS_MAX {
+            done["warning"] = json!(LOOSE_WARNING);
         }
         done["stats"] =
             json!({"cut_edges": tally.cut_regions, "border_bytes": tally.border_bytes, "links": tally.links});

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! With this in place of the entropy, the relaxation's dual bounds log Z, for any messages. It is exact when no bucket
-//! is split: on a tree in any tiles, and on a graph of one tile whose junction tree is small enough. With no room for
+//! is split: on a tree within one district, and in a tile without neighbours whose junction tree is small enough. With no room for
 //! clusters it is the tree-reweighted bound. A graph with counting numbers of its own gets [`relax`] instead.
 
 mod buckets;
@@ -27,15 +27,13 @@ use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Tu
 use serde::{Deserialize, Serialize};
 
 use self::judge::Tally;
-use self::pace::Pace;
-use self::packing::Packing;
-use self::tile::Tile;
+use self::packing::{Cost, Plan};
+use self::tile::{Kept, Tile};
+use crate::district::{District, Districts, LastDistrict, is_read_at_once};
 use crate::ending;
 use crate::relaxation::{Visit, relax_finely, relax_needs};
 use crate::scores::{extra_bits, is_forbidden};
-
 use crate::vectors::LANE_BYTES;
-use crate::whole::Whole;
 
 /// In the solver's units, a temperature is about 2^this if the scores leave room, and never above 2^48.
 const TEMPERATURE_BITS: u32 = 32;
@@ -69,8 +67,8 @@ struct Scale {
 }
 
 impl Scale {
-    /// Checks a temperature in the model's own units. Only a small graph's scores are known to leave room for more bits.
-    fn new(given: f64, fraction_bits: u32, whole: Option<&Whole>) -> Result<Scale, InputError> {
+    /// Checks a temperature in the model's own units. More bits are used if the graph is known to leave room for them.
+    fn new(given: f64, fraction_bits: u32, whole: Option<&Piece>) -> Result<Scale, InputError> {
         let (least, temperature) = (extra_bits(fraction_bits), given * (1u128 << fraction_bits) as f64);
         if !(temperature > 0.0 && temperature * f64::from(1 << least) <= TEMPERATURE_MAX) {
             let most = TEMPERATURE_MAX / (1u128 << (fraction_bits + least)) as f64;
@@ -78,7 +76,7 @@ impl Scale {
             return Err(InputError::Invalid(format!("the temperature is {given}; give a number {range}")));
         }
         let wanted = TEMPERATURE_BITS.saturating_sub((temperature as u64).max(1).ilog2());
-        let extra_bits = whole.map_or(0, |whole| spare_bits(&whole.piece).min(wanted)).max(least);
+        let extra_bits = whole.map_or(0, |whole| spare_bits(whole).min(wanted)).max(least);
         Ok(Scale { extra_bits, temperature: temperature * (1u64 << extra_bits) as f64 })
     }
 }
@@ -88,45 +86,36 @@ pub struct Marginals {
     graph: Arc<dyn Graph>,
     config: MarginalsConfig,
     scale: Scale,
-    packing: Packing,
+    districts: Districts,
+    plans: LastDistrict<Plan>,
+    /// Known only for a graph that was read at once.
+    cost: Option<Cost>,
 }
 
 impl Marginals {
-    /// Checks the config. A small graph is read here, and a large one not at all.
+    /// Checks the config.
     pub fn new(graph: Arc<dyn Graph>, config: MarginalsConfig) -> Result<Marginals, InputError> {
         ending::check(config.tolerance, config.max_rounds)?;
-        let (header, whole) = (graph.header(), Whole::read(&*graph)?);
-        let scale = Scale::new(config.temperature, header.fraction_bits, whole.as_ref())?;
-        let packing = match whole {
-            Some(whole) if !header.has_counts => Packing::best(&*graph, &whole.piece)?,
-            _ => Packing::unplanned(header),
-        };
-        Ok(Marginals { graph, config, scale, packing })
+        let header = graph.header();
+        let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
+        let scale = Scale::new(config.temperature, header.fraction_bits, whole.as_ref().map(|whole| &*whole.joined))?;
+        let cost = whole.filter(|_| !header.has_counts).map(|whole| Plan::best(header, &whole).cost);
+        Ok(Marginals { districts: Districts::new(header), plans: LastDistrict::default(), graph, config, scale, cost })
     }
 
-    /// The same job as it would be run on a graph that is not small.
-    pub fn as_if_large(self) -> Marginals {
-        Marginals { packing: Packing::unplanned(self.graph.header()), ..self }
-    }
-
-    /// Whether one sweep gives the exact answer.
-    fn is_exact(&self) -> bool {
-        self.tiles() == 1 && self.packing.cost.is_some_and(|cost| cost.splits == 0)
-    }
-
-    fn pace(&self, round: Round) -> Pace {
-        Pace::of(round, self.tiles(), self.packing.cost.map(|cost| cost.splits))
+    /// The same job in districts of at most so many tiles, so that a test's small graph can have several.
+    pub fn in_districts_of(self, tiles: u32) -> Marginals {
+        Marginals { districts: Districts::of_tiles(self.graph.header(), tiles), cost: None, ..self }
     }
 
     /// A round under the entropy of an elimination order.
-    fn eliminate(&self, turn: Turn<'_>, piece: &Piece, neighbours: &[TileId]) -> Step {
-        let sweeps = match self.tiles() {
-            _ if self.is_exact() => 1,
-            1 => 4,
-            _ => 2,
-        };
-        let (buckets, pace) = (self.packing.buckets(piece), self.pace(turn.round));
-        Tile::new(turn, piece, neighbours, &buckets, self.scale, pace).run(sweeps, !self.is_exact())
+    fn eliminate(&self, turn: Turn<'_>, piece: &Arc<Piece>, neighbours: &[TileId]) -> Result<Step, InputError> {
+        let mut kept: Kept = codec::decode(turn.state);
+        if turn.state.is_empty() {
+            let plan = |district| Plan::best(self.graph.header(), &district);
+            kept.packing = self.plans.get(&*self.graph, self.districts, piece, plan)?.packing(piece).clone();
+        }
+        Ok(Tile::new(turn, piece, neighbours, kept, self.scale).run())
     }
 
     /// A round under the graph's own counting numbers.
@@ -186,12 +175,17 @@ impl Program for Marginals {
             let needs = relax_needs(self.graph.header());
             return Needs { output_bytes: OUTPUT_BYTES_PER_VARIABLE * piece.own + 4 * piece.labels + 1024, ..needs };
         }
-        // Without a plan, each region may have a table of its own, and heads that add up to as much again.
-        let guess = 2 * piece.regions * piece.table_max.max(self.packing.tabulated_max);
-        let entries = self.packing.cost.map_or(guess, |cost| cost.tile_entries);
-        let lanes = piece.link_labels + piece.links * (labels + 1) + entries;
-        let earlier_bytes = self.pace(Round::MAX).momentum.map_or(0, |_| LANE_BYTES * lanes);
-        let state_bytes = if self.is_exact() { 0 } else { LANE_BYTES * lanes + earlier_bytes + 32 };
+        let [kept_entries, entries] = match self.cost {
+            Some(cost) => [cost.tile_entries; 2],
+            None => Plan::tile_entries_max(self.graph.header(), self.districts),
+        };
+        let is_exact = self.tiles() == 1 && self.cost.is_some_and(|cost| cost.splits == 0);
+        let lanes_with = |entries| piece.link_labels + piece.links * (labels + 1) + entries;
+        let lanes = lanes_with(entries);
+        // A tile without neighbours keeps the messages of two rounds, for its momentum.
+        let message_bytes = if is_exact { 0 } else { LANE_BYTES * lanes_with(kept_entries) };
+        let state_bytes = 2 * message_bytes + 5 * (piece.own + piece.ghosts) + 64;
+        let planning_bytes = 4 * self.districts.tiles_max() * piece.bytes();
         let border_bytes = 2 * LANE_BYTES * piece.cut_link_labels + 32 * piece.cut_links + 1024;
         let output_bytes = OUTPUT_BYTES_PER_VARIABLE * piece.own + 4 * piece.labels + border_bytes;
         Needs {
@@ -201,27 +195,29 @@ impl Program for Marginals {
                 + 16 * (lanes + piece.labels)
                 + 400 * piece.links
                 + state_bytes
-                + 2 * earlier_bytes
+                + 2 * message_bytes
+                + planning_bytes
                 + 4 * output_bytes,
             state_bytes,
             border_bytes,
             output_bytes,
-            tile_micros: (entries + lanes) * if self.is_exact() { 1 } else { 10 },
+            tile_micros: (kept_entries + lanes_with(kept_entries)) * if is_exact { 1 } else { 10 },
             ..Needs::default()
         }
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        if self.is_exact() && turn.round > 0 {
+        let before: Tally = codec::decode(turn.tally);
+        if before.exact_tiles > 0 {
             return Ok(None);
         }
         let (piece, neighbours) = (self.graph.read(turn.tile)?, self.neighbours(turn.tile));
         let mut step = if self.graph.header().has_counts {
             self.relax(turn, &piece, &neighbours)
         } else {
-            self.eliminate(turn, &piece, &neighbours)
+            self.eliminate(turn, &piece, &neighbours)?
         };
-        let (record, before) = (&mut step.record, codec::decode::<Tally>(turn.tally));
+        let record = &mut step.record;
         let facts = Tally {
             cut_regions: piece.own_regions().filter(|region| piece.is_cut(region)).count() as u64,
             border_bytes: before.border_bytes + record.borders.iter().map(|border| border.len() as u64).sum::<u64>(),

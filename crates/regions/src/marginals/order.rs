@@ -1,4 +1,4 @@
-//! An order in which to eliminate the variables of a whole graph. Any order gives a true bound.
+//! An order in which to eliminate the variables of a district. Any order gives a true bound.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -8,9 +8,24 @@ use seamline_model::graph::Piece;
 /// Beyond so many neighbours no table could be held whole, so their pairs are neither counted nor joined.
 const DEGREE_MAX: usize = 24;
 
-/// Each variable's turn, taking always the one that joins the fewest new pairs. On a tree that is always a leaf.
-pub(super) fn least_fill(piece: &Piece) -> Vec<u32> {
-    let mut next = vec![BTreeSet::new(); piece.own];
+/// Each variable's turn: the inner ones by their `rank`, and then the shared ones by their numbers.
+pub(super) fn shared_last(piece: &Piece, is_shared: &[bool], rank: impl Fn(usize) -> u32) -> Vec<u32> {
+    let key = |&variable: &usize| match is_shared[variable] {
+        false => (false, u64::from(rank(variable))),
+        true => (true, piece.variables[variable].number),
+    };
+    let mut order: Vec<usize> = (0..piece.variables.len()).collect();
+    order.sort_by_key(key);
+    let mut turns = vec![0; order.len()];
+    for (turn, variable) in (0..).zip(order) {
+        turns[variable] = turn;
+    }
+    turns
+}
+
+/// Each inner variable's turn, taking always the one that joins the fewest new pairs. On a tree that is always a leaf.
+pub(super) fn least_fill(piece: &Piece, is_shared: &[bool]) -> Vec<u32> {
+    let mut next = vec![BTreeSet::new(); piece.variables.len()];
     for region in &piece.regions {
         let members = &region.scope[..region.scope.len().min(DEGREE_MAX)];
         for &variable in &region.scope {
@@ -25,11 +40,11 @@ pub(super) fn least_fill(piece: &Piece) -> Vec<u32> {
         let missing = |&a: &usize| others.range(..a).filter(|b| !next[a].contains(b)).count();
         (if others.len() > DEGREE_MAX { others.len().pow(2) } else { others.iter().map(missing).sum() }, others.len())
     };
-    let mut costs: Vec<_> = (0..piece.own).map(|variable| cost(variable, &next)).collect();
+    let mut costs: Vec<_> = (0..next.len()).map(|variable| cost(variable, &next)).collect();
     let mut queue: BinaryHeap<_> = costs.iter().copied().zip(0..).map(Reverse).collect();
-    let (mut turns, mut turn) = (vec![u32::MAX; piece.own], 0);
+    let (mut turns, mut turn) = (vec![u32::MAX; next.len()], 0);
     while let Some(Reverse((queued, variable))) = queue.pop() {
-        if turns[variable] != u32::MAX || queued != costs[variable] {
+        if is_shared[variable] || turns[variable] != u32::MAX || queued != costs[variable] {
             continue;
         }
         (turns[variable], turn) = (turn, turn + 1);

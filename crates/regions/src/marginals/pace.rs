@@ -25,16 +25,15 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    /// `splits` is known for a small graph. Only that can afford momentum, which doubles the state.
-    pub fn of(round: Round, tiles: u32, splits: Option<u64>) -> Pace {
+    /// A tile is alone if it has no neighbour.
+    pub fn of(round: Round, is_alone: bool, has_loops: bool) -> Pace {
         let full = Pace { sweep_parts: 1, seam_parts: 2, momentum: None };
-        match splits {
-            Some(0) => full,
-            Some(_) if tiles == 1 && round >= MOMENTUM_ROUND => {
-                Pace { sweep_parts: 4, momentum: Some(Momentum::after(round - MOMENTUM_ROUND)), ..full }
-            }
-            _ if round >= LATE_ROUND => Pace { sweep_parts: 2, seam_parts: 4, momentum: None },
-            _ => full,
+        if has_loops && is_alone && round >= MOMENTUM_ROUND {
+            Pace { sweep_parts: 4, momentum: Some(Momentum::after(round - MOMENTUM_ROUND)), ..full }
+        } else if has_loops && round >= LATE_ROUND {
+            Pace { sweep_parts: 2, seam_parts: 4, momentum: None }
+        } else {
+            full
         }
     }
 

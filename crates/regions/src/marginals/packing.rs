@@ -1,30 +1,48 @@
 //! How buckets are made: in which order variables are eliminated, and how large a cluster may grow.
+//!
+//! Each district chooses both for itself. It eliminates its inner variables first, and those that it shares with other
+//! districts last and by their numbers, so that all the districts' orders are parts of one order of the whole graph.
 
-use std::sync::Arc;
-
-use seamline_model::graph::{Graph, Header, Piece};
-use seamline_model::{InputError, TileId};
+use seamline_model::graph::{Header, Piece};
+use serde::{Deserialize, Serialize};
 
 use super::buckets::Buckets;
 use super::order;
+use crate::district::{self, District, Districts};
 use crate::ties::TABULATED_MAX;
 
-/// The most entries in all clusters together, if they give the exact answer in one sweep, and if they do not.
+/// The most entries in all of a district's clusters, if they give the exact answer in one sweep, and if they do not.
 const EXACT_ENTRIES_MAX: u64 = 1 << 22;
 const ENTRIES_MAX: u64 = 1 << 19;
+/// No tile has more than so many times its even share of those.
+const UNEVENNESS_MAX: u64 = 8;
 
+/// One tile's part of its district's choice. The tile keeps it from round 0 on.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Packing {
-    /// Each variable's turn, if the graph is small. If not, a tile's inner variables go first, then all by number.
-    turns: Option<Vec<u32>>,
-    /// The most entries in a cluster.
-    limit: u64,
-    /// The most in a Potts or robust region that is written out.
-    pub tabulated_max: u64,
-    /// What that comes to, if the graph is small.
-    pub cost: Option<Cost>,
+    /// The turn of each variable of the tile's piece.
+    turns: Vec<u32>,
+    sizes: ClusterSizes,
+    /// Whether the district is joined to others, or some variable of it is eliminated by several clusters.
+    pub has_loops: bool,
 }
 
-/// Over all tiles. Of two costs the lesser has fewer splits, or else fewer entries.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct ClusterSizes {
+    /// The most entries in a cluster of several regions.
+    merged_max: u64,
+    /// The most in a Potts or robust region that is written out.
+    tabulated_max: u64,
+}
+
+/// The packings of a district's tiles.
+pub(super) struct Plan {
+    first_tile: u32,
+    packings: Vec<Packing>,
+    pub cost: Cost,
+}
+
+/// Over a district's tiles. Of two costs the lesser has fewer splits, or else fewer entries.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Cost {
     /// The clusters that are not their variable's first.
@@ -34,57 +52,102 @@ pub(super) struct Cost {
     pub tile_entries: u64,
 }
 
-impl Packing {
-    /// For a graph that is not small. With many labels hardly a region could be written out, so none is.
-    pub fn unplanned(header: &Header) -> Packing {
-        Packing { turns: None, limit: 0, tabulated_max: if header.labels_max <= 8 { 64 } else { 0 }, cost: None }
+impl ClusterSizes {
+    /// A cluster for each region, which is always affordable. With many labels no region is written out.
+    fn least(header: &Header) -> ClusterSizes {
+        ClusterSizes { merged_max: 0, tabulated_max: if header.labels_max <= 8 { 64 } else { 0 } }
     }
+}
 
-    /// The order and the limit with the fewest splits that are within the budget.
-    pub fn best(graph: &dyn Graph, whole: &Piece) -> Result<Packing, InputError> {
-        let pieces = (0..graph.header().tiles).map(|tile| graph.read(TileId(tile))).collect::<Result<Vec<_>, _>>()?;
-        let unsplit_max = if pieces.len() == 1 { EXACT_ENTRIES_MAX } else { ENTRIES_MAX };
-        let mut best = Packing::unplanned(graph.header());
-        for turns in [order::least_fill(whole), (0..whole.own as u32).collect()] {
-            for limit in [0].into_iter().chain((3..=EXACT_ENTRIES_MAX.ilog2()).map(|bits| 1 << bits)) {
-                let packing = Packing { turns: Some(turns.clone()), limit, tabulated_max: TABULATED_MAX, cost: None };
-                let cost = packing.cost_of(&pieces, whole.own);
-                let fits = limit == 0 || cost.entries <= if cost.splits == 0 { unsplit_max } else { ENTRIES_MAX };
-                if fits && best.cost.is_none_or(|least| cost < least) {
-                    best = Packing { cost: Some(cost), ..packing };
+impl Packing {
+    pub fn buckets(&self, piece: &Piece) -> Buckets {
+        let ClusterSizes { merged_max, tabulated_max } = self.sizes;
+        Buckets::new(piece, |variable| self.turns[variable as usize].into(), merged_max, tabulated_max)
+    }
+}
+
+impl Plan {
+    /// The order and the sizes with the fewest splits that are within the budget.
+    pub fn best(header: &Header, district: &District) -> Plan {
+        let is_shared = shared_variables(&district.joined);
+        let by_number = order::shared_last(&district.joined, &is_shared, |variable| variable as u32);
+        let fills = order::least_fill(&district.joined, &is_shared);
+        let by_fill = order::shared_last(&district.joined, &is_shared, |variable| fills[variable]);
+
+        let budget = entries_max(district.joined.own as u64);
+        let tile_budget = UNEVENNESS_MAX * budget / district.pieces.len() as u64;
+        let is_lone_tile = district.pieces.len() == 1 && district.is_isolated();
+        let unsplit_budget = if is_lone_tile { EXACT_ENTRIES_MAX.max(budget) } else { budget };
+        let mut best = Plan::new(district, &by_fill, ClusterSizes::least(header));
+        for turns in [by_fill, by_number] {
+            for merged_max in [0].into_iter().chain((3..=EXACT_ENTRIES_MAX.ilog2()).map(|bits| 1 << bits)) {
+                let plan = Plan::new(district, &turns, ClusterSizes { merged_max, tabulated_max: TABULATED_MAX });
+                let cost = plan.cost;
+                let fits = cost.entries <= if cost.splits == 0 { unsplit_budget } else { budget };
+                if fits && cost.tile_entries <= tile_budget && cost < best.cost {
+                    best = plan;
                 }
-                if cost.splits == 0 || cost.entries > unsplit_max {
+                // With no entries at all, every region is too large to share a cluster.
+                if cost.splits == 0 || cost.entries == 0 || cost.entries > unsplit_budget {
                     break;
                 }
             }
         }
-        Ok(best)
+        best
     }
 
-    fn cost_of(&self, pieces: &[Arc<Piece>], variables: usize) -> Cost {
-        let (mut cost, mut has_cluster) = (Cost::default(), vec![false; variables]);
-        for piece in pieces {
-            let buckets = self.buckets(piece);
-            for variable in buckets.eliminated(piece).map(|variable| piece.variables[variable as usize].number) {
-                cost.splits += u64::from(std::mem::replace(&mut has_cluster[variable as usize], true));
+    fn new(district: &District, turns: &[u32], sizes: ClusterSizes) -> Plan {
+        let mut cost = Cost::default();
+        let mut has_cluster = vec![false; turns.len()];
+        let mut packings = Vec::new();
+        for piece in &district.pieces {
+            let places: Vec<usize> = district.places(piece).collect();
+            let packing =
+                Packing { turns: places.iter().map(|&place| turns[place]).collect(), sizes, has_loops: false };
+            let buckets = packing.buckets(piece);
+            for variable in buckets.eliminated(piece) {
+                cost.splits += u64::from(std::mem::replace(&mut has_cluster[places[variable as usize]], true));
             }
             cost.entries += buckets.entries;
             cost.tile_entries = cost.tile_entries.max(buckets.entries);
+            packings.push(packing);
         }
-        cost
+        for packing in &mut packings {
+            packing.has_loops = cost.splits > 0 || !district.is_isolated();
+        }
+        Plan { first_tile: district.tiles.start, packings, cost }
     }
 
-    pub fn buckets(&self, piece: &Piece) -> Buckets {
-        let mut is_shared = vec![false; piece.variables.len()];
-        let cut = piece.regions.iter().filter(|region| piece.is_cut(region));
-        cut.flat_map(|region| &region.scope).for_each(|&variable| is_shared[variable as usize] = true);
-        let turn = |variable: u32| {
-            let number = piece.variables[variable as usize].number;
-            match &self.turns {
-                Some(turns) => turns[number as usize].into(),
-                None => u64::from(is_shared[variable as usize]) << 63 | number,
-            }
-        };
-        Buckets::new(piece, turn, self.limit, self.tabulated_max)
+    pub fn packing(&self, piece: &Piece) -> &Packing {
+        &self.packings[(piece.tile.0 - self.first_tile) as usize]
     }
+
+    /// The most entries that any plan gives one tile of such a graph, whether it keeps its messages or not.
+    pub fn tile_entries_max(header: &Header, districts: Districts) -> [u64; 2] {
+        let piece = header.largest;
+        // Each region may have a table of its own, and heads that add up to as much again.
+        let least = 2 * piece.regions * piece.table_max.max(ClusterSizes::least(header).tabulated_max);
+        let budget = entries_max(piece.own * districts.tiles_max());
+        // Districts differ in size by a tile.
+        let kept = least.max(budget.min(UNEVENNESS_MAX * budget / (districts.tiles_max() - 1).max(1)));
+        let can_be_alone = districts.tiles_max() <= 2;
+        [kept, if can_be_alone { kept.max(EXACT_ENTRIES_MAX) } else { kept }]
+    }
+}
+
+/// The budget of a district with so many variables. Only a tile that the user has made large has more than the usual.
+fn entries_max(variables: u64) -> u64 {
+    ENTRIES_MAX * (variables / district::VARIABLES_MAX).max(1)
+}
+
+/// For each variable of a piece, whether a region joins it to another piece.
+fn shared_variables(piece: &Piece) -> Vec<bool> {
+    let mut is_shared = vec![false; piece.variables.len()];
+    for region in piece.regions.iter().filter(|region| piece.is_cut(region)) {
+        for &variable in &region.scope {
+            is_shared[variable as usize] = true;
+        }
+    }
+    is_shared[piece.own..].fill(true);
+    is_shared
 }

@@ -6,13 +6,15 @@
 
 use bytes::Bytes;
 use seamline_model::graph::{FORBIDDEN, Piece, Score, encode_marginals};
+use seamline_model::math::ln;
 use seamline_model::{Record, Step, TileId, Turn, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Scale;
-use super::buckets::{Buckets, Term};
+use super::buckets::Term;
 use super::judge::Tally;
 use super::pace::{Pace, damp};
+use super::packing::Packing;
 use crate::frame::{Frame, Link, Source};
 use crate::net::Scratch;
 use crate::relaxation::GRAIN;
@@ -41,6 +43,15 @@ struct Note {
     links: Vec<Vec<(u32, bool)>>,
 }
 
+/// What a tile keeps between rounds.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Kept {
+    pub packing: Packing,
+    /// The messages after the round before the last, if momentum needs them, and after the last.
+    earlier: Vec<Score>,
+    messages: Vec<Score>,
+}
+
 /// How many clusters eliminate a node: in this tile, and in all tiles as far as this one has heard.
 #[derive(Clone, Copy, Default)]
 struct Clusters {
@@ -58,30 +69,25 @@ pub(super) struct Tile<'a> {
     others: Vec<Border>,
     scale: Scale,
     pace: Pace,
+    packing: Packing,
     /// The messages after the last round, if momentum needs them.
     last: Vec<Score>,
     clusters: Vec<Clusters>,
 }
 
 impl<'a> Tile<'a> {
-    pub fn new(
-        turn: Turn<'_>,
-        piece: &'a Piece,
-        neighbours: &[TileId],
-        buckets: &Buckets,
-        scale: Scale,
-        pace: Pace,
-    ) -> Tile<'a> {
+    pub fn new(turn: Turn<'_>, piece: &'a Piece, neighbours: &[TileId], kept: Kept, scale: Scale) -> Tile<'a> {
+        let Kept { packing, earlier, messages } = kept;
+        let pace = Pace::of(turn.round, neighbours.is_empty(), packing.has_loops);
         let mut frame = Frame::bare(piece, neighbours, scale.extra_bits);
-        let (terms, mut order) = buckets.build(&mut frame);
+        let (terms, mut order) = packing.buckets(piece).build(&mut frame);
         frame.net.connect();
         order.retain(|&node| !frame.is_idle(node));
         let [own, others] =
             [&turn.record.borders[..], turn.inbox].map(|all| all.iter().map(|bytes| codec::decode(bytes)).collect());
-        let (earlier, last): (Vec<Score>, _) = codec::decode(turn.state);
-        let (messages, last) = pace.start(&earlier, last);
+        let (messages, last) = pace.start(&earlier, messages);
         let clusters = vec![Clusters::default(); frame.net.nodes.len()];
-        let mut tile = Tile { frame, terms, order, own, others, scale, pace, last, clusters };
+        let mut tile = Tile { frame, terms, order, own, others, scale, pace, packing, last, clusters };
         tile.weigh();
         tile.lay(messages);
         tile
@@ -130,8 +136,16 @@ impl<'a> Tile<'a> {
         node >= self.frame.piece.variables.len() && matches!(self.frame.sources[node], Source::Nothing)
     }
 
-    pub fn run(mut self, sweeps: u32, keeps_state: bool) -> Step {
+    pub fn run(mut self) -> Step {
         let temperature = self.scale.temperature;
+        let is_alone = self.frame.links.is_empty();
+        // Without loops or neighbours this is the junction tree algorithm, and one sweep is exact.
+        let is_exact = is_alone && !self.packing.has_loops;
+        let sweeps = match (is_exact, is_alone) {
+            (true, _) => 1,
+            (false, true) => 4,
+            (false, false) => 2,
+        };
         (0..sweeps).for_each(|_| self.sweep());
         let (frame, net, heat) = (&self.frame, &self.frame.net, Heat::new(temperature));
         let (mut note, mut probabilities) = (Note::default(), Vec::new());
@@ -167,10 +181,37 @@ impl<'a> Tile<'a> {
             (0..frame.links.len()).map(|seam| codec::encode(&self.border(seam, &beliefs, &mut residuals))).collect();
         let entries: usize = net.tables.iter().map(|table| table.len()).sum();
         note.sums.terms = (entries + 2 * net.messages.len() + net.scores.len()) as u64;
+        note.sums.exact_tiles = is_exact.into();
+        note.sums.looseness = self.looseness(&beliefs);
         let record =
             Record { borders, note: codec::encode(&note), output: encode_marginals(frame.piece, &probabilities) };
-        let state = if keeps_state { codec::encode(&(&self.last, &net.messages)) } else { Bytes::new() };
-        Step { record, state, ..Step::default() }
+        let kept = Kept { packing: self.packing, earlier: self.last, messages: self.frame.net.messages };
+        Step { record, state: if is_exact { Bytes::new() } else { codec::encode(&kept) }, ..Step::default() }
+    }
+
+    /// An estimate of how far the bound lies above log Z, in nats for each variable that is in a region.
+    ///
+    /// A cluster with weight `w` counts only that share of the mutual information between its variable and its head,
+    /// where Bethe's estimate would count it all. The difference is the sum of `(1 - w) * information` over the clusters.
+    fn looseness(&self, beliefs: &[Vec<Score>]) -> f64 {
+        let (net, temperature) = (&self.frame.net, self.scale.temperature);
+        let distribution = |node: usize| Heat::new(temperature * net.total_count(node)).distribution(&beliefs[node]);
+        let mut scratch = Scratch::default();
+        let (mut colder, mut warmer) = (Vec::new(), Vec::new());
+        let mut neglected = 0.0;
+        for (factor, term) in net.factors.iter().zip(&self.terms).filter(|(factor, _)| factor.count < 1.0) {
+            // A soft maximum's derivative by its temperature is the entropy of what it sums over.
+            let heat = temperature * factor.count;
+            net.belief(term.head_port, Heat::new(0.95 * heat), &mut scratch, &mut colder);
+            net.belief(term.head_port, Heat::new(1.05 * heat), &mut scratch, &mut warmer);
+            let rises = colder.iter().zip(&warmer).map(|(&low, &high)| if is_forbidden(low) { 0 } else { high - low });
+            let mean_rise: f64 =
+                distribution(net.node_of(term.head_port)).zip(rises).map(|(p, rise)| p * rise as f64).sum();
+            let entropy: f64 = distribution(term.variable as usize).filter(|&p| p > 0.0).map(|p| -p * ln(p)).sum();
+            neglected += (1.0 - factor.count) * (entropy - mean_rise / (0.1 * heat)).max(0.0);
+        }
+        let joined = (0..self.frame.piece.variables.len()).filter(|&node| net.ports_at(node).next().is_some()).count();
+        neglected / joined.max(1) as f64
     }
 
     fn sweep(&mut self) {

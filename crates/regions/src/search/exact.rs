@@ -29,11 +29,14 @@ struct Function {
 impl Search<'_> {
     /// Makes moves until about `budget` entries have been visited. The `rival`'s labels are among those tried.
     pub fn improve(&mut self, rival: &[u32], rng: &mut Rng, budget: u64) {
+        // A variable in no region has its best label already.
+        let centres: Vec<usize> =
+            (0..self.piece.own).filter(|&variable| !self.regions_of[variable].is_empty()).collect();
         let mut spent = 0;
-        while spent < budget {
-            let mut violated = (0..8).map(|_| rng.u32(..self.piece.own as u32) as usize);
-            let centre = violated.find(|&variable| self.is_violated(variable));
-            let centre = centre.unwrap_or_else(|| rng.u32(..self.piece.own as u32) as usize);
+        while spent < budget && !centres.is_empty() {
+            let draws: [usize; 8] = std::array::from_fn(|_| centres[rng.u32(..centres.len() as u32) as usize]);
+            let violated = draws.into_iter().find(|&variable| self.is_violated(variable));
+            let centre = violated.unwrap_or(draws[7]);
             let area = self.around(centre, 1 << rng.u32(3..=VARIABLES_BITS), rng);
             let count = [2, 3, 5, 12, 48][rng.u32(..5) as usize];
             // One label that all may take makes the move an expansion too.

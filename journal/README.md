@@ -32,6 +32,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Tiles](tiles-of-a-region-graph.md) | Who cuts a graph, what a tile reads of it, and what only a large run showed |
 | [Annealing](annealing-a-region-graph.md) | How to reach the LP's bound across seams |
 | [Labelings](labelings-of-a-region-graph.md) | How to find one when ties and forbidden entries span tiles |
+| [Districts](districts.md) | How a graph of 200,000 variables gets the search that one of 200 does |
 | [Labels in play](labels-in-play-on-a-graph.md) | How 9 kB a variable fit into 1.3 |
 | [Marginals](marginals-of-a-region-graph.md) | Which entropy is accurate, and still a bound |
 | [Learning](learning-on-region-graphs.md) | What to learn when a factor is any table, and how much entropy it has |

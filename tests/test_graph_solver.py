@@ -107,3 +107,25 @@ def test_warm_jobs_have_the_same_bits_for_any_shards_and_threads(tmp_path, solve
         for threads, shards in ((1, 1), (3, 2), (2, 50))
     )
     assert len(first[0]) > 10 and all(other == first for other in others)
+
+
+def spin_glass(side, strength, seed):
+    draw = np.random.default_rng(seed)
+    return uai.lattice(side, lambda: draw.normal(size=2), lambda: draw.uniform(-strength, strength) * np.array([[1, -1], [-1, 1]]))
+
+
+def test_isolated_variables_change_nothing_for_the_rest(tmp_path):
+    """At 9374bb4 a graph of more than 65,536 variables had no search and no mini-buckets."""
+    model = spin_glass(8, 6, seed=3)
+    alone = model.write(tmp_path / "alone.uai")
+    for _ in range(70_000):
+        model.add([model.variable(1)], [1.0])
+    padded = model.write(tmp_path / "padded.uai")
+    assert jobs.label(padded).done["score"] == pytest.approx(jobs.label(alone).done["score"], abs=1e-3)
+    assert jobs.marginals(padded).done["log_z_bound"] == pytest.approx(jobs.marginals(alone).done["log_z_bound"], abs=1e-2)
+
+
+@pytest.mark.parametrize("strength, is_poor", [(0.2, False), (8, True)])
+def test_marginals_that_are_poor_say_so(tmp_path, strength, is_poor):
+    done = jobs.marginals(spin_glass(30, strength, seed=4).write(tmp_path / "model.uai")).done
+    assert ("warning" in done) == is_poor and done["looseness"] > 0

@@ -1,5 +1,8 @@
 """Our results, as GDAL, rasterio and xarray read them."""
 import json
+import signal
+import subprocess
+import time
 
 import numpy as np
 import pytest
@@ -209,3 +212,18 @@ def test_confidence_is_a_labels_probability_given_its_neighbours(tmp_path, scene
     odds = rasters.softmax(rasters.read(arguments[0]) + 1.5 * np.stack([(around == label).sum(0) for label in range(5)]))
     expected = np.where(job.labels == 255, np.nan, np.take_along_axis(odds, job.labels[None] % 5, 0)[0])
     np.testing.assert_allclose(rasters.read(tmp_path / "sure.tif"), expected, atol=0.002)
+
+
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGKILL])
+def test_no_hidden_folder_outlives_the_next_writer(tmp_path, stop):
+    rasters.run("label", "mosaic:20x20,seed=1", "-o", tmp_path / "b.zarr")
+    command = jobs.command("label", "mosaic:2048x3072,seed=1", "--threads", 1, "-o", tmp_path / "b.zarr", "--confidence", tmp_path / "sure.zarr")
+    process = subprocess.Popen(command, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL))
+    while not list(tmp_path.glob(".seamline-*/confidence")):
+        assert process.poll() is None
+        time.sleep(0.002)
+    process.send_signal(stop)
+    assert process.wait() == -stop and xarray.open_zarr(tmp_path / "b.zarr", chunks=None).labels.shape == (20, 20)
+    assert (len(list(tmp_path.iterdir())) == 1) == (stop == signal.SIGINT)
+    rasters.run("label", "mosaic:9x9,seed=1", "-o", tmp_path / "b.zarr", "--confidence", tmp_path / "sure.zarr")
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["b.zarr", "sure.zarr"]

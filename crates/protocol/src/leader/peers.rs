@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::ledger::{Delta, Version};
 use crate::message::{Appetite, Load, Message, News, ViewNews};
 use crate::plan::{RunId, ShardId};
+use crate::result::ShardSet;
 use crate::view::{Change, Place, View};
 use crate::{Address, JobId, Users};
 
@@ -94,6 +95,11 @@ pub struct Peer {
     /// It has been told whom to help since its last report.
     pub has_lender: bool,
     pub discard: Vec<ShardId>,
+    /// The copies in its last report that contradict what was committed.
+    pub rejected: Vec<ShardId>,
+    /// The results that it holds, and those that it is to drop. An order stands until it reports on that run.
+    pub results: BTreeMap<RunId, ShardSet>,
+    pub surplus: BTreeMap<RunId, ShardSet>,
 }
 
 impl Peer {
@@ -175,8 +181,20 @@ impl Peer {
         }
         let (ticket, report, users_version) = (self.ticket, self.report, users.version);
         let (serial, is_recovering) = (committer.confirmed_serial, committer.seat.recovering);
-        let news =
-            News { ticket, report, serial, is_recovering, users_version, ledgers, lacking, view, lender, discard };
+        let news = News {
+            ticket,
+            report,
+            serial,
+            is_recovering,
+            users_version,
+            ledgers,
+            lacking,
+            view,
+            lender,
+            discard,
+            rejected: self.rejected.clone(),
+            surplus: self.surplus.clone().into_iter().collect(),
+        };
         cx.send(to, Message::News(Box::new(news)));
     }
 }
@@ -187,6 +205,8 @@ pub struct Peers {
     pub places: BTreeMap<Address, Place>,
     /// The sessions on offer: an incarnation, a ticket, and when it was asked for.
     pub offers: BTreeMap<Address, (u64, u64, Duration)>,
+    /// Since when each member that is down has been known to be.
+    pub down_since: BTreeMap<Address, Duration>,
 }
 
 impl Peers {

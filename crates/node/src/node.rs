@@ -17,8 +17,8 @@ use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig};
 use crate::net::{self, Links, Traffic};
 use crate::quota::Quotas;
-use crate::trust::{Credentials, Registry};
-use crate::{NodeConfig, http, machine};
+use crate::trust::{Credentials, Registry, User};
+use crate::{NodeConfig, http, machine, publisher};
 
 /// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
 const OWN_MEMORY_BYTES: u64 = 32 << 20;
@@ -55,6 +55,7 @@ impl Node {
         if let Ok(report) = std::fs::read_to_string(etcd.last_report()) {
             return Err(report);
         }
+        let operator_token = credentials.operator_token();
 
         let traffic = Arc::new(Traffic::default());
         let links = Links::new(&config.cluster, identity.client, traffic.clone());
@@ -82,6 +83,7 @@ impl Node {
             etcd: etcd.clone(),
             registry: Registry::new(credentials, driver.clone()),
         };
+        tasks.spawn(publisher::supervise(host.acting_for(User::first_operator()), operator_token));
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
         Ok(Node { driver, etcd, _tasks: tasks, _etcd_thread: etcd_thread })
     }

@@ -4,9 +4,9 @@
 //! elimination, and the search for a labeling. They are decided a district at a time. Tiles with close numbers lie
 //! close together, so a district is a compact part of the graph. At the usual size each tile is a district by itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use seamline_model::graph::{Graph, Header, Piece, Region, Table, Variable};
 use seamline_model::{InputError, TileId};
@@ -15,6 +15,9 @@ use seamline_model::{InputError, TileId};
 pub(crate) const VARIABLES_MAX: u64 = 8192;
 const TILES_MAX: u64 = 256;
 const BYTES_MAX: u64 = 256 << 20;
+
+/// The memory for districts that are kept at hand, beyond the last.
+const RECENT_BYTES: u64 = 32 << 20;
 
 /// Whether a program reads such a graph when it is made. That only lets it state its needs closely.
 pub fn is_read_at_once(header: &Header) -> bool {
@@ -34,8 +37,7 @@ impl Districts {
         let tiles = u64::from(header.tiles);
         let by_bytes = header.largest.bytes().saturating_mul(tiles).div_ceil(BYTES_MAX);
         let fewest = by_variables.max(by_bytes).max(tiles.div_ceil(TILES_MAX));
-        // Unless a district has room for two tiles, each tile is one.
-        Districts::of_tiles(header, tiles.div_ceil(fewest).min(if 2 * fewest > tiles { 1 } else { tiles }) as u32)
+        Districts::of_tiles(header, (tiles / fewest).max(1) as u32)
     }
 
     /// Districts of at most so many tiles.
@@ -46,6 +48,21 @@ impl Districts {
     /// The most tiles in one district.
     pub fn tiles_max(self) -> u64 {
         self.tiles.div_ceil(self.count)
+    }
+
+    /// The memory for working on one district, and for the [recent](RecentDistricts) ones.
+    pub fn workspace_bytes(self, header: &Header) -> u64 {
+        let recent = if self.tiles_max() > 1 { self.recent_max(header) } else { 0 };
+        (1 + recent).saturating_mul(self.bytes(header))
+    }
+
+    fn recent_max(self, header: &Header) -> u64 {
+        (RECENT_BYTES / self.bytes(header).max(1)).clamp(1, self.count)
+    }
+
+    /// A district's pieces, the joined one, and as much again for what is made of them.
+    fn bytes(self, header: &Header) -> u64 {
+        header.largest.bytes().saturating_mul(3 * self.tiles_max())
     }
 
     /// The tiles of the district that a tile is in.
@@ -140,16 +157,18 @@ fn join(pieces: &[Arc<Piece>], tiles: &Range<u32>) -> Option<Piece> {
     Some(joined)
 }
 
-/// What was last worked out for a district of several tiles, each of which would otherwise work it out again.
-pub(crate) struct LastDistrict<T>(Mutex<Option<(u32, Arc<T>)>>);
+/// What has lately been worked out for districts of several tiles, each of which would otherwise work it out again.
+pub(crate) struct RecentDistricts<T>(Mutex<VecDeque<(u32, Slot<T>)>>);
 
-impl<T> Default for LastDistrict<T> {
+type Slot<T> = Arc<OnceLock<Result<Arc<T>, InputError>>>;
+
+impl<T> Default for RecentDistricts<T> {
     fn default() -> Self {
-        LastDistrict(Mutex::new(None))
+        RecentDistricts(Mutex::default())
     }
 }
 
-impl<T> LastDistrict<T> {
+impl<T> RecentDistricts<T> {
     /// `work` must depend on the district alone. `piece` is that of the tile which asks.
     pub fn get(
         &self,
@@ -162,12 +181,22 @@ impl<T> LastDistrict<T> {
         if tiles.len() == 1 {
             return Ok(Arc::new(work(District::of_one(piece.clone()))));
         }
-        let known = self.0.lock().expect("nothing panics under it").clone();
-        if let Some((_, value)) = known.filter(|(first, _)| *first == tiles.start) {
-            return Ok(value);
+        let first = tiles.start;
+        let slot = self.slot(first, districts.recent_max(graph.header()));
+        let value = slot.get_or_init(|| District::read(graph, tiles).map(work).map(Arc::new)).clone();
+        if value.is_err() {
+            // The input may be readable when it is tried again.
+            self.0.lock().expect("nothing panics under it").retain(|(other, _)| *other != first);
         }
-        let value = Arc::new(work(District::read(graph, tiles.clone())?));
-        *self.0.lock().expect("nothing panics under it") = Some((tiles.start, value.clone()));
-        Ok(value)
+        value
+    }
+
+    fn slot(&self, first_tile: u32, slots_max: u64) -> Slot<T> {
+        let mut slots = self.0.lock().expect("nothing panics under it");
+        let known = slots.iter().position(|(other, _)| *other == first_tile);
+        let (_, slot) = known.and_then(|place| slots.remove(place)).unwrap_or_default();
+        slots.push_front((first_tile, slot.clone()));
+        slots.truncate(slots_max as usize);
+        slot
     }
 }

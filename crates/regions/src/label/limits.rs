@@ -68,7 +68,7 @@ impl Limits {
 
         let entries = piece.entries + 3 * piece.table_max + tied_entries;
         let net_bytes = 8 * entries + 20 * lanes + 200 * piece.links + 4 * (state_bytes + border_bytes);
-        let search_bytes = 3 * district_tiles * piece.bytes();
+        let search_bytes = districts.workspace_bytes(header);
         let needs = Needs {
             workspace_bytes: piece.bytes() + net_bytes + search_bytes + (8 << 20),
             state_bytes,

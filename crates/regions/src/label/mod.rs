@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::judge::{Judge, Tally};
 use self::limits::Limits;
-use crate::district::{District, Districts, LastDistrict, is_read_at_once};
+use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::scores::extra_bits;
 use crate::ties::Ties;
 use crate::{cycles, ending};
@@ -53,7 +53,7 @@ pub struct Labeling {
     judge: Judge,
     limits: Limits,
     districts: Districts,
-    surveys: LastDistrict<Survey>,
+    surveys: RecentDistricts<Survey>,
 }
 
 /// A district, and the joints and cycles of each of its tiles if the job tightens.
@@ -86,7 +86,7 @@ impl Labeling {
             lag: if header.tiles == 1 { 1 } else { LAG },
         };
         let limits = Limits::new(header, config.tighten, districts, ties.as_ref());
-        Ok(Labeling { graph, judge, limits, districts, surveys: LastDistrict::default() })
+        Ok(Labeling { graph, judge, limits, districts, surveys: RecentDistricts::default() })
     }
 
     /// The same job in districts of at most so many tiles, so that a test's small graph can have several.

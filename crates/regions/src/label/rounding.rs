@@ -80,8 +80,10 @@ impl Rounding<'_> {
         let mut labels = chosen[..piece.own].to_vec();
         let mut heard: Vec<_> = self.others.iter().map(|other| other.labels.iter()).collect();
         for (ghost, &chosen) in piece.variables.iter().zip(chosen).skip(piece.own) {
-            // In round 0 nothing has been heard.
-            let last = heard[place(self.neighbours, ghost.tile)].next().copied().unwrap_or(0);
+            let last = match self.turn.round {
+                0 => 0,
+                _ => *heard[place(self.neighbours, ghost.tile)].next().expect("a neighbour labels all its ghosts"),
+            };
             let leads = self.has_leader_with(ghost.tile) && self.turn.tile < ghost.tile && chosen != REST;
             labels.push(if leads { chosen } else { last });
         }

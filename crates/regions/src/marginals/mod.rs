@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use self::judge::Tally;
 use self::packing::{Cost, Plan};
 use self::tile::{Kept, Tile};
-use crate::district::{District, Districts, LastDistrict, is_read_at_once};
+use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::ending;
 use crate::relaxation::{Visit, relax_finely, relax_needs};
 use crate::scores::{extra_bits, is_forbidden};
@@ -87,7 +87,7 @@ pub struct Marginals {
     config: MarginalsConfig,
     scale: Scale,
     districts: Districts,
-    plans: LastDistrict<Plan>,
+    plans: RecentDistricts<Plan>,
     /// Known only for a graph that was read at once.
     cost: Option<Cost>,
 }
@@ -100,7 +100,14 @@ impl Marginals {
         let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
         let scale = Scale::new(config.temperature, header.fraction_bits, whole.as_ref().map(|whole| &*whole.joined))?;
         let cost = whole.filter(|_| !header.has_counts).map(|whole| Plan::best(header, &whole).cost);
-        Ok(Marginals { districts: Districts::new(header), plans: LastDistrict::default(), graph, config, scale, cost })
+        Ok(Marginals {
+            districts: Districts::new(header),
+            plans: RecentDistricts::default(),
+            graph,
+            config,
+            scale,
+            cost,
+        })
     }
 
     /// The same job in districts of at most so many tiles, so that a test's small graph can have several.
@@ -185,7 +192,7 @@ impl Program for Marginals {
         // A tile without neighbours keeps the messages of two rounds, for its momentum.
         let message_bytes = if is_exact { 0 } else { LANE_BYTES * lanes_with(kept_entries) };
         let state_bytes = 2 * message_bytes + 5 * (piece.own + piece.ghosts) + 64;
-        let planning_bytes = 4 * self.districts.tiles_max() * piece.bytes();
+        let planning_bytes = self.districts.workspace_bytes(self.graph.header());
         let border_bytes = 2 * LANE_BYTES * piece.cut_link_labels + 32 * piece.cut_links + 1024;
         let output_bytes = OUTPUT_BYTES_PER_VARIABLE * piece.own + 4 * piece.labels + border_bytes;
         Needs {

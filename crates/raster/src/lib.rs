@@ -7,13 +7,16 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `place` | Paths and URLs: the only module that opens anything |
-//! | `read` | Each format as an [`Image`](seamline_model::Image), and the scratch space for decoded blocks |
+//! | `read` | Each format as an [`Image`](seamline_model::Image), and the scratch space for blocks that are too large for the cache |
+//! | `cache` | What has been decoded, until the tiles that want it have run |
 //! | `model` | A network's scores, a guide, pins and pixels without data, as a [`Grid`](seamline_model::Grid) |
 //! | `scenes` | Features and annotations to learn from |
 //! | `write` | Results as a COG, as COG pieces under a VRT, or as Zarr |
 //! | `georef`, `legend`, `nodata` | What is carried from the one end to the other |
 
+pub mod cache;
 mod georef;
+mod interleave;
 mod legend;
 mod model;
 mod nodata;
@@ -24,13 +27,14 @@ mod scenes;
 mod tags;
 mod write;
 
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use serde::{Deserialize, Serialize};
 
 pub use georef::{GeoKeys, Georef};
 pub use legend::Legend;
-pub use model::{Holes, Pins, ScoreKind, Scored, with_holes};
+pub use model::{Bounds, Holes, Pins, ScoreKind, Scored, windowed, with_holes};
 use nodata::Nodata;
 pub use place::WriteOnceFolder;
 pub use read::lent::{Array, Loan};
@@ -74,7 +78,11 @@ impl Format {
 
 /// Whether a name is meant as a raster's, rather than a folder's or a formula's.
 pub fn is_raster(name: &str) -> bool {
-    Format::of(name).is_some() || name.contains("://")
+    /// Lists of files, and formats that we do not read but can say what to do about.
+    const OTHER_ENDINGS: [&str; 11] =
+        [".txt", ".jp2", ".img", ".nc", ".h5", ".hdf", ".gpkg", ".sid", ".ecw", ".gti", ".grib2"];
+    let is_other = OTHER_ENDINGS.iter().any(|ending| name.to_ascii_lowercase().ends_with(ending));
+    Format::of(name).is_some() || name.contains("://") || name.contains('*') || (is_other && !Path::new(name).is_dir())
 }
 
 /// Does some work for each item, on several threads, and stops soon after the first failure.

@@ -9,14 +9,15 @@ mod georef;
 mod store;
 mod variable;
 
-use seamline_model::{InputError, Pixels, Rect};
-use zarrs::array::ArraySubset;
+use seamline_model::{InputError, Rect};
+use zarrs::array::{ArrayShardedExt, ArraySubset};
 
-use super::blocks::{Blocks, Decoded, Decoder, Layout};
+use super::blocks::{Blocks, Decoded, Decoder, Layout, Packed};
+use super::file::Masked;
 use super::scratch::Corner;
-use super::{Header, Source, Values, Version};
+use super::{Header, Source, Version};
 use crate::Nodata;
-use crate::place::{Moment, Place, Stamp};
+use crate::place::{Listing, Place, Stamp};
 use variable::Variable;
 
 const NAMES_OF_Y: [&str; 7] = ["y", "northing", "lat", "latitude", "row", "rows", "height"];
@@ -31,18 +32,14 @@ struct Axes {
     band: Option<usize>,
 }
 
-struct Zarr {
-    blocks: Blocks<Chunks>,
-    nodata: Nodata,
-}
-
 struct Chunks {
     /// One with all the bands, or one for each.
     variables: Vec<Variable>,
     axes: Axes,
     layout: Layout,
+    packed_bytes: u64,
     reading_bytes: u64,
-    newest: Option<Moment>,
+    listing: Option<Listing>,
 }
 
 pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
@@ -51,10 +48,10 @@ pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Re
     let metadata: Vec<_> = arrays.iter().map(|(_, metadata)| &metadata.value).collect();
     let mut version = Version::confirm(&place, Stamp::of(&metadata), known)?;
     for (array, _) in arrays.iter().filter(|_| known.is_none()) {
-        version.newest = version.newest.max(array.newest().map_err(|why| array.unreadable(why))?);
+        version.chunks = Listing::join(version.chunks, array.listing().map_err(|why| array.unreadable(why))?);
     }
     let variables = arrays.into_iter().map(|(place, metadata)| Variable::new(place, metadata));
-    let decoder = Chunks::new(variables.collect::<Result<_, _>>()?, version.newest)?;
+    let decoder = Chunks::new(variables.collect::<Result<_, _>>()?, version.chunks)?;
 
     let &Chunks { ref variables, axes, layout: Layout { extent, bands, element, .. }, reading_bytes, .. } = &decoder;
     let (first, dimensions) = (&variables[0], variables[0].dimensions());
@@ -64,6 +61,7 @@ pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Re
         height: extent.height as u64,
         width: extent.width as u64,
         bands,
+        is_byte: element == seamline_io::Element::U8,
         is_whole: !element.is_float(),
         has_holes: element.is_float() || nodata != Nodata::Unset,
         georef: georef::of(first, [&dimensions[axes.y], &dimensions[axes.x]])?,
@@ -73,14 +71,16 @@ pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Re
             .unwrap_or_default(),
     };
     let scales = variables.iter().map(Variable::scale).cycle().take(bands).collect();
-    let values = Box::new(Zarr { blocks: Blocks { place, corner, decoder }, nodata });
-    Ok(Source { header, scales, version, reading_bytes, values })
-}
-
-impl Values for Zarr {
-    fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        self.blocks.read(rect, pixels).map(|()| self.nodata.mark(pixels, self.blocks.decoder.layout.bands))
-    }
+    let blocks = Blocks { place, corner, decoder: decoder.into() };
+    let block_pixels = blocks.block_pixels();
+    Ok(Source {
+        header,
+        scales,
+        version,
+        reading_bytes,
+        block_pixels,
+        values: Box::new(Masked::by_value(blocks, nodata)),
+    })
 }
 
 impl Axes {
@@ -105,7 +105,7 @@ impl Axes {
 }
 
 impl Chunks {
-    fn new(variables: Vec<Variable>, newest: Option<Moment>) -> Result<Chunks, InputError> {
+    fn new(variables: Vec<Variable>, listing: Option<Listing>) -> Result<Chunks, InputError> {
         let (first, place) = (&variables[0], &variables[0].place);
         let element = first.element().ok_or_else(|| place.invalid("its values are neither integers nor floats"))?;
         let (shape, names, chunk) = (first.array.shape(), first.dimensions(), first.chunk()?);
@@ -125,9 +125,29 @@ impl Chunks {
         let layout = Layout { extent: size.extent(), bands, element, block }.check(place)?;
         let chunk_values = chunk.iter().fold(1u64, |values, &side| values.saturating_mul(side));
         let chunk_bytes = Layout { bands: 1, block: (1, chunk_values as usize), ..layout }.check(place)?.block_bytes();
-        let packed_bytes = first.packed_bytes_max(layout.block_bytes() / element.size() as u64)?;
-        let reading_bytes = packed_bytes.saturating_add(layout.block_bytes() + chunk_bytes);
-        Ok(Chunks { variables, axes, layout, reading_bytes, newest })
+        // The last chunk of bands may be padded.
+        let (files, stored_bands) = match axes.band {
+            Some(band) => (bands.div_ceil(chunk[band] as usize), bands.next_multiple_of(chunk[band] as usize)),
+            None => (bands, bands),
+        };
+        let values = Layout { bands: stored_bands, ..layout }.block_bytes() / element.size() as u64;
+        let listed_bytes = listing.map_or(u64::MAX, |listing| listing.longest.saturating_mul(files as u64));
+        let packed_bytes = first.packed_bytes_max(values)?.min(listed_bytes);
+        // A block that is one whole chunk is decompressed where it stays.
+        let is_one_chunk = chunk_bytes == layout.block_bytes() && first.is_only_compressed();
+        let reading_bytes =
+            packed_bytes.saturating_add(layout.block_bytes() + if is_one_chunk { 0 } else { chunk_bytes });
+        Ok(Chunks { variables, axes, layout, packed_bytes, reading_bytes, listing })
+    }
+
+    /// All the bands of a block. A chunk at the edge is stored whole, and to cut it would be to copy it.
+    fn subset(&self, rect: Rect) -> ArraySubset {
+        let array = &self.variables[0].array;
+        let (height, width) = if array.is_sharded() { (rect.height, rect.width) } else { self.layout.block };
+        let mut ranges: Vec<_> = array.shape().iter().map(|&side| 0..side).collect();
+        ranges[self.axes.y] = rect.top..rect.top + height as u64;
+        ranges[self.axes.x] = rect.left..rect.left + width as u64;
+        ArraySubset::new_with_ranges(&ranges)
     }
 }
 
@@ -140,17 +160,27 @@ impl Decoder for Chunks {
         self.reading_bytes
     }
 
-    fn decode(&self, rect: Rect) -> Result<Decoded, InputError> {
-        let Axes { y, x, band } = self.axes;
-        let mut ranges: Vec<_> = self.variables[0].array.shape().iter().map(|&side| 0..side).collect();
-        (ranges[y], ranges[x]) = (rect.top..rect.bottom(), rect.left..rect.right());
-        let subset = ArraySubset::new_with_ranges(&ranges);
-        let mut values = self.variables[0].read(&subset, self.newest)?;
+    fn packed_bytes_max(&self) -> u64 {
+        self.packed_bytes
+    }
+
+    /// The parts of a shard are found through its index, so `zarrs` fetches those for itself.
+    fn fetch(&self, rect: Rect) -> Result<Packed, InputError> {
+        let (subset, mut packed) = (self.subset(rect), Vec::new());
+        for variable in &self.variables {
+            packed.append(&mut variable.fetch(&subset, self.listing)?);
+        }
+        Ok(packed)
+    }
+
+    fn decode(&self, rect: Rect, packed: Packed) -> Result<Decoded, InputError> {
+        let (Axes { y, x, band }, subset, mut packed) = (self.axes, self.subset(rect), packed.into_iter());
+        let mut values = self.variables[0].decode(&subset, self.listing, &mut packed)?;
         values.reserve_exact(values.len() * (self.variables.len() - 1));
         for variable in &self.variables[1..] {
-            values.append(&mut variable.read(&subset, self.newest)?);
+            values.append(&mut variable.decode(&subset, self.listing, &mut packed)?);
         }
-        let step = |axis: usize| ranges[axis + 1..].iter().map(|range| (range.end - range.start) as usize).product();
-        Ok(Decoded { values, steps: [step(y), step(x), band.map_or(rect.area(), step)] })
+        let step = |axis: usize| subset.shape()[axis + 1..].iter().product::<u64>() as usize;
+        Ok(Decoded { values, steps: [step(y), step(x), band.map_or(subset.num_elements_usize(), step)] })
     }
 }

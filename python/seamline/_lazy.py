@@ -5,6 +5,7 @@ thread, and must find the same values each time, which a lazy computation does n
 """
 from __future__ import annotations
 
+import base64
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -38,7 +39,7 @@ class LazyArray:
         store = ChunkedArray(str(path), CHUNK_SIDE)
         kind = numbers(np.empty(0, self.kind), name).dtype
         for part in windows(self.shape[1], self.shape[2], *self.part_size()):
-            values = numbers(self.read(part), name).astype(kind, copy=False).reshape(-1, part.height, part.width)
+            values = numbers(unmasked(self.read(part), name), name).astype(kind, copy=False).reshape(-1, part.height, part.width)
             for chunk in windows(part.height, part.width, CHUNK_SIDE, CHUNK_SIDE):
                 store.put(part.top + chunk.top, part.left + chunk.left, values[(slice(None), *chunk.slices)])
         known = {"nodata": self.nodata, "scale_factor": self.scale, "add_offset": self.offset}
@@ -77,15 +78,43 @@ def of_array(value: Any) -> LazyArray:
     def read(window: Window) -> Array:
         index = [slice(None)] * value.ndim
         index[axes[-2]], index[axes[-1]] = window.slices
-        return np.asarray(value[tuple(index)]).transpose(axes)
+        return computed(value[tuple(index)]).transpose(axes)
 
     def in_order(sizes: Sequence[int]) -> list[int]:
         return [1, *(sizes[axis] for axis in axes)][-3:]
 
     chunk = [int(np.max(sizes)) for sizes in value.chunks] if value.chunks else value.shape
-    nodata = attributes.get("_FillValue", attributes.get("nodata"))
+    nodata = nodata_of(value, attributes)
     scaling = [] if hasattr(value, "dims") else [attributes.get("scale_factor"), attributes.get("add_offset")]
     return LazyArray(in_order(value.shape), in_order(chunk), value.dtype, read, georeference(value), nodata, *scaling)
+
+
+def computed(part: Any) -> Array:
+    """Dask keeps a mask only if it is asked for its result directly."""
+    part = part.compute() if hasattr(part, "compute") else part
+    return np.asanyarray(part.data if hasattr(part, "dims") else part)
+
+
+def unmasked(values: Array, name: str) -> Array:
+    if not np.ma.is_masked(values):
+        return values
+    if values.dtype.kind != "f":
+        raise BadInput(f"{name} is a lazy array of integers with a mask; convert it to float32")
+    return np.ma.filled(values, np.nan)  # type: ignore[no-any-return]
+
+
+def nodata_of(value: Any, attributes: dict[str, Any]) -> Any:
+    """For a Zarr array, by the rules by which the engine reads its store: docs/rasters.md has them."""
+    declared = attributes.get("_FillValue", attributes.get("missing_value", attributes.get("nodata")))
+    if isinstance(declared, str):
+        try:
+            return float(declared)
+        except ValueError:
+            # This is how xarray writes a float in version 3.
+            return np.frombuffer(base64.b64decode(declared), "<f8")[0]
+    if declared is not None or not hasattr(value, "fill_value"):
+        return declared
+    return value.fill_value if value.fill_value != 0 or "_ARRAY_DIMENSIONS" in attributes else None
 
 
 def of_rasterio(dataset: Any, name: str) -> LazyArray:

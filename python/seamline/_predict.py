@@ -3,6 +3,7 @@ from __future__ import annotations
 
 import collections
 import contextlib
+import hashlib
 import importlib
 import json
 import os
@@ -59,7 +60,7 @@ def predict(
     with Stage() as stage:
         is_named = isinstance(image, (str, os.PathLike))
         reader = _native.Reader(stage.raster(image, "image"))
-        plan = Plan(store.folder.name, list(reader.shape), reader.version if is_named else None, window, halo)
+        plan = Plan(store.folder.name, list(reader.shape), reader.version if is_named else sample_digest(reader), window, halo)
         plan.check_against(store)
         if store.folder.has(".zarray"):
             log.warning("%s is finished already, so the network was not run; remove it to start afresh", plan.output)
@@ -71,7 +72,7 @@ def predict(
         if ray is False:
             finished = in_threads(plan, network, reader, missing, workers or min(4, os.cpu_count() or 1))
         else:
-            finished = on_ray(plan, network, reader, missing, workers, {} if ray is True else dict(ray))
+            finished = on_ray(plan, network, reader, is_named, missing, workers, {} if ray is True else dict(ray))
         display = Display(is_watched() if progress is None else progress is True)
         with contextlib.closing(finished), contextlib.ExitStack() as cleanup:
             cleanup.callback(display.clear)
@@ -93,8 +94,8 @@ class Plan:
 
     output: str
     image_shape: list[int]
-    image_version: str | None
-    """None for an array, of which nothing tells whether it is the same as before."""
+    image_version: str
+    """A file's version, or the digest of a sample of an array."""
     window: int
     halo: int
 
@@ -151,6 +152,16 @@ class Plan:
         return part
 
 
+def sample_digest(reader: _native.Reader) -> str:
+    """Tells most arrays of one shape apart, by a lattice of 8 x 8 small windows."""
+    _, height, width = reader.shape
+    digest = hashlib.sha256()
+    for part in windows(height, width, -(-height // 8), -(-width // 8)):
+        content, flags = reader.read(part.top, part.left, min(part.height, 32), min(part.width, 32))
+        digest.update(np.frombuffer(content, np.float32).reshape(len(flags), -1)[np.frombuffer(flags, bool)].tobytes())
+    return digest.hexdigest()[:16]
+
+
 def to_bytes(logits: Array, is_valid: Array, part: Window) -> Array:
     """The softmax, in 255ths. A pixel without data is 0 in every class, and no other pixel is."""
     if len(logits) == 1:
@@ -195,14 +206,20 @@ def in_threads(plan: Plan, network: Any, reader: _native.Reader, parts: list[Win
 
 
 def on_ray(
-    plan: Plan, network: Any, reader: _native.Reader, parts: list[Window], workers: int | None, options: dict[str, Any]
+    plan: Plan,
+    network: Any,
+    reader: _native.Reader,
+    is_named: bool,
+    parts: list[Window],
+    workers: int | None,
+    options: dict[str, Any],
 ) -> Any:
     """Ray runs a task again if its worker dies. Workers read a named image themselves, and are sent an array's windows."""
     ray = importlib.import_module("ray")
     # A worker must outlive its tasks, even on a GPU, or each would load the network anew.
     options = {"num_cpus": 1, "max_calls": 0} | options
     task = ray.remote(**options)(run_on_worker)
-    image = reader.name if plan.image_version else None
+    image = reader.name if is_named else None
     setup = WorkerSetup(uuid.uuid4().hex, ray.put(for_sending(network)), max(1, int(options["num_cpus"])), image)
     at_once = workers or max(16, 2 * int(ray.cluster_resources().get("CPU", 0)))
     waiting = collections.deque(parts)

@@ -79,6 +79,7 @@ impl Reader {
             return Err(BadInput::new_err(format!("{rect:?} does not lie inside {}", self.name())));
         }
         let mut pixels = Pixels::default();
+        let _room = seamline_raster::cache::Reader::new(self.raster.reading_bytes);
         python.detach(|| self.image.read(rect, &mut pixels)).map_err(raise)?;
         let values = PyBytes::new(python, bytemuck::cast_slice(&pixels.values));
         Ok((values, PyBytes::new(python, bytemuck::cast_slice(&pixels.valid))))

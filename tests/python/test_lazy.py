@@ -26,7 +26,17 @@ def xarray_over_a_file(values, folder):
     return xarray.open_zarr(folder / "in.zarr", chunks=None, consolidated=False, decode_coords="all").logits
 
 
+def zarr_by_xarray(values, folder, version):
+    data = rasters.as_xarray(values)
+    data.logits.encoding["_FillValue"] = -9999.0
+    data.to_zarr(folder / "in.zarr", zarr_format=version, consolidated=False)
+    return zarr.open(folder / "in.zarr/logits")
+
+
 KINDS = {
+    "dask with a mask": lambda values, _: dask.array.ma.masked_equal(dask.array.from_array(np.nan_to_num(values, nan=99)), 99),
+    "zarr 2 with nodata": lambda values, folder: zarr_by_xarray(values, folder, 2),
+    "zarr 3 with nodata": lambda values, folder: zarr_by_xarray(values, folder, 3),
     "dask": lambda values, _: dask.array.from_array(values, chunks=(2, 100, 170)),
     "xarray over dask": lambda values, _: rasters.as_xarray(values).logits.chunk(x=300).transpose("x", "y", ...),
     "xarray over a file": xarray_over_a_file,
@@ -42,7 +52,7 @@ def test_the_bits_are_those_of_a_file(kind, tmp_path):
     expected = jobs.label(rasters.write(tmp_path / "same.tif", values), *rasters.LOGITS)
     result = seamline.label(KINDS[kind](values, tmp_path), tmp_path / "map.tif", **READ)
     assert result.rounds == expected.rounds and result.digest == expected.done["digest"]
-    if kind not in ("dask", "zarr"):
+    if not kind.startswith(("dask", "zarr")):
         with rasterio.open(tmp_path / "map.tif") as labels:
             assert labels.crs == rasters.UTM and labels.transform.almost_equals(rasters.TRANSFORM, 1e-8)
 

@@ -131,6 +131,9 @@ def test_an_output_is_never_mixed_with_another_runs(image, tmp_path, caplog):
         seamline.predict(blur, path, store, window=48, halo=8)
     with pytest.raises(seamline.BadInput, match="image_version"):
         seamline.predict(blur, rasters.write(tmp_path / "other.tif", image[::-1]), store, **GRID)
+    seamline.predict(blur, image, tmp_path / "array.zarr", **GRID)
+    with pytest.raises(seamline.BadInput, match="image_version"):
+        seamline.predict(blur, image[::-1], tmp_path / "array.zarr", **GRID)
     zarr.save(tmp_path / "theirs.zarr", image)
     with pytest.raises(seamline.BadInput, match="something else"):
         seamline.predict(blur, path, tmp_path / "theirs.zarr")

@@ -70,7 +70,8 @@ impl Weights {
         let Rect { height, width, .. } = image.extent();
         let shape = Shape { height: height as u64, width: width as u64, labels: self.classes.len() };
         let blocks = Tiling::new(shape, self.block()).ok_or_else(|| invalid("is too large; cut it into parts"))?;
-        let whole = |values: &[f32], steps: f32| values.iter().map(|it| (it * steps).round_ties_even() as u32).collect();
+        let whole =
+            |values: &[f32], steps: f32| values.iter().map(|it| (it * steps).round_ties_even() as u32).collect();
         let units = (1 << self.fraction_bits()) as f32;
         let steps = units / self.penalty.as_ref().map_or(1.0, |_| PENALTY_STEPS);
         let mut matrix: Vec<f32> = self.layout().matrix(&self.vector()).iter().map(|weight| weight * units).collect();
@@ -158,10 +159,11 @@ fn round(isa: Isa, product: &[f32], labels: usize, scores: &mut [i16]) {
     }
     isa.run(
         #[inline(always)]
-        || pixels.for_each(
-            #[inline(always)]
-            |(row, scores)| round_in_lanes(row, scores),
-        ),
+        || {
+            for (row, scores) in pixels {
+                round_in_lanes(row, scores);
+            }
+        },
     );
 }
 

@@ -90,7 +90,8 @@ impl MapReading {
             let fix = "say --scores logits or --scores probabilities, or if they are features, give --weights";
             InputError::Invalid(format!("what the bands of {} hold is never guessed; {fix}", raster.name()))
         })?;
-        let given = self.legend.as_ref().map(|name| Legend::read(name, Some(raster.header.bands.max(2)))).transpose()?;
+        let given =
+            self.legend.as_ref().map(|name| Legend::read(name, Some(raster.header.bands.max(2)))).transpose()?;
         let legend = given.unwrap_or_else(|| match &raster.header.names[..] {
             [only] => Legend::of_names(&[format!("not {only}"), only.clone()]),
             names => Legend::of_names(names),

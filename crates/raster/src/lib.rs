@@ -36,9 +36,10 @@ pub use georef::{GeoKeys, Georef};
 pub use legend::Legend;
 pub use model::{Bounds, Holes, Pins, ScoreKind, Scored, windowed, with_holes};
 use nodata::Nodata;
+pub use place::WriteOnceFolder;
 pub use read::lent::{Array, Loan};
 pub use read::{Header, Raster};
-pub use scenes::RasterScenes;
+pub use scenes::{FeatureFiles, ImageFile, SceneFiles};
 pub use write::{
     Attempt, Block, Content, Encoder, NO_CLASS, Output, PieceWriter, Prepared, Product, Provenance, z_order,
 };

@@ -4,7 +4,7 @@
 Each row is printed against its bar. The files are a few sheets that are linked many times, so they take little disk and
 stay in the page cache, while every block must still be read and decoded. Each job may use 1 GiB of scratch space, and so much memory
 that the two make a tenth of its input's decoded size, but from 1 GiB to --memory. Decodes are counted from outside, as the bytes
-that the process read from the scores' files, which `strace` sees, over their size. Linux only. It needs strace, and `pip install zstandard deflate`.
+that the process read from the scores' files, which `strace` sees, over their size. Linux only. It needs strace.
 """
 import json
 import os

@@ -42,6 +42,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Reading model folders](reading-model-folders.md) | How to read a tile of a file that is larger than memory |
 | [Publishing without a client](publishing-without-a-client.md) | Who makes the confidence and the blocks, and why a new leader may simply start again |
 | [Reading rasters](reading-rasters.md) | What to do when a file's blocks are not our tiles |
+| [Decoding each block once](decoding-each-block-once.md) | Why real files cost three to twelve times the mosaic, and what waits where now |
 | [Hostile input](hostile-input.md) | How to keep a few kilobytes from taking gigabytes, and to tell `chmod` from a write |
 | [Reading what GDAL reads](reading-what-gdal-reads.md) | Sidecars, and the files that we misread without a word |
 | [Scores and nodata](scores-and-nodata.md) | How to round logits without a survey, and drop a pixel from the graph |

@@ -34,7 +34,7 @@ use crate::units::Units;
 pub(crate) struct Border {
     /// Sent by the first side only.
     pub strengths: Vec<u32>,
-    /// In round 0 the first side sends a guess, and the second nothing.
+    /// To begin with the first side has a guess, and the second nothing.
     pub seam_messages: SeamMessages,
     /// None in round 0.
     pub labels: Vec<Label>,

@@ -26,7 +26,6 @@ const OUTSIDE_BYTES_MAX: u64 = 1 << 30;
 /// Even where memory is plentiful, no more is kept of what will probably never be read again.
 const SPENT_BYTES_MAX: u64 = 64 << 20;
 
-const SLACK_PART: u64 = 3;
 const SMALL_BYTES: u64 = 1 << 10;
 const SMALL_SHARE: u64 = 16;
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
@@ -288,9 +287,7 @@ impl Cache {
 
     fn limit(&self) -> u64 {
         let shared = if self.visits > 0 { self.granted } else { memory::allowance().min(OUTSIDE_BYTES_MAX) };
-        // Blocks of many sizes come and go, and leave gaps. Without this slack the process stays so near to its limit
-        // that the allocator gives back each block, and the kernel clears it again.
-        shared.saturating_sub(self.lent / SLACK_PART) + self.lent
+        shared + self.lent
     }
 
     fn maker(&mut self, work: Key) -> Arc<Mutex<()>> {

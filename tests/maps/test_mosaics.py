@@ -129,3 +129,13 @@ def test_a_window_and_a_box_solve_those_pixels_alone_and_keep_their_place(tmp_pa
     assert "does not lie inside" in rasters.refusal("label", model, *LOGITS, "--window", "100,0,51x5", "--dry-run")
     assert "no pixel within" in rasters.refusal("label", model, *LOGITS, "--bbox", "-10,-10,10,10", "--dry-run")
     assert "no georeference" in rasters.refusal("label", "mosaic:9x9", "--bbox", "0,0,1,1", "--dry-run")
+
+
+def test_floats_that_do_not_fit_in_memory_give_the_same_bits(tmp_path):
+    """A row of these blocks is larger than the cache, so their scores are spilled, or else decoded again."""
+    logits = np.tile(np.float16(rasters.speckled(5, 512, 512, classes=24, noise=0.5)[1]), (1, 4, 4))
+    zarr.create_array(tmp_path / "a.zarr", shape=logits.shape, dtype="f2", chunks=(24, 512, 512))[:] = logits
+    options = tmp_path / "a.zarr", *LOGITS, "--max-rounds", 1, "--threads", 2
+    expected = jobs.label(*options).answer
+    for scratch in ("1GiB", "0"):
+        assert jobs.label(*options, "--memory", "128MiB", env={"SEAMLINE_SCRATCH": scratch}).answer == expected

@@ -4,6 +4,7 @@
 //! them opens it as a [`Grid`] and reads only the rectangles that it needs.
 
 pub mod access;
+pub mod ahead;
 mod blob;
 mod folder;
 pub mod graph;

@@ -1,8 +1,7 @@
 //! Hints to the page cache. None of them can change what is read, so their errors are ignored.
 
 use std::fs::File;
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 pub use system::{forbid_readahead, read};
 
@@ -15,9 +14,6 @@ pub struct Runs {
     pub runs: usize,
 }
 
-/// The requests that may wait for the thread that makes them. More are dropped: they would come too late.
-const REQUESTS_MAX: usize = 16;
-
 impl Runs {
     /// Returns once the disk has taken the last run, which for a whole tile is when it has read nearly all.
     pub fn request(self) {
@@ -26,15 +22,7 @@ impl Runs {
 
     /// Leaves that wait to another thread, so that reading overlaps with solving even on one core.
     pub fn request_soon(self) {
-        static WAITING: LazyLock<SyncSender<Runs>> = LazyLock::new(|| {
-            let (sender, waiting) = sync_channel(REQUESTS_MAX);
-            // Without the thread, every read fetches for itself.
-            let _ = std::thread::Builder::new()
-                .name("read-ahead".into())
-                .spawn(|| waiting.into_iter().for_each(Runs::request));
-            sender
-        });
-        let _ = WAITING.try_send(self);
+        crate::ahead::soon(|| self.request());
     }
 }
 

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use seamline_io::{Blob, Element};
+use seamline_io::{Blob, Element, ahead};
 use seamline_model::{InputError, Pixels, Rect};
 
+use super::guarded;
 use super::scratch::{Corner, Kept, ROOM_BYTES_MIN};
-use super::{ahead, guarded};
 use crate::cache::{Room, Value};
 use crate::interleave::interleave;
 use crate::model::STRIPE_BYTES;

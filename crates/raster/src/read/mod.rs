@@ -1,6 +1,5 @@
 //! Rasters as [`Image`]s. Each format only says how to get at one block: `blocks` does the rest.
 
-mod ahead;
 mod blocks;
 mod file;
 pub(crate) mod lent;

@@ -8,6 +8,7 @@ use std::io::{self, BufReader, Read};
 
 use quick_xml::events::Event;
 use quick_xml::{Reader, Writer};
+use seamline_io::Size;
 use seamline_io::memory::{self, Reservation};
 use seamline_model::InputError;
 
@@ -63,7 +64,9 @@ pub(super) fn split(object: &Object) -> Result<Parts, InputError> {
         reader.get_mut().set_limit(PART_BYTES_MAX);
         let event = reader.read_event_into(&mut buffer).map_err(|error| explain(object, error))?;
         if reader.get_ref().limit() == 0 || cursor.source.len() as u64 > PART_BYTES_MAX {
-            return Err(place.invalid("it is not a VRT, or a damaged one; build it again with gdalbuildvrt"));
+            let why =
+                format!("a tag, a text or a source in it is larger than {}, as none in a VRT is", Size(PART_BYTES_MAX));
+            return Err(place.invalid(format!("{why}; build it again with gdalbuildvrt")));
         }
         if event == Event::Eof {
             return Ok(parts);

@@ -71,7 +71,9 @@ class Job:
     @classmethod
     def read(cls, process, output, proof=None):
         """From a finished `--json` process, which must have succeeded, and the files that it wrote."""
-        job = cls(events_of(output_of(process)), load(output), proof and dict(np.load(proof)))
+        # How many `progress` events there are depends on the clock.
+        events = [event for event in events_of(output_of(process)) if event["event"] != "progress"]
+        job = cls(events, load(output), proof and dict(np.load(proof)))
         check.check_reports(job.events)
         return job
 

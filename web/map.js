@@ -1,10 +1,15 @@
-// The best saved round of a job, to pan and zoom. A node sends one byte a dot, and the colours are put on here.
+// A job's best saved round and the tiles of its next, to pan and zoom. A node sends one byte a dot, and the colours
+// are put on here.
 
 import { get, request } from "./api.js";
-import { element } from "./tables.js";
+import { COLOURS, imageOf } from "./progress.js";
+import { element, number } from "./tables.js";
 
 const SIDE = 256;
 const NOTHING = 255;
+
+// The view is rounded to whole dots of the screen, which must not cut the last pixels off a download of all of it.
+const SLACK_PIXELS = 4;
 
 // From white through orange to dark red, as in the scale beside the map.
 const GAP_STOPS = [[255, 255, 255], [253, 176, 74], [140, 10, 45]];
@@ -37,10 +42,11 @@ const Sketches = L.GridLayer.extend({
 });
 
 export class Atlas {
+  #job = null;
   #layers = [];
+  #tiles = null;
   #shown = {};
   #isBusy = false;
-  #mapless = null;
 
   constructor(parts) {
     this.parts = parts;
@@ -48,41 +54,75 @@ export class Atlas {
     parts.gap.onchange = () => this.#show(this.#shown);
   }
 
-  // Brings the map up to date, unless it is still loading: a fast job must not starve it.
+  // Brings the labels up to date, unless they are still loading: a fast job must not starve them.
   async follow(job) {
-    const isSameJob = job.job === this.#shown.job;
-    const isCurrent = isSameJob ? job.saved_round === this.#shown.saved || this.#isLoading() : job.job === this.#mapless;
-    if (this.#isBusy || isCurrent) return;
+    if (job.job !== this.#job?.job) this.#open(job);
+    if (!job.grid || job.saved_round === this.#shown.saved || this.#isBusy || this.#isLoading()) return;
     this.#isBusy = true;
-    try {
-      const best = await get(`jobs/${job.job}/map`);
-      const isNew = !isSameJob || best.round !== this.#shown.round;
-      this.#mapless = null;
-      this.#shown = { ...best, job: job.job, saved: job.saved_round };
-      if (!isSameJob) this.#open(best);
-      if (isNew) this.#show(this.#shown);
-    } catch (error) {
-      // It has no result yet, or will never have one that is a grid.
-      if (!isSameJob) [this.parts.atlas.hidden, this.#shown] = [true, {}];
-      if (error.kind === "invalid") this.#mapless = job.job;
-    } finally {
-      this.#isBusy = false;
-    }
+    const best = await get(`jobs/${job.job}/map`).catch(() => null);
+    this.#isBusy = false;
+    if (!best || job.job !== this.#job.job) return;
+    const isNew = best.round !== this.#shown.round;
+    if (!this.#shown.classes) this.#explain(best);
+    this.#shown = { ...best, job: job.job, saved: job.saved_round };
+    if (isNew) this.#show(this.#shown);
+  }
+
+  // Until a round is saved the tiles are all that there is to see. After that they are shown on request.
+  showTiles(job, progress) {
+    if (job.job !== this.#job.job) return;
+    const { tiles, tileLegend } = this.parts;
+    const hasLabels = this.#layers.length > 0;
+    tiles.parentElement.hidden = !hasLabels || job.state !== "running";
+    tileLegend.hidden = !progress?.picture || (hasLabels && !tiles.checked);
+    if (tileLegend.hidden) return this.#tiles?.remove();
+    const { done, working, picture } = progress;
+    this.#tiles.setUrl(imageOf(picture, hasLabels)).addTo(this.map);
+    tileLegend.replaceChildren(
+      legendEntry({ name: `${number(done)} done`, colour: hasLabels ? [255, 255, 255] : COLOURS.d }),
+      legendEntry({ name: `${number(working)} working`, colour: COLOURS.w }),
+      legendEntry({ name: `${number(Math.max(0, job.tiles - done - working))} waiting`, colour: COLOURS["."] }),
+    );
+  }
+
+  // The pixels of the grid that are on the screen.
+  windowInView() {
+    const view = this.map.getBounds();
+    const { height, width } = this.#job.grid.shape;
+    const top = Math.max(0, Math.floor(-view.getNorth() - SLACK_PIXELS));
+    const left = Math.max(0, Math.floor(view.getWest() - SLACK_PIXELS));
+    const bottom = Math.min(height, Math.ceil(-view.getSouth() + SLACK_PIXELS));
+    const right = Math.min(width, Math.ceil(view.getEast() + SLACK_PIXELS));
+    return { top, left, height: bottom - top, width: right - left };
   }
 
   #isLoading() {
     return this.#layers.some((layer) => layer.isLoading());
   }
 
-  #open({ height, width, classes, goal }) {
-    const { atlas, legend, gap } = this.parts;
+  #open(job) {
+    const { atlas, legend, tileLegend, gap, gapScale, shown } = this.parts;
+    this.#job = job;
+    this.#shown = { saved: 0 };
     this.#layers.splice(0).forEach((layer) => layer.remove());
-    atlas.hidden = false;
+    this.#tiles?.remove();
+    atlas.hidden = !job.grid;
+    if (!job.grid) return;
+    const { height, width } = job.grid.shape;
+    const bounds = [[0, 0], [-height, width]];
+    this.#tiles = L.imageOverlay("data:,", bounds, { className: "tiles" });
+    gap.parentElement.hidden = gapScale.hidden = tileLegend.hidden = true;
+    legend.replaceChildren();
+    shown.textContent = `${number(height)} × ${number(width)} pixels. Labels appear once a round is saved.`;
+    this.map.invalidateSize().setMinZoom(Math.min(0, Math.floor(Math.log2(SIDE / Math.max(height, width)))));
+    this.map.fitBounds(bounds, { animate: false });
+  }
+
+  #explain({ classes, goal }) {
+    const { legend, gap } = this.parts;
     gap.checked &&= goal === "label";
     gap.parentElement.hidden = goal !== "label";
     legend.replaceChildren(...classes.map(legendEntry));
-    this.map.invalidateSize().setMinZoom(Math.min(0, Math.floor(Math.log2(SIDE / Math.max(height, width)))));
-    this.map.fitBounds([[0, 0], [-height, width]], { animate: false });
   }
 
   // The old layers stay until the new have loaded, so that the map does not blink.
@@ -103,6 +143,6 @@ export class Atlas {
 
 function legendEntry({ name, colour }) {
   const swatch = element("i");
-  swatch.style.background = `rgb(${colour})`;
+  swatch.style.background = `rgb(${colour.slice(0, 3)})`;
   return element("li", {}, swatch, name);
 }

@@ -1,9 +1,11 @@
 // Asks the node how things stand once a second, and shows one job: the one in the address, or else the first.
 
-import { followRounds, get, request, sleep } from "./api.js";
+import { Actions, logIn, logOut } from "./actions.js";
+import { followRounds, get, sleep } from "./api.js";
 import { Charts } from "./charts.js";
 import { Atlas } from "./map.js";
-import { inOrder, showFigures, showJobs, showMachines } from "./tables.js";
+import { Progress } from "./progress.js";
+import { about, inOrder, showFigures, showJobs, showMachines } from "./tables.js";
 
 const POLL_MILLISECONDS = 1000;
 
@@ -16,12 +18,28 @@ const atlas = new Atlas({
   shown: part("shown"),
   gap: part("gap"),
   gapScale: part("gap-scale"),
+  tiles: part("tiles"),
+  tileLegend: part("tile-legend"),
 });
-let [jobs, followed] = [[], null];
+const buttons = ["cancelling", "cancel", "confirm", "keep", "download", "outcome"].map((id) => [id, part(id)]);
+const actions = new Actions(Object.fromEntries(buttons), atlas);
+const progress = new Progress();
+let jobs = [];
+let me = null;
+let followed = null;
 
-function showJob() {
-  const job = jobs.find((job) => `#${job.job}` === location.hash) ?? inOrder(jobs)[0];
-  showJobs(part("jobs"), jobs, job?.job);
+function passesFilter(job) {
+  const text = [job.job, job.name, job.user, job.model].join(" ").toLowerCase();
+  const words = part("search").value.toLowerCase().split(" ");
+  const states = part("state").value;
+  const isInState = !states || states.split(" ").includes(job.state);
+  return words.every((word) => text.includes(word)) && isInState && (!part("mine").checked || job.user === me);
+}
+
+async function showJob() {
+  const listed = jobs.filter(passesFilter);
+  const job = jobs.find((job) => `#${job.job}` === location.hash) ?? inOrder(listed)[0];
+  showJobs(part("jobs"), listed, job?.job);
   part("job").hidden = !job;
   if (!job) return;
   if (job.job !== followed?.job) {
@@ -29,10 +47,16 @@ function showJob() {
     followed = { job: job.job, stop: new AbortController() };
     charts.clear();
     followRounds(job.job, (report) => charts.add(report), followed.stop.signal);
+    part("title").textContent = job.name ?? job.model;
+    part("about").textContent = about(job);
+    showFigures(part("figures"), job, null);
   }
-  part("title").textContent = job.model;
-  showFigures(part("figures"), job);
+  actions.show(job);
   atlas.follow(job);
+  const tiles = await progress.of(job);
+  if (job.job !== followed.job) return;
+  showFigures(part("figures"), job, tiles);
+  atlas.showTiles(job, tiles);
 }
 
 function raiseAlarm(lines) {
@@ -48,17 +72,19 @@ function showLogin(isNeeded) {
 }
 
 async function refresh() {
-  const [node, nodes] = await Promise.all([get("node", { signal: AbortSignal.timeout(5000) }), get("nodes")]);
+  const [node, nodes, user] = await Promise.all([get("node", { signal: AbortSignal.timeout(5000) }), get("nodes"), get("session")]);
+  me = user.name;
   showLogin(false);
   // Without a leader, a node still knows its jobs and why they wait.
-  const [known, usage] = await Promise.all([get("jobs").catch(() => jobs), get("usage").catch(() => [])]);
+  const listOf = (path) => get(path).catch(() => []);
+  const [known, usage, resources] = await Promise.all([get("jobs").catch(() => jobs), listOf("usage"), listOf("resources")]);
   jobs = known;
   const up = node.has_leader ? `${node.nodes_up} of ${nodes.length} nodes are up` : "no leader is in reach";
   part("summary").textContent = `${up} · as seen from ${node.name}`;
   const reasons = new Set(jobs.filter((job) => job.state === "paused").map((job) => `Paused: ${job.reason}`));
   raiseAlarm(reasons.size || node.has_leader ? [...reasons] : ["This node hears from no leader. What it shows may be old."]);
-  showMachines(part("machines"), nodes, usage);
-  showJob();
+  showMachines(part("machines"), nodes, usage, resources);
+  await showJob();
 }
 
 async function refreshOrSayWhy() {
@@ -72,12 +98,13 @@ async function refreshOrSayWhy() {
 
 part("login").onsubmit = async (event) => {
   event.preventDefault();
-  const headers = { Authorization: `Bearer ${part("token").value.trim()}` };
+  const token = part("token").value.trim();
   part("token").value = "";
-  await request("session", { method: "POST", headers }).catch((error) => (part("refusal").textContent = error.message));
+  await logIn(token).catch((error) => (part("refusal").textContent = error.message));
   refreshOrSayWhy();
 };
-part("leave").onclick = () => request("session", { method: "DELETE" }).then(() => location.reload());
+part("leave").onclick = () => logOut().then(() => location.reload());
+part("filter").oninput = showJob;
 window.onhashchange = showJob;
 
 for (;;) {

@@ -10,7 +10,20 @@ export const percent = (gap) => (gap == null ? "–" : `${Number((100 * gap).toP
 
 export const number = (value) => value?.toLocaleString("en", { maximumFractionDigits: 4 }) ?? "–";
 
-const seconds = (time) => (time < 100 ? `${time.toFixed(time < 10 ? 2 : 0)} s` : `${(time / 60).toFixed(1)} min`);
+function seconds(time) {
+  if (time < 100) return `${time.toFixed(time < 10 ? 2 : 0)} s`;
+  return time < 6000 ? `${(time / 60).toFixed(1)} min` : `${(time / 3600).toFixed(1)} h`;
+}
+
+const date = (job) => new Date(1000 * job.submitted).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
+
+// From a job's submission to its last round, or to now if it has not ended.
+const elapsed = (job) => (hasEnded(job) ? job.seconds : Math.max(job.seconds, Date.now() / 1000 - job.submitted));
+
+export function about(job) {
+  const settings = Object.entries(job.settings).map(([name, value]) => `${name} ${value}`);
+  return `${job.goal} ${job.model} · job ${job.job} of ${job.user}, ${date(job)}\n${settings.join(" · ")}`;
+}
 
 function size(bytes) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
@@ -37,7 +50,7 @@ function fill(table, headings, rows) {
   while (table.children.length > all.length) table.lastChild.remove();
 }
 
-const hasEnded = (job) => ["done", "failed", "cancelled"].includes(job.state);
+export const hasEnded = (job) => ["done", "failed", "cancelled"].includes(job.state);
 
 // The jobs at work come first, then the queue in its order, then the rest from the newest.
 export function inOrder(jobs) {
@@ -50,34 +63,70 @@ export function showJobs(table, jobs, chosen) {
     element(
       "tr",
       { className: job.job === chosen ? "chosen" : "" },
-      ...cells(element("a", { href: `#${job.job}` }, job.job.slice(0, 8)), job.user, word(stateOf(job))),
-      ...cells(job.saved_round, percent((job.done ?? job.report)?.gap), seconds(job.seconds)),
-      element("td", { className: "wraps" }, job.model, ...(job.reason ? [element("small", {}, job.reason)] : [])),
+      ...cells(element("a", { href: `#${job.job}` }, job.job.slice(0, 8)), job.user, date(job), word(stateOf(job))),
+      ...cells(job.saved_round, percent((job.done ?? job.report)?.gap), seconds(elapsed(job))),
+      element(
+        "td",
+        { className: "wraps" },
+        element("b", {}, job.name ?? ""),
+        element("span", { className: "model" }, job.model),
+        ...(job.reason ? [element("small", {}, job.reason)] : []),
+      ),
     ),
   );
-  fill(table, ["Job", "User", "State", "Round", "Gap", "Time", "Model"], rows);
+  fill(table, ["Job", "User", "Submitted", "State", "Round", "Gap", "Time", "Name and model"], rows);
 }
 
-export function showMachines(table, nodes, usage) {
+// Each node's last sample of its resources, with the cores that it kept busy since the one before.
+const samples = new Map();
+
+function withLoad(sample) {
+  const last = samples.get(sample.address);
+  const passed = sample.up_seconds - last?.up_seconds;
+  if (passed === 0) return last;
+  const busy = passed > 0 ? (sample.cpu_seconds - last.cpu_seconds) / passed : null;
+  samples.set(sample.address, { ...sample, busy });
+  return samples.get(sample.address);
+}
+
+const cores = (busy, threads) => [element("meter", { max: threads, value: busy }), `${busy.toFixed(1)} of ${threads}`];
+
+export function showMachines(table, nodes, usage, resources) {
+  const resourcesOf = new Map(resources.map((sample) => [sample.address, withLoad(sample)]));
   const usageOf = new Map(usage.map((node) => [node.address, node]));
   const rank = (node) => (!node.up ? 0 : usageOf.get(node.address)?.straggling ? 1 : node.leader ? 2 : 3);
   const sorted = nodes.toSorted((a, b) => rank(a) - rank(b) || a.name.localeCompare(b.name, "en", { numeric: true }));
   const rows = sorted.map((node) => {
     const used = usageOf.get(node.address);
-    const work = used && [used.shards, used.copies, share(used.memory_bytes, node.memory_bytes), size(used.disk_bytes)];
+    const work = used && [used.shards, used.copies, size(used.memory_bytes), size(used.disk_bytes)];
+    const { busy, resident_bytes: resident } = resourcesOf.get(node.address) ?? {};
+    const real = [busy == null ? "" : cores(busy, node.threads), resident == null ? "" : share(resident, node.memory_bytes)];
     const pace = used?.shards ? seconds(used.round_seconds) : "";
     const state = word(["down", "straggling", "leader", "up"][rank(node)]);
-    return element("tr", { title: node.machine }, ...cells(node.name, state, ...(work ?? ["", "", "", ""]), pace, node.engine));
+    return element("tr", { title: node.machine }, ...cells(node.name, state, ...real, ...(work ?? ["", "", "", ""]), pace, node.engine));
   });
-  fill(table, ["Node", "State", "Shards", "Copies", "Memory set aside", "Disk", "A round", "Engine"], rows);
+  fill(table, ["Node", "State", "Cores busy", "Memory", "Shards", "Copies", "Set aside", "Disk", "A round", "Engine"], rows);
 }
 
-export function showFigures(box, job) {
+// The pace of the round under way, and the time that the rest of it would take at that pace.
+function paceFigures(job, { round, done, tilesPerSecond }) {
+  const pixelsPerTile = job.grid && (job.grid.shape.height * job.grid.shape.width) / job.tiles;
+  const rate = (value, unit) => `${number(Number(value.toPrecision(3)))} ${unit}/s`;
+  const throughput = job.grid ? rate((tilesPerSecond * pixelsPerTile) / 1e6, "Mpx") : rate(tilesPerSecond, "tiles");
+  return [
+    ["Throughput", element("b", {}, throughput)],
+    [`Left of round ${round}`, element("b", {}, `about ${seconds((job.tiles - done) / tilesPerSecond)}`)],
+  ];
+}
+
+export function showFigures(box, job, progress) {
   const report = job.done ?? job.report ?? {};
   const figures = [
     ["State", word(stateOf(job), "b")],
+    ["Elapsed", element("b", {}, seconds(elapsed(job)))],
     ["Saved round", element("b", {}, job.saved_round)],
     job.state === "running" && ["Next round", element("b", {}, `${Math.floor(100 * job.progress)}%`)],
+    ...(progress?.tilesPerSecond ? paceFigures(job, progress) : []),
     "gap" in report && ["Proven gap", element("b", {}, percent(report.gap))],
     ...Object.entries({ score: "Score", bound: "Bound", objective: "Objective", log_z_bound: "Bound on log Z" })
       .filter(([key]) => key in report)

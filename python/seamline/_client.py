@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, Literal
 
 from ._command import Event, Progress, events, flags, text
 from ._errors import BadInput
-from ._jobs import checked
+from ._jobs import checked, say_what_goes_on
 from ._models import Model, Scenes, Stage
 from ._results import Labeling, Marginals, Result, Weights
 
@@ -22,18 +22,19 @@ Goal = Literal["label", "marginals", "learn"]
 class Client:
     """A cluster: its folder, or the URL of any node. Every call outlasts the death of any node, on any thread."""
 
-    address: str | os.PathLike[str]
+    address: str | os.PathLike[str] | None = None
+    """By default, the one in SEAMLINE_CLUSTER."""
     token_file: str | os.PathLike[str] | None = None
     """A file with your token, unless SEAMLINE_TOKEN or the cluster's folder has it."""
 
-    def submit(self, model: Model | Scenes, goal: Goal = "label", *, progress: Progress = None, **options: Any) -> Job:
+    def submit(
+        self, model: Model | Scenes, goal: Goal = "label", *, output: Place | None = None, progress: Progress = None, **options: Any
+    ) -> Job:
         """Starts a job with the arguments of `seamline.label`, `marginals` or `learn`. Once this returns no crash can
-        lose the job, and its arrays may be changed or freed."""
-        if "output" in options:
-            raise BadInput("submit writes nothing; give output= to the job's `result` or `fetch`")
+        lose the job, and its arrays may be changed or freed. With `output` the cluster writes that file by itself."""
         with Stage() as stage:
             words = stage.words(model, options | self._access())
-            *_, submitted = events([known(goal), "--json", "--detach", *words], progress)
+            *_, submitted = events([known(goal), "--json", "--detach", *flags({"output": output}), *words], progress)
         return Job(self, submitted["job"])
 
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:
@@ -42,23 +43,24 @@ class Client:
             *_, estimate = events([known(goal), "--json", "--dry-run", *stage.words(model, options | self._access())])
         return estimate
 
-    def jobs(self) -> list[Event]:
-        """The status of every job that the cluster remembers, oldest first."""
-        return list(self._events("jobs"))
+    def jobs(self, *, user: str | None = None, mine: bool = False, state: str | list[str] | None = None) -> list[Event]:
+        """The status of every job that the cluster remembers, or of some, oldest first."""
+        return list(self._events("jobs", *flags({"user": user, "mine": mine, "state": state})))
 
     def nodes(self) -> list[Event]:
         """Every node, with whether it is `up`, and its threads, memory and disk."""
         return list(self._events("nodes"))
 
     def job(self, name: str) -> Job:
-        """A job that was submitted before, by anybody."""
-        return Job(self, name)
+        """A job that was submitted before, by anybody. Give its name, its key, or the start of its id."""
+        (status,) = self._events("status", "--", name)
+        return Job(self, status["job"])
 
     def _access(self) -> dict[str, Any]:
-        return {"cluster": self.address, "token_file": self.token_file}
+        return {"cluster": self.address or True, "token_file": self.token_file}
 
     def _events(self, verb: str, *rest: str, progress: Progress = False) -> Iterator[Event]:
-        return events([verb, "--json", *flags(self._access()), *rest], progress)
+        return events([verb, "--json", *flags({"cluster": self.address, "token_file": self.token_file}), *rest], progress)
 
 
 @dataclass(frozen=True)
@@ -67,6 +69,7 @@ class Job:
 
     client: Client
     name: str
+    """Its id."""
 
     def status(self) -> Event:
         """Its `state`, with the `reason` if it waits, its `saved_round`, and that round's `report`."""
@@ -103,7 +106,11 @@ class Job:
 
     def result(self, output: Place | None = None, *, progress: Progress = None) -> Any:
         """Waits for the job to end, and fetches its answer."""
-        said = list(self._events("watch", progress=progress))
+        try:
+            said = list(self._events("watch", progress=progress))
+        except KeyboardInterrupt as interrupt:
+            say_what_goes_on(interrupt, self.name)
+            raise
         rounds = [event for event in said if event["event"] == "round"]
         return checked(replace(self.fetch(output, progress=progress), report=said[-1], rounds=rounds), stacklevel=3)
 

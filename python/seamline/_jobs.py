@@ -1,13 +1,11 @@
 """The three jobs, each as one call that returns when it has its answer."""
 from __future__ import annotations
 
-import contextlib
 import warnings
-from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from ._command import Event, Progress, events, flags, text
-from ._errors import Error, NotConverged
+from ._command import Event, Progress, events, text
+from ._errors import NotConverged
 from ._models import Model, Scenes, Stage
 from ._results import Labeling, Marginals, Result, Weights
 
@@ -53,21 +51,18 @@ def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress
         try:
             for event in events([goal, "--json", f"--output={text(file)}", *stage.words(model, options)], progress):
                 said.append(event)
-        except KeyboardInterrupt:
-            abandon(said, options)
+        except KeyboardInterrupt as interrupt:
+            if said and said[0]["event"] == "submitted":
+                say_what_goes_on(interrupt, said[0]["job"])
             raise
         rounds = [event for event in said if event["event"] == "round"]
         content = kind._load(stage.path(kind.ENDING), stage.like) if output is None else None
         return checked(kind(said[-1], rounds, output and text(output), content), stacklevel=4)
 
 
-def abandon(said: Sequence[Event], options: dict[str, Any]) -> None:
-    """The caller has no handle on a job that it gave to a cluster, so nobody would ever fetch it."""
-    access = flags({name: options.get(name) for name in ("cluster", "token_file")})
-    for event in said[:1]:
-        if event["event"] == "submitted" and "key" not in options:
-            with contextlib.suppress(Error):
-                list(events(["cancel", event["job"], "--json", *access]))
+def say_what_goes_on(interrupt: KeyboardInterrupt, job: str) -> None:
+    """As in the program, Ctrl-C ends the waiting and never cancels a job in a cluster."""
+    interrupt.args = (f"job {job} goes on in the cluster; use Client(...).job({job!r}).result() or .cancel()",)
 
 
 def checked(result: Kind, stacklevel: int) -> Kind:

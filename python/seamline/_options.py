@@ -30,7 +30,8 @@ class Options(TypedDict, total=False):
     state: Place
     rounds_ahead: int
     # On a cluster
-    cluster: Place
+    cluster: Union[Place, bool]
+    name: str
     token_file: Place
     priority: Literal["low", "normal", "high"]
     upload: bool

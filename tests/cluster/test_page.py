@@ -10,6 +10,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
+import jobs
 import rig
 
 COLOURS = [(200, 30, 30), (30, 160, 60), (20, 60, 220), (240, 220, 40)]
@@ -81,6 +82,42 @@ def test_the_page_shows_a_job_its_map_and_the_machines(up, browser, tmp_path):
     browser.get_by_label("Where the gap is").check()
     rig.until(lambda: any(tuple(it[0, 0, :3]) not in COLOURS for it in painted(browser)), "the layer of the gap")
     photograph(browser, "gap")
+
+
+def test_a_large_job_is_watched_in_its_first_round_and_cancelled_by_its_owner(up, browser):
+    cluster = up(3)
+    tokens = {name: rig.succeed("user", "add", name, "--cluster", cluster.folder).strip() for name in ("ada", "ben")}
+
+    def submit(user, name, model):
+        request = {"key": name, "name": name, "model": model}
+        answer = cluster.call(cluster.addresses()[0], "POST", "jobs", request, {"Authorization": f"Bearer {tokens[user]}"})
+        return json.loads(answer[1])["job"]
+
+    small = submit("ben", "corner", "mosaic:300x200")
+    rig.succeed("watch", small, "--cluster", cluster.folder)
+    large = submit("ada", "county", "mosaic:20000x20000")
+    log_in(browser, cluster.addresses()[1], tokens["ada"])
+    expect(browser.locator("#title")).to_have_text("county")
+    expect(browser.locator("#figures")).to_contain_text("Left of round 1")
+    expect(browser.locator("#figures")).to_contain_text("Mpx/s")
+    expect(browser.locator("#map img.tiles")).to_be_visible()
+    expect(browser.locator("#machines meter")).to_have_count(6)
+    assert not painted(browser) and cluster.status(large)["saved_round"] == 0
+    progress = json.loads(cluster.call(cluster.addresses()[2], "GET", f"jobs/{large}/progress")[1])
+    cells = "".join(progress["picture"])
+    assert 0 < progress["done"] == cells.count("d") < len(cells) == cluster.status(large)["tiles"]
+
+    browser.get_by_role("button", name="Cancel the job").click()
+    browser.get_by_role("button", name="Yes, cancel it").click()
+    expect(browser.locator("#jobs .cancelled")).to_have_count(1)
+    browser.get_by_label("Mine").check()
+    expect(browser.locator("#jobs b")).to_have_text(["county"])
+    browser.get_by_label("Mine").uncheck()
+    browser.get_by_label("Search the jobs").fill("BEN")
+    expect(browser.locator("#jobs b")).to_have_text(["corner"])
+    with browser.expect_download() as download:
+        browser.get_by_role("button", name="Download the labels in view").click()
+    assert np.array_equal(np.load(download.value.path()), jobs.label("mosaic:300x200").labels)
 
 
 def test_a_sketch_has_the_labels_at_any_scale_and_the_gap_where_it_is(up, tmp_path):

@@ -21,9 +21,11 @@ from test_api import peer_channel
 SMALL = {"model": "mosaic:64x64"}
 JOB = "jobs/0123456789abcdef"
 LOOKING = [("GET", path) for path in ("node", "nodes", "etcd", "session", "jobs", JOB, f"{JOB}/events", f"{JOB}/best", f"{JOB}/labels")]
+LOOKING += [("GET", "resources"), ("GET", f"{JOB}/progress")]
 LOOKING += [("POST", f"{JOB}/rounds/1/{what}") for what in ("tiles", "pieces")]
 RUNNING = [("POST", path) for path in ("jobs", "estimate", "check", "blobs", f"{JOB}/cancel")] + [("DELETE", JOB)]
 RULING = [("GET", "users"), ("POST", "users"), ("DELETE", "users/nobody"), ("GET", "recovery"), ("POST", "recovery")]
+RULING += [("POST", "node/drain")]
 
 
 @pytest.fixture(scope="module")
@@ -210,6 +212,25 @@ def test_a_browser_logs_in_only_to_look_and_not_after_revocation(locked):
     assert status_of(locked, bearer(add(locked, "browsing"))) == 200 and status_of(locked, bearer(token)) == 401
     for words in (("add", "browsing"), ("add", "operator"), ("add", "a/b"), ("revoke", "operator"), ("revoke", "nobody")):
         assert jobs.run("user", *words, "--cluster", locked.folder).returncode == 2
+
+
+def test_a_session_cancels_only_with_its_own_csrf_token_and_can_do_no_more(locked):
+    def log_in(token):
+        response, body = locked.call(locked.addresses()[0], "POST", "session", headers=bearer(token))
+        return {"Cookie": response.headers["Set-Cookie"].partition(";")[0]}, {"Seamline-CSRF": json.loads(body)["csrf"]}
+
+    owner = add(locked, "owning")
+    job = json.loads(locked.call(locked.addresses()[0], "POST", "jobs", SMALL | {"key": "k"}, bearer(owner))[1])["job"]
+    cancel = ("POST", f"jobs/{job}/cancel")
+    (cookie, csrf), (other_cookie, other_csrf) = log_in(owner), log_in(add(locked, "forging"))
+    for forged in (cookie, cookie | {"Seamline-CSRF": ""}, cookie | other_csrf, other_cookie | other_csrf):
+        assert status_of(locked, forged, *cancel) == 403
+    assert status_of(locked, csrf, *cancel) == 401
+    assert b"csrf" not in locked.call(locked.addresses()[0], "GET", "session", headers=cookie)[1]
+    assert status_of(locked, cookie | csrf, *cancel) == 200
+    cookie, csrf = log_in(locked.token())
+    others = [request for request in RUNNING + RULING if not request[1].endswith("/cancel")]
+    assert {status_of(locked, cookie | csrf, *request) for request in others} == {403}
 
 
 def test_users_outlive_etcd_and_an_old_disk_brings_no_token_back(up, tmp_path):

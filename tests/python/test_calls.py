@@ -116,7 +116,7 @@ def test_a_job_is_watched_cancelled_fetched_and_forgotten(cluster, endless):
     assert job.name not in [status["job"] for status in cluster.jobs()]
 
 
-def test_an_interrupted_call_cancels_its_job(cluster, endless):
+def test_an_interrupted_call_leaves_its_job_running_and_says_so(cluster, endless):
     said = []
 
     def interrupt(event):
@@ -124,6 +124,15 @@ def test_an_interrupted_call_cancels_its_job(cluster, endless):
         if event["event"] == "round":
             raise KeyboardInterrupt
 
-    with pytest.raises(KeyboardInterrupt):
-        seamline.label(endless[0], cluster=cluster.address, progress=interrupt, **endless[1])
-    assert cluster.job(next(event["job"] for event in said if "job" in event)).status()["state"] == "cancelled"
+    with pytest.raises(KeyboardInterrupt, match="goes on") as caught:
+        seamline.label(endless[0], cluster=cluster.address, name="interrupted", progress=interrupt, **endless[1])
+    job = cluster.job("interrupted")
+    assert job.name in str(caught.value) and [status["job"] for status in cluster.jobs(state="running")] == [job.name]
+    assert job.cancel()["state"] == "cancelled"
+
+
+def test_a_submitted_job_writes_its_own_output_in_the_cluster_of_the_environment(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("SEAMLINE_CLUSTER", str(cluster.address))
+    job = seamline.Client().submit("mosaic:100x100", output=tmp_path / "labels.npy")
+    assert list(job.watch())[-1]["event"] == "done"
+    assert (np.load(tmp_path / "labels.npy") == seamline.label("mosaic:100x100").labels).all()

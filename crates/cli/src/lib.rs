@@ -15,7 +15,7 @@ mod terminal;
 use std::ffi::OsString;
 use std::sync::OnceLock;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 pub use failure::Failure;
 pub use seamline_node::Interrupt;
@@ -27,6 +27,11 @@ pub use terminal::{Host, Line};
 struct Arguments {
     #[command(subcommand)]
     command: commands::Command,
+}
+
+/// Every command and flag, with its help.
+fn interface() -> clap::Command {
+    commands::examples::add_to_subcommands(Arguments::command(), "")
 }
 
 /// What `--version` prints after the program's name.
@@ -43,7 +48,8 @@ static RELAUNCH: OnceLock<Vec<OsString>> = OnceLock::new();
 pub fn main(arguments: impl Iterator<Item = OsString>, relaunch: Option<Vec<OsString>>) -> u8 {
     relaunch.map(|words| RELAUNCH.set(words));
     let arguments: Vec<_> = arguments.collect();
-    match std::panic::catch_unwind(|| Arguments::parse_from(arguments).command.run()) {
+    let parse = || Arguments::from_arg_matches(&interface().get_matches_from(arguments));
+    match std::panic::catch_unwind(|| parse().unwrap_or_else(|error| error.exit()).command.run()) {
         Ok(Ok(())) => 0,
         Ok(Err(failure)) => {
             terminal::note(&failure);

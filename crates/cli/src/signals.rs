@@ -1,7 +1,8 @@
-//! Ctrl-C and `SIGTERM`. They end the process at once, except while it has unpublished pieces to remove.
+//! Ctrl-C and `SIGTERM`. They end the process at once, except while it has unpublished pieces to remove. They never
+//! cancel a job in a cluster.
 
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
-use std::sync::{LazyLock, Once};
+use std::sync::{LazyLock, Mutex, Once};
 
 use seamline_job::Destination;
 use seamline_node::Interrupt;
@@ -15,10 +16,19 @@ static INTERRUPT: LazyLock<Interrupt> = LazyLock::new(Interrupt::default);
 static IS_DEFERRED: AtomicBool = AtomicBool::new(false);
 /// The signal that has been deferred, or 0.
 static CAUGHT: AtomicI32 = AtomicI32::new(0);
+static LAST_WORDS: Mutex<Option<String>> = Mutex::new(None);
 
 /// What ends this command's waiting: its host's word, or a deferred signal.
 pub fn interrupt() -> Interrupt {
     terminal::host().map_or_else(|| INTERRUPT.clone(), |host| host.interrupt)
+}
+
+/// Sets what the user is told if a signal ends the process, which is what goes on without it.
+pub fn say_if_interrupted(words: impl Into<String>) {
+    if terminal::host().is_none() {
+        *LAST_WORDS.lock().unwrap() = Some(words.into());
+        listen();
+    }
 }
 
 /// Does the work of writing to a destination. If that has rasters, a first signal raises the [`interrupt`], and takes
@@ -27,27 +37,48 @@ pub fn while_writing<T>(to: &Destination, work: impl FnOnce() -> T) -> T {
     if terminal::host().is_some() || !(to.is_raster() || to.confidence.is_some()) {
         return work();
     }
-    static LISTENING: Once = Once::new();
-    LISTENING.call_once(listen);
+    listen();
     IS_DEFERRED.store(true, SeqCst);
     let outcome = work();
     IS_DEFERRED.store(false, SeqCst);
     if let signal @ 1.. = CAUGHT.load(SeqCst) {
-        let _ = emulate_default_handler(signal);
+        end(signal);
     }
     outcome
 }
 
 fn listen() {
-    let Ok(mut signals) = Signals::new([SIGINT, SIGTERM]) else { return };
-    std::thread::spawn(move || {
-        for signal in &mut signals {
-            let is_first = CAUGHT.swap(signal, SeqCst) == 0;
-            if is_first && IS_DEFERRED.load(SeqCst) {
-                INTERRUPT.raise();
-            } else {
-                let _ = emulate_default_handler(signal);
-            }
+    static LISTENING: Once = Once::new();
+    LISTENING.call_once(|| {
+        if let Ok(mut signals) = Signals::new([SIGINT, SIGTERM].into_iter().filter(|&signal| !is_ignored(signal))) {
+            std::thread::spawn(move || signals.forever().for_each(handle));
         }
     });
+}
+
+fn handle(signal: i32) {
+    let is_first = CAUGHT.swap(signal, SeqCst) == 0;
+    if !is_first {
+        // The last words may be stuck in a pipe that nobody reads.
+        let _ = emulate_default_handler(signal);
+    } else if IS_DEFERRED.load(SeqCst) {
+        INTERRUPT.raise();
+    } else {
+        std::thread::spawn(move || end(signal));
+    }
+}
+
+fn end(signal: i32) {
+    if let Some(words) = LAST_WORDS.lock().unwrap().take() {
+        // The line may hold a progress bar, and the terminal's echo of Ctrl-C.
+        terminal::note(format!("\ninterrupted: {words}"));
+    }
+    let _ = emulate_default_handler(signal);
+}
+
+/// A shell starts its background commands with Ctrl-C ignored, and to listen for it would undo that.
+fn is_ignored(signal: i32) -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    mask.is_some_and(|mask| mask & (1 << (signal - 1)) != 0)
 }

@@ -11,9 +11,11 @@
 //! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
 //! | `painting` | A node's part in writing a raster: one piece at a time on each thread |
 //! | `publisher` | The leader's part in writing the outputs of jobs whose clients have left |
+//! | `activity` | What all the nodes are doing now, gathered only while somebody watches |
 //! | `quota` | How much of a node they may take |
 //! | `client` | The other end, which outlasts any node; or a driver of its own, to run a job alone |
 
+mod activity;
 pub mod api;
 mod client;
 mod config;

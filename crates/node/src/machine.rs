@@ -26,9 +26,23 @@ pub(crate) fn memory_for_jobs(memory_bytes: u64, own_bytes: u64) -> u64 {
 
 /// The most memory that this process has held.
 pub(crate) fn peak_memory_bytes() -> Option<u64> {
+    bytes_in_status("VmHWM:")
+}
+
+/// The memory that this process holds now.
+pub(crate) fn resident_memory_bytes() -> Option<u64> {
+    bytes_in_status("VmRSS:")
+}
+
+fn bytes_in_status(field: &str) -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-    Some(peak.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+    let amount = status.lines().find_map(|line| line.strip_prefix(field))?;
+    Some(amount.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+}
+
+/// The time that all this process's threads have spent on a processor.
+pub(crate) fn cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// The bytes that an ordinary user can still write on the file system that holds `path`.

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use seamline_protocol::{Address, ClusterIdentity, Config, Input, Lane, Membership, Mode, Profile, StoreOp};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinSet;
 
+use crate::activity::Observer;
 use crate::api::JobView;
 use crate::disk::{Disk, capacity_bytes, replace_file};
 use crate::driver::{Driver, Surroundings};
@@ -35,6 +36,7 @@ const MEASURE_DISK_EVERY: Duration = Duration::from_secs(4);
 pub struct Node {
     driver: Driver,
     etcd: Arc<Etcd>,
+    asked_to_drain: Arc<Notify>,
     _tasks: JoinSet<()>,
     _etcd_thread: EtcdThread,
 }
@@ -57,6 +59,7 @@ impl Node {
         }
         let operator_token = credentials.operator_token();
 
+        let to_peers = identity.http().build().map_err(|error| format!("cannot call other nodes: {error}"))?;
         let traffic = Arc::new(Traffic::default());
         let links = Links::new(&config.cluster, identity.client, traffic.clone());
         let surroundings = Cluster { links: links.clone(), etcd: etcd.clone(), runtime: etcd_thread.runtime.clone() };
@@ -66,13 +69,15 @@ impl Node {
 
         let inbound = driver.clone();
         let peers = net::routes(&config.cluster, move |packet, backlog| inbound.deliver(packet, backlog));
-        let peers = net::for_peers(peers.merge(etcd.routes()));
+        let observer = Observer::new(&config, driver.clone(), to_peers);
+        let peers = net::for_peers(peers.merge(etcd.routes()).merge(observer.routes()));
         let mut tasks = JoinSet::new();
         etcd.start(&driver, &mut tasks);
         if config.disk_bytes.is_none() {
             tasks.spawn(notice_freed_disk(files, disk_bytes, driver.clone()));
         }
         let quotas = Arc::new(Quotas::new(config.memory_bytes, config.threads));
+        let asked_to_drain = Arc::new(Notify::new());
         let host = http::Host {
             driver: driver.clone(),
             quotas,
@@ -82,10 +87,17 @@ impl Node {
             links,
             etcd: etcd.clone(),
             registry: Registry::new(credentials, driver.clone()),
+            observer,
+            asked_to_drain: asked_to_drain.clone(),
         };
         tasks.spawn(publisher::supervise(host.acting_for(User::first_operator()), operator_token));
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
-        Ok(Node { driver, etcd, _tasks: tasks, _etcd_thread: etcd_thread })
+        Ok(Node { driver, etcd, asked_to_drain, _tasks: tasks, _etcd_thread: etcd_thread })
+    }
+
+    /// Waits until an operator asks this node to [leave](Node::leave).
+    pub async fn asked_to_drain(&self) {
+        self.asked_to_drain.notified().await;
     }
 
     /// Hands over all that this node does for the cluster. When this returns, to stop it costs nothing.

@@ -11,7 +11,9 @@ use seamline_model::{Round, TileId};
 use seamline_protocol::{Best, BlobId, Claim, JobId, Outline, Publication, Reply, Request, Submission};
 use serde_json::Value;
 
-use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position, UsageView, Window};
+use crate::api::{
+    BestView, Description, Error, EstimateView, JobRequest, JobView, Narrator, Position, UsageView, Window,
+};
 use crate::driver::Driver;
 use crate::painting::Painters;
 use crate::quota::{Quotas, Share};
@@ -123,7 +125,7 @@ impl Service {
         }
     }
 
-    /// A job's name follows from its user's, so the answer cannot go out of date.
+    /// A job's id follows from its user's name, so the answer cannot go out of date.
     async fn check_owner(&self, job: JobId) -> Result<(), Error> {
         if self.user.role == Role::Operator {
             return Ok(());
@@ -213,9 +215,10 @@ fn submission(request: JobRequest, claim: Claim, driver: &Driver) -> Result<Subm
     let blobs = spec.source.blobs().into_iter().map(str::parse).collect::<Result<_, _>>().map_err(Error::Invalid)?;
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
     let output = request.output.as_ref().map(|to| checked_output(to, &spec)).transpose()?;
+    let description = serde_json::to_vec(&Description::new(&request, &spec)?).expect("it is JSON").into();
     // Hashed, so that nobody can work out a key of their own that would name another user's job.
     let key = blake3::hash(format!("{}/{}", claim.user, request.key).as_bytes()).to_string();
-    Ok(Submission { key, claim, title, spec: spec.encode(), outline, blobs, shards, window, output })
+    Ok(Submission { key, claim, title, description, spec: spec.encode(), outline, blobs, shards, window, output })
 }
 
 /// Makes sure that this node could publish a job's output, and gives that as the protocol carries it.

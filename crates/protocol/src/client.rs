@@ -1,6 +1,7 @@
 //! What clients ask of any node, and what they are told. Every request is safe to repeat, on the same node or another.
 
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Claim, Profile, Publication};
 
-/// A job's name: 16 hexadecimal digits.
+/// A job's id: 16 hexadecimal digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobId(pub u64);
 
@@ -32,7 +33,7 @@ impl FromStr for JobId {
 
     fn from_str(text: &str) -> Result<JobId, String> {
         let id = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
-        id.map(JobId).ok_or_else(|| format!("{text:?} is not a job: a job's name is 16 hexadecimal digits"))
+        id.map(JobId).ok_or_else(|| format!("{text:?} is not a job: a job's id is 16 hexadecimal digits"))
     }
 }
 
@@ -90,8 +91,10 @@ pub struct Submission {
     pub key: String,
     /// Whose it is.
     pub claim: Claim,
-    /// What lists of jobs show.
+    /// What messages call its model.
     pub title: String,
+    /// What else lists of jobs show. The protocol does not look inside.
+    pub description: Bytes,
     /// What any driver needs to make the same program. With the blobs' names, at most [`Submission::BYTES_MAX`].
     pub spec: Bytes,
     /// That program's outline.
@@ -250,6 +253,8 @@ pub struct JobStatus {
     pub claim: Claim,
     /// Its title.
     pub title: String,
+    /// Its [description](Submission::description).
+    pub description: Bytes,
     /// Its state.
     pub state: JobState,
     /// The last saved round; 0 before round 1.
@@ -382,4 +387,15 @@ pub struct Member {
     pub incarnation: u64,
     /// Whether the leader hears from it.
     pub up: bool,
+}
+
+/// How far one node has come with its shards of a job. It is for people to look at, and nothing is decided by it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TileProgress {
+    /// The first round that is not saved, as far as the node knows.
+    pub round: Round,
+    /// The tiles that have done that round. Within a shard only their number is exact: they are taken to be its first.
+    pub done: Vec<Range<u32>>,
+    /// The other tiles of the shards that threads are working on.
+    pub working: Vec<Range<u32>>,
 }

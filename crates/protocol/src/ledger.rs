@@ -425,6 +425,7 @@ impl Ledger {
             job: self.job,
             claim: header.submission.claim.clone(),
             title: header.submission.title.clone(),
+            description: header.submission.description.clone(),
             progress: if ending.is_some() { 0.0 } else { progress },
             state: ending.unwrap_or(state),
             saved_round: rounds.saturating_sub(1),

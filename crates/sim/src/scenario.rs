@@ -222,6 +222,7 @@ impl Job {
             key: format!("{salt:x}"),
             claim: if seed < CROWDED_SEEDS { Claim::default() } else { claim(dice) },
             title: title.into(),
+            description: Default::default(),
             spec: format!("job {number}").into(),
             outline,
             blobs: blobs.iter().map(|blob| BlobId::of(blob)).collect(),

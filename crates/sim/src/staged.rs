@@ -58,6 +58,7 @@ fn job(key: &str, program: impl Program + 'static, cost: Micros) -> Job {
         key: key.into(),
         claim: Claim::default(),
         title: key.into(),
+        description: Default::default(),
         spec: key.to_owned().into(),
         outline,
         blobs: Vec::new(),

@@ -239,6 +239,7 @@ impl Trial {
             key: self.seed.to_string(),
             claim: Default::default(),
             title: "trial".into(),
+            description: Default::default(),
             spec: "trial".into(),
             outline: Outline::of(&*source.program),
             blobs: Vec::new(),

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use seamline_io::CertificateFile;
 use seamline_job::{Goal, Reading, Settings, Task};
 use seamline_model::{Program, Shape};
-use seamline_node::api::JobId;
 use seamline_solve::{Audit, AuditError, Certificate, Labeling, audit};
 use serde_json::json;
 
@@ -16,8 +15,8 @@ use crate::terminal;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The job, as `label` and `jobs` name it
-    job: JobId,
+    /// The job's name, its key, or the start of its id
+    job: String,
 
     #[command(flatten)]
     on: Cluster,
@@ -44,8 +43,9 @@ fn pixel(text: &str) -> Result<(u64, u64), &'static str> {
 }
 
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
-    let Arguments { job, at: (row, column), output, .. } = arguments;
+    let Arguments { at: (row, column), output, .. } = arguments;
     let client = arguments.on.connect()?;
+    let job = client.find(&arguments.job)?;
     let best = client.best(job)?;
     let (Task::LabelGrid(config), Some(shape @ Shape { height, width, .. })) = (&best.task, best.model.shape()) else {
         return Err(Failure::BadInput(format!("job {job} does not label a grid, so it has no tile to audit")));

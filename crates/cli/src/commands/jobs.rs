@@ -1,10 +1,11 @@
-//! The commands about what a cluster already has: `nodes`, `jobs`, `status`, `watch`, `cancel`, `forget` and `fetch`.
+//! The commands about what a cluster already has: its jobs and its nodes.
 
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use seamline_job::Destination;
 use seamline_node::Client;
-use seamline_node::api::{BestView, JobId, JobView, Window};
+use seamline_node::api::{BestView, Error, JobId, JobView, State, Window};
 use serde_json::json;
 
 use super::publish;
@@ -16,10 +17,22 @@ use crate::{signals, terminal};
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// List a cluster's jobs, oldest first
-    Jobs(Cluster),
+    Jobs {
+        #[command(flatten)]
+        filter: Filter,
+        #[command(flatten)]
+        on: Cluster,
+    },
     /// List a cluster's nodes, as its leader sees them
     Nodes(Cluster),
-    /// Say where a job stands
+    /// Have a node hand over its work, its copies and its vote, and stop. For operators
+    Drain {
+        /// The node's name or address, as `seamline nodes` lists it
+        node: String,
+        #[command(flatten)]
+        on: Cluster,
+    },
+    /// Say where a job stands, and what its settings are
     Status(Job),
     /// Follow a job to its end
     Watch {
@@ -45,14 +58,54 @@ pub enum Command {
     },
     /// Stop a job, or the writing of its output. What it has saved can still be fetched
     Cancel(Job),
-    /// Remove a job that has ended, with its results and its uploaded input
-    Forget(Job),
+    /// Remove jobs that have ended, with their results and their uploaded input
+    Forget(Forget),
+}
+
+/// The variable that stands in for `--cluster`.
+pub const CLUSTER_VARIABLE: &str = "SEAMLINE_CLUSTER";
+
+#[derive(clap::Args)]
+pub struct Filter {
+    /// Only this user's jobs
+    #[arg(long, value_name = "NAME")]
+    user: Option<String>,
+
+    /// Only your own jobs
+    #[arg(long, conflicts_with = "user")]
+    mine: bool,
+
+    /// Only jobs in these states: queued, running, paused, publishing, done, cancelled or failed
+    #[arg(long, value_name = "STATE,...", value_delimiter = ',', value_parser = state)]
+    state: Vec<State>,
+
+    /// Only jobs that were submitted longer ago than this, such as 12h or 30d
+    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    older_than: Option<Duration>,
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("which").args(["jobs", "state", "older_than"]).multiple(true).required(true))]
+pub struct Forget {
+    /// Each job's name, its key, or the start of its id
+    #[arg(value_name = "JOB", conflicts_with = "Filter")]
+    jobs: Vec<String>,
+
+    /// List the jobs, and forget none
+    #[arg(long)]
+    dry_run: bool,
+
+    #[command(flatten)]
+    on: Cluster,
+
+    #[command(flatten, next_help_heading = "Instead of naming them (only your own, unless you give --user)")]
+    filter: Filter,
 }
 
 #[derive(clap::Args)]
 pub struct Cluster {
     /// The folder of `seamline cluster up`, or https://HOST:PORT of any node (or of several, with commas)
-    #[arg(long, value_name = "DIR_OR_URL")]
+    #[arg(long, value_name = "DIR_OR_URL", env = CLUSTER_VARIABLE)]
     cluster: String,
 
     #[command(flatten)]
@@ -65,8 +118,8 @@ pub struct Cluster {
 
 #[derive(clap::Args)]
 pub struct Job {
-    /// The job, as its submission and `seamline jobs` name it
-    job: JobId,
+    /// The job's name, its key, or the start of its id
+    job: String,
 
     #[command(flatten)]
     on: Cluster,
@@ -75,11 +128,12 @@ pub struct Job {
 impl Command {
     pub fn run(self) -> Result<(), Failure> {
         match self {
-            Command::Jobs(on) => on.list(),
+            Command::Jobs { filter, on } => on.list(&filter.apply(&on.connect()?)?),
             Command::Nodes(on) => on.list_nodes(),
-            Command::Status(Job { job, on }) => on.show(&on.connect()?.status(job)?),
-            Command::Cancel(Job { job, on }) => on.show(&on.connect()?.cancel(job)?),
-            Command::Forget(Job { job, on }) => Ok(on.connect()?.forget(job)?),
+            Command::Drain { node, on } => drain(&on.connect()?, &node),
+            Command::Status(job) => job.show_after(Client::status),
+            Command::Cancel(job) => job.show_after(Client::cancel),
+            Command::Forget(forget) => forget.run(),
             Command::Watch { job, from } => job.watch(from),
             Command::Fetch { job, output, confidence, window } => job.fetch(output, confidence, window),
         }
@@ -91,13 +145,8 @@ impl Cluster {
         self.login.connect(&self.cluster)
     }
 
-    fn list(&self) -> Result<(), Failure> {
-        let jobs = self.connect()?.jobs()?;
-        if self.json {
-            jobs.iter().try_for_each(|job| self.show(job))
-        } else {
-            terminal::print(listing::of_jobs(&jobs))
-        }
+    fn list(&self, jobs: &[JobView]) -> Result<(), Failure> {
+        if self.json { jobs.iter().try_for_each(|job| self.show(job)) } else { terminal::print(listing::of_jobs(jobs)) }
     }
 
     fn list_nodes(&self) -> Result<(), Failure> {
@@ -110,10 +159,81 @@ impl Cluster {
     }
 }
 
+impl Filter {
+    fn apply(&self, client: &Client) -> Result<Vec<JobView>, Failure> {
+        let user = if self.mine { Some(client.me()?.name) } else { self.user.clone() };
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        let mut jobs = client.jobs()?;
+        jobs.retain(|job| {
+            user.as_ref().is_none_or(|user| job.user == *user)
+                && (self.state.is_empty() || self.state.contains(&job.state))
+                && self.older_than.is_none_or(|age| now - job.submitted > age.as_secs_f64())
+        });
+        Ok(jobs)
+    }
+}
+
+fn state(word: &str) -> Result<State, serde_json::Error> {
+    serde_json::from_value(word.into())
+}
+
+impl Forget {
+    /// Every job is found before any is forgotten. After that, one that is refused does not save the rest.
+    fn run(self) -> Result<(), Failure> {
+        let client = self.on.connect()?;
+        let mut ids = if self.jobs.is_empty() {
+            let filter = Filter { mine: self.filter.user.is_none(), ..self.filter };
+            let ended = filter.apply(&client)?.into_iter().filter(|job| job.state.has_ended());
+            client.find_all(&ended.map(|job| job.job).collect::<Vec<_>>())?
+        } else {
+            client.find_all(&self.jobs)?
+        };
+        ids.sort_unstable();
+        ids.dedup();
+        if self.dry_run {
+            let mut jobs = client.jobs()?;
+            jobs.retain(|job| job.job.parse().is_ok_and(|id| ids.contains(&id)));
+            return self.on.list(&jobs);
+        }
+        let mut refusals = Vec::new();
+        for id in ids {
+            match client.forget(id) {
+                Ok(()) if self.on.json => terminal::print(json!({"event": "forgotten", "job": id.to_string()}))?,
+                Ok(()) => terminal::print(format_args!("forgot {id}"))?,
+                Err(Error::Invalid(why) | Error::Forbidden(why) | Error::NotFound(why)) => refusals.push(why),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if refusals.is_empty() { Ok(()) } else { Err(Failure::BadInput(refusals.join("\n"))) }
+    }
+}
+
+fn drain(client: &Client, name: &str) -> Result<(), Failure> {
+    let node = client.nodes()?.into_iter().find(|node| node.up && (node.name == name || node.address == name));
+    let node = node.ok_or_else(|| Failure::BadInput(format!("no node {name:?} is up; see `seamline nodes`")))?;
+    signals::say_if_interrupted(format!("{name} goes on handing over its work, and will then stop"));
+    client.drain(&node)?;
+    terminal::note(format!("{name} has stopped. Its disk is kept, and it joins again if it is started."));
+    Ok(())
+}
+
 impl Job {
+    fn find(&self) -> Result<(Client, JobId), Failure> {
+        let client = self.on.connect()?;
+        let job = client.find(&self.job)?;
+        Ok((client, job))
+    }
+
+    fn show_after(&self, request: fn(&Client, JobId) -> Result<JobView, Error>) -> Result<(), Failure> {
+        let (client, job) = self.find()?;
+        self.on.show(&request(&client, job)?)
+    }
+
     fn watch(&self, from: u32) -> Result<(), Failure> {
-        let mut reporter = Reporter::new(self.on.json).with_progress_events();
-        self.on.connect()?.follow(self.job, from, |event| {
+        let (client, job) = self.find()?;
+        let mut reporter = Reporter::new(self.on.json).with_prompt_progress();
+        signals::say_if_interrupted(format!("job {job} goes on in the cluster; `seamline cancel {job}` stops it"));
+        client.follow(job, from, |event| {
             if event["event"] == "round" {
                 reporter.remark(listing::of_round(event))?;
             }
@@ -123,7 +243,8 @@ impl Job {
     }
 
     fn fetch(&self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
-        let (client, mut reporter) = (self.on.connect()?, Reporter::new(self.on.json));
+        let (client, job) = self.find()?;
+        let mut reporter = Reporter::new(self.on.json);
         let whole = Destination { path: output, confidence, window: None };
         Destination::check_apart(whole.paths(), &[])?;
         let claim = |best: &BestView| {
@@ -131,7 +252,7 @@ impl Job {
             Ok::<_, Failure>(Destination { window, ..whole.clone() }.claim(&best.task, &best.model)?)
         };
         let (best, written) = signals::while_writing(&whole, || {
-            let (best, draft) = client.write(self.job, claim, |done| reporter.step("writing", done))?;
+            let (best, draft) = client.write(job, claim, |done| reporter.step("writing", done))?;
             publish(draft, &best.report).map(|written| (best, written))
         })?;
         reporter.event(&best.report)?;

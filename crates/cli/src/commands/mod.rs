@@ -2,6 +2,7 @@
 
 mod audit;
 mod cluster;
+pub mod examples;
 mod export;
 mod jobs;
 mod node;
@@ -50,6 +51,11 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Write a grid as a folder of int16 arrays, or a region graph as chunks
     Export(export::Arguments),
+    /// Print a script that makes a shell complete commands and flags. In ~/.bashrc: eval "$(seamline completions bash)"
+    Completions {
+        /// The shell that is to read it
+        shell: clap_complete::Shell,
+    },
     /// Run suspect tiles for a node, which starts this by itself
     #[command(hide = true)]
     Quarantine,
@@ -68,9 +74,16 @@ impl Command {
             Command::Jobs(command) => command.run(),
             Command::Audit(arguments) => audit::run(arguments),
             Command::Export(arguments) => export::run(arguments),
+            Command::Completions { shell } => print_completions(shell),
             Command::Quarantine => node::run_quarantine(),
         }
     }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> Result<(), Failure> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut crate::interface(), "seamline", &mut script);
+    crate::terminal::print(String::from_utf8_lossy(&script))
 }
 
 /// Checks a MODEL argument. Before a job begins, a file that cannot be read is bad input too.

@@ -1,42 +1,68 @@
 //! Jobs and estimates in words.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use indicatif::{HumanCount, HumanDuration};
 use seamline_io::Size;
-use seamline_node::api::{EstimateView, JobView, MemberView, State};
+use seamline_node::api::{Description, EstimateView, JobView, MemberView, State};
 use serde_json::Value;
 
 use super::summary::{number, percent};
 
+/// So many digits of an id are enough to tell a thousand jobs apart, and every command takes them.
+const SHORT_ID_DIGITS: usize = 8;
+
 /// A table, with the reason for each job that waits or has failed.
 pub fn of_jobs(jobs: &[JobView]) -> String {
-    let row = |[job, user, state, round, gap, time, model]: [&str; 7]| {
-        format!("{job:<16}  {user:<10}  {state:<11}  {round:>5}  {gap:>9}  {time:>9}  {model}")
+    let names = jobs.iter().filter_map(|job| job.description.name.as_ref());
+    let width = names.map(|name| name.chars().count()).fold("NAME".len(), usize::max);
+    let row = |[job, name, user, date, state, round, gap, time, model]: [&str; 9]| {
+        format!(
+            "{job:<8}  {name:<width$}  {user:<10}  {date:<16}  {state:<11}  {round:>5}  {gap:>9}  {time:>9}  {model}"
+        )
     };
-    let mut lines = vec![row(["JOB", "USER", "STATE", "ROUND", "GAP", "TIME", "MODEL"])];
+    let mut lines = vec![row(["JOB", "NAME", "USER", "SUBMITTED (UTC)", "STATE", "ROUND", "GAP", "TIME", "MODEL"])];
     for job in jobs {
         let gap =
             latest(job).filter(|event| event["gap"].is_number()).map_or("-".into(), |event| percent(&event["gap"]));
         lines.push(row([
-            &job.job,
+            &job.job[..SHORT_ID_DIGITS],
+            job.description.name.as_deref().unwrap_or("-"),
             &job.user,
+            &date(job.submitted),
             state(job),
             &job.saved_round.to_string(),
             &gap,
-            &format!("{:.1} s", job.seconds),
+            &format!("{:.1} s", elapsed_seconds(job)),
             &job.model,
         ]));
-        lines.extend(job.reason.iter().map(|reason| format!("{:<18}{reason}", "")));
+        lines.extend(job.reason.iter().map(|reason| format!("{:<10}{reason}", "")));
     }
     lines.join("\n")
 }
 
+/// Such as `2027-01-04 22:51`, in UTC.
+fn date(seconds_since_1970: f64) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds_since_1970 as u64);
+    humantime::format_rfc3339_seconds(time).to_string()[.."YYYY-MM-DDThh:mm".len()].replace('T', " ")
+}
+
+/// From its submission to its last round, or to now if it has not ended.
+fn elapsed_seconds(job: &JobView) -> f64 {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+    if job.state.has_ended() { job.seconds } else { job.seconds.max(now - job.submitted) }
+}
+
 pub fn of_job(job: &JobView) -> String {
     let mut lines = vec![format!("job {}: {}", job.job, state(job))];
-    let mut add = |name: &str, value: &str| lines.push(format!("  {name:<7} {value}"));
+    let mut add = |name: &str, value: &str| lines.push(format!("  {name:<9} {value}"));
+    let Description { name, key, goal, settings, .. } = &job.description;
+    name.iter().for_each(|name| add("name", name));
     job.reason.iter().for_each(|reason| add("reason", reason));
     add("user", &format!("{}, at {} priority", job.user, job.priority));
+    add("submitted", &format!("{} UTC, with the key {key:?}", date(job.submitted)));
+    let settings: Vec<_> = settings.iter().map(|(name, value)| format!("{name}={value}")).collect();
+    add("settings", &format!("{goal}, with {}", settings.join(" ")));
     add("model", &format!("{}, as {} tiles in {} shards", job.model, HumanCount(job.tiles.into()), job.shards));
     add(
         "saved",

@@ -14,35 +14,51 @@ use progress::Progress;
 
 const PROGRESS_EVENT_PERIOD: Duration = Duration::from_millis(900);
 
+/// A job whose rounds come faster than this needs no `progress` events, and without them two runs print the same lines.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+
 /// Follows one job.
 pub struct Reporter {
     json: bool,
     progress: Progress,
-    /// When a `progress` event was last printed, and that event, if `--json` is to print them at all.
-    printed: Option<(Instant, Value)>,
+    /// Whether `progress` events are printed even between rounds that come quickly.
+    is_prompt: bool,
+    /// When the next `progress` event may be printed, and the last that was.
+    progress_due: Instant,
+    last_progress: Value,
 }
 
 impl Reporter {
     pub fn new(json: bool) -> Reporter {
-        Reporter { json, progress: Progress::new(!json), printed: None }
+        Reporter {
+            json,
+            progress: Progress::new(!json),
+            is_prompt: false,
+            progress_due: Instant::now() + SILENCE_MAX,
+            last_progress: Value::Null,
+        }
     }
 
-    /// Lets `--json` print about one `progress` event a second. Without them two runs of a job print the same lines.
-    pub fn with_progress_events(self) -> Reporter {
-        Reporter { printed: self.json.then(|| (Instant::now(), Value::Null)), ..self }
+    /// Lets `--json` print about one `progress` event a second, and not only while a round keeps it waiting.
+    pub fn with_prompt_progress(self) -> Reporter {
+        Reporter { is_prompt: true, progress_due: Instant::now() + PROGRESS_EVENT_PERIOD, ..self }
     }
 
     /// Tells how much of a long step, such as `writing`, is done, from 0 to 1. Cheap enough to call for every tile.
     pub fn step(&mut self, name: &str, done: f32) {
-        if !terminal::tell_host(|| Line::Step(name.to_owned(), done)) {
-            self.progress.show(name, done);
-        }
+        terminal::tell_host(|| Line::Step(name.to_owned(), done));
+        self.progress.show(name, done);
     }
 
     /// Takes the next event, a JSON object. Give `done` only once the output is in place.
     pub fn event(&mut self, event: &Value) -> Result<(), Failure> {
         match event["event"].as_str() {
-            Some("round") => self.progress.set_standing(summary::standing(event)),
+            Some("round") => {
+                self.progress.set_standing(summary::standing(event));
+                if !self.is_prompt {
+                    self.progress_due = Instant::now() + SILENCE_MAX;
+                }
+            }
             Some("progress") => return self.progress(event),
             Some("publishing") => self.step("publishing", event["progress"].as_f64().unwrap_or(0.0) as f32),
             Some("done") => self.progress.clear(),
@@ -61,13 +77,14 @@ impl Reporter {
     fn progress(&mut self, event: &Value) -> Result<(), Failure> {
         let round = event["saved_round"].as_u64().unwrap_or(0) + 1;
         self.step(&format!("round {round}"), event["progress"].as_f64().unwrap_or(0.0) as f32);
-        match &mut self.printed {
-            Some((when, last)) if when.elapsed() >= PROGRESS_EVENT_PERIOD && last != event => {
-                (*when, *last) = (Instant::now(), event.clone());
-                self.progress.aside(|| terminal::print(event))
-            }
-            _ => Ok(()),
+        if !self.json || Instant::now() < self.progress_due || self.last_progress == *event {
+            return Ok(());
         }
+        self.progress_due = Instant::now() + PROGRESS_EVENT_PERIOD;
+        self.last_progress = event.clone();
+        let mut event = event.clone();
+        event["seconds_left"] = self.progress.time_left().map(|left| left.as_secs()).into();
+        self.progress.aside(|| terminal::print(event))
     }
 
     /// Adds a line to the summary, such as the name of a file that was written. With `--json` there is no summary.

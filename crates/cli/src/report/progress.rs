@@ -18,6 +18,7 @@ pub struct Progress {
     step: String,
     /// When this step was first seen, and how far it had come by then.
     since: (Instant, f32),
+    left: Option<Duration>,
     standing: Option<String>,
 }
 
@@ -30,6 +31,7 @@ impl Progress {
             bar,
             step: String::new(),
             since: (now, 0.0),
+            left: None,
             standing: None,
         }
     }
@@ -40,8 +42,8 @@ impl Progress {
         if step != self.step || done < self.since.1 {
             (self.step, self.since) = (step.to_owned(), (now, done));
         }
-        let left =
-            time_left(now - self.since.0, self.since.1, done).map(|left| format!("about {} left", HumanDuration(left)));
+        self.left = time_left(now - self.since.0, self.since.1, done);
+        let left = self.left.map(|left| format!("about {} left", HumanDuration(left)));
         let message = left.into_iter().chain(self.standing.clone()).collect::<Vec<_>>().join(", ");
         if self.logged.is_some_and(|logged| now - logged >= LOG_PERIOD) {
             terminal::note(format!("{step}: {:.0}%  {message}", 100.0 * done).trim_end());
@@ -50,6 +52,11 @@ impl Progress {
         self.bar.set_prefix(self.step.clone());
         self.bar.set_position((done * BAR_STEPS as f32) as u64);
         self.bar.set_message(message);
+    }
+
+    /// The estimate for the present step.
+    pub fn time_left(&self) -> Option<Duration> {
+        self.left
     }
 
     /// Sets what is shown after the estimate.

@@ -10,8 +10,8 @@ use seamline_protocol::{Estimate, JobState, JobStatus, Priority, Publication};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::Error;
 use super::events::{publication, unpublished};
+use super::{Description, Error};
 
 /// A job to run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,12 +19,15 @@ use super::events::{publication, unpublished};
 pub struct JobRequest {
     /// One user's requests with the same key are one job, so a request is safe to repeat.
     pub key: String,
+    /// What to call it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
     /// What is wanted of the model.
     #[serde(default)]
     pub goal: Goal,
     /// The model.
     pub model: Input,
-    /// How to read it, if it is only named.
+    /// How to read it, if it is only named. Otherwise how the client read it, to be shown among the job's settings.
     #[serde(default)]
     pub reading: Reading,
     /// With the model, all that decides the answer.
@@ -48,6 +51,7 @@ impl JobRequest {
     pub fn new(goal: Goal, model: Input, config: Settings) -> JobRequest {
         JobRequest {
             key: crate::machine::random_key(),
+            name: None,
             goal,
             model,
             reading: Reading::default(),
@@ -105,11 +109,21 @@ pub enum State {
     Failed,
 }
 
+impl State {
+    /// Whether the state is final.
+    pub fn has_ended(self) -> bool {
+        matches!(self, State::Done | State::Cancelled | State::Failed)
+    }
+}
+
 /// A job at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobView {
-    /// Its name.
+    /// Its id.
     pub job: String,
+    /// Its name and its settings.
+    #[serde(flatten)]
+    pub description: Description,
     /// Who submitted it.
     pub user: String,
     /// Its priority.
@@ -193,6 +207,7 @@ impl From<JobStatus> for JobView {
         };
         JobView {
             job: status.job.to_string(),
+            description: serde_json::from_slice(&status.description).unwrap_or_default(),
             user: status.claim.user.clone(),
             priority: status.claim.priority,
             state,

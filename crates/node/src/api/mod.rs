@@ -1,5 +1,6 @@
 //! What clients and nodes say to each other, as JSON. `docs/http-api.md` shows each of these in use.
 
+mod description;
 mod error;
 mod events;
 mod jobs;
@@ -7,6 +8,7 @@ mod nodes;
 mod recovery;
 mod users;
 
+pub use description::Description;
 pub use error::Error;
 pub(crate) use events::{Narrator, Position};
 pub(crate) use jobs::destination;

@@ -1,8 +1,10 @@
 //! Runs jobs, in this process or on a cluster, behind one blocking interface.
 
 mod alone;
+mod drain;
 mod follow;
 mod interrupt;
+mod lookup;
 mod nodes;
 mod order;
 mod pieces;

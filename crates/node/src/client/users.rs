@@ -18,6 +18,11 @@ impl Client {
         reply["token"].as_str().unwrap_or_default().parse().map_err(Error::Unavailable)
     }
 
+    /// The user whose token this client has.
+    pub fn me(&self) -> Result<User, Error> {
+        self.wait(self.cluster()?.call(Method::GET, "session"))
+    }
+
     /// All users there have been, by name.
     pub fn users(&self) -> Result<Vec<User>, Error> {
         self.runtime.block_on(self.cluster()?.call(Method::GET, "users"))

@@ -17,12 +17,17 @@ use crate::trust::{Role, TokenHash, User};
 
 const SESSION_TIME: Duration = Duration::from_secs(24 * 3600);
 
+/// The header in which the page shows that a request is its own.
+const CSRF_HEADER: &str = "seamline-csrf";
+
 /// The gate puts one into every request that it lets through.
 #[derive(Clone)]
 pub(super) struct Caller {
     pub user: User,
     /// `None` for a browser's session.
     token: Option<TokenHash>,
+    /// The user with their whole role, if a session's request has the CSRF token that was given at its login.
+    own_page: Option<User>,
 }
 
 /// Finds the user of a request's token, or else of its session.
@@ -36,12 +41,16 @@ pub(super) async fn identify(host: &Host, request: &Parts) -> Result<Caller, Err
             value.to_str().ok().and_then(|it| it.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
         let hash = bearer.and_then(|(_, token)| registry.check_token(token));
         let hash = hash.ok_or_else(|| unknown("that is not a token of this cluster; ask its operator for one"))?;
-        return Ok(Caller { user: registry.user(&hash).await?, token: Some(hash) });
+        return Ok(Caller { user: registry.user(&hash).await?, token: Some(hash), own_page: None });
     }
-    let hash = cookies(&request.headers, &cookie_name(host)).find_map(|session| registry.check_session(session));
-    let hash = hash.ok_or_else(|| unknown("send the header `Authorization: Bearer TOKEN`, or log in"))?;
-    // A browser sends its cookies on any page's behalf, and to any port of the host. So they may only look.
-    Ok(Caller { user: User { role: Role::Viewer, ..registry.user(&hash).await? }, token: None })
+    let name = cookie_name(host);
+    let found = cookies(&request.headers, &name).find_map(|session| Some((session, registry.check_session(session)?)));
+    let (session, hash) = found.ok_or_else(|| unknown("send the header `Authorization: Bearer TOKEN`, or log in"))?;
+    let user = registry.user(&hash).await?;
+    // A browser sends its cookies on any page's behalf, and to any port of the host. So alone they may only look.
+    let shown = request.headers.get(CSRF_HEADER).and_then(|value| blake3::Hash::from_hex(value.as_bytes()).ok());
+    let own_page = (shown == Some(registry.csrf_token(session))).then(|| user.clone());
+    Ok(Caller { user: User { role: Role::Viewer, ..user }, token: None, own_page })
 }
 
 fn cookies<'a>(headers: &'a HeaderMap, name: &str) -> impl Iterator<Item = &'a str> {
@@ -57,7 +66,8 @@ pub(super) async fn me(Extension(caller): Extension<Caller>) -> Json<User> {
     Json(caller.user)
 }
 
-/// Gives a browser a session for its token, which the page then need not keep.
+/// Gives a browser a session for its token, which the page then need not keep. The session's CSRF token is given
+/// only here, so that whoever has only the cookie cannot come by it.
 pub(super) async fn log_in(
     State(host): Hosted,
     Extension(caller): Extension<Caller>,
@@ -65,7 +75,9 @@ pub(super) async fn log_in(
 ) -> Result<impl IntoResponse, Error> {
     let hash = caller.token.ok_or_else(|| Error::Unauthorized("to log in takes a token".into()))?;
     let session = host.registry.open_session(&hash, SESSION_TIME);
-    Ok((set_cookie(&host, channel, &session, SESSION_TIME), Json(caller.user)))
+    let mut answer = json!(caller.user);
+    answer["csrf"] = host.registry.csrf_token(&session).to_string().into();
+    Ok((set_cookie(&host, channel, &session, SESSION_TIME), Json(answer)))
 }
 
 pub(super) async fn log_out(State(host): Hosted, Extension(channel): Extension<Channel>) -> impl IntoResponse {
@@ -83,6 +95,9 @@ pub(super) struct Looking(pub Service);
 
 /// The service, acting for a caller who may run jobs. Every handler that changes a job or opens a model takes one.
 pub(super) struct Acting(pub Service);
+
+/// As [`Acting`], but the page's own requests will do too. To cancel is all that they may change.
+pub(super) struct Cancelling(pub Service);
 
 /// A caller who is an operator.
 pub(super) struct Operator(pub User);
@@ -103,6 +118,18 @@ impl FromRequestParts<Arc<Host>> for Acting {
     }
 }
 
+impl FromRequestParts<Arc<Host>> for Cancelling {
+    type Rejection = Error;
+
+    async fn from_request_parts(request: &mut Parts, host: &Arc<Host>) -> Result<Cancelling, Error> {
+        let user = match request.extensions.get::<Caller>().and_then(|caller| caller.own_page.clone()) {
+            Some(user) if user.role >= Role::User => user,
+            _ => at_least(Role::User, request)?,
+        };
+        Ok(Cancelling(host.acting_for(user)))
+    }
+}
+
 impl<S: Sync> FromRequestParts<S> for Operator {
     type Rejection = Error;
 
@@ -112,7 +139,7 @@ impl<S: Sync> FromRequestParts<S> for Operator {
 }
 
 fn at_least(role: Role, request: &Parts) -> Result<User, Error> {
-    let Caller { user, token } = request.extensions.get().expect("the gate has named the caller");
+    let Caller { user, token, .. } = request.extensions.get().expect("the gate has named the caller");
     match token {
         _ if user.role >= role => Ok(user.clone()),
         Some(_) => Err(Error::Forbidden(format!("that takes the role {role}, and {} is a {}", user.name, user.role))),

@@ -13,7 +13,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::caller::{Acting, Looking};
+use super::caller::{Acting, Cancelling, Looking};
 use super::extract::{Job, JsonBody};
 use crate::api::{Error, EstimateView, JobRequest, JobView, Position};
 
@@ -53,7 +53,7 @@ pub(super) async fn status(Looking(service): Looking, Job(job): Job) -> Result<J
     service.status(job).await.map(Json)
 }
 
-pub(super) async fn cancel(Acting(service): Acting, Job(job): Job) -> Result<Json<JobView>, Error> {
+pub(super) async fn cancel(Cancelling(service): Cancelling, Job(job): Job) -> Result<Json<JobView>, Error> {
     service.cancel(job).await.map(Json)
 }
 

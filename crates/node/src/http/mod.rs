@@ -1,6 +1,7 @@
 //! The HTTP and JSON API that every node serves. `docs/http-api.md` describes it for users.
 
 mod caller;
+mod drain;
 mod extract;
 mod gate;
 mod jobs;
@@ -16,9 +17,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router, middleware};
+use tokio::sync::Notify;
 
 use self::caller::Looking;
 use crate::NodeConfig;
+use crate::activity::Observer;
 use crate::api::{Error, MemberView, NodeView, UsageView};
 use crate::driver::Driver;
 use crate::etcd::{Etcd, EtcdReport};
@@ -40,6 +43,8 @@ pub(crate) struct Host {
     pub links: Arc<Links>,
     pub etcd: Arc<Etcd>,
     pub registry: Arc<Registry>,
+    pub observer: Arc<Observer>,
+    pub asked_to_drain: Arc<Notify>,
 }
 
 type Hosted = State<Arc<Host>>;
@@ -49,8 +54,10 @@ pub(crate) fn routes(host: Host) -> Router {
     Router::new()
         .route("/metrics", get(metrics::scrape))
         .route("/v1/node", get(node))
+        .route("/v1/node/drain", post(drain::drain))
         .route("/v1/nodes", get(nodes))
         .route("/v1/usage", get(usage))
+        .route("/v1/resources", get(page::resources))
         .route("/v1/etcd", get(etcd))
         .route("/v1/recovery", get(recovery::outcome).post(recovery::recover))
         .route("/v1/session", get(caller::me).post(caller::log_in).delete(caller::log_out))
@@ -65,6 +72,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .route("/v1/jobs/{job}/events", get(jobs::events))
         .route("/v1/jobs/{job}/best", get(results::best))
         .route("/v1/jobs/{job}/labels", get(results::labels))
+        .route("/v1/jobs/{job}/progress", get(page::progress))
         .route("/v1/jobs/{job}/map", get(page::map))
         .route("/v1/jobs/{job}/rounds/{round}/sketch", get(page::sketch))
         .route("/v1/jobs/{job}/rounds/{round}/tiles", post(results::tiles))

@@ -2,7 +2,7 @@
 
 use std::num::NonZero;
 
-use axum::extract::{Path, Query};
+use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
@@ -12,9 +12,11 @@ use seamline_model::Round;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::Hosted;
 use super::caller::Looking;
 use super::extract::Job;
 use super::results::{Decoder, garbled};
+use crate::activity::{ProgressView, ResourcesView};
 use crate::api::Error;
 
 /// The page shows names that users chose, so nothing may run but its own files.
@@ -24,13 +26,15 @@ macro_rules! files {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../../../web/", $name)))),*] };
 }
 
-const FILES: [(&str, &str); 11] = files![
+const FILES: [(&str, &str); 13] = files![
     "index.html",
     "page.css",
     "page.js",
+    "actions.js",
     "api.js",
     "charts.js",
     "map.js",
+    "progress.js",
     "tables.js",
     "vendor/leaflet.css",
     "vendor/leaflet.js",
@@ -48,6 +52,20 @@ pub(super) fn files() -> Router {
         let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)];
         router.route(&format!("/{}", name.trim_end_matches("index.html")), get((headers, content)))
     })
+}
+
+pub(super) async fn resources(State(host): Hosted) -> Json<Vec<ResourcesView>> {
+    Json(host.observer.resources().await)
+}
+
+/// Which tiles have done the next round. This is progress and not output: no label is shown before it is saved.
+pub(super) async fn progress(
+    State(host): Hosted,
+    Looking(service): Looking,
+    Job(job): Job,
+) -> Result<Json<Option<ProgressView>>, Error> {
+    let grid = service.status(job).await?.description.grid;
+    Ok(Json(host.observer.progress(job, grid).await))
 }
 
 /// The size and the classes of the best result so far, and the round that it belongs to.

@@ -61,6 +61,11 @@ impl Registry {
         format!("{content}.{}", self.credentials.seal("session", content.as_bytes()))
     }
 
+    /// What the page sends beside its session to show that a request is not forged. Hashes compare in constant time.
+    pub fn csrf_token(&self, session: &str) -> blake3::Hash {
+        self.credentials.seal("csrf", session.as_bytes())
+    }
+
     /// The hash of the token that a session was opened with, unless it has run out.
     pub fn check_session(&self, text: &str) -> Option<TokenHash> {
         let (content, seal) = text.rsplit_once('.')?;

@@ -167,6 +167,11 @@ impl Node {
         self.world.plan(job).map(|plan| plan.outline.needs.output_bytes)
     }
 
+    /// How far this node has come with each job of which it runs some shards.
+    pub fn tile_progress(&self) -> Vec<(crate::JobId, crate::TileProgress)> {
+        self.worker.tile_progress(&self.world)
+    }
+
     /// Whether, after [`Input::Leave`], the node runs and holds nothing. With nobody to hand over to, it never does.
     pub fn has_left(&self) -> bool {
         let is_empty = self.worker.is_idle() && self.holder.is_empty() && self.blobs.is_empty();

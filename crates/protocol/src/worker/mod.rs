@@ -3,6 +3,7 @@
 mod cargo;
 mod helper;
 mod lending;
+mod progress;
 #[cfg(feature = "planted-bugs")]
 pub mod replay_check;
 mod run;

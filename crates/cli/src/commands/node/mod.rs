@@ -99,7 +99,10 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         tracing::info!("starting as {} on {}, at {}", node.name, node.machine, node.address);
         let node = Node::start(node, etcd, credentials).map_err(Failure::Failed)?;
         let leave = async {
-            asked_to_leave.recv().await;
+            tokio::select! {
+                _ = asked_to_leave.recv() => {}
+                () = node.asked_to_drain() => {}
+            }
             tracing::info!("leaving");
             node.leave().await;
         };

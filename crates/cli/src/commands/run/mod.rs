@@ -17,6 +17,7 @@ use seamline_node::{Alone, Client, Order};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::jobs::CLUSTER_VARIABLE;
 use super::users::Login;
 use super::{describe, heeding, threads_or_all};
 use crate::failure::Failure;
@@ -87,9 +88,14 @@ struct Resources {
 
 #[derive(clap::Args)]
 struct OnCluster {
-    /// The folder of `seamline cluster up`, or https://HOST:PORT of any node. Its nodes have their own threads and memory
+    /// The folder of `seamline cluster up`, or https://HOST:PORT of any node; by itself, the one in SEAMLINE_CLUSTER.
+    /// Without this flag the job always runs in this process. The nodes have their own threads and memory
     #[arg(long, value_name = "DIR_OR_URL")]
-    cluster: Option<String>,
+    cluster: Option<Option<String>>,
+
+    /// What to call the job. `status`, `fetch` and the others find it by this name
+    #[arg(long, requires = "cluster")]
+    name: Option<String>,
 
     #[command(flatten)]
     login: Login,
@@ -109,6 +115,25 @@ struct OnCluster {
     /// Your commands with the same key are one job, so that a script can safely be run again [default: a new one]
     #[arg(long, requires = "cluster")]
     key: Option<String>,
+}
+
+impl OnCluster {
+    /// The variable alone never sends a job away: the same command must do the same thing in every shell.
+    fn address(&self) -> Result<Option<String>, Failure> {
+        let usual = std::env::var(CLUSTER_VARIABLE).ok().filter(|address| !address.is_empty());
+        match (&self.cluster, usual) {
+            (Some(Some(address)), _) => Ok(Some(address.clone())),
+            (Some(None), Some(usual)) => Ok(Some(usual)),
+            (Some(None), None) => {
+                Err(Failure::BadInput(format!("give --cluster an address, or set {CLUSTER_VARIABLE}")))
+            }
+            (None, Some(_)) => {
+                terminal::note(format!("running in this process; add --cluster to use {CLUSTER_VARIABLE}"));
+                Ok(None)
+            }
+            (None, None) => Ok(None),
+        }
+    }
 }
 
 impl Resources {
@@ -153,8 +178,12 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
     }
     let room = if outputs.is_err() { order.check_room().map_err(Failure::from) } else { Ok(()) };
     let ((), outputs) = Failure::both(room, outputs)?;
+    if flags.on.cluster.is_some() {
+        signals::say_if_interrupted("the cluster had not confirmed the job; `seamline jobs` shows whether it has it");
+    }
     let job = order.submit(|done| reporter.step("uploading", done))?;
     if flags.on.cluster.is_some() {
+        signals::say_if_interrupted(what_becomes_of(job, output));
         reporter.event(&json!({"event": "submitted", "job": job.to_string()}))?;
     }
     let Some((outputs, to)) = outputs.zip(claimed_here) else {
@@ -178,15 +207,33 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
     reporter.remark(written)
 }
 
-fn request(goal: Goal, model: &Model, settings: Settings, Flags { resources, on, .. }: &Flags) -> JobRequest {
+fn what_becomes_of(job: JobId, output: Option<&PathBuf>) -> String {
+    let Some(output) = output.map(|path| path.display()) else { return format!("job {job} goes on in the cluster") };
+    format!(
+        "job {job} goes on in the cluster, but it will not write {output}\n  \
+         to follow it:       seamline watch {job}\n  \
+         to get its answer:  seamline fetch {job} -o {output}\n  \
+         to stop it:         seamline cancel {job}"
+    )
+}
+
+fn request(goal: Goal, model: &Model, settings: Settings, Flags { reading, resources, on, .. }: &Flags) -> JobRequest {
     let usual = JobRequest::new(goal, Input::Described(model.clone().into()), settings);
     let key = on.key.clone().unwrap_or(usual.key);
-    JobRequest { key, shards: resources.shards, rounds_ahead: resources.rounds_ahead, priority: on.priority, ..usual }
+    JobRequest {
+        key,
+        name: on.name.clone(),
+        reading: reading.clone(),
+        shards: resources.shards,
+        rounds_ahead: resources.rounds_ahead,
+        priority: on.priority,
+        ..usual
+    }
 }
 
 fn start_client(flags: &Flags) -> Result<(Client, Reporter), Failure> {
     let (resources, reporter) = (&flags.resources, Reporter::new(flags.json));
-    let Some(cluster) = &flags.on.cluster else {
+    let Some(cluster) = flags.on.address()? else {
         // A host's memory is its own affair.
         if terminal::host().is_none() {
             crate::allocator::keep_within(resources.memory().0);
@@ -200,8 +247,8 @@ fn start_client(flags: &Flags) -> Result<(Client, Reporter), Failure> {
         };
         return Ok((heeding(Client::alone(alone)?), reporter));
     };
-    let client = flags.on.login.connect(cluster)?;
-    Ok((if flags.dry_run { client } else { client.patient() }, reporter.with_progress_events()))
+    let client = flags.on.login.connect(&cluster)?;
+    Ok((if flags.dry_run { client } else { client.patient() }, reporter.with_prompt_progress()))
 }
 
 fn dry_run(order: &Order, json: bool) -> Result<(), Failure> {

@@ -1,0 +1,116 @@
+"""What a team needs in order to share a cluster: names, filters, forgetting, Ctrl-C and draining."""
+import signal
+import subprocess
+
+import pytest
+
+import jobs
+import rig
+
+
+@pytest.fixture(scope="module")
+def users(calm):
+    """For each user, an environment that has their token and the cluster's address."""
+    def environment(name):
+        token = rig.succeed("user", "add", name, "--cluster", calm.folder).strip()
+        return {"SEAMLINE_TOKEN": token, "SEAMLINE_CLUSTER": str(calm.folder)}
+
+    return {name: environment(name) for name in ("ada", "ben", "cai", "dev")}
+
+
+def ask(user, *words):
+    return jobs.events_of(jobs.succeed(*words, "--json", env=user))
+
+
+def finish(user, *options):
+    job = ask(user, "label", "mosaic:64x64", "--detach", *options, "--cluster")[0]["job"]
+    ask(user, "watch", job)
+    return job
+
+
+def test_a_job_is_found_by_its_name_its_key_or_the_start_of_its_id(users):
+    ada, ben = users["ada"], users["ben"]
+    hers = finish(ada, "--name", "north field", "--key", "monday", "--tolerance", 0.01)
+    assert {ask(ben, "status", word)[0]["job"] for word in ("north field", "monday", hers[:8])} == {hers}
+    assert ask(ben, "status", hers)[0]["settings"]["tolerance"] == 0.01
+    assert "tolerance=0.01" in jobs.succeed("status", "monday", env=ben)
+    assert f"{hers[:8]}  north field  ada" in jobs.succeed("jobs", env=ben)
+
+    his = finish(ben, "--name", "north field")
+    assert [ask(user, "status", "north field")[0]["job"] for user in (ada, ben)] == [hers, his]
+    again = finish(ben, "--name", "north field")
+    refused = jobs.run("forget", "north field", env=ben)
+    assert refused.returncode == 2 and his in refused.stderr and again in refused.stderr
+    assert [job["job"] for job in ask(ada, "jobs", "--user", "ben")] == [his, again]
+    for word in ("south field", hers[:3], ""):
+        assert jobs.run("status", word, env=ben).returncode == 2
+    for name in ("\x1b[2J", "x" * 81, hers):
+        assert jobs.run("label", "mosaic:64x64", "--detach", "--name", name, "--cluster", env=ben).returncode == 2
+
+
+def test_many_jobs_are_forgotten_at_once_but_only_ones_own_that_have_ended(users, endless):
+    cai, dev = users["cai"], users["dev"]
+    first, second, third = (finish(cai) for _ in range(3))
+    other = finish(dev)
+    running = ask(cai, "label", *endless, "--max-rounds", 10**6, "--patience", 10**6, "--detach", "--cluster")[0]["job"]
+
+    def left():
+        return [job["job"] for job in ask(cai, "jobs", "--mine")]
+
+    assert [job["job"] for job in ask(cai, "jobs", "--mine", "--state", "queued,running")] == [running]
+    assert jobs.run("forget", env=cai).returncode == jobs.run("forget", first, "nonesuch", env=cai).returncode == 2
+    assert ask(cai, "forget", "--older-than", "1h") == []
+    assert [job["job"] for job in ask(cai, "forget", "--older-than", "0s", "--dry-run")] == [first, second, third]
+    assert left() == [first, second, third, running]
+    refused = jobs.run("forget", first[:8], other, env=cai)
+    assert refused.returncode == 2 and "belongs to dev" in refused.stderr and left() == [second, third, running]
+    assert {event["job"] for event in ask(cai, "forget", "--older-than", "0s")} == {second, third}
+    assert left() == [running] and ask(dev, "status", other)[0]["state"] == "done"
+    ask(cai, "cancel", running)
+
+
+def test_the_variable_alone_sends_no_job_to_the_cluster(users, tmp_path):
+    words = ("label", "mosaic:64x64", "-o", tmp_path / "x.npy", "--json")
+    alone = jobs.run(*words, env=users["dev"])
+    assert jobs.events_of(alone.stdout)[0]["event"] == "round" and "add --cluster" in alone.stderr
+    assert jobs.run(*words, "--cluster", env={"SEAMLINE_CLUSTER": ""}).returncode == 2
+
+
+@pytest.mark.parametrize("handling", [signal.SIG_DFL, signal.SIG_IGN])
+def test_ctrl_c_says_that_the_job_goes_on(calm, endless, tmp_path, handling):
+    command = jobs.command("label", *endless, "--max-rounds", 10**6, "--patience", 10**6, "-o", tmp_path / "x.npy", "--json", "--cluster", calm.folder)
+    pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    process = subprocess.Popen(command, preexec_fn=lambda: signal.signal(signal.SIGINT, handling), **pipes)
+    job = jobs.events_of(process.stdout.readline())[0]["job"]
+    process.send_signal(signal.SIGINT)
+    if handling == signal.SIG_IGN:
+        assert all(process.stdout.readline() for _ in range(3))
+        process.terminate()
+    _, said = process.communicate()
+    assert process.returncode == (-signal.SIGINT if handling == signal.SIG_DFL else -signal.SIGTERM)
+    assert f"job {job} goes on" in said and f"seamline fetch {job} -o {tmp_path}/x.npy" in said
+    assert calm.status(job)["state"] == "running"
+    rig.succeed("cancel", job, "--cluster", calm.folder)
+
+
+def test_a_drained_leader_stops_and_the_job_ends_with_the_same_bits(up, long_work):
+    cluster = up(4)
+    client = cluster.follow(*long_work.arguments)
+    client.advance()
+    leader, (other, *_) = cluster.leader(), cluster.workers()
+    rig.succeed("drain", leader, "--cluster", cluster.folder)
+    assert not cluster.nodes()[leader]["up"]
+    refused = jobs.run("drain", other, "--cluster", cluster.folder)
+    assert refused.returncode == 1 and "add one first" in refused.stderr and cluster.nodes()[other]["up"]
+    cluster.finish(client, long_work.expected)
+    assert not client.seen("recomputed")
+
+
+def test_a_shell_completes_commands_and_flags():
+    def completed(*words):
+        script = f"COMP_WORDS=({' '.join(words)}); COMP_CWORD={len(words) - 1}; _seamline seamline {words[-1]} {words[-2]}"
+        script = jobs.succeed("completions", "bash") + script + '; echo "${COMPREPLY[@]}"'
+        return subprocess.run(["bash"], input=script, capture_output=True, text=True, check=True).stdout.split()
+
+    assert completed("seamline", "marg") == ["marginals"]
+    assert completed("seamline", "forget", "--old") == ["--older-than"]

@@ -1,0 +1,81 @@
+// What the page can do besides looking: log in, cancel a job, and download labels.
+
+import { request } from "./api.js";
+import { element, hasEnded } from "./tables.js";
+
+// A cookie goes with any page's requests, to any port of the host. Local storage is this page's alone, so the CSRF
+// token that is kept there shows the node that a request comes from here.
+const LOGIN_KEY = "seamline-login";
+
+// A node decodes no more for one request.
+const DOWNLOAD_PIXELS_MAX = 2048 * 2048;
+
+export async function logIn(token) {
+  const response = await request("session", { method: "POST", headers: { Authorization: `Bearer ${token}` } });
+  localStorage.setItem(LOGIN_KEY, await response.text());
+}
+
+export async function logOut() {
+  await request("session", { method: "DELETE" });
+  localStorage.removeItem(LOGIN_KEY);
+}
+
+// The `name`, `role` and `csrf` token of whoever logged in at this node's page.
+const login = () => JSON.parse(localStorage.getItem(LOGIN_KEY) ?? "{}");
+
+export class Actions {
+  #job = null;
+
+  constructor(parts, atlas) {
+    this.parts = parts;
+    this.atlas = atlas;
+    parts.cancel.onclick = () => this.#askToConfirm(true);
+    parts.keep.onclick = () => this.#askToConfirm(false);
+    parts.confirm.onclick = () => this.#attempt(() => this.#cancel());
+    parts.download.onclick = () => this.#attempt(() => this.#download());
+  }
+
+  show(job) {
+    const { name, role } = login();
+    const mayCancel = !hasEnded(job) && (role === "operator" || (role === "user" && name === job.user));
+    if (job.job !== this.#job?.job) this.parts.outcome.textContent = "";
+    if (job.job !== this.#job?.job || !mayCancel) this.#askToConfirm(false);
+    this.#job = job;
+    this.parts.cancelling.hidden = !mayCancel;
+    this.parts.download.hidden = !(job.goal === "label" && job.grid && job.saved_round > 0);
+  }
+
+  #askToConfirm(isAsked) {
+    this.parts.cancel.hidden = isAsked;
+    this.parts.confirm.hidden = this.parts.keep.hidden = !isAsked;
+  }
+
+  async #attempt(action) {
+    this.parts.outcome.textContent = "";
+    await action().catch((error) => (this.parts.outcome.textContent = error.message));
+  }
+
+  async #cancel() {
+    this.#askToConfirm(false);
+    await request(`jobs/${this.#job.job}/cancel`, { method: "POST", headers: { "Seamline-CSRF": login().csrf } });
+  }
+
+  async #download() {
+    const { job, name } = this.#job;
+    const { top, left, height, width } = this.atlas.windowInView();
+    if (height * width > DOWNLOAD_PIXELS_MAX) {
+      throw new Error(`Zoom in to 4 megapixels or less, or get the whole map with: seamline fetch ${job} -o labels.tif`);
+    }
+    const response = await request(`jobs/${job}/labels?window=${top},${left},${height}x${width}`);
+    const href = URL.createObjectURL(new Blob([npyHeader(height, width), await response.blob()]));
+    const download = `${name ?? job}-round-${response.headers.get("Seamline-Round")}-at-${top}-${left}.npy`;
+    element("a", { href, download }).click();
+    URL.revokeObjectURL(href);
+  }
+}
+
+// NumPy's format, version 1.0: a magic string, the length of the text that follows, and that text, 128 bytes in all.
+function npyHeader(height, width) {
+  const text = `{'descr': '|u1', 'fortran_order': False, 'shape': (${height}, ${width}), }`.padEnd(117) + "\n";
+  return new Blob([new Uint8Array([0x93]), "NUMPY", new Uint8Array([1, 0, text.length, 0]), text]);
+}

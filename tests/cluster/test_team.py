@@ -1,6 +1,7 @@
 """What a team needs in order to share a cluster: names, filters, forgetting, Ctrl-C and draining."""
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -34,7 +35,7 @@ def test_a_job_is_found_by_its_name_its_key_or_the_start_of_its_id(users):
     assert {ask(ben, "status", word)[0]["job"] for word in ("north field", "monday", hers[:8])} == {hers}
     assert ask(ben, "status", hers)[0]["settings"]["tolerance"] == 0.01
     assert "tolerance=0.01" in jobs.succeed("status", "monday", env=ben)
-    assert f"{hers[:8]}  north field  ada" in jobs.succeed("jobs", env=ben)
+    assert f"{hers}  north field  ada" in jobs.succeed("jobs", env=ben)
 
     his = finish(ben, "--name", "north field")
     assert [ask(user, "status", "north field")[0]["job"] for user in (ada, ben)] == [hers, his]
@@ -98,6 +99,7 @@ def test_a_drained_leader_stops_and_the_job_ends_with_the_same_bits(up, long_wor
     client = cluster.follow(*long_work.arguments)
     client.advance()
     leader, (other, *_) = cluster.leader(), cluster.workers()
+    cluster.last_fault = time.time()
     rig.succeed("drain", leader, "--cluster", cluster.folder)
     assert not cluster.nodes()[leader]["up"]
     refused = jobs.run("drain", other, "--cluster", cluster.folder)

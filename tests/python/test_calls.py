@@ -8,6 +8,7 @@ import threading
 import typing
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import rig
@@ -86,10 +87,11 @@ def test_the_types_hold_and_catch_a_mistake(tmp_path):
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    """Started by the wheel's own program, and allowed to read nothing."""
+    """Started by the wheel's own program, and allowed only to write into one folder."""
     folder, program = tmp_path_factory.mktemp("wheel") / "cluster", [sys.executable, "-m", "seamline", "cluster"]
+    (folder.parent / "out").mkdir()
     try:
-        subprocess.run([*program, "up", folder, "--nodes=3", "--threads=1", "--memory=1GiB"], check=True)
+        subprocess.run([*program, "up", folder, "--nodes=3", "--threads=1", "--memory=1GiB", f"--allow-write={folder.parent}/out"], check=True)
         yield seamline.Client(folder)
     finally:
         subprocess.run([*program, "down", folder], check=True)
@@ -131,8 +133,9 @@ def test_an_interrupted_call_leaves_its_job_running_and_says_so(cluster, endless
     assert job.cancel()["state"] == "cancelled"
 
 
-def test_a_submitted_job_writes_its_own_output_in_the_cluster_of_the_environment(cluster, tmp_path, monkeypatch):
+def test_a_submitted_job_writes_its_own_output_in_the_cluster_of_the_environment(cluster, monkeypatch):
+    output = cluster.address.parent / "out/labels.npy"
     monkeypatch.setenv("SEAMLINE_CLUSTER", str(cluster.address))
-    job = seamline.Client().submit("mosaic:100x100", output=tmp_path / "labels.npy")
+    job = seamline.Client().submit("mosaic:100x100", output=output)
     assert list(job.watch())[-1]["event"] == "done"
-    assert (np.load(tmp_path / "labels.npy") == seamline.label("mosaic:100x100").labels).all()
+    assert (np.load(output) == seamline.label("mosaic:100x100").labels).all()

@@ -9,16 +9,13 @@ use serde_json::Value;
 
 use super::summary::{number, percent};
 
-/// So many digits of an id are enough to tell a thousand jobs apart, and every command takes them.
-const SHORT_ID_DIGITS: usize = 8;
-
 /// A table, with the reason for each job that waits or has failed.
 pub fn of_jobs(jobs: &[JobView]) -> String {
     let names = jobs.iter().filter_map(|job| job.description.name.as_ref());
     let width = names.map(|name| name.chars().count()).fold("NAME".len(), usize::max);
     let row = |[job, name, user, date, state, round, gap, time, model]: [&str; 9]| {
         format!(
-            "{job:<8}  {name:<width$}  {user:<10}  {date:<16}  {state:<11}  {round:>5}  {gap:>9}  {time:>9}  {model}"
+            "{job:<16}  {name:<width$}  {user:<10}  {date:<16}  {state:<11}  {round:>5}  {gap:>9}  {time:>9}  {model}"
         )
     };
     let mut lines = vec![row(["JOB", "NAME", "USER", "SUBMITTED (UTC)", "STATE", "ROUND", "GAP", "TIME", "MODEL"])];
@@ -26,7 +23,7 @@ pub fn of_jobs(jobs: &[JobView]) -> String {
         let gap =
             latest(job).filter(|event| event["gap"].is_number()).map_or("-".into(), |event| percent(&event["gap"]));
         lines.push(row([
-            &job.job[..SHORT_ID_DIGITS],
+            &job.job,
             job.description.name.as_deref().unwrap_or("-"),
             &job.user,
             &date(job.submitted),
@@ -36,7 +33,7 @@ pub fn of_jobs(jobs: &[JobView]) -> String {
             &format!("{:.1} s", elapsed_seconds(job)),
             &job.model,
         ]));
-        lines.extend(job.reason.iter().map(|reason| format!("{:<10}{reason}", "")));
+        lines.extend(job.reason.iter().map(|reason| format!("{:<18}{reason}", "")));
     }
     lines.join("\n")
 }

@@ -20,6 +20,7 @@ pub struct Task {
     pub(super) program: Arc<dyn Program>,
     pub(super) work: Work,
     pub(super) suspect: Option<Suspect>,
+    pub(super) cache_bytes: u64,
 }
 
 /// The job of a task whose tiles may have killed the node that last ran them.
@@ -92,6 +93,7 @@ impl Task {
     ///
     /// A panic fails the job. The work is a pure function, so it would end any other node in the same way.
     pub fn run(self) -> Finished {
+        self.program.allow_cache(self.cache_bytes);
         let program = Watched { program: &*self.program, tile: Mutex::new(None) };
         let shard = self.work.shard();
         let outcome = catch_unwind(AssertUnwindSafe(|| self.work.run(&program))).unwrap_or_else(|panic| {

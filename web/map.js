@@ -114,8 +114,9 @@ export class Atlas {
     gap.parentElement.hidden = gapScale.hidden = tileLegend.hidden = true;
     legend.replaceChildren();
     shown.textContent = `${number(height)} × ${number(width)} pixels. Labels appear once a round is saved.`;
-    this.map.invalidateSize().setMinZoom(Math.min(0, Math.floor(Math.log2(SIDE / Math.max(height, width)))));
-    this.map.fitBounds(bounds, { animate: false });
+    // `setMinZoom` would start an animation, which ends at the last job's centre.
+    this.map.options.minZoom = Math.min(0, Math.floor(Math.log2(SIDE / Math.max(height, width))));
+    this.map.invalidateSize().fitBounds(bounds, { animate: false });
   }
 
   #explain({ classes, goal }) {

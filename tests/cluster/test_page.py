@@ -115,6 +115,7 @@ def test_a_large_job_is_watched_in_its_first_round_and_cancelled_by_its_owner(up
     browser.get_by_label("Mine").uncheck()
     browser.get_by_label("Search the jobs").fill("BEN")
     expect(browser.locator("#jobs b")).to_have_text(["corner"])
+    rig.until(lambda: painted(browser), "the small job's map")
     with browser.expect_download() as download:
         browser.get_by_role("button", name="Download the labels in view").click()
     assert np.array_equal(np.load(download.value.path()), jobs.label("mosaic:300x200").labels)

@@ -70,6 +70,20 @@ def test_many_jobs_are_forgotten_at_once_but_only_ones_own_that_have_ended(users
     ask(cai, "cancel", running)
 
 
+def test_a_job_that_waits_for_disk_names_what_could_be_forgotten(up):
+    cluster, model = up(3, "--disk", "64MiB"), "mosaic:1000x1000"
+    ended = [cluster.ask("label", it, "--detach")[0]["job"] for it in ("mosaic:64x64", "mosaic:200x200")]
+    for job in ended:
+        cluster.ask("watch", job)
+    needed = jobs.events_of(jobs.run("label", model, "--dry-run", "--json", "--cluster", cluster.folder).stdout)[0]["disk_needed_bytes"]
+    cluster.up("--disk", needed // 3 + 1, "--nodes", 3)
+    job = cluster.ask("label", model, "--detach")[0]["job"]
+    reason = rig.until(lambda: cluster.status(job)["reason"], "the job to wait")
+    assert f"the largest that have ended are {ended[1]} of operator, {ended[0]} of operator" in reason
+    cluster.ask("forget", *ended)
+    assert cluster.ask("watch", job)[-1]["event"] == "done"
+
+
 def test_the_variable_alone_sends_no_job_to_the_cluster(users, tmp_path):
     words = ("label", "mosaic:64x64", "-o", tmp_path / "x.npy", "--json")
     alone = jobs.run(*words, env=users["dev"])

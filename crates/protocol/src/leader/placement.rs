@@ -153,7 +153,27 @@ impl Leader {
         // These are sums over all nodes, and jobs that share them never lie evenly.
         let needed = disk_needed(&plan, profiles.len(), memory).saturating_mul(if reserved > 0 { 2 } else { 1 });
         let others = self.jobs.iter().any(|(other, job)| *other != id && job.plan().is_some());
-        (needed > free && others).then(|| shortage("disk", needed, free) + " until other jobs end or are forgotten")
+        (needed > free && others).then(|| {
+            shortage("disk", needed, free) + " until other jobs end or are forgotten" + &self.worth_forgetting()
+        })
+    }
+
+    /// Names the ended jobs whose results could be the largest, as the end of a sentence.
+    fn worth_forgetting(&self) -> String {
+        const NAMED: usize = 3;
+        let mut ended = Vec::new();
+        for (id, job) in self.jobs.iter().filter(|(_, job)| job.committed.has_ended()) {
+            if let (Some(plan), Some(claim)) = (job.plan(), job.claim()) {
+                let bytes = plan.outline.needs.output_bytes.saturating_mul(plan.outline.tiles.into());
+                ended.push((bytes, id, &claim.user));
+            }
+        }
+        ended.sort_unstable();
+        let largest: Vec<_> = ended.iter().rev().take(NAMED).map(|(_, id, user)| format!("{id} of {user}")).collect();
+        if largest.is_empty() {
+            return String::new();
+        }
+        format!("; the largest that have ended are {}", largest.join(", "))
     }
 }
 

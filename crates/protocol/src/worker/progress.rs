@@ -6,6 +6,7 @@ use seamline_model::Round;
 
 use super::Worker;
 use super::run::Run;
+use super::runner::Wish;
 use crate::world::World;
 use crate::{JobId, TileProgress};
 
@@ -22,7 +23,7 @@ fn progress_in(run: &Run, round: Round) -> TileProgress {
         let (left, _) = runner.tiles_left(round);
         let first_left = tiles.end - left;
         add(&mut progress.done, tiles.start..first_left);
-        if runner.tasks > 0 {
+        if runner.tasks > 0 || runner.wish() == Some(Wish::Continue) {
             add(&mut progress.working, first_left..tiles.end);
         }
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::events::{publication, unpublished};
-use super::{Description, Error};
+use super::Description;
 
 /// A job to run.
 #[derive(Clone, Debug, Serialize, Deserialize)]

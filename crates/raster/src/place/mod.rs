@@ -1,6 +1,7 @@
 //! A path or a URL. Every byte that this crate reads or writes passes here, and so through [`seamline_io::access`].
 
 mod object;
+mod once;
 mod remote;
 mod store;
 
@@ -18,6 +19,7 @@ use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use object::{Object, ReadAt, Stamp};
+pub use once::WriteOnceFolder;
 use remote::{Remote, Whole};
 
 /// A file that is held whole, such as a legend or a Zarr's metadata.

@@ -44,3 +44,13 @@ upload its input in one shell and not in another. So the variable gives only the
 
 Names are not unique, since the cluster would have to refuse a nightly script its name. To let a name mean the newest of its jobs
 would be convenient for `status` and dangerous for `forget`, so there is one rule for all commands: a word that fits several is refused.
+
+## A job's log and its lifetime
+
+Both stay outside the protocol. A log in the ledger would survive any crash, but each change of a waiting job's reason would become
+a commit. So the nodes keep their latest lines in memory, and are asked for them as for their tiles. A lifetime is part of the job's
+description, and the leader forgets an expired job by the request that a client would send.
+
+We wanted results to expire *only* by a lifetime, and did not get there. Beyond 1,000 ended jobs the cluster still forgets the oldest
+of the user who has the most. That limit bounds etcd and every list of jobs. To drop it needs lists that come in pages, and a measurement of a change of leader
+with many more ledgers; to refuse new jobs instead would stop a nightly run for the sake of old results.

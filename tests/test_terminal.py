@@ -120,3 +120,13 @@ def test_a_model_with_fractions_is_reported_in_its_own_units(tmp_path):
     assert 64 * done["score"] == whole.score(np.load(tmp_path / "x.npy"))
     proof = dict(np.load(tmp_path / "c.npz"))
     assert whole.certified_bound(proof | {"shift": proof["shift"] - 6}) <= 64 * done["bound"]
+
+
+def test_a_long_first_round_has_progress_events(tmp_path):
+    process = start("mosaic:40000x40000", "-o", tmp_path / "x.vrt", "--json", "--threads", 1, "--disk", "100TiB", stdout=subprocess.PIPE)
+    try:
+        first, second = (jobs.events_of(process.stdout.readline())[0] for _ in range(2))
+    finally:
+        process.kill()
+        process.wait()
+    assert first["event"] == second["event"] == "progress" and first["progress"] < second["progress"] and second["seconds_left"] > 0

@@ -80,6 +80,10 @@ class Job:
         """Its events to the end, each round once and in order. Raises `Failed` unless the last is `done`."""
         return self._events("watch", {"from": first_round})
 
+    def log(self) -> list[Event]:
+        """What the nodes have lately logged about it: each line's `time`, `node` and `text`."""
+        return list(self._events("log"))
+
     def cancel(self) -> Event:
         """Stops it, and gives its status. What it has saved can still be fetched."""
         (status,) = self._events("cancel")

@@ -32,6 +32,7 @@ class Options(TypedDict, total=False):
     # On a cluster
     cluster: Union[Place, bool]
     name: str
+    forget_after: str
     token_file: Place
     priority: Literal["low", "normal", "high"]
     upload: bool

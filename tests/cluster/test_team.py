@@ -84,6 +84,35 @@ def test_a_job_that_waits_for_disk_names_what_could_be_forgotten(up):
     assert cluster.ask("watch", job)[-1]["event"] == "done"
 
 
+def test_only_a_job_that_has_ended_and_outlived_its_lifetime_is_forgotten_even_by_a_new_leader(up, endless):
+    cluster = up(4)
+
+    def submit(*words):
+        return cluster.ask("label", *words, "--detach")[0]["job"]
+
+    kept = [submit("mosaic:64x64"), submit("mosaic:64x64", "--forget-after", "1h")]
+    kept.append(submit(*endless, "--max-rounds", 10**6, "--patience", 10**6, "--forget-after", "1s"))
+    brief = submit("mosaic:64x64", "--forget-after", "1s")
+    cluster.kill(cluster.leader())
+    rig.until(lambda: brief not in [job["job"] for job in cluster.jobs()], "the job to be forgotten")
+    assert [job["job"] for job in cluster.jobs()] == kept
+
+
+def test_a_jobs_log_has_the_lines_of_every_node_about_it_and_no_others(up, endless):
+    cluster = up(3)
+    other = cluster.ask("label", "mosaic:64x64", "--detach")[0]["job"]
+    job = cluster.ask("label", *endless, "--max-rounds", 10**6, "--patience", 10**6, "--detach", "--name", "logged")[0]["job"]
+    for address in cluster.addresses():
+        rig.until(lambda: cluster.call(address, "POST", f"jobs/{job}/cancel")[0].status == 200, "the job to be cancelled")
+
+    def nodes_that_were_asked():
+        return {line["node"] for line in cluster.ask("log", "logged") if "asked to cancel" in line["text"]}
+
+    rig.until(lambda: nodes_that_were_asked() == set(cluster.pids), "every node's line")
+    log = rig.succeed("log", job, "--cluster", cluster.folder)
+    assert log.index("submitted") < log.index("asked to cancel") and other not in log
+
+
 def test_the_variable_alone_sends_no_job_to_the_cluster(users, tmp_path):
     words = ("label", "mosaic:64x64", "-o", tmp_path / "x.npy", "--json")
     alone = jobs.run(*words, env=users["dev"])

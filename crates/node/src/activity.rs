@@ -8,16 +8,19 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::extract::Path;
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
 use seamline_model::{Round, TileId, Tiling};
 use seamline_protocol::{JobId, TileProgress};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
+use crate::api::LogLine;
 use crate::driver::Driver;
-use crate::{NodeConfig, machine};
+use crate::{NodeConfig, machine, recent_log};
 
 /// For how long one survey of the nodes serves everybody.
 const SURVEY_KEPT: Duration = Duration::from_millis(900);
@@ -58,7 +61,9 @@ pub(crate) struct ProgressView {
 
 /// Answers other nodes' surveys, and makes this node's.
 pub(crate) struct Observer {
+    name: String,
     address: String,
+    /// The start of the paths by which nodes ask each other.
     path: String,
     driver: Driver,
     to_peers: reqwest::Client,
@@ -69,8 +74,9 @@ pub(crate) struct Observer {
 impl Observer {
     pub fn new(config: &NodeConfig, driver: Driver, to_peers: reqwest::Client) -> Arc<Observer> {
         Arc::new(Observer {
+            name: config.name.clone(),
             address: config.address.clone(),
-            path: format!("/v1/peer/{}/activity", config.cluster),
+            path: format!("/v1/peer/{}", config.cluster),
             driver,
             to_peers,
             started: Instant::now(),
@@ -80,7 +86,18 @@ impl Observer {
 
     pub fn routes(self: &Arc<Self>) -> Router {
         let observer = self.clone();
-        Router::new().route(&self.path, get(async move || Json(observer.own_activity().await)))
+        let name = self.name.clone();
+        let log = async move |Path(job)| Json(recent_log::about(JobId(job), &name));
+        Router::new()
+            .route(&format!("{}/activity", self.path), get(async move || Json(observer.own_activity().await)))
+            .route(&format!("{}/log/{{job}}", self.path), get(log))
+    }
+
+    /// What the nodes that are up remember having logged about a job, oldest first.
+    pub async fn log(&self, job: JobId) -> Vec<LogLine> {
+        let mut lines = self.ask_all::<Vec<LogLine>>(&format!("log/{}", job.0)).await.concat();
+        lines.sort_by(|first, second| first.time.total_cmp(&second.time));
+        lines
     }
 
     pub async fn resources(&self) -> Vec<ResourcesView> {
@@ -115,16 +132,21 @@ impl Observer {
         if let Some((_, survey)) = last.as_ref().filter(|(ended, _)| ended.elapsed() < SURVEY_KEPT) {
             return survey.clone();
         }
-        let up = self.driver.membership().await.members.into_iter().filter(|member| member.up);
-        let urls: Vec<String> = up.map(|member| format!("https://{}{}", member.profile.address, self.path)).collect();
-        let answers = stream::iter(urls).map(|url| self.ask(url)).buffer_unordered(ASKED_AT_ONCE);
-        let answers: Vec<_> = answers.collect().await;
-        let survey = Arc::new(answers.into_iter().flatten().collect::<Vec<_>>());
+        let survey = Arc::new(self.ask_all("activity").await);
         *last = Some((Instant::now(), survey.clone()));
         survey
     }
 
-    async fn ask(&self, url: String) -> reqwest::Result<Activity> {
+    async fn ask_all<T: DeserializeOwned>(&self, question: &str) -> Vec<T> {
+        let up = self.driver.membership().await.members.into_iter().filter(|member| member.up);
+        let urls: Vec<_> =
+            up.map(|member| format!("https://{}{}/{question}", member.profile.address, self.path)).collect();
+        let answers: Vec<_> =
+            stream::iter(urls).map(|url| self.ask(url)).buffer_unordered(ASKED_AT_ONCE).collect().await;
+        answers.into_iter().flatten().collect()
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, url: String) -> reqwest::Result<T> {
         self.to_peers.get(url).timeout(ANSWER_LIMIT).send().await?.error_for_status()?.json().await
     }
 }

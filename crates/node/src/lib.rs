@@ -11,7 +11,8 @@
 //! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
 //! | `painting` | A node's part in writing a raster: one piece at a time on each thread |
 //! | `publisher` | The leader's part in writing the outputs of jobs whose clients have left |
-//! | `activity` | What all the nodes are doing now, gathered only while somebody watches |
+//! | `expiry` | The leader's part in forgetting jobs whose lifetime is over |
+//! | `activity`, `recent_log` | What all the nodes are doing and have lately logged, gathered only when somebody asks |
 //! | `quota` | How much of a node they may take |
 //! | `client` | The other end, which outlasts any node; or a driver of its own, to run a job alone |
 
@@ -22,6 +23,7 @@ mod config;
 mod disk;
 mod driver;
 pub mod etcd;
+mod expiry;
 mod http;
 mod machine;
 mod net;
@@ -32,6 +34,7 @@ mod programs;
 mod publisher;
 mod quarantine;
 mod quota;
+mod recent_log;
 mod service;
 mod tiles;
 pub mod trust;
@@ -43,3 +46,4 @@ pub use machine::{default_memory_bytes, default_threads};
 pub use node::Node;
 pub use pool::watch_idleness;
 pub use quarantine::{allow_quarantine, serve_quarantine};
+pub use recent_log::RecentLog;

@@ -19,7 +19,7 @@ use crate::etcd::{Etcd, EtcdConfig};
 use crate::net::{self, Links, Traffic};
 use crate::quota::Quotas;
 use crate::trust::{Credentials, Registry, User};
-use crate::{NodeConfig, http, machine, publisher};
+use crate::{NodeConfig, expiry, http, machine, publisher};
 
 /// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
 const OWN_MEMORY_BYTES: u64 = 32 << 20;
@@ -91,6 +91,7 @@ impl Node {
             asked_to_drain: asked_to_drain.clone(),
         };
         tasks.spawn(publisher::supervise(host.acting_for(User::first_operator()), operator_token));
+        tasks.spawn(expiry::forget_expired_jobs(host.acting_for(User::first_operator()), host.config.address.clone()));
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
         Ok(Node { driver, etcd, asked_to_drain, _tasks: tasks, _etcd_thread: etcd_thread })
     }

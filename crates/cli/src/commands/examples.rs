@@ -25,6 +25,7 @@ const EXAMPLES: &[&str] = &[
     "nodes --cluster demo",
     "drain n3 --cluster demo",
     "status monday --cluster demo",
+    "log monday --cluster demo",
     "watch monday --cluster demo",
     "fetch monday -o corner.tif --window 0,0,4096x4096 --cluster demo",
     "cancel monday --cluster demo",

@@ -34,6 +34,8 @@ pub enum Command {
     },
     /// Say where a job stands, and what its settings are
     Status(Job),
+    /// Show what the nodes have lately logged about a job: why it waited or paused, and who cancelled it
+    Log(Job),
     /// Follow a job to its end
     Watch {
         #[command(flatten)]
@@ -132,6 +134,7 @@ impl Command {
             Command::Nodes(on) => on.list_nodes(),
             Command::Drain { node, on } => drain(&on.connect()?, &node),
             Command::Status(job) => job.show_after(Client::status),
+            Command::Log(job) => job.log(),
             Command::Cancel(job) => job.show_after(Client::cancel),
             Command::Forget(forget) => forget.run(),
             Command::Watch { job, from } => job.watch(from),
@@ -227,6 +230,12 @@ impl Job {
     fn show_after(&self, request: fn(&Client, JobId) -> Result<JobView, Error>) -> Result<(), Failure> {
         let (client, job) = self.find()?;
         self.on.show(&request(&client, job)?)
+    }
+
+    fn log(&self) -> Result<(), Failure> {
+        let (client, job) = self.find()?;
+        let text = |line| if self.on.json { json!(line).to_string() } else { listing::of_log_line(&line) };
+        client.log(job)?.into_iter().map(text).try_for_each(terminal::print)
     }
 
     fn watch(&self, from: u32) -> Result<(), Failure> {

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use indicatif::{HumanCount, HumanDuration};
 use seamline_io::Size;
-use seamline_node::api::{Description, EstimateView, JobView, MemberView, State};
+use seamline_node::api::{Description, EstimateView, JobView, LogLine, MemberView, State};
 use serde_json::Value;
 
 use super::summary::{number, percent};
@@ -38,10 +38,19 @@ pub fn of_jobs(jobs: &[JobView]) -> String {
     lines.join("\n")
 }
 
+pub fn of_log_line(line: &LogLine) -> String {
+    format!("{}  {}  {}", timestamp(line.time), line.node, line.text)
+}
+
+/// Such as `2027-01-04T22:51:07Z`.
+fn timestamp(seconds_since_1970: f64) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds_since_1970 as u64);
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
 /// Such as `2027-01-04 22:51`, in UTC.
 fn date(seconds_since_1970: f64) -> String {
-    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds_since_1970 as u64);
-    humantime::format_rfc3339_seconds(time).to_string()[.."YYYY-MM-DDThh:mm".len()].replace('T', " ")
+    timestamp(seconds_since_1970)[.."YYYY-MM-DDThh:mm".len()].replace('T', " ")
 }
 
 /// From its submission to its last round, or to now if it has not ended.
@@ -76,6 +85,10 @@ pub fn of_job(job: &JobView) -> String {
         };
         let confidence = output.confidence.as_ref().map_or(String::new(), |path| format!(" and {}", path.display()));
         add("output", &format!("{}{confidence}: {standing}", output.path.display()));
+    }
+    if let Some(seconds) = job.description.forget_after_seconds {
+        let lifetime = humantime::format_duration(Duration::from_secs(seconds.get()));
+        add("lifetime", &format!("it is forgotten {lifetime} after its last round"));
     }
     if let Some(round) = job.recovered_at {
         add("note", &format!("the cluster was recovered, and the job went on from round {round}"));

@@ -1,5 +1,7 @@
 //! What is shown of a job besides its state. It is fixed when the job is submitted.
 
+use std::num::NonZero;
+
 use seamline_job::{Goal, Settings, Spec};
 use seamline_model::Tiling;
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,8 @@ pub struct Description {
     pub name: Option<String>,
     /// The key that it was submitted with.
     pub key: String,
+    /// Its [lifetime](JobRequest::forget_after_seconds).
+    pub forget_after_seconds: Option<NonZero<u64>>,
     /// What is wanted of the model.
     pub goal: Goal,
     /// How the model is read, and every setting that decides the answer, with the defaults filled in.
@@ -42,6 +46,7 @@ impl Description {
         Ok(Description {
             name: request.name.clone(),
             key: request.key.clone(),
+            forget_after_seconds: request.forget_after_seconds,
             goal: request.goal,
             settings: settings.collect(),
             grid: spec.task.tiling(&spec.source.about()),

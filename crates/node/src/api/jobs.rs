@@ -9,8 +9,8 @@ use seamline_protocol::{Estimate, JobState, JobStatus, Priority, Publication};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::events::{publication, unpublished};
 use super::Description;
+use super::events::{publication, unpublished};
 
 /// A job to run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +21,9 @@ pub struct JobRequest {
     /// What to call it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
+    /// How long after its last round the cluster is to forget it, once it has ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forget_after_seconds: Option<NonZero<u64>>,
     /// What is wanted of the model.
     #[serde(default)]
     pub goal: Goal,
@@ -51,6 +54,7 @@ impl JobRequest {
         JobRequest {
             key: crate::machine::random_key(),
             name: None,
+            forget_after_seconds: None,
             goal,
             model,
             reading: Reading::default(),
@@ -157,6 +161,25 @@ pub struct JobView {
     /// The output that the cluster writes for it, if any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub output: Option<OutputView>,
+}
+
+impl JobView {
+    /// When it is to be forgotten, in seconds since 1970, if it has ended and was given a lifetime.
+    pub fn expires(&self) -> Option<f64> {
+        let lifetime = self.description.forget_after_seconds.filter(|_| self.state.has_ended())?;
+        Some(self.submitted + self.seconds + lifetime.get() as f64)
+    }
+}
+
+/// What a node has logged about a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogLine {
+    /// When, in seconds since 1970, by that node's clock.
+    pub time: f64,
+    /// The node's name.
+    pub node: String,
+    /// The line.
+    pub text: String,
 }
 
 /// A job's own output.

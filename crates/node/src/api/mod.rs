@@ -12,7 +12,7 @@ pub use description::Description;
 pub use error::Error;
 pub(crate) use events::{Narrator, Position};
 pub(crate) use jobs::destination;
-pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, OutputView, State};
+pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, LogLine, OutputView, State};
 pub use nodes::{MemberView, NodeView, UsageView};
 pub(crate) use recovery::RecoverRequest;
 pub use recovery::{RecoverView, RecoveryView};

@@ -23,7 +23,7 @@ use seamline_model::{Round, TileId};
 use serde_json::Value;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::api::{BestView, Error, EstimateView, JobId, JobRequest, JobView, MemberView, Narrator, Position};
+use crate::api::{BestView, Error, EstimateView, JobId, JobRequest, JobView, LogLine, MemberView, Narrator, Position};
 use crate::quota::Quotas;
 use crate::service::Service;
 use crate::tiles;
@@ -153,6 +153,11 @@ impl Client {
             Place::Alone(_, service) => self.wait(service.status(job)),
             Place::Cluster(remote) => self.wait(remote.read(&format!("jobs/{job}"), slice::from_ref)),
         }
+    }
+
+    /// What the nodes of a cluster remember having logged about a job, oldest first.
+    pub fn log(&self, job: JobId) -> Result<Vec<LogLine>, Error> {
+        self.wait(self.cluster()?.call(Method::GET, &format!("jobs/{job}/log")))
     }
 
     /// Stops a job, unless it has ended. Its saved rounds can still be fetched.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::Query;
+use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -13,9 +13,10 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use super::Hosted;
 use super::caller::{Acting, Cancelling, Looking};
 use super::extract::{Job, JsonBody};
-use crate::api::{Error, EstimateView, JobRequest, JobView, Position};
+use crate::api::{Error, EstimateView, JobRequest, JobView, LogLine, Position};
 
 /// A stream begins after so long even if the leader has not said where the job stands. It may have a pause to tell of.
 const LEADER_WAIT: Duration = Duration::from_secs(1);
@@ -51,6 +52,10 @@ pub(super) async fn list(Looking(service): Looking) -> Result<Json<Vec<JobView>>
 
 pub(super) async fn status(Looking(service): Looking, Job(job): Job) -> Result<Json<JobView>, Error> {
     service.status(job).await.map(Json)
+}
+
+pub(super) async fn log(State(host): Hosted, Job(job): Job) -> Json<Vec<LogLine>> {
+    Json(host.observer.log(job).await)
 }
 
 pub(super) async fn cancel(Cancelling(service): Cancelling, Job(job): Job) -> Result<Json<JobView>, Error> {

@@ -70,6 +70,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .route("/v1/jobs/{job}", get(jobs::status).delete(jobs::forget))
         .route("/v1/jobs/{job}/cancel", post(jobs::cancel))
         .route("/v1/jobs/{job}/events", get(jobs::events))
+        .route("/v1/jobs/{job}/log", get(jobs::log))
         .route("/v1/jobs/{job}/best", get(results::best))
         .route("/v1/jobs/{job}/labels", get(results::labels))
         .route("/v1/jobs/{job}/progress", get(page::progress))

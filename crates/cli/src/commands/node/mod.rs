@@ -9,8 +9,11 @@ use std::path::PathBuf;
 use seamline_io::access::{self, Fence};
 use seamline_node::etcd::EtcdConfig;
 use seamline_node::trust::Credentials;
-use seamline_node::{Node, NodeConfig};
+use seamline_node::{Node, NodeConfig, RecentLog};
 use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::layer::{Layer, SubscriberExt};
+use tracing_subscriber::registry::LookupSpan;
+use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::failure::Failure;
 pub use options::Options;
@@ -130,7 +133,16 @@ fn start_logging(as_json: bool) {
         .with_target(false)
         .with_writer(std::io::stderr)
         .log_internal_errors(false);
-    if as_json { log.json().flatten_event(true).init() } else { log.init() }
+    if as_json {
+        log.json().flatten_event(true).finish().with(keep_recent_lines()).init();
+    } else {
+        log.finish().with(keep_recent_lines()).init();
+    }
+}
+
+/// For `seamline log`.
+fn keep_recent_lines<S: tracing::Subscriber + for<'a> LookupSpan<'a>>() -> impl Layer<S> {
+    tracing_subscriber::fmt::layer().without_time().with_target(false).with_level(false).with_writer(|| RecentLog)
 }
 
 /// Reads the credentials, and keeps jobs from them and from all else that was not allowed.

@@ -97,6 +97,10 @@ struct OnCluster {
     #[arg(long, requires = "cluster")]
     name: Option<String>,
 
+    /// Have the cluster forget the job and its result this long after its last round, such as 12h or 30d. OUT stays
+    #[arg(long, value_name = "AGE", requires = "cluster", value_parser = seconds)]
+    forget_after: Option<NonZero<u64>>,
+
     #[command(flatten)]
     login: Login,
 
@@ -115,6 +119,11 @@ struct OnCluster {
     /// Your commands with the same key are one job, so that a script can safely be run again [default: a new one]
     #[arg(long, requires = "cluster")]
     key: Option<String>,
+}
+
+fn seconds(text: &str) -> Result<NonZero<u64>, String> {
+    let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    NonZero::new(duration.as_secs()).ok_or_else(|| "give at least a second".into())
 }
 
 impl OnCluster {
@@ -223,6 +232,7 @@ fn request(goal: Goal, model: &Model, settings: Settings, Flags { reading, resou
     JobRequest {
         key,
         name: on.name.clone(),
+        forget_after_seconds: on.forget_after,
         reading: reading.clone(),
         shards: resources.shards,
         rounds_ahead: resources.rounds_ahead,

@@ -8,6 +8,7 @@ const EXAMPLES: &[&str] = &[
     "label logits.vrt --scores logits --smoothing 1.5 -o labels.vrt --cluster demo --name monday --detach",
     "marginals logits.tif --scores logits --smoothing 1.5 -o probabilities.tif",
     "learn scenes --labels 6 -o weights.json",
+    "evaluate labels.tif annotations.tif",
     "cluster up demo --nodes 3",
     "cluster status demo",
     "cluster start demo n1",

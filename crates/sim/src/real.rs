@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use seamline_job::{Blobs, Goal, Model, Reading, Source, Spec};
-use seamline_model::{DenseGrid, Program, Shape};
+use seamline_model::{DenseGrid, InputError, Program, Shape};
 use seamline_solve::{LabelConfig, Labeling};
 use serde_json::{Value, json};
 
@@ -60,17 +60,26 @@ pub fn other(dice: &mut Dice) -> (&'static str, Arc<dyn Program>) {
         4 => ("graph marginals", Goal::Marginals, regions, json!({"tile": variables})),
         _ => ("graph learning", Goal::Learn, regions, json!({"labels": labels, "tile": variables, "lag": lag})),
     };
-    let Value::Object(mut settings) = settings else { unreachable!("they are written as one") };
-    settings.insert("max_rounds".into(), max_rounds.into());
-    let program = Model::describe(&model, &Reading::default(), goal, &settings)
-        .and_then(|model| Spec::new(Source::Shared(model.into()), goal, &settings))
-        .and_then(|spec| spec.program(Arc::new(NoBlobs)));
-    match program {
+    match program(goal, &model, &settings, max_rounds) {
         Ok(program) => (title, program),
         // A scene so small may fall wholly within an unlabeled parcel.
         Err(error) if error.to_string().contains("nothing is annotated") => other(dice),
         Err(error) => panic!("{title} of {model} with {settings:?}: {error}"),
     }
+}
+
+/// A graph whose relaxation is loose, so that its tiles stay awake, keep their messages and are searched.
+#[cfg(test)]
+pub fn hard_graph_labeling(seed: u64) -> Arc<dyn Program> {
+    let model = format!("regions:300,seed={seed},labels=16,noise=250");
+    program(Goal::Label, &model, &json!({"tile": 40, "tolerance": 0}), 12).expect("a built-in model")
+}
+
+fn program(goal: Goal, model: &str, settings: &Value, max_rounds: u64) -> Result<Arc<dyn Program>, InputError> {
+    let mut settings = settings.as_object().expect("they are written as one").clone();
+    settings.insert("max_rounds".into(), max_rounds.into());
+    let model = Model::describe(model, &Reading::default(), goal, &settings)?;
+    Spec::new(Source::Shared(model.into()), goal, &settings)?.program(Arc::new(NoBlobs))
 }
 
 struct NoBlobs;

@@ -21,6 +21,10 @@ fn replay_is_exact_for_all_six_programs() {
         *replays.entry(title).or_default() += check_replay(&*program, shards, replay_rounds);
         *replays.entry("grid labeling").or_default() += check_replay(&real::labeling(&mut dice), shards, replay_rounds);
     }
+    // Most small graphs are solved before any tile keeps a state.
+    for seed in 0..3 {
+        *replays.entry("graph labeling").or_default() += check_replay(&*real::hard_graph_labeling(seed), 3, 8);
+    }
     assert!(replays.len() == 6 && replays.values().all(|&count| count >= 20), "{replays:?}");
 }
 

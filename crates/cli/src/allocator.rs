@@ -12,6 +12,8 @@ const TIGHT_BYTES: u64 = 512 << 20;
 /// Too short a time for freed memory to fill half of a limit that is not tight.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
+const GIVE_BACK_EVERY: Duration = Duration::from_secs(10);
+
 /// Suits the allocator to a limit on the process's memory. To give freed memory back at once costs a tenth more time
 /// or worse, so under a wide limit that begins only when half is taken, which an ordinary job never reaches.
 pub fn keep_within(memory_bytes: u64) {
@@ -22,6 +24,31 @@ pub fn keep_within(memory_bytes: u64) {
         while let Some(bytes) = resident_bytes() {
             if bytes > memory_bytes / 2 {
                 return stop_keeping();
+            }
+            std::thread::sleep(LOOK_EVERY);
+        }
+    });
+}
+
+/// Has the allocator give back, now and then, what threads that have since gone idle or ended have freed. It would
+/// otherwise wait for them to allocate again, and a node would stay as large as it was at its busiest.
+pub fn give_back_when_idle() {
+    std::thread::spawn(|| {
+        loop {
+            std::thread::sleep(GIVE_BACK_EVERY);
+            mimalloc::collect(true);
+        }
+    });
+}
+
+/// Aborts the process as soon as it is seen to hold more than a limit, once there is one.
+pub fn abort_beyond(limit: fn() -> Option<u64>) {
+    std::thread::spawn(move || {
+        while let Some(bytes) = resident_bytes() {
+            match limit() {
+                Some(limit) if bytes > limit => std::process::abort(),
+                Some(limit) if bytes > limit / 4 => stop_keeping(),
+                _ => {}
             }
             std::thread::sleep(LOOK_EVERY);
         }

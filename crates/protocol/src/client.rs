@@ -334,7 +334,8 @@ pub struct Estimate {
 /// The cluster as one node last heard of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    /// Every node that the leader has known. Without a leader, only this node is said to be up.
+    /// Every node that is up, or has been [lately](crate::Config::absence_kept). Without a leader, only this node is said
+    /// to be up.
     pub members: Vec<Member>,
     /// The leader's place among them, unless this node has not heard from it for a failure timeout.
     pub leader: Option<usize>,

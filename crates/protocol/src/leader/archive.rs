@@ -10,9 +10,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
-use super::Leader;
-use super::placement::GROUP;
+use super::jobs::Jobs;
+use super::nodes::Nodes;
+use super::scheduler::GROUP;
 use crate::codec::mix;
 use crate::context::Context;
 use crate::message::Message;
@@ -37,38 +39,61 @@ struct Repairs {
     is_lost: bool,
 }
 
-impl Leader {
-    /// Archives a job that has retired, if all its results are stored.
-    pub(super) fn archive_if_stored(&mut self, cx: &mut Context, id: JobId) {
-        let job = &self.jobs[&id];
-        let (Some(plan), run) = (job.plan(), job.committed.run()) else { return };
-        if !job.retired || !job.is_committed() {
-            return;
+/// Archives a job that has retired, if all its results are stored.
+pub fn archive_if_stored(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, id: JobId) {
+    let job = &jobs[id];
+    let (Some(plan), run) = (job.plan(), job.committed.run()) else { return };
+    if !job.retired || !job.is_committed() {
+        return;
+    }
+    let is_stored = |holders: Vec<Place>| choose_keepers(cx, nodes, holders).len() == cx.config.replicas();
+    if job.committed.len() > 0
+        && !(job.verified && holders_by_shard(nodes, run, plan.shards).into_iter().all(is_stored))
+    {
+        return;
+    }
+    let draft = &mut jobs.edit(id).expect("it was there just now").draft;
+    if draft.is_archived() {
+        cx.log(format!("job {id}: {} shards were recomputed, and match the digest", plan.shards));
+        draft.fate.recomputed.push(Recomputed { shards: plan.shards, round: draft.len() - 1 });
+        draft.fate.caught_up = draft.fate.rewinds;
+    } else {
+        cx.log(format!("job {id} is archived"));
+        draft.archive();
+    }
+}
+
+/// Keeps the results of archived jobs on enough machines.
+#[derive(Default)]
+pub struct Archivist {
+    /// The jobs whose results are to be looked at, and when.
+    checks: BTreeMap<JobId, Duration>,
+    /// The generation of the nodes for which all jobs were last put there.
+    generation: u64,
+}
+
+impl Archivist {
+    /// A job has changed.
+    pub fn notice(&mut self, cx: &Context, jobs: &Jobs, id: JobId) {
+        if jobs[id].committed.is_archived() {
+            self.check_soon(cx, id);
         }
-        let is_stored = |holders: Vec<Place>| self.keepers(cx, holders).len() == cx.config.replicas();
-        if job.committed.len() > 0 && !(job.verified && self.holders(run, plan.shards).into_iter().all(is_stored)) {
-            return;
-        }
-        let draft = &mut self.jobs.get_mut(&id).expect("it was there just now").draft;
-        if draft.is_archived() {
-            cx.log(format!("job {id}: {} shards were recomputed, and match the digest", plan.shards));
-            draft.fate.recomputed.push(Recomputed { shards: plan.shards, round: draft.len() - 1 });
-            draft.fate.caught_up = draft.fate.rewinds;
-        } else {
-            cx.log(format!("job {id} is archived"));
-            draft.archive();
-        }
-        self.drafted.insert(id);
     }
 
     /// Has an archived job's results looked at soon. The delay lets one look serve many changes.
-    pub(super) fn check_results_soon(&mut self, cx: &Context, id: JobId) {
-        self.archive_checks.entry(id).or_insert(cx.now + 2 * cx.config.heartbeat);
+    pub fn check_soon(&mut self, cx: &Context, id: JobId) {
+        self.checks.entry(id).or_insert(cx.now + 2 * cx.config.heartbeat);
     }
 
     /// Looks at some of the archived jobs that are due.
-    pub(super) fn check_results(&mut self, cx: &mut Context) {
-        let due = self.archive_checks.iter().filter(|(_, due)| **due <= cx.now);
+    pub fn run(&mut self, cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
+        if self.generation != nodes.generation() {
+            self.generation = nodes.generation();
+            for id in jobs.ids(|job| job.committed.is_archived()) {
+                self.check_soon(cx, id);
+            }
+        }
+        let due = self.checks.iter().filter(|(_, due)| **due <= cx.now);
         let mut due: Vec<_> = due.map(|(&id, &due)| (due, id)).collect();
         due.sort_unstable();
         let mut shards = 0;
@@ -76,118 +101,116 @@ impl Leader {
             if shards >= SHARDS_PER_TICK {
                 return;
             }
-            self.archive_checks.remove(&id);
-            let job = self.jobs.get(&id).filter(|job| job.committed.is_archived() && job.committed.len() > 0);
+            self.checks.remove(&id);
+            let job = jobs.get(id).filter(|job| job.committed.is_archived() && job.committed.len() > 0);
             let Some((job, plan)) = job.and_then(|job| Some((job, job.plan()?))) else { continue };
             shards += plan.shards.max(SHARDS_PER_JOB_MIN);
-            self.repair(cx, job.committed.run_with_results(), plan.shards);
+            let run = job.committed.run_with_results();
+            self.repair(cx, nodes, jobs, run, plan.shards);
         }
     }
 
-    fn repair(&mut self, cx: &mut Context, run: RunId, shards: Shard) {
-        let repairs = self.find_repairs(cx, run, shards);
+    fn repair(&mut self, cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs, run: RunId, shards: Shard) {
+        let repairs = find_repairs(cx, nodes, run, shards);
         if repairs.is_short || !repairs.surplus.is_empty() {
-            self.archive_checks.insert(run.job, cx.now + cx.config.failure_timeout);
+            self.checks.insert(run.job, cx.now + cx.config.failure_timeout);
         }
         for (target, sources) in repairs.copies {
-            let sources = sources.into_iter().map(|(source, shards)| (self.address(source).clone(), shards));
-            cx.send(self.address(target), Message::CopyResults(run, sources.collect()));
+            let sources = sources.into_iter().map(|(source, shards)| (nodes.address(source).clone(), shards));
+            cx.send(nodes.address(target), Message::CopyResults(run, sources.collect()));
         }
         // A node that has yet to confirm an earlier order may have dropped a copy that this one counts on.
-        if self.peers.up.values().all(|peer| !peer.surplus.contains_key(&run)) {
+        if nodes.up.values().all(|peer| !peer.surplus.contains_key(&run)) {
             for (place, shards) in repairs.surplus {
-                self.peers.up.entry(place).and_modify(|peer| _ = peer.surplus.insert(run, shards));
+                nodes.up.entry(place).and_modify(|peer| _ = peer.surplus.insert(run, shards));
             }
         }
-        let absence = self.absence();
-        let Some(job) = self.jobs.get_mut(&run.job).filter(|job| job.draft.is_at_rest()) else { return };
-        job.rewind_if_missed(cx, repairs.is_lost, absence);
-        if job.draft.is_rewound() {
-            self.drafted.insert(run.job);
+        let job = &jobs[run.job];
+        if job.draft.is_at_rest()
+            && (repairs.is_lost || job.stuck.is_some())
+            && let Some(job) = jobs.edit(run.job)
+        {
+            job.rewind_if_missed(cx, repairs.is_lost, nodes.absence());
         }
     }
+}
 
-    fn find_repairs(&self, cx: &Context, run: RunId, shards: Shard) -> Repairs {
-        let mut repairs = Repairs::default();
-        // The candidates for a group of shards, best first. Ranking them is dear, and seldom needed.
-        let mut ranking: Option<(Shard, Vec<Place>)> = None;
-        for (shard, holders) in (0..).zip(self.holders(run, shards)) {
-            if holders.is_empty() {
-                repairs.is_lost = true;
-                repairs.is_short = true;
-                continue;
-            }
-            let keepers = self.keepers(cx, holders.iter().copied());
-            if keepers.len() == cx.config.replicas() {
-                for &place in holders.iter().filter(|place| !keepers.contains(place)) {
-                    repairs.surplus.entry(place).or_default().insert(shard);
-                }
-                continue;
-            }
+fn find_repairs(cx: &Context, nodes: &Nodes, run: RunId, shards: Shard) -> Repairs {
+    let mut repairs = Repairs::default();
+    // The candidates for a group of shards, best first. Ranking them is dear, and seldom needed.
+    let mut ranking: Option<(Shard, Vec<Place>)> = None;
+    for (shard, holders) in (0..).zip(holders_by_shard(nodes, run, shards)) {
+        if holders.is_empty() {
+            repairs.is_lost = true;
             repairs.is_short = true;
-            let group = shard / GROUP;
-            ranking.take_if(|(ranked, _)| *ranked != group);
-            let (_, candidates) = ranking.get_or_insert_with(|| (group, self.rank(mix(run.job.0, group.into()))));
-            // Sources take turns, in case one cannot be reached or cannot read its disk.
-            let source = holders[mix(cx.now.as_secs(), group.into()) as usize % holders.len()];
-            let new_keepers = self.keepers(cx, keepers.iter().chain(&*candidates).copied());
-            for &target in &new_keepers[keepers.len()..] {
-                repairs.copies.entry(target).or_default().entry(source).or_default().insert(shard);
-            }
+            continue;
         }
-        repairs
-    }
-
-    /// For each shard of a run, the nodes that are up and have its result.
-    fn holders(&self, run: RunId, shards: Shard) -> Vec<Vec<Place>> {
-        let mut holders = vec![Vec::new(); shards as usize];
-        for (&place, peer) in &self.peers.up {
-            let Some(held) = peer.results.get(&run) else { continue };
-            for shard in held.within(0..shards).iter() {
-                holders[shard as usize].push(place);
+        let keepers = choose_keepers(cx, nodes, holders.iter().copied());
+        if keepers.len() == cx.config.replicas() {
+            for &place in holders.iter().filter(|place| !keepers.contains(place)) {
+                repairs.surplus.entry(place).or_default().insert(shard);
             }
+            continue;
         }
-        holders
-    }
-
-    /// The first of some nodes that are staying and are on distinct machines, up to the number of replicas.
-    fn keepers(&self, cx: &Context, places: impl IntoIterator<Item = Place>) -> Vec<Place> {
-        let machine = |place: Place| &self.board.view.members[place as usize].profile.machine;
-        let mut keepers: Vec<Place> = Vec::new();
-        for place in places {
-            if keepers.len() == cx.config.replicas() {
-                break;
-            }
-            if !self.peers.up[&place].leaving && keepers.iter().all(|&keeper| machine(keeper) != machine(place)) {
-                keepers.push(place);
-            }
+        repairs.is_short = true;
+        let group = shard / GROUP;
+        ranking.take_if(|(ranked, _)| *ranked != group);
+        let (_, candidates) = ranking.get_or_insert_with(|| (group, rank(nodes, mix(run.job.0, group.into()))));
+        // Sources take turns, in case one cannot be reached or cannot read its disk.
+        let source = holders[mix(cx.now.as_secs(), group.into()) as usize % holders.len()];
+        let new_keepers = choose_keepers(cx, nodes, keepers.iter().chain(&*candidates).copied());
+        for &target in &new_keepers[keepers.len()..] {
+            repairs.copies.entry(target).or_default().entry(source).or_default().insert(shard);
         }
-        keepers
     }
+    repairs
+}
 
-    /// The nodes that could take a result: those with room to spare first, and otherwise in the order of a hash.
-    fn rank(&self, seed: u64) -> Vec<Place> {
-        let mut places: Vec<Place> = self.peers.up.iter().filter(|(_, it)| it.is_fit()).map(|(&at, _)| at).collect();
-        places.sort_by_cached_key(|&place| {
-            let disk = self.board.view.members[place as usize].profile.disk;
-            (self.peers.up[&place].disk_used > disk / 4 * 3, mix(seed, place.into()))
-        });
-        places
-    }
-
-    /// Tells a node that is gathering outputs for a client who has the results of some shards.
-    pub fn locate(&self, cx: &mut Context, asker: &Address, id: u64, run: RunId, shards: Range<Shard>) {
-        let mut holders = Vec::new();
-        for (&place, peer) in &self.peers.up {
-            let held = peer.results.get(&run).map(|held| held.within(shards.clone())).unwrap_or_default();
-            if !held.is_empty() {
-                holders.push((self.address(place).clone(), held));
-            }
+/// For each shard of a run, the nodes that are up and have its result.
+fn holders_by_shard(nodes: &Nodes, run: RunId, shards: Shard) -> Vec<Vec<Place>> {
+    let mut holders = vec![Vec::new(); shards as usize];
+    for (&place, peer) in &nodes.up {
+        let Some(held) = peer.results.get(&run) else { continue };
+        for shard in held.within(0..shards).iter() {
+            holders[shard as usize].push(place);
         }
-        cx.send(asker, Message::Located(id, holders));
     }
+    holders
+}
 
-    fn address(&self, place: Place) -> &Address {
-        &self.board.view.members[place as usize].profile.address
+/// The first of some nodes that are staying and are on distinct machines, up to the number of replicas.
+fn choose_keepers(cx: &Context, nodes: &Nodes, places: impl IntoIterator<Item = Place>) -> Vec<Place> {
+    let machine = |place: Place| &nodes.board.view.members[place as usize].profile.machine;
+    let mut keepers: Vec<Place> = Vec::new();
+    for place in places {
+        if keepers.len() == cx.config.replicas() {
+            break;
+        }
+        if !nodes.up[&place].leaving && keepers.iter().all(|&keeper| machine(keeper) != machine(place)) {
+            keepers.push(place);
+        }
     }
+    keepers
+}
+
+/// The nodes that could take a result: those with room to spare first, and otherwise in the order of a hash.
+fn rank(nodes: &Nodes, seed: u64) -> Vec<Place> {
+    let mut places: Vec<Place> = nodes.up.iter().filter(|(_, it)| it.is_fit()).map(|(&at, _)| at).collect();
+    places.sort_by_cached_key(|&place| {
+        let disk = nodes.board.view.members[place as usize].profile.disk;
+        (nodes.up[&place].disk_used > disk / 4 * 3, mix(seed, place.into()))
+    });
+    places
+}
+
+/// The nodes that have the results of some shards.
+pub fn locate(nodes: &Nodes, run: RunId, shards: Range<Shard>) -> Vec<(Address, ShardSet)> {
+    let mut holders = Vec::new();
+    for (&place, peer) in &nodes.up {
+        let held = peer.results.get(&run).map(|held| held.within(shards.clone())).unwrap_or_default();
+        if !held.is_empty() {
+            holders.push((nodes.address(place).clone(), held));
+        }
+    }
+    holders
 }

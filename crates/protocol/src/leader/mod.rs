@@ -1,48 +1,57 @@
-//! The leader: it hears every node, judges and commits rounds, places shards and answers clients.
+//! The leader: it hears every node, commits rounds, places shards and answers clients.
 //!
-//! It sees no model data, only a mark for each shard that changed in a round, and any sums by node. All that it knows it can learn again from
-//! etcd and from the nodes' first reports, and it decides nothing until it has both.
+//! It sees no model data, only a mark for each shard that changed in a round, and any sums by node. All that it knows
+//! it can learn again from etcd and from the nodes' first reports, and it decides nothing until it has both.
+//!
+//! It knows two things, [`Nodes`] and [`Jobs`]. A few parts act on those, each with no state but its own timers and
+//! queue. [`Leader`] only passes messages to them, and runs them in order.
+//!
+//! | Part | What it does |
+//! |---|---|
+//! | [`takeover`], [`recovery`] | Decide when the leader knows enough to lead |
+//! | [`sessions`] | Lets nodes join, takes in their reports, and notices when they fall silent |
+//! | [`Scheduler`], [`Balancer`] | Give each shard a runner and holders, and even out the work |
+//! | [`Reviewer`], [`Archivist`] | Retire ended jobs, and keep their results on enough machines |
+//! | [`Requests`] | Acts on what clients ask, and answers once that is committed |
+//! | [`Committer`] | Writes the drafts to etcd |
+//! | [`Publisher`] | Tells each node what it does not know yet |
 
-mod admission;
 mod archive;
-mod balance;
 mod commit;
-mod copies;
-mod job;
-mod judging;
-mod line;
-mod loss;
-mod peers;
-mod placement;
-mod pool;
+mod jobs;
+mod nodes;
+mod publisher;
 mod recovery;
 mod requests;
 mod review;
+mod scheduler;
 mod sessions;
-mod sums;
 mod takeover;
 mod usage;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
-use balance::Needy;
+use archive::Archivist;
 pub use commit::Snapshot;
 use commit::{Changes, Committer, Event};
-use copies::Copies;
-use job::Job;
-use peers::{Board, Peer, Peers};
-use requests::Waiter;
+use jobs::{Job, Jobs};
+use nodes::Nodes;
+use publisher::Publisher;
+use recovery::Surplus;
+use requests::Requests;
+use review::Reviewer;
+use scheduler::{Balancer, Scheduler};
+use takeover::Takeover;
 
 use crate::context::Context;
 use crate::election::{Election, Seat};
-use crate::follower::gap;
-use crate::ledger::{Delta, Part};
-use crate::message::Message;
-use crate::plan::RunId;
+use crate::ledger::Delta;
+use crate::message::{Join, Message, Report, Sums};
+use crate::plan::{RunId, Shard};
 use crate::programs::Programs;
-use crate::view::{Change, Place, Slot, Standing, View};
-use crate::{Address, Bug, JobId, JobState, StoreReply, Users};
+use crate::view::View;
+use crate::{Address, Bug, JobId, JobState, Request, StoreReply, Users};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
@@ -55,35 +64,18 @@ enum Phase {
 
 pub struct Leader {
     phase: Phase,
-    began: Duration,
-    /// How many nodes to wait for, if that is known.
-    expected: Option<usize>,
-    /// The last leader, which is not waited for.
-    predecessor: Address,
+    nodes: Nodes,
+    jobs: Jobs,
+
+    takeover: Takeover,
+    scheduler: Scheduler,
+    balancer: Balancer,
+    reviewer: Reviewer,
+    archivist: Archivist,
+    requests: Requests,
     committer: Committer,
-    board: Board,
-    peers: Peers,
-    jobs: BTreeMap<JobId, Job>,
-    /// The users as they are committed, and as they are to be.
-    users: Users,
-    drafted_users: Users,
-    copies: BTreeMap<RunId, Copies>,
-    /// The archived jobs whose results are to be looked at, and when.
-    archive_checks: BTreeMap<JobId, Duration>,
-    waiters: Vec<Waiter>,
-    /// Jobs whose copies have changed, and those whose drafts may have.
-    reported: BTreeSet<JobId>,
-    drafted: BTreeSet<JobId>,
-    /// The nodes whose reports are to be answered.
-    unanswered: BTreeSet<Place>,
-    has_news: bool,
-    last_broadcast: Duration,
-    last_review: Duration,
-    last_paced: Duration,
-    last_placed: Duration,
-    needy: Needy,
-    /// When a node last came or went.
-    last_turnover: Duration,
+    publisher: Publisher,
+
     /// Since when this node has been unable to open a program that others can.
     blind_since: Option<Duration>,
     /// What a node has seen confirmed and this leader did not find in etcd.
@@ -92,67 +84,222 @@ pub struct Leader {
     pub resignation: Option<String>,
 }
 
-/// Whether a shard needs a runner.
-fn is_at_work(job: &Job, slot: &Slot) -> bool {
-    !job.committed.has_ended() || slot.lost || job.committed.is_rewound()
-}
-
 impl Leader {
     /// Takes over from the `last` leader, with this node's own copy of its view.
     pub fn new(cx: &mut Context, seat: Seat, last: &Seat, view: View) -> Leader {
-        let mut peers = Peers::default();
-        for (place, member) in (0..).zip(&view.members) {
-            peers.places.insert(member.profile.address.clone(), place);
+        for member in &view.members {
             cx.send(&member.profile.address, Message::Hello);
         }
-        let expected = takeover::expected_nodes(cx, last, &view);
         cx.log("this node leads".into());
-        let (jobs, copies, waiters, reported, drafted, unanswered) = Default::default();
         Leader {
             phase: Phase::Loading,
-            began: cx.now,
-            expected,
-            predecessor: last.address.clone(),
+            takeover: Takeover::new(cx, last, &view),
+            nodes: Nodes::new(cx, view),
+            jobs: Jobs::default(),
+            scheduler: Scheduler::default(),
+            balancer: Balancer::default(),
+            reviewer: Reviewer::default(),
+            archivist: Archivist::default(),
+            requests: Requests::default(),
             committer: Committer::new(cx, seat),
-            board: Board::new(view),
-            peers,
-            jobs,
-            users: Users::default(),
-            drafted_users: Users::default(),
-            copies,
-            archive_checks: BTreeMap::new(),
-            waiters,
-            reported,
-            drafted,
-            unanswered,
-            has_news: false,
-            last_broadcast: cx.now,
-            last_review: cx.now,
-            last_paced: cx.now,
-            last_placed: Duration::ZERO,
-            needy: Needy::default(),
-            last_turnover: cx.now,
+            publisher: Publisher::new(cx),
             blind_since: None,
             loss: None,
             resignation: None,
         }
     }
 
-    pub fn store_error(&self) -> Option<&String> {
-        self.committer.error.as_ref()
+    /// Starts from what etcd holds.
+    pub fn load(&mut self, cx: &mut Context, snapshot: Snapshot) {
+        self.jobs.load(cx, snapshot.ledgers, snapshot.users);
+        self.phase = Phase::Gathering;
+        self.takeover.began = cx.now;
+        sessions::welcome_all(cx, &self.nodes, self.committer.seat.term);
     }
 
-    /// Tells the election what this leader has learned of etcd.
-    pub fn inform(&self, election: &mut Election) {
-        election.note_serial(self.committer.confirmed_serial);
-        if let Some(loss) = &self.loss {
-            election.note_loss(self.committer.seat.term, loss.clone());
+    /// Does all that follows from what has been heard.
+    pub fn flush(&mut self, cx: &mut Context, programs: &mut Programs) {
+        if self.phase == Phase::Gathering && self.is_ready_to_lead(cx) {
+            self.phase = Phase::Leading;
+            takeover::resume(cx, &mut self.nodes, &mut self.jobs);
+            self.publisher.broadcast_soon();
+        }
+        if self.phase == Phase::Leading {
+            self.advance(cx, programs);
+            self.scheduler.run(cx, &mut self.nodes, &mut self.jobs);
+            self.advance(cx, programs);
+            self.requests.serve(cx, &self.committer, &self.nodes, &mut self.jobs);
+        }
+        self.commit(cx);
+        let situation = publisher::Situation {
+            jobs: &self.jobs,
+            committer: &self.committer,
+            needy: &self.balancer.needy,
+            is_leading: self.phase == Phase::Leading,
+        };
+        self.publisher.send(cx, &mut self.nodes, &situation);
+    }
+
+    /// Does what is due with time alone.
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.committer.tick(cx);
+        if self.committer.is_stuck(cx) {
+            self.resignation = Some("etcd does not answer".into());
+        }
+        sessions::end_silent(cx, &mut self.nodes, &mut self.jobs);
+        self.resign_if_blind(cx);
+        if self.phase < Phase::Leading {
+            return;
+        }
+        sessions::drop_absent_member(cx, &mut self.nodes, &mut self.jobs);
+        for helper in self.balancer.find_helpers(cx, &self.nodes, &self.jobs) {
+            self.publisher.answer(helper);
+        }
+        self.balancer.move_shards(cx, &mut self.nodes, &mut self.jobs);
+        self.reviewer.run(cx, &mut self.nodes, &mut self.jobs);
+        self.archivist.run(cx, &mut self.nodes, &mut self.jobs);
+        self.scheduler.resync(cx);
+    }
+
+    /// When it next has something to do, besides its ticks.
+    pub fn due(&self, cx: &Context) -> Option<Duration> {
+        let placement = self.scheduler.due(cx, &self.nodes).filter(|_| self.phase == Phase::Leading);
+        self.publisher.due(cx, &self.nodes).into_iter().chain(placement).min()
+    }
+
+    fn is_ready_to_lead(&mut self, cx: &mut Context) -> bool {
+        if !self.committer.seat.recovering {
+            return self.takeover.has_gathered(cx, &self.nodes, &self.jobs);
+        }
+        match recovery::recover(cx, &self.nodes, &mut self.jobs) {
+            Ok(()) => self.committer.seat.recovering = false,
+            Err(refusal) => self.requests.refuse_all(cx, &refusal),
+        }
+        !self.committer.seat.recovering
+    }
+
+    /// Takes every job that has changed as far as its copies allow.
+    fn advance(&mut self, cx: &mut Context, programs: &mut Programs) {
+        while let Some(id) = self.jobs.advance_next(cx, programs, &mut self.nodes.board) {
+            self.scheduler.notice(&self.jobs, id);
+            self.archivist.notice(cx, &self.jobs, id);
+            let job = &self.jobs[id];
+            if cx.has_bug(Bug::ReportBeforeCommit) && job.draft.len() > job.committed.len() {
+                self.note_commit(&job.draft.since(&job.committed.version()));
+            }
         }
     }
 
-    /// All that it knows to be committed.
-    pub fn into_snapshot(self) -> Snapshot {
-        Snapshot { ledgers: self.jobs.into_values().map(|job| job.committed).collect(), users: self.users }
+    /// Begins a transaction if there is anything to commit or to confirm, or as a sign of life.
+    fn commit(&mut self, cx: &mut Context) {
+        if !self.committer.is_idle() {
+            return;
+        }
+        let beat_is_due = !cx.config.is_alone() && self.committer.age(cx) >= 2 * cx.config.heartbeat;
+        if self.jobs.is_committed() && !beat_is_due && !self.requests.await_more_than(self.committer.seat.serial) {
+            return;
+        }
+        if self.phase == Phase::Leading {
+            self.committer.seat.nodes = self.nodes.up.len() as u32;
+        }
+        // The winner of an election may be the very node that is cut off, so this cannot wait until it leads.
+        if self.phase == Phase::Leading || cx.since(self.takeover.began) >= 2 * cx.config.heartbeat {
+            self.committer.seat.weak = !self.nodes.most_are_up() || self.nodes.machines() < cx.config.replicas();
+        }
+        self.committer.commit(cx, self.jobs.uncommitted_users(), self.jobs.uncommitted().map(Job::uncommitted));
+    }
+
+    fn apply(&mut self, Changes { deltas, users }: Changes) {
+        for delta in &deltas {
+            self.note_commit(delta);
+        }
+        if let Some(users) = users {
+            self.jobs.users = users;
+            self.publisher.broadcast_soon();
+        }
+    }
+
+    fn note_commit(&mut self, delta: &Delta) {
+        self.jobs.note_commit(delta);
+        self.publisher.announce(&mut self.nodes, delta.job);
+    }
+
+    /// The judge is part of the program, so a leader that cannot open one makes way for a node that can.
+    fn resign_if_blind(&mut self, cx: &Context) {
+        let runs = |id| self.jobs.get(id).is_some_and(|job| job.state == JobState::Running && !job.draft.has_ended());
+        let is_blind = self.nodes.at(cx.address()).is_some_and(|me| me.input_errors.iter().any(|&(id, _)| runs(id)));
+        self.blind_since = is_blind.then(|| self.blind_since.unwrap_or(cx.now));
+        if self.blind_since.is_some_and(|since| cx.since(since) > 3 * cx.config.failure_timeout) {
+            self.resignation = Some("it cannot read the input of a job".into());
+        }
+    }
+}
+
+/// What the leader hears.
+impl Leader {
+    pub fn join(&mut self, cx: &mut Context, from: Address, join: Join) {
+        if join.term != self.committer.seat.term {
+            return;
+        }
+        let ticket = self.nodes.offer(cx, &from, join.incarnation);
+        if self.phase > Phase::Loading {
+            cx.send(&from, Message::Welcome(join, ticket));
+        }
+    }
+
+    pub fn report(&mut self, cx: &mut Context, from: Address, mut report: Report) {
+        if !self.nodes.knows_ticket(&from, report.ticket) {
+            return cx.send(&from, Message::Expired(report.ticket));
+        }
+        let is_recovering = self.committer.seat.recovering;
+        match recovery::find_surplus(cx, &self.jobs, &report).filter(|_| !is_recovering) {
+            None => {}
+            Some(Surplus::LostInRecovery(what)) => {
+                cx.log(format!("{from} has a disk from before the recovery, with {what}"));
+                return cx.send(&from, Message::Superseded(report.ticket));
+            }
+            Some(Surplus::LostByEtcd(what)) => {
+                self.loss = Some(format!("{from} has seen it confirm {what}"));
+                self.resignation = Some("a node knows more than etcd had when this one took over".into());
+                return;
+            }
+        }
+        let Some(place) = sessions::renew(cx, &mut self.nodes, &mut self.jobs, &from, &mut report) else { return };
+        if is_recovering {
+            recovery::take_offers(cx, &self.nodes.up[&place], &mut self.jobs, &report.offers);
+        }
+        for (run, _) in &report.results {
+            self.archivist.check_soon(cx, run.job);
+        }
+        sessions::take_in(cx, &mut self.nodes, &mut self.jobs, place, report);
+        self.publisher.answer(place);
+    }
+
+    /// Takes the users that a survivor has kept.
+    pub fn take_users(&mut self, users: Users) {
+        if self.committer.seat.recovering && users.version > self.jobs.drafted_users.version {
+            self.jobs.drafted_users = users;
+        }
+    }
+
+    pub fn ask(&mut self, cx: &Context, from: Address, id: u64, request: Request) {
+        self.requests.add(cx, from, id, request);
+    }
+
+    pub fn sums(&mut self, cx: &mut Context, programs: &mut Programs, sums: Sums) {
+        if let Some(job) = self.jobs.edit(sums.run.job) {
+            job.add_sums(cx, programs, sums);
+        }
+    }
+
+    /// Tells a node that is gathering outputs for a client who has the results of some shards.
+    pub fn locate(&self, cx: &mut Context, asker: &Address, id: u64, run: RunId, shards: Range<Shard>) {
+        cx.send(asker, Message::Located(id, archive::locate(&self.nodes, run, shards)));
+    }
+
+    /// The program of a job has been opened.
+    pub fn opened(&mut self, id: JobId) {
+        self.jobs.enqueue(id);
     }
 
     pub fn store_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<StoreReply, String>) {
@@ -175,145 +322,44 @@ impl Leader {
         self.apply(changes);
         true
     }
+}
 
-    fn apply(&mut self, Changes { deltas, users }: Changes) {
-        for delta in &deltas {
-            self.committed(delta);
-        }
-        if let Some(users) = users {
-            self.users = users;
-            self.has_news = true;
-        }
-    }
-
-    fn committed(&mut self, delta: &Delta) {
-        let Some(job) = self.jobs.get_mut(&delta.job) else { return };
-        let before = (job.committed.version(), job.committed.run());
-        job.committed.apply(delta);
-        job.note_commit(before);
-        let shed = delta.parts.iter().filter(|part| matches!(part, Part::Round(_, saved) if saved.is_shed));
-        job.draft.apply(&Delta { parts: shed.cloned().collect(), ..*delta });
-        if job.committed.is_at_rest() || job.committed.fate.forgotten {
-            job.put_to_rest();
-            self.copies.extract_if(RunId::all_of(delta.job), |_, _| true).for_each(drop);
-        } else if job.committed.has_ended() {
-            self.jobs.values_mut().for_each(|job| job.unsettled |= job.state != JobState::Running);
-        }
-        for peer in self.peers.up.values_mut() {
-            peer.unequal.insert(delta.job);
-        }
-        self.reported.insert(delta.job);
-        self.has_news = true;
-    }
-
-    /// Takes a job as far as its copies allow.
-    fn advance(&mut self, cx: &mut Context, programs: &mut Programs, id: JobId) {
-        let Some(job) = self.jobs.get_mut(&id) else { return };
-        let (run, was) = (job.committed.run(), job.draft.version());
-        let has_started = self.board.view.run(run).is_some_and(|view| !view.slots.is_empty());
-        let is_active = job.draft.run() == run && has_started && !job.draft.is_at_rest();
-        if let Some(header) = job.draft.header.clone().filter(|_| is_active) {
-            let judges = job.state == JobState::Running && (!job.draft.has_ended() || job.draft.is_rewound());
-            let program = judges.then(|| programs.get(cx, id, &header)).flatten();
-            let copies = self.copies.entry(run).or_default();
-            job.catch_up(cx, program.as_deref(), copies, &mut self.board);
-            job.verify(cx, copies, &self.board.view.jobs[&id].slots);
-            if let Some(program) = program.filter(|_| job.verified) {
-                job.judge(cx, &*program, copies, &self.board.view);
-            }
-        }
-        self.drafted.extend((job.draft.version() != was).then_some(id));
-        if cx.has_bug(Bug::ReportBeforeCommit) && job.draft.len() > job.committed.len() {
-            let delta = job.draft.since(&job.committed.version());
-            self.committed(&delta);
-        }
-        self.publish(id);
-    }
-
-    fn publish(&mut self, id: JobId) {
-        let Some(job) = self.jobs.get(&id) else { return };
-        let (new, old) = (job.standing(), self.board.view.jobs.get(&id).map(|view| &view.standing));
-        if job.plan().is_none() || job.committed.is_at_rest() {
-            if old.is_some() {
-                self.post(Change::Remove(id));
-            }
-        } else if old != Some(&new) {
-            // Mere progress can ride on the answers to heartbeats.
-            self.has_news |= old.is_none_or(|old| *old != Standing { progress: old.progress, ..new.clone() });
-            self.board.post(Change::Standing(new));
-        }
-    }
-
-    /// The program of a job has been opened.
-    pub fn opened(&mut self, id: JobId) {
-        self.reported.insert(id);
-    }
-
-    /// When it next has something to do, besides its ticks.
-    pub fn due(&self, cx: &Context) -> Option<Duration> {
-        self.news_due(cx).into_iter().chain(self.placement_due(cx)).min()
-    }
-
-    fn news_due(&self, cx: &Context) -> Option<Duration> {
-        self.has_news.then(|| self.last_broadcast + gap(cx, self.peers.up.len()))
-    }
-
-    /// Does all that follows from what has been heard.
-    pub fn flush(&mut self, cx: &mut Context, programs: &mut Programs) {
-        if self.phase == Phase::Gathering {
-            let is_ready = if self.is_recovering() { self.recover(cx) } else { self.has_gathered(cx) };
-            if is_ready {
-                self.begin_leading(cx);
-            } else if self.is_recovering() {
-                self.refuse_all(cx, &self.recovery_refusal(cx));
-            }
-        }
-        if self.phase == Phase::Leading {
-            self.place(cx);
-            while let Some(id) = self.reported.pop_first() {
-                self.advance(cx, programs, id);
-            }
-            self.place(cx);
-            self.serve(cx);
-        }
-        self.commit(cx);
-        self.send_news(cx);
-    }
-
-    fn commit(&mut self, cx: &mut Context) {
-        let is_behind = |job: &Job| !job.is_committed() || job.has_to_shed();
-        self.drafted.retain(|id| self.jobs.get(id).is_some_and(is_behind));
-        let beat_is_due = !cx.config.is_alone() && self.committer.age(cx) >= 2 * cx.config.heartbeat;
-        let has_new_users = self.drafted_users.version > self.users.version;
-        let has_news = !self.drafted.is_empty() || has_new_users;
-        if self.committer.is_idle() && (beat_is_due || has_news || self.awaits_transaction()) {
-            let (nodes, view) = (self.peers.up.len(), &self.board.view);
-            if self.phase == Phase::Leading {
-                self.committer.seat.nodes = nodes as u32;
-            }
-            // The winner of an election may be the very node that is cut off, so this cannot wait until it leads.
-            if self.phase == Phase::Leading || cx.since(self.began) >= 2 * cx.config.heartbeat {
-                self.committer.seat.weak =
-                    nodes * 2 <= view.members.len() || self.peers.machines(view, |_| true) < cx.config.replicas();
-            }
-            let jobs = self.drafted.iter().map(|id| &self.jobs[id]);
-            let users = has_new_users.then(|| self.drafted_users.clone());
-            self.committer.commit(cx, users, jobs.map(Job::uncommitted));
-        }
-    }
-
-    pub fn tick(&mut self, cx: &mut Context) {
-        self.committer.tick(cx);
-        if self.committer.is_stuck(cx) {
-            self.resignation = Some("etcd does not answer".into());
-        }
-        self.check_sessions(cx);
-        if self.phase < Phase::Leading {
+/// How it leaves office.
+impl Leader {
+    /// Takes a leader that is leaving a step further: it names an heir in its seat, and once that is stored, resigns.
+    pub fn abdicate(&mut self, cx: &mut Context) {
+        if self.phase < Phase::Leading || !self.committer.is_idle() {
             return;
         }
-        self.balance(cx);
-        self.review_all(cx);
-        self.check_results(cx);
-        self.drop_absent_members(cx);
+        if let Some(heir) = &self.committer.seat.heir {
+            cx.send(heir, Message::Hello);
+            self.resignation = Some("it is leaving".into());
+        } else if let Some(heir) = self.heir(cx) {
+            self.committer.seat.heir = Some(heir.clone());
+            self.committer.commit(cx, None, std::iter::empty());
+        }
+    }
+
+    /// A node that could take over.
+    pub fn heir(&self, cx: &Context) -> Option<&Address> {
+        let staying = self.nodes.up.iter().filter(|(_, peer)| !peer.leaving);
+        staying.map(|(&place, _)| self.nodes.address(place)).rfind(|&address| address != cx.address())
+    }
+
+    pub fn store_error(&self) -> Option<&String> {
+        self.committer.error.as_ref()
+    }
+
+    /// Tells the election what this leader has learned of etcd.
+    pub fn inform(&self, election: &mut Election) {
+        election.note_serial(self.committer.confirmed_serial);
+        if let Some(loss) = &self.loss {
+            election.note_loss(self.committer.seat.term, loss.clone());
+        }
+    }
+
+    /// All that it knows to be committed.
+    pub fn into_snapshot(self) -> Snapshot {
+        Snapshot { users: self.jobs.users.clone(), ledgers: self.jobs.into_ledgers() }
     }
 }

@@ -11,8 +11,8 @@ use seamline_model::{Program, Round, Verdict};
 
 use super::copies::Copies;
 use super::job::Job;
-use super::peers::Board;
 use crate::context::Context;
+use crate::leader::nodes::Board;
 use crate::ledger::SavedRound;
 use crate::view::{Change, View};
 

@@ -1,7 +1,16 @@
 //! Whether a job fits a cluster.
 
+use seamline_model::Needs;
+
+use crate::codec::encoded_len;
+use crate::context::Context;
+use crate::leader::nodes::Nodes;
 use crate::plan::{Plan, job_memory, usual_time};
 use crate::{Estimate, Profile};
+use crate::{Refusal, Submission};
+
+/// No node has this much memory, and below it a plan's sums cannot overflow.
+const TILE_BYTES_MAX: u64 = 1 << 44;
 
 pub fn sum(amounts: impl Iterator<Item = u64>) -> u64 {
     amounts.fold(0, u64::saturating_add)
@@ -54,4 +63,32 @@ pub fn estimate(plan: &Plan, nodes: &[&Profile]) -> Estimate {
     let refusal = (!short.is_empty()).then(|| short.join("; "));
     let (shards, time) = (plan.shards, usual_time(&plan.outline, nodes));
     Estimate { shards, memory_needed, memory_available, disk_needed, disk_available, time, refusal }
+}
+
+/// Plans a job for the nodes that are up, and says what it would need of them.
+pub fn plan(cx: &Context, cluster: &Nodes, submission: &Submission) -> Result<(Plan, Estimate), Refusal> {
+    let (outline, needs) = (submission.outline, submission.outline.needs);
+    if outline.tiles == 0 || outline.lag == 0 {
+        return Err(Refusal::Invalid("the job's outline makes no sense".into()));
+    }
+    if encoded_len(submission) > Submission::BYTES_MAX {
+        return Err(Refusal::Invalid(format!("a submission may have at most {} bytes", Submission::BYTES_MAX)));
+    }
+    if needs.verdict_bytes > Needs::VERDICT_BYTES_MAX {
+        let (needed, most) = (needs.verdict_bytes, Needs::VERDICT_BYTES_MAX);
+        return Err(Refusal::TooLarge(shortage("room in etcd for each round's weights", needed, most)));
+    }
+    // While too few are up to run anything, a job is measured against the cluster that may come back.
+    let mut nodes = cluster.profiles();
+    if cluster.machines() < cx.config.replicas() {
+        nodes = cluster.view().members.iter().map(|member| &member.profile).collect();
+    }
+    let Needs { workspace_bytes, state_bytes, border_bytes, output_bytes, sums_bytes, .. } = needs;
+    let tile = sum([workspace_bytes, state_bytes, border_bytes, output_bytes, sums_bytes].into_iter());
+    if tile > TILE_BYTES_MAX {
+        let most = nodes.iter().map(|node| job_memory(node.memory)).max().unwrap_or(0);
+        return Err(Refusal::TooLarge(shortage("memory for one tile", tile, most)));
+    }
+    let plan = Plan::new(submission, &cx.config, &nodes);
+    Ok((plan, estimate(&plan, &nodes)))
 }

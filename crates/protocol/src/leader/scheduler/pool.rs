@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BinaryHeap};
 use seamline_model::Round;
 
 use super::admission::sum;
-use super::copies::Copies;
-use super::peers::Peers;
 use crate::codec::mix;
+use crate::leader::jobs::{Copies, Job, Jobs};
+use crate::leader::nodes::Nodes;
 use crate::plan::{Plan, Shard, job_memory};
-use crate::view::{Place, Slot, View};
+use crate::view::{Place, Slot};
 
 #[derive(Default)]
 struct Node {
@@ -36,10 +36,32 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new(view: &View, peers: &Peers) -> Pool {
+    /// The nodes with all that the jobs have of them.
+    pub fn of(nodes: &Nodes, jobs: &Jobs) -> Pool {
+        Pool::without(nodes, jobs, |_| false)
+    }
+
+    /// The same, if some jobs were gone.
+    pub fn without(nodes: &Nodes, jobs: &Jobs, is_gone: impl Fn(&Job) -> bool) -> Pool {
+        let mut pool = Pool::idle(nodes);
+        for (&id, view) in &nodes.view().jobs {
+            let Some((job, plan)) = jobs.get(id).and_then(|job| Some((job, job.plan()?))) else { continue };
+            for slot in view.slots.iter().filter(|_| !job.retired && !is_gone(job)) {
+                for &place in &slot.holders {
+                    pool.add_holder(&plan, place);
+                }
+                if let Some(place) = slot.runner.filter(|_| job.needs_runner(slot)) {
+                    pool.add_runner(&plan, place);
+                }
+            }
+        }
+        pool
+    }
+
+    fn idle(cluster: &Nodes) -> Pool {
         let mut machines = BTreeMap::new();
-        let nodes = (0..).zip(&view.members).map(|(place, member)| {
-            let (profile, peer, count) = (&member.profile, peers.up.get(&place), machines.len());
+        let nodes = (0..).zip(&cluster.view().members).map(|(place, member)| {
+            let (profile, peer, count) = (&member.profile, cluster.up.get(&place), machines.len());
             Node {
                 machine: *machines.entry(&profile.machine).or_insert(count),
                 up: peer.is_some(),

@@ -7,23 +7,9 @@ use super::copies::Copies;
 use super::job::Job;
 use crate::JobState;
 use crate::context::Context;
+use crate::leader::nodes::Absence;
 use crate::plan::Shard;
 use crate::view::Slot;
-
-/// What speaks for the return of nodes that have gone.
-#[derive(Clone, Copy)]
-pub struct Absence {
-    /// When a node last came or went.
-    pub last_turnover: Duration,
-    pub most_are_up: bool,
-}
-
-impl Absence {
-    /// Whether it is time to give up on the return of copies that have been missed since some moment.
-    fn has_lasted(self, cx: &Context, since: Duration) -> bool {
-        cx.since(since.max(self.last_turnover)) > cx.config.failure_timeout * if self.most_are_up { 3 } else { 15 }
-    }
-}
 
 impl Job {
     /// Rewinds an archived job if some of its results have long been lost, and a client wants them.
@@ -57,7 +43,6 @@ impl Job {
             // Nobody waits for the results of an ended job, so nodes that have only just gone get time to come back.
             let can_wait = self.committed.has_ended() && self.pins.is_empty() && !is_rewound;
             if can_wait && cx.since(absence.last_turnover) < 3 * cx.config.failure_timeout {
-                self.stirred = true;
                 return;
             }
             cx.log(format!(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_model::{Program, Round};
 
-use super::Leader;
+use super::Job;
 use crate::context::Context;
 use crate::message::{Message, Sums, SumsRequest};
 use crate::plan::{RunId, Shard};
@@ -26,7 +26,7 @@ pub struct Total {
 pub struct Totals {
     rounds: BTreeMap<Round, Total>,
     /// When to ask for what is missing, while a round waits for nothing else.
-    pub due: Option<Duration>,
+    due: Option<Duration>,
 }
 
 impl Totals {
@@ -64,16 +64,16 @@ impl Totals {
     }
 }
 
-impl Leader {
-    pub fn sums(&mut self, cx: &mut Context, programs: &mut Programs, sums: Sums) {
-        let id = sums.run.job;
-        let Some(job) = self.jobs.get_mut(&id).filter(|job| job.committed.run() == sums.run) else { return };
-        let Some(header) = job.committed.header.as_ref().filter(|header| header.plan.has_sums()) else { return };
-        let is_due = sums.round.checked_sub(job.frontier).is_some_and(|ahead| ahead < header.plan.window);
+impl Job {
+    /// Takes a node's total, if it is for a round that may be under way.
+    pub fn add_sums(&mut self, cx: &mut Context, programs: &mut Programs, sums: Sums) {
+        let Some(header) = self.committed.header.as_ref().filter(|header| header.plan.has_sums()) else { return };
+        let is_near = sums.round.checked_sub(self.frontier).is_some_and(|ahead| ahead < header.plan.window);
         let is_sound = sums.shards.is_sorted_by(|a, b| a < b) && sums.shards.last() < Some(&header.plan.shards);
-        if let Some(program) = programs.get(cx, id, header).filter(|_| is_due && is_sound) {
-            job.totals.add(&*program, sums);
-            self.reported.insert(id);
+        if sums.run == self.committed.run()
+            && let Some(program) = programs.get(cx, sums.run.job, header).filter(|_| is_near && is_sound)
+        {
+            self.totals.add(&*program, sums);
         }
     }
 }

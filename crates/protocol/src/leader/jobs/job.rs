@@ -10,13 +10,21 @@ use bytes::Bytes;
 use seamline_model::{InputError, Round};
 
 use super::copies::{Copies, Copy};
-use super::line::Hold;
 use super::sums::Totals;
 use crate::context::Context;
-use crate::ledger::{Delta, Ledger, Version};
+use crate::leader::nodes::Board;
+use crate::ledger::{Delta, Ledger};
 use crate::plan::{Plan, RunId, Shard};
-use crate::view::{Slot, Standing};
-use crate::{JobId, JobState, Recomputed};
+use crate::view::{Change, Slot, Standing};
+use crate::{Claim, JobId, JobState, Recomputed};
+
+/// Which of the jobs behind it a waiting job keeps from starting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hold {
+    None,
+    Long,
+    All,
+}
 
 pub struct Job {
     pub draft: Ledger,
@@ -54,10 +62,6 @@ pub struct Job {
     pub yielded_to: Option<JobId>,
     pub progress: u16,
     pub wire_bytes: u64,
-    /// Its slots have to be looked at now.
-    pub unsettled: bool,
-    /// They have to be looked at within a heartbeat.
-    pub stirred: bool,
 }
 
 impl Job {
@@ -84,8 +88,6 @@ impl Job {
             yielded_to: None,
             progress: 0,
             wire_bytes: 0,
-            unsettled: true,
-            stirred: false,
         }
     }
 
@@ -93,8 +95,26 @@ impl Job {
         self.committed.header.as_ref().map(|header| header.plan)
     }
 
-    /// The committed ledger has grown from this version and run.
-    pub fn note_commit(&mut self, (then, run): (Version, RunId)) {
+    pub fn claim(&self) -> Option<&Claim> {
+        self.draft.header.as_ref().map(|header| &header.submission.claim)
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.plan().is_some_and(|plan| plan.is_long)
+    }
+
+    /// Whether it has no logs any more, being archived or forgotten.
+    pub fn is_over(&self) -> bool {
+        self.committed.is_at_rest() || self.committed.fate.forgotten
+    }
+
+    /// Whether a shard with this slot needs a runner.
+    pub fn needs_runner(&self, slot: &Slot) -> bool {
+        !self.committed.has_ended() || slot.lost || self.committed.is_rewound()
+    }
+
+    /// The committed ledger has grown. Before that, this was its run.
+    pub fn note_commit(&mut self, run: RunId) {
         let ledger = &self.committed;
         if ledger.run() != run {
             (self.frontier, self.verified, self.stuck, self.retired) = (0, false, None, false);
@@ -104,8 +124,6 @@ impl Job {
         if !ledger.is_rewound() && self.frontier != ledger.len() {
             (self.frontier, self.progress) = (ledger.len(), 0);
         }
-        let now = ledger.version();
-        self.unsettled |= Version { rounds: then.rounds, ..now } != then || ledger.has_ended();
     }
 
     /// The first round that no runner can have begun.
@@ -175,7 +193,6 @@ impl Job {
             self.draft.fate.caught_up = self.draft.fate.rewinds;
         }
         self.verified = true;
-        self.unsettled |= slots.iter().any(|slot| slot.lost);
     }
 
     /// Whether a quorum of every shard's holders have a copy that passes a test.
@@ -235,6 +252,26 @@ impl Job {
 
     fn still_unreadable(&self) -> Option<&String> {
         self.unreadable.as_ref().filter(|(_, then)| (self.frontier, self.progress) <= *then).map(|(reason, _)| reason)
+    }
+
+    /// Brings what the view says of the job up to date.
+    pub fn publish(&self, board: &mut Board) {
+        let id = self.committed.job;
+        let old = board.view.jobs.get(&id).map(|view| &view.standing);
+        if self.plan().is_none() || self.committed.is_at_rest() {
+            if old.is_some() {
+                board.post(Change::Remove(id));
+            }
+            return;
+        }
+        let new = self.standing();
+        match old {
+            Some(old) if *old == new => {}
+            Some(old) if *old == (Standing { progress: old.progress, ..new.clone() }) => {
+                board.post_quietly(Change::Standing(new))
+            }
+            _ => board.post(Change::Standing(new)),
+        }
     }
 
     pub fn standing(&self) -> Standing {

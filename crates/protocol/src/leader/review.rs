@@ -22,6 +22,18 @@ impl Reviewer {
             if let Some(job) = jobs.edit(id) {
                 note_progress(cx, nodes, job);
             }
+<<<<<<< HEAD
+=======
+            job.unsettled |= job.stirred || job.stuck.is_some() || job.state != JobState::Running;
+            if !job.retired && cx.since(job.last_active) > 2 * timeout && job.foldable() == job.committed.len() {
+                let reaches =
+                    |shard: Shard| self.copies.get(&run).map_or(0, |copies| copies.reach(shard)) >= job.frontier;
+                job.retired = job.committed.fate.failure.is_some()
+                    || (!job.committed.is_rewound() && job.stuck.is_none() && (0..plan.shards).all(reaches));
+                self.drafted.extend(job.has_to_shed().then_some(id));
+            }
+            self.archive_if_stored(cx, id);
+>>>>>>> results
         }
         if cx.since(self.last_thorough) < cx.config.heartbeat {
             return;

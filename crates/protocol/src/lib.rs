@@ -17,60 +17,47 @@
 //! *ledger* in etcd, the only authority. Clients see a round once it is committed there.
 //! The first round that is not saved is the *frontier*; runners may be a window of rounds ahead of it.
 //!
-//! | Modules | What they are |
+//! # Its parts
+//!
+//! Each may use only those above it. `tests/test_repository.py` holds them to that.
+//!
+//! | Part | What it is |
 //! |---|---|
-//! | `plan`, `entry`, `ledger`, `view` | The data: shards and their needs, logs, what is agreed, who does what |
-//! | `result` | What is left of a shard once its job has ended |
-//! | `worker` | Runners, their tasks, spilling, and lending tiles to idle nodes |
-//! | `holder`, `mirror`, `blobs`, on `storage` | What a node keeps on disk: logs, ledgers, uploaded input |
-//! | `leader` | Saving rounds, placement, admission, and answers that must be up to date |
-//! | `election`, `follower` | Finding or becoming the leader, and the session with it |
-//! | `identity` | Which cluster this is, and what a node does when it meets another |
-//! | `front`, `fetch` | Clients' requests, at any node |
-//! | `message`, on `link` | What nodes say, and its packets |
-//! | `node`, `context`, `world` | The order in which the roles act, their clock and ways out, and what they all believe |
+//! | `codec` | Encoding and hashing |
+//! | `api` | What clients and drivers name: requests, replies, settings |
+//! | `job` | A job's data: its plan, the entries of its logs, its ledger, and who does what for it |
+//! | `compute` | Advancing a shard by a round, as a pure function |
+//! | `transport` | Messages, and their packets |
+//! | `runtime` | A node's clock, its ways out, its disk, and what it believes |
+//! | `log` | The replicas that a node keeps, and uploaded input |
+//! | `worker` | The shards that a node runs: scheduling, spilling, and lending tiles to idle nodes |
+//! | `control` | The election, each node's session, and the leader |
+//! | `gateway` | Clients' requests, at any node |
+//! | `node` | Passes each input to its part, and runs the parts in order |
+//! | `voters` | The rules for the members of the cluster's own etcd. Drivers use them, and no other part does |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod audit;
-mod blobs;
-mod client;
+mod api;
 mod codec;
-mod config;
-mod context;
-mod driver;
-mod election;
-mod entry;
-mod fetch;
-mod follower;
-mod front;
-mod holder;
-mod identity;
-mod leader;
-mod ledger;
-mod link;
-mod message;
-mod mirror;
+mod compute;
+mod control;
+mod gateway;
+mod job;
+mod log;
 mod node;
-mod plan;
-mod programs;
-mod result;
-mod share;
-mod storage;
-mod view;
+mod runtime;
+mod transport;
 pub mod voters;
 mod worker;
-mod world;
 
-pub use audit::{Holding, audit, audit_mirror};
-pub use client::*;
-pub use config::{Address, Bug, Config, Mode, Profile};
-pub use driver::{DiskOp, DiskReply, Input, Lane, MemoryStore, Output, StoreOp, StoreReply};
-pub use election::{EtcdHealth, SEAT_KEY};
-pub use identity::{ClusterIdentity, IDENTITY_KEY, Meeting};
-pub use link::Packet;
-pub use node::Node;
-pub use share::{Claim, Priority};
+pub use api::*;
 #[cfg(feature = "planted-bugs")]
-pub use worker::replay_check::check_replay;
-pub use worker::{Finished, Suspect, Task, panic_message};
+pub use compute::replay_check::check_replay;
+pub use compute::task::{Finished, Suspect, Task, panic_message};
+pub use control::leadership::{EtcdHealth, IDENTITY_KEY, SEAT_KEY};
+pub use log::audit::{Holding, audit, audit_mirror};
+pub use node::Node;
+pub use runtime::driver::{DiskOp, DiskReply, Input, MemoryStore, Output, StoreOp, StoreReply};
+pub use transport::link::Packet;
+pub use transport::message::Lane;

@@ -4,21 +4,23 @@ mod routing;
 
 use std::time::Duration;
 
-use crate::blobs::Blobs;
-use crate::context::Context;
-use crate::election::{Election, Seat};
-use crate::fetch::Fetcher;
-use crate::follower::{CROWD, Follower};
-use crate::front::{Front, Situation};
-use crate::holder::Holder;
-use crate::leader::{Leader, Snapshot};
-use crate::ledger::Part;
-use crate::message::Report;
-use crate::programs::Programs;
-use crate::storage::Storage;
+use crate::api::{ClusterIdentity, Config, JobState, JobStatus, Membership, Users};
+use crate::control::election::Election;
+use crate::control::follower::{CROWD, Follower};
+use crate::control::leader::{Leader, Snapshot};
+use crate::control::leadership::Seat;
+use crate::gateway::fetch::Fetcher;
+use crate::gateway::front::{Front, Situation};
+use crate::job::ledger::Part;
+use crate::log::blobs::Blobs;
+use crate::log::replica::Holder;
+use crate::runtime::context::Context;
+use crate::runtime::driver::{DiskOp, Input, Output};
+use crate::runtime::programs::Programs;
+use crate::runtime::storage::Storage;
+use crate::runtime::world::World;
+use crate::transport::message::Report;
 use crate::worker::Worker;
-use crate::world::World;
-use crate::{ClusterIdentity, Config, DiskOp, Input, JobState, JobStatus, Membership, Output, Users};
 
 /// One process's part in the protocol.
 pub struct Node {
@@ -87,7 +89,7 @@ impl Node {
             Input::Leave => (self.leaving, self.blobs.leaving) = (true, true),
             Input::Packet(packet) if packet.onward().is_some() => {
                 let is_for_member = packet.onward().is_some_and(|to| self.world.view.place_of(to).is_some());
-                cx.outputs.extend(cx.links.relay(packet).filter(|_| is_for_member));
+                cx.outputs.extend(cx.links.relay(packet).filter(|_| is_for_member).map(Output::from));
             }
             Input::Packet(packet) => {
                 let from = packet.from.clone();
@@ -158,7 +160,7 @@ impl Node {
     }
 
     /// The most bytes in one output of a job, if this node has heard of it.
-    pub fn output_bytes(&self, job: crate::JobId) -> Option<u64> {
+    pub fn output_bytes(&self, job: crate::api::JobId) -> Option<u64> {
         self.world.plan(job).map(|plan| plan.outline.needs.output_bytes)
     }
 
@@ -176,7 +178,7 @@ impl Node {
 
     /// Makes the node misbehave from now on.
     #[cfg(feature = "planted-bugs")]
-    pub fn plant(&mut self, bug: crate::Bug) {
+    pub fn plant(&mut self, bug: crate::api::Bug) {
         self.cx.bug = Some(bug);
     }
 

@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Node;
-use crate::election::{Candidate, Outcome, Succession};
-use crate::fetch::Wanted;
-use crate::front::reply;
-use crate::leader::Leader;
-use crate::message::{LogRequest, Message, News, Role};
-use crate::mirror::Mirror;
-use crate::storage::{Event, Key, PROBE_FILE};
+use crate::api::{Address, BlobId, JobId, Refusal, Request, Users};
+use crate::control::election::{Candidate, Outcome, Succession};
+use crate::control::leader::Leader;
+use crate::gateway::fetch::Wanted;
+use crate::runtime::driver::{DiskOp, DiskReply, Output, StoreReply};
+use crate::runtime::mirror::Mirror;
+use crate::runtime::storage::{Event, Key, PROBE_FILE};
+use crate::transport::message::{LogRequest, Message, News, Role};
 use crate::worker::SPILL_PREFIX;
-use crate::{Address, BlobId, DiskOp, DiskReply, JobId, Output, Refusal, Request, StoreReply, Users};
 
 const REQUESTS_MAX: usize = 4096;
 
@@ -150,7 +150,7 @@ impl Node {
         // Only the node's own threads get blobs, and a job must not fail because clients are many.
         let is_own = matches!(request, Request::GetBlob(_));
         if !is_own && self.front.len() + self.fetcher.len() + self.blobs.len() >= REQUESTS_MAX {
-            return reply(cx, client, Err(Refusal::Unavailable("this node has too many requests waiting".into())));
+            return cx.reply(client, Err(Refusal::Unavailable("this node has too many requests waiting".into())));
         }
         match request {
             Request::Outputs(job, round, tiles) => self.fetcher.ask(cx, client, job, round, Wanted::Outputs(tiles)),

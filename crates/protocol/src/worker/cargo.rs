@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 
-use super::shard::Tile;
 use crate::codec::{decode, encode};
-use crate::context::Context;
-use crate::{DiskOp, DiskReply};
+use crate::compute::shard::Tile;
+use crate::runtime::context::Context;
+use crate::runtime::driver::{DiskOp, DiskReply};
 
 pub const SPILL_PREFIX: &str = "spill-";
 

@@ -8,47 +8,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use seamline_model::{Round, Step};
-use serde::{Deserialize, Serialize};
-
-use super::shard::{Index, Tile};
-use crate::Address;
-use crate::context::Context;
-use crate::ledger::Header;
-use crate::message::Message;
-use crate::plan::{RunId, ShardId};
+use crate::api::Address;
+use crate::compute::loan::Loan;
+use crate::job::ledger::Header;
+use crate::job::plan::RunId;
+use crate::runtime::context::Context;
+use crate::transport::message::Message;
 
 const REFUSALS_MAX: usize = 4;
-
-/// Some tiles of one shard, with all that their round depends on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Loan {
-    pub of: ShardId,
-    pub round: Round,
-    pub(super) directive: Bytes,
-    pub(super) tiles: Vec<(Index, Tile)>,
-}
-
-/// What borrowed tiles gave; `None` for those that slept.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Repayment {
-    pub of: ShardId,
-    pub round: Round,
-    pub(super) steps: Vec<(Index, Option<Step>)>,
-}
-
-impl Loan {
-    pub fn first_tile(&self) -> u32 {
-        self.tiles.first().map_or(0, |(index, _)| *index)
-    }
-}
-
-impl Repayment {
-    pub fn first_tile(&self) -> u32 {
-        self.steps.first().map_or(0, |(index, _)| *index)
-    }
-}
 
 /// The node that we are helping.
 pub struct Lender {

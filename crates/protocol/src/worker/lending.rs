@@ -2,18 +2,19 @@
 
 use seamline_model::Round;
 
-use super::helper::{Helper, Loan, Repayment};
+use super::helper::Helper;
 use super::run::Run;
 use super::runner::{Runner, Wish};
 use super::schedule::directive_if_due;
-use super::task::Work;
 use super::{Owner, Worker};
-use crate::Address;
-use crate::context::Context;
-use crate::message::{Appetite, Message};
-use crate::plan::{RunId, Shard, job_memory};
-use crate::programs::Programs;
-use crate::world::World;
+use crate::api::Address;
+use crate::compute::loan::{Loan, Repayment};
+use crate::compute::task::Work;
+use crate::job::plan::{RunId, Shard, job_memory};
+use crate::runtime::context::Context;
+use crate::runtime::programs::Programs;
+use crate::runtime::world::World;
+use crate::transport::message::{Appetite, Message};
 
 /// A loan is as much work as this many tasks, but no more than this part of what a shard has left.
 const LOAN_TASKS: usize = 3;

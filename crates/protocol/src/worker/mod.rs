@@ -3,40 +3,35 @@
 mod cargo;
 mod helper;
 mod lending;
-#[cfg(feature = "planted-bugs")]
-pub mod replay_check;
 mod run;
 mod runner;
 mod schedule;
 mod seams;
-mod shard;
 mod spilling;
 mod sums;
-mod task;
 mod timesheet;
 mod turns;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use crate::compute::task::Finished;
+use crate::compute::task::Outcome;
 pub use cargo::SPILL_PREFIX;
 use helper::Helper;
-pub use helper::{Loan, Repayment};
 use run::Run;
 use runner::Runner;
 use spilling::Move;
-use task::Outcome;
-pub use task::{Finished, Suspect, Task, panic_message};
 use turns::Turns;
 
-use crate::context::Context;
-use crate::entry::Border;
-use crate::ledger::Ledger;
-use crate::message::{Load, LogAnswer, LogRequest, Message, SeamRound};
-use crate::plan::{RunId, Shard, ShardId};
-use crate::programs::Programs;
-use crate::world::World;
-use crate::{Address, JobId};
+use crate::api::{Address, JobId};
+use crate::job::entry::Border;
+use crate::job::ledger::Ledger;
+use crate::job::plan::{RunId, Shard, ShardId};
+use crate::runtime::context::Context;
+use crate::runtime::programs::Programs;
+use crate::runtime::world::World;
+use crate::transport::message::{Load, LogAnswer, LogRequest, Message, SeamRound};
 
 /// A task that is with the driver.
 struct Out {

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use seamline_model::{Round, TileId};
 
-use super::helper::Repayment;
 use super::runner::{Runner, Wish};
-use crate::context::Context;
-use crate::ledger::Header;
-use crate::message::{Load, Spare};
-use crate::plan::{RunId, Shard};
-use crate::world::World;
+use crate::compute::loan::Repayment;
+use crate::job::ledger::Header;
+use crate::job::plan::{RunId, Shard};
+use crate::runtime::context::Context;
+use crate::runtime::world::World;
+use crate::transport::message::{Load, Spare};
 
 /// A task stops taking further tiles after about this long.
 const TASK_TIME: Duration = Duration::from_millis(25);

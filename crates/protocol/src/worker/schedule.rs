@@ -8,13 +8,14 @@ use seamline_model::{Program, Round};
 use super::run::Run;
 use super::runner::{Runner, Wish};
 use super::spilling::Move;
-use super::task::{Suspect, Task, Work};
 use super::{Out, Owner, Worker};
-use crate::context::Context;
-use crate::plan::{Plan, ShardId, job_memory};
-use crate::programs::Programs;
-use crate::world::World;
-use crate::{JobId, Output, Profile};
+use crate::api::{JobId, Profile};
+use crate::compute::task::{Suspect, Task, Work};
+use crate::job::plan::{Plan, ShardId, job_memory};
+use crate::runtime::context::Context;
+use crate::runtime::driver::Output;
+use crate::runtime::programs::Programs;
+use crate::runtime::world::World;
 
 /// Most jobs end within so many rounds, and then work done ahead is wasted.
 const ROUNDS_FEW: Round = 2;

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use seamline_model::Round;
 
-use crate::Address;
-use crate::context::{Context, Retry};
-use crate::entry::Border;
-use crate::message::{Message, SeamRound};
-use crate::plan::{Plan, Shard, ShardId};
-use crate::world::World;
+use crate::api::Address;
+use crate::job::entry::Border;
+use crate::job::plan::{Plan, Shard, ShardId};
+use crate::runtime::context::{Context, Retry};
+use crate::runtime::world::World;
+use crate::transport::message::{Message, SeamRound};
 
 #[derive(Default)]
 struct Seam {

@@ -6,11 +6,12 @@ use seamline_model::Round;
 
 use super::Worker;
 use super::run::Run;
-use crate::context::Context;
-use crate::message::{LogAnswer, LogRequest};
-use crate::plan::Shard;
-use crate::world::World;
-use crate::{Address, DiskReply};
+use crate::api::Address;
+use crate::job::plan::Shard;
+use crate::runtime::context::Context;
+use crate::runtime::driver::DiskReply;
+use crate::runtime::world::World;
+use crate::transport::message::{LogAnswer, LogRequest};
 
 /// Entries that take less than this in all are not worth a file.
 const SPILLED_ENTRY_BYTES_MIN: usize = 4 << 10;

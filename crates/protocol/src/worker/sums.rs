@@ -9,12 +9,12 @@ use seamline_model::{Program, Round};
 
 use super::Worker;
 use super::run::Run;
-use crate::Address;
-use crate::context::Context;
-use crate::message::{Message, Sums, SumsRequest};
-use crate::plan::Shard;
-use crate::programs::Programs;
-use crate::world::World;
+use crate::api::Address;
+use crate::job::plan::Shard;
+use crate::runtime::context::Context;
+use crate::runtime::programs::Programs;
+use crate::runtime::world::World;
+use crate::transport::message::{Message, Sums, SumsRequest};
 
 impl Worker {
     /// Sends the total of each round that all our shards of a job have newly sealed.

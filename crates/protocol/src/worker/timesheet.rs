@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seamline_model::Round;
 
-use crate::entry::Kind;
+use crate::job::entry::Kind;
 
 #[derive(Default)]
 pub struct Timesheet {

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::run::Run;
-use crate::{Claim, JobId, Priority};
+use crate::api::{Claim, JobId, Priority};
 
 /// For each thread of the node.
 const USER_CREDIT: Duration = Duration::from_millis(500);

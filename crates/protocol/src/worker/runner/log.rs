@@ -3,12 +3,12 @@
 use seamline_model::Round;
 
 use super::{Runner, Stage};
-use crate::context::Context;
-use crate::entry::{self, Kind, Sealed};
-use crate::message::{LogAnswer, LogRequest, Message, Role};
-use crate::worker::task::Work;
-use crate::world::World;
-use crate::{Address, Bug};
+use crate::api::{Address, Bug};
+use crate::compute::task::Work;
+use crate::job::entry::{self, Kind, Sealed};
+use crate::runtime::context::Context;
+use crate::runtime::world::World;
+use crate::transport::message::{LogAnswer, LogRequest, Message, Role};
 
 impl Runner {
     /// The first round that is to be run rather than loaded. A log has neither sums nor directives.

@@ -20,18 +20,18 @@ use seamline_model::{Program, Round, TileId};
 
 use self::unsaved::SpilledEntries;
 use super::cargo::Cargo;
-use super::helper::{Loan, Repayment};
 use super::run::TaskLimits;
 use super::seams::Seams;
-use super::shard::{self, Books, Happened, Index, Layout};
-use super::task::{Outcome, Work};
 use super::timesheet::Timesheet;
-use crate::Address;
-use crate::context::{Context, Retry};
-use crate::entry::Sealed;
-use crate::message::Message;
-use crate::plan::{Plan, ShardId};
-use crate::world::World;
+use crate::api::Address;
+use crate::compute::loan::{Loan, Repayment};
+use crate::compute::shard::{self, Books, Happened, Index, Layout};
+use crate::compute::task::{Outcome, Work};
+use crate::job::entry::Sealed;
+use crate::job::plan::{Plan, ShardId};
+use crate::runtime::context::{Context, Retry};
+use crate::runtime::world::World;
+use crate::transport::message::Message;
 
 const LOAN_BYTES_MAX: u64 = 2 << 20;
 
@@ -71,7 +71,7 @@ pub struct Runner {
     /// The round being worked on.
     pub next: Round,
     pub tasks: u32,
-    /// See [`Slot::suspect_until`](crate::view::Slot::suspect_until).
+    /// See [`Slot::suspect_until`](crate::job::view::Slot::suspect_until).
     suspect_until: Round,
     /// A loan of this round was never repaid. Its tiles may have killed their borrower, and get no other.
     defaulted: Option<Round>,

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use seamline_model::Round;
 
 use super::Runner;
-use crate::context::Context;
-use crate::entry::Sealed;
+use crate::job::entry::Sealed;
+use crate::runtime::context::Context;
+use crate::runtime::driver::{DiskOp, DiskReply};
 use crate::worker::cargo::SpillFile;
-use crate::{DiskOp, DiskReply};
 
 /// By round. They are older than all the entries that are in memory.
 pub type SpilledEntries = BTreeMap<Round, SpillFile>;

@@ -1,0 +1,11 @@
+//! What clients and drivers name: requests and replies, a node's settings, and the cluster's identity.
+
+mod config;
+mod identity;
+mod requests;
+mod share;
+
+pub use config::{Address, Bug, Config, Mode, Profile};
+pub use identity::{ClusterIdentity, Meeting};
+pub use requests::*;
+pub use share::{Claim, Priority};

@@ -1,0 +1,136 @@
+//! A direct check that replay is exact for a program, with no cluster around it. It exists only in test builds.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use seamline_model::{Lockstep, Program, Round, TileId, Verdict};
+
+use super::shard::{self, Books, Happened, Index, Layout, Tile};
+use crate::api::Outline;
+use crate::job::entry::{self, Border, Kind, Sealed};
+use crate::job::plan::Plan;
+
+/// Runs a program in so many shards. Then it restores each shard from every snapshot and every round after one, and
+/// runs it on: from a snapshot to the job's end, and otherwise for two rounds. Each entry must be the very bytes that
+/// the first run logged. Gives the number of restores that had to replay a round.
+///
+/// # Panics
+/// If an entry differs, or the model cannot be read.
+pub fn check_replay(program: &dyn Program, shards: u32, replay_rounds: u32) -> usize {
+    let outline = Outline::of(program);
+    let plan = Plan {
+        outline,
+        shards: shards.min(outline.tiles),
+        window: 1,
+        replicas: 1,
+        replay_rounds,
+        resumable: true,
+        alone: false,
+        is_long: false,
+    };
+    let job = Job { program, verdicts: Lockstep::run(program).expect("a model").verdicts().to_vec() };
+    let layouts: Vec<Layout> = (0..plan.shards).map(|shard| Layout::new(program, plan, shard)).collect();
+    let mut replays = 0;
+    for (layout, log) in layouts.iter().zip(job.run(&layouts)) {
+        let mut folded: Vec<Sealed> = Vec::new();
+        for (round, entry) in (0..).zip(&log) {
+            folded.push(entry.clone());
+            let end = if entry.head.kind == Kind::Snapshot {
+                job.check(layout, &folded, &log, round + 2);
+                let best = job.verdicts[round as usize].best_round;
+                folded = vec![entry::fold(&folded, best).expect("an unbroken log")];
+                Round::MAX
+            } else {
+                replays += 1;
+                round + 3
+            };
+            job.check(layout, &folded, &log, end);
+        }
+    }
+    replays
+}
+
+struct Job<'a> {
+    program: &'a dyn Program,
+    verdicts: Vec<Verdict>,
+}
+
+/// A shard between two rounds.
+struct Running {
+    tiles: Vec<Tile>,
+    books: Books,
+    directive: Bytes,
+}
+
+impl Job<'_> {
+    fn directive(&self, round: Round) -> Bytes {
+        let source = round.checked_sub(self.program.lag());
+        source.map_or(Bytes::new(), |source| self.verdicts[source as usize].directive.clone())
+    }
+
+    fn restore(&self, layout: &Layout, log: &[Sealed]) -> Running {
+        let rounds = log.iter().map(|entry| entry.head.round);
+        let directives: BTreeMap<Round, Bytes> = rounds.map(|round| (round, self.directive(round))).collect();
+        let restored = shard::restore(self.program, layout, log, &directives, false).expect("replay is exact");
+        Running { tiles: restored.tiles, books: restored.books, directive: Bytes::new() }
+    }
+
+    /// Asks the tiles that a runner would ask, and gives those that were awake.
+    fn advance(&self, layout: &Layout, shard: &mut Running, round: Round) -> Vec<Index> {
+        let directive = self.directive(round);
+        let asked =
+            if directive == shard.directive { shard.books.restless.clone() } else { (0..layout.len()).collect() };
+        let first = layout.plan.tiles(layout.shard).start;
+        let mut awake = Vec::new();
+        for index in asked {
+            let tile = &mut shard.tiles[index as usize];
+            if let Some(step) = tile.step(self.program, TileId(first + index), round, &directive).expect("a model") {
+                tile.take(step);
+                awake.push(index);
+            }
+        }
+        shard.directive = directive;
+        awake
+    }
+
+    /// Each shard's log, from a run that nothing disturbs.
+    fn run(&self, layouts: &[Layout]) -> Vec<Vec<Sealed>> {
+        let mut shards: Vec<Running> = layouts.iter().map(|layout| self.restore(layout, &[])).collect();
+        let mut logs = vec![Vec::new(); layouts.len()];
+        for round in 0..self.verdicts.len() as Round {
+            let mut told: Vec<Border> = Vec::new();
+            let mut awake = Vec::new();
+            for (layout, shard) in layouts.iter().zip(&mut shards) {
+                let woken = self.advance(layout, shard, round);
+                for &index in &woken {
+                    told.extend(layout.written(index, &shard.tiles[index as usize]).told());
+                }
+                awake.push(woken);
+            }
+            for ((layout, shard), awake) in layouts.iter().zip(&mut shards).zip(awake) {
+                let heard = told.iter().filter(|border| layout.plan.shard_of(border.to) == layout.shard);
+                let happened = Happened { round, awake, heard: heard.cloned().collect() };
+                let (entry, _) = shard::seal(self.program, layout, &mut shard.tiles, &mut shard.books, happened);
+                logs[layout.shard as usize].push(entry);
+            }
+        }
+        logs
+    }
+
+    /// Restores a shard from the `start` of its log, and holds its rounds before `end` against the `whole` log.
+    fn check(&self, layout: &Layout, start: &[Sealed], whole: &[Sealed], end: Round) {
+        let mut shard = self.restore(layout, start);
+        let restored = start.last().expect("a log").head.round;
+        for logged in whole.iter().take(end as usize).skip(restored as usize + 1) {
+            let round = logged.head.round;
+            let awake = self.advance(layout, &mut shard, round);
+            let happened = Happened { round, awake, heard: logged.body().expect("an entry").heard };
+            let (again, _) = shard::seal(self.program, layout, &mut shard.tiles, &mut shard.books, happened);
+            let shard = layout.shard;
+            assert!(
+                again.bytes == logged.bytes,
+                "shard {shard}, restored in round {restored}, differs in round {round}"
+            );
+        }
+    }
+}

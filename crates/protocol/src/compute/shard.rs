@@ -1,0 +1,326 @@
+//! The mathematics of a shard: advancing tiles, sealing a round into an entry, and restoring from a log.
+//!
+//! All of it is pure, and runs in tasks. It is [`Lockstep`](seamline_model::Lockstep) for a range of tiles, except
+//! that a tile is only asked, or tallied, when something that it reads has changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn};
+use serde::{Deserialize, Serialize};
+
+use crate::job::entry::{Body, Border, Head, Kind, Mark, Sealed, Written, chain_digest};
+use crate::job::plan::{Plan, STAGGER, Shard};
+
+/// A tile's place in its shard.
+pub type Index = u32;
+
+/// A shard's tiles and their neighbours.
+pub struct Layout {
+    pub plan: Plan,
+    pub shard: Shard,
+    first: u32,
+    neighbours: Vec<Vec<TileId>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tile {
+    record: Record,
+    state: Bytes,
+    inbox: Vec<Bytes>,
+    tally: Bytes,
+    /// Those of the round under way, until it is sealed.
+    sums: Bytes,
+    /// The borders that changed when the tile was last awake.
+    changed: Vec<u32>,
+}
+
+/// What a shard remembers between rounds, besides its tiles. All but `restless` follows from its log.
+#[derive(Clone, Default)]
+pub struct Books {
+    pub mark: Mark,
+    /// The tiles that must be asked in the next round, even if the directive stays the same.
+    pub restless: Vec<Index>,
+    /// The tiles with a state that the log does not have.
+    unsaved: BTreeSet<Index>,
+    /// The entries since the last snapshot, and their length.
+    plain_entries: u32,
+    plain_bytes: u64,
+}
+
+impl Layout {
+    pub fn new(program: &dyn Program, plan: Plan, shard: Shard) -> Layout {
+        let tiles = plan.tiles(shard);
+        Layout { plan, shard, first: tiles.start, neighbours: tiles.map(|at| program.neighbours(TileId(at))).collect() }
+    }
+
+    pub fn len(&self) -> u32 {
+        self.neighbours.len() as u32
+    }
+
+    /// The other shards that this one has a seam with.
+    pub fn seams(&self) -> BTreeSet<Shard> {
+        let shards = self.neighbours.iter().flatten().map(|&tile| self.plan.shard_of(tile));
+        shards.filter(|&shard| shard != self.shard).collect()
+    }
+
+    fn id(&self, index: Index) -> TileId {
+        TileId(self.first + index)
+    }
+
+    fn index(&self, tile: TileId) -> Option<Index> {
+        tile.0.checked_sub(self.first).filter(|&index| index < self.len())
+    }
+
+    /// The tile of this shard that reads a border, and the border's place in its inbox.
+    fn reader(&self, from: TileId, to: TileId) -> Option<(Index, usize)> {
+        let index = self.index(to)?;
+        Some((index, self.neighbours[index as usize].iter().position(|&neighbour| neighbour == from)?))
+    }
+
+    /// A tile's changed borders: their places in its record, and the tiles that read them.
+    fn changed<'a>(&'a self, index: Index, tile: &'a Tile) -> impl Iterator<Item = (u32, TileId)> + 'a {
+        let neighbours = &self.neighbours[index as usize];
+        tile.changed.iter().filter_map(|&side| Some((side, *neighbours.get(side as usize)?)))
+    }
+
+    /// What the log is to have of a tile that was awake.
+    pub fn written(&self, index: Index, tile: &Tile) -> Written {
+        let told = self.changed(index, tile).filter(|&(_, to)| self.index(to).is_none()).collect();
+        Written { tile: self.id(index), record: tile.record.clone(), has_state: !tile.state.is_empty(), told }
+    }
+
+    /// Puts the round's changed borders in the inboxes, and gives the tiles that got one.
+    fn deliver(&self, tiles: &mut [Tile], awake: &[Index], heard: &[Border]) -> BTreeSet<Index> {
+        let mut borders = heard.to_vec();
+        for &index in awake {
+            let (from, tile) = (self.id(index), &tiles[index as usize]);
+            let border = |(side, to)| Border { from, to, bytes: tile.record.borders[side as usize].clone() };
+            borders.extend(self.changed(index, tile).map(border));
+        }
+        let mut readers = BTreeSet::new();
+        for border in borders {
+            if let Some((index, side)) = self.reader(border.from, border.to) {
+                tiles[index as usize].inbox[side] = border.bytes;
+                readers.insert(index);
+            }
+        }
+        readers
+    }
+}
+
+impl Tile {
+    pub fn bytes(&self) -> u64 {
+        let borders = self.record.borders.iter().chain(&self.inbox).map(|border| border.len() + size_of::<Bytes>());
+        let rest = [&self.record.note, &self.record.output, &self.state, &self.tally, &self.sums].map(Bytes::len);
+        (borders.chain(rest).sum::<usize>() + size_of::<Tile>()) as u64
+    }
+
+    /// What a round of the tile gives, unless it sleeps.
+    pub fn step(
+        &self,
+        program: &dyn Program,
+        tile: TileId,
+        round: Round,
+        directive: &[u8],
+    ) -> Result<Option<Step>, InputError> {
+        let inbox = if round == 0 { &[][..] } else { &self.inbox };
+        program.advance(Turn {
+            tile,
+            round,
+            directive,
+            record: &self.record,
+            state: &self.state,
+            inbox,
+            tally: &self.tally,
+        })
+    }
+
+    pub fn take(&mut self, step: Step) {
+        self.replace(step.record);
+        (self.state, self.sums) = (step.state, step.sums);
+    }
+
+    fn replace(&mut self, record: Record) {
+        let differs = |&side: &u32| self.record.borders.get(side as usize) != record.borders.get(side as usize);
+        self.changed = (0..record.borders.len() as u32).filter(differs).collect();
+        self.record = record;
+    }
+
+    fn retally(&mut self, program: &dyn Program, tile: TileId) {
+        self.tally = program.tally(tile, &self.record, &self.inbox);
+    }
+}
+
+impl Books {
+    /// Whether an entry is to carry the states. A log that has them all anyway gets a snapshot for nothing.
+    fn is_snapshot(&self, layout: &Layout, round: Round) -> bool {
+        let plan = &layout.plan;
+        let has_turn = |period: Round| round % period.max(1) == layout.shard % period.max(1);
+        // Most jobs are over in a few rounds, and should not pay for any.
+        let is_old = self.plain_entries + 1 >= plan.replay_rounds / 4 && has_turn(plan.replay_rounds);
+        self.unsaved.is_empty() || is_old || (self.plain_bytes >= plan.log_bytes() && has_turn(STAGGER))
+    }
+
+    /// Whether a round in which nothing was written or heard still needs the tiles.
+    pub fn saves_states(&self, layout: &Layout, round: Round) -> bool {
+        !self.unsaved.is_empty() && self.is_snapshot(layout, round)
+    }
+
+    fn note_written(&mut self, layout: &Layout, written: &[Written]) {
+        for (index, has_state) in written.iter().filter_map(|step| Some((layout.index(step.tile)?, step.has_state))) {
+            if has_state && layout.plan.resumable {
+                self.unsaved.insert(index);
+            } else {
+                self.unsaved.remove(&index);
+            }
+        }
+    }
+
+    fn note_entry(&mut self, entry: &Sealed) {
+        self.mark = entry.head.mark.clone();
+        if entry.head.kind == Kind::Plain {
+            self.plain_entries += 1;
+            self.plain_bytes += entry.bytes.len() as u64;
+        } else {
+            (self.plain_entries, self.plain_bytes) = (0, 0);
+            self.unsaved.clear();
+        }
+    }
+}
+
+/// What a shard's round consisted of.
+pub struct Happened {
+    pub round: Round,
+    /// In order.
+    pub awake: Vec<Index>,
+    pub heard: Vec<Border>,
+}
+
+/// Ends a round: delivers its borders, tallies the tiles that they reach, and gives the entry and the sums. If
+/// nothing happened and no states are to be saved, `tiles` is not touched.
+pub fn seal(
+    program: &dyn Program,
+    layout: &Layout,
+    tiles: &mut [Tile],
+    books: &mut Books,
+    happened: Happened,
+) -> (Sealed, Bytes) {
+    let Happened { round, awake, heard } = happened;
+    let mut stirred = layout.deliver(tiles, &awake, &heard);
+    stirred.extend(&awake);
+    for &index in &stirred {
+        tiles[index as usize].retally(program, layout.id(index));
+    }
+    let written: Vec<Written> = awake.iter().map(|&index| layout.written(index, &tiles[index as usize])).collect();
+    let sums = awake.iter().map(|&index| std::mem::take(&mut tiles[index as usize].sums));
+    let sums = sums.filter(|sums| !sums.is_empty()).reduce(|total, sums| program.merge(&total, &sums));
+    let mut body = Body { written, heard, ..Body::default() };
+
+    let mut mark = books.mark.clone();
+    mark.digest = chain_digest(mark.digest, round, &body);
+    let told = body.written.iter().flat_map(Written::told).map(|border| border.hash());
+    let heard = body.heard.iter().map(|border| border.hash().wrapping_neg());
+    mark.balance = told.chain(heard).fold(mark.balance, u64::wrapping_add);
+    if !stirred.is_empty() {
+        mark.tally = tiles.iter().fold(Bytes::new(), |sum, tile| program.merge(&sum, &tile.tally));
+    }
+
+    books.note_written(layout, &body.written);
+    let kind = if books.is_snapshot(layout, round) { Kind::Snapshot } else { Kind::Plain };
+    if kind == Kind::Snapshot {
+        body.states = books.unsaved.iter().map(|&at| (layout.id(at), tiles[at as usize].state.clone())).collect();
+    }
+    let entry = Sealed::new(Head { round, kind, parent: books.mark.digest, mark }, &body);
+    books.note_entry(&entry);
+    books.restless = stirred.into_iter().collect();
+    (entry, sums.unwrap_or_default())
+}
+
+pub struct Restored {
+    pub tiles: Vec<Tile>,
+    pub books: Books,
+    /// What the shard told others in each round that is not folded.
+    pub told: Vec<(Round, Vec<Border>)>,
+}
+
+/// A shard as it was after the last entry of an unbroken log. Only the steps that lead to a state which the log does
+/// not have are run again, and each must give the record that was logged. `stale` plants [a bug](crate::Bug).
+pub fn restore(
+    program: &dyn Program,
+    layout: &Layout,
+    log: &[Sealed],
+    directives: &BTreeMap<Round, Bytes>,
+    stale: bool,
+) -> Result<Restored, InputError> {
+    let unreadable = || InputError::Unreadable(format!("the log of shard {} cannot restore it", layout.shard));
+    let bodies: Vec<Body> = log.iter().map(Sealed::body).collect::<Option<_>>().ok_or_else(unreadable)?;
+    let replay_from = replay_starts(layout, &bodies).ok_or_else(unreadable)?;
+
+    let empty = |neighbours: &Vec<TileId>| Tile { inbox: vec![Bytes::new(); neighbours.len()], ..Tile::default() };
+    let mut tiles: Vec<Tile> = layout.neighbours.iter().map(empty).collect();
+    let (mut books, mut told) = (Books::default(), Vec::new());
+    for (at, (entry, body)) in log.iter().zip(bodies).enumerate() {
+        let (round, mut awake) = (entry.head.round, Vec::new());
+        if !entry.head.kind.is_folded() && entry.head.parent != books.mark.digest {
+            return Err(InputError::Changed(format!("the input has changed: two runs differ before round {round}")));
+        }
+        books.note_written(layout, &body.written);
+        books.note_entry(entry);
+        if !entry.head.kind.is_folded() {
+            told.push((round, body.written.iter().flat_map(Written::told).collect()));
+        }
+        for step in body.written {
+            let index = layout.index(step.tile).ok_or_else(unreadable)?;
+            let tile = &mut tiles[index as usize];
+            awake.push(index);
+            if at < replay_from[index as usize] {
+                tile.replace(step.record);
+                tile.state = Bytes::new();
+            } else if entry.head.kind.is_folded() {
+                return Err(unreadable());
+            } else {
+                replay(program, tile, &step, round, directives.get(&round).ok_or_else(unreadable)?)?;
+            }
+        }
+        for (tile, state) in body.states {
+            tiles[layout.index(tile).ok_or_else(unreadable)? as usize].state = state;
+        }
+        layout.deliver(&mut tiles, &awake, if stale && at > 0 && at + 1 == log.len() { &[] } else { &body.heard });
+    }
+    books.restless = (0..layout.len()).collect();
+    for (index, tile) in (0..).zip(&mut tiles).filter(|_| !log.is_empty()) {
+        tile.retally(program, layout.id(index));
+    }
+    Ok(Restored { tiles, books, told })
+}
+
+/// For each tile, the place in a log after the last entry that gives its state.
+fn replay_starts(layout: &Layout, bodies: &[Body]) -> Option<Vec<usize>> {
+    let mut starts = vec![0; layout.neighbours.len()];
+    for (at, body) in bodies.iter().enumerate() {
+        let stateless = body.written.iter().filter(|step| !step.has_state).map(|step| step.tile);
+        for tile in stateless.chain(body.states.iter().map(|(tile, _)| *tile)) {
+            starts[layout.index(tile)? as usize] = at + 1;
+        }
+    }
+    Some(starts)
+}
+
+fn replay(
+    program: &dyn Program,
+    tile: &mut Tile,
+    step: &Written,
+    round: Round,
+    directive: &[u8],
+) -> Result<(), InputError> {
+    if round > 0 {
+        tile.retally(program, step.tile);
+    }
+    if let Some(again) = tile.step(program, step.tile, round, directive)?.filter(|again| again.record == step.record) {
+        tile.take(Step { sums: Bytes::new(), ..again });
+        return Ok(());
+    }
+    let tile = step.tile.0;
+    Err(InputError::Changed(format!("the input has changed: tile {tile} no longer gives what it did in round {round}")))
+}

@@ -1,0 +1,188 @@
+//! Computing that is handed to the driver's threads.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn};
+
+use super::loan::{Loan, Repayment};
+use super::shard::{self, Books, Happened, Index, Layout, Restored, Tile};
+use crate::api::JobId;
+use crate::job::entry::Sealed;
+use crate::job::plan::{Plan, Shard};
+
+/// Some computing, usually a few hundredths of a second of it.
+pub struct Task {
+    pub(crate) id: u64,
+    pub(crate) program: Arc<dyn Program>,
+    pub(crate) work: Work,
+    pub(crate) suspect: Option<Suspect>,
+}
+
+/// The job of a task whose tiles may have killed the node that last ran them.
+#[derive(Clone, Debug)]
+pub struct Suspect {
+    /// The job.
+    pub job: JobId,
+    /// Its [spec](crate::Submission::spec), from which another process can make its program.
+    pub spec: Bytes,
+}
+
+/// The result of a [`Task`].
+pub struct Finished {
+    pub(crate) id: u64,
+    pub(crate) outcome: Result<Outcome, InputError>,
+}
+
+pub enum Work {
+    Restore {
+        plan: Plan,
+        shard: Shard,
+        log: Vec<Sealed>,
+        /// For the rounds since the last snapshot.
+        directives: BTreeMap<Round, Bytes>,
+        stale: bool,
+    },
+    /// Asks tiles in turn, until `awake_max` of them have been awake. That keeps tasks short whoever sleeps, so that
+    /// more urgent work never waits long.
+    Advance {
+        first: u32,
+        loan: Loan,
+        awake_max: usize,
+        /// The tile that is likely to be asked after these. A task often has just one, and could read nothing ahead.
+        upcoming: Option<TileId>,
+    },
+    Seal {
+        layout: Arc<Layout>,
+        tiles: Vec<Tile>,
+        books: Books,
+        happened: Happened,
+    },
+}
+
+pub enum Outcome {
+    Restored(Arc<Layout>, Restored),
+    /// What the tiles that were asked gave, and the others.
+    Advanced(Repayment, Vec<Index>),
+    /// With the entry, the round's sums.
+    Sealed(Vec<Tile>, Books, (Sealed, Bytes)),
+}
+
+impl Task {
+    /// About how many tiles it will work on, from which a simulator can make up a duration.
+    pub fn tiles(&self) -> usize {
+        match &self.work {
+            Work::Advance { loan, awake_max, .. } => loan.tiles.len().min(*awake_max),
+            Work::Restore { .. } | Work::Seal { .. } => 0,
+        }
+    }
+
+    /// If the task is suspect, has `isolate` make a program that is safe to run it with, whatever its tiles do.
+    pub fn isolated(mut self, isolate: impl FnOnce(Suspect, Arc<dyn Program>) -> Arc<dyn Program>) -> Task {
+        if let Some(suspect) = self.suspect.take() {
+            self.program = isolate(suspect, self.program);
+        }
+        self
+    }
+
+    /// Does the work. It blocks only where the program reads its model.
+    ///
+    /// A panic fails the job. The work is a pure function, so it would end any other node in the same way.
+    pub fn run(self) -> Finished {
+        let program = Watched { program: &*self.program, tile: Mutex::new(None) };
+        let shard = self.work.shard();
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.work.run(&program))).unwrap_or_else(|panic| {
+            let culprit = program.tile().map_or(format!("shard {shard}"), |tile| format!("tile {}", tile.0));
+            Err(InputError::Invalid(format!(
+                "the solver could not go on with {culprit} of this job ({:.200}); unless the job's description was \
+                 written by hand, that is a bug in Seamline: please report it",
+                panic_message(panic)
+            )))
+        });
+        Finished { id: self.id, outcome }
+    }
+}
+
+/// What a panic said.
+pub fn panic_message(panic: Box<dyn Any + Send>) -> String {
+    let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    text.unwrap_or("it panicked").into()
+}
+
+/// A program that knows which tile it was working on, if a call never returned.
+struct Watched<'a> {
+    program: &'a dyn Program,
+    tile: Mutex<Option<TileId>>,
+}
+
+impl Watched<'_> {
+    fn tile(&self) -> MutexGuard<'_, Option<TileId>> {
+        self.tile.lock().expect("it is never held across a call")
+    }
+
+    fn on<T>(&self, tile: TileId, call: impl FnOnce() -> T) -> T {
+        *self.tile() = Some(tile);
+        let outcome = call();
+        *self.tile() = None;
+        outcome
+    }
+}
+
+impl seamline_model::Wrapper for Watched<'_> {
+    fn inner(&self) -> &dyn Program {
+        self.program
+    }
+
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        self.on(turn.tile, || self.program.advance(turn))
+    }
+
+    fn expect(&self, tile: TileId, round: Round) {
+        self.on(tile, || self.program.expect(tile, round));
+    }
+
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        self.on(tile, || self.program.tally(tile, record, inbox))
+    }
+}
+
+impl Work {
+    fn shard(&self) -> Shard {
+        match self {
+            Work::Restore { shard, .. } => *shard,
+            Work::Advance { loan, .. } => loan.of.shard,
+            Work::Seal { layout, .. } => layout.shard,
+        }
+    }
+
+    fn run(self, program: &dyn Program) -> Result<Outcome, InputError> {
+        match self {
+            Work::Restore { plan, shard, log, directives, stale } => {
+                let layout = Arc::new(Layout::new(program, plan, shard));
+                let restored = shard::restore(program, &layout, &log, &directives, stale)?;
+                Ok(Outcome::Restored(layout, restored))
+            }
+            Work::Advance { first, loan: Loan { of, round, directive, tiles }, mut awake_max, upcoming } => {
+                let (mut steps, mut rest) = (Vec::new(), tiles.into_iter());
+                while awake_max > 0
+                    && let Some((index, tile)) = rest.next()
+                {
+                    if let Some(next) = rest.as_slice().first().map(|(next, _)| TileId(first + next)).or(upcoming) {
+                        program.expect(next, round);
+                    }
+                    let step = tile.step(program, TileId(first + index), round, &directive)?;
+                    awake_max -= usize::from(step.is_some());
+                    steps.push((index, step));
+                }
+                Ok(Outcome::Advanced(Repayment { of, round, steps }, rest.map(|(index, _)| index).collect()))
+            }
+            Work::Seal { layout, mut tiles, mut books, happened } => {
+                let sealed = shard::seal(program, &layout, &mut tiles, &mut books, happened);
+                Ok(Outcome::Sealed(tiles, books, sealed))
+            }
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Finding the leader, taking its place, and noticing an etcd that nobody may lead.
+//!
+//! The leader's [`Seat`] is one key of etcd. Every transaction of the leader compares that key with the value that it
+//! last wrote and writes a new one, so a deposed leader can commit nothing, and neither can one whose etcd has gone
+//! backwards. There are no leases: a node that has heard nothing from the leader, and sees the seat stand still as
+//! well, swaps itself in.
+//!
+//! A read may be stale. So whatever a node concludes from one, it acts by a swap that compares the value that it read.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::api::{Bug, ClusterIdentity};
+use crate::codec::{decode, encode};
+use crate::control::follower::CROWD;
+use crate::control::leadership::{EtcdHealth, IDENTITY_KEY, SEAT_KEY, Seat};
+use crate::runtime::context::Context;
+use crate::runtime::driver::{Output, StoreOp, StoreReply};
+
+const ADVICE: &str = "Restore its latest data, or run `seamline cluster recover`";
+
+pub enum Outcome {
+    /// This is who leads.
+    Follow(Seat),
+    /// We do.
+    Won(Box<Succession>),
+}
+
+/// A new leader's seat, and the one that it replaces.
+pub struct Succession {
+    pub seat: Seat,
+    pub last: Seat,
+}
+
+/// An operation that is out.
+enum Pending {
+    ReadSeat,
+    ReadIdentity,
+    Claim(Box<Succession>),
+    Halt,
+}
+
+/// What a node brings to the choice of a leader.
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    /// The time since it heard any leader.
+    pub silence: Duration,
+    /// A node without a view would make a poorer leader.
+    pub has_view: bool,
+    pub leads: bool,
+}
+
+#[derive(Default)]
+pub struct Election {
+    /// The operation that is out, with its number and the time when it was sent.
+    pending: Option<(u64, Duration, Pending)>,
+    last_look: Duration,
+    /// The seat's last value, and when that was first seen.
+    seen: Option<(Bytes, Duration)>,
+    /// The term that it names, and when that was first seen.
+    term: (u64, Duration),
+    has_seen_a_takeover: bool,
+    /// The highest serial that this node knows etcd to have committed.
+    highest_serial: u64,
+    /// A term of this node's in which it found that etcd lacks something confirmed, and what that was.
+    loss: Option<(u64, String)>,
+    /// Why etcd can have no leader, if that is known.
+    pub trouble: Option<String>,
+    /// No claim is made before this time.
+    abstain_until: Duration,
+}
+
+impl Election {
+    /// Reads the seat, unless that was done less than a `pause` ago.
+    pub fn look(&mut self, cx: &mut Context, pause: Duration) {
+        if self.pending.take_if(|(_, sent, _)| cx.since(*sent) > cx.config.failure_timeout).is_some() {
+            self.trouble.get_or_insert_with(|| "etcd does not answer".into());
+        }
+        if self.pending.is_none() && cx.since(self.last_look) >= pause {
+            self.send(cx, StoreOp::Read(SEAT_KEY.into()), Pending::ReadSeat);
+            self.last_look = cx.now;
+        }
+    }
+
+    /// Etcd has committed the transaction with this serial.
+    pub fn note_serial(&mut self, serial: u64) {
+        self.highest_serial = self.highest_serial.max(serial);
+    }
+
+    /// As leader in some term, this node has found that etcd lacks something that was confirmed. That only counts if
+    /// the term still lasts: a leader that has been replaced unawares is merely behind.
+    pub fn note_loss(&mut self, term: u64, evidence: String) {
+        self.loss = Some((term, evidence));
+    }
+
+    /// This node has stopped leading. If the seat is still its own, others get the first chance at it.
+    pub fn step_down(&mut self, cx: &mut Context, trouble: Option<String>) {
+        self.trouble = trouble;
+        self.abstain_until = cx.now + cx.config.failure_timeout * 3 / 2;
+        self.look(cx, Duration::ZERO);
+    }
+
+    pub fn store_done(
+        &mut self,
+        cx: &mut Context,
+        id: u64,
+        outcome: &Result<StoreReply, String>,
+        candidate: Candidate,
+    ) -> Option<Outcome> {
+        let Some((.., pending)) = self.pending.take_if(|(pending, ..)| *pending == id) else {
+            // An error that comes too late still knows more than "etcd does not answer".
+            if let (Err(error), Some(trouble)) = (outcome, &mut self.trouble) {
+                trouble.clone_from(error);
+            }
+            return None;
+        };
+        match (pending, outcome) {
+            (_, Err(error)) => self.trouble = Some(error.clone()),
+            (Pending::Claim(succession), Ok(StoreReply::Swapped(true))) => return Some(Outcome::Won(succession)),
+            (Pending::ReadSeat, Ok(StoreReply::Values(values))) => {
+                return self.read_seat(cx, value_of(values, SEAT_KEY), candidate);
+            }
+            (Pending::ReadIdentity, Ok(StoreReply::Values(values))) => {
+                if let Some(identity) = value_of(values, IDENTITY_KEY).and_then(|it| decode::<ClusterIdentity>(it)) {
+                    cx.outputs.push_back(Output::Met(identity));
+                }
+            }
+            _ => self.look(cx, Duration::ZERO),
+        }
+        None
+    }
+
+    fn read_seat(&mut self, cx: &mut Context, value: Option<&Bytes>, candidate: Candidate) -> Option<Outcome> {
+        let Some((value, seat)) = value.and_then(|value| Some((value, decode::<Seat>(value)?))) else {
+            match &cx.identity {
+                Some(identity) if cx.has_bug(Bug::FoundAnEmptyEtcd) => {
+                    self.send(cx, identity.founding(None), Pending::Halt)
+                }
+                Some(_) => self.trouble = Some(format!("etcd is empty, and has lost this cluster's jobs. {ADVICE}")),
+                None => self.trouble = Some("etcd holds no cluster yet; `seamline cluster create` makes one".into()),
+            }
+            return None;
+        };
+        if let EtcdHealth::Halted(evidence) = EtcdHealth::of(Some(value), cx.identity.as_ref())
+            && cx.identity.as_ref().is_some_and(|own| !seat.cluster.succeeds(own))
+        {
+            self.trouble = Some(format!("etcd has gone backwards: {evidence}. {ADVICE}"));
+            return None;
+        }
+        if cx.identity.as_ref().is_none_or(|own| own.nonce != seat.cluster.nonce) {
+            self.trouble = Some(format!("etcd has the identity {}, which is not this node's", seat.cluster));
+            self.send(cx, StoreOp::Read(IDENTITY_KEY.into()), Pending::ReadIdentity);
+            return None;
+        }
+        if let Some(evidence) = self.evidence_of_loss(&seat).filter(|_| !cx.has_bug(Bug::TrustAnOldEtcd)) {
+            self.swap(cx, value, &Seat { halted: Some(evidence), ..seat }, Pending::Halt);
+            return None;
+        }
+
+        self.note_serial(seat.serial);
+        self.trouble = seat.recovering.then(|| "the cluster is being recovered, and waits for its survivors".into());
+        if self.seen.as_ref().is_none_or(|(seen, _)| seen != value) {
+            self.seen = Some((value.clone(), cx.now));
+        }
+        if seat.term != self.term.0 {
+            self.has_seen_a_takeover = self.term.0 != 0;
+            self.term = (seat.term, cx.now);
+        }
+        if !candidate.leads && self.is_vacant(cx, &seat, candidate) {
+            self.claim(cx, value, seat);
+            return None;
+        }
+        // A leader learns of its end from its own transactions, and not from a read that may be stale.
+        (seat.term != 0 && !candidate.leads).then_some(Outcome::Follow(seat))
+    }
+
+    fn evidence_of_loss(&self, seat: &Seat) -> Option<String> {
+        if seat.serial < self.highest_serial {
+            return Some(format!("it is at transaction {}, and had committed {}", seat.serial, self.highest_serial));
+        }
+        self.loss.as_ref().filter(|(term, _)| *term == seat.term).map(|(_, evidence)| evidence.clone())
+    }
+
+    fn is_vacant(&self, cx: &Context, seat: &Seat, Candidate { silence, has_view, .. }: Candidate) -> bool {
+        let (heartbeat, timeout) = (cx.config.heartbeat, cx.config.failure_timeout);
+        let timeout = if has_view { timeout } else { timeout + heartbeat };
+        // A leader that takes over a crowd has the most to do at first, and a successor would have it all to do again.
+        let is_settling_in = seat.nodes as usize > CROWD && cx.since(self.term.1) < 8 * timeout;
+        let timeout = if is_settling_in && self.has_seen_a_takeover { 3 * timeout } else { timeout };
+        // Looking began two heartbeats into the silence, and the leader's last transaction may be younger than that.
+        let still =
+            self.seen.as_ref().is_some_and(|(_, since)| cx.since(*since) + 3 * heartbeat >= timeout.max(5 * heartbeat));
+        // A new leader is weak until nodes join it, so we try that first.
+        let is_out_of_reach = seat.weak && silence >= 2 * timeout && cx.since(self.term.1) >= timeout;
+        let is_ours_to_take =
+            seat.term == 0 || seat.incarnation == cx.config.incarnation || seat.heir.as_ref() == Some(cx.address());
+        cx.now >= self.abstain_until && (is_ours_to_take || (still && silence >= timeout) || is_out_of_reach)
+    }
+
+    fn claim(&mut self, cx: &mut Context, value: &Bytes, last: Seat) {
+        let seat = Seat {
+            serial: last.serial + 1,
+            term: cx.new_nonce(),
+            address: cx.address().clone(),
+            incarnation: cx.config.incarnation,
+            weak: false,
+            heir: None,
+            ..last.clone()
+        };
+        self.swap(cx, value, &seat.clone(), Pending::Claim(Box::new(Succession { seat, last })));
+    }
+
+    fn swap(&mut self, cx: &mut Context, expect: &Bytes, seat: &Seat, purpose: Pending) {
+        let put = vec![(SEAT_KEY.into(), encode(seat))];
+        self.send(
+            cx,
+            StoreOp::Swap { key: SEAT_KEY.into(), expect: Some(expect.clone()), put, delete: vec![] },
+            purpose,
+        );
+    }
+
+    fn send(&mut self, cx: &mut Context, op: StoreOp, purpose: Pending) {
+        self.pending = Some((cx.store(op), cx.now, purpose));
+    }
+}
+
+fn value_of<'a>(values: &'a [(String, Bytes)], wanted: &str) -> Option<&'a Bytes> {
+    values.iter().find(|(key, _)| key == wanted).map(|(_, value)| value)
+}

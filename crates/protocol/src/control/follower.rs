@@ -1,0 +1,235 @@
+//! A node's session with the leader. Every node has one, the leader's own included.
+//!
+//! A session belongs to one life of the node and one term of the leader, and starts with a complete report. So what a
+//! disk held in an earlier life counts for nothing until it has been read and shown again. Later reports carry only
+//! what has changed, and whatever a report carried is sent again until one that includes it is acknowledged.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seamline_model::Round;
+
+use crate::api::{Address, JobId};
+use crate::codec::decode;
+use crate::control::leadership::Seat;
+use crate::job::ledger::{Delta, Version};
+use crate::job::plan::{RunId, ShardId};
+use crate::job::view::{Change, Standing, View};
+use crate::log::replica::Holder;
+use crate::runtime::context::Context;
+use crate::runtime::world::World;
+use crate::transport::message::{Join, Message, News, Report, ViewNews};
+
+/// The least time between two reports of a node, or two broadcasts of the leader, for each node in the cluster. It
+/// holds the leader to 5,000 reports a second, and costs a small cluster nothing.
+const GAP_PER_NODE: Duration = Duration::from_micros(200);
+/// So many nodes may all turn to etcd, or to the leader, at one moment.
+pub const CROWD: usize = 32;
+
+pub fn gap(cx: &Context, nodes: usize) -> Duration {
+    (GAP_PER_NODE * nodes.saturating_sub(1) as u32).min(cx.config.heartbeat / 2)
+}
+
+#[derive(Default)]
+struct Session {
+    ticket: u64,
+    number: u64,
+    acknowledged: bool,
+    view: Option<u64>,
+    /// What the reports since the last acknowledged one have carried: copies with how far they reached, and ledgers.
+    copies: BTreeMap<ShardId, Round>,
+    ledgers: BTreeSet<JobId>,
+    results: BTreeSet<RunId>,
+    /// The last report has not been acknowledged.
+    waiting: bool,
+    /// The leader is to be told soon that a large view has come.
+    owes_receipt: bool,
+    /// The leader's versions of the ledgers that it is to be offered.
+    lacking: Vec<(JobId, Option<Version>)>,
+}
+
+#[derive(Default)]
+pub struct Follower {
+    /// The leader's address and term, from etcd.
+    leader: Option<(Address, u64)>,
+    session: Option<Session>,
+    last_heard: Duration,
+    last_sent: Option<Duration>,
+    /// Whether the view is one that the present leader sent.
+    pub is_current: bool,
+    /// Whether a node has come or gone, for whoever wants to take note.
+    pub has_new_members: bool,
+}
+
+impl Follower {
+    /// Silence counts from when the node is able to listen.
+    pub fn start(&mut self, cx: &Context) {
+        self.last_heard = cx.now;
+    }
+
+    pub fn silence(&self, cx: &Context) -> Duration {
+        cx.since(self.last_heard)
+    }
+
+    /// The leader, while the session with it lasts.
+    pub fn leader(&self) -> Option<&Address> {
+        self.leader.as_ref().filter(|_| self.session.is_some()).map(|(address, _)| address)
+    }
+
+    pub fn follow(&mut self, cx: &mut Context, seat: &Seat) {
+        if self.leader.as_ref().is_none_or(|(_, term)| *term != seat.term) {
+            self.leader = Some((seat.address.clone(), seat.term));
+            self.end_session();
+            cx.log(format!("the leader is {}", seat.address));
+        }
+    }
+
+    pub fn end_session(&mut self) {
+        (self.session, self.last_sent, self.is_current) = (None, None, false);
+    }
+
+    pub fn has_ticket(&self, ticket: u64) -> bool {
+        self.session.as_ref().is_some_and(|session| session.ticket == ticket)
+    }
+
+    pub fn expired(&mut self, ticket: u64) {
+        if self.has_ticket(ticket) {
+            self.end_session();
+        }
+    }
+
+    pub fn welcome(&mut self, cx: &Context, world: &mut World, holder: &mut Holder, join: Join, ticket: u64) {
+        let Join { term, incarnation } = join;
+        let expected =
+            self.leader.as_ref().is_some_and(|leader| leader.1 == term) && incarnation == cx.config.incarnation;
+        if expected && self.session.is_none() {
+            (self.session, self.last_sent) = (Some(Session { ticket, ..Session::default() }), None);
+            self.last_heard = cx.now;
+            world.mirror.changed = world.mirror.ledgers.keys().copied().collect();
+            holder.results.report_all();
+            holder.changed = holder.shards().collect();
+            holder.changed.clone().into_iter().for_each(|of| holder.reported(of, None));
+        }
+    }
+
+    pub fn tick(&mut self, cx: &Context, world: &World) {
+        // In a large cluster the leader may merely be behind, and new sessions for all would set it further back.
+        let patience = cx.config.failure_timeout * if world.view.members.len() > CROWD { 3 } else { 1 };
+        // Falling silent in turn makes the leader stop counting on a node that cannot hear it.
+        if self.session.is_some() && self.silence(cx) > patience {
+            self.end_session();
+        }
+    }
+
+    /// When the next report is due, given whether there is anything new to say.
+    pub fn due(&self, cx: &Context, world: &World, has_news: bool) -> Option<Duration> {
+        self.leader.as_ref()?;
+        let eager = self.session.as_ref().is_some_and(|session| {
+            !session.waiting && (has_news || session.owes_receipt || !session.lacking.is_empty())
+        });
+        // A crowd that goes on beating at a leader who is behind keeps it from ever catching up.
+        let is_behind = world.view.members.len() > CROWD && self.silence(cx) > 2 * cx.config.heartbeat;
+        let beat = cx.config.heartbeat * if is_behind { 3 } else { 1 };
+        let pause = if eager { gap(cx, world.view.members.len()).max(cx.linger()) } else { beat };
+        Some(self.last_sent.map_or(Duration::ZERO, |sent| sent + pause))
+    }
+
+    /// Completes a report and sends it, or asks for a session.
+    pub fn report(&mut self, cx: &mut Context, world: &mut World, holder: &mut Holder, mut report: Report) {
+        let Some((leader, term)) = &self.leader else { return };
+        self.last_sent = Some(cx.now);
+        let Some(session) = &mut self.session else {
+            return cx.send(leader, Message::Join(Join { term: *term, incarnation: cx.config.incarnation }));
+        };
+        (session.number, session.waiting, session.owes_receipt) = (session.number + 1, true, false);
+        (report.ticket, report.number, report.view) = (session.ticket, session.number, session.view);
+        report.profile = (!session.acknowledged).then(|| cx.config.profile.clone());
+        session.copies.extend(std::mem::take(&mut holder.changed).into_iter().map(|of| (of, 0)));
+        for (&of, next) in &mut session.copies {
+            let copy = holder.report(world, of);
+            *next = copy.next;
+            report.copies.push(copy);
+        }
+        session.results.append(&mut holder.results.changed);
+        report.results = session.results.iter().map(|&run| (run, holder.results.of_run(run))).collect();
+        session.ledgers.append(&mut world.mirror.changed);
+        report.ledgers = session.ledgers.iter().map(|&job| (job, world.mirror.version(job))).collect();
+        report.recoveries = world.mirror.recoveries;
+        report.users_version = world.mirror.users.version;
+        for (job, version) in session.lacking.drain(..) {
+            report.offers.extend(world.ledger(job).map(|ledger| ledger.since(&version.unwrap_or_default())));
+        }
+        report.offers.iter_mut().for_each(|offer| _ = offer.truncate(Delta::BYTES));
+        cx.send(leader, Message::Report(Box::new(report)));
+    }
+
+    /// Whether some news is the first answer to our latest report, so that the leader knew all that we have told it.
+    pub fn is_answered_by(&self, news: &News) -> bool {
+        let awaited = self.session.as_ref().filter(|session| session.waiting);
+        awaited.is_some_and(|session| (session.ticket, session.number) == (news.ticket, news.report))
+    }
+
+    /// Takes the session's part of some news and the view, and gives the jobs that it touches if it is for us.
+    pub fn take(
+        &mut self,
+        cx: &Context,
+        world: &mut World,
+        holder: &mut Holder,
+        news: &News,
+    ) -> Option<BTreeSet<JobId>> {
+        let session = self.session.as_mut().filter(|session| session.ticket == news.ticket)?;
+        self.last_heard = cx.now;
+        if session.waiting && news.report == session.number {
+            (session.waiting, session.acknowledged) = (false, true);
+            session.ledgers.clear();
+            session.results.clear();
+            session.lacking.clone_from(&news.lacking);
+            std::mem::take(&mut session.copies).into_iter().for_each(|(of, next)| holder.reported(of, Some(next)));
+        }
+        let update = news.view.as_ref().filter(|update| Some(update.version) > session.view);
+        Some(update.and_then(|update| self.take_view(cx, world, update)).unwrap_or_default())
+    }
+
+    /// Applies the changes that are new, if they follow on from the view that we have. Gives the jobs that they touch.
+    fn take_view(&mut self, cx: &Context, world: &mut World, update: &ViewNews) -> Option<BTreeSet<JobId>> {
+        let (session, changes) = (self.session.as_mut()?, decode::<Vec<Change>>(&update.changes)?);
+        session.owes_receipt |= update.is_large();
+        let mut touched = BTreeSet::new();
+        let seen = if update.whole {
+            touched.extend(std::mem::take(&mut world.view).jobs.into_keys());
+            0
+        } else {
+            changes.len().checked_sub((update.version - session.view?) as usize)?
+        };
+        for change in &changes[seen..] {
+            touched.extend(touches(&world.view, change));
+            self.has_new_members |= matches!(change, Change::Member(..));
+            world.view.apply(change);
+        }
+        (session.view, self.is_current) = (Some(update.version), true);
+        if update.whole || world.me.is_none() || changes.iter().any(|change| matches!(change, Change::Depart(_))) {
+            world.me = world.view.place_of(cx.address());
+        }
+        Some(touched)
+    }
+}
+
+/// The jobs whose runners and holders have to look at a change.
+fn touches(view: &View, change: &Change) -> Vec<JobId> {
+    match change {
+        Change::Member(..) | Change::Depart(_) => {
+            view.jobs.iter().filter(|(_, view)| !view.standing.retired).map(|(&job, _)| job).collect()
+        }
+        Change::Standing(new) => {
+            let old = view.jobs.get(&new.run.job).map(|view| &view.standing);
+            let same = old.is_some_and(|old| {
+                let gist =
+                    |of: &Standing| (of.run, of.frontier, of.verified, of.saved, of.foldable, of.sheddable, of.retired);
+                gist(old) == gist(new)
+            });
+            if same { Vec::new() } else { vec![new.run.job] }
+        }
+        Change::Slots { job, .. } | Change::Remove(job) => vec![*job],
+        Change::Directive { .. } | Change::Report(..) => Vec::new(),
+    }
+}

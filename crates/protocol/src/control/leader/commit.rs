@@ -1,0 +1,238 @@
+//! The leader's side of etcd: one transaction at a time, each carrying all that has been drafted since the last.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::api::{Bug, JobId, Users};
+use crate::codec::{decode, encode};
+use crate::control::leadership::{SEAT_KEY, Seat};
+use crate::job::ledger::{Delta, Ledger, Part, assemble};
+use crate::job::result::{report_key, reports_prefix};
+use crate::runtime::context::Context;
+use crate::runtime::driver::{StoreOp, StoreReply};
+
+/// All that a new leader reads. The [reports](crate::job::result) of jobs lie outside it.
+const STATE_PREFIX: &str = "state/";
+const JOBS_PREFIX: &str = "state/job";
+const USERS_KEY: &str = "state/users";
+const CHANGES_MAX: usize = 100;
+const BYTES_MAX: usize = 256 << 10;
+/// A part of any size may follow this much. So a large round and the shedding of an old one share a transaction.
+const SMALL_BYTES: usize = 16 << 10;
+
+/// The jobs and users that etcd holds.
+#[derive(Clone, Default)]
+pub struct Snapshot {
+    pub ledgers: Vec<Ledger>,
+    pub users: Users,
+}
+
+impl Snapshot {
+    pub fn decode(values: &[(String, Bytes)]) -> Snapshot {
+        let parts = values.iter().filter(|(key, _)| key.starts_with(JOBS_PREFIX));
+        let users = values.iter().find(|(key, _)| key == USERS_KEY).and_then(|(_, value)| decode(value));
+        Snapshot { ledgers: assemble(parts.filter_map(|(_, value)| decode(value))), users: users.unwrap_or_default() }
+    }
+}
+
+/// What one transaction changes.
+#[derive(Clone, Default)]
+pub struct Changes {
+    pub deltas: Vec<Delta>,
+    pub users: Option<Users>,
+}
+
+pub enum Event {
+    Loaded(Snapshot),
+    Committed(Changes),
+    /// The seat is no longer what we made it.
+    Deposed,
+}
+
+#[derive(Clone)]
+struct Transaction {
+    seat: Bytes,
+    put: Vec<(String, Bytes)>,
+    delete: Vec<String>,
+    changes: Changes,
+}
+
+enum Step {
+    Load,
+    Swap(Transaction),
+    /// The comparison failed. If the seat is the one that we meant to write, an earlier try had succeeded unheard.
+    Check(Transaction),
+    /// A process alone writes to its own mirror instead.
+    Save {
+        changes: Changes,
+        is_begun: bool,
+    },
+}
+
+pub struct Committer {
+    pub seat: Seat,
+    /// The seat's value in etcd, and the serial that it holds.
+    stored: Bytes,
+    pub confirmed_serial: u64,
+    step: Option<Step>,
+    /// The operation that is out for the step, and when it was sent.
+    op: Option<u64>,
+    sent: Duration,
+    /// When the last transaction began, by the node's clock and by the driver's.
+    began: (Duration, Duration),
+    pub error: Option<String>,
+}
+
+impl Committer {
+    pub fn new(cx: &mut Context, seat: Seat) -> Committer {
+        let (stored, step) = (encode(&seat), (!cx.config.is_alone()).then_some(Step::Load));
+        let mut committer = Committer {
+            confirmed_serial: seat.serial,
+            seat,
+            stored,
+            step,
+            op: None,
+            sent: cx.now,
+            began: (cx.now, cx.wall),
+            error: None,
+        };
+        committer.send(cx);
+        committer
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.step.is_none()
+    }
+
+    /// The time since the last transaction began. Rivals count it even while this node is too busy to.
+    pub fn age(&self, cx: &Context) -> Duration {
+        cx.since(self.began.0).max(cx.wall.saturating_sub(self.began.1))
+    }
+
+    /// Whether one step has gone on for so long that another node may well do better.
+    pub fn is_stuck(&self, cx: &Context) -> bool {
+        self.step.is_some() && !cx.config.is_alone() && cx.since(self.began.0) > 2 * cx.config.failure_timeout
+    }
+
+    /// Starts a transaction with the users, if they have changed, and as many of these parts as fit.
+    pub fn commit(&mut self, cx: &mut Context, users: Option<Users>, deltas: impl Iterator<Item = Delta>) {
+        self.seat.serial += 1;
+        self.began = (cx.now, cx.wall);
+        if cx.config.is_alone() {
+            self.step = Some(Step::Save { changes: Changes { deltas: deltas.collect(), users }, is_begun: false });
+            return;
+        }
+        let seat = encode(&self.seat);
+        let mut put = vec![(SEAT_KEY.to_owned(), seat.clone())];
+        put.extend(users.as_ref().map(|users| (USERS_KEY.to_owned(), encode(users))));
+        let mut bytes = users.as_ref().map_or(0, |users| users.table.len());
+        let changes = Changes { deltas: Vec::new(), users };
+        let mut transaction = Transaction { seat, put, delete: Vec::new(), changes };
+        'fill: for Delta { job, nonce, parts } in deltas {
+            for part in parts {
+                let key = key(job, nonce, &part);
+                let dropped = match &part {
+                    Part::Fate(_, fate) if fate.forgotten => vec![format!("{JOBS_PREFIX}/{job}/"), reports_prefix(job)],
+                    Part::Fate(_, fate) if fate.summary.is_some() => {
+                        vec![format!("{JOBS_PREFIX}/{job}/{nonce:08x}/round/")]
+                    }
+                    _ => Vec::new(),
+                };
+                let report = match &part {
+                    Part::Round(round, saved) => {
+                        saved.verdict.report.clone().map(|it| (report_key(job, nonce, *round), it.into()))
+                    }
+                    _ => None,
+                };
+                let delta = Delta { job, nonce, parts: vec![part] };
+                let value = encode(&delta);
+                let full = transaction.put.len() + transaction.delete.len() >= CHANGES_MAX;
+                if full || (bytes > SMALL_BYTES && bytes + value.len() > BYTES_MAX) {
+                    break 'fill;
+                }
+                bytes += value.len();
+                transaction.delete.extend(dropped);
+                transaction.put.push((key, value));
+                transaction.put.extend(report);
+                transaction.changes.deltas.push(delta);
+            }
+        }
+        self.step = Some(Step::Swap(transaction));
+        self.send(cx);
+    }
+
+    fn send(&mut self, cx: &mut Context) {
+        let op = match &self.step {
+            None | Some(Step::Save { .. }) => return,
+            Some(Step::Load) if cx.has_bug(Bug::TrustAStaleRead) => StoreOp::Read(STATE_PREFIX.into()),
+            // Only a state with our own claim in it is sure to have all that earlier leaders committed.
+            Some(Step::Load) => {
+                StoreOp::ReadIf { key: SEAT_KEY.into(), expect: self.stored.clone(), prefix: STATE_PREFIX.into() }
+            }
+            Some(Step::Check(_)) => StoreOp::Read(SEAT_KEY.into()),
+            Some(Step::Swap(transaction)) => {
+                let Transaction { put, delete, .. } = transaction.clone();
+                StoreOp::Swap { key: SEAT_KEY.into(), expect: Some(self.stored.clone()), put, delete }
+            }
+        };
+        (self.op, self.sent) = (Some(cx.store(op)), cx.now);
+    }
+
+    /// Repeats a step that failed or was never answered.
+    pub fn tick(&mut self, cx: &mut Context) {
+        let patience = if self.op.is_some() { cx.config.failure_timeout } else { cx.config.heartbeat / 2 };
+        if cx.since(self.sent) >= patience {
+            self.send(cx);
+        }
+    }
+
+    pub fn store_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<StoreReply, String>) -> Option<Event> {
+        self.op.take_if(|op| *op == id)?;
+        self.error = outcome.as_ref().err().cloned();
+        let transaction = match (outcome.as_ref().ok()?, self.step.take()?) {
+            (StoreReply::Values(values), Step::Load) => return Some(Event::Loaded(Snapshot::decode(values))),
+            (StoreReply::Swapped(true), Step::Swap(transaction)) => transaction,
+            (StoreReply::Swapped(false), Step::Swap(transaction)) => {
+                self.step = Some(Step::Check(transaction));
+                self.send(cx);
+                return None;
+            }
+            (StoreReply::Values(values), Step::Check(tried)) if values.iter().any(|found| found.1 == tried.seat) => {
+                tried
+            }
+            _ => return Some(Event::Deposed),
+        };
+        self.stored = transaction.seat;
+        self.confirmed_serial = self.seat.serial;
+        Some(Event::Committed(transaction.changes))
+    }
+
+    /// What a process alone has to write to its mirror. It is given once.
+    pub fn take_own_transaction(&mut self) -> Changes {
+        match &mut self.step {
+            Some(Step::Save { changes, is_begun: is_begun @ false }) => {
+                *is_begun = true;
+                changes.clone()
+            }
+            _ => Changes::default(),
+        }
+    }
+
+    /// All that was taken is on disk.
+    pub fn finish_own_transaction(&mut self) -> Option<Changes> {
+        let Some(Step::Save { changes, .. }) = self.step.take() else { return None };
+        self.confirmed_serial = self.seat.serial;
+        Some(changes)
+    }
+}
+
+/// Keys sort in the order in which their parts apply.
+fn key(job: JobId, nonce: u32, part: &Part) -> String {
+    match part {
+        Part::Header(_) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/header"),
+        Part::Round(round, _) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/round/{round:010}"),
+        Part::Fate(_, fate) if fate.forgotten => format!("{JOBS_PREFIX}-forgotten/{job}"),
+        Part::Fate(..) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/state"),
+    }
+}

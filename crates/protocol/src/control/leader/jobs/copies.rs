@@ -1,0 +1,155 @@
+//! What the holders have shown the leader of one run: how far each copy reaches, and each shard's marks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use seamline_model::{Program, Round};
+
+use crate::job::entry::Mark;
+use crate::job::plan::Shard;
+use crate::job::view::Place;
+use crate::transport::message::CopyReport;
+
+/// Tallies are summed by blocks of so many shards, so that those asleep cost next to nothing.
+const BLOCK: usize = 64;
+
+#[derive(Clone, Copy)]
+pub struct Copy {
+    pub place: Place,
+    pub folded: Round,
+    pub next: Round,
+    /// Its holder has told us the marks from this round on.
+    from: Round,
+}
+
+impl Copy {
+    pub fn vouches_for(&self, round: Round) -> bool {
+        (self.from..self.next).contains(&round)
+    }
+}
+
+#[derive(Default)]
+struct Known {
+    copies: Vec<Copy>,
+    /// Each holds until the next.
+    marks: BTreeMap<Round, Mark>,
+}
+
+impl Known {
+    fn mark(&self, round: Round) -> Option<(Round, &Mark)> {
+        self.marks.range(..=round).next_back().map(|(&since, mark)| (since, mark))
+    }
+}
+
+#[derive(Default)]
+pub struct Copies {
+    shards: Vec<Known>,
+    /// The shards of which each node has spoken.
+    shown: BTreeMap<Place, BTreeSet<Shard>>,
+    /// The first round for which two holders have shown different marks.
+    dispute: Option<Round>,
+    /// The sum of each block's tallies, in the round that was last `tallied`.
+    blocks: Vec<Bytes>,
+    tallied: Option<Round>,
+}
+
+impl Copies {
+    pub fn of(&self, shard: Shard) -> &[Copy] {
+        self.shards.get(shard as usize).map_or(&[], |known| &known.copies)
+    }
+
+    /// How far the best copy of a shard reaches.
+    pub fn reach(&self, shard: Shard) -> Round {
+        self.of(shard).iter().map(|copy| copy.next).max().unwrap_or(0)
+    }
+
+    pub fn reach_at(&self, shard: Shard, place: Place) -> Round {
+        self.of(shard).iter().find(|copy| copy.place == place).map_or(0, |copy| copy.next)
+    }
+
+    /// The furthest that any copy is folded.
+    pub fn most_folded(&self) -> Round {
+        self.shards.iter().flat_map(|known| &known.copies).map(|copy| copy.folded).max().unwrap_or(0)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.shards.iter().all(|known| known.copies.is_empty())
+    }
+
+    /// Takes a holder's word. The error is a round for which another holder has a different mark.
+    pub fn note(&mut self, place: Place, report: CopyReport) -> Result<(), Round> {
+        let shard = report.of.shard as usize;
+        if shard >= self.shards.len() {
+            self.shards.resize_with(shard + 1, Known::default);
+        }
+        self.shown.entry(place).or_default().insert(report.of.shard);
+        let known = &mut self.shards[shard];
+        let old = known.copies.extract_if(.., |copy| copy.place == place).next();
+        if report.next > 0 {
+            let from = old.filter(|old| report.from <= old.next).map_or(report.from, |old| old.from.min(report.from));
+            known.copies.push(Copy { place, folded: report.folded, next: report.next, from });
+        }
+        let differs = |(round, mark): &(Round, Mark)| known.marks.entry(*round).or_insert_with(|| mark.clone()) != mark;
+        let differing = report.marks.into_iter().find(differs).map(|(round, _)| round);
+        let Some(round) = differing.or(report.forked.then_some(report.next.saturating_sub(1))) else { return Ok(()) };
+        self.dispute = Some(self.dispute.map_or(round, |first| first.min(round)));
+        Err(round)
+    }
+
+    /// Holds a report against the marks of an ended run that has been verified, which it may no longer change. Says
+    /// whether it agrees. If it does not, it becomes the report of an empty copy.
+    pub fn admit_to_verified(&self, report: &mut CopyReport, end: Round) -> bool {
+        let known = self.shards.get(report.of.shard as usize);
+        let last = known.and_then(|known| known.mark(end.saturating_sub(1)));
+        let marks = std::mem::take(&mut report.marks);
+        let differs = last.is_some_and(|(since, last)| marks.iter().any(|(at, mark)| *at >= since && mark != last));
+        if differs || report.forked {
+            (report.next, report.forked) = (0, false);
+            return false;
+        }
+        true
+    }
+
+    pub fn renumber(&mut self, old: Place, new: Place) {
+        let Some(shards) = self.shown.remove(&old) else { return };
+        for &shard in &shards {
+            for copy in self.shards[shard as usize].copies.iter_mut().filter(|copy| copy.place == old) {
+                copy.place = new;
+            }
+        }
+        self.shown.insert(new, shards);
+    }
+
+    pub fn disagree_by(&self, round: Round) -> bool {
+        self.dispute.is_some_and(|first| first <= round)
+    }
+
+    pub fn forget(&mut self, place: Place) {
+        for shard in self.shown.remove(&place).unwrap_or_default() {
+            self.shards[shard as usize].copies.retain(|copy| copy.place != place);
+        }
+    }
+
+    /// The sums of the digests and of the balances in a round.
+    pub fn digest(&self, round: Round) -> (u64, u64) {
+        let marks = self.shards.iter().filter_map(|known| known.mark(round));
+        marks.fold((0, 0), |sum, (_, mark)| (sum.0.wrapping_add(mark.digest), sum.1.wrapping_add(mark.balance)))
+    }
+
+    /// The sum of a round's tallies. Marks that no later round needs are dropped.
+    pub fn tally(&mut self, program: &dyn Program, round: Round) -> Bytes {
+        let follows = self.tallied.replace(round).is_some_and(|tallied| tallied + 1 == round);
+        self.blocks.resize(self.shards.len().div_ceil(BLOCK), Bytes::new());
+        for (block, sum) in self.shards.chunks_mut(BLOCK).zip(&mut self.blocks) {
+            if !follows || block.iter().any(|known| known.marks.contains_key(&round)) {
+                let marks = block.iter().filter_map(|known| known.mark(round));
+                *sum = marks.fold(Bytes::new(), |sum, (_, mark)| program.merge(&sum, &mark.tally));
+                for known in block {
+                    let since = known.mark(round).map_or(0, |(since, _)| since);
+                    known.marks.retain(|&at, _| at >= since);
+                }
+            }
+        }
+        self.blocks.iter().fold(Bytes::new(), |total, sum| program.merge(&total, sum))
+    }
+}

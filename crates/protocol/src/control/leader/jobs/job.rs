@@ -1,0 +1,291 @@
+//! A job as the leader has it. A fact about it passes through two hands:
+//!
+//! 1. It enters the *draft*: a round does once a majority of every shard's holders have it on disk.
+//! 2. It is *committed* in etcd. Now runners act on it, and clients see it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::{InputError, Round};
+
+use super::copies::{Copies, Copy};
+use super::sums::Totals;
+use crate::api::{Claim, JobId, JobState, Recomputed};
+use crate::control::leader::nodes::Board;
+use crate::job::ledger::{Delta, Ledger};
+use crate::job::plan::{Plan, RunId, Shard};
+use crate::job::view::{Change, Slot, Standing};
+use crate::runtime::context::Context;
+
+/// Which of the jobs behind it a waiting job keeps from starting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hold {
+    None,
+    Long,
+    All,
+}
+
+pub struct Job {
+    pub draft: Ledger,
+    pub committed: Ledger,
+
+    pub state: JobState,
+    /// Why it last paused for its input, and its frontier and progress at the time.
+    unreadable: Option<(String, (Round, u16))>,
+    /// The first round of the present run that is not saved.
+    pub frontier: Round,
+    /// The copies are known to hold what was committed. Nothing is judged until they are.
+    pub verified: bool,
+    /// The shards before this one were ready for the next step when last looked at.
+    cursor: Shard,
+    pub totals: Totals,
+    /// In a rewound run, the memos of the last rounds that were judged again.
+    pub memos: BTreeMap<Round, Bytes>,
+    /// Shards whose logs have been made again since the copies were last verified.
+    pub remade: BTreeSet<Shard>,
+    /// How far the lost shards had come in all, and since when.
+    pub stuck: Option<(u64, Duration)>,
+    /// The rounds that clients are fetching, and when they last said so.
+    pub pins: BTreeMap<Round, Duration>,
+    pub retired: bool,
+    /// An earlier leader took it, and may have started it.
+    pub is_inherited: bool,
+    /// When it last ran, or was being fetched.
+    pub last_active: Duration,
+    /// When it was last given runners, having had none.
+    pub running_since: Duration,
+    /// The leader's own node gets no time for it.
+    pub spares_leader: bool,
+    pub hold: Hold,
+    /// The job for which it was paused.
+    pub yielded_to: Option<JobId>,
+    pub progress: u16,
+    pub wire_bytes: u64,
+}
+
+impl Job {
+    pub fn new(cx: &Context, job: JobId, nonce: u32) -> Job {
+        Job {
+            draft: Ledger::new(job, nonce),
+            committed: Ledger::new(job, nonce),
+            state: JobState::Running,
+            unreadable: None,
+            frontier: 0,
+            verified: false,
+            cursor: 0,
+            totals: Totals::default(),
+            memos: BTreeMap::new(),
+            remade: BTreeSet::new(),
+            stuck: None,
+            pins: BTreeMap::new(),
+            retired: false,
+            is_inherited: false,
+            last_active: cx.now,
+            running_since: cx.now,
+            spares_leader: false,
+            hold: Hold::None,
+            yielded_to: None,
+            progress: 0,
+            wire_bytes: 0,
+        }
+    }
+
+    pub fn plan(&self) -> Option<Plan> {
+        self.committed.header.as_ref().map(|header| header.plan)
+    }
+
+    pub fn claim(&self) -> Option<&Claim> {
+        self.draft.header.as_ref().map(|header| &header.submission.claim)
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.plan().is_some_and(|plan| plan.is_long)
+    }
+
+    /// Whether it has no logs any more, being archived or forgotten.
+    pub fn is_over(&self) -> bool {
+        self.committed.is_at_rest() || self.committed.fate.forgotten
+    }
+
+    /// Whether a shard with this slot needs a runner.
+    pub fn needs_runner(&self, slot: &Slot) -> bool {
+        !self.committed.has_ended() || slot.lost || self.committed.is_rewound()
+    }
+
+    /// The committed ledger has grown. Before that, this was its run.
+    pub fn note_commit(&mut self, run: RunId) {
+        let ledger = &self.committed;
+        if ledger.run() != run {
+            (self.frontier, self.verified, self.stuck, self.retired) = (0, false, None, false);
+            self.unreadable = None;
+            (self.remade, self.totals, self.memos) = Default::default();
+        }
+        if !ledger.is_rewound() && self.frontier != ledger.len() {
+            (self.frontier, self.progress) = (ledger.len(), 0);
+        }
+    }
+
+    /// The first round that no runner can have begun.
+    pub fn horizon(&self) -> Round {
+        self.committed.len().saturating_add(self.plan().map_or(0, |plan| plan.window))
+    }
+
+    /// Drops what only a job with logs needs.
+    pub fn put_to_rest(&mut self) {
+        self.set_state(JobState::Running, false);
+        self.retired = true;
+        self.stuck = None;
+        self.hold = Hold::None;
+        self.totals = Totals::default();
+        self.memos.clear();
+        self.remade.clear();
+    }
+
+    pub fn fail(&mut self, cx: &mut Context, error: InputError) {
+        if self.draft.fate.failure.is_none() && self.draft.header.is_some() {
+            cx.log(format!("job {} fails: {error}", self.draft.job));
+            self.draft.fate.failure = Some(error);
+        }
+    }
+
+    pub fn diverged(&mut self, cx: &mut Context, round: Round) {
+        let title = self.draft.header.as_ref().map_or("", |header| &header.submission.title);
+        let message = format!("the input of {title} has changed: round {round} gave different records when run again");
+        self.fail(cx, InputError::Changed(message));
+    }
+
+    /// Whether every shard passes a test. Asked after every report, so it resumes where it last failed.
+    fn all(&mut self, shards: Shard, test: impl Fn(Shard) -> bool) -> bool {
+        self.cursor = (self.cursor..shards).chain(0..self.cursor.min(shards)).find(|&at| !test(at)).unwrap_or(shards);
+        self.cursor == shards
+    }
+
+    /// Checks that the copies of the last saved round are those that were committed, and owns up to any that had to
+    /// be made again.
+    pub fn verify(&mut self, cx: &mut Context, copies: &Copies, slots: &[Slot]) {
+        let (shards, rewound) = (slots.len() as Shard, self.draft.is_rewound());
+        if self.verified || (rewound && self.frontier < self.draft.len()) {
+            return;
+        }
+        if let Some(round) = self.draft.len().checked_sub(1) {
+            if !self.all(shards, |shard| copies.of(shard).iter().any(|copy| copy.vouches_for(round))) {
+                return;
+            }
+            if copies.disagree_by(round)
+                || Some(copies.digest(round).0) != self.draft.last_round().map(|last| last.digest)
+            {
+                return self.diverged(cx, round);
+            }
+            if self.draft.is_archived() {
+                // This run counts only once it is archived in its turn, and there is no reason to wait with that.
+                self.verified = true;
+                self.retired = true;
+                return;
+            }
+            let shards = if rewound { shards } else { std::mem::take(&mut self.remade).len() as u32 };
+            if shards > 0 {
+                cx.log(format!("job {}: {shards} shards were recomputed, and match the digest", self.draft.job));
+                self.draft.fate.recomputed.push(Recomputed { shards, round });
+            }
+        }
+        if rewound {
+            self.draft.fate.caught_up = self.draft.fate.rewinds;
+        }
+        self.verified = true;
+    }
+
+    /// Whether a quorum of every shard's holders have a copy that passes a test.
+    pub fn is_durable(&mut self, quorum: usize, copies: &Copies, slots: &[Slot], test: impl Fn(&Copy) -> bool) -> bool {
+        self.all(slots.len() as Shard, |shard| {
+            let held = copies.of(shard).iter().filter(|copy| slots[shard as usize].holders.contains(&copy.place));
+            held.filter(|copy| test(copy)).count() >= quorum
+        })
+    }
+
+    /// The rounds before this one may be folded: they are saved, and no fetch needs an older best.
+    pub fn foldable(&self) -> Round {
+        let saved = self.committed.len().min(self.frontier);
+        let best = self.committed.best_at(saved.saturating_sub(1));
+        self.pins.keys().filter(|&&pin| Some(pin) != best).map(|pin| pin.saturating_add(1)).fold(saved, Round::min)
+    }
+
+    /// The rounds before this one may be shed.
+    fn sheddable(&self) -> Round {
+        match self.plan().filter(|plan| plan.sheds() && !self.committed.is_rewound()) {
+            Some(_) if self.retired => self.committed.len(),
+            Some(plan) => self.committed.len().saturating_sub(plan.verdicts_kept()),
+            None => 0,
+        }
+    }
+
+    /// Whether etcd has all of the draft.
+    pub fn is_committed(&self) -> bool {
+        self.committed.version().covers(&self.draft.version())
+    }
+
+    /// Whether there are rounds to be shed, and no new round's transaction for that to ride on.
+    pub fn has_to_shed(&self) -> bool {
+        self.retired && !self.committed.shedding(self.sheddable()).parts.is_empty()
+    }
+
+    /// What etcd need no longer keep, and what it lacks of the draft.
+    pub fn uncommitted(&self) -> Delta {
+        let mut delta = self.draft.since(&self.committed.version());
+        if self.draft.header.is_some() && !self.draft.is_archived() && self.draft.nonce == self.committed.nonce {
+            delta.parts.splice(..0, self.committed.shedding(self.sheddable()).parts);
+        }
+        delta
+    }
+
+    /// Sets its state. `lacks_input` says whether some node cannot read its input.
+    pub fn set_state(&mut self, state: JobState, lacks_input: bool) {
+        match &state {
+            JobState::Paused(_) if !lacks_input => self.unreadable = None,
+            JobState::Paused(reason) if self.still_unreadable().is_none() => {
+                self.unreadable = Some((reason.clone(), (self.frontier, self.progress)));
+            }
+            _ => {}
+        }
+        self.state = state;
+    }
+
+    fn still_unreadable(&self) -> Option<&String> {
+        self.unreadable.as_ref().filter(|(_, then)| (self.frontier, self.progress) <= *then).map(|(reason, _)| reason)
+    }
+
+    /// Brings what the view says of the job up to date.
+    pub fn publish(&self, board: &mut Board) {
+        let id = self.committed.job;
+        let old = board.view.jobs.get(&id).map(|view| &view.standing);
+        if self.plan().is_none() || self.committed.is_at_rest() {
+            if old.is_some() {
+                board.post(Change::Remove(id));
+            }
+            return;
+        }
+        let new = self.standing();
+        match old {
+            Some(old) if *old == new => {}
+            Some(old) if *old == (Standing { progress: old.progress, ..new.clone() }) => {
+                board.post_quietly(Change::Standing(new))
+            }
+            _ => board.post(Change::Standing(new)),
+        }
+    }
+
+    pub fn standing(&self) -> Standing {
+        Standing {
+            run: self.committed.run(),
+            state: self.state.clone(),
+            unreadable: self.still_unreadable().cloned(),
+            frontier: self.frontier,
+            verified: self.verified,
+            saved: self.committed.len(),
+            foldable: self.foldable(),
+            sheddable: self.sheddable(),
+            retired: self.retired,
+            progress: self.progress,
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Shards of which no copy reaches the frontier. They are made again from their neighbours' logs. If those have been
+//! folded and the copies do not come back, the whole job is *rewound* to round 0.
+
+use std::time::Duration;
+
+use super::copies::Copies;
+use super::job::Job;
+use crate::api::JobState;
+use crate::control::leader::nodes::Absence;
+use crate::job::plan::Shard;
+use crate::job::view::Slot;
+use crate::runtime::context::Context;
+
+impl Job {
+    /// Rewinds an archived job if some of its results have long been lost, and a client wants them.
+    pub fn rewind_if_missed(&mut self, cx: &mut Context, is_lost: bool, absence: Absence) {
+        if !is_lost || self.pins.is_empty() || self.draft.fate.failure.is_some() {
+            self.stuck = None;
+            return;
+        }
+        let missed_since = self.note_reach(cx, 0);
+        if absence.has_lasted(cx, missed_since) {
+            cx.log(format!("job {}: every copy of some results is gone; rewinding to round 0", self.draft.job));
+            self.draft.fate.rewinds += 1;
+        }
+    }
+
+    /// Flags the slots of the shards that are lost, and clears the flags once all have been made again.
+    pub fn mark_lost(&mut self, cx: &mut Context, copies: &Copies, slots: &mut [Slot], absence: Absence) {
+        let (shards, is_rewound) = (0..slots.len() as Shard, self.committed.is_rewound());
+        let folded = || shards.clone().flat_map(|shard| copies.of(shard)).map(|copy| copy.folded).max().unwrap_or(0);
+        if is_rewound {
+            // A log is only folded behind the frontier, which a new leader may not have been told.
+            self.frontier = self.frontier.max(folded().min(self.committed.len()));
+        }
+        let is_wanted = self.committed.fate.failure.is_none();
+        let lost: Vec<Shard> = shards.clone().filter(|&at| is_wanted && copies.reach(at) < self.frontier).collect();
+        if lost.is_empty() {
+            self.stuck = None;
+            return slots.iter_mut().for_each(|slot| slot.lost &= is_wanted && !self.verified && !is_rewound);
+        }
+        if lost.iter().any(|&shard| !slots[shard as usize].lost) {
+            // Nobody waits for the results of an ended job, so nodes that have only just gone get time to come back.
+            let can_wait = self.committed.has_ended() && self.pins.is_empty() && !is_rewound;
+            if can_wait && cx.since(absence.last_turnover) < 3 * cx.config.failure_timeout {
+                return;
+            }
+            cx.log(format!(
+                "job {}: every copy of {} shards is gone; recomputing them",
+                self.committed.job,
+                lost.len()
+            ));
+        }
+        lost.iter().for_each(|&shard| slots[shard as usize].lost = true);
+        (self.verified, self.retired, self.last_active) = (false, false, cx.now);
+
+        let stuck_since = self.note_reach(cx, lost.iter().map(|&shard| u64::from(copies.reach(shard))).sum());
+        let is_beyond_repair = folded() > 0 || self.committed.drops_verdicts();
+        let has_waited = absence.has_lasted(cx, stuck_since);
+        if has_waited && is_beyond_repair && self.draft.run() == self.committed.run() {
+            cx.log(format!("job {}: the neighbours' logs are folded; rewinding to round 0", self.committed.job));
+            self.draft.fate.rewinds += 1;
+        }
+    }
+
+    /// Takes note of how far the lost shards have come in all, and gives the time since which that has stood still.
+    fn note_reach(&mut self, cx: &Context, reach: u64) -> Duration {
+        let unmoved = self.stuck.filter(|&(was, _)| was == reach && self.state == JobState::Running);
+        self.stuck.insert(unmoved.unwrap_or((reach, cx.now))).1
+    }
+}

@@ -1,0 +1,237 @@
+//! What etcd holds and is about to: every job, with the copies of its shards, and the users.
+//!
+//! A job can only be changed through [`Jobs::edit`], which puts it in two queues: to be advanced, and to be committed.
+//! So whoever changes a job need not know what follows from the change.
+
+mod copies;
+mod job;
+mod judging;
+mod loss;
+mod sums;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Index;
+
+pub use copies::Copies;
+pub use job::{Hold, Job};
+use seamline_model::Round;
+
+use super::nodes::Board;
+use crate::api::{JobId, JobState, Users};
+use crate::job::ledger::{Delta, Ledger, Part, Version};
+use crate::job::plan::{RunId, SHARDS_MAX};
+use crate::job::view::{Place, View};
+use crate::runtime::context::Context;
+use crate::runtime::programs::Programs;
+use crate::transport::message::CopyReport;
+
+#[derive(Default)]
+pub struct Jobs {
+    jobs: BTreeMap<JobId, Job>,
+    /// By run, and not in the job: nodes may show copies before the leader knows which run counts.
+    copies: BTreeMap<RunId, Copies>,
+    to_advance: BTreeSet<JobId>,
+    to_commit: BTreeSet<JobId>,
+    /// The users as they are committed, and as they are to be.
+    pub users: Users,
+    pub drafted_users: Users,
+}
+
+impl Index<JobId> for Jobs {
+    type Output = Job;
+
+    fn index(&self, id: JobId) -> &Job {
+        &self.jobs[&id]
+    }
+}
+
+impl Jobs {
+    pub fn get(&self, id: JobId) -> Option<&Job> {
+        self.jobs.get(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
+        self.jobs.iter().map(|(&id, job)| (id, job))
+    }
+
+    /// The names of the jobs that pass a test.
+    pub fn ids(&self, test: impl Fn(&Job) -> bool) -> Vec<JobId> {
+        self.iter().filter(|(_, job)| test(job)).map(|(id, _)| id).collect()
+    }
+
+    pub fn copies(&self, run: RunId) -> Option<&Copies> {
+        self.copies.get(&run)
+    }
+
+    /// Has a job advanced, and its draft committed.
+    pub fn enqueue(&mut self, id: JobId) {
+        if self.jobs.contains_key(&id) {
+            self.to_advance.insert(id);
+            self.to_commit.insert(id);
+        }
+    }
+
+    pub fn edit(&mut self, id: JobId) -> Option<&mut Job> {
+        self.enqueue(id);
+        self.jobs.get_mut(&id)
+    }
+
+    /// The same, with the copies of the job's present run.
+    pub fn edit_with_copies(&mut self, id: JobId) -> Option<(&mut Job, &Copies)> {
+        self.enqueue(id);
+        let job = self.jobs.get_mut(&id)?;
+        let copies = self.copies.entry(job.committed.run()).or_default();
+        Some((job, copies))
+    }
+
+    /// Adds a job with an empty ledger.
+    pub fn add(&mut self, cx: &Context, id: JobId, nonce: u32) -> &mut Job {
+        self.jobs.insert(id, Job::new(cx, id, nonce));
+        self.edit(id).expect("it has just been added")
+    }
+
+    /// Starts from what etcd holds.
+    pub fn load(&mut self, cx: &Context, ledgers: Vec<Ledger>, users: Users) {
+        self.drafted_users = users.clone();
+        self.users = users;
+        for ledger in ledgers {
+            let job = self.jobs.entry(ledger.job).or_insert_with(|| Job::new(cx, ledger.job, ledger.nonce));
+            if ledger.version().adds_to(&job.draft.version()) {
+                let all = ledger.since(&Version::default());
+                job.draft = ledger;
+                job.is_inherited = true;
+                self.note_commit(&all);
+            }
+        }
+    }
+
+    /// All that is committed.
+    pub fn into_ledgers(self) -> Vec<Ledger> {
+        self.jobs.into_values().map(|job| job.committed).collect()
+    }
+
+    /// Whether etcd has every draft.
+    pub fn is_committed(&mut self) -> bool {
+        self.to_commit.retain(|id| !self.jobs[id].is_committed() || self.jobs[id].has_to_shed());
+        self.to_commit.is_empty() && self.users.version == self.drafted_users.version
+    }
+
+    /// The jobs whose drafts etcd may lack.
+    pub fn uncommitted(&self) -> impl Iterator<Item = &Job> {
+        self.to_commit.iter().map(|id| &self.jobs[id])
+    }
+
+    pub fn uncommitted_users(&self) -> Option<Users> {
+        (self.drafted_users.version > self.users.version).then(|| self.drafted_users.clone())
+    }
+
+    /// Etcd has committed some parts of a ledger.
+    pub fn note_commit(&mut self, delta: &Delta) {
+        let Some(job) = self.edit(delta.job) else { return };
+        let run = job.committed.run();
+        job.committed.apply(delta);
+        job.note_commit(run);
+        let shed = delta.parts.iter().filter(|part| matches!(part, Part::Round(_, saved) if saved.is_shed));
+        job.draft.apply(&Delta { parts: shed.cloned().collect(), ..*delta });
+        if job.is_over() {
+            job.put_to_rest();
+            self.copies.extract_if(RunId::all_of(delta.job), |_, _| true).for_each(drop);
+        }
+    }
+
+    /// Takes the next job in the queue as far as its copies allow, posts where it stands, and names it.
+    pub fn advance_next(&mut self, cx: &mut Context, programs: &mut Programs, board: &mut Board) -> Option<JobId> {
+        let id = self.to_advance.pop_first()?;
+        let job = self.jobs.get_mut(&id).expect("no job is ever removed");
+        let run = job.committed.run();
+        let is_active = job.draft.run() == run && !board.view.slots(run).is_empty() && !job.draft.is_at_rest();
+        if let Some(header) = job.draft.header.clone().filter(|_| is_active) {
+            let judges = job.state == JobState::Running && (!job.draft.has_ended() || job.draft.is_rewound());
+            let program = judges.then(|| programs.get(cx, id, &header)).flatten();
+            let copies = self.copies.entry(run).or_default();
+            job.catch_up(cx, program.as_deref(), copies, board);
+            job.verify(cx, copies, board.view.slots(run));
+            if let Some(program) = program.filter(|_| job.verified) {
+                job.judge(cx, &*program, copies, &board.view);
+            }
+            self.to_commit.insert(id);
+        }
+        job.publish(board);
+        Some(id)
+    }
+
+    /// Takes a holder's word on a copy, and says whether the copy may stay. `is_new` if it was made in this session.
+    pub fn take_copy(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        place: Place,
+        mut copy: CopyReport,
+        is_new: bool,
+    ) -> bool {
+        let of = copy.of;
+        if self.get(of.run.job).is_some_and(Job::is_over) {
+            return true;
+        }
+        self.enqueue(of.run.job);
+        let job = self.jobs.get_mut(&of.run.job).filter(|job| job.draft.run() == of.run);
+        if of.shard >= job.as_ref().and_then(|job| job.plan()).map_or(SHARDS_MAX, |plan| plan.shards) {
+            return true;
+        }
+        let copies = self.copies.entry(of.run).or_default();
+        let Some(job) = job else {
+            // The run may yet turn out to be the job's, and then `copies` remembers any dispute.
+            let _ = copies.note(place, copy);
+            return true;
+        };
+        let mut may_stay = true;
+        if job.plan().is_some() && job.committed.has_ended() {
+            let end = job.committed.len();
+            // Work that was done ahead of the end counts for nothing.
+            copy.marks.retain(|(round, _)| *round < end);
+            copy.forked &= copy.next < end;
+            // Once the job's records are known, a copy that differs is at fault, and not the job.
+            if job.verified && !copies.admit_to_verified(&mut copy, end) {
+                cx.log(format!("job {}: a copy of shard {} is not what was committed", of.run.job, of.shard));
+                may_stay = false;
+            }
+        }
+        let closes_a_gap = copies.reach(of.shard) < job.frontier && copy.next >= job.frontier;
+        if is_new && closes_a_gap && view.slot(of).is_some_and(|slot| slot.lost) {
+            job.remade.insert(of.shard);
+        }
+        if let Err(round) = copies.note(place, copy) {
+            job.verified &= round >= job.draft.len();
+            job.diverged(cx, round);
+        }
+        may_stay
+    }
+
+    /// What a node has shown counts no more.
+    pub fn forget_copies_of(&mut self, place: Place) {
+        for copies in self.copies.values_mut() {
+            copies.forget(place);
+        }
+    }
+
+    /// A node has another place in the view.
+    pub fn renumber(&mut self, old: Place, new: Place) {
+        for copies in self.copies.values_mut() {
+            copies.renumber(old, new);
+        }
+    }
+
+    /// Drops the runs of which there is no copy. One that has been verified keeps its marks, against which copies that
+    /// return are checked.
+    pub fn drop_empty_runs(&mut self, view: &View) {
+        self.copies.retain(|&run, copies| !copies.is_empty() || view.standing(run).is_some_and(|it| it.verified));
+    }
+
+    /// Keeps a round's outputs from being folded away for a while.
+    pub fn pin(&mut self, cx: &Context, id: JobId, round: Round) {
+        if let Some(job) = self.edit(id).filter(|job| job.committed.best_at(round) == Some(round)) {
+            job.pins.insert(round, cx.now);
+            job.last_active = cx.now;
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Adding up the totals that nodes send, so that each shard counts exactly once however often it has moved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::{Program, Round};
+
+use super::Job;
+use crate::job::plan::{RunId, Shard};
+use crate::job::view::View;
+use crate::runtime::context::Context;
+use crate::runtime::programs::Programs;
+use crate::transport::message::{Message, Sums, SumsRequest};
+
+/// The sums of some shards in one round.
+#[derive(Default)]
+pub struct Total {
+    shards: BTreeSet<Shard>,
+    /// The sum of those shards' digests, which ties it to the records that were saved.
+    pub digest: u64,
+    pub bytes: Bytes,
+}
+
+#[derive(Default)]
+pub struct Totals {
+    rounds: BTreeMap<Round, Total>,
+    /// When to ask for what is missing, while a round waits for nothing else.
+    due: Option<Duration>,
+}
+
+impl Totals {
+    /// A total cannot be taken apart, so one that has a shard which is counted already is of no use.
+    fn add(&mut self, program: &dyn Program, sums: Sums) {
+        let total = self.rounds.entry(sums.round).or_default();
+        if sums.shards.iter().all(|shard| !total.shards.contains(shard)) {
+            total.shards.extend(sums.shards);
+            total.digest = total.digest.wrapping_add(sums.digest);
+            total.bytes = program.merge(&total.bytes, &sums.total);
+        }
+    }
+
+    /// The total of a round that is durable, once it is complete. Until then runners are asked for the rest.
+    pub fn take(&mut self, cx: &mut Context, view: &View, run: RunId, round: Round, shards: Shard) -> Option<Total> {
+        self.rounds = self.rounds.split_off(&round);
+        let total = self.rounds.entry(round).or_default();
+        if total.shards.len() == shards as usize {
+            self.due = None;
+            return self.rounds.remove(&round);
+        }
+        if cx.now >= *self.due.get_or_insert(cx.now + cx.config.heartbeat / 5) {
+            self.due = Some(cx.now + cx.config.heartbeat);
+            let mut missing: BTreeMap<_, Vec<Shard>> = BTreeMap::new();
+            for shard in (0..shards).filter(|shard| !total.shards.contains(shard)) {
+                if let Some(runner) = view.runner(run.shard(shard)) {
+                    missing.entry(&runner.profile.address).or_default().push(shard);
+                }
+            }
+            for (runner, shards) in missing {
+                cx.send(runner, Message::WantSums(SumsRequest { run, round, shards }));
+            }
+        }
+        None
+    }
+}
+
+impl Job {
+    /// Takes a node's total, if it is for a round that may be under way.
+    pub fn add_sums(&mut self, cx: &mut Context, programs: &mut Programs, sums: Sums) {
+        let Some(header) = self.committed.header.as_ref().filter(|header| header.plan.has_sums()) else { return };
+        let is_near = sums.round.checked_sub(self.frontier).is_some_and(|ahead| ahead < header.plan.window);
+        let is_sound = sums.shards.is_sorted_by(|a, b| a < b) && sums.shards.last() < Some(&header.plan.shards);
+        if sums.run == self.committed.run()
+            && let Some(program) = programs.get(cx, sums.run.job, header).filter(|_| is_near && is_sound)
+        {
+            self.totals.add(&*program, sums);
+        }
+    }
+}

@@ -1,0 +1,367 @@
+//! The leader: it hears every node, commits rounds, places shards and answers clients.
+//!
+//! It sees no model data, only a mark for each shard that changed in a round, and any sums by node. All that it knows
+//! it can learn again from etcd and from the nodes' first reports, and it decides nothing until it has both.
+//!
+//! It knows two things, [`Nodes`] and [`Jobs`]. A few parts act on those, each with no state but its own timers and
+//! queue. [`Leader`] only passes messages to them, and runs them in order.
+//!
+//! | Part | What it does |
+//! |---|---|
+//! | [`takeover`], [`recovery`] | Decide when the leader knows enough to lead |
+//! | [`sessions`] | Lets nodes join, takes in their reports, and notices when they fall silent |
+//! | [`Scheduler`], [`Balancer`] | Give each shard a runner and holders, and even out the work |
+//! | [`Reviewer`], [`Archivist`] | Retire ended jobs, and keep their results on enough machines |
+//! | [`Requests`] | Acts on what clients ask, and answers once that is committed |
+//! | [`Committer`] | Writes the drafts to etcd |
+//! | [`Publisher`] | Tells each node what it does not know yet |
+
+mod archive;
+mod commit;
+mod jobs;
+mod nodes;
+mod publisher;
+mod recovery;
+mod requests;
+mod review;
+mod scheduler;
+mod sessions;
+mod takeover;
+mod usage;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use archive::Archivist;
+pub use commit::Snapshot;
+use commit::{Changes, Committer, Event};
+use jobs::{Job, Jobs};
+use nodes::Nodes;
+use publisher::Publisher;
+use recovery::Surplus;
+use requests::Requests;
+use review::Reviewer;
+use scheduler::{Balancer, Scheduler};
+use takeover::Takeover;
+
+use crate::api::{Address, Bug, JobId, JobState, Request, Users};
+use crate::control::election::Election;
+use crate::control::leadership::Seat;
+use crate::job::ledger::Delta;
+use crate::job::plan::{RunId, Shard};
+use crate::job::view::View;
+use crate::runtime::context::Context;
+use crate::runtime::driver::StoreReply;
+use crate::runtime::programs::Programs;
+use crate::transport::message::{Join, Message, Report, Sums};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    /// Reading etcd.
+    Loading,
+    /// Waiting for the nodes to show what they have.
+    Gathering,
+    Leading,
+}
+
+pub struct Leader {
+    phase: Phase,
+    nodes: Nodes,
+    jobs: Jobs,
+
+    takeover: Takeover,
+    scheduler: Scheduler,
+    balancer: Balancer,
+    reviewer: Reviewer,
+    archivist: Archivist,
+    requests: Requests,
+    committer: Committer,
+    publisher: Publisher,
+
+    /// Since when this node has been unable to open a program that others can.
+    blind_since: Option<Duration>,
+    /// What a node has seen confirmed and this leader did not find in etcd.
+    loss: Option<String>,
+    /// Why it has to step down.
+    pub resignation: Option<String>,
+}
+
+impl Leader {
+    /// Takes over from the `last` leader, with this node's own copy of its view.
+    pub fn new(cx: &mut Context, seat: Seat, last: &Seat, view: View) -> Leader {
+        for member in &view.members {
+            cx.send(&member.profile.address, Message::Hello);
+        }
+        cx.log("this node leads".into());
+        Leader {
+            phase: Phase::Loading,
+            takeover: Takeover::new(cx, last, &view),
+            nodes: Nodes::new(cx, view),
+            jobs: Jobs::default(),
+            scheduler: Scheduler::default(),
+            balancer: Balancer::default(),
+            reviewer: Reviewer::default(),
+            archivist: Archivist::default(),
+            requests: Requests::default(),
+            committer: Committer::new(cx, seat),
+            publisher: Publisher::new(cx),
+            blind_since: None,
+            loss: None,
+            resignation: None,
+        }
+    }
+
+    /// Starts from what etcd holds.
+    pub fn load(&mut self, cx: &mut Context, snapshot: Snapshot) {
+        self.jobs.load(cx, snapshot.ledgers, snapshot.users);
+        self.phase = Phase::Gathering;
+        self.takeover.began = cx.now;
+        sessions::welcome_all(cx, &self.nodes, self.committer.seat.term);
+    }
+
+    /// Does all that follows from what has been heard.
+    pub fn flush(&mut self, cx: &mut Context, programs: &mut Programs) {
+        if self.phase == Phase::Gathering && self.is_ready_to_lead(cx) {
+            self.phase = Phase::Leading;
+            takeover::resume(cx, &mut self.nodes, &mut self.jobs);
+            self.publisher.broadcast_soon();
+        }
+        if self.phase == Phase::Leading {
+            self.advance(cx, programs);
+            self.scheduler.run(cx, &mut self.nodes, &mut self.jobs);
+            self.advance(cx, programs);
+            self.requests.serve(cx, &self.committer, &self.nodes, &mut self.jobs);
+        }
+        self.commit(cx);
+        let situation = publisher::Situation {
+            jobs: &self.jobs,
+            committer: &self.committer,
+            needy: &self.balancer.needy,
+            is_leading: self.phase == Phase::Leading,
+        };
+        self.publisher.send(cx, &mut self.nodes, &situation);
+    }
+
+    /// Does what is due with time alone.
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.committer.tick(cx);
+        if self.committer.is_stuck(cx) {
+            self.resignation = Some("etcd does not answer".into());
+        }
+        sessions::end_silent(cx, &mut self.nodes, &mut self.jobs);
+        self.resign_if_blind(cx);
+        if self.phase < Phase::Leading {
+            return;
+        }
+        sessions::drop_absent_member(cx, &mut self.nodes, &mut self.jobs);
+        for helper in self.balancer.find_helpers(cx, &self.nodes, &self.jobs) {
+            self.publisher.answer(helper);
+        }
+        self.balancer.move_shards(cx, &mut self.nodes, &mut self.jobs);
+        self.reviewer.run(cx, &mut self.nodes, &mut self.jobs);
+        self.archivist.run(cx, &mut self.nodes, &mut self.jobs);
+        self.scheduler.resync(cx);
+    }
+
+    /// When it next has something to do, besides its ticks.
+    pub fn due(&self, cx: &Context) -> Option<Duration> {
+        let placement = self.scheduler.due(cx, &self.nodes).filter(|_| self.phase == Phase::Leading);
+        self.publisher.due(cx, &self.nodes).into_iter().chain(placement).min()
+    }
+
+    fn is_ready_to_lead(&mut self, cx: &mut Context) -> bool {
+        if !self.committer.seat.recovering {
+            return self.takeover.has_gathered(cx, &self.nodes, &self.jobs);
+        }
+        match recovery::recover(cx, &self.nodes, &mut self.jobs) {
+            Ok(()) => self.committer.seat.recovering = false,
+            Err(refusal) => self.requests.refuse_all(cx, &refusal),
+        }
+        !self.committer.seat.recovering
+    }
+
+    /// Takes every job that has changed as far as its copies allow.
+    fn advance(&mut self, cx: &mut Context, programs: &mut Programs) {
+        while let Some(id) = self.jobs.advance_next(cx, programs, &mut self.nodes.board) {
+            self.scheduler.notice(&self.jobs, id);
+            self.archivist.notice(cx, &self.jobs, id);
+            let job = &self.jobs[id];
+            if cx.has_bug(Bug::ReportBeforeCommit) && job.draft.len() > job.committed.len() {
+                self.note_commit(&job.draft.since(&job.committed.version()));
+            }
+        }
+    }
+
+    /// Begins a transaction if there is anything to commit or to confirm, or as a sign of life.
+    fn commit(&mut self, cx: &mut Context) {
+        if !self.committer.is_idle() {
+            return;
+        }
+        let beat_is_due = !cx.config.is_alone() && self.committer.age(cx) >= 2 * cx.config.heartbeat;
+        if self.jobs.is_committed() && !beat_is_due && !self.requests.await_more_than(self.committer.seat.serial) {
+            return;
+        }
+        if self.phase == Phase::Leading {
+            self.committer.seat.nodes = self.nodes.up.len() as u32;
+        }
+        // The winner of an election may be the very node that is cut off, so this cannot wait until it leads.
+        if self.phase == Phase::Leading || cx.since(self.takeover.began) >= 2 * cx.config.heartbeat {
+            self.committer.seat.weak = !self.nodes.most_are_up() || self.nodes.machines() < cx.config.replicas();
+        }
+        self.committer.commit(cx, self.jobs.uncommitted_users(), self.jobs.uncommitted().map(Job::uncommitted));
+    }
+
+    fn apply(&mut self, Changes { deltas, users }: Changes) {
+        for delta in &deltas {
+            self.note_commit(delta);
+        }
+        if let Some(users) = users {
+            self.jobs.users = users;
+            self.publisher.broadcast_soon();
+        }
+    }
+
+    fn note_commit(&mut self, delta: &Delta) {
+        self.jobs.note_commit(delta);
+        self.publisher.announce(&mut self.nodes, delta.job);
+    }
+
+    /// The judge is part of the program, so a leader that cannot open one makes way for a node that can.
+    fn resign_if_blind(&mut self, cx: &Context) {
+        let runs = |id| self.jobs.get(id).is_some_and(|job| job.state == JobState::Running && !job.draft.has_ended());
+        let is_blind = self.nodes.at(cx.address()).is_some_and(|me| me.input_errors.iter().any(|&(id, _)| runs(id)));
+        self.blind_since = is_blind.then(|| self.blind_since.unwrap_or(cx.now));
+        if self.blind_since.is_some_and(|since| cx.since(since) > 3 * cx.config.failure_timeout) {
+            self.resignation = Some("it cannot read the input of a job".into());
+        }
+    }
+}
+
+/// What the leader hears.
+impl Leader {
+    pub fn join(&mut self, cx: &mut Context, from: Address, join: Join) {
+        if join.term != self.committer.seat.term {
+            return;
+        }
+        let ticket = self.nodes.offer(cx, &from, join.incarnation);
+        if self.phase > Phase::Loading {
+            cx.send(&from, Message::Welcome(join, ticket));
+        }
+    }
+
+    pub fn report(&mut self, cx: &mut Context, from: Address, mut report: Report) {
+        if !self.nodes.knows_ticket(&from, report.ticket) {
+            return cx.send(&from, Message::Expired(report.ticket));
+        }
+        let is_recovering = self.committer.seat.recovering;
+        match recovery::find_surplus(cx, &self.jobs, &report).filter(|_| !is_recovering) {
+            None => {}
+            Some(Surplus::LostInRecovery(what)) => {
+                cx.log(format!("{from} has a disk from before the recovery, with {what}"));
+                return cx.send(&from, Message::Superseded(report.ticket));
+            }
+            Some(Surplus::LostByEtcd(what)) => {
+                self.loss = Some(format!("{from} has seen it confirm {what}"));
+                self.resignation = Some("a node knows more than etcd had when this one took over".into());
+                return;
+            }
+        }
+        let Some(place) = sessions::renew(cx, &mut self.nodes, &mut self.jobs, &from, &mut report) else { return };
+        if is_recovering {
+            recovery::take_offers(cx, &self.nodes.up[&place], &mut self.jobs, &report.offers);
+        }
+        for (run, _) in &report.results {
+            self.archivist.check_soon(cx, run.job);
+        }
+        sessions::take_in(cx, &mut self.nodes, &mut self.jobs, place, report);
+        self.publisher.answer(place);
+    }
+
+    /// Takes the users that a survivor has kept.
+    pub fn take_users(&mut self, users: Users) {
+        if self.committer.seat.recovering && users.version > self.jobs.drafted_users.version {
+            self.jobs.drafted_users = users;
+        }
+    }
+
+    pub fn ask(&mut self, cx: &Context, from: Address, id: u64, request: Request) {
+        self.requests.add(cx, from, id, request);
+    }
+
+    pub fn sums(&mut self, cx: &mut Context, programs: &mut Programs, sums: Sums) {
+        if let Some(job) = self.jobs.edit(sums.run.job) {
+            job.add_sums(cx, programs, sums);
+        }
+    }
+
+    /// Tells a node that is gathering outputs for a client who has the results of some shards.
+    pub fn locate(&self, cx: &mut Context, asker: &Address, id: u64, run: RunId, shards: Range<Shard>) {
+        cx.send(asker, Message::Located(id, archive::locate(&self.nodes, run, shards)));
+    }
+
+    /// The program of a job has been opened.
+    pub fn opened(&mut self, id: JobId) {
+        self.jobs.enqueue(id);
+    }
+
+    pub fn store_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<StoreReply, String>) {
+        match self.committer.store_done(cx, id, outcome) {
+            Some(Event::Loaded(snapshot)) => self.load(cx, snapshot),
+            Some(Event::Committed(changes)) => self.apply(changes),
+            Some(Event::Deposed) => self.resignation = Some("etcd no longer names it as the leader".into()),
+            None => {}
+        }
+    }
+
+    /// What a process alone has to write to its mirror.
+    pub fn take_own_transaction(&mut self) -> Changes {
+        self.committer.take_own_transaction()
+    }
+
+    /// The mirror has all that on disk. Says whether a transaction was waiting for it.
+    pub fn finish_own_transaction(&mut self) -> bool {
+        let Some(changes) = self.committer.finish_own_transaction() else { return false };
+        self.apply(changes);
+        true
+    }
+}
+
+/// How it leaves office.
+impl Leader {
+    /// Takes a leader that is leaving a step further: it names an heir in its seat, and once that is stored, resigns.
+    pub fn abdicate(&mut self, cx: &mut Context) {
+        if self.phase < Phase::Leading || !self.committer.is_idle() {
+            return;
+        }
+        if let Some(heir) = &self.committer.seat.heir {
+            cx.send(heir, Message::Hello);
+            self.resignation = Some("it is leaving".into());
+        } else if let Some(heir) = self.heir(cx) {
+            self.committer.seat.heir = Some(heir.clone());
+            self.committer.commit(cx, None, std::iter::empty());
+        }
+    }
+
+    /// A node that could take over.
+    pub fn heir(&self, cx: &Context) -> Option<&Address> {
+        let staying = self.nodes.up.iter().filter(|(_, peer)| !peer.leaving);
+        staying.map(|(&place, _)| self.nodes.address(place)).rfind(|&address| address != cx.address())
+    }
+
+    pub fn store_error(&self) -> Option<&String> {
+        self.committer.error.as_ref()
+    }
+
+    /// Tells the election what this leader has learned of etcd.
+    pub fn inform(&self, election: &mut Election) {
+        election.note_serial(self.committer.confirmed_serial);
+        if let Some(loss) = &self.loss {
+            election.note_loss(self.committer.seat.term, loss.clone());
+        }
+    }
+
+    /// All that it knows to be committed.
+    pub fn into_snapshot(self) -> Snapshot {
+        Snapshot { users: self.jobs.users.clone(), ledgers: self.jobs.into_ledgers() }
+    }
+}

@@ -1,0 +1,257 @@
+//! What the leader knows of the nodes, and the view that it publishes to them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use seamline_model::InputError;
+
+use crate::api::{Address, JobId, Profile};
+use crate::codec::encode;
+use crate::job::ledger::Version;
+use crate::job::plan::{RunId, ShardId};
+use crate::job::result::ShardSet;
+use crate::job::view::{Change, Place, Slot, View, slot_changes};
+use crate::runtime::context::Context;
+use crate::transport::message::{Appetite, Load, ViewNews};
+
+/// A node that is further behind gets the whole view.
+const CHANGES_KEPT: usize = 1 << 14;
+
+/// The view, and its latest changes.
+pub struct Board {
+    pub view: View,
+    pub version: u64,
+    /// The last version that is worth a broadcast.
+    pub urgent_version: u64,
+    changes: VecDeque<Change>,
+    /// What has been sent of this version, by the version that its receivers had.
+    updates: BTreeMap<Option<u64>, ViewNews>,
+}
+
+impl Board {
+    pub fn new(view: View) -> Board {
+        Board { view, version: 0, urgent_version: 0, changes: VecDeque::new(), updates: BTreeMap::new() }
+    }
+
+    pub fn post(&mut self, change: Change) {
+        self.post_quietly(change);
+        self.urgent_version = self.version;
+    }
+
+    pub fn post_slots(&mut self, job: JobId, old: &[Slot], new: &[Slot]) {
+        for change in slot_changes(job, old, new) {
+            self.post(change);
+        }
+    }
+
+    /// Posts a change that can ride on the answers to heartbeats.
+    pub fn post_quietly(&mut self, change: Change) {
+        self.view.apply(&change);
+        self.version += 1;
+        self.updates.clear();
+        self.changes.push_back(change);
+        if self.changes.len() > CHANGES_KEPT {
+            self.changes.pop_front();
+        }
+    }
+
+    /// Drops the changes that every node has seen.
+    pub fn trim(&mut self, peers: &BTreeMap<Place, Peer>) {
+        let seen = peers.values().filter_map(|peer| peer.view).min().unwrap_or(self.version);
+        let unseen = self.version.saturating_sub(seen) as usize;
+        self.changes.drain(..self.changes.len().saturating_sub(unseen));
+        self.changes.shrink_to_fit();
+        self.updates.clear();
+    }
+
+    /// What a node with some version of the view lacks, if anything.
+    pub fn since(&mut self, version: Option<u64>) -> Option<ViewNews> {
+        let unseen = version.and_then(|version| self.version.checked_sub(version));
+        let first = unseen.and_then(|unseen| self.changes.len().checked_sub(unseen as usize));
+        let update = || {
+            let changes = match first {
+                Some(first) => encode(&self.changes.range(first..).collect::<Vec<_>>()),
+                None => encode(&self.view.changes()),
+            };
+            ViewNews { whole: first.is_none(), changes, version: self.version }
+        };
+        (unseen != Some(0)).then(|| self.updates.entry(first.and(version)).or_insert_with(update).clone())
+    }
+}
+
+/// A node that is up, and what it last said.
+#[derive(Default)]
+pub struct Peer {
+    pub ticket: u64,
+    pub report: u64,
+    pub last_heard: Duration,
+    pub view: Option<u64>,
+    /// A large update of its view that it has not confirmed: its length, and when it was sent.
+    pub update: Option<(usize, Duration)>,
+    pub ledgers: BTreeMap<JobId, Version>,
+    pub users_version: u64,
+    /// The jobs whose ledgers may differ from ours.
+    pub unequal: BTreeSet<JobId>,
+    /// What it knew of a ledger when it was last sent a parcel of it, and when that was.
+    pub parcels: BTreeMap<JobId, (Version, Duration)>,
+    pub loads: BTreeMap<RunId, Load>,
+    /// The version that last changed its shards. Loads from before it are out of date.
+    pub reassigned: u64,
+    pub input_errors: Vec<(JobId, InputError)>,
+    pub disk_error: Option<String>,
+    pub disk_used: u64,
+    pub leaving: bool,
+    pub appetite: Appetite,
+    /// It has been told whom to help since its last report.
+    pub has_lender: bool,
+    pub discard: Vec<ShardId>,
+    /// The copies in its last report that contradict what was committed.
+    pub rejected: Vec<ShardId>,
+    /// The results that it holds, and those that it is to drop. An order stands until it reports on that run.
+    pub results: BTreeMap<RunId, ShardSet>,
+    pub surplus: BTreeMap<RunId, ShardSet>,
+}
+
+impl Peer {
+    pub fn is_fit(&self) -> bool {
+        self.disk_error.is_none() && !self.leaving
+    }
+
+    /// Whether it may be given a job's shards.
+    pub fn can_run(&self, job: JobId) -> bool {
+        self.is_fit() && self.input_error(job).is_none()
+    }
+
+    pub fn input_error(&self, job: JobId) -> Option<&InputError> {
+        self.input_errors.iter().find(|(of, _)| *of == job).map(|(_, error)| error)
+    }
+
+    pub fn known(&self, job: JobId) -> Version {
+        self.ledgers.get(&job).copied().unwrap_or_default()
+    }
+}
+
+/// A session that a node has asked for, and not yet begun.
+#[derive(Clone, Copy)]
+pub struct Offer {
+    pub incarnation: u64,
+    pub ticket: u64,
+    pub asked: Duration,
+}
+
+/// What speaks for the return of nodes that have gone.
+#[derive(Clone, Copy)]
+pub struct Absence {
+    /// When a node last came or went.
+    pub last_turnover: Duration,
+    most_are_up: bool,
+}
+
+impl Absence {
+    /// Whether it is time to give up on the return of copies that have been missed since some moment.
+    pub fn has_lasted(self, cx: &Context, since: Duration) -> bool {
+        cx.since(since.max(self.last_turnover)) > cx.config.failure_timeout * if self.most_are_up { 3 } else { 15 }
+    }
+}
+
+pub struct Nodes {
+    pub board: Board,
+    pub up: BTreeMap<Place, Peer>,
+    pub places: BTreeMap<Address, Place>,
+    pub offers: BTreeMap<Address, Offer>,
+    /// Since when each member that is down has been known to be.
+    pub down_since: BTreeMap<Address, Duration>,
+    last_turnover: Duration,
+    generation: u64,
+}
+
+impl Nodes {
+    /// The members of the last leader's view, of which none has joined yet.
+    pub fn new(cx: &Context, view: View) -> Nodes {
+        Nodes {
+            places: (0..).zip(&view.members).map(|(place, member)| (member.profile.address.clone(), place)).collect(),
+            board: Board::new(view),
+            up: BTreeMap::new(),
+            offers: BTreeMap::new(),
+            down_since: BTreeMap::new(),
+            last_turnover: cx.now,
+            generation: 0,
+        }
+    }
+
+    pub fn view(&self) -> &View {
+        &self.board.view
+    }
+
+    /// The node at an address, if it is up.
+    pub fn at(&self, address: &Address) -> Option<&Peer> {
+        self.up.get(self.places.get(address)?)
+    }
+
+    pub fn profile(&self, place: Place) -> &Profile {
+        &self.view().members[place as usize].profile
+    }
+
+    pub fn address(&self, place: Place) -> &Address {
+        &self.profile(place).address
+    }
+
+    /// Those of the nodes that are up.
+    pub fn profiles(&self) -> Vec<&Profile> {
+        self.up.keys().map(|&place| self.profile(place)).collect()
+    }
+
+    /// The number of machines with a node that is up.
+    pub fn machines(&self) -> usize {
+        self.machines_with(|_| true)
+    }
+
+    /// The same, of nodes that pass a test.
+    pub fn machines_with(&self, test: impl Fn(&Peer) -> bool) -> usize {
+        let passing = self.up.iter().filter(|(_, peer)| test(peer));
+        passing.map(|(&place, _)| &self.profile(place).machine).collect::<BTreeSet<_>>().len()
+    }
+
+    pub fn most_are_up(&self) -> bool {
+        self.up.len() * 2 > self.view().members.len()
+    }
+
+    pub fn absence(&self) -> Absence {
+        Absence { last_turnover: self.last_turnover, most_are_up: self.most_are_up() }
+    }
+
+    /// Rises whenever a node comes, goes, or becomes able or unable to do something.
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// A node has come or gone.
+    pub fn note_turnover(&mut self, cx: &Context) {
+        self.last_turnover = cx.now;
+        self.generation += 1;
+    }
+
+    pub fn set_troubles(&mut self, place: Place, input: Vec<(JobId, InputError)>, disk: Option<String>, leaving: bool) {
+        let Some(peer) = self.up.get_mut(&place) else { return };
+        if peer.input_errors != input || peer.disk_error != disk || peer.leaving != leaving {
+            peer.input_errors = input;
+            peer.disk_error = disk;
+            peer.leaving = leaving;
+            self.generation += 1;
+        }
+    }
+
+    /// Offers a session to one life of a node, and gives its ticket.
+    pub fn offer(&mut self, cx: &mut Context, address: &Address, incarnation: u64) -> u64 {
+        let standing = self.offers.get(address).filter(|offer| offer.incarnation == incarnation);
+        let ticket = standing.map_or_else(|| cx.new_nonce(), |offer| offer.ticket);
+        self.offers.insert(address.clone(), Offer { incarnation, ticket, asked: cx.now });
+        ticket
+    }
+
+    /// Whether a node has a session with this ticket, or has been offered one.
+    pub fn knows_ticket(&self, address: &Address, ticket: u64) -> bool {
+        self.at(address).is_some_and(|peer| peer.ticket == ticket)
+            || self.offers.get(address).is_some_and(|offer| offer.ticket == ticket)
+    }
+}

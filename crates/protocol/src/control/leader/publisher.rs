@@ -1,0 +1,170 @@
+//! Telling each node all that it has not reported knowing: in answer to its report, or in a broadcast when much changes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::commit::Committer;
+use super::jobs::Jobs;
+use super::nodes::{Board, Nodes, Peer};
+use super::scheduler::Needy;
+use crate::api::{Address, JobId};
+use crate::control::follower::gap;
+use crate::job::ledger::{Delta, Version};
+use crate::job::view::Place;
+use crate::runtime::context::Context;
+use crate::transport::message::{Message, News, ViewNews};
+
+/// The bytes of large views that may be on their way to all nodes together. Only a small part of that
+/// is sent at a time, so that the leader is never deaf for long.
+const UPDATE_BYTES_MAX: usize = 16 << 20;
+/// The bytes of ledgers that may come with the news. Whatever is larger goes in a parcel.
+const NEWS_BYTES_MAX: usize = 32 << 10;
+
+pub struct Publisher {
+    /// The nodes that are to be sent news.
+    addressees: BTreeSet<Place>,
+    last_broadcast: Duration,
+    /// The version of the view at the last broadcast, unless something else has been committed since.
+    broadcast_version: Option<u64>,
+}
+
+/// What there is to tell, besides the view.
+pub struct Situation<'a> {
+    pub jobs: &'a Jobs,
+    pub committer: &'a Committer,
+    pub needy: &'a Needy,
+    /// Until then the view is the last leader's, and is not passed on.
+    pub is_leading: bool,
+}
+
+impl Publisher {
+    pub fn new(cx: &Context) -> Publisher {
+        Publisher { addressees: BTreeSet::new(), last_broadcast: cx.now, broadcast_version: Some(0) }
+    }
+
+    /// Has one node sent news at once.
+    pub fn answer(&mut self, place: Place) {
+        self.addressees.insert(place);
+    }
+
+    pub fn broadcast_soon(&mut self) {
+        self.broadcast_version = None;
+    }
+
+    /// A job's ledger has grown.
+    pub fn announce(&mut self, nodes: &mut Nodes, id: JobId) {
+        for peer in nodes.up.values_mut() {
+            peer.unequal.insert(id);
+        }
+        self.broadcast_soon();
+    }
+
+    /// When the next broadcast is due, if one is.
+    pub fn due(&self, cx: &Context, nodes: &Nodes) -> Option<Duration> {
+        let has_news = self.broadcast_version < Some(nodes.board.urgent_version);
+        has_news.then(|| self.last_broadcast + gap(cx, nodes.up.len()))
+    }
+
+    pub fn send(&mut self, cx: &mut Context, nodes: &mut Nodes, situation: &Situation) {
+        if self.due(cx, nodes).is_some_and(|due| due <= cx.now) {
+            self.broadcast_version = Some(nodes.board.version);
+            self.last_broadcast = cx.now;
+            self.addressees.extend(nodes.up.keys());
+        }
+        if self.addressees.is_empty() {
+            return;
+        }
+        let on_the_way = nodes.up.values().filter_map(|peer| peer.update).map(|(bytes, _)| bytes).sum();
+        let mut room = UPDATE_BYTES_MAX.saturating_sub(on_the_way).min(UPDATE_BYTES_MAX / 64);
+        while let Some(place) = self.addressees.pop_first() {
+            let Some(peer) = nodes.up.get_mut(&place) else { continue };
+            let view = if situation.is_leading { view_news(cx, peer, &mut nodes.board, &mut room) } else { None };
+            send_news(cx, peer, &nodes.board.view.members[place as usize].profile.address, view, situation);
+        }
+    }
+}
+
+/// The changes of the view that a node lacks. A large update is not repeated while it may be on its way, and is put off
+/// if it takes more than the `room` that other nodes' have left.
+fn view_news(cx: &Context, peer: &mut Peer, board: &mut Board, room: &mut usize) -> Option<ViewNews> {
+    if peer.update.is_some() {
+        return None;
+    }
+    let update = board.since(peer.view)?;
+    if update.is_large() {
+        if *room == 0 {
+            return None;
+        }
+        *room = room.saturating_sub(update.changes.len());
+        peer.update = Some((update.changes.len(), cx.now));
+    }
+    Some(update)
+}
+
+fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewNews>, situation: &Situation) {
+    let Situation { jobs, committer, needy, .. } = situation;
+    let lender = needy.lender_for(peer);
+    peer.has_lender = lender.is_some();
+    let lacking = super::recovery::lacking(peer, jobs);
+    let ledgers = ledger_news(cx, peer, to, jobs, &lacking);
+    if peer.users_version < jobs.users.version {
+        cx.send(to, Message::Users(peer.ticket, jobs.users.clone()));
+    }
+    let news = News {
+        ticket: peer.ticket,
+        report: peer.report,
+        serial: committer.confirmed_serial,
+        is_recovering: committer.seat.recovering,
+        users_version: jobs.users.version,
+        ledgers,
+        lacking,
+        view,
+        lender,
+        discard: std::mem::take(&mut peer.discard),
+        rejected: peer.rejected.clone(),
+        surplus: peer.surplus.clone().into_iter().collect(),
+    };
+    cx.send(to, Message::News(Box::new(news)));
+}
+
+/// Gives the parts of ledgers that a node lacks, as far as they fit in the news, and sends the others as parcels.
+fn ledger_news(
+    cx: &mut Context,
+    peer: &mut Peer,
+    to: &Address,
+    jobs: &Jobs,
+    ahead: &[(JobId, Option<Version>)],
+) -> Vec<Delta> {
+    peer.parcels.retain(|_, (_, sent)| cx.since(*sent) < 2 * cx.config.heartbeat);
+    let mut deltas = Vec::new();
+    let mut room = NEWS_BYTES_MAX;
+    for id in std::mem::take(&mut peer.unequal) {
+        let known = peer.known(id);
+        if ahead.iter().any(|(job, _)| *job == id) {
+            peer.unequal.insert(id);
+            continue;
+        }
+        let Some(job) = jobs.get(id) else { continue };
+        if known.covers(&job.committed.version()) {
+            // The leader would otherwise keep a version for every node and every job that there has been. If the ledger
+            // changes after all, the node is sent the whole of it, which is short by now.
+            if job.is_over() {
+                peer.ledgers.remove(&id);
+            }
+            continue;
+        }
+        peer.unequal.insert(id);
+        if peer.parcels.get(&id).is_some_and(|(then, _)| *then == known) {
+            continue;
+        }
+        let mut delta = job.committed.since(&known);
+        if let Some(left) = room.checked_sub(delta.truncate(Delta::BYTES)) {
+            deltas.push(delta);
+            room = left;
+        } else {
+            peer.parcels.insert(id, (known, cx.now));
+            cx.send(to, Message::Parcel(peer.ticket, delta));
+        }
+    }
+    deltas
+}

@@ -1,0 +1,237 @@
+//! The clients' requests that only the leader can answer.
+//!
+//! An answer waits for two things: a transaction begun after the request came, which proves that no other leader has
+//! committed anything, and for all that was drafted by then to be committed. So no answer is behind an earlier one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::commit::Committer;
+use super::jobs::{Job, Jobs};
+use super::nodes::Nodes;
+use super::recovery::check_rebuilt;
+use super::scheduler::plan;
+use super::usage::usage;
+use crate::api::{Address, Best, JobId, JobStatus, Recovery, Refusal, Reply, Request, Submission, Users};
+use crate::job::ledger::{Header, Version};
+use crate::runtime::context::Context;
+use crate::transport::message::Message;
+
+const WAITING_MAX: usize = 4096;
+const UNFINISHED_JOBS_MAX: usize = 1000;
+/// Each user may have so many even then, so that nobody can fill the queue against the others.
+const UNFINISHED_JOBS_EACH: usize = 8;
+
+#[derive(Default)]
+pub struct Requests {
+    waiters: Vec<Waiter>,
+}
+
+struct Waiter {
+    from: Address,
+    id: u64,
+    request: Request,
+    since: Duration,
+    /// `None` until the request has been acted on.
+    needs: Option<Commits>,
+    /// A final refusal waits for the transaction too: a leader that has been replaced unawares would judge by an old state.
+    refusal: Option<Refusal>,
+}
+
+/// What has to be committed before an answer.
+struct Commits {
+    serial: u64,
+    jobs: Vec<(JobId, Version)>,
+    users_version: u64,
+}
+
+impl Commits {
+    fn are_made(&self, committer: &Committer, jobs: &Jobs) -> bool {
+        committer.confirmed_serial >= self.serial
+            && jobs.users.version >= self.users_version
+            && self.jobs.iter().all(|(id, version)| jobs[*id].committed.version().covers(version))
+    }
+}
+
+impl Requests {
+    pub fn add(&mut self, cx: &Context, from: Address, id: u64, request: Request) {
+        if self.waiters.len() < WAITING_MAX
+            && !self.waiters.iter().any(|waiter| (waiter.id, &waiter.from) == (id, &from))
+        {
+            self.waiters.push(Waiter { from, id, request, since: cx.now, needs: None, refusal: None });
+        }
+    }
+
+    /// Whether some answer waits for a transaction after the one with this serial.
+    pub fn await_more_than(&self, serial: u64) -> bool {
+        self.waiters.iter().filter_map(|waiter| waiter.needs.as_ref()).any(|needs| needs.serial > serial)
+    }
+
+    /// Acts on the new requests, and answers those that need wait no longer.
+    pub fn serve(&mut self, cx: &mut Context, committer: &Committer, nodes: &Nodes, jobs: &mut Jobs) {
+        for mut waiter in std::mem::take(&mut self.waiters) {
+            let reply = match (&waiter.needs, &waiter.refusal) {
+                (None, _) => waiter.begin(cx, committer, nodes, jobs).map(|()| None),
+                (Some(needs), _) if !needs.are_made(committer, jobs) => Ok(None),
+                (Some(_), Some(refusal)) => Err(refusal.clone()),
+                (Some(_), None) => answer(cx, nodes, jobs, &waiter.request).map(Some),
+            };
+            match reply.unwrap_or_else(|refusal| Some(Reply::Refused(refusal))) {
+                Some(reply) => cx.send(&waiter.from, Message::Answer(waiter.id, Box::new(reply))),
+                None if cx.since(waiter.since) < 2 * cx.config.failure_timeout => self.waiters.push(waiter),
+                None => {}
+            }
+        }
+    }
+
+    /// Tells every client that waits why it cannot be served yet.
+    pub fn refuse_all(&mut self, cx: &mut Context, refusal: &Refusal) {
+        for waiter in std::mem::take(&mut self.waiters) {
+            cx.send(&waiter.from, Message::Answer(waiter.id, Box::new(Reply::Refused(refusal.clone()))));
+        }
+    }
+}
+
+impl Waiter {
+    /// Acts on the request, and notes what its answer has to wait for.
+    fn begin(
+        &mut self,
+        cx: &mut Context,
+        committer: &Committer,
+        nodes: &Nodes,
+        jobs: &mut Jobs,
+    ) -> Result<(), Refusal> {
+        let mut uncommitted = Vec::new();
+        match act(cx, nodes, jobs, &self.request) {
+            Ok(concerned) => {
+                let jobs = jobs.iter().filter(|&(id, _)| concerned.is_none_or(|concerned| concerned == id));
+                let behind = jobs.filter(|(_, job)| !job.is_committed());
+                uncommitted.extend(behind.map(|(id, job)| (id, job.draft.version())));
+            }
+            Err(passing @ Refusal::Unavailable(_)) => return Err(passing),
+            Err(refusal) => self.refusal = Some(refusal),
+        }
+        self.needs = Some(Commits {
+            serial: committer.seat.serial + 1,
+            jobs: uncommitted,
+            users_version: jobs.drafted_users.version,
+        });
+        Ok(())
+    }
+}
+
+/// Drafts what a request changes, and gives the job that it concerns, if it is only one.
+fn act(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, request: &Request) -> Result<Option<JobId>, Refusal> {
+    let id = match request {
+        Request::Submit(submission) => {
+            check_rebuilt(jobs, Some(JobId::of(&submission.key)))?;
+            return submit(cx, nodes, jobs, submission).map(Some);
+        }
+        Request::Status(id) | Request::Cancel(id) | Request::Forget(id) | Request::Fetch(id) => *id,
+        Request::Jobs | Request::Recovery => return check_rebuilt(jobs, None).map(|()| None),
+        Request::SetUsers(users) => return set_users(jobs, users).map(|()| None),
+        _ => return Ok(None),
+    };
+    check_rebuilt(jobs, Some(id))?;
+    match (request, jobs.edit(id).map(|job| &mut job.draft)) {
+        (Request::Cancel(_), Some(draft)) => draft.cancel(),
+        (Request::Forget(_), Some(draft)) if draft.has_ended() => draft.forget(),
+        (Request::Forget(_), Some(_)) => {
+            return Err(Refusal::Invalid(format!("job {id} has not ended; cancel it first")));
+        }
+        _ => {}
+    }
+    Ok(Some(id))
+}
+
+fn set_users(jobs: &mut Jobs, users: &Users) -> Result<(), Refusal> {
+    if users.version == jobs.drafted_users.version + 1 {
+        jobs.drafted_users = users.clone();
+    }
+    if *users != jobs.drafted_users {
+        return Err(Refusal::Unavailable("the users were changed meanwhile; ask again".into()));
+    }
+    Ok(())
+}
+
+fn submit(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, submission: &Submission) -> Result<JobId, Refusal> {
+    let id = JobId::of(&submission.key);
+    if let Some(draft) = jobs
+        .get(id)
+        .map(|job| &job.draft)
+        .filter(|draft| draft.version() != Version { nonce: draft.nonce, ..Version::default() })
+    {
+        let same = draft.header.as_ref().is_some_and(|header| header.submission.spec == submission.spec);
+        return same.then_some(id).ok_or_else(|| {
+            Refusal::Invalid(format!(
+                "that key belongs to job {id}, which has another model, settings or engine, or has been forgotten"
+            ))
+        });
+    }
+    // So few machines say nothing of what the cluster can run.
+    let (machines, quorum) = (nodes.machines(), cx.config.quorum());
+    if machines < quorum {
+        return Err(Refusal::Unavailable(format!(
+            "too few machines are up: {machines}, and a job needs {quorum} to be saved"
+        )));
+    }
+    let (plan, estimate) = plan(cx, nodes, submission)?;
+    if let Some(reason) = estimate.refusal {
+        return Err(Refusal::TooLarge(reason));
+    }
+    let unfinished = || jobs.iter().map(|(_, job)| job).filter(|job| !job.draft.has_ended()).filter_map(Job::claim);
+    let own = unfinished().filter(|claim| claim.user == submission.claim.user).count();
+    if unfinished().count() >= UNFINISHED_JOBS_MAX && own >= UNFINISHED_JOBS_EACH {
+        return Err(Refusal::Unavailable(format!("{UNFINISHED_JOBS_MAX} jobs are waiting already")));
+    }
+    let nonce = cx.new_nonce() as u32;
+    let job = jobs.add(cx, id, nonce);
+    job.draft.header = Some(Arc::new(Header { submission: submission.clone(), plan, submitted: cx.wall }));
+    Ok(id)
+}
+
+fn status(jobs: &Jobs, id: JobId) -> Result<JobStatus, Refusal> {
+    let job = jobs.get(id).ok_or(Refusal::NoSuchJob(id))?;
+    let standing = job.standing();
+    let status =
+        job.committed.status(&job.committed.version(), standing.state_to_report(), standing.progress_to_report());
+    Ok(JobStatus { confirmed: true, ..status.ok_or(Refusal::NoSuchJob(id))? })
+}
+
+/// Oldest first.
+fn statuses(jobs: &Jobs) -> Vec<JobStatus> {
+    let mut statuses: Vec<JobStatus> = jobs.iter().filter_map(|(id, _)| status(jobs, id).ok()).collect();
+    statuses.sort_by_key(|status| status.submitted);
+    statuses
+}
+
+fn answer(cx: &Context, nodes: &Nodes, jobs: &mut Jobs, request: &Request) -> Result<Reply, Refusal> {
+    let has_ended = |job: &Job| job.draft.has_ended() && job.is_committed();
+    match request {
+        // The job was submitted while the request waited, having found nothing to act on.
+        Request::Cancel(id) | Request::Forget(id) if jobs.get(*id).is_some_and(|job| !has_ended(job)) => {
+            Err(Refusal::Unavailable(format!("job {id} has only just been submitted; ask again")))
+        }
+        Request::Submit(submission) => status(jobs, JobId::of(&submission.key)).map(Reply::Status),
+        Request::DryRun(submission) => Ok(Reply::Estimate(plan(cx, nodes, submission)?.1)),
+        Request::Status(id) | Request::Cancel(id) => status(jobs, *id).map(Reply::Status),
+        Request::Forget(id) => jobs.get(*id).map(|_| Reply::Forgotten).ok_or(Refusal::NoSuchJob(*id)),
+        Request::Fetch(id) => best(cx, jobs, *id).map(Reply::Best),
+        Request::Usage => Ok(Reply::Usage(usage(cx, nodes, jobs))),
+        Request::Jobs => Ok(Reply::Jobs(statuses(jobs))),
+        Request::Users | Request::SetUsers(_) => Ok(Reply::Users(jobs.users.clone())),
+        Request::Recovery => Ok(Reply::Recovery(Recovery { jobs: statuses(jobs), users_version: jobs.users.version })),
+        _ => Err(Refusal::Invalid("any node answers that by itself".into())),
+    }
+}
+
+fn best(cx: &Context, jobs: &mut Jobs, id: JobId) -> Result<Best, Refusal> {
+    let status = status(jobs, id)?;
+    let ledger = &jobs[id].committed;
+    let round = ledger.best_at(status.saved_round).filter(|&round| round > 0).ok_or(Refusal::NothingSaved(id))?;
+    let report = ledger.report_of_best(round).unwrap_or_default();
+    let spec = ledger.header.as_ref().map(|header| header.submission.spec.clone()).unwrap_or_default();
+    let output_bytes = ledger.header.as_ref().map_or(0, |header| header.plan.outline.needs.output_bytes);
+    jobs.pin(cx, id, round);
+    Ok(Best { round, report, spec, output_bytes, status })
+}

@@ -1,0 +1,198 @@
+//! Bringing a job's slots in line with the nodes that are up and the copies that they have shown.
+//!
+//! One procedure serves a new job, a death, a return and a power cut: keep what still stands, and fill what is empty.
+
+use super::admission::{disk_needed, shortage, sum};
+use super::pool::Pool;
+use crate::api::{JobId, JobState};
+use crate::codec::mix;
+use crate::control::follower::CROWD;
+use crate::control::leader::jobs::{Copies, Job, Jobs};
+use crate::control::leader::nodes::Nodes;
+use crate::job::plan::{Plan, Shard, job_memory};
+use crate::job::view::{Place, Slot};
+use crate::runtime::context::Context;
+
+/// So many neighbouring shards share their holders. Few groups to a node mean few connections, and few sets of three
+/// machines whose loss together would matter; several mean that a dead node's copies are rebuilt from several disks.
+pub const GROUP: Shard = 8;
+
+/// The leader of a crowd, or a slow one, may have no time to compute, and every round would wait for its shards.
+pub fn spared(cx: &Context, nodes: &Nodes, job: &Job) -> Option<Place> {
+    let has_no_time = nodes.up.len() > CROWD || job.spares_leader;
+    nodes.places.get(cx.address()).copied().filter(|_| has_no_time)
+}
+
+/// Says whether the job is left waiting for room. One that is [held](super) by another is not even tried.
+pub fn place_job(
+    cx: &mut Context,
+    nodes: &mut Nodes,
+    jobs: &mut Jobs,
+    pool: &mut Pool,
+    id: JobId,
+    held_by: Option<JobId>,
+) -> bool {
+    let no_disk = held_by.is_none().then(|| lack_of_disk(cx, nodes, jobs, id, |_| false)).flatten();
+    let too_few = lack_of_machines(cx, nodes);
+    let Some((job, copies)) = jobs.edit_with_copies(id) else { return false };
+    let Some(plan) = job.plan() else { return false };
+    let old = nodes.view().slots(job.committed.run()).to_vec();
+    let started = !old.is_empty() || job.committed.len() > 0;
+    let mut slots = old.clone();
+    // If no view has outlived the last leader, any tile may be the reason.
+    let suspect_until = if job.is_inherited && !plan.alone { job.horizon() } else { 0 };
+    slots.resize(plan.shards as usize, Slot { suspect_until, ..Slot::default() });
+
+    if too_few.is_none() {
+        job.mark_lost(cx, copies, &mut slots, nodes.absence());
+    }
+    let wait = |reason| waiting_state(job, started, reason);
+    let is_tried = too_few.is_none() && held_by.is_none();
+    let state = match (too_few, held_by, no_disk.filter(|_| !started)) {
+        (Some(reason), ..) => JobState::Paused(reason),
+        (None, Some(ahead), _) => wait(format!("job {ahead} is before it in line, and waits for memory or disk")),
+        (None, None, Some(reason)) => JobState::Queued(reason),
+        (None, None, None) => {
+            assign_runners(nodes, spared(cx, nodes, job), pool, job, &plan.as_placed(started), &mut slots)
+                .map_or_else(wait, |()| JobState::Running)
+        }
+    };
+    let lacks_room = is_tried && state != JobState::Running && !job.committed.has_ended();
+    if state == JobState::Running && old.iter().all(|slot| slot.runner.is_none()) {
+        job.running_since = cx.now;
+    }
+    if job.committed.has_ended() && job.committed.len() == 0 {
+        slots.fill(Slot::default());
+    } else if started || state == JobState::Running {
+        assign_holders(pool, job, &plan, copies, &mut slots);
+    } else {
+        slots.clear();
+    }
+    order_discards(nodes, job, &plan, copies, &slots);
+
+    if state != job.state && !job.committed.has_ended() {
+        cx.log(format!("job {id} is {state:?}"));
+    }
+    job.yielded_to.take_if(|_| state == JobState::Running);
+    job.set_state(state, is_tried && nodes.up.values().any(|peer| peer.input_error(id).is_some()));
+    job.publish(&mut nodes.board);
+    nodes.board.post_slots(id, &old, &slots);
+    lacks_room
+}
+
+/// Why a job that has not started cannot have its disk yet, even with some others gone. Jobs that run are allowed
+/// their worst, and so are those that have only just ended, whose files the nodes have yet to report.
+pub fn lack_of_disk(
+    cx: &Context,
+    nodes: &Nodes,
+    jobs: &Jobs,
+    id: JobId,
+    is_gone: impl Fn(&Job) -> bool,
+) -> Option<String> {
+    let has_started = |id: &JobId| nodes.board.view.jobs.get(id).is_some_and(|view| !view.slots.is_empty());
+    let plan = jobs.get(id).filter(|job| !job.committed.has_ended() && !has_started(&id))?.plan()?;
+    let profiles = nodes.profiles();
+    let memory = sum(profiles.iter().map(|profile| job_memory(profile.memory)));
+    let is_writing = |job: &Job| !job.committed.has_ended() || cx.since(job.last_active) < cx.config.heartbeat;
+    let running = jobs.iter().filter(|(id, job)| is_writing(job) && has_started(id) && !is_gone(job));
+    let reserved =
+        sum(running.filter_map(|(_, job)| job.plan()).map(|plan| disk_needed(&plan, profiles.len(), memory)));
+    let used = sum(nodes.up.values().map(|peer| peer.disk_used));
+    let free = sum(profiles.iter().map(|profile| profile.disk)).saturating_sub(reserved).saturating_sub(used);
+    // These are sums over all nodes, and jobs that share them never lie evenly.
+    let needed = disk_needed(&plan, profiles.len(), memory).saturating_mul(if reserved > 0 { 2 } else { 1 });
+    let others = jobs.iter().any(|(other, job)| other != id && job.plan().is_some());
+    (needed > free && others).then(|| shortage("disk", needed, free) + " until other jobs end or are forgotten")
+}
+
+/// The state of a job that cannot have its runners.
+fn waiting_state(job: &Job, has_started: bool, reason: String) -> JobState {
+    let is_failing = job.draft.fate.failure.is_some() && job.committed.fate.failure.is_none();
+    match job.yielded_to {
+        // Bad input has taken its runners away. That is about to be its end, and must not show as a pause first.
+        _ if has_started && is_failing => JobState::Running,
+        Some(other) => JobState::Paused(format!("it gave way to job {other}, of a higher priority: {reason}")),
+        None if has_started => JobState::Paused(reason),
+        None => JobState::Queued(reason),
+    }
+}
+
+fn lack_of_machines(cx: &Context, nodes: &Nodes) -> Option<String> {
+    let (machines, replicas) = (nodes.machines_with(|peer| peer.is_fit()), cx.config.replicas());
+    let disk_error = nodes.up.iter().find_map(|(&place, peer)| Some((place, peer.disk_error.as_ref()?)));
+    (machines < replicas).then(|| match disk_error {
+        Some((place, error)) => {
+            let name = &nodes.profile(place).name;
+            let machines = if machines == 1 { "1 machine is".into() } else { format!("{machines} machines are") };
+            format!("{machines} up with a disk that works; {replicas} replicas need {replicas} ({name}: {error})")
+        }
+        None if machines == 1 => format!("1 machine is up; {replicas} replicas need {replicas}"),
+        None => format!("{machines} machines are up; {replicas} replicas need {replicas}"),
+    })
+}
+
+/// Gives every shard that needs one a runner, or none of them, so that a job that cannot run holds no memory. The
+/// `spared` node gets some only if they fit nowhere else.
+fn assign_runners(
+    nodes: &Nodes,
+    spared: Option<Place>,
+    pool: &mut Pool,
+    job: &Job,
+    plan: &Plan,
+    slots: &mut [Slot],
+) -> Result<(), String> {
+    let id = job.committed.job;
+    let can_run = |place: Place| nodes.up.get(&place).is_some_and(|peer| peer.can_run(id));
+    // By name, so that after a power cut a shard is likely to run where it did, beside a copy of its log.
+    let mut candidates: Vec<Place> = nodes.up.keys().copied().filter(|&place| can_run(place)).collect();
+    candidates.sort_by_key(|&place| &nodes.profile(place).name);
+    for spared in [spared, None] {
+        let will_do = |place: Place| can_run(place) && Some(place) != spared;
+        let needs_runner = |slot: &&mut Slot| job.needs_runner(slot) && !slot.runner.is_some_and(will_do);
+        let orphans: Vec<&mut Slot> = slots.iter_mut().filter(needs_runner).collect();
+        let willing: Vec<Place> = candidates.iter().copied().filter(|&place| will_do(place)).collect();
+        if let Some(runners) = pool.choose_runners(plan, &willing, orphans.len()) {
+            orphans.into_iter().zip(runners).for_each(|(slot, runner)| slot.runner = Some(runner));
+            return Ok(());
+        }
+    }
+    let own = slots.iter_mut().filter_map(|slot| slot.runner.take()).filter(|&place| can_run(place)).count() as u64;
+    let available = pool.free_memory_of(plan, &candidates).saturating_add(own * plan.shard_memory());
+    Err(match nodes.up.values().find_map(|peer| peer.input_error(id)) {
+        Some(error) => format!("too few nodes can open the job: {error}"),
+        None => shortage("memory", plan.memory_needed(nodes.up.len()), available),
+    })
+}
+
+fn assign_holders(pool: &mut Pool, job: &Job, plan: &Plan, copies: &Copies, slots: &mut [Slot]) {
+    // The holders last chosen, and the first shard and the runner of the group that shares them.
+    let (mut chosen, mut first, mut runner): (Vec<Place>, Shard, _) = (Vec::new(), 0, None);
+    for (shard, slot) in (0..).zip(slots) {
+        slot.holders = pool.keep_holders(plan, slot, copies, shard, job.frontier);
+        let kept = slot.holders.len();
+        if kept == plan.replicas as usize {
+            continue;
+        }
+        if shard >= first + GROUP || slot.runner != runner {
+            (first, runner) = (shard, slot.runner);
+            // A runner that holds its own shard saves a third of the traffic.
+            chosen = runner.filter(|_| kept == 0).into_iter().collect();
+        }
+        pool.fill_holders(plan, &mut slot.holders, &chosen, mix(job.committed.job.0, shard.into()));
+        chosen = slot.holders[kept..].to_vec();
+    }
+}
+
+/// A copy outside the holders may go once all of those are complete.
+fn order_discards(nodes: &mut Nodes, job: &Job, plan: &Plan, copies: &Copies, slots: &[Slot]) {
+    let ended = job.committed.has_ended();
+    for (shard, slot) in (0..).zip(slots) {
+        let complete = slot.holders.iter().filter(|&&place| copies.reach_at(shard, place) >= job.frontier).count();
+        let is_safe = complete == plan.replicas as usize || (ended && job.committed.len() == 0);
+        for copy in copies.of(shard).iter().filter(|copy| is_safe && !slot.holders.contains(&copy.place)) {
+            if let Some(peer) = nodes.up.get_mut(&copy.place).filter(|_| ended || copy.next <= job.frontier) {
+                peer.discard.push(job.committed.run().shard(shard));
+            }
+        }
+    }
+}

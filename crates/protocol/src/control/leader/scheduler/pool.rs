@@ -1,0 +1,187 @@
+//! The nodes as placement sees them: what each has room for, and which is the best for one more shard.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use seamline_model::Round;
+
+use super::admission::sum;
+use crate::codec::mix;
+use crate::control::leader::jobs::{Copies, Job, Jobs};
+use crate::control::leader::nodes::Nodes;
+use crate::job::plan::{Plan, Shard, job_memory};
+use crate::job::view::{Place, Slot};
+
+#[derive(Default)]
+struct Node {
+    machine: usize,
+    up: bool,
+    /// It may be given work and copies.
+    fit: bool,
+    threads: u64,
+    memory: u64,
+    disk: u64,
+    shards: u64,
+    shard_memory: u64,
+    /// What its long jobs leave for brief ones.
+    reserve_memory: u64,
+    /// The most that any of its jobs needs beside its shards. They share it, by running fewer tasks at once.
+    node_memory: u64,
+    task_memory: u64,
+    held: u64,
+}
+
+pub struct Pool {
+    nodes: Vec<Node>,
+}
+
+impl Pool {
+    /// The nodes with all that the jobs have of them.
+    pub fn of(nodes: &Nodes, jobs: &Jobs) -> Pool {
+        Pool::without(nodes, jobs, |_| false)
+    }
+
+    /// The same, if some jobs were gone.
+    pub fn without(nodes: &Nodes, jobs: &Jobs, is_gone: impl Fn(&Job) -> bool) -> Pool {
+        let mut pool = Pool::idle(nodes);
+        for (&id, view) in &nodes.view().jobs {
+            let Some((job, plan)) = jobs.get(id).and_then(|job| Some((job, job.plan()?))) else { continue };
+            for slot in view.slots.iter().filter(|_| !job.retired && !is_gone(job)) {
+                for &place in &slot.holders {
+                    pool.add_holder(&plan, place);
+                }
+                if let Some(place) = slot.runner.filter(|_| job.needs_runner(slot)) {
+                    pool.add_runner(&plan, place);
+                }
+            }
+        }
+        pool
+    }
+
+    fn idle(cluster: &Nodes) -> Pool {
+        let mut machines = BTreeMap::new();
+        let nodes = (0..).zip(&cluster.view().members).map(|(place, member)| {
+            let (profile, peer, count) = (&member.profile, cluster.up.get(&place), machines.len());
+            Node {
+                machine: *machines.entry(&profile.machine).or_insert(count),
+                up: peer.is_some(),
+                fit: peer.is_some_and(|peer| peer.is_fit()),
+                threads: profile.threads.max(1).into(),
+                memory: job_memory(profile.memory),
+                disk: profile.disk.max(1),
+                ..Node::default()
+            }
+        });
+        Pool { nodes: nodes.collect() }
+    }
+
+    fn node(&self, place: Place) -> &Node {
+        &self.nodes[place as usize]
+    }
+
+    pub fn is_fit(&self, place: Place) -> bool {
+        self.node(place).fit
+    }
+
+    /// The shards that a node runs, and the memory that is set aside for them.
+    pub fn running(&self, place: Place) -> (u64, u64) {
+        let node = self.node(place);
+        (node.shards, node.shard_memory + node.node_memory + node.task_memory)
+    }
+
+    pub fn add_runner(&mut self, plan: &Plan, place: Place) {
+        let node = &mut self.nodes[place as usize];
+        node.shards += 1;
+        node.shard_memory += plan.shard_memory();
+        node.reserve_memory += plan.reserve_memory();
+        node.node_memory = node.node_memory.max(plan.node_memory());
+        node.task_memory = node.task_memory.max(plan.task_memory());
+    }
+
+    pub fn add_holder(&mut self, plan: &Plan, place: Place) {
+        let node = &mut self.nodes[place as usize];
+        node.held = node.held.saturating_add(plan.copy_disk());
+    }
+
+    /// The memory of a node that one more job could use.
+    fn free_memory(&self, plan: &Plan, place: Place) -> u64 {
+        let node = self.node(place);
+        let beyond =
+            node.node_memory.saturating_sub(plan.node_memory()) + node.task_memory.saturating_sub(plan.task_memory());
+        node.memory.saturating_sub(node.shard_memory + beyond + if plan.is_long { node.reserve_memory } else { 0 })
+    }
+
+    pub fn free_memory_of(&self, plan: &Plan, places: &[Place]) -> u64 {
+        sum(places.iter().map(|&place| self.free_memory(plan, place)))
+    }
+
+    pub fn room(&self, plan: &Plan, place: Place) -> u64 {
+        plan.shards_in(self.free_memory(plan, place))
+    }
+
+    pub fn has_room(&self, plan: &Plan, places: &[Place], shards: usize) -> bool {
+        sum(places.iter().map(|&place| self.room(plan, place))) >= shards as u64
+    }
+
+    /// Runners for so many shards, if there is room for all: the least busy nodes, each with a stretch of neighbours.
+    pub fn choose_runners(&mut self, plan: &Plan, candidates: &[Place], shards: usize) -> Option<Vec<Place>> {
+        if !self.has_room(plan, candidates, shards) {
+            return None;
+        }
+        let busyness = |pool: &Pool, at: usize| {
+            let node = pool.node(candidates[at]);
+            (pool.room(plan, candidates[at]) > 0).then_some(Reverse(((node.shards * 1024 + 512) / node.threads, at)))
+        };
+        let mut idlest: BinaryHeap<_> = (0..candidates.len()).filter_map(|at| busyness(self, at)).collect();
+        let mut chosen = Vec::new();
+        while chosen.len() < shards {
+            let Reverse((_, at)) = idlest.pop()?;
+            self.add_runner(plan, candidates[at]);
+            chosen.push(at);
+            idlest.extend(busyness(self, at));
+        }
+        chosen.sort_unstable();
+        Some(chosen.into_iter().map(|at| candidates[at]).collect())
+    }
+
+    fn is_apart(&self, place: Place, others: &[Place]) -> bool {
+        others.iter().all(|&other| self.node(other).machine != self.node(place).machine)
+    }
+
+    /// The holders of a shard that are worth keeping or taking back: first the best copy, wherever it is, then nodes
+    /// with a complete copy, then those that are getting one.
+    pub fn keep_holders(&self, plan: &Plan, slot: &Slot, copies: &Copies, shard: Shard, frontier: Round) -> Vec<Place> {
+        let outsiders = copies.of(shard).iter().map(|copy| copy.place).filter(|place| !slot.holders.contains(place));
+        let mut known: Vec<Place> =
+            slot.holders.iter().copied().chain(outsiders).filter(|&at| self.node(at).up).collect();
+        let reach = |place: Place| copies.reach_at(shard, place).min(frontier);
+        known.sort_by_key(|&place| Reverse((reach(place) == frontier, self.is_fit(place))));
+        let best = known.iter().copied().rev().max_by_key(|&place| reach(place)).filter(|&place| reach(place) > 0);
+        let mut kept = Vec::from_iter(best);
+        for place in known.into_iter().filter(|&place| self.is_fit(place)) {
+            if kept.len() < plan.replicas as usize && self.is_apart(place, &kept) {
+                kept.push(place);
+            }
+        }
+        kept.sort_by_key(|place| slot.holders.iter().position(|holder| holder == place).unwrap_or(usize::MAX));
+        kept
+    }
+
+    /// Adds holders until there are enough: those `preferred` if they will do, then the nodes with the emptiest disks.
+    pub fn fill_holders(&mut self, plan: &Plan, holders: &mut Vec<Place>, preferred: &[Place], seed: u64) {
+        while holders.len() < plan.replicas as usize {
+            let will_do = |&place: &Place| self.is_fit(place) && self.is_apart(place, holders);
+            let has_room =
+                |&place: &Place| self.node(place).held.saturating_add(plan.copy_disk()) <= self.node(place).disk;
+            let fullness = |&place: &Place| {
+                let node = self.node(place);
+                ((u128::from(node.held) << 40) / u128::from(node.disk), mix(seed, place.into()))
+            };
+            let choice = preferred.iter().copied().filter(will_do).find(has_room);
+            let emptiest = || (0..self.nodes.len() as Place).filter(will_do).min_by_key(fullness);
+            let Some(place) = choice.or_else(emptiest) else { return };
+            holders.push(place);
+            self.add_holder(plan, place);
+        }
+    }
+}

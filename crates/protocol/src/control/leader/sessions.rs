@@ -1,0 +1,182 @@
+//! The leader's dealings with each node: letting it join, taking its reports, giving it up.
+
+use seamline_model::InputError;
+
+use super::jobs::{Job, Jobs};
+use super::nodes::{Nodes, Offer, Peer};
+use crate::api::{Address, Bug, Member, Profile};
+use crate::job::view::{Change, Place, slot_changes};
+use crate::runtime::context::Context;
+use crate::transport::message::{Join, Lane, Message, Report, Subject};
+
+/// More nodes than this, and than a sixteenth of all, seldom die at once.
+const FEW_NODES: usize = 8;
+
+/// Answers the nodes that asked to join while the leader was reading etcd.
+pub fn welcome_all(cx: &mut Context, nodes: &Nodes, term: u64) {
+    for (address, offer) in &nodes.offers {
+        cx.send(address, Message::Welcome(Join { term, incarnation: offer.incarnation }, offer.ticket));
+    }
+}
+
+/// Begins or renews the session that a report belongs to, and gives the node's place, unless the report is stale.
+pub fn renew(
+    cx: &mut Context,
+    nodes: &mut Nodes,
+    jobs: &mut Jobs,
+    from: &Address,
+    report: &mut Report,
+) -> Option<Place> {
+    if nodes.at(from).is_none_or(|peer| peer.ticket != report.ticket) {
+        let Some(profile) = report.profile.clone().filter(|profile| profile.address == *from) else {
+            cx.send(from, Message::Expired(report.ticket));
+            return None;
+        };
+        let offer = nodes.offers.remove(from)?;
+        admit(cx, nodes, jobs, profile, offer);
+    }
+    let place = nodes.places[from];
+    let peer = nodes.up.get_mut(&place).filter(|peer| report.number > peer.report)?;
+    peer.rejected.clear();
+    if report.view != peer.view {
+        peer.update = None;
+    }
+    peer.report = report.number;
+    peer.last_heard = cx.now;
+    peer.view = report.view;
+    peer.disk_used = report.disk_used;
+    peer.loads = std::mem::take(&mut report.loads).into_iter().collect();
+    peer.appetite = report.appetite;
+    peer.users_version = report.users_version;
+    for &(job, version) in &report.ledgers {
+        peer.ledgers.insert(job, version);
+        peer.unequal.insert(job);
+    }
+    Some(place)
+}
+
+/// Takes in what a report says of jobs.
+pub fn take_in(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs, place: Place, report: Report) {
+    for (id, error) in report.input_errors.iter().filter(|(_, error)| !matches!(error, InputError::Unreadable(_))) {
+        // Work done ahead of a job's end does not count against it.
+        let is_at_work = |job: &&mut Job| !job.draft.has_ended() || job.stuck.is_some() || job.draft.is_rewound();
+        if let Some(job) = jobs.edit(*id).filter(is_at_work) {
+            job.fail(cx, error.clone());
+        }
+    }
+    nodes.set_troubles(place, report.input_errors, report.disk_error, report.leaving);
+
+    let Some(peer) = nodes.up.get_mut(&place) else { return };
+    for (run, shards) in report.results {
+        peer.surplus.remove(&run);
+        if shards.is_empty() {
+            peer.results.remove(&run);
+        } else {
+            peer.results.insert(run, shards);
+        }
+    }
+    let is_first = report.profile.is_some();
+    for copy in report.copies {
+        let of = copy.of;
+        if !jobs.take_copy(cx, &nodes.board.view, place, copy, !is_first) {
+            peer.rejected.push(of);
+        }
+    }
+    for (id, round) in report.pins {
+        jobs.pin(cx, id, round);
+    }
+    for (id, bytes) in report.wire_bytes {
+        if let Some(job) = jobs.edit(id) {
+            job.wire_bytes = job.wire_bytes.saturating_add(bytes);
+        }
+    }
+}
+
+/// Begins a session. What the node showed in any earlier one is forgotten.
+fn admit(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs, profile: Profile, offer: Offer) {
+    let next = nodes.view().members.len() as Place;
+    let place = *nodes.places.entry(profile.address.clone()).or_insert(next);
+    nodes.down_since.remove(&profile.address);
+    turn_over(cx, nodes, jobs, place);
+    cx.log(format!("{} has joined", profile.name));
+    if nodes.view().members.get(place as usize).is_some_and(|known| known.incarnation != offer.incarnation) {
+        suspect_shards_of(nodes, jobs, place);
+    }
+    let member = Member { profile, incarnation: offer.incarnation, up: true };
+    if nodes.view().members.get(place as usize) != Some(&member) {
+        nodes.board.post(Change::Member(place, member));
+    }
+    let unequal = jobs.iter().map(|(id, _)| id).collect();
+    nodes.up.insert(place, Peer { ticket: offer.ticket, unequal, ..Peer::default() });
+}
+
+/// Ends a node's session, if it has one.
+pub fn mark_down(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs, place: Place) {
+    let member = nodes.view().members[place as usize].clone();
+    nodes.down_since.insert(member.profile.address.clone(), cx.now);
+    if member.up {
+        cx.log(format!("{} is down", member.profile.name));
+        nodes.up.remove(&place);
+        suspect_shards_of(nodes, jobs, place);
+        turn_over(cx, nodes, jobs, place);
+        nodes.board.post(Change::Member(place, Member { up: false, ..member }));
+    }
+}
+
+/// A node has died, and for all we know one of its tiles has killed it.
+fn suspect_shards_of(nodes: &mut Nodes, jobs: &Jobs, place: Place) {
+    let mut changes = Vec::new();
+    for (&id, view) in &nodes.view().jobs {
+        let Some(suspect_until) = jobs.get(id).map(Job::horizon) else { continue };
+        let mut slots = view.slots.clone();
+        for slot in slots.iter_mut().filter(|slot| slot.runner == Some(place)) {
+            slot.suspect_until = suspect_until;
+        }
+        changes.extend(slot_changes(id, &view.slots, &slots));
+    }
+    for change in changes {
+        nodes.board.post(change);
+    }
+}
+
+fn turn_over(cx: &Context, nodes: &mut Nodes, jobs: &mut Jobs, place: Place) {
+    if !cx.has_bug(Bug::CountWipedReplica) {
+        jobs.forget_copies_of(place);
+    }
+    nodes.note_turnover(cx);
+}
+
+/// Ends the sessions of the nodes that have been silent for too long.
+pub fn end_silent(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
+    let timeout = cx.config.failure_timeout;
+    nodes.offers.retain(|_, offer| cx.now < offer.asked + timeout);
+    // When many are late, it is likely this node that is behind, and to give them up would only add to its work.
+    let late = nodes.up.values().filter(|peer| cx.since(peer.last_heard) > timeout / 2).count();
+    let patience = if late > FEW_NODES.max(nodes.up.len() / 16) { 3 * timeout } else { timeout };
+    for (&place, peer) in &mut nodes.up {
+        let to = &nodes.board.view.members[place as usize].profile.address;
+        let is_overdue = |sent| cx.since(sent) > 3 * cx.config.heartbeat;
+        peer.update.take_if(|(_, sent)| is_overdue(*sent) && !cx.links.is_sending(to, Lane::Control, Subject::News));
+    }
+    let silent = nodes.up.iter().filter(|(_, peer)| cx.since(peer.last_heard) > patience);
+    for place in silent.map(|(&place, _)| place).collect::<Vec<_>>() {
+        mark_down(cx, nodes, jobs, place);
+    }
+}
+
+/// Drops a member that has long been down, so that the view does not grow with every node that there has been.
+pub fn drop_absent_member(cx: &Context, nodes: &mut Nodes, jobs: &mut Jobs) {
+    let overdue = nodes.down_since.iter().find(|(_, since)| cx.since(**since) > cx.config.absence_kept);
+    let Some(address) = overdue.map(|(address, _)| address.clone()) else { return };
+    nodes.down_since.remove(&address);
+    let Some(place) = nodes.places.remove(&address) else { return };
+    nodes.board.post(Change::Depart(place));
+    let old_place = nodes.view().members.len() as Place;
+    if let Some(moved) = nodes.board.view.members.get(place as usize) {
+        nodes.places.insert(moved.profile.address.clone(), place);
+    }
+    if let Some(peer) = nodes.up.remove(&old_place) {
+        nodes.up.insert(place, peer);
+        jobs.renumber(old_place, place);
+    }
+}

@@ -1,0 +1,98 @@
+//! From winning the seat to leading: reading etcd, and hearing which copies the nodes have.
+
+use std::time::Duration;
+
+use super::jobs::Jobs;
+use super::nodes::Nodes;
+use super::sessions::mark_down;
+use crate::api::Address;
+use crate::control::follower::CROWD;
+use crate::control::leadership::Seat;
+use crate::job::view::{Change, Place, View};
+use crate::runtime::context::Context;
+
+pub struct Takeover {
+    /// When the seat was won, and later when etcd had been read.
+    pub began: Duration,
+    /// How many nodes to wait for, if that is known.
+    expected: Option<usize>,
+    /// The last leader, which is not waited for.
+    predecessor: Address,
+}
+
+/// How many nodes a new leader should hear from, if anything says so.
+fn expected_nodes(cx: &Context, last: &Seat, view: &View) -> Option<usize> {
+    if cx.config.is_alone() {
+        return Some(1);
+    }
+    // The last leader is known to be silent.
+    let is_awaited = |address| address != &last.address || address == cx.address();
+    let awaited = view.members.iter().filter(|member| member.up && is_awaited(&member.profile.address)).count();
+    // Our view may date from a time when we were cut off, so it can only add to what etcd says.
+    let nodes = if view.members.is_empty() {
+        last.nodes as usize
+    } else {
+        awaited.max((last.nodes as usize).saturating_sub(1))
+    };
+    (nodes > 0).then_some(nodes)
+}
+
+impl Takeover {
+    pub fn new(cx: &Context, last: &Seat, view: &View) -> Takeover {
+        Takeover { began: cx.now, expected: expected_nodes(cx, last, view), predecessor: last.address.clone() }
+    }
+
+    /// Whether enough nodes have shown what they have. To lead sooner would be safe, but would take
+    /// the copies of those that are late for lost.
+    pub fn has_gathered(&self, cx: &Context, nodes: &Nodes, jobs: &Jobs) -> bool {
+        let (view, up) = (&nodes.board.view, &nodes.up);
+        let mut absent = (0..).zip(&view.members).filter(|(place, member)| member.up && !up.contains_key(place));
+        let is_only_the_last_leader = absent.all(|(_, member)| member.profile.address == self.predecessor);
+        let all_came = self.expected.is_some_and(|expected| up.len() >= expected) && is_only_the_last_leader;
+        let most_came = match self.expected {
+            Some(expected) => up.len() * 2 > expected,
+            None => nodes.machines() >= cx.config.replicas(),
+        };
+        let is_new_cluster = jobs.iter().next().is_none() && self.expected.is_none();
+        let patience = match (most_came, is_new_cluster) {
+            (true, true) => 3 * cx.config.heartbeat,
+            (true, false) => cx.config.failure_timeout,
+            (false, _) => 5 * cx.config.failure_timeout,
+        };
+        // Those that have not come yet may be standing in line behind the others.
+        let are_coming = up.len() > CROWD && cx.since(nodes.absence().last_turnover) < 2 * cx.config.heartbeat;
+        let patience = if are_coming { 5 * cx.config.failure_timeout } else { patience };
+        let waited = cx.since(self.began) >= patience && !up.is_empty();
+        all_came || waited
+    }
+}
+
+/// Goes on from the last leader's view, as far as that agrees with etcd and with the nodes that have joined.
+pub fn resume(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
+    for place in 0..nodes.view().members.len() as Place {
+        if !nodes.up.contains_key(&place) {
+            mark_down(cx, nodes, jobs, place);
+        }
+    }
+    let standings: Vec<_> = nodes.view().jobs.values().map(|view| view.standing.clone()).collect();
+    for standing in standings {
+        match jobs.edit(standing.run.job).filter(|job| job.committed.run() == standing.run && job.plan().is_some()) {
+            Some(job) => {
+                job.frontier = job.frontier.max(standing.frontier.min(job.committed.len()));
+                job.retired |= standing.retired;
+            }
+            None => nodes.board.post(Change::Remove(standing.run.job)),
+        }
+    }
+    for id in jobs.ids(|_| true) {
+        let folded = jobs.copies(jobs[id].draft.run()).map_or(0, |copies| copies.most_folded());
+        let Some(job) = jobs.edit(id) else { continue };
+        // The memos of the rounds that were judged again have gone with the last leader.
+        let lacks_memos = job.draft.is_rewound() && job.draft.drops_verdicts();
+        // A survivor's ledger may be shorter than its logs are folded, and then nothing joins the two.
+        let is_short = !job.draft.has_ended() && folded > job.draft.len();
+        if lacks_memos || is_short || job.draft.lacks_verdicts() {
+            job.draft.fate.rewinds += 1;
+        }
+    }
+}

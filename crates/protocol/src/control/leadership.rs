@@ -1,0 +1,78 @@
+//! The two keys of etcd that say which cluster it belongs to, and who leads it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Address, ClusterIdentity};
+use crate::codec::{decode, encode};
+use crate::runtime::driver::StoreOp;
+
+/// The key under which etcd holds the identity.
+pub const IDENTITY_KEY: &str = "cluster";
+
+/// The key of etcd that names the leader. Any node may read it.
+pub const SEAT_KEY: &str = "leader";
+
+const BEFORE_RECOVERY: &str = "it is from before the cluster's last recovery";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Seat {
+    /// The cluster's identity, without its survivors.
+    pub cluster: ClusterIdentity,
+    /// Counts the transactions of all leaders under this identity.
+    pub serial: u64,
+    /// Names one node's time as leader. It is random, and 0 before the first leader.
+    pub term: u64,
+    pub address: Address,
+    pub incarnation: u64,
+    /// How many nodes the leader hears.
+    pub nodes: u32,
+    /// It hears too few. It may be the one that is cut off, so a node that cannot hear it may try its luck.
+    pub weak: bool,
+    /// It is leaving, and this node is to take over without waiting for its silence.
+    pub heir: Option<Address>,
+    /// Etcd has yet to be given what the survivors of a recovery hold.
+    pub recovering: bool,
+    /// How etcd was found to have gone backwards. Nobody leads until the cluster is recovered.
+    pub halted: Option<String>,
+}
+
+/// What the value of [`SEAT_KEY`] says of an etcd that answers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EtcdHealth {
+    /// It holds no cluster.
+    Empty,
+    /// It has gone backwards, and this is the evidence.
+    Halted(String),
+    /// A recovery waits for its survivors.
+    Recovering,
+    /// It is the cluster's authority.
+    Serving,
+}
+
+impl EtcdHealth {
+    /// Reads the value of [`SEAT_KEY`], if there is one, for a node whose disk has the identity `own`.
+    pub fn of(value: Option<&[u8]>, own: Option<&ClusterIdentity>) -> EtcdHealth {
+        match value.and_then(decode::<Seat>) {
+            None => EtcdHealth::Empty,
+            Some(seat) if own.is_some_and(|own| own.succeeds(&seat.cluster)) => {
+                EtcdHealth::Halted(BEFORE_RECOVERY.into())
+            }
+            Some(Seat { halted: Some(evidence), .. }) => EtcdHealth::Halted(evidence),
+            Some(Seat { recovering: true, .. }) => EtcdHealth::Recovering,
+            Some(_) => EtcdHealth::Serving,
+        }
+    }
+}
+
+impl ClusterIdentity {
+    /// The transaction that gives an etcd this identity. `replaces` is the present value of [`SEAT_KEY`], if it has one.
+    ///
+    /// Only `cluster create` and `cluster recover` apply it. No node ever writes to an empty etcd of its own accord.
+    pub fn founding(&self, replaces: Option<Bytes>) -> StoreOp {
+        let cluster = ClusterIdentity { survivors: Vec::new(), ..self.clone() };
+        let seat = Seat { cluster, recovering: self.recoveries > 0, ..Seat::default() };
+        let put = vec![(IDENTITY_KEY.into(), encode(self)), (SEAT_KEY.into(), encode(&seat))];
+        StoreOp::Swap { key: SEAT_KEY.into(), expect: replaces, put, delete: Vec::new() }
+    }
+}

@@ -1,0 +1,6 @@
+//! The control plane: choosing a leader, each node's session with it, and the leader itself.
+
+pub mod election;
+pub mod follower;
+pub mod leader;
+pub mod leadership;

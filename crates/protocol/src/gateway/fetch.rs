@@ -1,0 +1,246 @@
+//! Gathering what a client wants straight from the holders: tiles' outputs, or the reports of an archived job.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::{Round, TileId};
+
+use crate::api::{Address, Cursor, JobId, Refusal, Reply};
+use crate::gateway::front::{Situation, archived_update};
+use crate::job::ledger::Ledger;
+use crate::job::plan::{Plan, Shard};
+use crate::job::result::{SHARD_WITH_REPORTS, ShardSet, report_key};
+use crate::runtime::context::{Context, Retry};
+use crate::runtime::driver::{StoreOp, StoreReply};
+use crate::runtime::world::World;
+use crate::transport::message::{Absent, Message, OutputsRequest, ReportsRequest};
+
+const TILES_MAX: usize = 1 << 16;
+/// A request asks for so many shards at a time.
+const SHARDS_AT_ONCE: usize = 16;
+
+pub enum Wanted {
+    Outputs(Vec<TileId>),
+    /// Those after a watcher's cursor.
+    Reports(Cursor),
+}
+
+struct Gathering {
+    client: u64,
+    job: JobId,
+    round: Round,
+    wanted: Wanted,
+    gathered: Vec<Bytes>,
+    /// The shards still to be heard from, and the places of their tiles. `None` until the plan is known.
+    missing: Option<BTreeMap<Shard, (Vec<usize>, Retry)>>,
+    /// Who has an archived job's results, as the leader last said, and when to ask it again.
+    located: Vec<(Address, ShardSet)>,
+    locate_at: Duration,
+    /// The reading of the reports from etcd, once the holders have kept us waiting for them.
+    store_read: Option<u64>,
+    last_progress: Duration,
+}
+
+#[derive(Default)]
+pub struct Fetcher {
+    gatherings: BTreeMap<u64, Gathering>,
+    /// The rounds asked for since the leader was last told.
+    pub pins: Vec<(JobId, Round)>,
+}
+
+impl Fetcher {
+    pub fn len(&self) -> usize {
+        self.gatherings.len()
+    }
+
+    /// `round` is the one that the client takes for the job's best.
+    pub fn ask(&mut self, cx: &mut Context, client: u64, job: JobId, round: Round, wanted: Wanted) {
+        let tiles = match &wanted {
+            Wanted::Outputs(tiles) => tiles.len(),
+            Wanted::Reports(_) => 0,
+        };
+        if tiles > TILES_MAX {
+            return cx.reply(client, Err(Refusal::Invalid(format!("ask for at most {TILES_MAX} tiles at a time"))));
+        }
+        if !self.pins.contains(&(job, round)) && self.pins.len() < 64 {
+            self.pins.push((job, round));
+        }
+        let gathering = Gathering {
+            client,
+            job,
+            round,
+            wanted,
+            gathered: vec![Bytes::new(); tiles],
+            missing: None,
+            located: Vec::new(),
+            locate_at: Duration::ZERO,
+            store_read: None,
+            last_progress: cx.now,
+        };
+        self.gatherings.insert(cx.new_nonce(), gathering);
+    }
+
+    pub fn located(&mut self, id: u64, holders: Vec<(Address, ShardSet)>) {
+        if let Some(gathering) = self.gatherings.get_mut(&id) {
+            gathering.located = holders;
+        }
+    }
+
+    /// Takes the outcome of an operation on etcd, if it was one of ours.
+    pub fn store_done(&mut self, world: &World, op: u64, outcome: &Result<StoreReply, String>) {
+        let Some(gathering) = self.gatherings.values_mut().find(|it| it.store_read == Some(op)) else { return };
+        let (Ok(StoreReply::Values(values)), Wanted::Reports(cursor), Some(ledger)) =
+            (outcome, &gathering.wanted, world.ledger(gathering.job))
+        else {
+            return;
+        };
+        let stored: BTreeMap<&String, &Bytes> = values.iter().map(|(key, report)| (key, report)).collect();
+        let report = |round| stored.get(&report_key(ledger.job, ledger.nonce, round)).map(|&report| report.clone());
+        let reports: Vec<Bytes> = (cursor.round + 1..ledger.len()).map_while(report).collect();
+        if !reports.is_empty() {
+            gathering.gathered = reports;
+            gathering.missing = Some(BTreeMap::new());
+        }
+    }
+
+    pub fn take(&mut self, cx: &mut Context, id: u64, shard: Shard, answer: Result<Vec<Bytes>, Absent>) {
+        let Some(gathering) = self.gatherings.get_mut(&id) else { return };
+        let Some(missing) = &mut gathering.missing else { return };
+        let Some((places, mut retry)) = missing.remove(&shard) else { return };
+        match answer {
+            Ok(reports) if matches!(gathering.wanted, Wanted::Reports(_)) => gathering.gathered = reports,
+            Ok(outputs) if outputs.len() == places.len() => {
+                for (place, output) in places.into_iter().zip(outputs) {
+                    gathering.gathered[place] = output;
+                }
+                gathering.last_progress = cx.now;
+            }
+            Err(Absent::Folded) => {
+                cx.reply(gathering.client, Err(Refusal::Superseded(gathering.round)));
+                self.gatherings.remove(&id);
+            }
+            _ => {
+                retry.pass_if_first();
+                missing.insert(shard, (places, retry));
+            }
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, world: &World, situation: &Situation) {
+        self.gatherings.retain(|&id, gathering| {
+            let outcome = gathering.pursue(cx, world, situation, id).transpose();
+            outcome.map(|outcome| cx.reply(gathering.client, outcome)).is_none()
+        });
+    }
+}
+
+impl Gathering {
+    fn pursue(
+        &mut self,
+        cx: &mut Context,
+        world: &World,
+        situation: &Situation,
+        id: u64,
+    ) -> Result<Option<Reply>, Refusal> {
+        let (job, round) = (self.job, self.round);
+        if world.ledger(job).is_some_and(|ledger| ledger.fate.forgotten) {
+            return Err(Refusal::NoSuchJob(job));
+        }
+        if cx.since(self.last_progress) > 3 * cx.config.failure_timeout {
+            return Err(Refusal::Unavailable(self.why_stalled(world, situation)));
+        }
+        let (Some(ledger), Some(plan)) = (world.ledger(job), world.plan(job)) else { return Ok(None) };
+        let Some(best) = ledger.best_at(round) else {
+            let unheard = || Refusal::Unavailable(format!("this node has not heard of round {round}"));
+            return if cx.since(self.last_progress) > cx.config.heartbeat { Err(unheard()) } else { Ok(None) };
+        };
+        let is_beyond = |tile: &TileId| tile.0 >= plan.outline.tiles;
+        if best != round || matches!(&self.wanted, Wanted::Outputs(tiles) if tiles.iter().any(is_beyond)) {
+            return Err(Refusal::Invalid(format!("job {job} has no such tile, or round {round} was never its best")));
+        }
+        if self.missing.get_or_insert_with(|| self.wanted.by_shard(plan)).is_empty() {
+            let gathered = std::mem::take(&mut self.gathered);
+            return Ok(match self.wanted {
+                Wanted::Outputs(_) => Some(Reply::Outputs(gathered)),
+                Wanted::Reports(cursor) => archived_update(ledger, cursor, &gathered).map(Reply::Update),
+            });
+        }
+        if let Some(leader) = situation.leader.filter(|_| ledger.is_archived()) {
+            self.locate(cx, ledger, leader, id);
+        }
+        self.ask_holders(cx, world, ledger, id);
+        if let Wanted::Reports(cursor) = self.wanted
+            && self.store_read.is_none()
+            && cx.since(self.last_progress) > 2 * cx.config.heartbeat
+        {
+            // A key without its last three digits is the prefix of a thousand rounds.
+            let key = report_key(job, ledger.nonce, cursor.round + 1);
+            self.store_read = Some(cx.store(StoreOp::Read(key[..key.len() - 3].into())));
+        }
+        Ok(None)
+    }
+
+    fn why_stalled(&self, world: &World, situation: &Situation) -> String {
+        let what = match self.wanted {
+            Wanted::Outputs(_) => format!("some outputs of round {}", self.round),
+            Wanted::Reports(_) => "the job's reports".into(),
+        };
+        match (&situation.stranded, world.ledger(self.job).and_then(|ledger| ledger.fate.failure.as_ref())) {
+            (Some(reason), _) => format!("{what} are out of reach: {reason}"),
+            (None, Some(error)) => format!("{what} are out of reach, and cannot be recomputed: {error}"),
+            (None, None) => format!("{what} are out of reach, or being recomputed"),
+        }
+    }
+
+    /// An archived job has no slots in the view, so only the leader knows who has its results.
+    fn locate(&mut self, cx: &mut Context, ledger: &Ledger, leader: &Address, id: u64) {
+        let shards = || self.missing.iter().flat_map(|missing| missing.keys());
+        if let (Some(&first), Some(&last)) = (shards().next(), shards().next_back())
+            && self.locate_at <= cx.now
+        {
+            cx.send(leader, Message::Locate(id, ledger.run_with_results(), first..last + 1));
+            self.locate_at = cx.now + 2 * cx.config.heartbeat;
+        }
+    }
+
+    fn ask_holders(&mut self, cx: &mut Context, world: &World, ledger: &Ledger, id: u64) {
+        let run = if ledger.is_archived() { ledger.run_with_results() } else { ledger.run() };
+        if !ledger.is_archived() && !world.is_verified(run) {
+            return;
+        }
+        for (&shard, (places, retry)) in self.missing.iter_mut().flatten().take(SHARDS_AT_ONCE) {
+            if !retry.is_due(cx) {
+                continue;
+            }
+            let of = run.shard(shard);
+            let mut holders = world.view.holders(of, cx.address());
+            holders.extend(self.located.iter().filter(|(_, held)| held.contains(shard)).map(|(holder, _)| holder));
+            holders.sort_by_key(|&holder| holder != cx.address());
+            if holders.is_empty() {
+                continue;
+            }
+            let request = match &self.wanted {
+                Wanted::Outputs(tiles) => {
+                    let tiles = places.iter().map(|&at| tiles[at]).collect();
+                    Message::WantOutputs(OutputsRequest { id, of, round: self.round, tiles })
+                }
+                Wanted::Reports(cursor) => Message::WantReports(ReportsRequest { id, of, after: cursor.round }),
+            };
+            if let Some(holder) = retry.source(cx, &holders) {
+                cx.send(&holder, request);
+            }
+        }
+    }
+}
+
+impl Wanted {
+    fn by_shard(&self, plan: &Plan) -> BTreeMap<Shard, (Vec<usize>, Retry)> {
+        let Wanted::Outputs(tiles) = self else { return BTreeMap::from([(SHARD_WITH_REPORTS, Default::default())]) };
+        let mut shards: BTreeMap<Shard, (Vec<usize>, Retry)> = BTreeMap::new();
+        for (place, &tile) in tiles.iter().enumerate() {
+            shards.entry(plan.shard_of(tile)).or_default().0.push(place);
+        }
+        shards
+    }
+}

@@ -1,0 +1,203 @@
+//! Where clients' requests wait: for the leader's answer, or for something to tell a watcher.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::Round;
+
+use crate::api::{Address, Cursor, JobId, JobState, JobStatus, Recomputed, Refusal, Reply, Request, Update};
+use crate::codec::{encode, hash64};
+use crate::gateway::fetch::{Fetcher, Wanted};
+use crate::job::ledger::{Ledger, Version};
+use crate::runtime::context::Context;
+use crate::runtime::world::World;
+use crate::transport::message::Message;
+
+/// The most reports in one update.
+/// What this node can say for the cluster just now.
+pub struct Situation<'a> {
+    pub leader: Option<&'a Address>,
+    /// Why nothing can be saved, if the node has been without a leader for long.
+    pub stranded: Option<String>,
+    pub is_alone: bool,
+}
+
+struct Question {
+    client: u64,
+    request: Request,
+    since: Duration,
+    /// The leader that was last asked, and when.
+    asked: Option<(Address, Duration)>,
+}
+
+struct Watch {
+    client: u64,
+    job: JobId,
+    cursor: Cursor,
+    since: Duration,
+}
+
+#[derive(Default)]
+pub struct Front {
+    questions: BTreeMap<u64, Question>,
+    watches: Vec<Watch>,
+}
+
+impl Front {
+    pub fn len(&self) -> usize {
+        self.questions.len() + self.watches.len()
+    }
+
+    pub fn ask(&mut self, cx: &mut Context, world: &World, client: u64, request: Request) {
+        match request {
+            Request::Watch(job, cursor) if world.plan(job).is_some() => {
+                self.watches.push(Watch { client, job, cursor, since: cx.now })
+            }
+            // The number is random because an answer to an earlier life of this node may still be on its way.
+            _ => _ = self.questions.insert(cx.new_nonce(), Question { client, request, since: cx.now, asked: None }),
+        }
+    }
+
+    pub fn answered(&mut self, cx: &mut Context, id: u64, answer: Reply) {
+        let Some(Question { client, request, .. }) = self.questions.remove(&id) else { return };
+        match (request, answer) {
+            // The job exists, though this node has not heard of it yet.
+            (Request::Watch(job, cursor), Reply::Status(_)) => {
+                self.watches.push(Watch { client, job, cursor, since: cx.now })
+            }
+            (_, answer) => cx.reply(client, Ok(answer)),
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, world: &World, situation: &Situation, fetcher: &mut Fetcher) {
+        self.questions.retain(|&id, question| question.pursue(cx, world, situation, id));
+        self.watches.retain(|watch| {
+            let archived = world.ledger(watch.job).filter(|ledger| ledger.is_archived());
+            if let Some(ledger) = archived.filter(|ledger| ledger.len().saturating_sub(1) > watch.cursor.round) {
+                let best = ledger.last_round().map_or(0, |last| last.verdict.best_round);
+                fetcher.ask(cx, watch.client, watch.job, best, Wanted::Reports(watch.cursor));
+                return false;
+            }
+            let Some(answer) = watch.answer(cx, world, situation) else { return true };
+            cx.reply(watch.client, answer);
+            false
+        });
+    }
+}
+
+impl Question {
+    /// Asks the leader, if it is time, or gives up. Says whether the question is still open.
+    fn pursue(&mut self, cx: &mut Context, world: &World, situation: &Situation, id: u64) -> bool {
+        let waited = cx.since(self.since);
+        let is_stranded = situation.stranded.is_some() && waited >= cx.config.heartbeat;
+        if is_stranded || (waited > 3 * cx.config.failure_timeout && !cx.config.is_alone()) {
+            cx.reply(self.client, unconfirmed(world, situation, &self.request));
+            return false;
+        }
+        let Some(leader) = situation.leader else { return true };
+        if self.asked.as_ref().is_none_or(|(asked, when)| asked != leader || cx.since(*when) >= 2 * cx.config.heartbeat)
+        {
+            let request = match self.request {
+                Request::Watch(job, _) => Request::Status(job),
+                _ => self.request.clone(),
+            };
+            cx.send(leader, Message::Ask(id, Box::new(request)));
+            self.asked = Some((leader.clone(), cx.now));
+        }
+        true
+    }
+}
+
+impl Watch {
+    /// `None` while it is worth waiting for news.
+    fn answer(&self, cx: &Context, world: &World, situation: &Situation) -> Option<Result<Reply, Refusal>> {
+        let is_due = cx.since(self.since) >= 2 * cx.config.heartbeat;
+        let is_news = |update: &Update| update.cursor != self.cursor || update.status.state.has_ended();
+        let is_forgotten = world.ledger(self.job).is_some_and(|ledger| ledger.fate.forgotten);
+        match update(world, situation, self.job, self.cursor) {
+            Some(update) if is_due || is_news(&update) => Some(Ok(Reply::Update(update))),
+            None if is_forgotten => Some(Err(Refusal::NoSuchJob(self.job))),
+            None if is_due => Some(Err(Refusal::Unavailable(
+                situation.stranded.clone().unwrap_or_else(|| "this node has not caught up yet".into()),
+            ))),
+            _ => None,
+        }
+    }
+}
+
+/// What clients may see of a job. A mirror holds only what etcd has committed, but a process alone commits to its disk.
+fn shown(world: &World, situation: &Situation, job: JobId) -> Version {
+    if situation.is_alone { world.mirror.saved_version(job) } else { world.mirror.version(job) }
+}
+
+/// A job as this node knows it.
+fn status(world: &World, situation: &Situation, job: JobId) -> Option<JobStatus> {
+    let (ledger, standing) = (world.ledger(job)?, world.view.jobs.get(&job).map(|view| &view.standing));
+    let state = match &situation.stranded {
+        Some(reason) => JobState::Paused(reason.clone()),
+        // It has no standing, and its ending takes the place of this.
+        None if ledger.is_archived() => JobState::Running,
+        None => standing?.state_to_report(),
+    };
+    let shown = shown(world, situation, job);
+    let in_step = standing.filter(|standing| standing.saved == shown.rounds);
+    let progress = in_step.map_or(0.0, |standing| standing.progress_to_report());
+    ledger.status(&shown, state, progress).filter(|_| shown.header && shown.nonce == ledger.nonce)
+}
+
+fn unconfirmed(world: &World, situation: &Situation, request: &Request) -> Result<Reply, Refusal> {
+    let reason = situation.stranded.clone().unwrap_or_else(|| "the leader has not answered".into());
+    let known = match request {
+        Request::Status(job) if situation.stranded.is_some() => status(world, situation, *job).map(Reply::Status),
+        Request::Jobs if situation.stranded.is_some() => {
+            let mut jobs: Vec<_> =
+                world.mirror.ledgers.keys().filter_map(|&job| status(world, situation, job)).collect();
+            jobs.sort_by_key(|status| status.submitted);
+            // Each job says that it is unconfirmed, but an empty list could not.
+            (!jobs.is_empty()).then_some(Reply::Jobs(jobs))
+        }
+        _ => None,
+    };
+    known.ok_or(Refusal::Unavailable(reason))
+}
+
+fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> Option<Update> {
+    let (ledger, mut status) = (world.ledger(job)?, status(world, situation, job)?);
+    let (shown, last) =
+        (shown(world, situation, job), status.saved_round.min(cursor.round.saturating_add(Update::REPORTS_MAX)));
+    if last < status.saved_round {
+        let state = situation.stranded.clone().map_or(JobState::Running, JobState::Paused);
+        status = ledger.status(&Version { rounds: last + 1, ..Default::default() }, state, 0.0)?;
+    }
+    // A node that is behind the watcher has nothing to say, unless that is a pause, an end or a recovery.
+    if last < cursor.round && status.state == JobState::Running && status.recovered_at.is_none() {
+        return None;
+    }
+    let rounds = ledger.rounds.iter().take(last as usize + 1).skip(cursor.round as usize + 1);
+    let reports = rounds.filter_map(|round| round.verdict.report.clone()).collect();
+    let recomputed = &ledger.fate.recomputed[..ledger.fate.recomputed.len().min(shown.fate.recomputed as usize)];
+    Some(update_with(recomputed, cursor, reports, status))
+}
+
+/// The update for a watcher of an archived job, given the reports that follow its cursor.
+pub fn archived_update(ledger: &Ledger, cursor: Cursor, reports: &[Bytes]) -> Option<Update> {
+    let reports: Vec<String> = reports.iter().map(|report| String::from_utf8_lossy(report).into_owned()).collect();
+    let last = cursor.round + reports.len() as Round;
+    let mut status = ledger.status(&ledger.version(), JobState::Running, 0.0)?;
+    if last < status.saved_round {
+        status = JobStatus { state: JobState::Running, saved_round: last, report: reports.last().cloned(), ..status };
+    }
+    Some(update_with(&ledger.fate.recomputed, cursor, reports, status))
+}
+
+fn update_with(recomputed: &[Recomputed], cursor: Cursor, reports: Vec<String>, status: JobStatus) -> Update {
+    let recomputed: Vec<_> = recomputed.iter().skip(cursor.recomputed as usize).copied().collect();
+    let state = hash64(&[&encode(&(&status.state, status.progress, status.recovered_at))]) as u32;
+    let cursor = Cursor {
+        round: status.saved_round.max(cursor.round),
+        recomputed: cursor.recomputed + recomputed.len() as u32,
+        state,
+    };
+    Update { reports, recomputed, status, cursor }
+}

@@ -1,0 +1,436 @@
+//! All that is agreed about a job: what was submitted, each saved round's verdict, and how it stopped.
+//!
+//! A ledger only grows, and since rounds are deterministic two copies never disagree about one. So copies merge, and
+//! the same [`Part`]s serve as etcd's values, as news, and as each node's [mirror](crate::runtime::mirror).
+//!
+//! There is one exception. Where verdicts are large, old rounds *shed* their memos and directives, each copy in its
+//! own time. A run that needs them after all is [judged again](crate::control::leader).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::{InputError, Round, Verdict};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{JobId, JobState, JobStatus, Recomputed, Submission};
+use crate::codec::encoded_len;
+use crate::job::plan::{Plan, RunId};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub submission: Submission,
+    pub plan: Plan,
+    pub submitted: Duration,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SavedRound {
+    pub verdict: Verdict,
+    /// The verdict has lost its memo and its directive.
+    pub is_shed: bool,
+    /// The sum of the shards' digests.
+    pub digest: u64,
+    pub elapsed: Duration,
+    pub wire_bytes: u64,
+}
+
+impl SavedRound {
+    pub fn shed(&self) -> Arc<SavedRound> {
+        let verdict = Verdict { memo: Bytes::new(), directive: Bytes::new(), ..self.verdict.clone() };
+        Arc::new(SavedRound { verdict, is_shed: true, ..*self })
+    }
+}
+
+/// What stands in for the rounds of an [archived](crate::control::leader) job. Their reports are [kept apart](crate::job::result).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Summary {
+    /// How many rounds were saved, round 0 included.
+    rounds: Round,
+    last: Option<Arc<SavedRound>>,
+    best_report: Option<String>,
+}
+
+/// A job was unfinished when the cluster was recovered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Recovered {
+    /// Which of the cluster's recoveries it was.
+    pub recoveries: u32,
+    /// The last round that the survivors held.
+    pub round: Round,
+}
+
+/// What can happen to a job besides rounds. Each field only ever rises.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Fate {
+    pub cancelled: bool,
+    pub failure: Option<InputError>,
+    pub recovered: Option<Recovered>,
+    /// All else is dropped. This much stays, or a node that was away would bring the job back.
+    pub forgotten: bool,
+    /// How often the job has been started again from round 0, and how often it has caught up with its saved rounds.
+    pub rewinds: u32,
+    pub caught_up: u32,
+    pub recomputed: Vec<Recomputed>,
+    /// The ledger's rounds are dropped once it has this.
+    pub summary: Option<Arc<Summary>>,
+}
+
+/// How much of a [`Fate`] there is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FateVersion {
+    cancelled: bool,
+    failed: bool,
+    recovered: Option<Recovered>,
+    forgotten: bool,
+    rewinds: u32,
+    caught_up: u32,
+    pub recomputed: u32,
+    pub archived: bool,
+}
+
+impl FateVersion {
+    /// It sorts after all others.
+    pub const MAX: FateVersion = FateVersion {
+        cancelled: true,
+        failed: true,
+        recovered: Some(Recovered { recoveries: u32::MAX, round: Round::MAX }),
+        forgotten: true,
+        rewinds: u32::MAX,
+        caught_up: u32::MAX,
+        recomputed: u32::MAX,
+        archived: true,
+    };
+
+    fn covers(&self, other: &FateVersion) -> bool {
+        self.cancelled >= other.cancelled
+            && self.failed >= other.failed
+            && self.recovered >= other.recovered
+            && self.forgotten >= other.forgotten
+            && self.rewinds >= other.rewinds
+            && self.caught_up >= other.caught_up
+            && self.recomputed >= other.recomputed
+            && self.archived >= other.archived
+    }
+}
+
+impl Fate {
+    fn version(&self) -> FateVersion {
+        let Fate { cancelled, recovered, forgotten, rewinds, caught_up, .. } = *self;
+        let (failed, recomputed) = (self.failure.is_some(), self.recomputed.len() as u32);
+        FateVersion {
+            cancelled,
+            failed,
+            recovered,
+            forgotten,
+            rewinds,
+            caught_up,
+            recomputed,
+            archived: self.summary.is_some(),
+        }
+    }
+
+    fn merge(&mut self, other: &Fate) {
+        self.failure = self.failure.take().or_else(|| other.failure.clone());
+        self.cancelled |= other.cancelled;
+        self.recovered = self.recovered.max(other.recovered);
+        self.forgotten |= other.forgotten;
+        self.rewinds = self.rewinds.max(other.rewinds);
+        self.caught_up = self.caught_up.max(other.caught_up);
+        self.recomputed.extend(other.recomputed.iter().skip(self.recomputed.len()));
+        self.summary = self.summary.take().or_else(|| other.summary.clone());
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Part {
+    Header(Arc<Header>),
+    Round(Round, Arc<SavedRound>),
+    /// It follows so many rounds. So a copy that lacks some of those cannot show an end at the wrong round.
+    Fate(Round, Fate),
+}
+
+/// A part's name. What it names never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PartName {
+    Header,
+    /// And whether it is shed.
+    Round(Round, bool),
+    Fate(FateVersion),
+}
+
+impl Part {
+    pub fn name(&self) -> PartName {
+        match self {
+            Part::Header(_) => PartName::Header,
+            Part::Round(round, saved) => PartName::Round(*round, saved.is_shed),
+            Part::Fate(_, fate) => PartName::Fate(fate.version()),
+        }
+    }
+}
+
+/// Some parts of a ledger, in the order of their names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delta {
+    pub job: JobId,
+    pub nonce: u32,
+    pub parts: Vec<Part>,
+}
+
+impl Delta {
+    /// No message takes a further part once it has this many bytes of them.
+    pub const BYTES: usize = 256 << 10;
+
+    /// Drops the parts that begin beyond so many bytes, and gives the length of the others.
+    pub fn truncate(&mut self, most: usize) -> usize {
+        let mut bytes = 0;
+        self.parts.retain(|part| {
+            let fits = bytes < most;
+            bytes += if fits { encoded_len(part) } else { 0 };
+            fits
+        });
+        bytes
+    }
+}
+
+/// How much of a ledger there is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// Tells apart two submissions with one key, which only an etcd that forgot the first can have taken.
+    pub nonce: u32,
+    pub header: bool,
+    pub rounds: Round,
+    pub fate: FateVersion,
+}
+
+impl Version {
+    pub fn is_forgotten(&self) -> bool {
+        self.fate.forgotten
+    }
+
+    pub fn covers(&self, other: &Version) -> bool {
+        if self.is_forgotten() || other.is_forgotten() {
+            return self.is_forgotten();
+        }
+        let is_same_job = self.header && self.nonce == other.nonce;
+        !other.header || (is_same_job && self.rounds >= other.rounds && self.fate.covers(&other.fate))
+    }
+
+    /// Whether a ledger of this version has something that the leader's lacks. Of two rivals the longer wins.
+    pub fn adds_to(&self, leader: &Version) -> bool {
+        let rival = leader.header && self.nonce != leader.nonce && !self.is_forgotten();
+        !leader.covers(self) && (!rival || (self.rounds, self.nonce) > (leader.rounds, leader.nonce))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    pub job: JobId,
+    pub nonce: u32,
+    pub header: Option<Arc<Header>>,
+    pub rounds: Vec<Arc<SavedRound>>,
+    pub fate: Fate,
+}
+
+impl Ledger {
+    pub fn new(job: JobId, nonce: u32) -> Ledger {
+        Ledger { job, nonce, header: None, rounds: Vec::new(), fate: Fate::default() }
+    }
+
+    pub fn version(&self) -> Version {
+        Version { nonce: self.nonce, header: self.header.is_some(), rounds: self.len(), fate: self.fate.version() }
+    }
+
+    /// The number of saved rounds, round 0 included.
+    pub fn len(&self) -> Round {
+        self.fate.summary.as_ref().map_or(self.rounds.len() as Round, |summary| summary.rounds)
+    }
+
+    /// A saved round. An archived job has only its last.
+    pub fn round(&self, round: Round) -> Option<&SavedRound> {
+        match &self.fate.summary {
+            Some(summary) => summary.last.as_deref().filter(|_| round == summary.rounds - 1),
+            None => self.rounds.get(round as usize).map(|saved| &**saved),
+        }
+    }
+
+    pub fn last_round(&self) -> Option<&SavedRound> {
+        self.round(self.len().checked_sub(1)?)
+    }
+
+    /// The report of a round that is, or once was, the best.
+    pub fn report_of_best(&self, best: Round) -> Option<String> {
+        match &self.fate.summary {
+            Some(summary) => summary.best_report.clone(),
+            None => self.round(best)?.verdict.report.clone(),
+        }
+    }
+
+    pub fn is_archived(&self) -> bool {
+        self.fate.summary.is_some()
+    }
+
+    /// Whether the job is archived, and no results of it are being made again. It then has no place in the view.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_archived() && !self.is_rewound()
+    }
+
+    /// Whether old memos and directives may be gone, so that a rewound run has to be judged again.
+    pub fn drops_verdicts(&self) -> bool {
+        self.is_archived() || self.header.as_ref().is_some_and(|header| header.plan.sheds())
+    }
+
+    /// Replaces an ended job's rounds by a summary.
+    pub fn archive(&mut self) {
+        let last = self.last_round();
+        let best_report = last.and_then(|last| self.report_of_best(last.verdict.best_round));
+        let summary = Summary { rounds: self.len(), last: last.map(SavedRound::shed), best_report };
+        self.fate.summary = Some(Arc::new(summary));
+        self.rounds = Vec::new();
+    }
+
+    /// The run whose records count. If a rewind fails, that is the run before it again: its copies may yet return.
+    pub fn run(&self) -> RunId {
+        let attempt = if self.is_rewound() { self.fate.rewinds } else { self.fate.caught_up };
+        RunId { job: self.job, attempt: self.nonce.wrapping_add(attempt) }
+    }
+
+    /// The last run that reached the saved rounds. Clients read its results while a rewound run is under way.
+    pub fn run_with_results(&self) -> RunId {
+        RunId { job: self.job, attempt: self.nonce.wrapping_add(self.fate.caught_up) }
+    }
+
+    /// Whether a run has been given up or succeeded for good. That holds even if this ledger is out of date.
+    pub fn has_replaced(&self, run: RunId) -> bool {
+        self.fate.forgotten || (self.has_outlived(run) && run.attempt.wrapping_sub(self.nonce) <= self.fate.rewinds)
+    }
+
+    /// Whether a run's records are of no more use.
+    pub fn has_outlived(&self, run: RunId) -> bool {
+        self.fate.forgotten || (run != self.run() && run != self.run_with_results())
+    }
+
+    pub fn is_rewound(&self) -> bool {
+        self.fate.rewinds > self.fate.caught_up && self.fate.failure.is_none()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ending(&self.version()).is_some() || self.header.is_none()
+    }
+
+    /// The best round as of a saved round. To an archived job only the final best matters, and each round before
+    /// that one counts as the best so far.
+    pub fn best_at(&self, round: Round) -> Option<Round> {
+        let saved = if self.is_archived() && round < self.len() { self.last_round() } else { self.round(round) };
+        saved.map(|saved| saved.verdict.best_round.min(round))
+    }
+
+    /// The parts that a ledger of some version lacks.
+    pub fn since(&self, version: &Version) -> Delta {
+        let version = if version.nonce == self.nonce { *version } else { Version::default() };
+        let header = self.header.clone().filter(|_| !version.header).map(Part::Header);
+        let rounds = (version.rounds..self.rounds.len() as Round)
+            .map(|round| Part::Round(round, self.rounds[round as usize].clone()));
+        let fate =
+            (self.fate.version() != version.fate).then(|| Part::Fate(self.rounds.len() as Round, self.fate.clone()));
+        let parts = header.into_iter().chain(rounds).chain(fate).collect();
+        Delta { job: self.job, nonce: self.nonce, parts }
+    }
+
+    /// The parts that shed the rounds before `end`, where that is still to be done.
+    pub fn shedding(&self, end: Round) -> Delta {
+        let whole = (0..end).zip(&self.rounds).filter(|(_, saved)| !saved.is_shed);
+        let parts = whole.map(|(round, saved)| Part::Round(round, saved.shed())).collect();
+        Delta { job: self.job, nonce: self.nonce, parts }
+    }
+
+    /// Takes what follows on from what it has. A rival submission's header replaces everything.
+    pub fn apply(&mut self, delta: &Delta) {
+        let forgets = delta.parts.iter().any(|part| matches!(part, Part::Fate(_, fate) if fate.forgotten));
+        if delta.nonce != self.nonce && !self.fate.forgotten {
+            if !forgets && !matches!(delta.parts.first(), Some(Part::Header(_))) {
+                return;
+            }
+            *self = Ledger::new(self.job, delta.nonce);
+        }
+        for part in &delta.parts {
+            match part {
+                Part::Header(header) => self.header = Some(header.clone()),
+                Part::Round(..) if self.is_archived() => {}
+                Part::Round(round, saved) if *round == self.len() && self.header.is_some() => {
+                    self.rounds.push(saved.clone());
+                }
+                Part::Round(round, saved) if *round < self.len() && saved.is_shed => {
+                    self.rounds[*round as usize] = saved.clone();
+                }
+                Part::Fate(rounds, fate) if *rounds <= self.len() => self.fate.merge(fate),
+                Part::Round(..) | Part::Fate(..) => {}
+            }
+        }
+        if self.is_archived() {
+            self.rounds = Vec::new();
+        }
+        if self.fate.forgotten {
+            self.forget();
+        }
+    }
+
+    pub fn forget(&mut self) {
+        *self = Ledger { fate: Fate { forgotten: true, ..Fate::default() }, ..Ledger::new(self.job, self.nonce) };
+    }
+
+    /// Stops the job where it is, unless it has ended.
+    pub fn cancel(&mut self) {
+        if !self.has_ended() {
+            self.fate.cancelled = true;
+        }
+    }
+
+    /// Whether it has shed verdicts that its next rounds need, as a copy that was far behind may have.
+    pub fn lacks_verdicts(&self) -> bool {
+        let kept = self.header.as_ref().map_or(0, |header| header.plan.verdicts_kept());
+        !self.has_ended() && self.rounds.iter().rev().take(kept as usize).any(|saved| saved.is_shed)
+    }
+
+    fn ending(&self, shown: &Version) -> Option<JobState> {
+        let last = shown.rounds.min(self.len()).checked_sub(1).and_then(|last| self.round(last));
+        // A failure after the end only means that lost results cannot be made again.
+        let done = last.and_then(|last| last.verdict.ending.clone()).map(JobState::Done);
+        let cancelled = shown.fate.cancelled.then_some(JobState::Cancelled);
+        done.or(cancelled).or_else(|| self.fate.failure.clone().filter(|_| shown.fate.failed).map(JobState::Failed))
+    }
+
+    /// The job as of the version that clients may see, in `state` unless it has ended.
+    pub fn status(&self, shown: &Version, state: JobState, progress: f32) -> Option<JobStatus> {
+        let header = self.header.as_ref()?;
+        let rounds = shown.rounds.min(self.len());
+        let last = rounds.checked_sub(1).and_then(|last| self.round(last));
+        let ending = self.ending(&Version { rounds, ..*shown }).filter(|_| rounds == shown.rounds);
+        Some(JobStatus {
+            job: self.job,
+            claim: header.submission.claim.clone(),
+            title: header.submission.title.clone(),
+            progress: if ending.is_some() { 0.0 } else { progress },
+            state: ending.unwrap_or(state),
+            saved_round: rounds.saturating_sub(1),
+            report: last.and_then(|last| last.verdict.report.clone()),
+            confirmed: false,
+            recovered_at: self.fate.recovered.map(|mark| mark.round),
+            tiles: header.plan.outline.tiles,
+            shards: header.plan.shards,
+            submitted: header.submitted,
+            elapsed: last.map_or(Duration::ZERO, |last| last.elapsed),
+            wire_bytes: last.map_or(0, |last| last.wire_bytes),
+        })
+    }
+}
+
+/// The ledgers that some parts make, in any order of jobs but each job's in the order of their names.
+pub fn assemble(deltas: impl IntoIterator<Item = Delta>) -> Vec<Ledger> {
+    let mut ledgers = BTreeMap::new();
+    for delta in deltas {
+        ledgers.entry((delta.job, delta.nonce)).or_insert_with(|| Ledger::new(delta.job, delta.nonce)).apply(&delta);
+    }
+    ledgers.into_values().collect()
+}

@@ -1,0 +1,15 @@
+//! The data of a job. Nothing here acts.
+//!
+//! | Module | What it is |
+//! |---|---|
+//! | [`plan`] | How its tiles are cut into shards, and what those need |
+//! | [`entry`] | What one shard made in one round |
+//! | [`result`] | What is left of a shard once the job has ended |
+//! | [`ledger`] | All that etcd has committed about it |
+//! | [`view`] | Which nodes are up, and which run and keep each shard |
+
+pub mod entry;
+pub mod ledger;
+pub mod plan;
+pub mod result;
+pub mod view;

@@ -1,0 +1,274 @@
+//! How a job is cut into shards, and what those need. Admission and every node's allocator use these same figures.
+
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use seamline_model::{Round, TileId};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Config, JobId, Mode, Outline, Profile, Submission};
+
+/// A shard's number within its job.
+pub type Shard = u32;
+
+/// One attempt at a job. There is a second only if saved records were lost that no neighbour's log can make again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunId {
+    pub job: JobId,
+    pub attempt: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ShardId {
+    pub run: RunId,
+    pub shard: Shard,
+}
+
+impl RunId {
+    pub fn shard(self, shard: Shard) -> ShardId {
+        ShardId { run: self, shard }
+    }
+
+    /// Every run that a job could have.
+    pub fn all_of(job: JobId) -> RangeInclusive<RunId> {
+        RunId { job, attempt: 0 }..=RunId { job, attempt: u32::MAX }
+    }
+}
+
+/// A shard with its worst data is no larger, unless it is a single tile: it must fit in a message, and in memory a few
+/// times over.
+const SHARD_BYTES_MAX: u64 = 64 << 20;
+/// Beyond this many shards the leader's work for a round would begin to show.
+const SHARDS_DEFAULT_MAX: u64 = 1 << 14;
+pub const SHARDS_MAX: u32 = 1 << 20;
+/// What is kept in memory of a tile that is spilled, and of a shard, beside borders.
+const TILE_OVERHEAD_BYTES: u64 = 256;
+const SHARD_OVERHEAD_BYTES: u64 = 4096;
+/// Shards take turns to save their states. Even when all logs are long, only one in so many does in a round.
+pub const STAGGER: u32 = 4;
+/// A job is long if it would keep the whole cluster busy for more than this.
+const BRIEF_MAX: Duration = Duration::from_secs(2);
+/// Of the memory that a long job claims for its shards, one part in so many is left for brief jobs.
+const RESERVE_PART: u64 = 8;
+
+/// What is fixed about a job when it is submitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    pub outline: Outline,
+    pub shards: u32,
+    pub window: Round,
+    pub replicas: u32,
+    pub replay_rounds: u32,
+    /// Whether tiles' states are ever logged. Without them the log serves results, but cannot restore a shard.
+    pub resumable: bool,
+    pub alone: bool,
+    /// Whether it has to leave room for brief jobs, which could otherwise wait for hours.
+    pub is_long: bool,
+}
+
+impl Plan {
+    pub fn new(submission: &Submission, config: &Config, nodes: &[&Profile]) -> Plan {
+        let outline = submission.outline;
+        let mut plan = Plan {
+            outline,
+            shards: 1,
+            window: submission.window.unwrap_or(outline.lag).clamp(1, outline.lag),
+            replicas: config.replicas() as u32,
+            replay_rounds: config.replay_rounds,
+            resumable: config.mode != Mode::Scratch,
+            alone: config.is_alone(),
+            is_long: !config.is_alone() && usual_time(&outline, nodes) > BRIEF_MAX,
+        };
+        let threads: u64 = nodes.iter().map(|node| u64::from(node.threads)).sum();
+        let default = (threads * u64::from(config.shards_per_thread)).min(SHARDS_DEFAULT_MAX);
+        let memory = nodes.iter().map(|node| node.memory).max().unwrap_or(0);
+        let tiles_max = ((memory / 32).min(SHARD_BYTES_MAX) / plan.tile_bytes().max(1)).max(1);
+        let tiles = u64::from(outline.tiles);
+        let shards = submission.shards.map_or(default, u64::from).max(tiles.div_ceil(tiles_max));
+        plan.shards = shards.clamp(1, tiles.min(SHARDS_MAX.into())) as u32;
+        plan.fitted(nodes)
+    }
+
+    /// Every shard keeps its borders in memory, so fewer and larger shards may fit where these do not. Failing that,
+    /// the plan that comes nearest is the one to refuse.
+    fn fitted(self, nodes: &[&Profile]) -> Plan {
+        let fewer = |plan: &Plan| Some(Plan { shards: plan.shards * 3 / 4, ..*plan });
+        let plans = || {
+            let smaller = std::iter::successors(fewer(&self), fewer);
+            std::iter::once(self)
+                .chain(smaller.take_while(|plan| plan.shards > 0 && plan.spill_disk() <= SHARD_BYTES_MAX))
+        };
+        let room =
+            |plan: &Plan| nodes.iter().map(|node| plan.shards_in(job_memory(node.memory))).fold(0, u64::saturating_add);
+        let fitting = plans().find(|plan| room(plan) >= plan.shards.into());
+        fitting.or_else(|| plans().min_by_key(|plan| plan.memory_needed(nodes.len()))).unwrap_or(self)
+    }
+
+    pub fn tiles(&self, shard: Shard) -> Range<u32> {
+        let first = |shard: u32| (u64::from(shard) * u64::from(self.outline.tiles) / u64::from(self.shards)) as u32;
+        first(shard)..first(shard + 1)
+    }
+
+    pub fn shard_of(&self, tile: TileId) -> Shard {
+        (((u64::from(tile.0) + 1) * u64::from(self.shards) - 1) / u64::from(self.outline.tiles)) as Shard
+    }
+
+    pub fn has_sums(&self) -> bool {
+        self.outline.needs.sums_bytes > 0
+    }
+
+    /// Whether verdicts are so large that ledgers shed those which are no longer needed.
+    pub fn sheds(&self) -> bool {
+        self.has_sums() || self.outline.needs.verdict_bytes > 0
+    }
+
+    /// For how many rounds a memo or a directive may be needed: by the judge, or by the longest replay.
+    pub fn verdicts_kept(&self) -> Round {
+        let replayed = self.replay_rounds.saturating_add(self.replay_rounds / 4).saturating_add(self.outline.lag);
+        replayed.max(self.outline.needs.older_memos).saturating_add(1)
+    }
+
+    /// The memory, and the disk, that large verdicts take on every node. The leader's totals take no more.
+    pub fn ledger_bytes(&self) -> u64 {
+        let needs = self.outline.needs;
+        let verdicts = needs.verdict_bytes.saturating_mul(u64::from(self.verdicts_kept()) + u64::from(self.window));
+        verdicts.saturating_add(needs.sums_bytes.saturating_mul(self.window.into()))
+    }
+
+    fn tiles_max(&self) -> u64 {
+        u64::from(self.outline.tiles.div_ceil(self.shards))
+    }
+
+    fn record_bytes(&self) -> u64 {
+        self.outline.needs.border_bytes + self.outline.needs.output_bytes
+    }
+
+    fn logged_state_bytes(&self) -> u64 {
+        if self.resumable { self.outline.needs.state_bytes } else { 0 }
+    }
+
+    fn tile_bytes(&self) -> u64 {
+        self.record_bytes() + self.outline.needs.state_bytes + self.outline.needs.sums_bytes
+    }
+
+    /// The borders that one shard tells others in a round. A compact area of n tiles has about 2 / sqrt(n) of its
+    /// borders on the outside.
+    fn seam_bytes(&self) -> u64 {
+        let tiles = self.tiles_max();
+        self.outline.needs.border_bytes.saturating_mul(tiles.min(2 * tiles.isqrt() + 1))
+    }
+
+    /// The bytes that a shard may log before it saves its states, which lets the log be folded.
+    pub fn log_bytes(&self) -> u64 {
+        (2 * self.record_bytes()).max(self.logged_state_bytes() / 4).saturating_mul(self.tiles_max())
+    }
+
+    /// Memory that a shard holds for as long as a node runs it. Its states are not in this, since they can be spilled.
+    /// The frontier round's borders and sums are, and with peers its records, until the round is saved.
+    pub fn shard_memory(&self) -> u64 {
+        let tile = TILE_OVERHEAD_BYTES + if self.alone { 0 } else { self.record_bytes() };
+        let shard = SHARD_OVERHEAD_BYTES + self.outline.needs.sums_bytes;
+        tile.saturating_mul(self.tiles_max()).saturating_add(shard).saturating_add(self.seam_bytes().saturating_mul(2))
+    }
+
+    /// The memory that it leaves for brief jobs beside each shard.
+    pub fn reserve_memory(&self) -> u64 {
+        if self.is_long { self.shard_memory() / (RESERVE_PART - 1) } else { 0 }
+    }
+
+    /// The memory that admission counts for a shard.
+    pub fn shard_claim(&self) -> u64 {
+        self.shard_memory().saturating_add(self.reserve_memory())
+    }
+
+    /// The plan by which to find runners. A job that has lost a machine takes its reserve before it pauses.
+    pub fn as_placed(self, has_started: bool) -> Plan {
+        Plan { is_long: self.is_long && !has_started, ..self }
+    }
+
+    /// Memory for each task that runs: the program's workspace, and the shard that it works on.
+    pub fn task_memory(&self) -> u64 {
+        self.outline.needs.workspace_bytes.saturating_add(self.tile_bytes().saturating_mul(self.tiles_max()))
+    }
+
+    /// Memory that a node needs once: for the ledger, to write and fold whole shards, and with peers to send two and
+    /// receive two.
+    pub fn node_memory(&self) -> u64 {
+        let at_once = if self.alone { 2 } else { 6 };
+        let shards = (self.record_bytes() + self.logged_state_bytes()).saturating_mul(at_once * self.tiles_max());
+        shards.saturating_add(self.ledger_bytes())
+    }
+
+    /// How many shards fit in some memory, beside what a node needs to run any.
+    pub fn shards_in(&self, memory: u64) -> u64 {
+        memory.saturating_sub(self.node_memory()).saturating_sub(self.task_memory()) / self.shard_claim()
+    }
+
+    /// The memory that the job needs on so many nodes together.
+    pub fn memory_needed(&self, nodes: usize) -> u64 {
+        let each = self.node_memory().saturating_add(self.task_memory());
+        let nodes = (nodes as u64).clamp(1, self.shards.into());
+        self.shard_claim().saturating_mul(self.shards.into()).saturating_add(each.saturating_mul(nodes))
+    }
+
+    /// Disk for one copy of a shard: a base with the best outputs, the log since, the snapshots of two rounds that
+    /// are not folded yet, and an eighth for what is being replaced.
+    pub fn copy_disk(&self) -> u64 {
+        let base = self.record_bytes() + self.logged_state_bytes() + self.outline.needs.output_bytes;
+        let tile = base.saturating_add(2 * self.logged_state_bytes() / u64::from(self.replay_rounds.max(1)));
+        let bytes = tile.saturating_mul(self.tiles_max()).saturating_add(self.log_bytes());
+        bytes.saturating_add(bytes / 8)
+    }
+
+    /// Disk for a shard that does not fit in memory.
+    pub fn spill_disk(&self) -> u64 {
+        self.tile_bytes().saturating_mul(self.tiles_max())
+    }
+}
+
+/// A guess at an ordinary job's time, if it has these nodes to itself.
+pub fn usual_time(outline: &Outline, nodes: &[&Profile]) -> Duration {
+    let threads = nodes.iter().map(|node| u64::from(node.threads)).sum::<u64>().max(1);
+    Duration::from_micros(outline.needs.tile_micros.saturating_mul(u64::from(outline.tiles).div_ceil(threads)))
+}
+
+/// The part of a node's memory for each of its queues: to the network, to the disk and from the disk.
+pub fn queue_bytes(memory: u64) -> u64 {
+    (memory / 32).min(128 << 20)
+}
+
+/// The part of a node's memory that is left for shards and tasks.
+pub fn job_memory(memory: u64) -> u64 {
+    memory - 3 * queue_bytes(memory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_divide_the_tiles_evenly_and_each_tile_knows_its_shard() {
+        for (tiles, shards) in [(1, 1), (7, 7), (97, 10), (611_524, 12_800), (u32::MAX, 1 << 20)] {
+            let outline = Outline { tiles, lag: 1, needs: Default::default() };
+            let plan = Plan {
+                outline,
+                shards,
+                window: 1,
+                replicas: 3,
+                replay_rounds: 32,
+                resumable: true,
+                alone: false,
+                is_long: false,
+            };
+            let mut next = 0;
+            for shard in 0..shards {
+                let range = plan.tiles(shard);
+                assert_eq!(range.start, next);
+                assert!((tiles / shards..=tiles.div_ceil(shards)).contains(&(range.end - range.start)));
+                assert_eq!([range.start, range.end - 1].map(|tile| plan.shard_of(TileId(tile))), [shard; 2]);
+                next = range.end;
+            }
+            assert_eq!(next, tiles);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! What is left of a shard once its job has ended: its *result*.
+//!
+//! A holder makes a result from its copy of the log, and only after the leader has checked that copy against the
+//! committed digest. So every result that exists is true. It is never compared with anything again, and no runner is
+//! ever given one. It can be read, copied to another node, or found damaged by its checksum, and that is all.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use seamline_model::{Round, TileId};
+use serde::{Deserialize, Serialize};
+
+use crate::api::JobId;
+use crate::codec::{decode, decode_prefix, encode, hash64};
+use crate::job::entry::{Head, Kind, Sealed};
+use crate::job::plan::{Shard, ShardId};
+
+/// This shard's result also has the job's reports, so that they outlast the loss of etcd.
+pub const SHARD_WITH_REPORTS: Shard = 0;
+
+/// etcd keeps a job's reports too, so that they outlast the loss of that shard. No leader ever reads them.
+pub fn reports_prefix(job: JobId) -> String {
+    format!("reports/{job}/")
+}
+
+pub fn report_key(job: JobId, nonce: u32, round: Round) -> String {
+    format!("{}{nonce:08x}/{round:010}", reports_prefix(job))
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ShardResult {
+    pub best_round: Round,
+    /// Each tile's output as of that round.
+    pub outputs: BTreeMap<TileId, Bytes>,
+    /// The report of every round, from round 0. Empty in all shards but [one](SHARD_WITH_REPORTS).
+    pub reports: Vec<String>,
+}
+
+impl ShardResult {
+    /// Encodes it as the entry that takes the place of a whole log, whose last entry had this head.
+    pub fn seal(&self, of: ShardId, last: Head) -> Sealed {
+        let content = encode(self);
+        Sealed::new(Head { kind: Kind::Results, ..last }, &(checksum(of, &content), content))
+    }
+
+    /// `None` unless the entry is this very shard's result, as it was sealed.
+    pub fn open(of: ShardId, entry: &Sealed) -> Option<ShardResult> {
+        let (_, body) = decode_prefix::<Head>(&entry.bytes).filter(|(head, _)| head.kind == Kind::Results)?;
+        let (sum, content): (u64, &[u8]) = postcard::from_bytes(body).ok()?;
+        if sum == checksum(of, content) { decode(content) } else { None }
+    }
+}
+
+fn checksum(of: ShardId, content: &[u8]) -> u64 {
+    hash64(&[&encode(&of), content])
+}
+
+/// A set of shards, as ranges. Neighbouring shards share their holders, so this is far smaller than a list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSet {
+    /// In order, none empty, and no two touching.
+    ranges: Vec<Range<Shard>>,
+}
+
+impl ShardSet {
+    pub fn is_empty(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
+    pub fn len(&self) -> u64 {
+        self.ranges.iter().map(|range| range.len() as u64).sum()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Shard> {
+        self.ranges.iter().cloned().flatten()
+    }
+
+    pub fn contains(&self, shard: Shard) -> bool {
+        self.ranges.get(self.first_range_beyond(shard)).is_some_and(|range| range.contains(&shard))
+    }
+
+    /// The part of the set that lies within some bounds.
+    pub fn within(&self, bounds: Range<Shard>) -> ShardSet {
+        let later = self.ranges[self.first_range_beyond(bounds.start)..].iter();
+        let clipped = later.map(|range| range.start.max(bounds.start)..range.end.min(bounds.end));
+        ShardSet { ranges: clipped.take_while(|range| !range.is_empty()).collect() }
+    }
+
+    pub fn insert(&mut self, shard: Shard) {
+        if self.contains(shard) {
+            return;
+        }
+        let at = self.first_range_beyond(shard);
+        self.ranges.insert(at, shard..shard + 1);
+        self.join_with_next(at);
+        if at > 0 {
+            self.join_with_next(at - 1);
+        }
+    }
+
+    pub fn remove(&mut self, shard: Shard) {
+        if self.contains(shard) {
+            let at = self.first_range_beyond(shard);
+            let remains = [self.ranges[at].start..shard, shard + 1..self.ranges[at].end];
+            self.ranges.splice(at..=at, remains.into_iter().filter(|range| !range.is_empty()));
+        }
+    }
+
+    /// The place of the range that holds a shard, or else of the first range after it.
+    fn first_range_beyond(&self, shard: Shard) -> usize {
+        self.ranges.partition_point(|range| range.end <= shard)
+    }
+
+    fn join_with_next(&mut self, at: usize) {
+        if self.ranges.get(at + 1).is_some_and(|next| next.start == self.ranges[at].end) {
+            self.ranges[at].end = self.ranges.remove(at + 1).end;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::codec::mix;
+    use crate::job::entry::Mark;
+    use crate::job::plan::RunId;
+
+    #[test]
+    fn a_set_of_ranges_behaves_like_a_plain_set_and_stays_short() {
+        let (mut set, mut plain) = (ShardSet::default(), BTreeSet::new());
+        for step in 0..2_000 {
+            let shard = (mix(step, 1) % 40) as Shard;
+            if mix(step, 2).is_multiple_of(3) {
+                set.remove(shard);
+                plain.remove(&shard);
+            } else {
+                set.insert(shard);
+                plain.insert(shard);
+            }
+            assert!(set.iter().eq(plain.iter().copied()));
+            assert!(set.within(shard..shard + 9).iter().eq(plain.range(shard..shard + 9).copied()));
+            assert!(set.ranges.is_sorted_by(|range, next| range.end < next.start));
+        }
+    }
+
+    #[test]
+    fn a_result_opens_only_unharmed_and_under_its_own_name() {
+        let run = RunId { job: JobId(1), attempt: 2 };
+        let outputs = BTreeMap::from([(TileId(3), Bytes::from("labels"))]);
+        let head = Head { round: 5, kind: Kind::Plain, parent: 0, mark: Mark::default() };
+        let entry = ShardResult { best_round: 4, outputs: outputs.clone(), reports: vec![] }.seal(run.shard(0), head);
+        assert_eq!(ShardResult::open(run.shard(0), &entry).unwrap().outputs, outputs);
+        assert!(ShardResult::open(run.shard(1), &entry).is_none());
+        for at in encode(&entry.head).len()..entry.bytes.len() {
+            let mut bytes = entry.bytes.to_vec();
+            bytes[at] ^= 1;
+            assert!(ShardResult::open(run.shard(0), &Sealed { bytes: bytes.into(), ..entry.clone() }).is_none());
+        }
+    }
+}

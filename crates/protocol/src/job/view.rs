@@ -1,0 +1,246 @@
+//! Who is up, and who runs and holds each shard. The leader decides it, and every node has a copy.
+//!
+//! A view is advice. No promise rests on it: any node may compute any shard, and only what holders report from their
+//! disks saves a round. So it is not in etcd, and a new leader simply starts from its own copy.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use seamline_model::Round;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Address, JobId, JobState, Member};
+use crate::job::plan::{RunId, SHARDS_MAX, Shard, ShardId};
+
+/// A node's place in [`View::members`].
+pub type Place = u32;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    pub runner: Option<Place>,
+    /// On distinct machines.
+    pub holders: Vec<Place>,
+    /// No copy reaches the last saved round, so the runner must make the log again.
+    pub lost: bool,
+    /// A node has died while it may have been running the rounds before this one, and a tile may have been the cause.
+    /// So those rounds are [run where they can do no harm](crate::Task::isolated).
+    pub suspect_until: Round,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub run: RunId,
+    /// Queued, running or paused. An ended job runs only to make lost results again.
+    pub state: JobState,
+    /// Why the job last had to pause for its input, if it has got no further since. Its runners are only trying again.
+    pub unreadable: Option<String>,
+    /// The first round of this run that is not saved.
+    pub frontier: Round,
+    /// The copies are known to hold what was committed.
+    pub verified: bool,
+    /// The number of saved rounds. Only in a rewound run is the frontier behind it.
+    pub saved: Round,
+    /// Logs may be folded up to the rounds before this one.
+    pub foldable: Round,
+    /// Ledgers may shed the memos and directives of the rounds before this one.
+    pub sheddable: Round,
+    /// The job ended a while ago, and its logs are to be folded into results.
+    pub retired: bool,
+    /// The thousandths of the frontier round that are done.
+    pub progress: u16,
+}
+
+/// The part of the way to the first report that round 0, which has none, is taken to be.
+const OPENING_SHARE: f32 = 0.1;
+
+impl Standing {
+    pub fn is_running(&self) -> bool {
+        self.state == JobState::Running
+    }
+
+    /// The state that clients are told. A job that tries its input again and again has not resumed.
+    pub fn state_to_report(&self) -> JobState {
+        self.unreadable.clone().map_or_else(|| self.state.clone(), JobState::Paused)
+    }
+
+    /// How near the next report is, from 0 to 1.
+    pub fn progress_to_report(&self) -> f32 {
+        let done = f32::from(self.progress) / 1000.0;
+        match self.frontier {
+            frontier if frontier < self.saved => 0.0,
+            0 => OPENING_SHARE * done,
+            1 => OPENING_SHARE + (1.0 - OPENING_SHARE) * done,
+            _ => done,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct JobView {
+    pub standing: Standing,
+    /// By shard; none until the job starts.
+    pub slots: Vec<Slot>,
+    /// In a rewound run, the directives of some rounds that the ledger has shed.
+    pub directives: BTreeMap<Round, Bytes>,
+    /// In the rewound run of an archived job, the report of each round so far.
+    pub reports: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Member(Place, Member),
+    Standing(Standing),
+    /// The slots of some consecutive shards. Slots are added in order.
+    Slots {
+        job: JobId,
+        first: Shard,
+        count: u32,
+        slot: Slot,
+    },
+    /// The directive of a round that was judged again. Those before `first` are no longer needed.
+    Directive {
+        run: RunId,
+        round: Round,
+        directive: Bytes,
+        first: Round,
+    },
+    /// The report of an archived job's next round that was judged again.
+    Report(RunId, String),
+    Remove(JobId),
+    /// A member that has long been down is dropped, and the last member takes its place.
+    Depart(Place),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct View {
+    pub members: Vec<Member>,
+    pub jobs: BTreeMap<JobId, JobView>,
+}
+
+impl View {
+    pub fn apply(&mut self, change: &Change) {
+        match change {
+            Change::Member(place, member) => match self.members.get_mut(*place as usize) {
+                Some(known) => known.clone_from(member),
+                None => self.members.push(member.clone()),
+            },
+            Change::Standing(standing) => match self.jobs.get_mut(&standing.run.job) {
+                Some(job) if job.standing.run == standing.run => {
+                    job.standing.clone_from(standing);
+                    job.directives.retain(|&round, _| !standing.verified || round >= standing.sheddable);
+                }
+                _ => {
+                    let job = JobView {
+                        standing: standing.clone(),
+                        slots: Vec::new(),
+                        directives: BTreeMap::new(),
+                        reports: Vec::new(),
+                    };
+                    self.jobs.insert(standing.run.job, job);
+                }
+            },
+            Change::Slots { job, first, count, slot } => {
+                let end = *first as usize + *count as usize;
+                let Some(job) = self.jobs.get_mut(job).filter(|_| end <= SHARDS_MAX as usize) else { return };
+                job.slots.resize(job.slots.len().max(end), Slot::default());
+                job.slots[*first as usize..end].fill(slot.clone());
+            }
+            Change::Directive { run, round, directive, first } => {
+                let Some(job) = self.jobs.get_mut(&run.job).filter(|job| job.standing.run == *run) else { return };
+                job.directives = job.directives.split_off(first);
+                job.directives.insert(*round, directive.clone());
+            }
+            Change::Report(run, report) => {
+                let Some(job) = self.jobs.get_mut(&run.job).filter(|job| job.standing.run == *run) else { return };
+                job.reports.push(report.clone());
+            }
+            Change::Remove(job) => _ = self.jobs.remove(job),
+            Change::Depart(place) if (*place as usize) < self.members.len() => self.drop_member(*place),
+            Change::Depart(_) => {}
+        }
+    }
+
+    fn drop_member(&mut self, gone: Place) {
+        self.members.swap_remove(gone as usize);
+        let moved = self.members.len() as Place;
+        for slot in self.jobs.values_mut().flat_map(|job| &mut job.slots) {
+            slot.runner.take_if(|runner| *runner == gone);
+            slot.holders.retain(|&holder| holder != gone);
+            for place in slot.runner.iter_mut().chain(&mut slot.holders).filter(|place| **place == moved) {
+                *place = gone;
+            }
+        }
+    }
+
+    /// The changes that make this view from an empty one.
+    pub fn changes(&self) -> Vec<Change> {
+        let mut changes: Vec<_> =
+            (0..).zip(&self.members).map(|(at, member)| Change::Member(at, member.clone())).collect();
+        for (&job, view) in &self.jobs {
+            changes.push(Change::Standing(view.standing.clone()));
+            changes.extend(slot_changes(job, &[], &view.slots));
+            let (run, directives) = (view.standing.run, view.directives.clone().into_iter());
+            changes.extend(directives.map(|(round, directive)| Change::Directive { run, round, directive, first: 0 }));
+            changes.extend(view.reports.iter().map(|report| Change::Report(run, report.clone())));
+        }
+        changes
+    }
+
+    pub fn place_of(&self, address: &Address) -> Option<Place> {
+        self.members.iter().position(|member| member.profile.address == *address).map(|place| place as Place)
+    }
+
+    /// Draws a node to pass packets between two others. Both must hear the leader, so now and then it is tried.
+    pub fn relay(&self, ends: [&Address; 2], leader: Option<&Address>, lot: u64) -> Option<Address> {
+        let up = self.members.iter().filter(|member| member.up).map(|member| &member.profile.address);
+        let others: Vec<&Address> = up.filter(|address| !ends.contains(address)).collect();
+        let drawn = others.get(((lot / 4) as usize).checked_rem(others.len())?).copied();
+        leader.filter(|leader| lot.is_multiple_of(4) && !ends.contains(leader)).or(drawn).cloned()
+    }
+
+    pub fn run(&self, run: RunId) -> Option<&JobView> {
+        self.jobs.get(&run.job).filter(|job| job.standing.run == run)
+    }
+
+    pub fn standing(&self, run: RunId) -> Option<&Standing> {
+        Some(&self.run(run)?.standing)
+    }
+
+    pub fn frontier(&self, run: RunId) -> Round {
+        self.standing(run).map_or(0, |standing| standing.frontier)
+    }
+
+    /// None until the run starts.
+    pub fn slots(&self, run: RunId) -> &[Slot] {
+        self.run(run).map_or(&[], |view| &view.slots)
+    }
+
+    pub fn slot(&self, id: ShardId) -> Option<&Slot> {
+        self.slots(id.run).get(id.shard as usize)
+    }
+
+    pub fn runner(&self, id: ShardId) -> Option<&Member> {
+        self.members.get(self.slot(id)?.runner? as usize)
+    }
+
+    /// A shard's holders, `me` first if it is one.
+    pub fn holders(&self, id: ShardId, me: &Address) -> Vec<&Address> {
+        let places = self.slot(id).map_or(&[][..], |slot| &slot.holders);
+        let members = places.iter().filter_map(|&place| self.members.get(place as usize));
+        let mut holders: Vec<_> = members.map(|member| &member.profile.address).collect();
+        holders.sort_by_key(|&address| address != me);
+        holders
+    }
+}
+
+/// The changes from one list of slots to another, with equal neighbours sharing one.
+pub fn slot_changes(job: JobId, old: &[Slot], new: &[Slot]) -> Vec<Change> {
+    let mut changes = Vec::new();
+    for (shard, new) in (0..).zip(new).filter(|&(shard, new)| old.get(shard as usize) != Some(new)) {
+        match changes.last_mut() {
+            Some(Change::Slots { first, count, slot, .. }) if *first + *count == shard && slot == new => *count += 1,
+            _ => changes.push(Change::Slots { job, first: shard, count: 1, slot: new.clone() }),
+        }
+    }
+    changes
+}

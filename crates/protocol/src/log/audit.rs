@@ -1,0 +1,61 @@
+//! Reading a disk from outside.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use seamline_model::Round;
+
+use crate::api::{JobId, JobState, JobStatus};
+use crate::codec::decode;
+use crate::job::entry::Sealed;
+use crate::job::ledger::{Delta, Ledger, Part};
+use crate::log::replica::Copy;
+use crate::runtime::storage::{Key, frame, segment_of};
+
+/// A copy of a shard that a disk holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holding {
+    /// The job.
+    pub job: JobId,
+    /// The shard, from 0.
+    pub shard: u32,
+    /// The job can resume from this round with this copy.
+    pub through: Round,
+}
+
+/// What a node would find on a disk with these files. For checking from outside that saved rounds are durable.
+pub fn audit<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<Holding> {
+    let mut copies = BTreeMap::new();
+    for (_, content) in files.into_iter().filter(|(name, _)| segment_of(name).is_some()) {
+        for frame in frame::all(&Bytes::copy_from_slice(content)) {
+            if let (Key::Entry { of, .. } | Key::Result(of), Ok(entry)) = (frame.key, Sealed::try_from(frame.value)) {
+                copies.entry(of).or_insert_with(Copy::default).insert(of, entry.head, 0);
+            }
+        }
+    }
+    let mut reach = BTreeMap::new();
+    for (of, copy) in copies.into_iter().filter(|(_, copy)| copy.next > 0) {
+        let through: &mut Round = reach.entry((of.run.job, of.shard)).or_default();
+        *through = (copy.next - 1).max(*through);
+    }
+    reach.into_iter().map(|((job, shard), through)| Holding { job, shard, through }).collect()
+}
+
+/// The jobs, and the version of the users, that a node would find in the mirror on a disk with these files.
+pub fn audit_mirror<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> (Vec<JobStatus>, u64) {
+    let mut parts = BTreeMap::new();
+    let mut users_version = 0;
+    for (_, content) in files.into_iter().filter(|(name, _)| segment_of(name).is_some()) {
+        for frame in frame::all(&Bytes::copy_from_slice(content)) {
+            match (frame.key, decode::<Part>(&frame.value)) {
+                (Key::Ledger { job, nonce, part: name }, Some(part)) => {
+                    parts.insert((job, nonce, name), Delta { job, nonce, parts: vec![part] });
+                }
+                (Key::Users(version), _) => users_version = users_version.max(version),
+                _ => {}
+            }
+        }
+    }
+    let status = |ledger: Ledger| ledger.status(&ledger.version(), JobState::Running, 0.0);
+    (crate::job::ledger::assemble(parts.into_values()).into_iter().filter_map(status).collect(), users_version)
+}

@@ -1,0 +1,5 @@
+//! What a node keeps for the cluster: replicas of shards' logs and results, and uploaded input.
+
+pub mod audit;
+pub mod blobs;
+pub mod replica;

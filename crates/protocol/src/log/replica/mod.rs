@@ -1,0 +1,302 @@
+//! The copies of shards' logs that a node keeps: taking entries, catching up and folding.
+
+mod copy;
+mod results;
+mod serve;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use copy::Copy;
+use copy::key;
+pub use results::Results;
+use seamline_model::Round;
+use serve::Purpose;
+
+use crate::api::{Address, JobId};
+use crate::job::entry::{self, Head, Kind, Sealed};
+use crate::job::ledger::Ledger;
+use crate::job::plan::{RunId, Shard, ShardId};
+use crate::runtime::context::{Context, Retry};
+use crate::runtime::storage::{Form, Key, Storage};
+use crate::runtime::world::World;
+use crate::transport::message::{CopyReport, LogAnswer, LogRequest, Message, Role};
+
+#[derive(Default)]
+pub struct Holder {
+    copies: BTreeMap<ShardId, Copy>,
+    /// The shards that the view has us hold and that may still grow.
+    duties: BTreeMap<ShardId, Retry>,
+    /// Copies of which the leader has to be told.
+    pub changed: BTreeSet<ShardId>,
+    /// Copies that may have become foldable.
+    grown: BTreeSet<ShardId>,
+    /// When to look again at the logs that should have become results.
+    next_review: Duration,
+    reads: BTreeMap<u64, Purpose>,
+    /// A result is a copy like any other too, until its job is archived.
+    pub results: Results,
+    /// The heads and lengths of the results found at the start, until it is known which jobs are archived.
+    found: Vec<(ShardId, Head, u64)>,
+}
+
+impl Holder {
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.copies.keys().copied()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.copies.is_empty() && self.results.is_empty()
+    }
+
+    /// The first round that is not on disk.
+    pub fn reach(&self, of: ShardId) -> Round {
+        self.copies.get(&of).map_or(0, |copy| copy.next)
+    }
+
+    /// Follows a change in a job's slots or ledger.
+    pub fn reconcile(&mut self, cx: &mut Context, world: &World, storage: &mut Storage, job: JobId) {
+        let Some(ledger) = world.ledger(job) else { return };
+        let run = ledger.run();
+        let runs = RunId::all_of(job);
+        let (first, last) = (runs.start().shard(0), runs.end().shard(Shard::MAX));
+        for id in self.copies.range(first..=last).map(|(&id, _)| id).collect::<Vec<_>>() {
+            // Only a view vouches that our ledger is the present one.
+            if ledger.has_outlived(id.run) && world.view.run(run).is_some() {
+                self.discard(storage, id);
+            } else if !needs_log(ledger, id.run) {
+                self.discard_log(storage, id);
+            } else {
+                self.grown.insert(id);
+            }
+        }
+        self.results.remove_runs(storage, job, |run| ledger.has_replaced(run));
+        let has_logs = needs_log(ledger, run);
+        let is_mine = |id: ShardId| has_logs && world.view.slot(id).is_some_and(|slot| world.is_holder(slot));
+        self.duties.retain(|&id, _| id.run.job != job || is_mine(id));
+        let slots = if has_logs { world.view.slots(run) } else { &[] };
+        for id in (0..).zip(slots).filter(|(_, slot)| world.is_holder(slot)).map(|(shard, _)| run.shard(shard)) {
+            self.duties.entry(id).or_default();
+            self.ask(cx, world, storage, id);
+        }
+    }
+
+    pub fn discard(&mut self, storage: &mut Storage, of: ShardId) {
+        self.discard_log(storage, of);
+        self.results.remove(storage, of);
+    }
+
+    fn discard_log(&mut self, storage: &mut Storage, of: ShardId) {
+        let first = Key::Entry { of, round: 0, form: Form::Single };
+        storage.remove_all(first, Key::Entry { of, round: Round::MAX, form: Form::Base });
+        self.copies.remove(&of);
+        self.changed.insert(of);
+    }
+
+    /// The first round that is neither on disk nor on its way there.
+    pub fn wanted(&self, storage: &Storage, of: ShardId) -> Round {
+        let next = self.reach(of);
+        (next..).find(|&round| !storage.is_known(&Key::Entry { of, round, form: Form::Single })).unwrap_or(next)
+    }
+
+    /// Asks for what is missing, if it is time: of the runner while it is unsaved, and else of the other holders.
+    fn ask(&mut self, cx: &mut Context, world: &World, storage: &Storage, of: ShardId) {
+        if !self.duties.get(&of).is_some_and(|retry| retry.is_due(cx)) || storage.error().is_some() {
+            return;
+        }
+        let from = self.wanted(storage, of);
+        let Some(slot) = world.view.slot(of) else { return };
+        if world.end(of.run.job).is_some_and(|end| self.reach(of) >= end) {
+            self.duties.remove(&of);
+            return;
+        }
+        if !has_room(cx, world, storage, of, from) {
+            return;
+        }
+        let unsaved = from >= world.view.frontier(of.run);
+        let runner = world.view.runner(of).map(|runner| &runner.profile.address).filter(|_| unsaved || slot.lost);
+        let others = world.view.holders(of, cx.address()).into_iter().filter(|&other| other != cx.address());
+        let sources: Vec<&Address> = runner.into_iter().chain(others.filter(|_| !unsaved)).collect();
+        if let Some(source) = self.duties.get_mut(&of).and_then(|retry| retry.source(cx, &sources)) {
+            cx.send(&source, Message::WantLog(LogRequest { of, from, asker: Role::Holder }));
+        }
+    }
+
+    pub fn expect(&mut self, source: Address, of: ShardId) {
+        self.duties.entry(of).and_modify(|retry| retry.expect(source));
+    }
+
+    /// Takes entries that were pushed or asked for, and says whether they bring the copy further.
+    pub fn take(
+        &mut self,
+        cx: &Context,
+        world: &World,
+        storage: &mut Storage,
+        from: &Address,
+        of: ShardId,
+        entries: Vec<Sealed>,
+    ) -> bool {
+        if !self.duties.contains_key(&of) || (from != cx.address() && storage.is_congested(cx)) {
+            return false;
+        }
+        let (wanted, mut helped) = (self.wanted(storage, of), false);
+        for entry in entries.into_iter().filter(|entry| entry.head.round >= wanted) {
+            let key = key(of, &entry.head);
+            if !has_room(cx, world, storage, of, entry.head.round) {
+                self.duties.entry(of).or_default().hurry();
+                return false;
+            }
+            if !storage.is_known(&key) {
+                helped |= entry::follows(&entry.head, wanted);
+                storage.put_entry(cx, key, entry.bytes);
+            }
+        }
+        if helped {
+            self.duties.entry(of).or_default().rest(cx);
+        }
+        helped
+    }
+
+    pub fn take_log(
+        &mut self,
+        cx: &mut Context,
+        world: &World,
+        storage: &mut Storage,
+        from: &Address,
+        answer: LogAnswer,
+    ) {
+        let LogAnswer { request, entries, more } = answer;
+        let next = entries.last().map_or(0, |last| last.head.round.saturating_add(1));
+        if self.take(cx, world, storage, from, request.of, entries) && more {
+            cx.send(from, Message::WantLog(LogRequest { from: next, ..request }));
+        }
+    }
+
+    /// Takes an entry that was on the disk at the start, before the ledgers are known.
+    pub fn found(&mut self, storage: &mut Storage, of: ShardId, value: Bytes) {
+        let Ok(Sealed { head, bytes }) = Sealed::try_from(value) else { return };
+        match head.kind {
+            Kind::Results => self.found.push((of, head, bytes.len() as u64)),
+            _ => self.add_to_copy(storage, of, head, bytes.len() as u64),
+        }
+    }
+
+    /// The ledgers are known now.
+    pub fn start(&mut self, world: &World, storage: &mut Storage) {
+        for (of, head, bytes) in std::mem::take(&mut self.found) {
+            self.add(world, storage, of, head, bytes);
+        }
+    }
+
+    /// Takes an entry that has been written.
+    pub fn durable(&mut self, world: &World, storage: &mut Storage, of: ShardId, value: Bytes) {
+        if let Ok(Sealed { head, bytes }) = Sealed::try_from(value) {
+            self.add(world, storage, of, head, bytes.len() as u64);
+        }
+    }
+
+    fn add(&mut self, world: &World, storage: &mut Storage, of: ShardId, head: Head, bytes: u64) {
+        let ledger = world.ledger(of.run.job);
+        let is_result = head.kind == Kind::Results && !ledger.is_some_and(|ledger| ledger.has_replaced(of.run));
+        if is_result {
+            self.results.note_durable(of);
+        }
+        if ledger.is_none_or(|ledger| needs_log(ledger, of.run)) && (is_result || head.kind != Kind::Results) {
+            self.add_to_copy(storage, of, head, bytes);
+        } else if !is_result {
+            storage.remove(&key(of, &head));
+        }
+    }
+
+    fn add_to_copy(&mut self, storage: &mut Storage, of: ShardId, head: Head, bytes: u64) {
+        for unwanted in self.copies.entry(of).or_default().insert(of, head, bytes) {
+            storage.remove(&unwanted);
+        }
+        self.changed.insert(of);
+        self.grown.insert(of);
+    }
+
+    pub fn lost(&mut self, storage: &mut Storage, of: ShardId, key: Key) {
+        if key == Key::Result(of) {
+            self.results.remove(storage, of);
+        }
+        if self.copies.get_mut(&of).is_some_and(|copy| copy.lose(of, key)) {
+            self.changed.insert(of);
+            self.duties.entry(of).or_default().hurry();
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, world: &World, storage: &mut Storage) {
+        let due: Vec<ShardId> = self.duties.iter().filter(|(_, retry)| retry.is_due(cx)).map(|(id, _)| *id).collect();
+        due.into_iter().for_each(|id| self.ask(cx, world, storage, id));
+        if cx.now >= self.next_review {
+            // A log may have waited for the leader's check, or a read or a write may have failed.
+            self.next_review = cx.now + cx.config.heartbeat;
+            for job in world.view.jobs.values().filter(|job| job.standing.retired && job.standing.verified) {
+                let shards = job.standing.run.shard(0)..=job.standing.run.shard(Shard::MAX);
+                self.grown.extend(self.copies.range(shards).map(|(&of, _)| of));
+            }
+        }
+        self.fold_next(cx, world, storage);
+        self.results.ask(cx, storage);
+    }
+
+    /// Starts to fold one log, if any is worth it.
+    fn fold_next(&mut self, cx: &mut Context, world: &World, storage: &mut Storage) {
+        let folding = self.reads.values().any(|purpose| matches!(purpose, Purpose::Fold { .. }));
+        if folding || storage.is_congested(cx) || storage.error().is_some() {
+            return;
+        }
+        while let Some(of) = self.grown.pop_first() {
+            if self.fold(cx, world, storage, of).is_some() {
+                return;
+            }
+        }
+    }
+
+    fn fold(&mut self, cx: &mut Context, world: &World, storage: &mut Storage, of: ShardId) -> Option<()> {
+        let copy = self.copies.get_mut(&of)?;
+        let standing = world.view.standing(of.run)?;
+        let (round, kind) = copy.fold_point(world.plan(of.run.job)?, standing, world.end(of.run.job))?;
+        let best = world.ledger(of.run.job)?.best_at(round)?;
+        if kind == Kind::Results {
+            if !standing.verified || !copy.is_checked(round + 1) || storage.is_known(&Key::Result(of)) {
+                return None;
+            }
+            copy.cut_after(of, round).iter().for_each(|key| storage.remove(key));
+        }
+        let keys = copy.keys_through(of, round);
+        self.read(cx, storage, keys, Purpose::Fold { of, best, kind });
+        Some(())
+    }
+
+    pub fn report(&self, world: &World, of: ShardId) -> CopyReport {
+        let saved = match world.ledger(of.run.job) {
+            // Its rounds may have to be judged again.
+            Some(ledger) if ledger.is_rewound() => world.view.frontier(of.run),
+            ledger => ledger.map_or(0, |ledger| ledger.len()),
+        };
+        self.copies.get(&of).unwrap_or(&Copy::default()).report(of, saved)
+    }
+
+    /// The leader has the marks of a copy's rounds before `next`, or with `None` has none.
+    pub fn reported(&mut self, of: ShardId, next: Option<Round>) {
+        if let Some(copy) = self.copies.get_mut(&of) {
+            copy.reported = next.filter(|&next| next <= copy.next);
+        }
+    }
+}
+
+/// Entries from beyond the frontier cannot be folded, and admission leaves no room for them. On a tight disk they stay
+/// with their runner, and are asked for when their turn comes.
+fn has_room(cx: &Context, world: &World, storage: &Storage, of: ShardId, round: Round) -> bool {
+    let is_ahead = world.view.standing(of.run).is_some_and(|standing| round > standing.frontier);
+    !is_ahead || cx.config.is_alone() || !storage.is_tight(cx)
+}
+
+/// Whether a run's logs may still be needed, as far as archiving and forgetting go.
+fn needs_log(ledger: &Ledger, run: RunId) -> bool {
+    let is_being_remade = ledger.is_rewound() && run == ledger.run();
+    !ledger.fate.forgotten && (!ledger.is_archived() || is_being_remade)
+}

@@ -1,0 +1,172 @@
+//! Reading a copy back: for a node that lacks the log, a neighbour's borders or a client's outputs, or to fold it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use seamline_model::{Round, TileId};
+
+use super::{Copy, Holder, key};
+use crate::api::{Address, Update};
+use crate::job::entry::{self, Kind, Sealed};
+use crate::job::plan::ShardId;
+use crate::job::result::{SHARD_WITH_REPORTS, ShardResult};
+use crate::runtime::context::Context;
+use crate::runtime::storage::{Key, Storage};
+use crate::runtime::world::World;
+use crate::transport::message::{
+    Absent, LogAnswer, LogRequest, Message, OutputsRequest, ReportsRequest, Role, SeamRound,
+};
+
+const READS_MAX: usize = 4096;
+const BORDER_ROUNDS_MAX: usize = 16;
+
+/// Why part of a log is being read.
+#[derive(PartialEq, Eq)]
+pub enum Purpose {
+    /// And whether there is more than is being read.
+    Log(Address, LogRequest, bool),
+    Borders(Address, SeamRound),
+    Outputs(Address, OutputsRequest),
+    /// The same, from a result.
+    OutputsOfResult(Address, OutputsRequest),
+    Reports(Address, ReportsRequest),
+    Result(Address, ShardId),
+    Fold {
+        of: ShardId,
+        best: Round,
+        kind: Kind,
+    },
+}
+
+impl Holder {
+    /// A runner is answered even with nothing, so that it knows to try the next holder.
+    pub fn want_log(&mut self, cx: &mut Context, storage: &mut Storage, to: Address, request: LogRequest) {
+        let log = self.copies.get(&request.of).into_iter().flat_map(|copy| copy.log(request.from));
+        let (entries, more) = LogAnswer::portion(log, |(_, length)| *length);
+        let keys: Vec<Key> = entries.iter().map(|(head, _)| key(request.of, head)).collect();
+        if request.asker == Role::Runner || !keys.is_empty() {
+            self.read(cx, storage, keys, Purpose::Log(to, request, more));
+        }
+    }
+
+    /// Gives a neighbour that is being made again the borders of one saved round after another.
+    pub fn want_borders(&mut self, cx: &mut Context, storage: &mut Storage, to: Address, seam: SeamRound) {
+        let Some(copy) = self.copies.get(&seam.of).filter(|copy| copy.folded() <= seam.round) else { return };
+        let keys = copy.log(seam.round).take(BORDER_ROUNDS_MAX).map(|(head, _)| key(seam.of, head)).collect();
+        self.read(cx, storage, keys, Purpose::Borders(to, seam));
+    }
+
+    /// A log may have been made again, so it is not served before the leader has checked its marks. A result always is.
+    pub fn want_outputs(
+        &mut self,
+        cx: &mut Context,
+        world: &World,
+        storage: &mut Storage,
+        to: Address,
+        request: OutputsRequest,
+    ) {
+        let OutputsRequest { id, of, round, .. } = request;
+        if self.results.holds(of) {
+            return self.read(cx, storage, vec![Key::Result(of)], Purpose::OutputsOfResult(to, request));
+        }
+        let needed = world.view.frontier(of.run).max(round.saturating_add(1));
+        let is_checked = |copy: &&Copy| world.is_verified(of.run) && copy.is_checked(needed);
+        match self.copies.get(&of).filter(is_checked) {
+            Some(copy) => self.read(cx, storage, copy.keys_through(of, round), Purpose::Outputs(to, request)),
+            None => cx.send(&to, Message::Outputs(id, of.shard, Err(Absent::NotYet))),
+        }
+    }
+
+    pub fn want_reports(&mut self, cx: &mut Context, storage: &mut Storage, to: Address, request: ReportsRequest) {
+        self.read(cx, storage, vec![Key::Result(request.of)], Purpose::Reports(to, request));
+    }
+
+    pub fn want_result(&mut self, cx: &mut Context, storage: &mut Storage, to: Address, of: ShardId) {
+        self.read(cx, storage, vec![Key::Result(of)], Purpose::Result(to, of));
+    }
+
+    pub(super) fn read(&mut self, cx: &mut Context, storage: &mut Storage, keys: Vec<Key>, purpose: Purpose) {
+        if self.reads.len() < READS_MAX && !self.reads.values().any(|other| *other == purpose) {
+            let id = cx.new_id();
+            self.reads.insert(id, purpose);
+            storage.read(id, keys);
+        }
+    }
+
+    pub fn was_read(
+        &mut self,
+        cx: &mut Context,
+        world: &World,
+        storage: &mut Storage,
+        id: u64,
+        values: Option<Vec<Bytes>>,
+    ) {
+        let log: Option<Vec<Sealed>> =
+            values.and_then(|values| values.into_iter().map(|value| Sealed::try_from(value).ok()).collect());
+        let (Some(purpose), Some(log)) = (self.reads.remove(&id), log) else { return };
+        match purpose {
+            Purpose::Log(to, request, more) => cx.send_log(&to, LogAnswer { request, entries: log, more }),
+            Purpose::Borders(to, seam) => {
+                let Some(plan) = world.plan(seam.of.run.job) else { return };
+                for (round, body) in log.iter().filter_map(|entry| Some((entry.head.round, entry.body()?))) {
+                    let told = body.written.iter().flat_map(|written| written.told());
+                    let borders = told.filter(|border| plan.shard_of(border.to) == seam.to).collect();
+                    cx.send(&to, Message::Borders(SeamRound { round, ..seam }, borders));
+                }
+            }
+            Purpose::Outputs(to, request) => send_outputs(cx, &to, &request, entry::outputs(&log, request.round)),
+            Purpose::OutputsOfResult(to, request) => {
+                let Some(result) = self.open_result(cx, storage, request.of, &log[0]) else { return };
+                send_outputs(cx, &to, &request, (result.best_round == request.round).then_some(result.outputs));
+            }
+            Purpose::Reports(to, ReportsRequest { id, of, after }) => {
+                let Some(result) = self.open_result(cx, storage, of, &log[0]) else { return };
+                let reports = result.reports.into_iter().skip(after as usize + 1).take(Update::REPORTS_MAX as usize);
+                cx.send(&to, Message::Outputs(id, of.shard, Ok(reports.map(Bytes::from).collect())));
+            }
+            Purpose::Result(to, of) => {
+                if self.open_result(cx, storage, of, &log[0]).is_some() {
+                    cx.send(&to, Message::Result(of, log[0].clone()));
+                }
+            }
+            Purpose::Fold { of, best, kind } => {
+                let folded = match kind {
+                    Kind::Results => make_result(world, of, &log, best),
+                    _ => entry::fold(&log, best),
+                };
+                if let Some(folded) = folded.filter(|_| self.copies.contains_key(&of)) {
+                    storage.put(key(of, &folded.head), folded.bytes);
+                }
+                self.fold_next(cx, world, storage);
+            }
+        }
+    }
+
+    /// A result that fails its checksum is dropped, so that the leader has it copied from another node.
+    fn open_result(
+        &mut self,
+        cx: &mut Context,
+        storage: &mut Storage,
+        of: ShardId,
+        entry: &Sealed,
+    ) -> Option<ShardResult> {
+        let result = ShardResult::open(of, entry);
+        if result.is_none() {
+            cx.log(format!("job {}: the result of shard {} is damaged", of.run.job, of.shard));
+            self.lost(storage, of, Key::Result(of));
+        }
+        result
+    }
+}
+
+/// `all` has every tile's output as of the round asked for, unless that round has been folded away.
+fn send_outputs(cx: &mut Context, to: &Address, request: &OutputsRequest, all: Option<BTreeMap<TileId, Bytes>>) {
+    let outputs = all.and_then(|all| request.tiles.iter().map(|tile| all.get(tile).cloned()).collect());
+    cx.send(to, Message::Outputs(request.id, request.of.shard, outputs.ok_or(Absent::Folded)));
+}
+
+fn make_result(world: &World, of: ShardId, log: &[Sealed], best_round: Round) -> Option<Sealed> {
+    let reports = if of.shard == SHARD_WITH_REPORTS { world.all_reports(of.run)? } else { Vec::new() };
+    let result = ShardResult { best_round, outputs: entry::outputs(log, best_round)?, reports };
+    Some(result.seal(of, log.last()?.head.clone()))
+}

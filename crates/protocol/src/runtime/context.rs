@@ -1,0 +1,225 @@
+//! What every part of a node shares: its settings, its clock and its ways out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::api::{Address, Bug, ClusterIdentity, Config, JobId, Refusal, Reply};
+use crate::job::entry::Sealed;
+use crate::runtime::driver::{DiskOp, Output, StoreOp};
+use crate::transport::link::Links;
+use crate::transport::message::{Lane, LogAnswer, LogRequest, Message, Role, Subject};
+
+pub struct Context {
+    pub config: Config,
+    /// The time for which this node has been awake. All timeouts use it, so that a node that was frozen, or whose
+    /// clock jumped, does not wake to find everybody else overdue.
+    pub now: Duration,
+    /// The driver's clock. It is only shown to people.
+    pub wall: Duration,
+    pub outputs: VecDeque<Output>,
+    /// Messages from this node to itself.
+    pub local: VecDeque<Message>,
+    pub links: Links,
+    /// The bytes sent for each job since the leader was last told.
+    pub wire_bytes: BTreeMap<JobId, u64>,
+    /// Whether the node has computing to get on with.
+    pub is_busy: bool,
+    /// How long the node takes over a round of its quickest job, if it knows.
+    pub pace: Duration,
+    /// That of the cluster, once the node has one.
+    pub identity: Option<ClusterIdentity>,
+    pub bug: Option<Bug>,
+    /// Files that are to go, each with the operation that is out for it. One that fails is tried again.
+    deleting: BTreeMap<String, Option<u64>>,
+    last_id: u64,
+}
+
+impl Context {
+    pub fn new(config: Config) -> Context {
+        Context {
+            links: Links::new(&config),
+            config,
+            now: Duration::ZERO,
+            wall: Duration::ZERO,
+            outputs: VecDeque::new(),
+            local: VecDeque::new(),
+            wire_bytes: BTreeMap::new(),
+            is_busy: false,
+            pace: Duration::ZERO,
+            identity: None,
+            bug: None,
+            deleting: BTreeMap::new(),
+            last_id: 0,
+        }
+    }
+
+    pub fn set_clock(&mut self, wall: Duration) {
+        if !self.wall.is_zero() {
+            self.now += wall.saturating_sub(self.wall).min(self.config.heartbeat);
+        }
+        self.wall = wall;
+    }
+
+    pub fn since(&self, then: Duration) -> Duration {
+        self.now.saturating_sub(then)
+    }
+
+    /// How long to let writes, records for peers, or news for the leader gather. A busy node has better uses for its
+    /// processor than a sync, a packet and a report for every shard; an idle one is probably being waited for.
+    pub fn linger(&self) -> Duration {
+        let linger = (self.pace / 8).clamp(self.config.heartbeat / 20, self.config.heartbeat / 4);
+        if self.is_busy && !self.config.is_alone() { linger } else { Duration::ZERO }
+    }
+
+    pub fn address(&self) -> &Address {
+        &self.config.profile.address
+    }
+
+    /// How often the cluster has been recovered.
+    pub fn recoveries(&self) -> u32 {
+        self.identity.as_ref().map_or(0, |identity| identity.recoveries)
+    }
+
+    pub fn has_bug(&self, bug: Bug) -> bool {
+        cfg!(feature = "planted-bugs") && self.bug == Some(bug)
+    }
+
+    /// A number not used before in this life.
+    pub fn new_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    /// A number not used before in any life of any node, but by chance.
+    pub fn new_nonce(&mut self) -> u64 {
+        crate::codec::mix(self.config.incarnation, self.new_id())
+    }
+
+    pub fn send(&mut self, to: &Address, message: Message) {
+        if to == self.address() {
+            return self.local.push_back(message);
+        }
+        let job = message.job();
+        let bytes = self.links.send(self.now, to, message);
+        if let Some(job) = job {
+            *self.wire_bytes.entry(job).or_default() += bytes as u64;
+        }
+    }
+
+    /// Whether the entry that a holder asks for is queued for it, or in flight.
+    pub fn is_sending_log(&self, to: &Address, request: LogRequest) -> bool {
+        request.asker == Role::Holder && self.links.is_sending(to, Lane::Bulk, Subject::Log(request))
+    }
+
+    /// Sends the entries up to the first that is on its way already.
+    pub fn send_log(&mut self, to: &Address, mut answer: LogAnswer) {
+        let is_repeat =
+            |entry: &Sealed| self.is_sending_log(to, LogRequest { from: entry.head.round, ..answer.request });
+        if let Some(repeat) = answer.entries.iter().position(is_repeat) {
+            answer.entries.truncate(repeat);
+            answer.more = false;
+        }
+        self.send(to, Message::Log(answer));
+    }
+
+    pub fn disk(&mut self, op: DiskOp) -> u64 {
+        let id = self.new_id();
+        match &op {
+            DiskOp::Delete(file) => _ = self.deleting.insert(file.clone(), Some(id)),
+            DiskOp::Append(file, _) => _ = self.deleting.remove(file),
+            _ => {}
+        }
+        self.outputs.push_back(Output::Disk(id, op));
+        id
+    }
+
+    pub fn disk_done(&mut self, id: u64, succeeded: bool) {
+        if succeeded {
+            self.deleting.retain(|_, op| *op != Some(id));
+        } else if let Some(op) = self.deleting.values_mut().find(|op| **op == Some(id)) {
+            *op = None;
+        }
+    }
+
+    pub fn repeat_deletions(&mut self) {
+        let failed: Vec<String> =
+            self.deleting.iter().filter(|(_, op)| op.is_none()).map(|(file, _)| file.clone()).collect();
+        for file in failed {
+            self.disk(DiskOp::Delete(file));
+        }
+    }
+
+    pub fn store(&mut self, op: StoreOp) -> u64 {
+        let id = self.new_id();
+        self.outputs.push_back(Output::Store(id, op));
+        id
+    }
+
+    /// Answers a client's request.
+    pub fn reply(&mut self, client: u64, reply: Result<Reply, Refusal>) {
+        self.outputs.push_back(Output::Reply(client, reply.unwrap_or_else(Reply::Refused)));
+    }
+
+    pub fn log(&mut self, line: String) {
+        self.outputs.push_back(Output::Log(line));
+    }
+}
+
+/// When to ask again, and whom. Data is pushed once and never resent unasked: whoever lacks it asks until it comes.
+#[derive(Clone, Debug, Default)]
+pub struct Retry {
+    due: Duration,
+    tries: u32,
+    turn: usize,
+    asked: Option<Address>,
+    promiser: Option<Address>,
+}
+
+impl Retry {
+    /// Something came, or is expected unasked: wait a heartbeat for the next thing.
+    pub fn rest(&mut self, cx: &Context) {
+        (self.due, self.tries) = (cx.now + cx.config.heartbeat, 0);
+    }
+
+    /// This source has something for us in its queue, and probably what follows too. It is the next to be asked.
+    pub fn expect(&mut self, source: Address) {
+        self.promiser = Some(source);
+    }
+
+    /// Ask at the next chance.
+    pub fn hurry(&mut self) {
+        (self.due, self.tries) = (Duration::ZERO, 0);
+    }
+
+    /// Ask somebody else at the next chance.
+    pub fn pass(&mut self) {
+        self.due = Duration::ZERO;
+        self.asked = None;
+        self.turn += 1;
+    }
+
+    /// The source has nothing. Its fellows are asked at once, but only in the first go round.
+    pub fn pass_if_first(&mut self) {
+        if self.tries < 3 {
+            self.pass();
+        }
+    }
+
+    pub fn is_due(&self, cx: &Context) -> bool {
+        cx.now >= self.due
+    }
+
+    /// The source to ask now. Sources take turns, except that one which is busy sending to us keeps its turn for a
+    /// while: on a slow link the answer is probably in its queue, and asking another would fetch it twice.
+    pub fn source(&mut self, cx: &Context, sources: &[&Address]) -> Option<Address> {
+        let busy = |asked: &Address| cx.links.is_busy(cx.now, asked) && !self.tries.is_multiple_of(4);
+        if self.tries > 0 && self.asked.as_ref().is_some_and(|asked| !busy(asked)) {
+            self.turn += 1;
+        }
+        self.tries += 1;
+        self.due = cx.now + cx.config.heartbeat * self.tries.min(4);
+        let in_turn = sources.get(self.turn % sources.len().max(1));
+        self.asked = self.promiser.take().or_else(|| in_turn.map(|&source| source.clone()));
+        self.asked.clone()
+    }
+}

@@ -1,0 +1,176 @@
+//! What passes between a [`Node`](crate::Node) and the code that drives it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_model::{InputError, Program};
+
+use crate::api::{Address, ClusterIdentity, JobId, Reply, Request};
+use crate::compute::task::{Finished, Task};
+use crate::transport::link::{Outgoing, Packet};
+use crate::transport::message::Lane;
+
+/// Something that happened.
+pub enum Input {
+    /// Time passed; see [`Node::wake_after`](crate::Node::wake_after).
+    Tick,
+    /// The node is to hand over its work and its copies; see [`Node::has_left`](crate::Node::has_left).
+    Leave,
+    /// A peer's packet arrived, on either lane.
+    Packet(Packet),
+    /// A client asks. The number is the driver's own and comes back with exactly one [`Output::Reply`].
+    Request(u64, Request),
+    /// The answer to [`Output::Open`].
+    Opened(JobId, Result<Arc<dyn Program>, InputError>),
+    /// What [`Task::run`] returned.
+    Finished(Finished),
+    /// The outcome of the [`Output::Disk`] with this number. An error is a message for people.
+    Disk(u64, Result<DiskReply, String>),
+    /// The outcome of the [`Output::Store`] with this number. After an error a transaction may still take effect.
+    Store(u64, Result<StoreReply, String>),
+    /// The node's disk has this identity now. Until it has one, a node of a cluster takes no part.
+    Identity(ClusterIdentity),
+    /// The keys and values that a voter's old etcd holds. A survivor gives them before the recovery's identity.
+    Salvaged(Vec<(String, Bytes)>),
+    /// Jobs may now use more disk than the node's profile said: so many bytes.
+    DiskBytes(u64),
+}
+
+/// Something for the driver to do. None of it may block the node.
+pub enum Output {
+    /// Send a packet, for the peer's [`Packet::decode`]. It may be lost, delayed, duplicated or overtaken, though
+    /// that costs time. The node limits what is in flight, so the driver needs no more than a short queue.
+    Send {
+        /// The peer; never this node.
+        to: Address,
+        /// The connection to use.
+        lane: Lane,
+        /// At most [`Packet::BYTES_MAX`] bytes.
+        packet: Bytes,
+    },
+    /// Answer the [`Input::Request`] with this number.
+    Reply(u64, Reply),
+    /// Make the program of a job from its [spec](crate::Submission::spec), and answer with [`Input::Opened`].
+    Open(JobId, Bytes),
+    /// Call [`Task::run`] on another thread. No more tasks are out at once than the node has threads.
+    Run(Task),
+    /// Do this on the node's disk, after all earlier operations, and answer with [`Input::Disk`].
+    Disk(u64, DiskOp),
+    /// Do this in the store, and answer with [`Input::Store`]. An answer that takes too long is not waited for.
+    Store(u64, StoreOp),
+    /// Etcd has another identity than this node. [`ClusterIdentity::meet`] says what to do.
+    Met(ClusterIdentity),
+    /// The disk is from before the recovery that made this identity, and holds what that lost. As [`Meeting::Stop`](crate::Meeting::Stop).
+    Superseded(ClusterIdentity),
+    /// Something that an operator would want in the log.
+    Log(String),
+}
+
+impl From<Outgoing> for Output {
+    fn from(Outgoing { to, lane, packet }: Outgoing) -> Output {
+        Output::Send { to, lane, packet }
+    }
+}
+
+/// An operation on one flat folder. Names consist of letters, digits, `-` and `.`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DiskOp {
+    /// Every file and its length: [`DiskReply::Files`].
+    List,
+    /// Adds these pieces to the end of a file, which is made if need be. A crash may keep any part of them.
+    Append(String, Vec<Bytes>),
+    /// Makes a file's content, and its name in the folder, survive a power cut.
+    Sync(String),
+    /// Reads part of a file, or less if the file ends first: [`DiskReply::Data`].
+    Read {
+        /// The file.
+        file: String,
+        /// The first byte.
+        offset: u64,
+        /// How many bytes.
+        length: u64,
+    },
+    /// Removes a file, if it is there. This need not survive a power cut.
+    Delete(String),
+}
+
+/// What a [`DiskOp`] gave.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DiskReply {
+    /// It was done.
+    Done,
+    /// Names and lengths.
+    Files(Vec<(String, u64)>),
+    /// The bytes read.
+    Data(Bytes),
+}
+
+/// An operation on etcd, as a map whose swaps are linearizable. No leases, watches or revisions are needed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreOp {
+    /// Every key with this prefix, and its value: [`StoreReply::Values`]. The answer may be stale.
+    Read(String),
+    /// The same, but from a state in which `key` has the value `expect`, or else `Swapped(false)`. A long answer may be
+    /// read in pages, each under the same comparison.
+    ReadIf {
+        /// The key to compare.
+        key: String,
+        /// Its value.
+        expect: Bytes,
+        /// The prefix to read.
+        prefix: String,
+    },
+    /// Makes all these changes at once if `key` has the value `expect`, and none otherwise. It stays within etcd's
+    /// default limits, and names no key twice among its changes.
+    Swap {
+        /// The key to compare.
+        key: String,
+        /// Its value, or `None` for no such key.
+        expect: Option<Bytes>,
+        /// Keys to set.
+        put: Vec<(String, Bytes)>,
+        /// Prefixes whose keys are removed.
+        delete: Vec<String>,
+    },
+}
+
+/// What a [`StoreOp`] gave.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreReply {
+    /// Keys and values, in the order of the keys.
+    Values(Vec<(String, Bytes)>),
+    /// Whether the comparison held.
+    Swapped(bool),
+}
+
+/// The store as a plain map: the definition of what etcd must do.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryStore(std::collections::BTreeMap<String, Bytes>);
+
+impl MemoryStore {
+    /// Does an operation.
+    pub fn apply(&mut self, op: StoreOp) -> StoreReply {
+        match op {
+            StoreOp::Read(_) | StoreOp::ReadIf { .. } => self.read(op),
+            StoreOp::Swap { key, expect, .. } if self.0.get(&key) != expect.as_ref() => StoreReply::Swapped(false),
+            StoreOp::Swap { put, delete, .. } => {
+                for prefix in delete {
+                    self.0.retain(|key, _| !key.starts_with(&prefix));
+                }
+                self.0.extend(put);
+                StoreReply::Swapped(true)
+            }
+        }
+    }
+
+    /// Does an operation that only reads. A swap fails.
+    pub fn read(&self, op: StoreOp) -> StoreReply {
+        let prefix = match op {
+            StoreOp::Read(prefix) => prefix,
+            StoreOp::ReadIf { key, expect, prefix } if self.0.get(&key) == Some(&expect) => prefix,
+            StoreOp::ReadIf { .. } | StoreOp::Swap { .. } => return StoreReply::Swapped(false),
+        };
+        let found = self.0.range(prefix.clone()..).take_while(|(key, _)| key.starts_with(&prefix));
+        StoreReply::Values(found.map(|(key, value)| (key.clone(), value.clone())).collect())
+    }
+}

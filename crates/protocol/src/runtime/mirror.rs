@@ -1,0 +1,183 @@
+//! A node's own copy of what etcd has committed: every ledger, and the users.
+//!
+//! It tells runners their directives and watchers their reports. It is written to disk in the node's own time: nobody
+//! waits for that, and it has no vote. It serves to notice an etcd that has gone backwards, and to recover from.
+//!
+//! One process alone has no etcd. There the mirror's disk is the authority, and a commit is a write to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_model::Round;
+
+use crate::api::{JobId, Users};
+use crate::codec::{decode, encode};
+use crate::job::ledger::{Delta, FateVersion, Ledger, Part, PartName, Version};
+use crate::runtime::storage::{Key, Storage};
+
+#[derive(Default)]
+pub struct Mirror {
+    pub ledgers: BTreeMap<JobId, Ledger>,
+    durable: BTreeMap<JobId, Version>,
+    pub users: Users,
+    /// Whether a leader has said, in this life of the node, that these users are the latest.
+    pub has_checked_users: bool,
+    /// How often the cluster had been recovered when a leader last took this mirror for its own.
+    pub recoveries: u32,
+    /// Ledgers that are not all on disk.
+    unsaved: BTreeSet<JobId>,
+    /// Ledgers of which the leader has to be told.
+    pub changed: BTreeSet<JobId>,
+    /// What has been found on disk while starting.
+    found: BTreeMap<(JobId, u32), BTreeMap<PartName, Part>>,
+}
+
+impl Mirror {
+    pub fn found(&mut self, job: JobId, nonce: u32, value: &[u8]) {
+        self.found.entry((job, nonce)).or_default().extend(decode::<Part>(value).map(|part| (part.name(), part)));
+    }
+
+    /// Puts together what was found.
+    pub fn start(&mut self, storage: &mut Storage) {
+        for ((job, nonce), parts) in std::mem::take(&mut self.found) {
+            let mut ledger = Ledger::new(job, nonce);
+            ledger.apply(&Delta { job, nonce, parts: parts.into_values().collect() });
+            self.merge(storage, &ledger);
+        }
+    }
+
+    /// Takes what another copy of a ledger adds to this one.
+    pub fn merge(&mut self, storage: &mut Storage, ledger: &Ledger) {
+        let known = self.version(ledger.job);
+        if ledger.version().adds_to(&known) {
+            self.apply(storage, &ledger.since(&known));
+        }
+    }
+
+    pub fn merge_users(&mut self, storage: &mut Storage, users: Users) {
+        if users.version > self.users.version {
+            self.users = users;
+            self.save_users(storage);
+        }
+    }
+
+    /// Writes the users if the disk lacks them, and else drops their earlier versions.
+    pub fn save_users(&self, storage: &mut Storage) {
+        let Some(earlier) = self.users.version.checked_sub(1) else { return };
+        let key = Key::Users(self.users.version);
+        if storage.is_durable(&key) {
+            storage.remove_all(Key::Users(0), Key::Users(earlier));
+        } else {
+            storage.put(key, self.users.table.clone());
+        }
+    }
+
+    /// A leader has found that the mirror holds nothing which the cluster lost in one of so many recoveries.
+    pub fn note_recoveries(&mut self, storage: &mut Storage, recoveries: u32) {
+        self.recoveries = recoveries;
+        if recoveries > 0 && !storage.is_known(&Key::Recoveries(recoveries)) {
+            storage.remove_all(Key::Recoveries(0), Key::Recoveries(recoveries - 1));
+            storage.put(Key::Recoveries(recoveries), bytes::Bytes::new());
+        }
+    }
+
+    /// Whether all of it is on disk.
+    pub fn is_saved(&self, storage: &Storage) -> bool {
+        self.unsaved.is_empty() && (self.users.version == 0 || storage.is_durable(&Key::Users(self.users.version)))
+    }
+
+    /// How much of a ledger is on disk.
+    pub fn saved_version(&self, job: JobId) -> Version {
+        self.durable.get(&job).copied().unwrap_or_default()
+    }
+
+    pub fn version(&self, job: JobId) -> Version {
+        self.ledgers.get(&job).map(Ledger::version).unwrap_or_default()
+    }
+
+    pub fn apply(&mut self, storage: &mut Storage, delta: &Delta) {
+        let job = delta.job;
+        let ledger = self.ledgers.entry(job).or_insert_with(|| Ledger::new(job, delta.nonce));
+        let before = ledger.version();
+        ledger.apply(delta);
+        let after = ledger.version();
+        if after.nonce != before.nonce || after.is_forgotten() != before.is_forgotten() {
+            let key = |part| Key::Ledger { job, nonce: before.nonce, part };
+            storage.remove_all(key(PartName::Header), key(PartName::Fate(FateVersion::MAX)));
+            self.durable.remove(&job);
+        }
+        // Even with nothing new, the leader evidently does not know what we have.
+        self.changed.insert(job);
+        self.save(storage, job);
+    }
+
+    /// Sheds the rounds before `end`. On disk, each stays whole until its shed form is [durable](Mirror::durable).
+    pub fn shed(&mut self, storage: &mut Storage, job: JobId, end: Round) {
+        let Some(ledger) = self.ledgers.get_mut(&job) else { return };
+        let delta = ledger.shedding(end);
+        ledger.apply(&delta);
+        for part in delta.parts {
+            storage.put(Key::Ledger { job, nonce: ledger.nonce, part: part.name() }, encode(&part));
+        }
+    }
+
+    /// A part has been written, or found. A round that is there in both forms needs only the smaller.
+    pub fn durable(storage: &mut Storage, key: Key) {
+        if let Key::Ledger { job, nonce, part: PartName::Round(round, _) } = key {
+            let [whole, shed] =
+                [false, true].map(|is_shed| Key::Ledger { job, nonce, part: PartName::Round(round, is_shed) });
+            if storage.is_durable(&shed) {
+                storage.remove(&whole);
+            }
+        }
+    }
+
+    pub fn lost(&mut self, job: JobId) {
+        self.durable.remove(&job);
+        self.unsaved.insert(job);
+    }
+
+    /// Writes what the disk lacks of a ledger, and notes how much it has.
+    pub fn save(&mut self, storage: &mut Storage, job: JobId) {
+        let Some(ledger) = self.ledgers.get(&job) else { return };
+        let durable = self.durable.entry(job).or_insert(Version { nonce: ledger.nonce, ..Version::default() });
+        let (before, mut unbroken) = (*durable, true);
+        durable.rounds = durable.rounds.min(ledger.len());
+        for part in ledger.since(&before).parts {
+            let key = |part| Key::Ledger { job, nonce: ledger.nonce, part };
+            let key = match part.name() {
+                // After damage a round may come again whole. The disk would only drop it for its shed form.
+                PartName::Round(round, _) if storage.is_durable(&key(PartName::Round(round, true))) => {
+                    key(PartName::Round(round, true))
+                }
+                name => key(name),
+            };
+            if !storage.is_known(&key) {
+                storage.put(key, encode(&part));
+            }
+            unbroken &= storage.is_durable(&key);
+            match part.name() {
+                _ if !unbroken => {}
+                PartName::Header => durable.header = true,
+                PartName::Round(round, _) => durable.rounds = round + 1,
+                PartName::Fate(fate) => durable.fate = fate,
+            }
+        }
+        if durable.fate.archived && !before.fate.archived {
+            let key = |round| Key::Ledger { job, nonce: ledger.nonce, part: PartName::Round(round, round > 0) };
+            storage.remove_all(key(0), key(Round::MAX));
+            durable.rounds = ledger.len();
+        }
+        if unbroken {
+            self.unsaved.remove(&job)
+        } else {
+            self.unsaved.insert(job)
+        };
+    }
+
+    pub fn tick(&mut self, storage: &mut Storage) {
+        if storage.error().is_none() {
+            self.unsaved.clone().into_iter().for_each(|job| self.save(storage, job));
+            self.save_users(storage);
+        }
+    }
+}

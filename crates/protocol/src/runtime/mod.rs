@@ -1,0 +1,15 @@
+//! What every role of a node stands on.
+//!
+//! | Module | What it is |
+//! |---|---|
+//! | [`driver`], [`context`] | The node's inputs and outputs, and its clock |
+//! | [`storage`] | Its disk, as a map of immutable values |
+//! | [`mirror`], [`world`] | Its copy of what etcd has committed, and with the view all that it believes |
+//! | [`programs`] | The programs that it has opened |
+
+pub mod context;
+pub mod driver;
+pub mod mirror;
+pub mod programs;
+pub mod storage;
+pub mod world;

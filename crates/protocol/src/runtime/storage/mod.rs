@@ -1,0 +1,386 @@
+//! A node's durable map from names to immutable values, kept as a log of segment files.
+//!
+//! All shards and jobs share the segment being written, so one sync serves everything that arrived during the last.
+//! No file is appended to after a failure or a restart, so a torn end stays an end. A segment is deleted once nothing
+//! in it is wanted, and one that is mostly unwanted has the rest written again. A removed value may therefore be
+//! found again after a restart, which is harmless: it is still true.
+
+pub mod frame;
+mod sweep;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::Round;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Bug, JobId};
+use crate::job::ledger::PartName;
+use crate::job::plan::{ShardId, queue_bytes};
+use crate::runtime::context::Context;
+use crate::runtime::driver::{DiskOp, DiskReply};
+
+pub const PROBE_FILE: &str = "probe";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Key {
+    Entry {
+        of: ShardId,
+        round: Round,
+        form: Form,
+    },
+    Ledger {
+        job: JobId,
+        nonce: u32,
+        part: PartName,
+    },
+    /// A version of the users.
+    Users(u64),
+    /// An empty value, which says that the mirror was part of the cluster after so many recoveries.
+    Recoveries(u32),
+    Result(ShardId),
+}
+
+/// A later form of a round's entry takes the place of an earlier one, once it is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Form {
+    Single,
+    Base,
+}
+
+pub enum Event {
+    /// This value is on disk: just written, or found at the start.
+    Durable(Key, Bytes),
+    /// The value could not be written, or has been found damaged.
+    Lost(Key),
+    /// The values of a [`Storage::read`], unless one of them is no longer there.
+    Read(u64, Option<Vec<Bytes>>),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Location {
+    segment: u64,
+    offset: u64,
+    length: u64,
+}
+
+#[derive(Default)]
+struct Segment {
+    bytes: u64,
+    wanted_bytes: u64,
+    failing_since: Option<Duration>,
+}
+
+/// One append and its sync.
+struct Batch {
+    segment: u64,
+    values: Vec<(Key, Bytes, Location)>,
+    error: Option<String>,
+}
+
+struct Reading {
+    keys: Vec<Key>,
+    values: Vec<Bytes>,
+    answers: usize,
+}
+
+enum Step {
+    Append,
+    Sync,
+    Read(u64, Key, Location),
+    /// Syncs a segment found at the start.
+    Settle(u64),
+    /// Reads a whole segment: at the start to learn what it holds, later to check it or to empty it.
+    Sweep(u64),
+    Probe,
+}
+
+#[derive(Default)]
+pub struct Storage {
+    index: BTreeMap<Key, Location>,
+    /// The most keys that the index has had since it was last built.
+    index_peak: usize,
+    segments: BTreeMap<u64, Segment>,
+    steps: BTreeMap<u64, Step>,
+    pub events: VecDeque<Event>,
+    /// The segments still to be read at the start; `None` until the folder is listed.
+    unread: Option<VecDeque<u64>>,
+    sweeping: bool,
+    /// The next sweep waits for a tick.
+    sweep_failed: bool,
+    /// When a segment was last checked for damage, and which.
+    last_scrub: (Duration, u64),
+
+    last_segment: u64,
+    open: Option<u64>,
+    queue: VecDeque<(Key, Bytes)>,
+    /// What is queued or being written, and its length.
+    pending: BTreeMap<Key, u64>,
+    pending_bytes: u64,
+    batch: Option<Batch>,
+    last_write: Duration,
+    /// Why the last write failed, and its length. Nothing is written until a probe of that length succeeds.
+    failure: Option<(String, u64)>,
+    /// Why an entry was last turned away, and when.
+    overflow: Option<(String, Duration)>,
+
+    waiting_reads: VecDeque<(u64, Vec<Key>)>,
+    readings: BTreeMap<u64, Reading>,
+    reading_bytes: u64,
+}
+
+fn file_name(segment: u64) -> String {
+    format!("{segment:012}.log")
+}
+
+pub fn segment_of(file: &str) -> Option<u64> {
+    file.strip_suffix(".log")?.parse().ok()
+}
+
+impl Storage {
+    pub fn start(&mut self, files: &[(String, u64)]) {
+        for (segment, bytes) in files.iter().filter_map(|(name, bytes)| Some((segment_of(name)?, *bytes))) {
+            self.segments.insert(segment, Segment { bytes, ..Segment::default() });
+            self.last_segment = self.last_segment.max(segment);
+        }
+        self.unread = Some(self.segments.keys().copied().collect());
+    }
+
+    pub fn has_listing(&self) -> bool {
+        self.unread.is_some()
+    }
+
+    /// Whether all that the disk held at the start has been found.
+    pub fn is_ready(&self) -> bool {
+        self.unread.as_ref().is_some_and(VecDeque::is_empty)
+    }
+
+    pub fn is_durable(&self, key: &Key) -> bool {
+        self.index.contains_key(key)
+    }
+
+    pub fn is_known(&self, key: &Key) -> bool {
+        self.is_durable(key) || self.pending.contains_key(key)
+    }
+
+    /// Whether the disk is behind, so that nothing more should be given to it that can be asked for again.
+    pub fn is_congested(&self, cx: &Context) -> bool {
+        self.pending_bytes > queue_bytes(cx.config.profile.memory)
+    }
+
+    /// Whether so little of the node's disk is left that it should go only to what is needed now.
+    pub fn is_tight(&self, cx: &Context) -> bool {
+        self.bytes() + self.pending_bytes > cx.config.profile.disk / 8 * 5
+    }
+
+    pub fn error(&self) -> Option<&String> {
+        self.failure.as_ref().map(|(error, _)| error)
+    }
+
+    pub fn overflow(&self) -> Option<&String> {
+        self.overflow.as_ref().map(|(why, _)| why)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.segments.values().map(|segment| segment.bytes).sum()
+    }
+
+    /// Puts an entry, unless that would leave too little of the node's disk for ledgers and for cleaning up. Jobs are
+    /// admitted by the sum of all disks, so it can come to that where many machines are lost.
+    pub fn put_entry(&mut self, cx: &Context, key: Key, value: Bytes) {
+        let limit = cx.config.profile.disk;
+        if self.bytes() + self.pending_bytes + value.len() as u64 <= limit - limit / 8 || cx.config.is_alone() {
+            return self.put(key, value);
+        }
+        self.overflow = Some((format!("the {limit} bytes that --disk allows it are nearly used up"), cx.now));
+    }
+
+    pub fn put(&mut self, key: Key, value: Bytes) {
+        if self.failure.is_none() && !self.pending.contains_key(&key) {
+            self.pending.insert(key, value.len() as u64);
+            self.pending_bytes += value.len() as u64;
+            self.queue.push_back((key, value));
+        }
+    }
+
+    pub fn remove(&mut self, key: &Key) {
+        self.unqueue(key);
+        self.unindex(key);
+    }
+
+    /// Removes the keys from `first` to `last`.
+    pub fn remove_all(&mut self, first: Key, last: Key) {
+        let pending = self.pending.range(first..=last).map(|(key, _)| *key);
+        let keys: Vec<Key> = self.index.range(first..=last).map(|(key, _)| *key).chain(pending).collect();
+        keys.iter().for_each(|key| self.remove(key));
+    }
+
+    pub fn read(&mut self, id: u64, keys: Vec<Key>) {
+        self.waiting_reads.push_back((id, keys));
+    }
+
+    fn unqueue(&mut self, key: &Key) -> bool {
+        self.pending.remove(key).inspect(|bytes| self.pending_bytes -= bytes).is_some()
+    }
+
+    fn unindex(&mut self, key: &Key) {
+        if let Some(old) = self.index.remove(key) {
+            self.segments.entry(old.segment).or_default().wanted_bytes -= old.length;
+        }
+    }
+
+    fn found(&mut self, key: Key, value: Bytes, location: Location) {
+        if !self.is_durable(&key) {
+            self.events.push_back(Event::Durable(key, value));
+        }
+        self.unindex(&key);
+        self.index.insert(key, location);
+        self.segments.entry(location.segment).or_default().wanted_bytes += location.length;
+    }
+
+    fn damaged(&mut self, cx: &mut Context, key: Key, location: Location) {
+        if self.index.get(&key) == Some(&location) {
+            cx.log(format!("{} is damaged at byte {}", file_name(location.segment), location.offset));
+            self.remove(&key);
+            self.events.push_back(Event::Lost(key));
+        }
+    }
+
+    /// When the next batch is to be written, if there is one to write.
+    pub fn due(&self, cx: &Context) -> Option<Duration> {
+        let linger = if self.is_congested(cx) { Duration::ZERO } else { cx.linger() };
+        (self.batch.is_none() && self.is_ready() && !self.queue.is_empty()).then(|| self.last_write + linger)
+    }
+
+    /// Starts whatever can be started.
+    pub fn flush(&mut self, cx: &mut Context) {
+        if let Some(&segment) = self.unread.as_ref().and_then(VecDeque::front).filter(|_| !self.sweeping) {
+            // After a mere restart a file can be read though it was never synced.
+            self.steps.insert(cx.disk(DiskOp::Sync(file_name(segment))), Step::Settle(segment));
+            self.sweeping = true;
+        }
+        if self.due(cx).is_some_and(|due| due <= cx.now) {
+            self.write(cx);
+        }
+        while self.reading_bytes <= queue_bytes(cx.config.profile.memory) / 2
+            && let Some((id, keys)) = self.waiting_reads.pop_front()
+        {
+            let locations: Option<Vec<Location>> = keys.iter().map(|key| self.index.get(key).copied()).collect();
+            let Some(locations) = locations.filter(|locations| !locations.is_empty()) else {
+                self.events.push_back(Event::Read(id, keys.is_empty().then(Vec::new)));
+                continue;
+            };
+            for (&key, location @ Location { segment, offset, length }) in keys.iter().zip(locations) {
+                let op = cx.disk(DiskOp::Read { file: file_name(segment), offset, length });
+                self.steps.insert(op, Step::Read(id, key, location));
+                self.reading_bytes += length;
+            }
+            self.readings.insert(id, Reading { keys, values: Vec::new(), answers: 0 });
+        }
+    }
+
+    fn write(&mut self, cx: &mut Context) {
+        self.queue.retain(|(key, _)| self.pending.contains_key(key));
+        if self.queue.is_empty() {
+            return;
+        }
+        let number = *self.open.get_or_insert(self.last_segment + 1);
+        self.last_segment = number;
+        let segment = self.segments.entry(number).or_default();
+        let (mut pieces, mut values) = (Vec::new(), Vec::new());
+        while self.open.is_some()
+            && let Some((key, value)) = self.queue.pop_front()
+        {
+            let prefix = frame::prefix(&key, &value);
+            let length = (prefix.len() + value.len()) as u64;
+            values.push((key, value.clone(), Location { segment: number, offset: segment.bytes, length }));
+            pieces.extend([prefix, value]);
+            segment.bytes += length;
+            self.open = self.open.filter(|_| segment.bytes < cx.config.segment_bytes);
+        }
+        self.steps.insert(cx.disk(DiskOp::Append(file_name(number), pieces)), Step::Append);
+        self.steps.insert(cx.disk(DiskOp::Sync(file_name(number))), Step::Sync);
+        self.batch = Some(Batch { segment: number, values, error: None });
+        self.last_write = cx.now;
+    }
+
+    /// Takes the outcome of a disk operation, if it was one of ours.
+    pub fn disk_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<DiskReply, String>) {
+        match self.steps.remove(&id) {
+            Some(step @ (Step::Append | Step::Sync)) => {
+                let Some(mut batch) = self.batch.take() else { return };
+                batch.error = batch.error.or(outcome.clone().err());
+                if matches!(step, Step::Sync) || cx.has_bug(Bug::AcknowledgeBeforeSync) {
+                    self.steps.retain(|_, step| !matches!(step, Step::Sync));
+                    self.written(cx, batch);
+                } else {
+                    self.batch = Some(batch);
+                }
+            }
+            Some(Step::Read(id, key, location)) => {
+                let data = self.unless_passing(cx, location.segment, outcome);
+                self.was_read(cx, id, key, location, data);
+            }
+            Some(Step::Settle(segment)) => match self.unless_passing(cx, segment, outcome) {
+                Some(_) if outcome.is_ok() => self.sweep(cx, segment),
+                Some(nothing) => self.swept(cx, segment, &nothing),
+                None => self.sweep_failed = true,
+            },
+            Some(Step::Sweep(segment)) => match self.unless_passing(cx, segment, outcome) {
+                Some(data) => self.swept(cx, segment, &data),
+                None => self.sweep_failed = true,
+            },
+            Some(Step::Probe) if outcome.is_ok() && self.failure.take().is_some() => {
+                cx.log("the disk takes writes again".into());
+            }
+            Some(Step::Probe) | None => {}
+        }
+    }
+
+    /// What a read gave. An error may pass, so a segment is only taken to be gone when it has failed for long.
+    fn unless_passing(&mut self, cx: &Context, segment: u64, outcome: &Result<DiskReply, String>) -> Option<Bytes> {
+        let Some(segment) = self.segments.get_mut(&segment) else { return Some(Bytes::new()) };
+        segment.failing_since = outcome.is_err().then(|| segment.failing_since.unwrap_or(cx.now));
+        let is_passing = segment.failing_since.is_some_and(|since| cx.since(since) <= 5 * cx.config.failure_timeout);
+        match outcome {
+            Ok(DiskReply::Data(data)) => Some(data.clone()),
+            _ if is_passing => None,
+            _ => Some(Bytes::new()),
+        }
+    }
+
+    fn written(&mut self, cx: &mut Context, batch: Batch) {
+        let Some(error) = batch.error else {
+            for (key, value, location) in batch.values {
+                if self.unqueue(&key) {
+                    self.found(key, value, location);
+                }
+            }
+            return;
+        };
+        cx.log(format!("cannot write {}: {error}", file_name(batch.segment)));
+        self.failure = Some((error, batch.values.iter().map(|(.., location)| location.length).sum()));
+        (self.open, self.pending_bytes) = (None, 0);
+        self.queue.clear();
+        let lost = std::mem::take(&mut self.pending).into_keys().filter(|key| !self.index.contains_key(key));
+        self.events.extend(lost.map(Event::Lost));
+    }
+
+    fn was_read(&mut self, cx: &mut Context, id: u64, key: Key, location: Location, data: Option<Bytes>) {
+        self.reading_bytes -= location.length;
+        let value =
+            data.as_ref().and_then(|data| frame::at(data, 0)).filter(|frame| frame.key == key).map(|frame| frame.value);
+        if value.is_none() && data.is_some() {
+            self.damaged(cx, key, location);
+        }
+        let Some(mut reading) = self.readings.remove(&id) else { return };
+        reading.values.extend(value);
+        reading.answers += 1;
+        if reading.answers < reading.keys.len() {
+            self.readings.insert(id, reading);
+        } else {
+            self.events.push_back(Event::Read(id, (reading.values.len() == reading.answers).then_some(reading.values)));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! What a node believes about the cluster and its jobs.
+
+use bytes::Bytes;
+use seamline_model::Round;
+
+use crate::api::{BlobId, JobId};
+use crate::job::ledger::Ledger;
+use crate::job::plan::{Plan, RunId};
+use crate::job::view::{Place, Slot, View};
+use crate::runtime::mirror::Mirror;
+
+#[derive(Default)]
+pub struct World {
+    pub view: View,
+    /// This node's place in the view.
+    pub me: Option<Place>,
+    pub mirror: Mirror,
+}
+
+impl World {
+    pub fn ledger(&self, job: JobId) -> Option<&Ledger> {
+        self.mirror.ledgers.get(&job)
+    }
+
+    pub fn plan(&self, job: JobId) -> Option<&Plan> {
+        Some(&self.ledger(job)?.header.as_ref()?.plan)
+    }
+
+    /// What the tiles are told in a round, if this node knows.
+    pub fn directive(&self, run: RunId, round: Round) -> Option<Bytes> {
+        let Some(source) = round.checked_sub(self.plan(run.job)?.outline.lag) else { return Some(Bytes::new()) };
+        let saved = self.ledger(run.job)?.rounds.get(source as usize).filter(|saved| !saved.is_shed);
+        saved.map(|saved| &saved.verdict.directive).or_else(|| self.view.run(run)?.directives.get(&source)).cloned()
+    }
+
+    /// The report of every round of an ended job, if this node has them all. Round 0's is empty.
+    pub fn all_reports(&self, run: RunId) -> Option<Vec<String>> {
+        let ledger = self.ledger(run.job)?;
+        let reports = if ledger.is_archived() {
+            self.view.run(run)?.reports.clone()
+        } else {
+            ledger.rounds.iter().map(|round| round.verdict.report.clone().unwrap_or_default()).collect()
+        };
+        (reports.len() == ledger.len() as usize).then_some(reports)
+    }
+
+    /// The first round that an ended job does not have.
+    pub fn end(&self, job: JobId) -> Option<Round> {
+        self.ledger(job).filter(|ledger| ledger.has_ended()).map(Ledger::len)
+    }
+
+    /// The disk that the jobs which have not ended may need on this node, for the worst data.
+    pub fn promised_disk(&self) -> u64 {
+        let running = self.view.jobs.iter().filter(|&(&job, _)| self.end(job).is_none());
+        let needs = running.filter_map(|(&job, view)| {
+            let plan = self.plan(job)?;
+            let copies = view.slots.iter().filter(|slot| self.is_holder(slot)).map(|_| plan.copy_disk());
+            let spills = view.slots.iter().filter(|slot| self.is_runner(slot)).map(|_| plan.spill_disk());
+            Some(copies.chain(spills).fold(plan.ledger_bytes(), u64::saturating_add))
+        });
+        needs.fold(0, u64::saturating_add)
+    }
+
+    /// The blobs that jobs name.
+    pub fn claimed_blobs(&self) -> impl Iterator<Item = BlobId> {
+        let headers = self.mirror.ledgers.values().filter_map(|ledger| ledger.header.as_ref());
+        headers.flat_map(|header| header.submission.blobs.iter().copied())
+    }
+
+    pub fn is_verified(&self, run: RunId) -> bool {
+        self.view.standing(run).is_some_and(|standing| standing.verified)
+    }
+
+    pub fn is_holder(&self, slot: &Slot) -> bool {
+        self.me.is_some_and(|me| slot.holders.contains(&me))
+    }
+
+    pub fn is_runner(&self, slot: &Slot) -> bool {
+        self.me.is_some() && slot.runner == self.me
+    }
+}

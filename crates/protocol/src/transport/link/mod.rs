@@ -1,0 +1,333 @@
+//! Messages into packets and back: batching, fragments and flow control.
+//!
+//! A link never resends. It only knows what is *in flight*: sent, with no later packet known to have arrived. That is
+//! enough to [limit the bytes](window) in flight, and to ignore a repeated request whose answer is still on its way, so the
+//! layers above may ask as often as they like without making a slow link slower. Small messages bypass all this.
+
+mod packet;
+mod peer;
+mod route;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+pub use packet::Packet;
+use packet::{Fragment, Way, Wish};
+use peer::{FRAGMENT_BYTES, Flight, Link};
+use window::Window;
+
+use crate::api::{Address, Config};
+use crate::codec::encoded_len;
+use crate::transport::message::{Lane, Message, Subject};
+
+const SMALL_BYTES: usize = 1 << 10;
+/// No link has more in flight, however quick it is.
+const FLYING_BYTES_MAX: usize = 2 << 20;
+/// A flight that is this old has left our own queue. Its peer may be frozen, and must not hold up the others.
+const STALE: Duration = window::QUEUE_TIME.saturating_mul(4);
+
+type Key = (Address, Lane);
+
+/// A packet that is to be sent.
+pub struct Outgoing {
+    pub to: Address,
+    pub lane: Lane,
+    pub packet: bytes::Bytes,
+}
+
+/// All of a node's links.
+pub struct Links {
+    /// The nonce of the cluster's identity. Packets with any other are dropped.
+    pub cluster: u64,
+    address: Address,
+    incarnation: u64,
+    heartbeat: Duration,
+    timeout: Duration,
+    queue_bytes_max: usize,
+    last_number: u64,
+    links: BTreeMap<Key, Link>,
+    /// The links that may have something to send.
+    stirred: BTreeSet<Key>,
+    /// Those with records that may wait for company, and when such were last sent.
+    gathering: (BTreeSet<Key>, Duration),
+    queued_bytes: usize,
+    /// That of the bulk lane as a whole.
+    window: Window,
+    /// The flights that count against it, by number: when they were sent, and their bytes.
+    flying: BTreeMap<u64, (Duration, usize)>,
+    flying_bytes: usize,
+    /// The links that wait for room in a window.
+    blocked: BTreeSet<Key>,
+}
+
+impl Links {
+    pub fn new(config: &Config) -> Links {
+        Links {
+            cluster: 0,
+            address: config.profile.address.clone(),
+            incarnation: config.incarnation,
+            heartbeat: config.heartbeat,
+            timeout: config.failure_timeout,
+            queue_bytes_max: crate::job::plan::queue_bytes(config.profile.memory) as usize,
+            last_number: 0,
+            links: BTreeMap::new(),
+            stirred: BTreeSet::new(),
+            gathering: Default::default(),
+            queued_bytes: 0,
+            window: Window::default(),
+            flying: BTreeMap::new(),
+            flying_bytes: 0,
+            blocked: BTreeSet::new(),
+        }
+    }
+
+    /// Queues a message, unless it is on its way already or the queues are full. Gives the bytes queued.
+    pub fn send(&mut self, now: Duration, to: &Address, message: Message) -> usize {
+        let (key, bytes) = ((to.clone(), message.lane()), encoded_len(&message));
+        let may_wait = matches!(message, Message::Entry(..) | Message::Borders(..)) && bytes < FRAGMENT_BYTES;
+        let link = self.links.entry(key.clone()).or_default();
+        if link.is_idle() {
+            link.last_heard = now;
+        }
+        if bytes <= SMALL_BYTES {
+            link.small.push_back((message, bytes));
+        } else {
+            // One stuck peer may take half of the room, and an idle link takes any message that is not huge.
+            let full = if link.has_large() {
+                self.queued_bytes + link.large_bytes + bytes > self.queue_bytes_max
+            } else {
+                key.1 == Lane::Bulk && is_too_much(self.queue_bytes_max, self.queued_bytes, bytes)
+            };
+            if full || !link.subjects.insert(message.subject()) {
+                return 0;
+            }
+            link.large.push_back((message, bytes));
+            link.large_bytes += bytes;
+            self.queued_bytes += bytes;
+        }
+        if may_wait { &mut self.gathering.0 } else { &mut self.stirred }.insert(key);
+        bytes
+    }
+
+    /// Whether large messages have lately been coming from a peer.
+    pub fn is_busy(&self, now: Duration, from: &Address) -> bool {
+        let last = self.links.get(&(from.clone(), Lane::Bulk)).and_then(|link| link.last_large);
+        last.is_some_and(|last| now < last + 2 * self.heartbeat)
+    }
+
+    /// Passes on a packet between two nodes that cannot reach each other.
+    pub fn relay(&self, mut packet: Packet) -> Option<Outgoing> {
+        let to = packet.onward().filter(|&to| *to != self.address && packet.cluster == self.cluster)?.clone();
+        packet.way = Way::Through(self.address.clone());
+        let (lane, packet) = (packet.lane, packet.encode());
+        (packet.len() <= Packet::BYTES_MAX).then_some(Outgoing { to, lane, packet })
+    }
+
+    /// Whether a large message is queued for a peer or in flight, so that another on its subject would be dropped.
+    pub fn is_sending(&self, to: &Address, lane: Lane, subject: Subject) -> bool {
+        self.links.get(&(to.clone(), lane)).is_some_and(|link| link.subjects.contains(&subject))
+    }
+
+    /// The messages that a packet holds or completes.
+    pub fn receive(&mut self, now: Duration, packet: Packet) -> Vec<Message> {
+        if packet.cluster != self.cluster || packet.from == self.address {
+            return Vec::new();
+        }
+        let key = (packet.from, packet.lane);
+        if packet.heard.0 == self.incarnation {
+            self.land(&key, packet.heard.1, now.saturating_sub(packet.heard_since));
+        }
+        let fragment = packet.fragment.as_ref().filter(|_| key.1 == Lane::Bulk);
+        let is_refused = fragment.is_some_and(|fragment| !self.has_room_for(&key, fragment));
+        let link = self.links.entry(key.clone()).or_default();
+        if link.heard.0 != packet.incarnation {
+            (link.heard, link.first_heard) = ((packet.incarnation, 0), packet.number);
+            link.partial.clear();
+        }
+        if packet.number > link.heard.1 {
+            (link.heard.1, link.heard_at) = (packet.number, now);
+        }
+        link.last_heard = now;
+        let relay = if let Way::Through(relay) = packet.way { Some(relay) } else { None };
+        link.route.heard(now, relay.filter(|relay| ![&key.0, &self.address].contains(&relay)), packet.hears_directly);
+        link.is_owing |= packet.wish != Wish::Never;
+        link.answer |= packet.wish == Wish::AtOnce;
+        if packet.wish != Wish::Never && encoded_len(&(&packet.messages, &packet.fragment)) > SMALL_BYTES {
+            link.last_large = Some(now);
+        }
+        let mut messages = packet.messages;
+        messages.extend(packet.fragment.filter(|_| !is_refused).and_then(|fragment| link.assemble(now, fragment)));
+        self.stirred.insert(key);
+        messages
+    }
+
+    /// A message that is refused here is lost like any other, and asked for again.
+    fn has_room_for(&self, key: &Key, fragment: &Fragment) -> bool {
+        if self.links.get(key).is_some_and(|link| link.partial.contains_key(&fragment.message)) {
+            return true;
+        }
+        let partials = self.links.values().flat_map(|link| link.partial.values());
+        !is_too_much(self.queue_bytes_max, partials.map(|partial| partial.length).sum(), fragment.length)
+    }
+
+    /// The peer has had our packet with this number. Had it answered at once, we would have known at time `known`.
+    fn land(&mut self, key: &Key, number: u64, known: Duration) {
+        let Some(link) = self.links.get_mut(key) else { return };
+        link.route.arrived(number);
+        let Some(last) = std::iter::from_fn(|| link.land(number))
+            .inspect(|flight| {
+                self.flying_bytes -= self.flying.remove(&flight.number).map_or(0, |(_, bytes)| bytes);
+                self.window.delivered += flight.bytes;
+            })
+            .last()
+        else {
+            return;
+        };
+        // Only the very packet that was heard tells the time. A later one may be a probe for those that were lost.
+        if key.1 == Lane::Bulk
+            && last.number == number
+            && let Some(trip) = link.time(known.saturating_sub(last.sent))
+        {
+            link.window.adapt(last.delivered[0], trip);
+            self.window.adapt(last.delivered[1], trip);
+        }
+        self.stirred.append(&mut self.blocked);
+    }
+
+    /// Answers what is unanswered, probes where an answer is overdue, and forgets silent peers. `relay` draws a node
+    /// through which a peer might be reached.
+    pub fn tick(&mut self, now: Duration, mut relay: impl FnMut(&Address) -> Option<Address>) {
+        while let Some(oldest) = self.flying.first_entry().filter(|oldest| now > oldest.get().0 + STALE) {
+            self.flying_bytes -= oldest.remove().1;
+            self.stirred.append(&mut self.blocked);
+        }
+        self.links.retain(|key, link| {
+            if now > link.last_heard + 2 * self.timeout {
+                self.queued_bytes -= link.large_bytes;
+                return false;
+            }
+            link.drop_lost_messages(now, self.heartbeat, 2 * self.timeout);
+            link.answer |= link.is_owing;
+            link.route.review(now, self.timeout, || relay(&key.0));
+            let is_waiting = !link.flights.is_empty() || link.route.is_in_doubt();
+            // Ever more seldom: a peer that is behind would only fall further behind.
+            let pause = link.last_sent.saturating_sub(link.last_heard).clamp(self.heartbeat / 2, self.timeout / 2);
+            link.probe |= is_waiting && now >= link.last_sent + pause;
+            if link.answer || link.probe {
+                self.stirred.insert(key.clone());
+            }
+            true
+        });
+    }
+
+    /// When the records that are gathering are to be sent.
+    pub fn due(&self, linger: Duration) -> Option<Duration> {
+        (!self.gathering.0.is_empty()).then(|| self.gathering.1 + linger)
+    }
+
+    /// Sends all that may be sent, but records no more often than they are to `linger`.
+    pub fn flush(&mut self, now: Duration, linger: Duration, outputs: &mut VecDeque<impl From<Outgoing>>) {
+        if self.due(linger).is_some_and(|due| due <= now) {
+            self.stirred.append(&mut self.gathering.0);
+            self.gathering.1 = now;
+        }
+        // Links take turns, a packet each, so that the first cannot take all of the window.
+        let mut turns: VecDeque<Key> = std::mem::take(&mut self.stirred).into_iter().collect();
+        let first = self.last_number as usize % turns.len().max(1);
+        turns.rotate_left(first);
+        while let Some(key) = turns.pop_front() {
+            if self.emit(now, &key, outputs).is_some() {
+                turns.push_back(key);
+            }
+        }
+    }
+
+    fn room(&self, lane: Lane, link: &Link) -> Room {
+        // No one peer gets all of the shared window, in case it freezes.
+        let (own, shared) = match lane {
+            Lane::Control => (FLYING_BYTES_MAX, usize::MAX),
+            Lane::Bulk => (link.window.bytes.min(self.window.bytes / 2).min(FLYING_BYTES_MAX), self.window.bytes),
+        };
+        let free = |part: usize| {
+            (own / part).saturating_sub(link.flying_bytes).min((shared / part).saturating_sub(self.flying_bytes))
+        };
+        let bytes = match free(1) {
+            free @ window::BYTES_MIN.. => free.min(FRAGMENT_BYTES),
+            _ if link.flights.is_empty() => window::BYTES_MIN,
+            _ => 0,
+        };
+        Room { bytes, quiet_bytes: free(4) }
+    }
+
+    /// Sends a link's next packet, if it has one.
+    fn emit(&mut self, now: Duration, key: &Key, outputs: &mut VecDeque<impl From<Outgoing>>) -> Option<()> {
+        let (peer, lane) = (&key.0, key.1);
+        let room = self.room(lane, self.links.get(key)?);
+        let link = self.links.get_mut(key)?;
+        if link.has_large() && room.bytes == 0 {
+            self.blocked.insert(key.clone());
+        }
+        let sends_large = link.has_large() && room.bytes > 0;
+        (sends_large || link.answer || link.probe || !link.small.is_empty()).then_some(())?;
+
+        self.last_number += 1;
+        let mut packet = Packet {
+            cluster: self.cluster,
+            from: self.address.clone(),
+            incarnation: self.incarnation,
+            lane,
+            number: self.last_number,
+            heard: link.heard,
+            heard_since: now.saturating_sub(link.heard_at),
+            wish: if link.probe { Wish::Soon } else { Wish::Never },
+            way: Way::Direct,
+            hears_directly: link.route.hears_directly(now, self.heartbeat),
+            messages: Vec::new(),
+            fragment: None,
+        };
+        if link.route.tries_directly(now, self.heartbeat) {
+            // With no number, since it must not pass for the arrival of those before it.
+            let trial = Packet { number: 0, ..packet.clone() };
+            outputs.push_back(Outgoing { to: peer.clone(), lane, packet: trial.encode() }.into());
+        }
+        link.pack_small(&mut packet);
+        if sends_large {
+            self.queued_bytes -= link.large_bytes;
+            let (bytes, subjects) = link.pack_large(&mut packet, room.bytes);
+            self.queued_bytes += link.large_bytes;
+            let (number, delivered) = (packet.number, [link.window.delivered, self.window.delivered]);
+            link.flights.push_back(Flight { number, bytes, sent: now, delivered, subjects });
+            link.flying_bytes += bytes;
+            if lane == Lane::Bulk {
+                self.flying.insert(number, (now, bytes));
+                self.flying_bytes += bytes;
+            }
+            packet.wish = if bytes > room.quiet_bytes { Wish::AtOnce } else { Wish::Soon };
+        }
+        if packet.messages.iter().any(Message::is_request) {
+            link.route.asked(now, packet.number);
+        }
+        link.last_sent = if packet.wish == Wish::Never { link.last_sent } else { now };
+        (link.answer, link.probe, link.is_owing) = (false, false, false);
+        packet.way = link.route.relay.as_ref().map_or(Way::Direct, |_| Way::Onward(peer.clone()));
+        let to = link.route.relay.as_ref().unwrap_or(peer).clone();
+        outputs.push_back(Outgoing { to, lane, packet: packet.encode() }.into());
+        Some(())
+    }
+}
+
+/// Whether one more message would be too much beside the bytes that are `held` for all peers. Huge messages may go
+/// beyond a queue's limit, or they could never be sent, but only two at a time.
+fn is_too_much(limit: usize, held: usize, bytes: usize) -> bool {
+    bytes > limit / 8 && held > limit + bytes
+}
+
+/// What a link may send now of large messages.
+struct Room {
+    bytes: usize,
+    /// A packet with more than this fills a window so far that it should be answered at once.
+    quiet_bytes: usize,
+}

@@ -1,0 +1,90 @@
+//! What crosses the network.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::api::Address;
+use crate::codec::{append, decode, encoded_len};
+use crate::transport::message::{Lane, Message};
+
+const VERSION: u8 = 4;
+
+/// A peer's packet, checked and decoded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packet {
+    pub(super) cluster: u64,
+    pub(crate) from: Address,
+    pub(super) incarnation: u64,
+    pub(super) lane: Lane,
+    pub(super) number: u64,
+    /// The receiver's incarnation, and the highest number that has arrived from it.
+    pub(super) heard: (u64, u64),
+    /// How long ago that one came.
+    pub(super) heard_since: Duration,
+    pub(super) wish: Wish,
+    pub(super) way: Way,
+    /// Whether the receiver's packets have lately come by the direct way.
+    pub(super) hears_directly: bool,
+    pub(super) messages: Vec<Message>,
+    pub(super) fragment: Option<Fragment>,
+}
+
+/// When the sender would like to hear that a packet has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Wish {
+    Never,
+    Soon,
+    /// Its window is filling.
+    AtOnce,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Way {
+    Direct,
+    /// The receiver is to pass it on to this node.
+    Onward(Address),
+    /// This node has passed it on.
+    Through(Address),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Fragment {
+    pub(super) message: u64,
+    pub(super) length: usize,
+    pub(super) offset: usize,
+    pub(super) bytes: Bytes,
+}
+
+impl Packet {
+    /// No packet is longer.
+    pub const BYTES_MAX: usize = 1 << 20;
+
+    /// Checks and decodes what a peer's [`Output::Send`] gave. An error says what is wrong with it.
+    pub fn decode(bytes: Bytes) -> Result<Packet, String> {
+        if bytes.len() > Packet::BYTES_MAX {
+            return Err(format!("a packet of {} bytes is longer than {}", bytes.len(), Packet::BYTES_MAX));
+        }
+        match bytes.split_last_chunk() {
+            Some((body, sum)) if crc32fast::hash(body) == u32::from_le_bytes(*sum) => match body {
+                [VERSION, packet @ ..] => decode(packet).ok_or_else(|| "the packet is malformed".into()),
+                _ => Err("the packet is from another version of Seamline".into()),
+            },
+            _ => Err("the packet fails its checksum".into()),
+        }
+    }
+
+    /// The node for which a relay has been given it.
+    pub(crate) fn onward(&self) -> Option<&Address> {
+        if let Way::Onward(to) = &self.way { Some(to) } else { None }
+    }
+
+    pub(super) fn encode(&self) -> Bytes {
+        let mut bytes = Vec::with_capacity(encoded_len(self) + 5);
+        bytes.push(VERSION);
+        append(self, &mut bytes);
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes.into()
+    }
+}

@@ -1,0 +1,181 @@
+//! One lane to one peer: what waits to be sent, what is in flight, and what has half arrived.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::packet::{Fragment, Packet};
+use super::route::Route;
+use super::window::{self, Trip, Window};
+use crate::codec::{decode, encode_part};
+use crate::transport::message::{Message, Subject};
+
+pub const FRAGMENT_BYTES: usize = 128 << 10;
+const MESSAGE_BYTES_MAX: usize = 1 << 31;
+
+#[derive(Default)]
+pub struct Link {
+    pub small: VecDeque<(Message, usize)>,
+    pub large: VecDeque<(Message, usize)>,
+    /// The length of those, and of the one that is unfinished.
+    pub large_bytes: usize,
+    /// A message that is being sent in fragments. It is encoded a fragment at a time, so that an entry which goes to
+    /// several holders is in memory only once.
+    rest: Option<Unfinished>,
+    /// Large messages that are queued or in flight.
+    pub subjects: BTreeSet<Subject>,
+    pub flights: VecDeque<Flight>,
+    pub flying_bytes: usize,
+    pub window: Window,
+    /// The least time that a packet has taken.
+    quickest: Option<Duration>,
+    pub last_sent: Duration,
+    pub probe: bool,
+    pub route: Route,
+
+    pub heard: (u64, u64),
+    /// When the packet with that number came.
+    pub heard_at: Duration,
+    /// The number of the first. A message that began before it went to an earlier life of this node, and has no use.
+    pub first_heard: u64,
+    /// When a packet last came, or the link last had nothing to wait for.
+    pub last_heard: Duration,
+    pub last_large: Option<Duration>,
+    pub is_owing: bool,
+    pub answer: bool,
+    /// The latest few messages of which only some fragments have come.
+    pub partial: BTreeMap<u64, Partial>,
+}
+
+struct Unfinished {
+    message: Message,
+    /// That of the packet with its first fragment.
+    number: u64,
+    length: usize,
+    sent: usize,
+}
+
+/// A packet with large messages that is not known to have arrived.
+pub struct Flight {
+    pub number: u64,
+    pub bytes: usize,
+    pub sent: Duration,
+    /// What had been delivered when it was sent: by this link, and by all.
+    pub delivered: [usize; 2],
+    pub subjects: Vec<Subject>,
+}
+
+#[derive(Default)]
+pub struct Partial {
+    /// By offset.
+    pieces: BTreeMap<usize, Bytes>,
+    bytes: usize,
+    /// That of the whole message.
+    pub length: usize,
+    last_heard: Duration,
+    /// Its last fragment has come, or one of a later message. So those that are missing are late or lost.
+    is_overtaken: bool,
+}
+
+impl Link {
+    pub fn is_idle(&self) -> bool {
+        self.subjects.is_empty() && self.partial.is_empty()
+    }
+
+    pub fn has_large(&self) -> bool {
+        self.rest.is_some() || !self.large.is_empty()
+    }
+
+    pub fn pack_small(&mut self, packet: &mut Packet) {
+        let mut packed = 0;
+        while packed < FRAGMENT_BYTES
+            && let Some((message, bytes)) = self.small.pop_front()
+        {
+            packet.messages.push(message);
+            packed += bytes;
+        }
+    }
+
+    /// Adds up to `room` bytes of large messages. Gives how many, and the subjects of those that the packet completes.
+    pub fn pack_large(&mut self, packet: &mut Packet, room: usize) -> (usize, Vec<Subject>) {
+        let (mut packed, mut subjects) = (0, Vec::new());
+        while self.rest.is_none()
+            && self.large.front().is_some_and(|(_, bytes)| packed == 0 || packed + bytes <= room)
+            && let Some((message, bytes)) = self.large.pop_front()
+        {
+            if bytes <= room {
+                self.large_bytes -= bytes;
+                packed += bytes;
+                subjects.push(message.subject());
+                packet.messages.push(message);
+            } else {
+                self.rest = Some(Unfinished { message, number: packet.number, length: bytes, sent: 0 });
+            }
+        }
+        if let Some(rest) = &mut self.rest {
+            let bytes = encode_part(&rest.message, rest.sent..rest.length.min(rest.sent + room));
+            let offset = rest.sent;
+            rest.sent += bytes.len();
+            packed += bytes.len();
+            packet.fragment = Some(Fragment { message: rest.number, length: rest.length, offset, bytes });
+        }
+        if let Some(finished) = self.rest.take_if(|rest| rest.sent == rest.length) {
+            self.large_bytes -= finished.length;
+            subjects.push(finished.message.subject());
+        }
+        (packed, subjects)
+    }
+
+    /// The next flight that is over, if the packet with this number has arrived: all before that one have arrived
+    /// too, or never will.
+    pub fn land(&mut self, number: u64) -> Option<Flight> {
+        let flight =
+            self.flights.front().is_some_and(|flight| flight.number <= number).then(|| self.flights.pop_front())??;
+        flight.subjects.iter().for_each(|subject| _ = self.subjects.remove(subject));
+        self.flying_bytes -= flight.bytes;
+        self.window.delivered += flight.bytes;
+        Some(flight)
+    }
+
+    /// Judges the time that a packet took. The first has nothing to be held against.
+    pub fn time(&mut self, took: Duration) -> Option<Trip> {
+        let quickest = self.quickest.replace(self.quickest.map_or(took, |quickest| quickest.min(took)))?;
+        Some(Trip { took, allowed: quickest + window::QUEUE_TIME })
+    }
+
+    /// Drops the messages that will never be whole. A fragment may be `late` by so much, and a sender `silent` so long.
+    pub fn drop_lost_messages(&mut self, now: Duration, late: Duration, silent: Duration) {
+        self.partial.retain(|_, partial| {
+            let patience = if partial.is_overtaken { late } else { silent };
+            now <= partial.last_heard + patience
+        });
+    }
+
+    /// The message that a fragment completes.
+    pub fn assemble(&mut self, now: Duration, fragment: Fragment) -> Option<Message> {
+        if fragment.length > MESSAGE_BYTES_MAX
+            || fragment.offset >= fragment.length
+            || fragment.message < self.first_heard
+        {
+            return None;
+        }
+        for (_, earlier) in self.partial.range_mut(..fragment.message) {
+            earlier.is_overtaken = true;
+        }
+        let partial = self.partial.entry(fragment.message).or_default();
+        partial.is_overtaken |= fragment.offset + fragment.bytes.len() >= fragment.length;
+        partial.last_heard = now;
+        partial.length = fragment.length;
+        partial.bytes += fragment.bytes.len();
+        partial.bytes -= partial.pieces.insert(fragment.offset, fragment.bytes).map_or(0, |repeated| repeated.len());
+        if partial.bytes >= fragment.length {
+            let pieces: Vec<Bytes> = self.partial.remove(&fragment.message)?.pieces.into_values().collect();
+            return decode(&pieces.concat());
+        }
+        if self.partial.len() > 2 {
+            self.partial.pop_first();
+        }
+        None
+    }
+}

@@ -1,0 +1,151 @@
+use bytes::Bytes;
+
+use super::*;
+use crate::api::{BlobId, Mode, Profile};
+
+const NOW: Duration = Duration::ZERO;
+
+fn links(address: &str, incarnation: u64) -> Links {
+    let (name, machine, engine) = Default::default();
+    let profile = Profile { name, machine, address: address.into(), engine, threads: 1, memory: 1 << 30, disk: 0 };
+    let links = Links::new(&Config::new(profile, Mode::Cluster { replicas: 3 }, incarnation));
+    // As long on the wire as a real identity.
+    Links { cluster: crate::codec::hash64(&[]), ..links }
+}
+
+fn blob(seed: u8, length: usize) -> (BlobId, Message) {
+    let content: Bytes = (0..length).map(|at| (at % 251) as u8 ^ seed).collect();
+    let id = BlobId::of(&content);
+    (id, Message::KeepBlob(id, content))
+}
+
+fn packets(links: &mut Links) -> Vec<Bytes> {
+    let mut outputs = VecDeque::<Outgoing>::new();
+    links.flush(NOW, Duration::ZERO, &mut outputs);
+    outputs.into_iter().map(|output| output.packet).collect()
+}
+
+/// Gives the names that the delivered blobs really have.
+fn deliver(to: &mut Links, packets: impl IntoIterator<Item = Bytes>) -> Vec<BlobId> {
+    let messages = packets.into_iter().flat_map(|packet| to.receive(NOW, Packet::decode(packet).unwrap()));
+    let name =
+        |message| if let Message::KeepBlob(_, content) = message { BlobId::of(&content) } else { unreachable!() };
+    messages.map(name).collect()
+}
+
+#[test]
+fn a_long_message_arrives_whole_a_window_at_a_time_whatever_the_order() {
+    let (mut a, mut b, (id, message)) = (links("a", 1), links("b", 2), blob(0, 3 * FLYING_BYTES_MAX + 1));
+    a.send(NOW, &"b".into(), message);
+    let mut arrived = Vec::new();
+    while let flight @ [_, ..] = &packets(&mut a)[..] {
+        assert!(arrived.is_empty() && packets(&mut a).is_empty());
+        assert!(flight.iter().map(Bytes::len).sum::<usize>() < FLYING_BYTES_MAX + FRAGMENT_BYTES);
+        arrived = deliver(&mut b, flight.iter().rev().cloned());
+        deliver(&mut a, packets(&mut b));
+    }
+    assert_eq!(arrived, [id]);
+}
+
+/// One node sends 2 MiB to each of 12 peers, of which some are frozen, through one queue. Gives the time until the
+/// others have it all, and the longest that a packet queued.
+fn send_through(bytes_per_second: f64, round_trip: Duration, frozen: u8) -> (Duration, Duration) {
+    let name = |peer: u8| Address::from(peer.to_string());
+    let mut all: Vec<Links> = (0..=12).map(|peer| links(&name(peer), peer.into())).collect();
+    (1..=12).for_each(|peer| _ = all[0].send(NOW, &name(peer), blob(peer, 2 << 20).1));
+    let (mut now, mut free_at, mut longest, mut missing) = (NOW, NOW, Duration::ZERO, 12 - usize::from(frozen));
+    let mut travelling: Vec<(Duration, usize, Bytes)> = Vec::new();
+    while missing > 0 {
+        now += Duration::from_millis(1);
+        for (_, to, packet) in travelling.extract_if(.., |(due, ..)| *due <= now) {
+            missing -= all[to].receive(now, Packet::decode(packet).unwrap()).len();
+        }
+        for (from, links) in all.iter_mut().enumerate() {
+            if now.as_millis().is_multiple_of(100) {
+                links.tick(now, |_| None);
+            }
+            let mut outputs = VecDeque::<Outgoing>::new();
+            links.flush(now, Duration::ZERO, &mut outputs);
+            for Outgoing { to, packet, .. } in outputs {
+                let (to, mut left): (usize, _) = (to.parse().unwrap(), now);
+                if from == 0 {
+                    free_at = free_at.max(now) + Duration::from_secs_f64(packet.len() as f64 / bytes_per_second);
+                    (left, longest) = (free_at, longest.max(free_at - now));
+                }
+                travelling.extend((!(1..=frozen.into()).contains(&to)).then_some((left + round_trip / 2, to, packet)));
+            }
+        }
+    }
+    (now, longest)
+}
+
+#[test]
+fn a_link_is_kept_full_and_its_queue_short() {
+    let (millis, bytes) = (Duration::from_millis, f64::from(24 << 20));
+    for (rate, round_trip, frozen) in [(1.25e6, 0, 0), (1.25e6, 300, 0), (1.25e6, 0, 4), (1e8, 0, 0), (1e8, 0, 4)] {
+        let (took, longest) = send_through(rate, millis(round_trip), frozen);
+        let at_best = Duration::from_secs_f64(bytes / rate);
+        let case = format!("{rate} bytes a second, {round_trip} ms, {frozen} frozen: {took:?}, queued {longest:?}");
+        assert!(took < at_best.mul_f64(1.1) + millis(100 + 6 * round_trip) && longest < millis(400), "{case}");
+    }
+}
+
+#[test]
+fn a_message_is_sent_again_only_once_it_is_known_to_be_lost() {
+    let (mut a, mut b, (id, message)) = (links("a", 1), links("b", 2), blob(0, 2 * SMALL_BYTES));
+    assert!(a.send(NOW, &"b".into(), message.clone()) > 0);
+    let _lost = packets(&mut a);
+    assert_eq!(a.send(NOW, &"b".into(), message.clone()), 0);
+
+    a.tick(Duration::from_secs(1), |_| None);
+    assert_eq!(deliver(&mut b, packets(&mut a)), []);
+    b.tick(Duration::from_secs(1), |_| None);
+    deliver(&mut a, packets(&mut b));
+    a.send(NOW, &"b".into(), message);
+    assert_eq!(deliver(&mut b, packets(&mut a)), [id]);
+}
+
+#[test]
+fn a_peer_that_does_not_answer_can_fill_only_half_of_the_queue() {
+    let mut a = links("a", 1);
+    let queued: usize = (0..64).map(|seed| a.send(NOW, &"stuck".into(), blob(seed, 1 << 20).1)).sum();
+    assert!(queued > 0 && queued <= a.queue_bytes_max / 2 + (1 << 20));
+    assert!((0..2).all(|seed| a.send(NOW, &"b".into(), blob(seed, 1 << 20).1) > 0));
+}
+
+#[test]
+fn any_damage_to_a_packet_is_an_error() {
+    let mut a = links("a", 1);
+    a.send(NOW, &"b".into(), blob(0, 50).1);
+    let packet = packets(&mut a).remove(0);
+    for at in 0..packet.len() {
+        let mut flipped = packet.to_vec();
+        flipped[at] ^= 1 << (at % 8);
+        assert!(Packet::decode(flipped.into()).is_err() && Packet::decode(packet.slice(..at)).is_err());
+    }
+}
+
+/// The simulator's seeds 44815 and 58089: the rest of such a message was kept for two failure timeouts.
+#[test]
+fn a_message_that_has_lost_a_fragment_is_soon_dropped() {
+    for lost in [1, 2] {
+        let (mut a, mut b) = (links("a", 1), links("b", 2));
+        a.send(NOW, &"b".into(), blob(0, 300_000).1);
+        let mut number = 0;
+        // The sender's clock is a little ahead, so that it probes and goes on.
+        for _ in 0..100 {
+            for packet in packets(&mut a) {
+                if number != lost {
+                    assert_eq!(deliver(&mut b, [packet]), []);
+                }
+                number += 1;
+            }
+            b.tick(NOW, |_| None);
+            deliver(&mut a, packets(&mut b));
+            a.tick(Duration::from_millis(300), |_| None);
+        }
+        assert!(a.queued_bytes == 0 && b.links.values().any(|link| !link.partial.is_empty()));
+        b.tick(Duration::from_secs(1), |_| None);
+        assert!(b.links.values().all(|link| link.partial.is_empty()));
+    }
+}

@@ -1,0 +1,405 @@
+//! What nodes say to each other. Any message may be lost or come twice.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_model::{InputError, Round, TileId};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Users};
+use crate::compute::loan::{Loan, Repayment};
+use crate::job::entry::{Border, Mark, Sealed};
+use crate::job::ledger::{Delta, Version};
+use crate::job::plan::{RunId, Shard, ShardId};
+use crate::job::result::ShardSet;
+use crate::job::view::Place;
+
+/// Each pair of nodes uses two connections, so that heartbeats never queue behind data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// To and from the leader.
+    Control,
+    /// Borders, log entries, outputs and blobs.
+    Bulk,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// A new leader to the nodes that it knows of: look in the store.
+    Hello,
+    /// A node without a session, to the leader.
+    Join(Join),
+    /// The leader offers a session by this ticket. It replaces any other once a report shows the ticket.
+    Welcome(Join, u64),
+    /// The leader does not know this ticket, or no longer.
+    Expired(u64),
+    /// The leader refuses this ticket's node, whose mirror holds what a recovery has lost.
+    Superseded(u64),
+    Report(Box<Report>),
+    News(Box<News>),
+    /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
+    Parcel(u64, Delta),
+    /// The users, for a node that has an earlier version, and the session's ticket.
+    Users(u64, Users),
+    /// In a recovery, a survivor's users, for a leader that has an earlier version.
+    OfferUsers(Users),
+    /// A client's request that only the leader can answer, and a number for it.
+    Ask(u64, Box<Request>),
+    Answer(u64, Box<Reply>),
+
+    /// The borders that changed on a seam in a round; often none.
+    Borders(SeamRound, Vec<Border>),
+    /// Asks for those of this round and later ones.
+    WantBorders(SeamRound),
+    /// A new entry, from its runner to a holder.
+    Entry(ShardId, Sealed),
+    WantLog(LogRequest),
+    Log(LogAnswer),
+    /// What a holder has asked for is in a queue already, so it need not ask anybody else.
+    LogIsComing(ShardId),
+    WantOutputs(OutputsRequest),
+    WantReports(ReportsRequest),
+    /// The request's number and shard, and the outputs in the order asked, or the reports.
+    Outputs(u64, Shard, Result<Vec<Bytes>, Absent>),
+
+    /// Asks the leader who has the results of some shards of an archived job, under a request's number.
+    Locate(u64, RunId, Range<Shard>),
+    Located(u64, Vec<(Address, ShardSet)>),
+    /// The leader to a node: get these results from these nodes, and keep them.
+    CopyResults(RunId, Vec<(Address, ShardSet)>),
+    WantResult(ShardId),
+    Result(ShardId, Sealed),
+
+    Sums(Sums),
+    WantSums(SumsRequest),
+
+    WantLoan(RunId),
+    /// `None` if the lender has nothing left to lend.
+    Loan(Option<Loan>),
+    Repayment(Repayment),
+
+    /// Keep this blob, and say so once it is on disk.
+    KeepBlob(BlobId, Bytes),
+    KeptBlob(BlobId),
+    /// It is not kept, since jobs need the disk. Only so many bytes are left for uploads.
+    NoRoomForBlob(BlobId, u64),
+    /// You should have these blobs.
+    OfferBlobs(Vec<BlobId>),
+    WantBlob(BlobId),
+    Blob(BlobId, Option<Bytes>),
+}
+
+/// A term of the leader and a life of a node: what a session is between.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    pub term: u64,
+    pub incarnation: u64,
+}
+
+/// One direction of the seam between two shards, in one round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SeamRound {
+    pub of: ShardId,
+    pub to: Shard,
+    pub round: Round,
+}
+
+/// Asks for a shard's log from a round on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogRequest {
+    pub of: ShardId,
+    pub from: Round,
+    pub asker: Role,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogAnswer {
+    pub request: LogRequest,
+    /// The start of what was asked for. The first is a folded entry if the round itself has been folded.
+    pub entries: Vec<Sealed>,
+    /// Whether the sender has further ones.
+    pub more: bool,
+}
+
+impl LogAnswer {
+    /// It takes no further entry once it has this many bytes.
+    const BYTES: u64 = 2 << 20;
+
+    /// The first entries of a log, as many as make one answer, and whether there are more.
+    pub fn portion<T>(log: impl Iterator<Item = T>, length: impl Fn(&T) -> u64) -> (Vec<T>, bool) {
+        let (mut log, mut entries, mut bytes) = (log.peekable(), Vec::new(), 0);
+        while let Some(entry) = log.next_if(|_| bytes < LogAnswer::BYTES) {
+            bytes += length(&entry);
+            entries.push(entry);
+        }
+        (entries, log.peek().is_some())
+    }
+}
+
+/// Asks for the outputs of some of a shard's tiles as of a round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputsRequest {
+    pub id: u64,
+    pub of: ShardId,
+    pub round: Round,
+    pub tiles: Vec<TileId>,
+}
+
+/// Asks for the next reports of an archived job after a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportsRequest {
+    pub id: u64,
+    pub of: ShardId,
+    pub after: Round,
+}
+
+/// The merged sums of some shards in a round, from their runner to the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sums {
+    pub run: RunId,
+    pub round: Round,
+    /// In order.
+    pub shards: Vec<Shard>,
+    /// The sum of the digests in their marks.
+    pub digest: u64,
+    pub total: Bytes,
+}
+
+/// Asks for the total of just these shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SumsRequest {
+    pub run: RunId,
+    pub round: Round,
+    pub shards: Vec<Shard>,
+}
+
+/// What a node does for a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    Runner,
+    Holder,
+}
+
+/// Why a holder has no outputs to give.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Absent {
+    NotYet,
+    Folded,
+}
+
+/// A node to the leader: its heartbeat, and what has changed since the last report that was acknowledged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub ticket: u64,
+    pub number: u64,
+    /// Present until a report of the session is acknowledged. Such a report is complete.
+    pub profile: Option<Profile>,
+    pub view: Option<u64>,
+    pub ledgers: Vec<(JobId, Version)>,
+    pub users_version: u64,
+    /// See [`Mirror::recoveries`](crate::runtime::mirror::Mirror::recoveries).
+    pub recoveries: u32,
+    /// In a recovery, what the node knows of jobs and the leader does not.
+    pub offers: Vec<Delta>,
+    pub copies: Vec<CopyReport>,
+    /// All the results that it has of each of these runs.
+    pub results: Vec<(RunId, ShardSet)>,
+    pub loads: Vec<(RunId, Load)>,
+    pub appetite: Appetite,
+    pub input_errors: Vec<(JobId, InputError)>,
+    pub disk_error: Option<String>,
+    pub disk_used: u64,
+    pub leaving: bool,
+    /// Jobs that a client is fetching, and the round.
+    pub pins: Vec<(JobId, Round)>,
+    pub wire_bytes: Vec<(JobId, u64)>,
+}
+
+/// What a node has on disk of one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub of: ShardId,
+    /// The rounds before this one are folded into a base.
+    pub folded: Round,
+    /// Every round before this one is durable.
+    pub next: Round,
+    /// The marks are those of the rounds from this one on: the first, unless it was reported before, and each change.
+    pub from: Round,
+    pub marks: Vec<(Round, Mark)>,
+    /// Round `next` is on disk too, but follows other records than those before it.
+    pub forked: bool,
+}
+
+/// How a node is getting on with a job. Times are those of the node as a whole, with all its threads.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    /// The first round not saved, as far as the node knows.
+    pub frontier: Round,
+    /// The tiles that have done that round.
+    pub tiles_done: u32,
+    /// The time for those that have not, and could be lent.
+    pub backlog: Duration,
+    /// The time that a whole round has lately taken.
+    pub pace: Duration,
+    /// The time for one tile that is awake, if known.
+    pub tile_time: Option<Duration>,
+    /// For how long its oldest task has been running. A replay does not count, since that may be long.
+    pub task_age: Duration,
+    /// It has shards whose pace it does not know yet.
+    pub is_settling: bool,
+    /// A few shards that it could do without, those last that are dear to run and cheap to move.
+    pub spare: Vec<Spare>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Spare {
+    pub shard: Shard,
+    /// Its part of the pace.
+    pub pace: Duration,
+    /// The time spent since its last snapshot, which a new runner would spend again.
+    pub replay: Duration,
+}
+
+/// How much a node wants to help another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Appetite {
+    /// It has work of a frontier round, its own or borrowed.
+    #[default]
+    None,
+    /// It has only work that is ahead.
+    Ahead,
+    /// It has nothing to do.
+    Idle,
+}
+
+/// The leader to a node: its heartbeat, and all that the node has not reported knowing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct News {
+    pub ticket: u64,
+    /// The last report that the leader has taken in.
+    pub report: u64,
+    /// That of the last transaction that the leader knows to be committed.
+    pub serial: u64,
+    /// Whether the leader still takes what survivors hold.
+    pub is_recovering: bool,
+    pub users_version: u64,
+    pub ledgers: Vec<Delta>,
+    /// The leader's versions of ledgers of which the node has more.
+    pub lacking: Vec<(JobId, Option<Version>)>,
+    pub view: Option<ViewNews>,
+    /// A node that could use help.
+    pub lender: Option<(RunId, Place)>,
+    /// Copies that are no longer needed.
+    pub discard: Vec<ShardId>,
+    /// Copies in that last report which contradict what an ended job has committed.
+    pub rejected: Vec<ShardId>,
+    /// Results that enough other machines have. The order is void if the node has sent a later report.
+    pub surplus: Vec<(RunId, ShardSet)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViewNews {
+    /// Whether the changes start from an empty view. Otherwise each of them makes one version.
+    pub whole: bool,
+    /// A list of [`Change`](crate::job::view::Change)s, encoded once for all the nodes that need it.
+    pub changes: Bytes,
+    /// The version after the changes.
+    pub version: u64,
+}
+
+impl ViewNews {
+    /// Whether it is worth a report of its own to say that it has come.
+    pub fn is_large(&self) -> bool {
+        self.changes.len() > 8 << 10
+    }
+}
+
+/// Two large messages to one peer with the same subject say the same, or the later one can wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject {
+    Report,
+    News,
+    Parcel(JobId),
+    Users,
+    Sums(RunId, Round, Option<Shard>),
+    Request(u64, Shard),
+    Reply(u64, Shard),
+    Borders(SeamRound),
+    Log(LogRequest),
+    Loan(ShardId, Round, u32),
+    CopyResults(RunId),
+    Result(ShardId),
+    KeepBlob(BlobId),
+    Blob(BlobId),
+    Other,
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        use Message::*;
+        match self {
+            Hello | Join(_) | Welcome(..) | Expired(_) | Superseded(_) | Report(_) | News(_) | Ask(..) | Answer(..) => {
+                Lane::Control
+            }
+            Locate(..) | Located(..) | CopyResults(..) => Lane::Control,
+            _ => Lane::Bulk,
+        }
+    }
+
+    /// Whether its sender waits for the receiver, on the bulk lane.
+    pub fn is_request(&self) -> bool {
+        use Message::*;
+        matches!(
+            self,
+            WantBorders(_)
+                | WantLog(_)
+                | WantOutputs(_)
+                | WantReports(_)
+                | WantResult(_)
+                | WantSums(_)
+                | WantBlob(_)
+                | KeepBlob(..)
+        )
+    }
+
+    pub fn subject(&self) -> Subject {
+        match self {
+            Message::Report(_) => Subject::Report,
+            Message::News(_) => Subject::News,
+            Message::Parcel(_, delta) => Subject::Parcel(delta.job),
+            Message::Users(..) | Message::OfferUsers(_) => Subject::Users,
+            Message::Sums(sums) => Subject::Sums(sums.run, sums.round, sums.shards.first().copied()),
+            Message::Ask(id, _) => Subject::Request(*id, 0),
+            Message::Answer(id, _) | Message::Located(id, _) => Subject::Reply(*id, 0),
+            Message::WantOutputs(request) => Subject::Request(request.id, request.of.shard),
+            Message::Outputs(id, shard, _) => Subject::Reply(*id, *shard),
+            Message::Borders(seam, _) => Subject::Borders(*seam),
+            Message::Entry(of, entry) => {
+                Subject::Log(LogRequest { of: *of, from: entry.head.round, asker: Role::Holder })
+            }
+            Message::Log(answer) => Subject::Log(answer.request),
+            Message::Loan(Some(loan)) => Subject::Loan(loan.of, loan.round, loan.first_tile()),
+            Message::Repayment(paid) => Subject::Loan(paid.of, paid.round, paid.first_tile()),
+            Message::CopyResults(run, _) => Subject::CopyResults(*run),
+            Message::Result(of, _) => Subject::Result(*of),
+            Message::KeepBlob(id, _) => Subject::KeepBlob(*id),
+            Message::Blob(id, _) => Subject::Blob(*id),
+            _ => Subject::Other,
+        }
+    }
+
+    /// The job whose traffic this is.
+    pub fn job(&self) -> Option<JobId> {
+        let of = match self {
+            Message::Borders(seam, _) | Message::WantBorders(seam) => seam.of,
+            Message::Entry(of, _) => *of,
+            Message::WantLog(request) | Message::Log(LogAnswer { request, .. }) => request.of,
+            Message::Loan(Some(Loan { of, .. })) | Message::Repayment(Repayment { of, .. }) => *of,
+            Message::Sums(Sums { run, .. }) | Message::WantSums(SumsRequest { run, .. }) => return Some(run.job),
+            Message::Parcel(_, delta) => return Some(delta.job),
+            _ => return None,
+        };
+        Some(of.run.job)
+    }
+}

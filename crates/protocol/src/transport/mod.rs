@@ -1,0 +1,4 @@
+//! What nodes say to each other, and how that becomes packets.
+
+pub mod link;
+pub mod message;

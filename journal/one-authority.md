@@ -74,6 +74,19 @@ Our new checks were wrong three times. They demanded a pause in the instant when
 that only the lost digests could have shown. And they demanded a cold start where a voter had forgotten *while* the logs disagreed on who the voters are, in
 about one seed in 300. There the rule is in doubt, and the design says to pause. With no disk lost, a cold start is still owed in every case.
 
+## The parts of `protocol`
+It had 29 modules in one heap, with a cycle of 18 files. Four small moves broke that: loans and tasks went below the messages that carry them, a link no
+longer names the node's outputs, and replies go through the context. A test now keeps the parts in order.
+
+The leader was one object over a dozen files, and any of them could set any of five flags: reported, drafted, unsettled, stirred, has news. To forget one
+made a job stand still, as in seed 50768.
+
+| Option | Why not, or why |
+|---|---|
+| Look at every job after every input | No flags, but 5,000 reports a second times 1,000 remembered jobs |
+| Parts that send each other events | The flags again, under another name |
+| **Queue a job whenever it is borrowed for a change, and let each part compare** | Chosen. `Jobs::edit` is the only way to change a job. The scheduler remembers on what basis it placed each, and looks at all once a heartbeat |
+
 ## What is weaker than before
 A user's etcd that is put back from a backup used to be refilled. Now the cluster halts, and only if a node that remembers better is heard. So the simulator puts
 etcd back only under a running leader, and one scenario does it during a power cut. The tombstone of a forgotten job is kept for good, since a mirror that

@@ -135,3 +135,20 @@ def test_every_crate_comes_from_the_public_registry():
 def test_no_build_is_tied_to_the_processor_that_made_it():
     settings = [path for path in sources() if path.suffix == ".toml" or path.name == "Makefile"]
     assert not [path for path in settings if "target-cpu" in path.read_text()]
+
+
+def parts_of_protocol():
+    """As its lib.rs lists them, each after those that it may use."""
+    return re.findall(r"^//! \| `(\w+)` \|", (ROOT / "crates/protocol/src/lib.rs").read_text(), re.MULTILINE)
+
+
+def test_each_part_of_the_protocol_uses_only_those_above_it():
+    parts = parts_of_protocol()
+    files = [(path.relative_to("crates/protocol/src"), code) for path, code in code_of("protocol") if path.name != "lib.rs"]
+    assert {path.parts[0].removesuffix(".rs") for path, _ in files} == set(parts)
+    for path, code in files:
+        place = parts.index(path.parts[0].removesuffix(".rs"))
+        # A name taken from the crate's root would hide its part, so that counts as a breach too.
+        assert set(re.findall(r"\bcrate::(\w+|\{|\*)", code)) <= set(parts[: place + 1]), path
+        depth = len(path.parts) - (path.name == "mod.rs")
+        assert "super::" * depth not in code, path

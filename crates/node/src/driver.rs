@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seamline_protocol::{
-    Address, ClusterIdentity, Config, Input, Lane, Membership, Node, Output, Packet, Refusal, Reply, Request, StoreOp,
+    Address, ClusterIdentity, Config, EtcdOp, Input, Lane, Membership, Node, Output, Packet, Refusal, Reply, Request,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -27,8 +27,8 @@ pub(crate) trait Surroundings: Send + 'static {
     /// Sends a packet, or drops it.
     fn send(&mut self, to: Address, lane: Lane, packet: Bytes);
 
-    /// Starts an operation of the store, whose outcome goes to the `driver` under this number.
-    fn store(&mut self, number: u64, op: StoreOp, driver: Driver);
+    /// Starts an operation of etcd, whose outcome goes to the `driver` under this number.
+    fn etcd(&mut self, number: u64, op: EtcdOp, driver: Driver);
 
     /// Takes note of an [`Output::Met`].
     fn met(&mut self, identity: ClusterIdentity);
@@ -227,7 +227,7 @@ impl<S: Surroundings> Loop<S> {
                 let disk = self.disk.clone();
                 self.disk_thread.spawn(move || driver.input(Input::Disk(number, disk.lock().unwrap().perform(op))));
             }
-            Output::Store(number, op) => self.surroundings.store(number, op, driver),
+            Output::Etcd(number, op) => self.surroundings.etcd(number, op, driver),
             Output::Met(identity) => self.surroundings.met(identity),
             Output::Superseded(identity) => self.surroundings.superseded(identity),
             Output::Log(line) => tracing::info!("{line}"),

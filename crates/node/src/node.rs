@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_protocol::{Address, ClusterIdentity, Config, Input, Lane, Membership, Mode, Profile, StoreOp};
+use seamline_protocol::{Address, ClusterIdentity, Config, EtcdOp, Input, Lane, Membership, Mode, Profile};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -193,9 +193,9 @@ impl Surroundings for Cluster {
         self.links.send(to, lane, packet);
     }
 
-    fn store(&mut self, number: u64, op: StoreOp, driver: Driver) {
+    fn etcd(&mut self, number: u64, op: EtcdOp, driver: Driver) {
         let etcd = self.etcd.clone();
-        self.runtime.spawn(async move { driver.input(Input::Store(number, etcd.apply(&op).await)) });
+        self.runtime.spawn(async move { driver.input(Input::Etcd(number, etcd.apply(&op).await)) });
     }
 
     fn met(&mut self, identity: ClusterIdentity) {

@@ -11,9 +11,9 @@
 //! A job's tiles are cut into *shards*. Everything that a shard makes in a round is a pure function of its name, so any
 //! node may compute anything and a duplicate is harmless. Data is pushed once; whoever lacks it asks until it comes.
 //!
-//! Each shard has one *runner*, which advances it and tells its neighbours' runners its borders, and a few *holders*,
-//! which keep its log, one *entry* a round. Holders tell the *leader* how far their disks reach, with each entry's
-//! small *mark*. Once a majority of every shard's holders have a round, the leader judges it and adds it to the job's
+//! Each shard has one *runner*, which advances it and tells its neighbours' runners its borders, and a few *replicas*,
+//! which keep its log, one *entry* a round. Replicas tell the *leader* how far their disks reach, with each entry's
+//! small *mark*. Once a majority of every shard's replicas have a round, the leader judges it and adds it to the job's
 //! *ledger* in etcd, the only authority. Clients see a round once it is committed there.
 //! The first round that is not saved is the *frontier*; runners may be a window of rounds ahead of it.
 //!
@@ -55,9 +55,9 @@ pub use api::*;
 #[cfg(feature = "planted-bugs")]
 pub use compute::replay_check::check_replay;
 pub use compute::task::{Finished, Suspect, Task, panic_message};
-pub use control::leadership::{EtcdHealth, IDENTITY_KEY, SEAT_KEY};
+pub use control::leadership::{EtcdHealth, IDENTITY_KEY, LEADER_KEY};
 pub use log::audit::{Holding, audit, audit_mirror};
 pub use node::Node;
-pub use runtime::driver::{DiskOp, DiskReply, Input, MemoryStore, Output, StoreOp, StoreReply};
+pub use runtime::driver::{DiskOp, DiskReply, EtcdOp, EtcdReply, Input, MemoryEtcd, Output};
 pub use transport::link::Packet;
 pub use transport::message::Lane;

@@ -32,7 +32,7 @@ pub enum Detail {
     Silent,
     /// Faults, the nodes' logs, and what clients are told.
     Story,
-    /// Also each packet, task, and operation on a disk or the store.
+    /// Also each packet, task, and operation on a disk or etcd.
     Everything,
 }
 

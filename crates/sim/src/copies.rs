@@ -88,7 +88,7 @@ fn machines(
     let mut machines = vec![BTreeSet::new(); shards as usize];
     for (host, holding) in holdings.filter(|(_, held)| held.job == job && held.through >= round) {
         // A submission that was lost before it was confirmed may have had more shards.
-        machines.get_mut(holding.shard as usize).map(|holders| holders.insert(hosts[host].machine()));
+        machines.get_mut(holding.shard as usize).map(|replicas| replicas.insert(hosts[host].machine()));
     }
     machines
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use seamline_protocol::voters::{self, Candidate, Change, Health, Log, MemberId, Position, Report, VOTERS_MAX};
-use seamline_protocol::{MemoryStore, StoreOp, StoreReply};
+use seamline_protocol::{EtcdOp, EtcdReply, MemoryEtcd};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::dice::Dice;
@@ -43,7 +43,7 @@ impl Membership {
 struct Entry {
     term: u64,
     index: u64,
-    content: Rc<MemoryStore>,
+    content: Rc<MemoryEtcd>,
     membership: Membership,
 }
 
@@ -65,7 +65,7 @@ pub struct Data {
 
 impl Data {
     /// What its log would make, were all of it committed.
-    pub fn content(&self) -> &MemoryStore {
+    pub fn content(&self) -> &MemoryEtcd {
         &self.last.content
     }
 
@@ -132,7 +132,7 @@ pub struct Etcd<'a> {
 
 impl Registry {
     /// What an identity's etcd has committed.
-    pub fn content(&self, cluster: u64) -> Option<&MemoryStore> {
+    pub fn content(&self, cluster: u64) -> Option<&MemoryEtcd> {
         self.committed.get(&cluster).map(|entry| &*entry.content)
     }
 
@@ -174,7 +174,7 @@ impl Registry {
 
 impl Etcd<'_> {
     /// Starts a new etcd with some content, on one host of each of the first few machines among the `founders`.
-    pub fn bootstrap(&mut self, cluster: u64, founders: &[usize], content: MemoryStore) {
+    pub fn bootstrap(&mut self, cluster: u64, founders: &[usize], content: MemoryEtcd) {
         let mut machines = BTreeSet::new();
         let first = founders.iter().copied().filter(|&host| machines.insert(self.hosts[host].machine().to_owned()));
         let first: Vec<usize> = first.take(VOTERS_MAX).collect();
@@ -199,10 +199,10 @@ impl Etcd<'_> {
     }
 
     /// Does an operation for the node of a host. After `None` a swap may still take effect.
-    pub fn apply(&mut self, host: usize, op: StoreOp) -> Option<StoreReply> {
+    pub fn apply(&mut self, host: usize, op: EtcdOp) -> Option<EtcdReply> {
         let leader = self.leader_for(host)?;
         let mut content = self.data(leader).last.content.clone();
-        let is_swap = matches!(op, StoreOp::Swap { .. });
+        let is_swap = matches!(op, EtcdOp::Swap { .. });
         let reply = if is_swap { Rc::make_mut(&mut content).apply(op) } else { content.read(op) };
         if is_swap {
             self.append(leader).content = content;

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use clap::ValueEnum;
-use seamline_protocol::{EtcdHealth, MemoryStore, Mode};
+use seamline_protocol::{EtcdHealth, MemoryEtcd, Mode};
 
 use crate::agenda::{MILLI, Micros, SECOND};
-use crate::cluster::{Deed, STORE};
+use crate::cluster::{Deed, ETCD};
 use crate::disk::{Ailment, Disk};
 use crate::host::Host;
 use crate::network::Weather;
@@ -54,11 +54,11 @@ pub enum Fault {
     /// A clock jumps, forwards or back.
     ClockJump,
     /// Etcd is down, or it is slow, loses replies and serves stale reads.
-    SickStore,
+    SickEtcd,
     /// The user's etcd comes back empty.
-    LostStore,
+    LostEtcd,
     /// The user's etcd is put back as it once was, under a running leader.
-    OldStore,
+    OldEtcd,
     /// A new node joins.
     Join,
     /// A node is asked to leave, and is scrapped with its disk as soon as it says that it has.
@@ -79,7 +79,7 @@ pub enum Remedy {
     Start(usize),
     MendDisk(usize),
     MendMount(usize),
-    MendStore,
+    MendEtcd,
     MendLinks,
     MendWeather,
 }
@@ -95,7 +95,7 @@ pub struct Plots {
     pub old_disk: Option<(usize, Disk)>,
     /// Copies of disks from all through the run.
     pub backups: Vec<(usize, Disk)>,
-    old_store: Option<MemoryStore>,
+    old_etcd: Option<MemoryEtcd>,
 }
 
 impl Fault {
@@ -144,7 +144,7 @@ impl World {
                 hosts.into_iter().try_fold(false, |any, host| Ok(self.damage(Fault::Wipe, host, length)? || any))?
             }
             Fault::Partition | Fault::CutLinks | Fault::FoulWeather => self.harm_network(fault, host, length),
-            Fault::SickStore | Fault::LostStore | Fault::OldStore => self.harm_store(fault, length),
+            Fault::SickEtcd | Fault::LostEtcd | Fault::OldEtcd => self.harm_etcd(fault, length),
             Fault::SickDisk | Fault::ClockJump | Fault::Unreadable => self.harm_host(fault, host, length),
             Fault::Join if self.cluster.hosts.len() < HOSTS_MAX => {
                 self.cluster.join(self.scenario.host(&mut self.dice, self.cluster.hosts.len()));
@@ -171,7 +171,7 @@ impl World {
             Remedy::Start(host) => return cluster.start(host),
             Remedy::MendDisk(host) => cluster.hosts[host].disk.ailment = None,
             Remedy::MendMount(host) => cluster.hosts[host].mount.set_broken(false),
-            Remedy::MendStore => (cluster.store.health, cluster.store.stale) = (Health::Sound, None),
+            Remedy::MendEtcd => (cluster.store.health, cluster.store.stale) = (Health::Sound, None),
             Remedy::MendLinks => cluster.network.heal(),
             Remedy::MendWeather => cluster.network.weather = Weather::FAIR,
         }
@@ -370,7 +370,7 @@ impl World {
             self.cluster.network.weather = weather;
             return self.mend_after(2 * length, Remedy::MendWeather);
         }
-        let ends: Vec<_> = (0..self.cluster.hosts.len()).chain([STORE]).collect();
+        let ends: Vec<_> = (0..self.cluster.hosts.len()).chain([ETCD]).collect();
         let (share, ways) =
             (self.dice.one_of(&[0, 40]), self.dice.one_of(&[[true, true], [true, false], [false, true]]));
         let inside: Vec<_> = ends.iter().copied().filter(|&end| end == host || self.dice.percent(share)).collect();
@@ -378,7 +378,7 @@ impl World {
         let mut links = Vec::new();
         for (a, b) in ends.iter().flat_map(|&a| ends.iter().map(move |&b| (a, b))) {
             let cut = match (inside.contains(&a), inside.contains(&b)) {
-                _ if a == b || (spares_store && (a == STORE || b == STORE)) => false,
+                _ if a == b || (spares_store && (a == ETCD || b == ETCD)) => false,
                 _ if fault == Fault::CutLinks => self.dice.percent(15),
                 (from, to) => from != to && ways[usize::from(from)],
             };
@@ -387,25 +387,25 @@ impl World {
                 links.push((a as isize, b as isize));
             }
         }
-        self.cluster.tell(format_args!("cut, with -1 for the store: {links:?}"));
+        self.cluster.tell(format_args!("cut, with -1 for etcd: {links:?}"));
         self.mend_after(length, Remedy::MendLinks)
     }
 
-    fn harm_store(&mut self, fault: Fault, length: Micros) -> bool {
-        if fault == Fault::SickStore {
+    fn harm_etcd(&mut self, fault: Fault, length: Micros) -> bool {
+        if fault == Fault::SickEtcd {
             let health = self.dice.one_of(&[Health::Down, Health::Flaky]);
             self.cluster.store.health = health;
             self.cluster.store.stale = self.cluster.committed().cloned().filter(|_| health == Health::Flaky);
             self.cluster.tell(format_args!("etcd is {health:?}"));
-            return self.mend_after(length, Remedy::MendStore);
+            return self.mend_after(length, Remedy::MendEtcd);
         }
         if self.scenario.etcd != EtcdKind::Fallible || self.cluster.identity.is_none() {
             return false;
         }
-        if fault == Fault::OldStore {
+        if fault == Fault::OldEtcd {
             return self.put_etcd_back();
         }
-        self.cluster.store.content = MemoryStore::default();
+        self.cluster.store.content = MemoryEtcd::default();
         self.operator.etcd_was_harmed = true;
         true
     }
@@ -413,8 +413,8 @@ impl World {
     /// Copies never vote, so only a node that remembers better and is heard in time can notice an old etcd. The leader
     /// is such a node, and gets a moment in which to do it.
     fn put_etcd_back(&mut self) -> bool {
-        let Some(old) = self.plots.old_store.take() else {
-            self.plots.old_store = Some(self.cluster.store.content.clone());
+        let Some(old) = self.plots.old_etcd.take() else {
+            self.plots.old_etcd = Some(self.cluster.store.content.clone());
             return false;
         };
         let now = self.cluster.now();
@@ -424,7 +424,7 @@ impl World {
             return false;
         }
         self.apply(Remedy::MendLinks);
-        self.apply(Remedy::MendStore);
+        self.apply(Remedy::MendEtcd);
         self.cluster.store.content = old;
         self.operator.etcd_was_harmed = true;
         self.plots.truce_until = self.plots.truce_until.max(now + 10 * SECOND);

@@ -20,7 +20,7 @@ enum Command {
     /// Runs one seed, and tells its story.
     Replay {
         seed: u64,
-        /// Also prints every packet, task, and operation on a disk or the store.
+        /// Also prints every packet, task, and operation on a disk or etcd.
         #[arg(long)]
         everything: bool,
     },

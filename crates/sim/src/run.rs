@@ -23,7 +23,7 @@ const SCRUB: Micros = 10 * SECOND;
 /// How long a node may keep the part of a message that a stray packet brought.
 const ECHO_KEPT: Micros = 10 * SECOND;
 
-/// What a node or the store may keep when there is no job.
+/// What a node or etcd may keep when there is no job.
 const IDLE_DISK_BYTES: u64 = 4 << 10;
 
 /// A run that kept every promise.
@@ -113,7 +113,7 @@ impl World {
         let of_host = |host| [Remedy::Start(host), Remedy::MendDisk(host), Remedy::MendMount(host)];
         let remedies = (0..self.cluster.hosts.len()).flat_map(of_host);
         remedies
-            .chain([Remedy::MendStore, Remedy::MendLinks, Remedy::MendWeather])
+            .chain([Remedy::MendEtcd, Remedy::MendLinks, Remedy::MendWeather])
             .for_each(|remedy| self.apply(remedy));
     }
 
@@ -206,7 +206,7 @@ impl World {
         let pairs = self.cluster.committed().map(pairs).unwrap_or_default();
         let keys: Vec<(String, usize)> = pairs.into_iter().map(|(key, value)| (key, value.len())).collect();
         let bytes: usize = keys.iter().map(|(key, length)| key.len() + length).sum();
-        require!(bytes as u64 <= IDLE_DISK_BYTES, Thrift, "the store keeps {keys:?} without a job");
+        require!(bytes as u64 <= IDLE_DISK_BYTES, Thrift, "etcd keeps {keys:?} without a job");
         Ok(())
     }
 }

@@ -1,37 +1,37 @@
 //! Etcd as a node finds it: its swaps are linearizable, but it is slow, mute or gone at times, and reads may be stale.
 
 use bytes::Bytes;
-use seamline_protocol::{MemoryStore, StoreOp, StoreReply};
+use seamline_protocol::{EtcdOp, EtcdReply, MemoryEtcd};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::dice::Dice;
 use crate::etcd::Registry;
 
-/// How long a node's client waits before it says that the store is unavailable.
+/// How long a node's client waits before it says that etcd is unavailable.
 const PATIENCE: Micros = 3 * SECOND;
 
 /// etcd's default limits on one transaction.
 const CHANGES_MAX: usize = 128;
 const BYTES_MAX: usize = 1 << 20;
 
-/// The store.
+/// Etcd.
 #[derive(Default)]
 pub struct Store {
     /// The content of the user's own etcd. A fault may empty it, or put an old copy in its place.
-    pub content: MemoryStore,
+    pub content: MemoryEtcd,
     /// The members, if the nodes run them. Then the content is in their logs.
     pub members: Option<Registry>,
     /// Whether it answers.
     pub health: Health,
     /// An earlier content, from which some reads are served.
-    pub stale: Option<MemoryStore>,
+    pub stale: Option<MemoryEtcd>,
     /// Operations asked of it so far.
     pub operations: u64,
     /// Bytes that it was asked to write so far.
     pub written_bytes: u64,
 }
 
-/// Whether the store answers.
+/// Whether etcd answers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Health {
     /// Within milliseconds.
@@ -52,7 +52,7 @@ pub struct Fate {
 }
 
 impl Store {
-    /// Decides the fate of an operation of a node that the store may not hear, or that may not hear the store.
+    /// Decides the fate of an operation of a node that etcd may not hear, or that may not hear etcd.
     pub fn fate(&self, heard: bool, hears: bool, dice: &mut Dice) -> Fate {
         let usual = dice.among(2 * MILLI..=5 * MILLI);
         let error = Some(dice.scale(MILLI..=PATIENCE));
@@ -70,9 +70,9 @@ impl Store {
     }
 
     /// Counts an operation, and checks that etcd would accept it.
-    pub fn admit(&mut self, op: &StoreOp) -> Result<(), String> {
+    pub fn admit(&mut self, op: &EtcdOp) -> Result<(), String> {
         self.operations += 1;
-        let StoreOp::Swap { expect, put, delete, .. } = op else { return Ok(()) };
+        let EtcdOp::Swap { expect, put, delete, .. } = op else { return Ok(()) };
         let bytes: usize = put.iter().map(|(key, value)| key.len() + value.len()).sum();
         self.written_bytes += bytes as u64;
         if put.len() + delete.len() > CHANGES_MAX || bytes + expect.as_ref().map_or(0, |old| old.len()) > BYTES_MAX {
@@ -89,13 +89,13 @@ impl Store {
 }
 
 /// Every key and its value.
-pub fn pairs(content: &MemoryStore) -> Vec<(String, Bytes)> {
-    let StoreReply::Values(values) = content.read(StoreOp::Read(String::new())) else { unreachable!("a read") };
+pub fn pairs(content: &MemoryEtcd) -> Vec<(String, Bytes)> {
+    let EtcdReply::Values(values) = content.read(EtcdOp::Read(String::new())) else { unreachable!("a read") };
     values
 }
 
 /// The value of one key.
-pub fn value_of(content: &MemoryStore, wanted: &str) -> Option<Bytes> {
-    let StoreReply::Values(values) = content.read(StoreOp::Read(wanted.into())) else { unreachable!("a read") };
+pub fn value_of(content: &MemoryEtcd, wanted: &str) -> Option<Bytes> {
+    let EtcdReply::Values(values) = content.read(EtcdOp::Read(wanted.into())) else { unreachable!("a read") };
     values.into_iter().find(|(key, _)| key == wanted).map(|(_, value)| value)
 }

@@ -118,10 +118,10 @@ pub struct Timing {
     pub leader: Load,
     /// The load of the node that had the median number.
     pub worker: Load,
-    /// Operations on the store.
-    pub store_operations: u64,
-    /// Bytes written to the store.
-    pub store_bytes: u64,
+    /// Operations on etcd.
+    pub etcd_operations: u64,
+    /// Bytes written to etcd.
+    pub etcd_bytes: u64,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a handful exist at a time")]
@@ -184,8 +184,8 @@ impl Trial {
             reached: cluster.chronicle.reached.clone(),
             leader: loads[loads.len() - 1],
             worker: loads[loads.len() / 2],
-            store_operations: cluster.store.operations,
-            store_bytes: cluster.store.written_bytes,
+            etcd_operations: cluster.store.operations,
+            etcd_bytes: cluster.store.written_bytes,
         })
     }
 
@@ -390,7 +390,7 @@ impl fmt::Display for Timing {
             write!(f, "{out:.0} packets and {sent:.0} kB sent, ")?;
             writeln!(f, "{syncs:.1} syncs, {:.1} real ms in the protocol", load.thinking.as_secs_f64() * 1e3 / time)?;
         }
-        let [operations, bytes] = [self.store_operations, self.store_bytes].map(|count| count as f64 / time);
-        write!(f, "store, a second: {operations:.1} operations, {:.1} kB written", bytes / 1e3)
+        let [operations, bytes] = [self.etcd_operations, self.etcd_bytes].map(|count| count as f64 / time);
+        write!(f, "etcd, a second: {operations:.1} operations, {:.1} kB written", bytes / 1e3)
     }
 }

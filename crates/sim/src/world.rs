@@ -386,7 +386,7 @@ impl World {
             },
             Reply::Status(status) if status.recovered_at.is_some() => "a status tells of a recovery",
             Reply::Users(users) if users.version > 1 => "the users are changed",
-            Reply::Status(status) if !status.confirmed => "a node answers without the store",
+            Reply::Status(status) if !status.confirmed => "a node answers without etcd",
             Reply::Best(best) if ["grid ", "graph "].iter().any(|kind| best.status.title.starts_with(kind)) => {
                 return self.cluster.chronicle.reach(format!("the result of {} is fetched", best.status.title));
             }

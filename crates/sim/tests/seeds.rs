@@ -31,7 +31,7 @@ const PATHS: &[&str] = &[
     "a job runs undisturbed in one shard",
     "a job stops on a changed input",
     "a leader steps down",
-    "a node answers without the store",
+    "a node answers without etcd",
     "a node hands over and leaves",
     "a node of an old identity stops",
     "a power cut tears a write",

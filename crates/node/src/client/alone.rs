@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use seamline_io::Size;
-use seamline_protocol::{Address, ClusterIdentity, Config, Lane, Mode, Profile, StoreOp};
+use seamline_protocol::{Address, ClusterIdentity, Config, EtcdOp, Lane, Mode, Profile};
 
 use crate::api::{Error, JobRequest};
 use crate::disk::{Disk, replace_file};
@@ -116,7 +116,7 @@ impl Surroundings for Solitude {
         unreachable!("a process alone has no peer {to}");
     }
 
-    fn store(&mut self, _: u64, _: StoreOp, _: Driver) {
+    fn etcd(&mut self, _: u64, _: EtcdOp, _: Driver) {
         unreachable!("a process alone commits to its own disk");
     }
 

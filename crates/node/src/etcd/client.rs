@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use seamline_protocol::{StoreOp, StoreReply};
+use seamline_protocol::{EtcdOp, EtcdReply};
 use tokio::time::{sleep, timeout};
 
 use super::gateway::{CallError, Gateway};
@@ -36,7 +36,7 @@ impl Client {
     }
 
     /// Does an operation at one of `urls`. A swap is never repeated once it may have been received.
-    pub async fn apply(&self, urls: &[String], op: &StoreOp) -> Result<StoreReply, CallError> {
+    pub async fn apply(&self, urls: &[String], op: &EtcdOp) -> Result<EtcdReply, CallError> {
         let mut failure = CallError::NotSent("any address".into());
         let first = self.favourite.load(Relaxed);
         for turn in first..first + urls.len() {
@@ -51,7 +51,7 @@ impl Client {
             }
             self.failures.fetch_add(1, Relaxed);
             self.favourite.store(turn + 1, Relaxed);
-            if matches!((&failure, op), (CallError::Unknown(..), StoreOp::Swap { .. })) {
+            if matches!((&failure, op), (CallError::Unknown(..), EtcdOp::Swap { .. })) {
                 break;
             }
         }

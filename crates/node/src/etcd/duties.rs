@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seamline_protocol::voters::{self, Candidate, Change, Health, Member, MemberId, Report};
-use seamline_protocol::{ClusterIdentity, StoreOp};
+use seamline_protocol::{ClusterIdentity, EtcdOp};
 use tokio::time::{sleep, timeout};
 
 use super::directory::{Directory, Listing, client_url, node_address, peer_url};
@@ -223,7 +223,7 @@ pub async fn join(peers: &Peers, http: &reqwest::Client, invitation: Greeting) -
 /// behind them. Without that, a power cut in the next change could leave a cold start waiting for a removed voter.
 async fn settle(gateway: &Gateway) -> Result<(), CallError> {
     let put = vec![("settled".into(), Bytes::new())];
-    let write = StoreOp::Swap { key: "never set".into(), expect: None, put, delete: Vec::new() };
+    let write = EtcdOp::Swap { key: "never set".into(), expect: None, put, delete: Vec::new() };
     for _ in 0..2 {
         gateway.apply("", &write).await?;
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use seamline_protocol::voters::VOTERS_MAX;
-use seamline_protocol::{ClusterIdentity, EtcdHealth, SEAT_KEY, StoreOp, StoreReply};
+use seamline_protocol::{ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, LEADER_KEY};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -57,7 +57,7 @@ async fn create(etcd: &Etcd) -> Result<(), String> {
     let identity = ClusterIdentity::new(random());
     if etcd.is_foreign() {
         // If it holds a cluster already, the protocol meets that one, and the order is dropped.
-        if etcd.transact(&identity.founding(None)).await? == StoreReply::Swapped(true) {
+        if etcd.transact(&identity.founding(None)).await? == EtcdReply::Swapped(true) {
             peers.meet(&identity).await;
         }
         return Ok(());
@@ -82,13 +82,18 @@ async fn create(etcd: &Etcd) -> Result<(), String> {
 ///
 /// The search for survivors starts from the nodes that this one knows, and from the operator's `addresses`.
 pub async fn recover(etcd: &Etcd, addresses: Vec<String>) -> Result<Option<ClusterIdentity>, String> {
-    let seat = read_seat(etcd).await;
-    let health = seat.as_ref().ok().map(|seat| EtcdHealth::of(seat.as_deref(), etcd.peers.identity().as_ref()));
+    let leadership = read_leadership(etcd).await;
+    let health = leadership
+        .as_ref()
+        .ok()
+        .map(|leadership| EtcdHealth::of(leadership.as_deref(), etcd.peers.identity().as_ref()));
     if matches!(health, Some(EtcdHealth::Serving)) {
         return Ok(None);
     }
     if etcd.is_foreign() {
-        seat.as_ref().map_err(|why| format!("your etcd must answer, even if it is a new and empty one: {why}"))?;
+        leadership
+            .as_ref()
+            .map_err(|why| format!("your etcd must answer, even if it is a new and empty one: {why}"))?;
     }
 
     let survivors = find_survivors(&etcd.peers, addresses).await;
@@ -106,23 +111,23 @@ pub async fn recover(etcd: &Etcd, addresses: Vec<String>) -> Result<Option<Clust
 
     let identity = old.successor(random(), survivors.iter().map(|node| node.address.as_str().into()).collect());
     tracing::warn!("recovering the cluster {old} as {identity}, from {} nodes", survivors.len());
-    let replaces = if etcd.is_foreign() { seat? } else { None };
+    let replaces = if etcd.is_foreign() { leadership? } else { None };
     found(etcd, &identity, &survivors, replaces).await?;
     Ok(Some(identity))
 }
 
 /// The value of the leader's key, as a transaction has confirmed it. An error means that no quorum answered in time.
-async fn read_seat(etcd: &Etcd) -> Result<Option<Bytes>, String> {
+async fn read_leadership(etcd: &Etcd) -> Result<Option<Bytes>, String> {
     let started = Instant::now();
     loop {
         let confirmed = async {
-            let seat = etcd.seat().await?;
+            let leadership = etcd.leadership().await?;
             // A leader changes the key all the time, so a comparison that fails shows a quorum just as well.
-            let put = seat.iter().map(|value| (SEAT_KEY.into(), value.clone())).collect();
-            let rewrite = StoreOp::Swap { key: SEAT_KEY.into(), expect: seat.clone(), put, delete: Vec::new() };
+            let put = leadership.iter().map(|value| (LEADER_KEY.into(), value.clone())).collect();
+            let rewrite = EtcdOp::Swap { key: LEADER_KEY.into(), expect: leadership.clone(), put, delete: Vec::new() };
             match etcd.transact(&rewrite).await? {
-                StoreReply::Swapped(true) => Ok(seat),
-                _ => etcd.seat().await,
+                EtcdReply::Swapped(true) => Ok(leadership),
+                _ => etcd.leadership().await,
             }
         };
         match confirmed.await {

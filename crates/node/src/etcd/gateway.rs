@@ -3,7 +3,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use seamline_protocol::{StoreOp, StoreReply};
+use seamline_protocol::{EtcdOp, EtcdReply};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
@@ -79,14 +79,14 @@ impl Gateway {
     /// Does an operation on the keys under `prefix`. Also gives the Raft term in which it was answered.
     ///
     /// Values are compared, never revisions: an etcd that was rolled back or replaced issues its revisions again.
-    pub async fn apply(&self, prefix: &str, op: &StoreOp) -> Result<(StoreReply, u64), CallError> {
+    pub async fn apply(&self, prefix: &str, op: &EtcdOp) -> Result<(EtcdReply, u64), CallError> {
         let keys = Keys(prefix);
         match op {
-            StoreOp::Read(start) => self.read(keys, start, Vec::new()).await,
-            StoreOp::ReadIf { key, expect, prefix } => {
+            EtcdOp::Read(start) => self.read(keys, start, Vec::new()).await,
+            EtcdOp::ReadIf { key, expect, prefix } => {
                 self.read(keys, prefix, vec![keys.compare(key, Some(expect))]).await
             }
-            StoreOp::Swap { key, expect, put, delete } => {
+            EtcdOp::Swap { key, expect, put, delete } => {
                 let deletes = delete.iter().map(
                     |start| json!({"request_delete_range": {"key": keys.full(start), "range_end": keys.end(start)}}),
                 );
@@ -96,13 +96,13 @@ impl Gateway {
                 let success: Value = deletes.chain(puts).collect();
                 let compare = keys.compare(key, expect.as_ref());
                 let reply: TxnReply = self.call("kv/txn", json!({"compare": [compare], "success": success})).await?;
-                Ok((StoreReply::Swapped(reply.succeeded), reply.header.raft_term))
+                Ok((EtcdReply::Swapped(reply.succeeded), reply.header.raft_term))
             }
         }
     }
 
     /// Reads the keys that begin with `start`, in pages, each of them under the same comparisons.
-    async fn read(&self, keys: Keys<'_>, start: &str, compare: Vec<Value>) -> Result<(StoreReply, u64), CallError> {
+    async fn read(&self, keys: Keys<'_>, start: &str, compare: Vec<Value>) -> Result<(EtcdReply, u64), CallError> {
         let mut values: Vec<(String, Bytes)> = Vec::new();
         loop {
             let from = values.last().map_or(start.to_owned(), |(last, _)| format!("{last}\0"));
@@ -110,11 +110,11 @@ impl Gateway {
             let request = json!({"compare": compare, "success": [{"request_range": range}]});
             let mut reply: TxnReply = self.call("kv/txn", request).await?;
             let Some(Response { response_range: page }) = reply.responses.pop() else {
-                return Ok((StoreReply::Swapped(false), reply.header.raft_term));
+                return Ok((EtcdReply::Swapped(false), reply.header.raft_term));
             };
             values.extend(page.kvs.into_iter().map(|pair| (keys.short(&pair.key), pair.value)));
             if !page.more {
-                return Ok((StoreReply::Values(values), reply.header.raft_term));
+                return Ok((EtcdReply::Values(values), reply.header.raft_term));
             }
         }
     }

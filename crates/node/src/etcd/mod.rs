@@ -32,7 +32,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use bytes::Bytes;
 pub use seamline_protocol::voters::VOTERS_MAX;
-use seamline_protocol::{ClusterIdentity, EtcdHealth, Input, SEAT_KEY, StoreOp, StoreReply};
+use seamline_protocol::{ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -196,14 +196,14 @@ impl Etcd {
     }
 
     /// Does one of the protocol's operations. After an error, which is for people, a swap may still take effect.
-    pub async fn apply(&self, op: &StoreOp) -> Result<StoreReply, String> {
+    pub async fn apply(&self, op: &EtcdOp) -> Result<EtcdReply, String> {
         if self.peers.identity.borrow().as_ref().is_some_and(|identity| identity.nonce != self.told.load(Relaxed)) {
             return Err("this node is reading its disk, to take part in the cluster".into());
         }
         self.transact(op).await
     }
 
-    async fn transact(&self, op: &StoreOp) -> Result<StoreReply, String> {
+    async fn transact(&self, op: &EtcdOp) -> Result<EtcdReply, String> {
         if let Some(urls) = &self.foreign_urls {
             return self.client.apply(urls, op).await.map_err(|error| error.to_string());
         }
@@ -218,10 +218,10 @@ impl Etcd {
     }
 
     /// The value of the leader's key. It may be stale.
-    async fn seat(&self) -> Result<Option<Bytes>, String> {
-        match self.transact(&StoreOp::Read(SEAT_KEY.into())).await? {
-            StoreReply::Values(values) => Ok(values.into_iter().find(|(key, _)| key == SEAT_KEY).map(|pair| pair.1)),
-            StoreReply::Swapped(_) => unreachable!("it was a read"),
+    async fn leadership(&self) -> Result<Option<Bytes>, String> {
+        match self.transact(&EtcdOp::Read(LEADER_KEY.into())).await? {
+            EtcdReply::Values(values) => Ok(values.into_iter().find(|(key, _)| key == LEADER_KEY).map(|pair| pair.1)),
+            EtcdReply::Swapped(_) => unreachable!("it was a read"),
         }
     }
 
@@ -300,7 +300,9 @@ impl Etcd {
     async fn clear_away(&self, former_homes: Vec<std::path::PathBuf>) {
         for home in former_homes {
             while !matches!(
-                self.seat().await.map(|seat| EtcdHealth::of(seat.as_deref(), self.peers.identity().as_ref())),
+                self.leadership()
+                    .await
+                    .map(|leadership| EtcdHealth::of(leadership.as_deref(), self.peers.identity().as_ref())),
                 Ok(EtcdHealth::Serving)
             ) {
                 sleep(NOTE_EVERY).await;

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_protocol::{StoreOp, StoreReply};
+use seamline_protocol::{EtcdOp, EtcdReply};
 use tokio::time::{sleep, timeout};
 
 use super::directory::client_url;
@@ -41,7 +41,7 @@ pub async fn salvage(
     let gateway = Gateway::new(http, &client_url(&address));
     let read = async {
         loop {
-            if let Ok((StoreReply::Values(values), _)) = gateway.apply(prefix, &StoreOp::Read(String::new())).await {
+            if let Ok((EtcdReply::Values(values), _)) = gateway.apply(prefix, &EtcdOp::Read(String::new())).await {
                 return values;
             }
             sleep(RETRY_AFTER).await;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seamline_protocol::voters::{Log, Voters};
-use seamline_protocol::{MemoryStore, StoreOp, StoreReply};
+use seamline_protocol::{EtcdOp, EtcdReply, MemoryEtcd};
 use tokio::process::{Child, Command};
 
 use super::gateway::Gateway;
@@ -86,11 +86,11 @@ async fn until<T>(look: impl AsyncFn() -> Option<T>) -> T {
     }
 }
 
-fn swap(key: &str, expect: Option<&str>, put: &[(&str, &str)], delete: &[&str]) -> StoreOp {
+fn swap(key: &str, expect: Option<&str>, put: &[(&str, &str)], delete: &[&str]) -> EtcdOp {
     let bytes = |text: &str| Bytes::from(text.to_string());
     let put = put.iter().map(|(key, value)| (key.to_string(), bytes(value))).collect();
     let delete = delete.iter().map(|prefix| prefix.to_string()).collect();
-    StoreOp::Swap { key: key.into(), expect: expect.map(bytes), put, delete }
+    EtcdOp::Swap { key: key.into(), expect: expect.map(bytes), put, delete }
 }
 
 #[tokio::test]
@@ -100,9 +100,9 @@ async fn etcd_does_what_the_plain_map_does() {
     members.write(0, "outside the prefix").await;
 
     let large = "x".repeat(1 << 20);
-    let read = |prefix: &str| StoreOp::Read(prefix.into());
+    let read = |prefix: &str| EtcdOp::Read(prefix.into());
     let read_if =
-        |expect: &'static str| StoreOp::ReadIf { key: "lead".into(), expect: expect.into(), prefix: "".into() };
+        |expect: &'static str| EtcdOp::ReadIf { key: "lead".into(), expect: expect.into(), prefix: "".into() };
     let mut ops = vec![
         read(""),
         read_if(""),
@@ -121,7 +121,7 @@ async fn etcd_does_what_the_plain_map_does() {
     }
     ops.extend([read("many/"), read_if("2"), read_if("3")]);
 
-    let mut map = MemoryStore::default();
+    let mut map = MemoryEtcd::default();
     for op in ops {
         assert_eq!(members.gateway(0).apply("ours/", &op).await.unwrap().0, map.apply(op));
     }
@@ -187,9 +187,8 @@ async fn what_is_salvaged_includes_entries_that_the_member_did_not_know_to_be_co
     let leader = leave_uncommitted(&members, async |gateway, _| drop(gateway.apply("", &write).await)).await;
     Wal::read(&members.data(leader)).unwrap().commit_all().unwrap();
     let _child = members.start(leader, 2, "--force-new-cluster");
-    let (values, _) =
-        until(async || members.gateway(leader).apply("ours/", &StoreOp::Read("".into())).await.ok()).await;
-    assert_eq!(values, StoreReply::Values(vec![("committed".into(), "x".into()), ("uncommitted".into(), "x".into())]));
+    let (values, _) = until(async || members.gateway(leader).apply("ours/", &EtcdOp::Read("".into())).await.ok()).await;
+    assert_eq!(values, EtcdReply::Values(vec![("committed".into(), "x".into()), ("uncommitted".into(), "x".into())]));
 }
 
 #[tokio::test]

@@ -16,7 +16,7 @@ use super::Hosted;
 use super::caller::Looking;
 use crate::api::{JobView, NodeView, State as JobState, UsageView};
 
-/// A leader that has lost its store still tells what it can.
+/// A leader that has lost etcd still tells what it can.
 const STORE_WAIT: Duration = Duration::from_secs(3);
 
 type Labels = Vec<(&'static str, String)>;

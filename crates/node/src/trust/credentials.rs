@@ -123,7 +123,7 @@ impl Credentials {
         self.sealed_token(half(self.seal("secret", occasion.as_bytes())))
     }
 
-    /// It follows from the key, so the operator gets in when there is no store to say who the users are.
+    /// It follows from the key, so the operator gets in when there is no etcd to say who the users are.
     pub(super) fn operator_token(&self) -> Token {
         self.token("")
     }

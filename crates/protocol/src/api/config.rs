@@ -110,7 +110,7 @@ impl Config {
 /// A mistake that the simulator plants in a node, to show that it would be caught.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
-    /// A holder counts an entry as durable once it is written.
+    /// A replica counts an entry as durable once it is written.
     AcknowledgeBeforeSync,
     /// The leader shows a round to clients as soon as it is judged.
     ReportBeforeCommit,

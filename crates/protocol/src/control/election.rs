@@ -1,9 +1,9 @@
 //! Finding the leader, taking its place, and noticing an etcd that nobody may lead.
 //!
-//! The leader's [`Seat`] is one key of etcd. Every transaction of the leader compares that key with the value that it
-//! last wrote and writes a new one, so a deposed leader can commit nothing, and neither can one whose etcd has gone
-//! backwards. There are no leases: a node that has heard nothing from the leader, and sees the seat stand still as
-//! well, swaps itself in.
+//! Who leads is the value of one key of etcd, the [`Leadership`]. Every transaction of the leader compares that key with
+//! the value that it last wrote and writes a new one, so a deposed leader can commit nothing, and neither can one whose
+//! etcd has gone backwards. There are no leases: a node that has heard nothing from the leader, and sees the key stand
+//! still as well, swaps itself in.
 //!
 //! A read may be stale. So whatever a node concludes from one, it acts by a swap that compares the value that it read.
 
@@ -14,23 +14,23 @@ use bytes::Bytes;
 use crate::api::{Bug, ClusterIdentity};
 use crate::codec::{decode, encode};
 use crate::control::follower::CROWD;
-use crate::control::leadership::{EtcdHealth, IDENTITY_KEY, SEAT_KEY, Seat};
+use crate::control::leadership::{EtcdHealth, IDENTITY_KEY, LEADER_KEY, Leadership};
 use crate::runtime::context::Context;
-use crate::runtime::driver::{Output, StoreOp, StoreReply};
+use crate::runtime::driver::{EtcdOp, EtcdReply, Output};
 
 const ADVICE: &str = "Restore its latest data, or run `seamline cluster recover`";
 
 pub enum Outcome {
     /// This is who leads.
-    Follow(Seat),
+    Follow(Leadership),
     /// We do.
     Won(Box<Succession>),
 }
 
-/// A new leader's seat, and the one that it replaces.
+/// A new leader's leadership, and the one that it replaces.
 pub struct Succession {
-    pub seat: Seat,
-    pub last: Seat,
+    pub leadership: Leadership,
+    pub last: Leadership,
 }
 
 /// An operation that is out.
@@ -56,7 +56,7 @@ pub struct Election {
     /// The operation that is out, with its number and the time when it was sent.
     pending: Option<(u64, Duration, Pending)>,
     last_look: Duration,
-    /// The seat's last value, and when that was first seen.
+    /// The leadership's last value, and when that was first seen.
     seen: Option<(Bytes, Duration)>,
     /// The term that it names, and when that was first seen.
     term: (u64, Duration),
@@ -72,13 +72,13 @@ pub struct Election {
 }
 
 impl Election {
-    /// Reads the seat, unless that was done less than a `pause` ago.
+    /// Reads the leadership, unless that was done less than a `pause` ago.
     pub fn look(&mut self, cx: &mut Context, pause: Duration) {
         if self.pending.take_if(|(_, sent, _)| cx.since(*sent) > cx.config.failure_timeout).is_some() {
             self.trouble.get_or_insert_with(|| "etcd does not answer".into());
         }
         if self.pending.is_none() && cx.since(self.last_look) >= pause {
-            self.send(cx, StoreOp::Read(SEAT_KEY.into()), Pending::ReadSeat);
+            self.send(cx, EtcdOp::Read(LEADER_KEY.into()), Pending::ReadSeat);
             self.last_look = cx.now;
         }
     }
@@ -94,18 +94,18 @@ impl Election {
         self.loss = Some((term, evidence));
     }
 
-    /// This node has stopped leading. If the seat is still its own, others get the first chance at it.
+    /// This node has stopped leading. If the leadership is still its own, others get the first chance at it.
     pub fn step_down(&mut self, cx: &mut Context, trouble: Option<String>) {
         self.trouble = trouble;
         self.abstain_until = cx.now + cx.config.failure_timeout * 3 / 2;
         self.look(cx, Duration::ZERO);
     }
 
-    pub fn store_done(
+    pub fn etcd_done(
         &mut self,
         cx: &mut Context,
         id: u64,
-        outcome: &Result<StoreReply, String>,
+        outcome: &Result<EtcdReply, String>,
         candidate: Candidate,
     ) -> Option<Outcome> {
         let Some((.., pending)) = self.pending.take_if(|(pending, ..)| *pending == id) else {
@@ -117,11 +117,11 @@ impl Election {
         };
         match (pending, outcome) {
             (_, Err(error)) => self.trouble = Some(error.clone()),
-            (Pending::Claim(succession), Ok(StoreReply::Swapped(true))) => return Some(Outcome::Won(succession)),
-            (Pending::ReadSeat, Ok(StoreReply::Values(values))) => {
-                return self.read_seat(cx, value_of(values, SEAT_KEY), candidate);
+            (Pending::Claim(succession), Ok(EtcdReply::Swapped(true))) => return Some(Outcome::Won(succession)),
+            (Pending::ReadSeat, Ok(EtcdReply::Values(values))) => {
+                return self.read_leadership(cx, value_of(values, LEADER_KEY), candidate);
             }
-            (Pending::ReadIdentity, Ok(StoreReply::Values(values))) => {
+            (Pending::ReadIdentity, Ok(EtcdReply::Values(values))) => {
                 if let Some(identity) = value_of(values, IDENTITY_KEY).and_then(|it| decode::<ClusterIdentity>(it)) {
                     cx.outputs.push_back(Output::Met(identity));
                 }
@@ -131,8 +131,8 @@ impl Election {
         None
     }
 
-    fn read_seat(&mut self, cx: &mut Context, value: Option<&Bytes>, candidate: Candidate) -> Option<Outcome> {
-        let Some((value, seat)) = value.and_then(|value| Some((value, decode::<Seat>(value)?))) else {
+    fn read_leadership(&mut self, cx: &mut Context, value: Option<&Bytes>, candidate: Candidate) -> Option<Outcome> {
+        let Some((value, leadership)) = value.and_then(|value| Some((value, decode::<Leadership>(value)?))) else {
             match &cx.identity {
                 Some(identity) if cx.has_bug(Bug::FoundAnEmptyEtcd) => {
                     self.send(cx, identity.founding(None), Pending::Halt)
@@ -143,63 +143,68 @@ impl Election {
             return None;
         };
         if let EtcdHealth::Halted(evidence) = EtcdHealth::of(Some(value), cx.identity.as_ref())
-            && cx.identity.as_ref().is_some_and(|own| !seat.cluster.succeeds(own))
+            && cx.identity.as_ref().is_some_and(|own| !leadership.cluster.succeeds(own))
         {
             self.trouble = Some(format!("etcd has gone backwards: {evidence}. {ADVICE}"));
             return None;
         }
-        if cx.identity.as_ref().is_none_or(|own| own.nonce != seat.cluster.nonce) {
-            self.trouble = Some(format!("etcd has the identity {}, which is not this node's", seat.cluster));
-            self.send(cx, StoreOp::Read(IDENTITY_KEY.into()), Pending::ReadIdentity);
+        if cx.identity.as_ref().is_none_or(|own| own.nonce != leadership.cluster.nonce) {
+            self.trouble = Some(format!("etcd has the identity {}, which is not this node's", leadership.cluster));
+            self.send(cx, EtcdOp::Read(IDENTITY_KEY.into()), Pending::ReadIdentity);
             return None;
         }
-        if let Some(evidence) = self.evidence_of_loss(&seat).filter(|_| !cx.has_bug(Bug::TrustAnOldEtcd)) {
-            self.swap(cx, value, &Seat { halted: Some(evidence), ..seat }, Pending::Halt);
+        if let Some(evidence) = self.evidence_of_loss(&leadership).filter(|_| !cx.has_bug(Bug::TrustAnOldEtcd)) {
+            self.swap(cx, value, &Leadership { halted: Some(evidence), ..leadership }, Pending::Halt);
             return None;
         }
 
-        self.note_serial(seat.serial);
-        self.trouble = seat.recovering.then(|| "the cluster is being recovered, and waits for its survivors".into());
+        self.note_serial(leadership.serial);
+        self.trouble =
+            leadership.recovering.then(|| "the cluster is being recovered, and waits for its survivors".into());
         if self.seen.as_ref().is_none_or(|(seen, _)| seen != value) {
             self.seen = Some((value.clone(), cx.now));
         }
-        if seat.term != self.term.0 {
+        if leadership.term != self.term.0 {
             self.has_seen_a_takeover = self.term.0 != 0;
-            self.term = (seat.term, cx.now);
+            self.term = (leadership.term, cx.now);
         }
-        if !candidate.leads && self.is_vacant(cx, &seat, candidate) {
-            self.claim(cx, value, seat);
+        if !candidate.leads && self.is_vacant(cx, &leadership, candidate) {
+            self.claim(cx, value, leadership);
             return None;
         }
         // A leader learns of its end from its own transactions, and not from a read that may be stale.
-        (seat.term != 0 && !candidate.leads).then_some(Outcome::Follow(seat))
+        (leadership.term != 0 && !candidate.leads).then_some(Outcome::Follow(leadership))
     }
 
-    fn evidence_of_loss(&self, seat: &Seat) -> Option<String> {
-        if seat.serial < self.highest_serial {
-            return Some(format!("it is at transaction {}, and had committed {}", seat.serial, self.highest_serial));
+    fn evidence_of_loss(&self, leadership: &Leadership) -> Option<String> {
+        if leadership.serial < self.highest_serial {
+            return Some(format!(
+                "it is at transaction {}, and had committed {}",
+                leadership.serial, self.highest_serial
+            ));
         }
-        self.loss.as_ref().filter(|(term, _)| *term == seat.term).map(|(_, evidence)| evidence.clone())
+        self.loss.as_ref().filter(|(term, _)| *term == leadership.term).map(|(_, evidence)| evidence.clone())
     }
 
-    fn is_vacant(&self, cx: &Context, seat: &Seat, Candidate { silence, has_view, .. }: Candidate) -> bool {
+    fn is_vacant(&self, cx: &Context, leadership: &Leadership, Candidate { silence, has_view, .. }: Candidate) -> bool {
         let (heartbeat, timeout) = (cx.config.heartbeat, cx.config.failure_timeout);
         let timeout = if has_view { timeout } else { timeout + heartbeat };
         // A leader that takes over a crowd has the most to do at first, and a successor would have it all to do again.
-        let is_settling_in = seat.nodes as usize > CROWD && cx.since(self.term.1) < 8 * timeout;
+        let is_settling_in = leadership.nodes as usize > CROWD && cx.since(self.term.1) < 8 * timeout;
         let timeout = if is_settling_in && self.has_seen_a_takeover { 3 * timeout } else { timeout };
         // Looking began two heartbeats into the silence, and the leader's last transaction may be younger than that.
         let still =
             self.seen.as_ref().is_some_and(|(_, since)| cx.since(*since) + 3 * heartbeat >= timeout.max(5 * heartbeat));
         // A new leader is weak until nodes join it, so we try that first.
-        let is_out_of_reach = seat.weak && silence >= 2 * timeout && cx.since(self.term.1) >= timeout;
-        let is_ours_to_take =
-            seat.term == 0 || seat.incarnation == cx.config.incarnation || seat.heir.as_ref() == Some(cx.address());
+        let is_out_of_reach = leadership.weak && silence >= 2 * timeout && cx.since(self.term.1) >= timeout;
+        let is_ours_to_take = leadership.term == 0
+            || leadership.incarnation == cx.config.incarnation
+            || leadership.heir.as_ref() == Some(cx.address());
         cx.now >= self.abstain_until && (is_ours_to_take || (still && silence >= timeout) || is_out_of_reach)
     }
 
-    fn claim(&mut self, cx: &mut Context, value: &Bytes, last: Seat) {
-        let seat = Seat {
+    fn claim(&mut self, cx: &mut Context, value: &Bytes, last: Leadership) {
+        let leadership = Leadership {
             serial: last.serial + 1,
             term: cx.new_nonce(),
             address: cx.address().clone(),
@@ -208,20 +213,20 @@ impl Election {
             heir: None,
             ..last.clone()
         };
-        self.swap(cx, value, &seat.clone(), Pending::Claim(Box::new(Succession { seat, last })));
+        self.swap(cx, value, &leadership.clone(), Pending::Claim(Box::new(Succession { leadership, last })));
     }
 
-    fn swap(&mut self, cx: &mut Context, expect: &Bytes, seat: &Seat, purpose: Pending) {
-        let put = vec![(SEAT_KEY.into(), encode(seat))];
+    fn swap(&mut self, cx: &mut Context, expect: &Bytes, leadership: &Leadership, purpose: Pending) {
+        let put = vec![(LEADER_KEY.into(), encode(leadership))];
         self.send(
             cx,
-            StoreOp::Swap { key: SEAT_KEY.into(), expect: Some(expect.clone()), put, delete: vec![] },
+            EtcdOp::Swap { key: LEADER_KEY.into(), expect: Some(expect.clone()), put, delete: vec![] },
             purpose,
         );
     }
 
-    fn send(&mut self, cx: &mut Context, op: StoreOp, purpose: Pending) {
-        self.pending = Some((cx.store(op), cx.now, purpose));
+    fn send(&mut self, cx: &mut Context, op: EtcdOp, purpose: Pending) {
+        self.pending = Some((cx.etcd(op), cx.now, purpose));
     }
 }
 

@@ -11,11 +11,11 @@ use seamline_model::Round;
 
 use crate::api::{Address, JobId};
 use crate::codec::decode;
-use crate::control::leadership::Seat;
+use crate::control::leadership::Leadership;
 use crate::job::ledger::{Delta, Version};
 use crate::job::plan::{RunId, ShardId};
 use crate::job::view::{Change, Standing, View};
-use crate::log::replica::Holder;
+use crate::log::replica::Replica;
 use crate::runtime::context::Context;
 use crate::runtime::world::World;
 use crate::transport::message::{Join, Message, News, Report, ViewNews};
@@ -76,11 +76,11 @@ impl Follower {
         self.leader.as_ref().filter(|_| self.session.is_some()).map(|(address, _)| address)
     }
 
-    pub fn follow(&mut self, cx: &mut Context, seat: &Seat) {
-        if self.leader.as_ref().is_none_or(|(_, term)| *term != seat.term) {
-            self.leader = Some((seat.address.clone(), seat.term));
+    pub fn follow(&mut self, cx: &mut Context, leadership: &Leadership) {
+        if self.leader.as_ref().is_none_or(|(_, term)| *term != leadership.term) {
+            self.leader = Some((leadership.address.clone(), leadership.term));
             self.end_session();
-            cx.log(format!("the leader is {}", seat.address));
+            cx.log(format!("the leader is {}", leadership.address));
         }
     }
 
@@ -98,7 +98,7 @@ impl Follower {
         }
     }
 
-    pub fn welcome(&mut self, cx: &Context, world: &mut World, holder: &mut Holder, join: Join, ticket: u64) {
+    pub fn welcome(&mut self, cx: &Context, world: &mut World, replica: &mut Replica, join: Join, ticket: u64) {
         let Join { term, incarnation } = join;
         let expected =
             self.leader.as_ref().is_some_and(|leader| leader.1 == term) && incarnation == cx.config.incarnation;
@@ -106,9 +106,9 @@ impl Follower {
             (self.session, self.last_sent) = (Some(Session { ticket, ..Session::default() }), None);
             self.last_heard = cx.now;
             world.mirror.changed = world.mirror.ledgers.keys().copied().collect();
-            holder.results.report_all();
-            holder.changed = holder.shards().collect();
-            holder.changed.clone().into_iter().for_each(|of| holder.reported(of, None));
+            replica.results.report_all();
+            replica.changed = replica.shards().collect();
+            replica.changed.clone().into_iter().for_each(|of| replica.reported(of, None));
         }
     }
 
@@ -135,7 +135,7 @@ impl Follower {
     }
 
     /// Completes a report and sends it, or asks for a session.
-    pub fn report(&mut self, cx: &mut Context, world: &mut World, holder: &mut Holder, mut report: Report) {
+    pub fn report(&mut self, cx: &mut Context, world: &mut World, replica: &mut Replica, mut report: Report) {
         let Some((leader, term)) = &self.leader else { return };
         self.last_sent = Some(cx.now);
         let Some(session) = &mut self.session else {
@@ -144,14 +144,14 @@ impl Follower {
         (session.number, session.waiting, session.owes_receipt) = (session.number + 1, true, false);
         (report.ticket, report.number, report.view) = (session.ticket, session.number, session.view);
         report.profile = (!session.acknowledged).then(|| cx.config.profile.clone());
-        session.copies.extend(std::mem::take(&mut holder.changed).into_iter().map(|of| (of, 0)));
+        session.copies.extend(std::mem::take(&mut replica.changed).into_iter().map(|of| (of, 0)));
         for (&of, next) in &mut session.copies {
-            let copy = holder.report(world, of);
+            let copy = replica.report(world, of);
             *next = copy.next;
             report.copies.push(copy);
         }
-        session.results.append(&mut holder.results.changed);
-        report.results = session.results.iter().map(|&run| (run, holder.results.of_run(run))).collect();
+        session.results.append(&mut replica.results.changed);
+        report.results = session.results.iter().map(|&run| (run, replica.results.of_run(run))).collect();
         session.ledgers.append(&mut world.mirror.changed);
         report.ledgers = session.ledgers.iter().map(|&job| (job, world.mirror.version(job))).collect();
         report.recoveries = world.mirror.recoveries;
@@ -174,7 +174,7 @@ impl Follower {
         &mut self,
         cx: &Context,
         world: &mut World,
-        holder: &mut Holder,
+        replica: &mut Replica,
         news: &News,
     ) -> Option<BTreeSet<JobId>> {
         let session = self.session.as_mut().filter(|session| session.ticket == news.ticket)?;
@@ -184,7 +184,7 @@ impl Follower {
             session.ledgers.clear();
             session.results.clear();
             session.lacking.clone_from(&news.lacking);
-            std::mem::take(&mut session.copies).into_iter().for_each(|(of, next)| holder.reported(of, Some(next)));
+            std::mem::take(&mut session.copies).into_iter().for_each(|(of, next)| replica.reported(of, Some(next)));
         }
         let update = news.view.as_ref().filter(|update| Some(update.version) > session.view);
         Some(update.and_then(|update| self.take_view(cx, world, update)).unwrap_or_default())
@@ -214,7 +214,7 @@ impl Follower {
     }
 }
 
-/// The jobs whose runners and holders have to look at a change.
+/// The jobs whose runners and replicas have to look at a change.
 fn touches(view: &View, change: &Change) -> Vec<JobId> {
     match change {
         Change::Member(..) | Change::Depart(_) => {

@@ -5,18 +5,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Address, ClusterIdentity};
 use crate::codec::{decode, encode};
-use crate::runtime::driver::StoreOp;
+use crate::runtime::driver::EtcdOp;
 
 /// The key under which etcd holds the identity.
 pub const IDENTITY_KEY: &str = "cluster";
 
 /// The key of etcd that names the leader. Any node may read it.
-pub const SEAT_KEY: &str = "leader";
+pub const LEADER_KEY: &str = "leader";
 
 const BEFORE_RECOVERY: &str = "it is from before the cluster's last recovery";
 
+/// The value of [`LEADER_KEY`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Leadership {
     /// The cluster's identity, without its survivors.
     pub cluster: ClusterIdentity,
     /// Counts the transactions of all leaders under this identity.
@@ -37,7 +38,7 @@ pub struct Seat {
     pub halted: Option<String>,
 }
 
-/// What the value of [`SEAT_KEY`] says of an etcd that answers.
+/// What the value of [`LEADER_KEY`] says of an etcd that answers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum EtcdHealth {
     /// It holds no cluster.
@@ -51,28 +52,28 @@ pub enum EtcdHealth {
 }
 
 impl EtcdHealth {
-    /// Reads the value of [`SEAT_KEY`], if there is one, for a node whose disk has the identity `own`.
+    /// Reads the value of [`LEADER_KEY`], if there is one, for a node whose disk has the identity `own`.
     pub fn of(value: Option<&[u8]>, own: Option<&ClusterIdentity>) -> EtcdHealth {
-        match value.and_then(decode::<Seat>) {
+        match value.and_then(decode::<Leadership>) {
             None => EtcdHealth::Empty,
-            Some(seat) if own.is_some_and(|own| own.succeeds(&seat.cluster)) => {
+            Some(leadership) if own.is_some_and(|own| own.succeeds(&leadership.cluster)) => {
                 EtcdHealth::Halted(BEFORE_RECOVERY.into())
             }
-            Some(Seat { halted: Some(evidence), .. }) => EtcdHealth::Halted(evidence),
-            Some(Seat { recovering: true, .. }) => EtcdHealth::Recovering,
+            Some(Leadership { halted: Some(evidence), .. }) => EtcdHealth::Halted(evidence),
+            Some(Leadership { recovering: true, .. }) => EtcdHealth::Recovering,
             Some(_) => EtcdHealth::Serving,
         }
     }
 }
 
 impl ClusterIdentity {
-    /// The transaction that gives an etcd this identity. `replaces` is the present value of [`SEAT_KEY`], if it has one.
+    /// The transaction that gives an etcd this identity. `replaces` is the present value of [`LEADER_KEY`], if it has one.
     ///
     /// Only `cluster create` and `cluster recover` apply it. No node ever writes to an empty etcd of its own accord.
-    pub fn founding(&self, replaces: Option<Bytes>) -> StoreOp {
+    pub fn founding(&self, replaces: Option<Bytes>) -> EtcdOp {
         let cluster = ClusterIdentity { survivors: Vec::new(), ..self.clone() };
-        let seat = Seat { cluster, recovering: self.recoveries > 0, ..Seat::default() };
-        let put = vec![(IDENTITY_KEY.into(), encode(self)), (SEAT_KEY.into(), encode(&seat))];
-        StoreOp::Swap { key: SEAT_KEY.into(), expect: replaces, put, delete: Vec::new() }
+        let leadership = Leadership { cluster, recovering: self.recoveries > 0, ..Leadership::default() };
+        let put = vec![(IDENTITY_KEY.into(), encode(self)), (LEADER_KEY.into(), encode(&leadership))];
+        EtcdOp::Swap { key: LEADER_KEY.into(), expect: replaces, put, delete: Vec::new() }
     }
 }

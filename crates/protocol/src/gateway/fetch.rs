@@ -1,4 +1,4 @@
-//! Gathering what a client wants straight from the holders: tiles' outputs, or the reports of an archived job.
+//! Gathering what a client wants straight from the replicas: tiles' outputs, or the reports of an archived job.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use crate::job::ledger::Ledger;
 use crate::job::plan::{Plan, Shard};
 use crate::job::result::{SHARD_WITH_REPORTS, ShardSet, report_key};
 use crate::runtime::context::{Context, Retry};
-use crate::runtime::driver::{StoreOp, StoreReply};
+use crate::runtime::driver::{EtcdOp, EtcdReply};
 use crate::runtime::world::World;
 use crate::transport::message::{Absent, Message, OutputsRequest, ReportsRequest};
 
@@ -37,7 +37,7 @@ struct Gathering {
     /// Who has an archived job's results, as the leader last said, and when to ask it again.
     located: Vec<(Address, ShardSet)>,
     locate_at: Duration,
-    /// The reading of the reports from etcd, once the holders have kept us waiting for them.
+    /// The reading of the reports from etcd, once the replicas have kept us waiting for them.
     store_read: Option<u64>,
     last_progress: Duration,
 }
@@ -81,16 +81,16 @@ impl Fetcher {
         self.gatherings.insert(cx.new_nonce(), gathering);
     }
 
-    pub fn located(&mut self, id: u64, holders: Vec<(Address, ShardSet)>) {
+    pub fn located(&mut self, id: u64, replicas: Vec<(Address, ShardSet)>) {
         if let Some(gathering) = self.gatherings.get_mut(&id) {
-            gathering.located = holders;
+            gathering.located = replicas;
         }
     }
 
     /// Takes the outcome of an operation on etcd, if it was one of ours.
-    pub fn store_done(&mut self, world: &World, op: u64, outcome: &Result<StoreReply, String>) {
+    pub fn etcd_done(&mut self, world: &World, op: u64, outcome: &Result<EtcdReply, String>) {
         let Some(gathering) = self.gatherings.values_mut().find(|it| it.store_read == Some(op)) else { return };
-        let (Ok(StoreReply::Values(values)), Wanted::Reports(cursor), Some(ledger)) =
+        let (Ok(EtcdReply::Values(values)), Wanted::Reports(cursor), Some(ledger)) =
             (outcome, &gathering.wanted, world.ledger(gathering.job))
         else {
             return;
@@ -169,14 +169,14 @@ impl Gathering {
         if let Some(leader) = situation.leader.filter(|_| ledger.is_archived()) {
             self.locate(cx, ledger, leader, id);
         }
-        self.ask_holders(cx, world, ledger, id);
+        self.ask_replicas(cx, world, ledger, id);
         if let Wanted::Reports(cursor) = self.wanted
             && self.store_read.is_none()
             && cx.since(self.last_progress) > 2 * cx.config.heartbeat
         {
             // A key without its last three digits is the prefix of a thousand rounds.
             let key = report_key(job, ledger.nonce, cursor.round + 1);
-            self.store_read = Some(cx.store(StoreOp::Read(key[..key.len() - 3].into())));
+            self.store_read = Some(cx.etcd(EtcdOp::Read(key[..key.len() - 3].into())));
         }
         Ok(None)
     }
@@ -204,7 +204,7 @@ impl Gathering {
         }
     }
 
-    fn ask_holders(&mut self, cx: &mut Context, world: &World, ledger: &Ledger, id: u64) {
+    fn ask_replicas(&mut self, cx: &mut Context, world: &World, ledger: &Ledger, id: u64) {
         let run = if ledger.is_archived() { ledger.run_with_results() } else { ledger.run() };
         if !ledger.is_archived() && !world.is_verified(run) {
             return;
@@ -214,10 +214,10 @@ impl Gathering {
                 continue;
             }
             let of = run.shard(shard);
-            let mut holders = world.view.holders(of, cx.address());
-            holders.extend(self.located.iter().filter(|(_, held)| held.contains(shard)).map(|(holder, _)| holder));
-            holders.sort_by_key(|&holder| holder != cx.address());
-            if holders.is_empty() {
+            let mut replicas = world.view.replicas(of, cx.address());
+            replicas.extend(self.located.iter().filter(|(_, held)| held.contains(shard)).map(|(replica, _)| replica));
+            replicas.sort_by_key(|&replica| replica != cx.address());
+            if replicas.is_empty() {
                 continue;
             }
             let request = match &self.wanted {
@@ -227,8 +227,8 @@ impl Gathering {
                 }
                 Wanted::Reports(cursor) => Message::WantReports(ReportsRequest { id, of, after: cursor.round }),
             };
-            if let Some(holder) = retry.source(cx, &holders) {
-                cx.send(&holder, request);
+            if let Some(replica) = retry.source(cx, &replicas) {
+                cx.send(&replica, request);
             }
         }
     }

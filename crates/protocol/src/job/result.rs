@@ -1,6 +1,6 @@
 //! What is left of a shard once its job has ended: its *result*.
 //!
-//! A holder makes a result from its copy of the log, and only after the leader has checked that copy against the
+//! A replica makes a result from its copy of the log, and only after the leader has checked that copy against the
 //! committed digest. So every result that exists is true. It is never compared with anything again, and no runner is
 //! ever given one. It can be read, copied to another node, or found damaged by its checksum, and that is all.
 
@@ -56,7 +56,7 @@ fn checksum(of: ShardId, content: &[u8]) -> u64 {
     hash64(&[&encode(&of), content])
 }
 
-/// A set of shards, as ranges. Neighbouring shards share their holders, so this is far smaller than a list.
+/// A set of shards, as ranges. Neighbouring shards share their replicas, so this is far smaller than a list.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardSet {
     /// In order, none empty, and no two touching.

@@ -1,6 +1,6 @@
 //! Who is up, and who runs and holds each shard. The leader decides it, and every node has a copy.
 //!
-//! A view is advice. No promise rests on it: any node may compute any shard, and only what holders report from their
+//! A view is advice. No promise rests on it: any node may compute any shard, and only what replicas report from their
 //! disks saves a round. So it is not in etcd, and a new leader simply starts from its own copy.
 
 use std::collections::BTreeMap;
@@ -19,7 +19,7 @@ pub type Place = u32;
 pub struct Slot {
     pub runner: Option<Place>,
     /// On distinct machines.
-    pub holders: Vec<Place>,
+    pub replicas: Vec<Place>,
     /// No copy reaches the last saved round, so the runner must make the log again.
     pub lost: bool,
     /// A node has died while it may have been running the rounds before this one, and a tile may have been the cause.
@@ -165,8 +165,8 @@ impl View {
         let moved = self.members.len() as Place;
         for slot in self.jobs.values_mut().flat_map(|job| &mut job.slots) {
             slot.runner.take_if(|runner| *runner == gone);
-            slot.holders.retain(|&holder| holder != gone);
-            for place in slot.runner.iter_mut().chain(&mut slot.holders).filter(|place| **place == moved) {
+            slot.replicas.retain(|&replica| replica != gone);
+            for place in slot.runner.iter_mut().chain(&mut slot.replicas).filter(|place| **place == moved) {
                 *place = gone;
             }
         }
@@ -223,13 +223,13 @@ impl View {
         self.members.get(self.slot(id)?.runner? as usize)
     }
 
-    /// A shard's holders, `me` first if it is one.
-    pub fn holders(&self, id: ShardId, me: &Address) -> Vec<&Address> {
-        let places = self.slot(id).map_or(&[][..], |slot| &slot.holders);
+    /// A shard's replicas, `me` first if it is one.
+    pub fn replicas(&self, id: ShardId, me: &Address) -> Vec<&Address> {
+        let places = self.slot(id).map_or(&[][..], |slot| &slot.replicas);
         let members = places.iter().filter_map(|&place| self.members.get(place as usize));
-        let mut holders: Vec<_> = members.map(|member| &member.profile.address).collect();
-        holders.sort_by_key(|&address| address != me);
-        holders
+        let mut replicas: Vec<_> = members.map(|member| &member.profile.address).collect();
+        replicas.sort_by_key(|&address| address != me);
+        replicas
     }
 }
 

@@ -9,7 +9,7 @@ use crate::api::{JobId, JobState, JobStatus};
 use crate::codec::decode;
 use crate::job::entry::Sealed;
 use crate::job::ledger::{Delta, Ledger, Part};
-use crate::log::replica::Copy;
+use crate::log::replica::LogCopy;
 use crate::runtime::storage::{Key, frame, segment_of};
 
 /// A copy of a shard that a disk holds.
@@ -29,7 +29,7 @@ pub fn audit<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<Ho
     for (_, content) in files.into_iter().filter(|(name, _)| segment_of(name).is_some()) {
         for frame in frame::all(&Bytes::copy_from_slice(content)) {
             if let (Key::Entry { of, .. } | Key::Result(of), Ok(entry)) = (frame.key, Sealed::try_from(frame.value)) {
-                copies.entry(of).or_insert_with(Copy::default).insert(of, entry.head, 0);
+                copies.entry(of).or_insert_with(LogCopy::default).insert(of, entry.head, 0);
             }
         }
     }

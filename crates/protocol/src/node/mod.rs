@@ -8,12 +8,12 @@ use crate::api::{ClusterIdentity, Config, JobState, JobStatus, Membership, Users
 use crate::control::election::Election;
 use crate::control::follower::{CROWD, Follower};
 use crate::control::leader::{Leader, Snapshot};
-use crate::control::leadership::Seat;
+use crate::control::leadership::Leadership;
 use crate::gateway::fetch::Fetcher;
 use crate::gateway::front::{Front, Situation};
 use crate::job::ledger::Part;
 use crate::log::blobs::Blobs;
-use crate::log::replica::Holder;
+use crate::log::replica::Replica;
 use crate::runtime::context::Context;
 use crate::runtime::driver::{DiskOp, Input, Output};
 use crate::runtime::programs::Programs;
@@ -29,7 +29,7 @@ pub struct Node {
     storage: Storage,
     programs: Programs,
     worker: Worker,
-    holder: Holder,
+    replica: Replica,
     blobs: Blobs,
     front: Front,
     fetcher: Fetcher,
@@ -62,7 +62,7 @@ impl Node {
             storage: Storage::default(),
             programs: Programs::default(),
             worker: Worker::default(),
-            holder: Holder::default(),
+            replica: Replica::default(),
             blobs: Blobs::default(),
             front: Front::default(),
             fetcher: Fetcher::default(),
@@ -102,7 +102,7 @@ impl Node {
             }
             Input::Finished(finished) => self.worker.finished(cx, &self.world, &mut self.programs, finished),
             Input::Disk(id, outcome) => self.disk_done(id, &outcome),
-            Input::Store(id, outcome) => self.store_done(id, &outcome),
+            Input::Etcd(id, outcome) => self.etcd_done(id, &outcome),
             Input::Identity(identity) => self.adopt(identity),
             Input::Salvaged(values) => self.remember(&Snapshot::decode(&values)),
             Input::DiskBytes(bytes) => {
@@ -166,7 +166,7 @@ impl Node {
 
     /// Whether, after [`Input::Leave`], the node runs and holds nothing. With nobody to hand over to, it never does.
     pub fn has_left(&self) -> bool {
-        let is_empty = self.worker.is_idle() && self.holder.is_empty() && self.blobs.is_empty();
+        let is_empty = self.worker.is_idle() && self.replica.is_empty() && self.blobs.is_empty();
         let has_abdicated = self.leader.as_ref().is_none_or(|leader| leader.heir(&self.cx).is_none());
         self.leaving && self.follower.is_current && is_empty && has_abdicated
     }
@@ -219,7 +219,7 @@ impl Node {
         for snapshot in std::mem::take(&mut self.salvaged) {
             self.remember(&snapshot);
         }
-        self.holder.start(&self.world, &mut self.storage);
+        self.replica.start(&self.world, &mut self.storage);
         // What was removed may have been found again, and of a forgotten job no news will come.
         for job in self.world.mirror.ledgers.keys().copied().collect::<Vec<_>>() {
             self.reconcile(job);
@@ -294,11 +294,11 @@ impl Node {
             }
         }
         let Some(mut leader) = self.leader.take_if(|leader| leader.resignation.is_some()) else { return };
-        let cause = leader.store_error().map(|error| format!(" ({error})")).unwrap_or_default();
+        let cause = leader.etcd_error().map(|error| format!(" ({error})")).unwrap_or_default();
         self.cx.log(format!("this node steps down: {}{cause}", leader.resignation.take().unwrap_or_default()));
         if !self.cx.config.is_alone() {
             leader.inform(&mut self.election);
-            self.election.step_down(&mut self.cx, leader.store_error().cloned());
+            self.election.step_down(&mut self.cx, leader.etcd_error().cloned());
         }
         // It may have confirmed something that no node has been told of yet.
         self.remember(&leader.into_snapshot());
@@ -306,9 +306,10 @@ impl Node {
 
     /// One process needs no election, and its mirror is all that was ever committed.
     fn lead_alone(&mut self) {
-        let seat = Seat { term: self.cx.new_nonce(), address: self.cx.address().clone(), ..Seat::default() };
-        self.follower.follow(&mut self.cx, &seat);
-        let mut leader = Leader::new(&mut self.cx, seat.clone(), &seat, self.world.view.clone());
+        let leadership =
+            Leadership { term: self.cx.new_nonce(), address: self.cx.address().clone(), ..Leadership::default() };
+        self.follower.follow(&mut self.cx, &leadership);
+        let mut leader = Leader::new(&mut self.cx, leadership.clone(), &leadership, self.world.view.clone());
         let ledgers = self.world.mirror.ledgers.values().cloned().collect();
         leader.load(&mut self.cx, Snapshot { ledgers, users: self.world.mirror.users.clone() });
         self.leader = Some(leader);
@@ -372,7 +373,7 @@ impl Node {
         world.mirror.tick(storage);
         self.programs.tick(cx, world);
         self.worker.tick(cx, world);
-        self.holder.tick(cx, world, storage);
+        self.replica.tick(cx, world, storage);
         self.blobs.tick(cx, world);
     }
 
@@ -381,8 +382,8 @@ impl Node {
     }
 
     fn report_due(&self) -> Option<Duration> {
-        let has_news = !self.holder.changed.is_empty()
-            || !self.holder.results.changed.is_empty()
+        let has_news = !self.replica.changed.is_empty()
+            || !self.replica.results.changed.is_empty()
             || !self.world.mirror.changed.is_empty()
             || self.programs.changed
             || (self.worker.changed && !self.cx.config.is_alone())
@@ -405,11 +406,11 @@ impl Node {
             ..Report::default()
         };
         self.cx.pace = report.loads.iter().map(|(_, load)| load.pace).min().unwrap_or_default();
-        self.follower.report(&mut self.cx, &mut self.world, &mut self.holder, report);
+        self.follower.report(&mut self.cx, &mut self.world, &mut self.replica, report);
     }
 }
 
-/// How often a node that has not heard the leader for so long reads the seat. The first few watch it closely. The
+/// How often a node that has not heard the leader for so long reads the leadership. The first few watch it closely. The
 /// others look later and less often.
 fn pause_between_looks(cx: &Context, world: &World, silence: Duration) -> Duration {
     let heartbeat = cx.config.heartbeat;

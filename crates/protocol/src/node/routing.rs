@@ -8,7 +8,7 @@ use crate::api::{Address, BlobId, JobId, Refusal, Request, Users};
 use crate::control::election::{Candidate, Outcome, Succession};
 use crate::control::leader::Leader;
 use crate::gateway::fetch::Wanted;
-use crate::runtime::driver::{DiskOp, DiskReply, Output, StoreReply};
+use crate::runtime::driver::{DiskOp, DiskReply, EtcdReply, Output};
 use crate::runtime::mirror::Mirror;
 use crate::runtime::storage::{Event, Key, PROBE_FILE};
 use crate::transport::message::{LogRequest, Message, News, Role};
@@ -18,7 +18,7 @@ const REQUESTS_MAX: usize = 4096;
 
 impl Node {
     pub(super) fn receive(&mut self, from: Address, message: Message) {
-        let Node { cx, world, storage, worker, holder, leader, programs, .. } = self;
+        let Node { cx, world, storage, worker, replica, leader, programs, .. } = self;
         match (message, leader) {
             _ if !self.started => {}
             (Message::Hello, _) if cx.config.is_alone() => {}
@@ -31,7 +31,7 @@ impl Node {
             (Message::OfferUsers(users), Some(leader)) => leader.take_users(users),
             (Message::Join(_) | Message::Report(_) | Message::Ask(..) | Message::Sums(_), None) => {}
             (Message::OfferUsers(_) | Message::Locate(..), None) => {}
-            (Message::Welcome(join, ticket), _) => self.follower.welcome(cx, world, holder, join, ticket),
+            (Message::Welcome(join, ticket), _) => self.follower.welcome(cx, world, replica, join, ticket),
             (Message::Expired(ticket), _) => self.follower.expired(ticket),
             (Message::Superseded(ticket), _) => {
                 let identity = cx.identity.clone().filter(|_| self.follower.has_ticket(ticket));
@@ -52,29 +52,29 @@ impl Node {
             (Message::WantBorders(seam), _) => {
                 worker.want_borders(cx, &from, seam);
                 if world.ledger(seam.of.run.job).is_some_and(|ledger| seam.round < ledger.len()) {
-                    holder.want_borders(cx, storage, from, seam);
+                    replica.want_borders(cx, storage, from, seam);
                 }
             }
-            (Message::Entry(of, entry), _) => _ = holder.take(cx, world, storage, &from, of, vec![entry]),
+            (Message::Entry(of, entry), _) => _ = replica.take(cx, world, storage, &from, of, vec![entry]),
             (Message::WantLog(request), _) if cx.is_sending_log(&from, request) => {
                 cx.send(&from, Message::LogIsComing(request.of))
             }
-            (Message::LogIsComing(of), _) => holder.expect(from, of),
+            (Message::LogIsComing(of), _) => replica.expect(from, of),
             (Message::WantLog(request), _) => self.want_log(from, request),
-            (Message::Log(answer), _) if answer.request.asker == Role::Holder => {
-                holder.take_log(cx, world, storage, &from, answer)
+            (Message::Log(answer), _) if answer.request.asker == Role::Replica => {
+                replica.take_log(cx, world, storage, &from, answer)
             }
             (Message::Log(answer), _) => worker.take_log(cx, world, from, answer),
-            (Message::WantOutputs(request), _) => holder.want_outputs(cx, world, storage, from, request),
+            (Message::WantOutputs(request), _) => replica.want_outputs(cx, world, storage, from, request),
             (Message::Outputs(id, shard, outputs), _) => self.fetcher.take(cx, id, shard, outputs),
 
-            (Message::Located(id, holders), _) => self.fetcher.located(id, holders),
-            (Message::WantReports(request), _) => holder.want_reports(cx, storage, from, request),
-            (Message::CopyResults(run, sources), _) => holder.results.want(run, sources),
-            (Message::WantResult(of), _) => holder.want_result(cx, storage, from, of),
+            (Message::Located(id, replicas), _) => self.fetcher.located(id, replicas),
+            (Message::WantReports(request), _) => replica.want_reports(cx, storage, from, request),
+            (Message::CopyResults(run, sources), _) => replica.results.want(run, sources),
+            (Message::WantResult(of), _) => replica.want_result(cx, storage, from, of),
             (Message::Result(of, entry), _) => {
-                holder.results.take(cx, storage, of, entry);
-                holder.results.ask(cx, storage);
+                replica.results.take(cx, storage, of, entry);
+                replica.results.ask(cx, storage);
             }
 
             (Message::WantSums(request), _) => worker.want_sums(cx, world, programs, &from, request),
@@ -87,23 +87,23 @@ impl Node {
 
     /// A log is served from the disk if it can be, and else by the shard's runner.
     fn want_log(&mut self, from: Address, request: LogRequest) {
-        let Node { cx, world, storage, worker, holder, .. } = self;
+        let Node { cx, world, storage, worker, replica, .. } = self;
         let is_own = from == *cx.address();
-        if request.asker == Role::Runner || (!is_own && holder.reach(request.of) > request.from) {
-            holder.want_log(cx, storage, from, request);
-        } else if !is_own || request.from >= holder.wanted(storage, request.of) {
+        if request.asker == Role::Runner || (!is_own && replica.reach(request.of) > request.from) {
+            replica.want_log(cx, storage, from, request);
+        } else if !is_own || request.from >= replica.wanted(storage, request.of) {
             // Otherwise the entry was ahead of our own request in our own queue.
             worker.want_log(cx, world, &from, request);
         }
     }
 
     fn take_news(&mut self, news: &News) {
-        let Node { cx, world, storage, worker, holder, .. } = self;
+        let Node { cx, world, storage, worker, replica, .. } = self;
         if self.follower.is_answered_by(news) {
-            news.rejected.iter().for_each(|&of| holder.discard(storage, of));
-            news.surplus.iter().for_each(|(run, shards)| holder.results.remove_surplus(storage, *run, shards));
+            news.rejected.iter().for_each(|&of| replica.discard(storage, of));
+            news.surplus.iter().for_each(|(run, shards)| replica.results.remove_surplus(storage, *run, shards));
         }
-        let Some(mut touched) = self.follower.take(cx, world, holder, news) else { return };
+        let Some(mut touched) = self.follower.take(cx, world, replica, news) else { return };
         if !news.is_recovering {
             world.mirror.note_recoveries(storage, cx.recoveries());
         }
@@ -127,21 +127,21 @@ impl Node {
         {
             worker.help(cx, world, run, &lender.profile.address);
         }
-        for &of in news.discard.iter().filter(|&&of| world.view.slot(of).is_some_and(|slot| !world.is_holder(slot))) {
-            holder.discard(storage, of);
+        for &of in news.discard.iter().filter(|&&of| world.view.slot(of).is_some_and(|slot| !world.is_replica(slot))) {
+            replica.discard(storage, of);
         }
         touched.into_iter().for_each(|job| self.reconcile(job));
     }
 
     /// Follows a change in a job's ledger, standing or slots.
     pub(super) fn reconcile(&mut self, job: JobId) {
-        let Node { cx, world, storage, worker, holder, .. } = self;
+        let Node { cx, world, storage, worker, replica, .. } = self;
         let standing = world.ledger(job).and_then(|ledger| world.view.standing(ledger.run()));
         // A mirror that is behind keeps as many whole rounds as etcd does, so that a recovery can go on from it.
         let rounds = world.mirror.version(job).rounds;
         let sheddable = standing.map_or(0, |it| it.sheddable.saturating_sub(it.saved.saturating_sub(rounds)));
         world.mirror.shed(storage, job, sheddable);
-        holder.reconcile(cx, world, storage, job);
+        replica.reconcile(cx, world, storage, job);
         worker.reconcile(cx, world, job);
     }
 
@@ -178,7 +178,7 @@ impl Node {
     }
 
     pub(super) fn take_storage_events(&mut self) {
-        let Node { cx, world, storage, holder, .. } = self;
+        let Node { cx, world, storage, replica, .. } = self;
         let mut ledgers = BTreeSet::new();
         while let Some(event) = storage.events.pop_front() {
             if let Event::Durable(key, _) = event {
@@ -186,16 +186,16 @@ impl Node {
             }
             match event {
                 Event::Durable(Key::Entry { of, .. } | Key::Result(of), value) if !self.started => {
-                    holder.found(storage, of, value)
+                    replica.found(storage, of, value)
                 }
                 Event::Durable(Key::Entry { of, .. } | Key::Result(of), value) => {
-                    holder.durable(world, storage, of, value)
+                    replica.durable(world, storage, of, value)
                 }
                 Event::Durable(Key::Ledger { job, nonce, .. }, value) if !self.started => {
                     world.mirror.found(job, nonce, &value)
                 }
                 Event::Durable(Key::Ledger { job, .. }, _) => _ = ledgers.insert(job),
-                Event::Lost(key @ (Key::Entry { of, .. } | Key::Result(of))) => holder.lost(storage, of, key),
+                Event::Lost(key @ (Key::Entry { of, .. } | Key::Result(of))) => replica.lost(storage, of, key),
                 Event::Lost(Key::Ledger { job, .. }) => world.mirror.lost(job),
                 Event::Durable(Key::Users(version), table) => {
                     // A copy, since the value may be a slice of a whole segment.
@@ -205,27 +205,27 @@ impl Node {
                     world.mirror.recoveries = world.mirror.recoveries.max(count)
                 }
                 Event::Lost(Key::Users(_) | Key::Recoveries(_)) => {}
-                Event::Read(id, values) => holder.was_read(cx, world, storage, id, values),
+                Event::Read(id, values) => replica.was_read(cx, world, storage, id, values),
             }
         }
         ledgers.into_iter().for_each(|job| world.mirror.save(storage, job));
     }
 
-    pub(super) fn store_done(&mut self, id: u64, outcome: &Result<StoreReply, String>) {
+    pub(super) fn etcd_done(&mut self, id: u64, outcome: &Result<EtcdReply, String>) {
         let cx = &mut self.cx;
-        self.leader.iter_mut().for_each(|leader| leader.store_done(cx, id, outcome));
-        self.fetcher.store_done(&self.world, id, outcome);
+        self.leader.iter_mut().for_each(|leader| leader.etcd_done(cx, id, outcome));
+        self.fetcher.etcd_done(&self.world, id, outcome);
         let candidate = Candidate {
             silence: self.follower.silence(cx),
             has_view: self.world.me.is_some(),
             leads: self.leader.is_some(),
         };
-        match self.election.store_done(cx, id, outcome, candidate) {
-            Some(Outcome::Follow(seat)) => self.follower.follow(cx, &seat),
+        match self.election.etcd_done(cx, id, outcome, candidate) {
+            Some(Outcome::Follow(leadership)) => self.follower.follow(cx, &leadership),
             Some(Outcome::Won(succession)) => {
-                let Succession { seat, last } = *succession;
-                self.follower.follow(cx, &seat);
-                self.leader = Some(Leader::new(cx, seat, &last, self.world.view.clone()));
+                let Succession { leadership, last } = *succession;
+                self.follower.follow(cx, &leadership);
+                self.leader = Some(Leader::new(cx, leadership, &last, self.world.view.clone()));
             }
             None => {}
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::api::{Address, Bug, ClusterIdentity, Config, JobId, Refusal, Reply};
 use crate::job::entry::Sealed;
-use crate::runtime::driver::{DiskOp, Output, StoreOp};
+use crate::runtime::driver::{DiskOp, EtcdOp, Output};
 use crate::transport::link::Links;
 use crate::transport::message::{Lane, LogAnswer, LogRequest, Message, Role, Subject};
 
@@ -106,9 +106,9 @@ impl Context {
         }
     }
 
-    /// Whether the entry that a holder asks for is queued for it, or in flight.
+    /// Whether the entry that a replica asks for is queued for it, or in flight.
     pub fn is_sending_log(&self, to: &Address, request: LogRequest) -> bool {
-        request.asker == Role::Holder && self.links.is_sending(to, Lane::Bulk, Subject::Log(request))
+        request.asker == Role::Replica && self.links.is_sending(to, Lane::Bulk, Subject::Log(request))
     }
 
     /// Sends the entries up to the first that is on its way already.
@@ -149,9 +149,9 @@ impl Context {
         }
     }
 
-    pub fn store(&mut self, op: StoreOp) -> u64 {
+    pub fn etcd(&mut self, op: EtcdOp) -> u64 {
         let id = self.new_id();
-        self.outputs.push_back(Output::Store(id, op));
+        self.outputs.push_back(Output::Etcd(id, op));
         id
     }
 

@@ -26,8 +26,8 @@ pub enum Input {
     Finished(Finished),
     /// The outcome of the [`Output::Disk`] with this number. An error is a message for people.
     Disk(u64, Result<DiskReply, String>),
-    /// The outcome of the [`Output::Store`] with this number. After an error a transaction may still take effect.
-    Store(u64, Result<StoreReply, String>),
+    /// The outcome of the [`Output::Etcd`] with this number. After an error a transaction may still take effect.
+    Etcd(u64, Result<EtcdReply, String>),
     /// The node's disk has this identity now. Until it has one, a node of a cluster takes no part.
     Identity(ClusterIdentity),
     /// The keys and values that a voter's old etcd holds. A survivor gives them before the recovery's identity.
@@ -56,8 +56,8 @@ pub enum Output {
     Run(Task),
     /// Do this on the node's disk, after all earlier operations, and answer with [`Input::Disk`].
     Disk(u64, DiskOp),
-    /// Do this in the store, and answer with [`Input::Store`]. An answer that takes too long is not waited for.
-    Store(u64, StoreOp),
+    /// Do this in etcd, and answer with [`Input::Etcd`]. An answer that takes too long is not waited for.
+    Etcd(u64, EtcdOp),
     /// Etcd has another identity than this node. [`ClusterIdentity::meet`] says what to do.
     Met(ClusterIdentity),
     /// The disk is from before the recovery that made this identity, and holds what that lost. As [`Meeting::Stop`](crate::Meeting::Stop).
@@ -107,8 +107,8 @@ pub enum DiskReply {
 
 /// An operation on etcd, as a map whose swaps are linearizable. No leases, watches or revisions are needed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum StoreOp {
-    /// Every key with this prefix, and its value: [`StoreReply::Values`]. The answer may be stale.
+pub enum EtcdOp {
+    /// Every key with this prefix, and its value: [`EtcdReply::Values`]. The answer may be stale.
     Read(String),
     /// The same, but from a state in which `key` has the value `expect`, or else `Swapped(false)`. A long answer may be
     /// read in pages, each under the same comparison.
@@ -134,43 +134,43 @@ pub enum StoreOp {
     },
 }
 
-/// What a [`StoreOp`] gave.
+/// What a [`EtcdOp`] gave.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum StoreReply {
+pub enum EtcdReply {
     /// Keys and values, in the order of the keys.
     Values(Vec<(String, Bytes)>),
     /// Whether the comparison held.
     Swapped(bool),
 }
 
-/// The store as a plain map: the definition of what etcd must do.
+/// Etcd as a plain map: the definition of what etcd must do.
 #[derive(Clone, Debug, Default)]
-pub struct MemoryStore(std::collections::BTreeMap<String, Bytes>);
+pub struct MemoryEtcd(std::collections::BTreeMap<String, Bytes>);
 
-impl MemoryStore {
+impl MemoryEtcd {
     /// Does an operation.
-    pub fn apply(&mut self, op: StoreOp) -> StoreReply {
+    pub fn apply(&mut self, op: EtcdOp) -> EtcdReply {
         match op {
-            StoreOp::Read(_) | StoreOp::ReadIf { .. } => self.read(op),
-            StoreOp::Swap { key, expect, .. } if self.0.get(&key) != expect.as_ref() => StoreReply::Swapped(false),
-            StoreOp::Swap { put, delete, .. } => {
+            EtcdOp::Read(_) | EtcdOp::ReadIf { .. } => self.read(op),
+            EtcdOp::Swap { key, expect, .. } if self.0.get(&key) != expect.as_ref() => EtcdReply::Swapped(false),
+            EtcdOp::Swap { put, delete, .. } => {
                 for prefix in delete {
                     self.0.retain(|key, _| !key.starts_with(&prefix));
                 }
                 self.0.extend(put);
-                StoreReply::Swapped(true)
+                EtcdReply::Swapped(true)
             }
         }
     }
 
     /// Does an operation that only reads. A swap fails.
-    pub fn read(&self, op: StoreOp) -> StoreReply {
+    pub fn read(&self, op: EtcdOp) -> EtcdReply {
         let prefix = match op {
-            StoreOp::Read(prefix) => prefix,
-            StoreOp::ReadIf { key, expect, prefix } if self.0.get(&key) == Some(&expect) => prefix,
-            StoreOp::ReadIf { .. } | StoreOp::Swap { .. } => return StoreReply::Swapped(false),
+            EtcdOp::Read(prefix) => prefix,
+            EtcdOp::ReadIf { key, expect, prefix } if self.0.get(&key) == Some(&expect) => prefix,
+            EtcdOp::ReadIf { .. } | EtcdOp::Swap { .. } => return EtcdReply::Swapped(false),
         };
         let found = self.0.range(prefix.clone()..).take_while(|(key, _)| key.starts_with(&prefix));
-        StoreReply::Values(found.map(|(key, value)| (key.clone(), value.clone())).collect())
+        EtcdReply::Values(found.map(|(key, value)| (key.clone(), value.clone())).collect())
     }
 }

@@ -54,7 +54,7 @@ impl World {
         let running = self.view.jobs.iter().filter(|&(&job, _)| self.end(job).is_none());
         let needs = running.filter_map(|(&job, view)| {
             let plan = self.plan(job)?;
-            let copies = view.slots.iter().filter(|slot| self.is_holder(slot)).map(|_| plan.copy_disk());
+            let copies = view.slots.iter().filter(|slot| self.is_replica(slot)).map(|_| plan.copy_disk());
             let spills = view.slots.iter().filter(|slot| self.is_runner(slot)).map(|_| plan.spill_disk());
             Some(copies.chain(spills).fold(plan.ledger_bytes(), u64::saturating_add))
         });
@@ -71,8 +71,8 @@ impl World {
         self.view.standing(run).is_some_and(|standing| standing.verified)
     }
 
-    pub fn is_holder(&self, slot: &Slot) -> bool {
-        self.me.is_some_and(|me| slot.holders.contains(&me))
+    pub fn is_replica(&self, slot: &Slot) -> bool {
+        self.me.is_some_and(|me| slot.replicas.contains(&me))
     }
 
     pub fn is_runner(&self, slot: &Slot) -> bool {

@@ -26,7 +26,7 @@ pub enum Lane {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// A new leader to the nodes that it knows of: look in the store.
+    /// A new leader to the nodes that it knows of: look in etcd.
     Hello,
     /// A node without a session, to the leader.
     Join(Join),
@@ -52,11 +52,11 @@ pub enum Message {
     Borders(SeamRound, Vec<Border>),
     /// Asks for those of this round and later ones.
     WantBorders(SeamRound),
-    /// A new entry, from its runner to a holder.
+    /// A new entry, from its runner to a replica.
     Entry(ShardId, Sealed),
     WantLog(LogRequest),
     Log(LogAnswer),
-    /// What a holder has asked for is in a queue already, so it need not ask anybody else.
+    /// What a replica has asked for is in a queue already, so it need not ask anybody else.
     LogIsComing(ShardId),
     WantOutputs(OutputsRequest),
     WantReports(ReportsRequest),
@@ -178,10 +178,10 @@ pub struct SumsRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Role {
     Runner,
-    Holder,
+    Replica,
 }
 
-/// Why a holder has no outputs to give.
+/// Why a replica has no outputs to give.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Absent {
     NotYet,
@@ -376,7 +376,7 @@ impl Message {
             Message::Outputs(id, shard, _) => Subject::Reply(*id, *shard),
             Message::Borders(seam, _) => Subject::Borders(*seam),
             Message::Entry(of, entry) => {
-                Subject::Log(LogRequest { of: *of, from: entry.head.round, asker: Role::Holder })
+                Subject::Log(LogRequest { of: *of, from: entry.head.round, asker: Role::Replica })
             }
             Message::Log(answer) => Subject::Log(answer.request),
             Message::Loan(Some(loan)) => Subject::Loan(loan.of, loan.round, loan.first_tile()),

@@ -55,7 +55,7 @@ pub struct Worker {
     turns: Turns,
     /// The shards whose tiles are on their way to or from the disk, by operation.
     moving: BTreeMap<u64, (ShardId, Move)>,
-    /// Holders' requests for entries that are spilled.
+    /// Replicas' requests for entries that are spilled.
     requests: VecDeque<(Address, LogRequest)>,
     /// Why the last spill failed, and when.
     spill_error: Option<(String, Duration)>,
@@ -135,17 +135,17 @@ impl Worker {
         self.with(seam.of, |runner| runner.seams.repeat(cx, asker, seam.of, seam.to, seam.round));
     }
 
-    /// Answers a holder. A runner that has dropped what is needed starts again.
-    pub fn want_log(&mut self, cx: &mut Context, world: &World, holder: &Address, request: LogRequest) {
+    /// Answers a replica. A runner that has dropped what is needed starts again.
+    pub fn want_log(&mut self, cx: &mut Context, world: &World, replica: &Address, request: LogRequest) {
         if self.with(request.of, |runner| runner.has_spilled(request.from)) == Some(true) {
-            self.serve_spilled(cx, holder.clone(), request);
-        } else if self.with(request.of, |runner| runner.give_log(cx, world, holder, request)) == Some(false) {
+            self.serve_spilled(cx, replica.clone(), request);
+        } else if self.with(request.of, |runner| runner.give_log(cx, world, replica, request)) == Some(false) {
             self.restart(cx, world, request.of);
         }
     }
 
-    pub fn take_log(&mut self, cx: &mut Context, world: &World, holder: Address, answer: LogAnswer) {
-        self.with(answer.request.of, |runner| runner.take_log(cx, world, holder, answer));
+    pub fn take_log(&mut self, cx: &mut Context, world: &World, replica: Address, answer: LogAnswer) {
+        self.with(answer.request.of, |runner| runner.take_log(cx, world, replica, answer));
     }
 
     pub fn finished(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, finished: Finished) {

@@ -98,13 +98,13 @@ impl Seams {
         self.seams.keys().flat_map(|&shard| heard.remove(&(round, shard))).flatten().collect()
     }
 
-    /// Asks for what is missing of a round. A saved round is to be had from the neighbour's holders.
+    /// Asks for what is missing of a round. A saved round is to be had from the neighbour's replicas.
     pub fn ask(&mut self, cx: &mut Context, world: &World, me: ShardId, round: Round, at_once: bool) {
         let saved = world.ledger(me.run.job).is_some_and(|ledger| round < ledger.len());
         for (&shard, seam) in &mut self.seams {
             if (at_once || seam.retry.is_due(cx)) && !self.heard.contains_key(&(round, shard)) {
                 let of = me.run.shard(shard);
-                let mut sources = if saved { world.view.holders(of, cx.address()) } else { Vec::new() };
+                let mut sources = if saved { world.view.replicas(of, cx.address()) } else { Vec::new() };
                 sources.extend(seam.peer.as_ref().map(|(peer, _)| peer));
                 if let Some(source) = seam.retry.source(cx, &sources) {
                     cx.send(&source, Message::WantBorders(SeamRound { of, to: me.shard, round }));

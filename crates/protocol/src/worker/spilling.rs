@@ -21,7 +21,7 @@ pub enum Move {
     Spill,
     Recall,
     SpillEntry(Round),
-    /// A spilled entry is being read for a holder.
+    /// A spilled entry is being read for a replica.
     Serve(Address, LogRequest),
 }
 
@@ -67,20 +67,20 @@ impl Worker {
         Some(())
     }
 
-    /// Takes a holder's request for an entry that is spilled. They are read one at a time.
-    pub(super) fn serve_spilled(&mut self, cx: &mut Context, holder: Address, request: LogRequest) {
-        if !self.requests.contains(&(holder.clone(), request)) {
-            self.requests.push_back((holder, request));
+    /// Takes a replica's request for an entry that is spilled. They are read one at a time.
+    pub(super) fn serve_spilled(&mut self, cx: &mut Context, replica: Address, request: LogRequest) {
+        if !self.requests.contains(&(replica.clone(), request)) {
+            self.requests.push_back((replica, request));
         }
         self.serve_next(cx);
     }
 
     fn serve_next(&mut self, cx: &mut Context) {
         while !self.moving.values().any(|(_, way)| matches!(way, Move::Serve(..)))
-            && let Some((holder, request)) = self.requests.pop_front()
+            && let Some((replica, request)) = self.requests.pop_front()
         {
             if let Some(read) = self.with(request.of, |runner| runner.read_entry(request.from)).flatten() {
-                self.moving.insert(cx.disk(read), (request.of, Move::Serve(holder, request)));
+                self.moving.insert(cx.disk(read), (request.of, Move::Serve(replica, request)));
             }
         }
     }
@@ -99,12 +99,12 @@ impl Worker {
                 runner.entry_written(cx, round, reply.is_some());
                 true
             }
-            Move::Serve(holder, request) => {
+            Move::Serve(replica, request) => {
                 let Some(entry) = runner.entry_read(request.from, reply) else {
                     return !runner.has_spilled(request.from);
                 };
                 let more = request.from + 1 < runner.next;
-                cx.send_log(&holder, LogAnswer { request, entries: vec![entry], more });
+                cx.send_log(&replica, LogAnswer { request, entries: vec![entry], more });
                 true
             }
         });

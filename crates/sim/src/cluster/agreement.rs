@@ -1,8 +1,8 @@
 //! What a driver does about etcd and the cluster's identity: creating, joining, recovering, and each operation.
 
-use seamline_protocol::{ClusterIdentity, EtcdHealth, Input, Meeting, MemoryStore, SEAT_KEY, StoreOp, StoreReply};
+use seamline_protocol::{ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY, Meeting, MemoryEtcd};
 
-use super::{Cluster, Deed, Event, Local, Notice, STORE, Tamper};
+use super::{Cluster, Deed, ETCD, Event, Local, Notice, Tamper};
 use crate::agenda::MILLI;
 use crate::chronicle::Detail;
 use crate::etcd::{Etcd, Happening};
@@ -31,14 +31,14 @@ impl<A> Cluster<A> {
         self.store.stale = None;
         if self.store.members.is_none() {
             // The nodes find the identity in the user's etcd by themselves.
-            let replaces = value_of(&self.store.content, SEAT_KEY);
+            let replaces = value_of(&self.store.content, LEADER_KEY);
             self.store.content.apply(identity.founding(replaces));
             return;
         }
         for &host in founders {
             self.meet(host, &identity);
         }
-        let mut content = MemoryStore::default();
+        let mut content = MemoryEtcd::default();
         content.apply(identity.founding(None));
         if let Some(mut etcd) = self.etcd() {
             etcd.bootstrap(identity.nonce, founders, content);
@@ -104,7 +104,7 @@ impl<A> Cluster<A> {
     }
 
     /// What the etcd of the latest identity has committed.
-    pub fn committed(&self) -> Option<&MemoryStore> {
+    pub fn committed(&self) -> Option<&MemoryEtcd> {
         match &self.store.members {
             Some(members) => members.content(self.identity.as_ref()?.nonce),
             None => Some(&self.store.content),
@@ -114,7 +114,7 @@ impl<A> Cluster<A> {
     /// What that says of the cluster, whether or not it can be reached.
     pub fn etcd_health(&self) -> EtcdHealth {
         EtcdHealth::of(
-            self.committed().and_then(|content| value_of(content, SEAT_KEY)).as_deref(),
+            self.committed().and_then(|content| value_of(content, LEADER_KEY)).as_deref(),
             self.identity.as_ref(),
         )
     }
@@ -126,16 +126,16 @@ impl<A> Cluster<A> {
         self.etcd().is_none_or(|etcd| current.into_iter().any(|host| etcd.leader_for(host).is_some()))
     }
 
-    pub(super) fn use_store(&mut self, host: usize, number: u64, op: StoreOp) {
+    pub(super) fn use_etcd(&mut self, host: usize, number: u64, op: EtcdOp) {
         if let Err(excess) = self.store.admit(&op) {
             return self.breach(host, excess);
         }
-        if matches!(op, StoreOp::Swap { .. }) {
+        if matches!(op, EtcdOp::Swap { .. }) {
             self.notices.push_back(Notice::Did(host, Deed::Proposed));
         }
         let (now, life) = (self.now(), self.process(host).life);
         let is_ours = self.store.members.is_some();
-        let (heard, hears) = (self.network.carries(host, STORE), self.network.carries(STORE, host));
+        let (heard, hears) = (self.network.carries(host, ETCD), self.network.carries(ETCD, host));
         let fate = self.store.fate(heard || is_ours, hears || is_ours, &mut self.dice);
         if let Some(delay) = fate.error {
             self.schedule(host, now + delay, Local::Input(unavailable(number)));
@@ -146,34 +146,34 @@ impl<A> Cluster<A> {
         }
     }
 
-    pub(super) fn take_effect(&mut self, op: StoreOp, host: usize, waiting: Option<(u64, u64)>) {
-        if let StoreOp::Swap { put, delete, .. } = &op
+    pub(super) fn take_effect(&mut self, op: EtcdOp, host: usize, waiting: Option<(u64, u64)>) {
+        if let EtcdOp::Swap { put, delete, .. } = &op
             && self.chronicle.detail == Detail::Everything
         {
             let put: Vec<_> = put.iter().map(|(key, _)| key).collect();
-            self.trace(format_args!("the store weighs n{host}'s put {put:?}, delete {delete:?}"));
+            self.trace(format_args!("etcd weighs n{host}'s put {put:?}, delete {delete:?}"));
         }
         // A claim to the lead, or the leader's sign of life, changes one key.
-        let commits = matches!(&op, StoreOp::Swap { put, .. } if put.len() > 1);
+        let commits = matches!(&op, EtcdOp::Swap { put, .. } if put.len() > 1);
         let outcome = if self.store.health == Health::Down { None } else { self.apply(host, op) };
-        if outcome == Some(StoreReply::Swapped(true)) {
+        if outcome == Some(EtcdReply::Swapped(true)) {
             self.last_commit = (host, self.now());
         }
         match (&outcome, waiting) {
             _ if !commits => {}
-            (Some(StoreReply::Swapped(true)), None) => self.chronicle.reach("a commit succeeds unheard"),
-            (Some(StoreReply::Swapped(false)), _) => self.chronicle.reach("a commit is fenced off"),
+            (Some(EtcdReply::Swapped(true)), None) => self.chronicle.reach("a commit succeeds unheard"),
+            (Some(EtcdReply::Swapped(false)), _) => self.chronicle.reach("a commit is fenced off"),
             _ => {}
         }
         if let Some((life, number)) = waiting {
-            let input = outcome.map_or_else(|| unavailable(number), |reply| Input::Store(number, Ok(reply)));
+            let input = outcome.map_or_else(|| unavailable(number), |reply| Input::Etcd(number, Ok(reply)));
             let delay = self.dice.scale(100..=MILLI);
             self.agenda.after(delay, Event::Local { host, life, what: Local::Input(input) });
         }
     }
 
-    fn apply(&mut self, host: usize, op: StoreOp) -> Option<StoreReply> {
-        let is_read = !matches!(op, StoreOp::Swap { .. });
+    fn apply(&mut self, host: usize, op: EtcdOp) -> Option<EtcdReply> {
+        let is_read = !matches!(op, EtcdOp::Swap { .. });
         if is_read && let Some(stale) = self.store.stale.as_ref().filter(|_| self.dice.percent(30)) {
             self.chronicle.reach("a read is stale");
             return Some(stale.read(op));
@@ -186,5 +186,5 @@ impl<A> Cluster<A> {
 }
 
 fn unavailable(number: u64) -> Input {
-    Input::Store(number, Err("etcd has no quorum".into()))
+    Input::Etcd(number, Err("etcd has no quorum".into()))
 }

@@ -1,4 +1,4 @@
-//! Hosts, a network and a store on one agenda: the simulated twin of the real driver.
+//! Hosts, a network and etcd on one agenda: the simulated twin of the real driver.
 //!
 //! It carries out what nodes ask for, holds them to the driver's side of their contract, and leaves faults, clients
 //! and the promises to whoever calls [`Cluster::advance`].
@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use seamline_protocol::{
-    Address, ClusterIdentity, DiskOp, Finished, Input, Lane, Node, Output, Reply, Request, StoreOp,
+    Address, ClusterIdentity, DiskOp, EtcdOp, Finished, Input, Lane, Node, Output, Reply, Request,
 };
 
 use crate::agenda::{Agenda, Micros};
@@ -24,8 +24,8 @@ use crate::input::Source;
 use crate::network::Network;
 use crate::store::Store;
 
-/// The store's number on the network.
-pub const STORE: usize = usize::MAX;
+/// Etcd's number on the network.
+pub const ETCD: usize = usize::MAX;
 
 /// A way for a test to plant a bug.
 #[derive(Clone)]
@@ -40,9 +40,9 @@ pub enum Tamper {
 pub struct Cluster<A> {
     /// Every host that there has been.
     pub hosts: Vec<Host>,
-    /// The wires between them, and to the [`STORE`].
+    /// The wires between them, and to the [`ETCD`].
     pub network: Network,
-    /// The store.
+    /// Etcd.
     pub store: Store,
     /// The latest identity, once the cluster is created.
     pub identity: Option<ClusterIdentity>,
@@ -91,7 +91,7 @@ pub enum Deed {
     Synced,
     /// It has deleted a file.
     Deleted,
-    /// It has asked the store for a change.
+    /// It has asked etcd for a change.
     Proposed,
     /// Its member of etcd has proposed a change of membership.
     Reconfigured,
@@ -111,9 +111,9 @@ enum Event<A> {
         lane: Lane,
         packet: Bytes,
     },
-    /// An operation takes effect in the store. A life waits for the outcome, unless it was told of an error.
+    /// An operation takes effect in etcd. A life waits for the outcome, unless it was told of an error.
     Effect {
-        op: StoreOp,
+        op: EtcdOp,
         host: usize,
         waiting: Option<(u64, u64)>,
     },

@@ -59,7 +59,7 @@ impl<A> Cluster<A> {
                 let time = process.disk_free_at;
                 self.schedule(host, time, Local::Disk(number, op));
             }
-            Output::Store(number, op) => self.use_store(host, number, op),
+            Output::Etcd(number, op) => self.use_etcd(host, number, op),
             Output::Met(identity) => self.meet(host, &identity),
             Output::Superseded(_) => self.notices.push_back(Notice::Superseded(host)),
             Output::Log(line) => {

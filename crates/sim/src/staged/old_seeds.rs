@@ -9,11 +9,11 @@ use crate::store::Health;
 use crate::toy::Toy;
 use crate::world::World;
 
-/// Seed 50768. The only holder of a shard has a round on disk that is not committed. A new leader gives it up for lost,
-/// and it returns among other nodes, a moment after the leader has last placed shards. It becomes the holder again
+/// Seed 50768. The only replica of a shard has a round on disk that is not committed. A new leader gives it up for lost,
+/// and it returns among other nodes, a moment after the leader has last placed shards. It becomes the replica again
 /// only after its report was read, and has nothing more to report. The round was then never judged.
 #[test]
-fn a_round_is_judged_whose_holder_returns_with_it() -> Result<(), Violation> {
+fn a_round_is_judged_whose_replica_returns_with_it() -> Result<(), Violation> {
     for delay in (0..4 * MILLI).step_by(500) {
         let mut job = job("toy", Toy::in_a_row(1, 3), 20 * SECOND);
         job.submission.window = Some(1);
@@ -23,11 +23,11 @@ fn a_round_is_judged_whose_holder_returns_with_it() -> Result<(), Violation> {
         world.cluster.store.health = Health::Down;
         world.run_for(5)?;
 
-        let holder = (0..12).max_by_key(|&host| world.cluster.hosts[host].load.computing).unwrap();
+        let replica = (0..12).max_by_key(|&host| world.cluster.hosts[host].load.computing).unwrap();
         let leader = world.leader();
         world.kill(leader, 10_000 * SECOND)?;
-        world.kill(holder, 11 * SECOND + delay)?;
-        for other in (0..12).filter(|host| ![leader, holder].contains(host)).take(2) {
+        world.kill(replica, 11 * SECOND + delay)?;
+        for other in (0..12).filter(|host| ![leader, replica].contains(host)).take(2) {
             world.kill(other, 11 * SECOND)?;
         }
         world.cluster.store.health = Health::Sound;
@@ -69,7 +69,7 @@ fn entries_that_wait_for_their_round_stay_within_memory() -> Result<(), Violatio
     })
 }
 
-/// Seed 51518. Entries go to four other holders over thin links. Each link made its own copy of its entry, and nothing
+/// Seed 51518. Entries go to four other replicas over thin links. Each link made its own copy of its entry, and nothing
 /// limited how many were half sent or half received. In the seed's 1.5 MB there is no room for two of each, so that job
 /// may be refused, as the seed's may. In 2.8 MB it has to run.
 #[test]

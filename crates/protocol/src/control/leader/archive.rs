@@ -46,9 +46,9 @@ pub fn archive_if_stored(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, id: J
     if !job.retired || !job.is_committed() {
         return;
     }
-    let is_stored = |holders: Vec<Place>| choose_keepers(cx, nodes, holders).len() == cx.config.replicas();
+    let is_stored = |replicas: Vec<Place>| choose_keepers(cx, nodes, replicas).len() == cx.config.replicas();
     if job.committed.len() > 0
-        && !(job.verified && holders_by_shard(nodes, run, plan.shards).into_iter().all(is_stored))
+        && !(job.verified && replicas_by_shard(nodes, run, plan.shards).into_iter().all(is_stored))
     {
         return;
     }
@@ -139,15 +139,15 @@ fn find_repairs(cx: &Context, nodes: &Nodes, run: RunId, shards: Shard) -> Repai
     let mut repairs = Repairs::default();
     // The candidates for a group of shards, best first. Ranking them is dear, and seldom needed.
     let mut ranking: Option<(Shard, Vec<Place>)> = None;
-    for (shard, holders) in (0..).zip(holders_by_shard(nodes, run, shards)) {
-        if holders.is_empty() {
+    for (shard, replicas) in (0..).zip(replicas_by_shard(nodes, run, shards)) {
+        if replicas.is_empty() {
             repairs.is_lost = true;
             repairs.is_short = true;
             continue;
         }
-        let keepers = choose_keepers(cx, nodes, holders.iter().copied());
+        let keepers = choose_keepers(cx, nodes, replicas.iter().copied());
         if keepers.len() == cx.config.replicas() {
-            for &place in holders.iter().filter(|place| !keepers.contains(place)) {
+            for &place in replicas.iter().filter(|place| !keepers.contains(place)) {
                 repairs.surplus.entry(place).or_default().insert(shard);
             }
             continue;
@@ -157,7 +157,7 @@ fn find_repairs(cx: &Context, nodes: &Nodes, run: RunId, shards: Shard) -> Repai
         ranking.take_if(|(ranked, _)| *ranked != group);
         let (_, candidates) = ranking.get_or_insert_with(|| (group, rank(nodes, mix(run.job.0, group.into()))));
         // Sources take turns, in case one cannot be reached or cannot read its disk.
-        let source = holders[mix(cx.now.as_secs(), group.into()) as usize % holders.len()];
+        let source = replicas[mix(cx.now.as_secs(), group.into()) as usize % replicas.len()];
         let new_keepers = choose_keepers(cx, nodes, keepers.iter().chain(&*candidates).copied());
         for &target in &new_keepers[keepers.len()..] {
             repairs.copies.entry(target).or_default().entry(source).or_default().insert(shard);
@@ -167,15 +167,15 @@ fn find_repairs(cx: &Context, nodes: &Nodes, run: RunId, shards: Shard) -> Repai
 }
 
 /// For each shard of a run, the nodes that are up and have its result.
-fn holders_by_shard(nodes: &Nodes, run: RunId, shards: Shard) -> Vec<Vec<Place>> {
-    let mut holders = vec![Vec::new(); shards as usize];
+fn replicas_by_shard(nodes: &Nodes, run: RunId, shards: Shard) -> Vec<Vec<Place>> {
+    let mut replicas = vec![Vec::new(); shards as usize];
     for (&place, peer) in &nodes.up {
         let Some(held) = peer.results.get(&run) else { continue };
         for shard in held.within(0..shards).iter() {
-            holders[shard as usize].push(place);
+            replicas[shard as usize].push(place);
         }
     }
-    holders
+    replicas
 }
 
 /// The first of some nodes that are staying and are on distinct machines, up to the number of replicas.
@@ -205,12 +205,12 @@ fn rank(nodes: &Nodes, seed: u64) -> Vec<Place> {
 
 /// The nodes that have the results of some shards.
 pub fn locate(nodes: &Nodes, run: RunId, shards: Range<Shard>) -> Vec<(Address, ShardSet)> {
-    let mut holders = Vec::new();
+    let mut replicas = Vec::new();
     for (&place, peer) in &nodes.up {
         let held = peer.results.get(&run).map(|held| held.within(shards.clone())).unwrap_or_default();
         if !held.is_empty() {
-            holders.push((nodes.address(place).clone(), held));
+            replicas.push((nodes.address(place).clone(), held));
         }
     }
-    holders
+    replicas
 }

@@ -6,11 +6,11 @@ use bytes::Bytes;
 
 use crate::api::{Bug, JobId, Users};
 use crate::codec::{decode, encode};
-use crate::control::leadership::{SEAT_KEY, Seat};
+use crate::control::leadership::{LEADER_KEY, Leadership};
 use crate::job::ledger::{Delta, Ledger, Part, assemble};
 use crate::job::result::{report_key, reports_prefix};
 use crate::runtime::context::Context;
-use crate::runtime::driver::{StoreOp, StoreReply};
+use crate::runtime::driver::{EtcdOp, EtcdReply};
 
 /// All that a new leader reads. The [reports](crate::job::result) of jobs lie outside it.
 const STATE_PREFIX: &str = "state/";
@@ -46,13 +46,13 @@ pub struct Changes {
 pub enum Event {
     Loaded(Snapshot),
     Committed(Changes),
-    /// The seat is no longer what we made it.
+    /// The leadership is no longer what we made it.
     Deposed,
 }
 
 #[derive(Clone)]
 struct Transaction {
-    seat: Bytes,
+    leadership: Bytes,
     put: Vec<(String, Bytes)>,
     delete: Vec<String>,
     changes: Changes,
@@ -61,7 +61,7 @@ struct Transaction {
 enum Step {
     Load,
     Swap(Transaction),
-    /// The comparison failed. If the seat is the one that we meant to write, an earlier try had succeeded unheard.
+    /// The comparison failed. If the leadership is the one that we meant to write, an earlier try had succeeded unheard.
     Check(Transaction),
     /// A process alone writes to its own mirror instead.
     Save {
@@ -71,8 +71,8 @@ enum Step {
 }
 
 pub struct Committer {
-    pub seat: Seat,
-    /// The seat's value in etcd, and the serial that it holds.
+    pub leadership: Leadership,
+    /// The leadership's value in etcd, and the serial that it holds.
     stored: Bytes,
     pub confirmed_serial: u64,
     step: Option<Step>,
@@ -85,11 +85,11 @@ pub struct Committer {
 }
 
 impl Committer {
-    pub fn new(cx: &mut Context, seat: Seat) -> Committer {
-        let (stored, step) = (encode(&seat), (!cx.config.is_alone()).then_some(Step::Load));
+    pub fn new(cx: &mut Context, leadership: Leadership) -> Committer {
+        let (stored, step) = (encode(&leadership), (!cx.config.is_alone()).then_some(Step::Load));
         let mut committer = Committer {
-            confirmed_serial: seat.serial,
-            seat,
+            confirmed_serial: leadership.serial,
+            leadership,
             stored,
             step,
             op: None,
@@ -117,18 +117,18 @@ impl Committer {
 
     /// Starts a transaction with the users, if they have changed, and as many of these parts as fit.
     pub fn commit(&mut self, cx: &mut Context, users: Option<Users>, deltas: impl Iterator<Item = Delta>) {
-        self.seat.serial += 1;
+        self.leadership.serial += 1;
         self.began = (cx.now, cx.wall);
         if cx.config.is_alone() {
             self.step = Some(Step::Save { changes: Changes { deltas: deltas.collect(), users }, is_begun: false });
             return;
         }
-        let seat = encode(&self.seat);
-        let mut put = vec![(SEAT_KEY.to_owned(), seat.clone())];
+        let leadership = encode(&self.leadership);
+        let mut put = vec![(LEADER_KEY.to_owned(), leadership.clone())];
         put.extend(users.as_ref().map(|users| (USERS_KEY.to_owned(), encode(users))));
         let mut bytes = users.as_ref().map_or(0, |users| users.table.len());
         let changes = Changes { deltas: Vec::new(), users };
-        let mut transaction = Transaction { seat, put, delete: Vec::new(), changes };
+        let mut transaction = Transaction { leadership, put, delete: Vec::new(), changes };
         'fill: for Delta { job, nonce, parts } in deltas {
             for part in parts {
                 let key = key(job, nonce, &part);
@@ -165,18 +165,18 @@ impl Committer {
     fn send(&mut self, cx: &mut Context) {
         let op = match &self.step {
             None | Some(Step::Save { .. }) => return,
-            Some(Step::Load) if cx.has_bug(Bug::TrustAStaleRead) => StoreOp::Read(STATE_PREFIX.into()),
+            Some(Step::Load) if cx.has_bug(Bug::TrustAStaleRead) => EtcdOp::Read(STATE_PREFIX.into()),
             // Only a state with our own claim in it is sure to have all that earlier leaders committed.
             Some(Step::Load) => {
-                StoreOp::ReadIf { key: SEAT_KEY.into(), expect: self.stored.clone(), prefix: STATE_PREFIX.into() }
+                EtcdOp::ReadIf { key: LEADER_KEY.into(), expect: self.stored.clone(), prefix: STATE_PREFIX.into() }
             }
-            Some(Step::Check(_)) => StoreOp::Read(SEAT_KEY.into()),
+            Some(Step::Check(_)) => EtcdOp::Read(LEADER_KEY.into()),
             Some(Step::Swap(transaction)) => {
                 let Transaction { put, delete, .. } = transaction.clone();
-                StoreOp::Swap { key: SEAT_KEY.into(), expect: Some(self.stored.clone()), put, delete }
+                EtcdOp::Swap { key: LEADER_KEY.into(), expect: Some(self.stored.clone()), put, delete }
             }
         };
-        (self.op, self.sent) = (Some(cx.store(op)), cx.now);
+        (self.op, self.sent) = (Some(cx.etcd(op)), cx.now);
     }
 
     /// Repeats a step that failed or was never answered.
@@ -187,24 +187,26 @@ impl Committer {
         }
     }
 
-    pub fn store_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<StoreReply, String>) -> Option<Event> {
+    pub fn etcd_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<EtcdReply, String>) -> Option<Event> {
         self.op.take_if(|op| *op == id)?;
         self.error = outcome.as_ref().err().cloned();
         let transaction = match (outcome.as_ref().ok()?, self.step.take()?) {
-            (StoreReply::Values(values), Step::Load) => return Some(Event::Loaded(Snapshot::decode(values))),
-            (StoreReply::Swapped(true), Step::Swap(transaction)) => transaction,
-            (StoreReply::Swapped(false), Step::Swap(transaction)) => {
+            (EtcdReply::Values(values), Step::Load) => return Some(Event::Loaded(Snapshot::decode(values))),
+            (EtcdReply::Swapped(true), Step::Swap(transaction)) => transaction,
+            (EtcdReply::Swapped(false), Step::Swap(transaction)) => {
                 self.step = Some(Step::Check(transaction));
                 self.send(cx);
                 return None;
             }
-            (StoreReply::Values(values), Step::Check(tried)) if values.iter().any(|found| found.1 == tried.seat) => {
+            (EtcdReply::Values(values), Step::Check(tried))
+                if values.iter().any(|found| found.1 == tried.leadership) =>
+            {
                 tried
             }
             _ => return Some(Event::Deposed),
         };
-        self.stored = transaction.seat;
-        self.confirmed_serial = self.seat.serial;
+        self.stored = transaction.leadership;
+        self.confirmed_serial = self.leadership.serial;
         Some(Event::Committed(transaction.changes))
     }
 
@@ -222,7 +224,7 @@ impl Committer {
     /// All that was taken is on disk.
     pub fn finish_own_transaction(&mut self) -> Option<Changes> {
         let Some(Step::Save { changes, .. }) = self.step.take() else { return None };
-        self.confirmed_serial = self.seat.serial;
+        self.confirmed_serial = self.leadership.serial;
         Some(changes)
     }
 }

@@ -10,17 +10,17 @@
 //! |---|---|
 //! | [`takeover`], [`recovery`] | Decide when the leader knows enough to lead |
 //! | [`sessions`] | Lets nodes join, takes in their reports, and notices when they fall silent |
-//! | [`Scheduler`], [`Balancer`] | Give each shard a runner and holders, and even out the work |
+//! | [`Scheduler`], [`Balancer`] | Give each shard a runner and replicas, and even out the work |
 //! | [`Reviewer`], [`Archivist`] | Retire ended jobs, and keep their results on enough machines |
 //! | [`Requests`] | Acts on what clients ask, and answers once that is committed |
 //! | [`Committer`] | Writes the drafts to etcd |
-//! | [`Publisher`] | Tells each node what it does not know yet |
+//! | [`Broadcaster`] | Tells each node what it does not know yet |
 
 mod archive;
+mod broadcaster;
 mod commit;
 mod jobs;
 mod nodes;
-mod publisher;
 mod recovery;
 mod requests;
 mod review;
@@ -33,11 +33,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use archive::Archivist;
+use broadcaster::Broadcaster;
 pub use commit::Snapshot;
 use commit::{Changes, Committer, Event};
 use jobs::{Job, Jobs};
 use nodes::Nodes;
-use publisher::Publisher;
 use recovery::Surplus;
 use requests::Requests;
 use review::Reviewer;
@@ -46,12 +46,12 @@ use takeover::Takeover;
 
 use crate::api::{Address, Bug, JobId, JobState, Request, Users};
 use crate::control::election::Election;
-use crate::control::leadership::Seat;
+use crate::control::leadership::Leadership;
 use crate::job::ledger::Delta;
 use crate::job::plan::{RunId, Shard};
 use crate::job::view::View;
 use crate::runtime::context::Context;
-use crate::runtime::driver::StoreReply;
+use crate::runtime::driver::EtcdReply;
 use crate::runtime::programs::Programs;
 use crate::transport::message::{Join, Message, Report, Sums};
 
@@ -76,7 +76,7 @@ pub struct Leader {
     archivist: Archivist,
     requests: Requests,
     committer: Committer,
-    publisher: Publisher,
+    broadcaster: Broadcaster,
 
     /// Since when this node has been unable to open a program that others can.
     blind_since: Option<Duration>,
@@ -88,7 +88,7 @@ pub struct Leader {
 
 impl Leader {
     /// Takes over from the `last` leader, with this node's own copy of its view.
-    pub fn new(cx: &mut Context, seat: Seat, last: &Seat, view: View) -> Leader {
+    pub fn new(cx: &mut Context, leadership: Leadership, last: &Leadership, view: View) -> Leader {
         for member in &view.members {
             cx.send(&member.profile.address, Message::Hello);
         }
@@ -103,8 +103,8 @@ impl Leader {
             reviewer: Reviewer::default(),
             archivist: Archivist::default(),
             requests: Requests::default(),
-            committer: Committer::new(cx, seat),
-            publisher: Publisher::new(cx),
+            committer: Committer::new(cx, leadership),
+            broadcaster: Broadcaster::new(cx),
             blind_since: None,
             loss: None,
             resignation: None,
@@ -116,7 +116,7 @@ impl Leader {
         self.jobs.load(cx, snapshot.ledgers, snapshot.users);
         self.phase = Phase::Gathering;
         self.takeover.began = cx.now;
-        sessions::welcome_all(cx, &self.nodes, self.committer.seat.term);
+        sessions::welcome_all(cx, &self.nodes, self.committer.leadership.term);
     }
 
     /// Does all that follows from what has been heard.
@@ -124,7 +124,7 @@ impl Leader {
         if self.phase == Phase::Gathering && self.is_ready_to_lead(cx) {
             self.phase = Phase::Leading;
             takeover::resume(cx, &mut self.nodes, &mut self.jobs);
-            self.publisher.broadcast_soon();
+            self.broadcaster.broadcast_soon();
         }
         if self.phase == Phase::Leading {
             self.advance(cx, programs);
@@ -133,13 +133,13 @@ impl Leader {
             self.requests.serve(cx, &self.committer, &self.nodes, &mut self.jobs);
         }
         self.commit(cx);
-        let situation = publisher::Situation {
+        let situation = broadcaster::Situation {
             jobs: &self.jobs,
             committer: &self.committer,
-            needy: &self.balancer.needy,
+            backlogs: &self.balancer.backlogs,
             is_leading: self.phase == Phase::Leading,
         };
-        self.publisher.send(cx, &mut self.nodes, &situation);
+        self.broadcaster.send(cx, &mut self.nodes, &situation);
     }
 
     /// Does what is due with time alone.
@@ -155,7 +155,7 @@ impl Leader {
         }
         sessions::drop_absent_member(cx, &mut self.nodes, &mut self.jobs);
         for helper in self.balancer.find_helpers(cx, &self.nodes, &self.jobs) {
-            self.publisher.answer(helper);
+            self.broadcaster.answer(helper);
         }
         self.balancer.move_shards(cx, &mut self.nodes, &mut self.jobs);
         self.reviewer.run(cx, &mut self.nodes, &mut self.jobs);
@@ -166,18 +166,18 @@ impl Leader {
     /// When it next has something to do, besides its ticks.
     pub fn due(&self, cx: &Context) -> Option<Duration> {
         let placement = self.scheduler.due(cx, &self.nodes).filter(|_| self.phase == Phase::Leading);
-        self.publisher.due(cx, &self.nodes).into_iter().chain(placement).min()
+        self.broadcaster.due(cx, &self.nodes).into_iter().chain(placement).min()
     }
 
     fn is_ready_to_lead(&mut self, cx: &mut Context) -> bool {
-        if !self.committer.seat.recovering {
+        if !self.committer.leadership.recovering {
             return self.takeover.has_gathered(cx, &self.nodes, &self.jobs);
         }
         match recovery::recover(cx, &self.nodes, &mut self.jobs) {
-            Ok(()) => self.committer.seat.recovering = false,
+            Ok(()) => self.committer.leadership.recovering = false,
             Err(refusal) => self.requests.refuse_all(cx, &refusal),
         }
-        !self.committer.seat.recovering
+        !self.committer.leadership.recovering
     }
 
     /// Takes every job that has changed as far as its copies allow.
@@ -198,15 +198,16 @@ impl Leader {
             return;
         }
         let beat_is_due = !cx.config.is_alone() && self.committer.age(cx) >= 2 * cx.config.heartbeat;
-        if self.jobs.is_committed() && !beat_is_due && !self.requests.await_more_than(self.committer.seat.serial) {
+        if self.jobs.is_committed() && !beat_is_due && !self.requests.await_more_than(self.committer.leadership.serial)
+        {
             return;
         }
         if self.phase == Phase::Leading {
-            self.committer.seat.nodes = self.nodes.up.len() as u32;
+            self.committer.leadership.nodes = self.nodes.up.len() as u32;
         }
         // The winner of an election may be the very node that is cut off, so this cannot wait until it leads.
         if self.phase == Phase::Leading || cx.since(self.takeover.began) >= 2 * cx.config.heartbeat {
-            self.committer.seat.weak = !self.nodes.most_are_up() || self.nodes.machines() < cx.config.replicas();
+            self.committer.leadership.weak = !self.nodes.most_are_up() || self.nodes.machines() < cx.config.replicas();
         }
         self.committer.commit(cx, self.jobs.uncommitted_users(), self.jobs.uncommitted().map(Job::uncommitted));
     }
@@ -217,13 +218,13 @@ impl Leader {
         }
         if let Some(users) = users {
             self.jobs.users = users;
-            self.publisher.broadcast_soon();
+            self.broadcaster.broadcast_soon();
         }
     }
 
     fn note_commit(&mut self, delta: &Delta) {
         self.jobs.note_commit(delta);
-        self.publisher.announce(&mut self.nodes, delta.job);
+        self.broadcaster.announce(&mut self.nodes, delta.job);
     }
 
     /// The judge is part of the program, so a leader that cannot open one makes way for a node that can.
@@ -240,7 +241,7 @@ impl Leader {
 /// What the leader hears.
 impl Leader {
     pub fn join(&mut self, cx: &mut Context, from: Address, join: Join) {
-        if join.term != self.committer.seat.term {
+        if join.term != self.committer.leadership.term {
             return;
         }
         let ticket = self.nodes.offer(cx, &from, join.incarnation);
@@ -253,7 +254,7 @@ impl Leader {
         if !self.nodes.knows_ticket(&from, report.ticket) {
             return cx.send(&from, Message::Expired(report.ticket));
         }
-        let is_recovering = self.committer.seat.recovering;
+        let is_recovering = self.committer.leadership.recovering;
         match recovery::find_surplus(cx, &self.jobs, &report).filter(|_| !is_recovering) {
             None => {}
             Some(Surplus::LostInRecovery(what)) => {
@@ -274,12 +275,12 @@ impl Leader {
             self.archivist.check_soon(cx, run.job);
         }
         sessions::take_in(cx, &mut self.nodes, &mut self.jobs, place, report);
-        self.publisher.answer(place);
+        self.broadcaster.answer(place);
     }
 
     /// Takes the users that a survivor has kept.
     pub fn take_users(&mut self, users: Users) {
-        if self.committer.seat.recovering && users.version > self.jobs.drafted_users.version {
+        if self.committer.leadership.recovering && users.version > self.jobs.drafted_users.version {
             self.jobs.drafted_users = users;
         }
     }
@@ -304,8 +305,8 @@ impl Leader {
         self.jobs.enqueue(id);
     }
 
-    pub fn store_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<StoreReply, String>) {
-        match self.committer.store_done(cx, id, outcome) {
+    pub fn etcd_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<EtcdReply, String>) {
+        match self.committer.etcd_done(cx, id, outcome) {
             Some(Event::Loaded(snapshot)) => self.load(cx, snapshot),
             Some(Event::Committed(changes)) => self.apply(changes),
             Some(Event::Deposed) => self.resignation = Some("etcd no longer names it as the leader".into()),
@@ -328,16 +329,16 @@ impl Leader {
 
 /// How it leaves office.
 impl Leader {
-    /// Takes a leader that is leaving a step further: it names an heir in its seat, and once that is stored, resigns.
+    /// Takes a leader that is leaving a step further: it names an heir, and once that is committed, resigns.
     pub fn abdicate(&mut self, cx: &mut Context) {
         if self.phase < Phase::Leading || !self.committer.is_idle() {
             return;
         }
-        if let Some(heir) = &self.committer.seat.heir {
+        if let Some(heir) = &self.committer.leadership.heir {
             cx.send(heir, Message::Hello);
             self.resignation = Some("it is leaving".into());
         } else if let Some(heir) = self.heir(cx) {
-            self.committer.seat.heir = Some(heir.clone());
+            self.committer.leadership.heir = Some(heir.clone());
             self.committer.commit(cx, None, std::iter::empty());
         }
     }
@@ -348,7 +349,7 @@ impl Leader {
         staying.map(|(&place, _)| self.nodes.address(place)).rfind(|&address| address != cx.address())
     }
 
-    pub fn store_error(&self) -> Option<&String> {
+    pub fn etcd_error(&self) -> Option<&String> {
         self.committer.error.as_ref()
     }
 
@@ -356,7 +357,7 @@ impl Leader {
     pub fn inform(&self, election: &mut Election) {
         election.note_serial(self.committer.confirmed_serial);
         if let Some(loss) = &self.loss {
-            election.note_loss(self.committer.seat.term, loss.clone());
+            election.note_loss(self.committer.leadership.term, loss.clone());
         }
     }
 

@@ -112,7 +112,7 @@ impl Waiter {
             Err(refusal) => self.refusal = Some(refusal),
         }
         self.needs = Some(Commits {
-            serial: committer.seat.serial + 1,
+            serial: committer.leadership.serial + 1,
             jobs: uncommitted,
             users_version: jobs.drafted_users.version,
         });

@@ -1,4 +1,4 @@
-//! From winning the seat to leading: reading etcd, and hearing which copies the nodes have.
+//! From winning the leadership to leading: reading etcd, and hearing which copies the nodes have.
 
 use std::time::Duration;
 
@@ -7,12 +7,12 @@ use super::nodes::Nodes;
 use super::sessions::mark_down;
 use crate::api::Address;
 use crate::control::follower::CROWD;
-use crate::control::leadership::Seat;
+use crate::control::leadership::Leadership;
 use crate::job::view::{Change, Place, View};
 use crate::runtime::context::Context;
 
 pub struct Takeover {
-    /// When the seat was won, and later when etcd had been read.
+    /// When the leadership was won, and later when etcd had been read.
     pub began: Duration,
     /// How many nodes to wait for, if that is known.
     expected: Option<usize>,
@@ -21,7 +21,7 @@ pub struct Takeover {
 }
 
 /// How many nodes a new leader should hear from, if anything says so.
-fn expected_nodes(cx: &Context, last: &Seat, view: &View) -> Option<usize> {
+fn expected_nodes(cx: &Context, last: &Leadership, view: &View) -> Option<usize> {
     if cx.config.is_alone() {
         return Some(1);
     }
@@ -38,7 +38,7 @@ fn expected_nodes(cx: &Context, last: &Seat, view: &View) -> Option<usize> {
 }
 
 impl Takeover {
-    pub fn new(cx: &Context, last: &Seat, view: &View) -> Takeover {
+    pub fn new(cx: &Context, last: &Leadership, view: &View) -> Takeover {
         Takeover { began: cx.now, expected: expected_nodes(cx, last, view), predecessor: last.address.clone() }
     }
 

@@ -15,7 +15,7 @@ pub fn usage(cx: &Context, nodes: &Nodes, jobs: &Jobs) -> Vec<Usage> {
     let (pool, view) = (Pool::of(nodes, jobs), &nodes.board.view);
     let mut copies = vec![0; view.members.len()];
     let slots = view.jobs.values().flat_map(|job| &job.slots);
-    slots.flat_map(|slot| &slot.holders).for_each(|&holder| copies[holder as usize] += 1);
+    slots.flat_map(|slot| &slot.replicas).for_each(|&replica| copies[replica as usize] += 1);
     for (&place, peer) in &nodes.up {
         let archived = peer.results.iter().filter(|(run, _)| view.run(**run).is_none());
         copies[place as usize] += archived.map(|(_, shards)| shards.len()).sum::<u64>();

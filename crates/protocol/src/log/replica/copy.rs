@@ -11,7 +11,7 @@ use crate::runtime::storage::{Form, Key};
 use crate::transport::message::CopyReport;
 
 #[derive(Default)]
-pub struct Copy {
+pub struct LogCopy {
     /// Heads and lengths. Only the first can be a folded entry.
     entries: BTreeMap<Round, (Head, u64)>,
     /// The first round that is missing.
@@ -28,7 +28,7 @@ pub fn key(of: ShardId, head: &Head) -> Key {
     }
 }
 
-impl Copy {
+impl LogCopy {
     /// Adds an entry, and gives the keys that it makes unwanted.
     pub fn insert(&mut self, of: ShardId, head: Head, bytes: u64) -> Vec<Key> {
         let base = self.base().map(|base| (base.round, base.kind == Kind::Results));

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use copy::Copy;
+pub use copy::LogCopy;
 use copy::key;
 pub use results::Results;
 use seamline_model::Round;
@@ -24,8 +24,8 @@ use crate::runtime::world::World;
 use crate::transport::message::{CopyReport, LogAnswer, LogRequest, Message, Role};
 
 #[derive(Default)]
-pub struct Holder {
-    copies: BTreeMap<ShardId, Copy>,
+pub struct Replica {
+    copies: BTreeMap<ShardId, LogCopy>,
     /// The shards that the view has us hold and that may still grow.
     duties: BTreeMap<ShardId, Retry>,
     /// Copies of which the leader has to be told.
@@ -41,7 +41,7 @@ pub struct Holder {
     found: Vec<(ShardId, Head, u64)>,
 }
 
-impl Holder {
+impl Replica {
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.copies.keys().copied()
     }
@@ -73,10 +73,10 @@ impl Holder {
         }
         self.results.remove_runs(storage, job, |run| ledger.has_replaced(run));
         let has_logs = needs_log(ledger, run);
-        let is_mine = |id: ShardId| has_logs && world.view.slot(id).is_some_and(|slot| world.is_holder(slot));
+        let is_mine = |id: ShardId| has_logs && world.view.slot(id).is_some_and(|slot| world.is_replica(slot));
         self.duties.retain(|&id, _| id.run.job != job || is_mine(id));
         let slots = if has_logs { world.view.slots(run) } else { &[] };
-        for id in (0..).zip(slots).filter(|(_, slot)| world.is_holder(slot)).map(|(shard, _)| run.shard(shard)) {
+        for id in (0..).zip(slots).filter(|(_, slot)| world.is_replica(slot)).map(|(shard, _)| run.shard(shard)) {
             self.duties.entry(id).or_default();
             self.ask(cx, world, storage, id);
         }
@@ -100,7 +100,7 @@ impl Holder {
         (next..).find(|&round| !storage.is_known(&Key::Entry { of, round, form: Form::Single })).unwrap_or(next)
     }
 
-    /// Asks for what is missing, if it is time: of the runner while it is unsaved, and else of the other holders.
+    /// Asks for what is missing, if it is time: of the runner while it is unsaved, and else of the other replicas.
     fn ask(&mut self, cx: &mut Context, world: &World, storage: &Storage, of: ShardId) {
         if !self.duties.get(&of).is_some_and(|retry| retry.is_due(cx)) || storage.error().is_some() {
             return;
@@ -116,10 +116,10 @@ impl Holder {
         }
         let unsaved = from >= world.view.frontier(of.run);
         let runner = world.view.runner(of).map(|runner| &runner.profile.address).filter(|_| unsaved || slot.lost);
-        let others = world.view.holders(of, cx.address()).into_iter().filter(|&other| other != cx.address());
+        let others = world.view.replicas(of, cx.address()).into_iter().filter(|&other| other != cx.address());
         let sources: Vec<&Address> = runner.into_iter().chain(others.filter(|_| !unsaved)).collect();
         if let Some(source) = self.duties.get_mut(&of).and_then(|retry| retry.source(cx, &sources)) {
-            cx.send(&source, Message::WantLog(LogRequest { of, from, asker: Role::Holder }));
+            cx.send(&source, Message::WantLog(LogRequest { of, from, asker: Role::Replica }));
         }
     }
 
@@ -277,7 +277,7 @@ impl Holder {
             Some(ledger) if ledger.is_rewound() => world.view.frontier(of.run),
             ledger => ledger.map_or(0, |ledger| ledger.len()),
         };
-        self.copies.get(&of).unwrap_or(&Copy::default()).report(of, saved)
+        self.copies.get(&of).unwrap_or(&LogCopy::default()).report(of, saved)
     }
 
     /// The leader has the marks of a copy's rounds before `next`, or with `None` has none.

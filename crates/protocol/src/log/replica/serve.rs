@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use seamline_model::{Round, TileId};
 
-use super::{Copy, Holder, key};
+use super::{LogCopy, Replica, key};
 use crate::api::{Address, Update};
 use crate::job::entry::{self, Kind, Sealed};
 use crate::job::plan::ShardId;
@@ -38,8 +38,8 @@ pub enum Purpose {
     },
 }
 
-impl Holder {
-    /// A runner is answered even with nothing, so that it knows to try the next holder.
+impl Replica {
+    /// A runner is answered even with nothing, so that it knows to try the next replica.
     pub fn want_log(&mut self, cx: &mut Context, storage: &mut Storage, to: Address, request: LogRequest) {
         let log = self.copies.get(&request.of).into_iter().flat_map(|copy| copy.log(request.from));
         let (entries, more) = LogAnswer::portion(log, |(_, length)| *length);
@@ -70,7 +70,7 @@ impl Holder {
             return self.read(cx, storage, vec![Key::Result(of)], Purpose::OutputsOfResult(to, request));
         }
         let needed = world.view.frontier(of.run).max(round.saturating_add(1));
-        let is_checked = |copy: &&Copy| world.is_verified(of.run) && copy.is_checked(needed);
+        let is_checked = |copy: &&LogCopy| world.is_verified(of.run) && copy.is_checked(needed);
         match self.copies.get(&of).filter(is_checked) {
             Some(copy) => self.read(cx, storage, copy.keys_through(of, round), Purpose::Outputs(to, request)),
             None => cx.send(&to, Message::Outputs(id, of.shard, Err(Absent::NotYet))),

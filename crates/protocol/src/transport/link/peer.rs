@@ -21,7 +21,7 @@ pub struct Link {
     /// The length of those, and of the one that is unfinished.
     pub large_bytes: usize,
     /// A message that is being sent in fragments. It is encoded a fragment at a time, so that an entry which goes to
-    /// several holders is in memory only once.
+    /// several replicas is in memory only once.
     rest: Option<Unfinished>,
     /// Large messages that are queued or in flight.
     pub subjects: BTreeSet<Subject>,

@@ -1,6 +1,6 @@
 //! How many bytes of large messages may be in flight.
 //!
-//! Heartbeats have a connection of their own, and so has the store, but on a thin link they all cross one queue. TCP
+//! Heartbeats have a connection of their own, and so has etcd, but on a thin link they all cross one queue. TCP
 //! fills that queue. So a node sends no more than was lately delivered in [`QUEUE_TIME`] and the bare round trip:
 //!
 //! ```text
@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-/// The longest that packets should queue: well within what the store's elections allow.
+/// The longest that packets should queue: well within what etcd's elections allow.
 pub const QUEUE_TIME: Duration = Duration::from_millis(100);
 
 /// So much may always be sent over a link that has nothing in flight.

@@ -1,4 +1,4 @@
-//! A runner and its shard's log: getting it from the holders to start from, and giving them what they have missed.
+//! A runner and its shard's log: getting it from the replicas to start from, and giving them what they have missed.
 
 use seamline_model::Round;
 
@@ -21,18 +21,18 @@ impl Runner {
     pub(super) fn load(&mut self, cx: &mut Context, world: &World, more: bool) {
         let (frontier, lost) = (self.frontier(world), self.is_lost(world));
         let Stage::Loading(retry, exhausted) = &mut self.stage else { return };
-        let holders = world.view.holders(self.id, cx.address());
-        let untried: Vec<&Address> = holders.iter().copied().filter(|&holder| !exhausted.contains(holder)).collect();
+        let replicas = world.view.replicas(self.id, cx.address());
+        let untried: Vec<&Address> = replicas.iter().copied().filter(|&replica| !exhausted.contains(replica)).collect();
         if !more && (self.next >= frontier || (lost && untried.is_empty())) {
             self.stage = Stage::Restoring;
         } else if retry.is_due(cx)
-            && let Some(source) = retry.source(cx, if untried.is_empty() { &holders } else { &untried })
+            && let Some(source) = retry.source(cx, if untried.is_empty() { &replicas } else { &untried })
         {
             cx.send(&source, Message::WantLog(LogRequest { of: self.id, from: self.next, asker: Role::Runner }));
         }
     }
 
-    pub fn take_log(&mut self, cx: &mut Context, world: &World, holder: Address, answer: LogAnswer) {
+    pub fn take_log(&mut self, cx: &mut Context, world: &World, replica: Address, answer: LogAnswer) {
         let (LogAnswer { request, entries, more }, horizon) = (answer, self.horizon(world));
         let Stage::Loading(retry, exhausted) = &mut self.stage else { return };
         if request.from != self.next {
@@ -56,14 +56,14 @@ impl Runner {
         let more = more && self.next < horizon;
         if more {
             retry.hurry();
-        } else if exhausted.insert(holder) {
+        } else if exhausted.insert(replica) {
             retry.pass();
         }
         self.load(cx, world, more);
     }
 
-    /// Answers a holder that has missed entries, and says whether that was possible.
-    pub fn give_log(&self, cx: &mut Context, world: &World, holder: &Address, request: LogRequest) -> bool {
+    /// Answers a replica that has missed entries, and says whether that was possible.
+    pub fn give_log(&self, cx: &mut Context, world: &World, replica: &Address, request: LogRequest) -> bool {
         let from = request.from;
         if self.layout.is_none() || from >= self.next {
             return true;
@@ -73,7 +73,7 @@ impl Runner {
             return from < self.frontier(world) && !self.is_lost(world);
         }
         let (entries, more) = LogAnswer::portion(rest.cloned(), |entry| entry.bytes.len() as u64);
-        cx.send_log(holder, LogAnswer { request, entries, more });
+        cx.send_log(replica, LogAnswer { request, entries, more });
         true
     }
 

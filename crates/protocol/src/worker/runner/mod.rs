@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Neighbours are told a round's borders as soon as its tiles have advanced, before anything is durable: a lost record
-//! is made again bit for bit. The round's entry goes to the holders once the neighbours' borders have come.
+//! is made again bit for bit. The round's entry goes to the replicas once the neighbours' borders have come.
 
 mod log;
 mod unsaved;
@@ -38,7 +38,7 @@ const LOAN_BYTES_MAX: u64 = 2 << 20;
 enum Stage {
     /// For memory to load the log into.
     Waiting,
-    /// Getting the log from the holders. These have given all that they have.
+    /// Getting the log from the replicas. These have given all that they have.
     Loading(Retry, BTreeSet<Address>),
     Restoring,
     Resting,
@@ -82,7 +82,7 @@ pub struct Runner {
     directive: Bytes,
     awake: Vec<Index>,
     pub seams: Seams,
-    /// The log while it is being loaded, and then the entries that holders may still need from us.
+    /// The log while it is being loaded, and then the entries that replicas may still need from us.
     kept: BTreeMap<Round, Sealed>,
     spilled: SpilledEntries,
     /// The digest and the sums of each round that is sealed and not saved.
@@ -374,8 +374,8 @@ impl Runner {
     }
 
     fn sealed(&mut self, cx: &mut Context, world: &World, (entry, sums): (Sealed, Bytes)) {
-        for holder in world.view.holders(self.id, cx.address()) {
-            cx.send(holder, Message::Entry(self.id, entry.clone()));
+        for replica in world.view.replicas(self.id, cx.address()) {
+            cx.send(replica, Message::Entry(self.id, entry.clone()));
         }
         if self.plan.has_sums() && self.next >= self.frontier(world) {
             self.sums.insert(self.next, (entry.head.mark.digest, sums));

@@ -1,4 +1,4 @@
-//! The entries that holders may still need from a runner, when they have been moved to the disk for want of memory.
+//! The entries that replicas may still need from a runner, when they have been moved to the disk for want of memory.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! What the holders have shown the leader of one run: how far each copy reaches, and each shard's marks.
+//! What the replicas have shown the leader of one run: how far each copy reaches, and each shard's marks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,15 +14,15 @@ use crate::transport::message::CopyReport;
 const BLOCK: usize = 64;
 
 #[derive(Clone, Copy)]
-pub struct Copy {
+pub struct KnownCopy {
     pub place: Place,
     pub folded: Round,
     pub next: Round,
-    /// Its holder has told us the marks from this round on.
+    /// Its replica has told us the marks from this round on.
     from: Round,
 }
 
-impl Copy {
+impl KnownCopy {
     pub fn vouches_for(&self, round: Round) -> bool {
         (self.from..self.next).contains(&round)
     }
@@ -30,7 +30,7 @@ impl Copy {
 
 #[derive(Default)]
 struct Known {
-    copies: Vec<Copy>,
+    copies: Vec<KnownCopy>,
     /// Each holds until the next.
     marks: BTreeMap<Round, Mark>,
 }
@@ -46,7 +46,7 @@ pub struct Copies {
     shards: Vec<Known>,
     /// The shards of which each node has spoken.
     shown: BTreeMap<Place, BTreeSet<Shard>>,
-    /// The first round for which two holders have shown different marks.
+    /// The first round for which two replicas have shown different marks.
     dispute: Option<Round>,
     /// The sum of each block's tallies, in the round that was last `tallied`.
     blocks: Vec<Bytes>,
@@ -54,7 +54,7 @@ pub struct Copies {
 }
 
 impl Copies {
-    pub fn of(&self, shard: Shard) -> &[Copy] {
+    pub fn of(&self, shard: Shard) -> &[KnownCopy] {
         self.shards.get(shard as usize).map_or(&[], |known| &known.copies)
     }
 
@@ -76,7 +76,7 @@ impl Copies {
         self.shards.iter().all(|known| known.copies.is_empty())
     }
 
-    /// Takes a holder's word. The error is a round for which another holder has a different mark.
+    /// Takes a replica's word. The error is a round for which another replica has a different mark.
     pub fn note(&mut self, place: Place, report: CopyReport) -> Result<(), Round> {
         let shard = report.of.shard as usize;
         if shard >= self.shards.len() {
@@ -87,7 +87,7 @@ impl Copies {
         let old = known.copies.extract_if(.., |copy| copy.place == place).next();
         if report.next > 0 {
             let from = old.filter(|old| report.from <= old.next).map_or(report.from, |old| old.from.min(report.from));
-            known.copies.push(Copy { place, folded: report.folded, next: report.next, from });
+            known.copies.push(KnownCopy { place, folded: report.folded, next: report.next, from });
         }
         let differs = |(round, mark): &(Round, Mark)| known.marks.entry(*round).or_insert_with(|| mark.clone()) != mark;
         let differing = report.marks.into_iter().find(differs).map(|(round, _)| round);

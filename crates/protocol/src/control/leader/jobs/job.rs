@@ -1,6 +1,6 @@
 //! A job as the leader has it. A fact about it passes through two hands:
 //!
-//! 1. It enters the *draft*: a round does once a majority of every shard's holders have it on disk.
+//! 1. It enters the *draft*: a round does once a majority of every shard's replicas have it on disk.
 //! 2. It is *committed* in etcd. Now runners act on it, and clients see it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_model::{InputError, Round};
 
-use super::copies::{Copies, Copy};
+use super::copies::{Copies, KnownCopy};
 use super::sums::Totals;
 use crate::api::{Claim, JobId, JobState, Recomputed};
 use crate::control::leader::nodes::Board;
@@ -195,10 +195,16 @@ impl Job {
         self.verified = true;
     }
 
-    /// Whether a quorum of every shard's holders have a copy that passes a test.
-    pub fn is_durable(&mut self, quorum: usize, copies: &Copies, slots: &[Slot], test: impl Fn(&Copy) -> bool) -> bool {
+    /// Whether a quorum of every shard's replicas have a copy that passes a test.
+    pub fn is_durable(
+        &mut self,
+        quorum: usize,
+        copies: &Copies,
+        slots: &[Slot],
+        test: impl Fn(&KnownCopy) -> bool,
+    ) -> bool {
         self.all(slots.len() as Shard, |shard| {
-            let held = copies.of(shard).iter().filter(|copy| slots[shard as usize].holders.contains(&copy.place));
+            let held = copies.of(shard).iter().filter(|copy| slots[shard as usize].replicas.contains(&copy.place));
             held.filter(|copy| test(copy)).count() >= quorum
         })
     }

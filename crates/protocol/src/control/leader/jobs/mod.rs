@@ -160,7 +160,7 @@ impl Jobs {
         Some(id)
     }
 
-    /// Takes a holder's word on a copy, and says whether the copy may stay. `is_new` if it was made in this session.
+    /// Takes a replica's word on a copy, and says whether the copy may stay. `is_new` if it was made in this session.
     pub fn take_copy(
         &mut self,
         cx: &mut Context,

@@ -33,7 +33,7 @@ const OTHERS_MIN: usize = 7;
 
 /// The nodes that have a backlog, for each appetite.
 #[derive(Default)]
-pub struct Needy {
+pub struct Backlogs {
     for_idle: Draw,
     for_ahead: Draw,
 }
@@ -54,7 +54,7 @@ impl Draw {
     }
 }
 
-impl Needy {
+impl Backlogs {
     /// Whom a node should help, if anyone.
     pub fn lender_for(&self, peer: &Peer) -> Option<(RunId, Place)> {
         let draw = match peer.appetite {
@@ -69,33 +69,33 @@ impl Needy {
 
 #[derive(Default)]
 pub struct Balancer {
-    pub needy: Needy,
+    pub backlogs: Backlogs,
     last_paced: Duration,
 }
 
 impl Balancer {
     /// Finds the nodes that have a backlog, and gives those that could help them and have not been told.
     pub fn find_helpers(&mut self, cx: &Context, nodes: &Nodes, jobs: &Jobs) -> Vec<Place> {
-        let mut needy = Needy::default();
+        let mut backlogs = Backlogs::default();
         for (&place, peer) in nodes.up.iter().filter(|(_, peer)| is_prompt(cx, peer)) {
             for (&run, load) in peer.loads.iter().filter(|(_, load)| load.backlog > BACKLOG_PER_HELPER) {
                 let is_current = |job: &&Job| job.frontier == load.frontier && job.state == JobState::Running;
                 let Some(job) = jobs.get(run.job).filter(is_current) else { continue };
-                needy.for_idle.add(load.backlog, run, place);
+                backlogs.for_idle.add(load.backlog, run, place);
                 // Most jobs end within a round or two of the first guess, and then work done ahead is wasted. In a
                 // long job it is not, and it is what lets a brief freeze pass unnoticed.
                 if matches!(job.frontier, 1 | 2) || load.backlog > 2 * cx.config.heartbeat {
-                    needy.for_ahead.add(load.backlog, run, place);
+                    backlogs.for_ahead.add(load.backlog, run, place);
                 }
             }
         }
         let helpers = nodes.up.values().filter(|peer| peer.appetite != Appetite::None).count() as u64;
-        for draw in [&mut needy.for_idle, &mut needy.for_ahead] {
+        for draw in [&mut backlogs.for_idle, &mut backlogs.for_ahead] {
             draw.range = draw.range.max(helpers * BACKLOG_PER_HELPER.as_micros() as u64);
         }
-        let untold = nodes.up.iter().filter(|(_, peer)| !peer.has_lender && needy.lender_for(peer).is_some());
+        let untold = nodes.up.iter().filter(|(_, peer)| !peer.has_lender && backlogs.lender_for(peer).is_some());
         let untold = untold.map(|(&place, _)| place).collect();
-        self.needy = needy;
+        self.backlogs = backlogs;
         untold
     }
 

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use admission::plan;
-pub use balance::{Balancer, Needy};
+pub use balance::{Backlogs, Balancer};
 pub use placement::GROUP;
 use placement::{lack_of_disk, place_job};
 pub use pool::Pool;

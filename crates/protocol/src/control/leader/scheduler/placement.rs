@@ -13,7 +13,7 @@ use crate::job::plan::{Plan, Shard, job_memory};
 use crate::job::view::{Place, Slot};
 use crate::runtime::context::Context;
 
-/// So many neighbouring shards share their holders. Few groups to a node mean few connections, and few sets of three
+/// So many neighbouring shards share their replicas. Few groups to a node mean few connections, and few sets of three
 /// machines whose loss together would matter; several mean that a dead node's copies are rebuilt from several disks.
 pub const GROUP: Shard = 8;
 
@@ -64,7 +64,7 @@ pub fn place_job(
     if job.committed.has_ended() && job.committed.len() == 0 {
         slots.fill(Slot::default());
     } else if started || state == JobState::Running {
-        assign_holders(pool, job, &plan, copies, &mut slots);
+        assign_replicas(pool, job, &plan, copies, &mut slots);
     } else {
         slots.clear();
     }
@@ -164,12 +164,12 @@ fn assign_runners(
     })
 }
 
-fn assign_holders(pool: &mut Pool, job: &Job, plan: &Plan, copies: &Copies, slots: &mut [Slot]) {
-    // The holders last chosen, and the first shard and the runner of the group that shares them.
+fn assign_replicas(pool: &mut Pool, job: &Job, plan: &Plan, copies: &Copies, slots: &mut [Slot]) {
+    // The replicas last chosen, and the first shard and the runner of the group that shares them.
     let (mut chosen, mut first, mut runner): (Vec<Place>, Shard, _) = (Vec::new(), 0, None);
     for (shard, slot) in (0..).zip(slots) {
-        slot.holders = pool.keep_holders(plan, slot, copies, shard, job.frontier);
-        let kept = slot.holders.len();
+        slot.replicas = pool.keep_replicas(plan, slot, copies, shard, job.frontier);
+        let kept = slot.replicas.len();
         if kept == plan.replicas as usize {
             continue;
         }
@@ -178,18 +178,18 @@ fn assign_holders(pool: &mut Pool, job: &Job, plan: &Plan, copies: &Copies, slot
             // A runner that holds its own shard saves a third of the traffic.
             chosen = runner.filter(|_| kept == 0).into_iter().collect();
         }
-        pool.fill_holders(plan, &mut slot.holders, &chosen, mix(job.committed.job.0, shard.into()));
-        chosen = slot.holders[kept..].to_vec();
+        pool.fill_replicas(plan, &mut slot.replicas, &chosen, mix(job.committed.job.0, shard.into()));
+        chosen = slot.replicas[kept..].to_vec();
     }
 }
 
-/// A copy outside the holders may go once all of those are complete.
+/// A copy outside the replicas may go once all of those are complete.
 fn order_discards(nodes: &mut Nodes, job: &Job, plan: &Plan, copies: &Copies, slots: &[Slot]) {
     let ended = job.committed.has_ended();
     for (shard, slot) in (0..).zip(slots) {
-        let complete = slot.holders.iter().filter(|&&place| copies.reach_at(shard, place) >= job.frontier).count();
+        let complete = slot.replicas.iter().filter(|&&place| copies.reach_at(shard, place) >= job.frontier).count();
         let is_safe = complete == plan.replicas as usize || (ended && job.committed.len() == 0);
-        for copy in copies.of(shard).iter().filter(|copy| is_safe && !slot.holders.contains(&copy.place)) {
+        for copy in copies.of(shard).iter().filter(|copy| is_safe && !slot.replicas.contains(&copy.place)) {
             if let Some(peer) = nodes.up.get_mut(&copy.place).filter(|_| ended || copy.next <= job.frontier) {
                 peer.discard.push(job.committed.run().shard(shard));
             }

@@ -47,8 +47,8 @@ impl Pool {
         for (&id, view) in &nodes.view().jobs {
             let Some((job, plan)) = jobs.get(id).and_then(|job| Some((job, job.plan()?))) else { continue };
             for slot in view.slots.iter().filter(|_| !job.retired && !is_gone(job)) {
-                for &place in &slot.holders {
-                    pool.add_holder(&plan, place);
+                for &place in &slot.replicas {
+                    pool.add_replica(&plan, place);
                 }
                 if let Some(place) = slot.runner.filter(|_| job.needs_runner(slot)) {
                     pool.add_runner(&plan, place);
@@ -98,7 +98,7 @@ impl Pool {
         node.task_memory = node.task_memory.max(plan.task_memory());
     }
 
-    pub fn add_holder(&mut self, plan: &Plan, place: Place) {
+    pub fn add_replica(&mut self, plan: &Plan, place: Place) {
         let node = &mut self.nodes[place as usize];
         node.held = node.held.saturating_add(plan.copy_disk());
     }
@@ -148,12 +148,19 @@ impl Pool {
         others.iter().all(|&other| self.node(other).machine != self.node(place).machine)
     }
 
-    /// The holders of a shard that are worth keeping or taking back: first the best copy, wherever it is, then nodes
+    /// The replicas of a shard that are worth keeping or taking back: first the best copy, wherever it is, then nodes
     /// with a complete copy, then those that are getting one.
-    pub fn keep_holders(&self, plan: &Plan, slot: &Slot, copies: &Copies, shard: Shard, frontier: Round) -> Vec<Place> {
-        let outsiders = copies.of(shard).iter().map(|copy| copy.place).filter(|place| !slot.holders.contains(place));
+    pub fn keep_replicas(
+        &self,
+        plan: &Plan,
+        slot: &Slot,
+        copies: &Copies,
+        shard: Shard,
+        frontier: Round,
+    ) -> Vec<Place> {
+        let outsiders = copies.of(shard).iter().map(|copy| copy.place).filter(|place| !slot.replicas.contains(place));
         let mut known: Vec<Place> =
-            slot.holders.iter().copied().chain(outsiders).filter(|&at| self.node(at).up).collect();
+            slot.replicas.iter().copied().chain(outsiders).filter(|&at| self.node(at).up).collect();
         let reach = |place: Place| copies.reach_at(shard, place).min(frontier);
         known.sort_by_key(|&place| Reverse((reach(place) == frontier, self.is_fit(place))));
         let best = known.iter().copied().rev().max_by_key(|&place| reach(place)).filter(|&place| reach(place) > 0);
@@ -163,14 +170,14 @@ impl Pool {
                 kept.push(place);
             }
         }
-        kept.sort_by_key(|place| slot.holders.iter().position(|holder| holder == place).unwrap_or(usize::MAX));
+        kept.sort_by_key(|place| slot.replicas.iter().position(|replica| replica == place).unwrap_or(usize::MAX));
         kept
     }
 
-    /// Adds holders until there are enough: those `preferred` if they will do, then the nodes with the emptiest disks.
-    pub fn fill_holders(&mut self, plan: &Plan, holders: &mut Vec<Place>, preferred: &[Place], seed: u64) {
-        while holders.len() < plan.replicas as usize {
-            let will_do = |&place: &Place| self.is_fit(place) && self.is_apart(place, holders);
+    /// Adds replicas until there are enough: those `preferred` if they will do, then the nodes with the emptiest disks.
+    pub fn fill_replicas(&mut self, plan: &Plan, replicas: &mut Vec<Place>, preferred: &[Place], seed: u64) {
+        while replicas.len() < plan.replicas as usize {
+            let will_do = |&place: &Place| self.is_fit(place) && self.is_apart(place, replicas);
             let has_room =
                 |&place: &Place| self.node(place).held.saturating_add(plan.copy_disk()) <= self.node(place).disk;
             let fullness = |&place: &Place| {
@@ -180,8 +187,8 @@ impl Pool {
             let choice = preferred.iter().copied().filter(will_do).find(has_room);
             let emptiest = || (0..self.nodes.len() as Place).filter(will_do).min_by_key(fullness);
             let Some(place) = choice.or_else(emptiest) else { return };
-            holders.push(place);
-            self.add_holder(plan, place);
+            replicas.push(place);
+            self.add_replica(plan, place);
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::commit::Committer;
 use super::jobs::Jobs;
 use super::nodes::{Board, Nodes, Peer};
-use super::scheduler::Needy;
+use super::scheduler::Backlogs;
 use crate::api::{Address, JobId};
 use crate::control::follower::gap;
 use crate::job::ledger::{Delta, Version};
@@ -20,7 +20,7 @@ const UPDATE_BYTES_MAX: usize = 16 << 20;
 /// The bytes of ledgers that may come with the news. Whatever is larger goes in a parcel.
 const NEWS_BYTES_MAX: usize = 32 << 10;
 
-pub struct Publisher {
+pub struct Broadcaster {
     /// The nodes that are to be sent news.
     addressees: BTreeSet<Place>,
     last_broadcast: Duration,
@@ -32,14 +32,14 @@ pub struct Publisher {
 pub struct Situation<'a> {
     pub jobs: &'a Jobs,
     pub committer: &'a Committer,
-    pub needy: &'a Needy,
+    pub backlogs: &'a Backlogs,
     /// Until then the view is the last leader's, and is not passed on.
     pub is_leading: bool,
 }
 
-impl Publisher {
-    pub fn new(cx: &Context) -> Publisher {
-        Publisher { addressees: BTreeSet::new(), last_broadcast: cx.now, broadcast_version: Some(0) }
+impl Broadcaster {
+    pub fn new(cx: &Context) -> Broadcaster {
+        Broadcaster { addressees: BTreeSet::new(), last_broadcast: cx.now, broadcast_version: Some(0) }
     }
 
     /// Has one node sent news at once.
@@ -102,8 +102,8 @@ fn view_news(cx: &Context, peer: &mut Peer, board: &mut Board, room: &mut usize)
 }
 
 fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewNews>, situation: &Situation) {
-    let Situation { jobs, committer, needy, .. } = situation;
-    let lender = needy.lender_for(peer);
+    let Situation { jobs, committer, backlogs, .. } = situation;
+    let lender = backlogs.lender_for(peer);
     peer.has_lender = lender.is_some();
     let lacking = super::recovery::lacking(peer, jobs);
     let ledgers = ledger_news(cx, peer, to, jobs, &lacking);
@@ -114,7 +114,7 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
         ticket: peer.ticket,
         report: peer.report,
         serial: committer.confirmed_serial,
-        is_recovering: committer.seat.recovering,
+        is_recovering: committer.leadership.recovering,
         users_version: jobs.users.version,
         ledgers,
         lacking,

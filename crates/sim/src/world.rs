@@ -33,8 +33,10 @@ const PATIENCE: Micros = 20 * SECOND;
 /// The memory that a node may hold without a job, and so beyond its limit for jobs.
 pub const IDLE_MEMORY_BYTES: u64 = 256 << 10;
 
-/// A run with more events has nodes that talk in circles. The usual run has a fiftieth of this.
+/// Nodes that have more events in one period talk in circles. The usual run has a fiftieth of this, and ends within the
+/// first. One in which a slow machine replays a shard for an hour would reach it by heartbeats alone.
 const EVENTS_MAX: u64 = 1_000_000;
+const EVENTS_PERIOD: Micros = 1_000 * SECOND;
 
 /// One run under way.
 pub struct World {
@@ -52,6 +54,8 @@ pub struct World {
     pub storming: bool,
     questions: BTreeMap<u64, Question>,
     tickets: u64,
+    /// The events before the present period.
+    earlier_events: u64,
 }
 
 /// The world's own events.
@@ -220,7 +224,10 @@ impl World {
 
     fn inspect(&mut self) -> Result<(), Violation> {
         self.cluster.alarm(SECOND, Alarm::Inspection);
-        require!(self.cluster.events() <= EVENTS_MAX, Thrift, "the nodes never stop talking");
+        require!(self.cluster.events() - self.earlier_events <= EVENTS_MAX, Thrift, "the nodes never stop talking");
+        if self.cluster.now().is_multiple_of(EVENTS_PERIOD) {
+            self.earlier_events = self.cluster.events();
+        }
         for Question { client, host, asked, .. } in self.questions.values() {
             let waited = self.awake_for(*host, *asked);
             require!(waited <= ANSWER_WITHIN, Contract, "n{host} never answers {:?}", client.request);

@@ -6,7 +6,7 @@
 //! | When | Rule | What happens to a voter that has stopped |
 //! |---|---|---|
 //! | etcd has a leader | [`next_change`] | It is removed. Its node joins as a learner, and votes once it has caught up |
-//! | etcd has none | [`cold_start`] | It starts on its own data, if one old disk could then undo no commit |
+//! | etcd has none | [`cold_start()`] | It starts on its own data, if one old disk could then undo no commit |
 
 mod cold_start;
 mod replacement;

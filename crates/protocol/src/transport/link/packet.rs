@@ -61,7 +61,7 @@ impl Packet {
     /// No packet is longer.
     pub const BYTES_MAX: usize = 1 << 20;
 
-    /// Checks and decodes what a peer's [`Output::Send`] gave. An error says what is wrong with it.
+    /// Checks and decodes what a peer's [`Output::Send`](crate::Output::Send) gave. An error says what is wrong with it.
     pub fn decode(bytes: Bytes) -> Result<Packet, String> {
         if bytes.len() > Packet::BYTES_MAX {
             return Err(format!("a packet of {} bytes is longer than {}", bytes.len(), Packet::BYTES_MAX));

@@ -9,6 +9,7 @@ mod allocator;
 mod commands;
 mod failure;
 mod report;
+mod signals;
 mod terminal;
 
 use std::ffi::OsString;

@@ -1,6 +1,6 @@
 //! Drives the protocol's state machines with real threads, disks and sockets.
 //!
-//! Nothing here decides anything about a job. One process alone is the same code without peers, sockets or etcd.
+//! Nothing here decides anything about a job's answer. One process alone is the same code without peers, sockets or etcd.
 //!
 //! | Module | Purpose |
 //! |---|---|
@@ -9,6 +9,8 @@
 //! | [`trust`] | Who is a node and who is a user |
 //! | `programs` | From a job's spec to its program, on any node |
 //! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
+//! | `painting` | A node's part in writing a raster: one piece at a time on each thread |
+//! | `publisher` | The leader's part in writing the outputs of jobs whose clients have left |
 //! | `quota` | How much of a node they may take |
 //! | `client` | The other end, which outlasts any node; or a driver of its own, to run a job alone |
 
@@ -22,8 +24,10 @@ mod http;
 mod machine;
 mod net;
 mod node;
+mod painting;
 mod pool;
 mod programs;
+mod publisher;
 mod quarantine;
 mod quota;
 mod service;

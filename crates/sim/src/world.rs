@@ -123,8 +123,20 @@ impl World {
         let known = vec![Known::default(); scenario.jobs.len()];
         let (copies, plots, operator, questions) = Default::default();
         let (owners, storming, tickets) = (0, true, 0);
-        let mut world =
-            World { scenario, cluster, dice, copies, plots, operator, known, owners, storming, questions, tickets };
+        let mut world = World {
+            scenario,
+            cluster,
+            dice,
+            copies,
+            plots,
+            operator,
+            known,
+            owners,
+            storming,
+            questions,
+            tickets,
+            earlier_events: 0,
+        };
         for number in 0..world.known.len() {
             let job = &world.scenario.jobs[number];
             world.employ(job.start, Client::owner(number, job));

@@ -12,9 +12,10 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use clap::Subcommand;
-use seamline_job::{Goal, Model, Reading, Settings};
+use seamline_job::{Draft, Goal, Model, Reading, Settings};
 use seamline_model::{Grid, InputError};
 use seamline_node::Client;
+use serde_json::Value;
 
 use crate::failure::Failure;
 use run::{files, settings};
@@ -86,9 +87,16 @@ fn open_grid(model: &Model, purpose: &str) -> Result<Arc<dyn Grid>, Failure> {
     model.open()?.grid().cloned().ok_or_else(no_grid)
 }
 
-/// Lets the command's host, if it has one, interrupt a client.
+/// Lets Ctrl-C, or the command's host, interrupt a client.
 fn heeding(client: Client) -> Client {
-    client.heeding(crate::terminal::host().map(|host| host.interrupt).unwrap_or_default())
+    client.heeding(crate::signals::interrupt())
+}
+
+/// Puts a full draft in place, unless the command is interrupted before all its files are ready. Gives their names.
+fn publish(draft: Draft, report: &Value) -> Result<String, Failure> {
+    let prepared = draft.prepare(report)?;
+    crate::signals::interrupt().check()?;
+    Ok(prepared.commit()?)
 }
 
 /// The value of `--threads`, which by default is all the cores that this process may use.

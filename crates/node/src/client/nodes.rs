@@ -166,7 +166,7 @@ impl Nodes {
         }
     }
 
-    async fn ping(&self, node: &str) -> Option<NodeView> {
+    pub async fn ping(&self, node: &str) -> Option<NodeView> {
         let ask = async {
             let response = self.request(node, Method::GET, "node").send().await.ok()?;
             if response.status().is_success() { response.json().await.map(Ok) } else { response.json().await.map(Err) }

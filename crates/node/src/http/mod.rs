@@ -23,6 +23,7 @@ use crate::api::{Error, MemberView, NodeView, UsageView};
 use crate::driver::Driver;
 use crate::etcd::{Etcd, EtcdReport};
 use crate::net::{Links, Traffic};
+use crate::painting::Painters;
 use crate::quota::Quotas;
 use crate::service::Service;
 use crate::trust::{Registry, User};
@@ -34,6 +35,7 @@ pub(crate) struct Host {
     pub config: NodeConfig,
     pub driver: Driver,
     pub quotas: Arc<Quotas>,
+    pub painters: Arc<Painters>,
     pub traffic: Arc<Traffic>,
     pub links: Arc<Links>,
     pub etcd: Arc<Etcd>,
@@ -75,8 +77,8 @@ pub(crate) fn routes(host: Host) -> Router {
 }
 
 impl Host {
-    fn acting_for(&self, user: User) -> Service {
-        Service { driver: self.driver.clone(), quotas: self.quotas.clone(), user }
+    pub fn acting_for(&self, user: User) -> Service {
+        Service { driver: self.driver.clone(), quotas: self.quotas.clone(), painters: self.painters.clone(), user }
     }
 
     async fn describe(&self) -> NodeView {

@@ -2,10 +2,12 @@
 
 mod config;
 mod identity;
+mod publication;
 mod requests;
 mod share;
 
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use identity::{ClusterIdentity, Meeting};
+pub use publication::Publication;
 pub use requests::*;
 pub use share::{Claim, Priority};

@@ -1,65 +1,73 @@
-//! An image and its overviews, made in one pass. A block that is complete is compressed into a nameless file, and its
-//! half-size copy goes up a level.
+//! An image and its overviews, made in one pass. A block that is complete is compressed, and its half-size copy goes
+//! up a level.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 
-use seamline_io::access;
 use seamline_model::Rect;
 use tiff_core::{ByteOrder, Compression, Predictor};
 use tiff_writer::compress::{BlockEncodingOptions, compress_block};
 
-use super::{Content, Product, Quilt};
-use crate::place::Place;
+use super::quilt::Quilt;
+use super::{Block, BlockKind, Content, Product};
 
+/// Some levels of some part of an image.
 pub(super) struct Pyramid {
-    pub product: Product,
-    /// From the full image up to one that is a single block.
-    pub levels: Vec<Level>,
-    /// The compressed blocks, in the order in which they were completed.
-    pub spool: File,
-    pub spooled: u64,
+    product: Product,
+    levels: Range<usize>,
+    quilts: Vec<Quilt>,
+    /// Whether the image has more levels than these.
+    goes_on: bool,
 }
 
-pub(super) struct Level {
-    pub quilt: Quilt,
-    /// Where each block is in the spool, row by row.
-    pub blocks: Vec<Range<u64>>,
+/// The extent of each level, from the full image up to one that is a single block.
+pub(super) fn extents(product: &Product) -> Vec<Rect> {
+    let next = |&extent: &Rect| (extent.height.max(extent.width) > product.content.block()).then(|| halved(extent));
+    std::iter::successors(Some(product.extent()), next).collect()
+}
+
+/// The number of levels in which no block lies in two pieces.
+pub(super) fn levels_within_pieces(product: &Product) -> usize {
+    extents(product).len().min((product.piece_side() / product.content.block()).ilog2() as usize + 1)
 }
 
 impl Pyramid {
-    /// The spool is put on the disk of `place`, where the result needs as much room.
-    pub fn new(product: Product, place: &Place) -> io::Result<Pyramid> {
-        let side = product.content.block();
-        let next = |&extent: &Rect| (extent.height.max(extent.width) > side).then(|| halved(extent));
-        let level = |extent: Rect| Level {
-            quilt: Quilt::new(extent, product.content),
-            blocks: vec![0..0; extent.height.div_ceil(side) * extent.width.div_ceil(side)],
-        };
-        let levels = std::iter::successors(Some(product.extent()), next).map(level).collect();
-        let spool = match place {
-            Place::Path(path) => tempfile::tempfile_in(access::to_write(path)?.parent().unwrap_or(path))?,
-            Place::Url(_) => tempfile::tempfile()?,
-        };
-        Ok(Pyramid { product, levels, spool, spooled: 0 })
+    /// `part` is given at full size.
+    pub fn new(product: &Product, part: Rect, levels: Range<usize>) -> Pyramid {
+        let parts = std::iter::successors(Some(part), |&part| Some(halved(part))).take(levels.end).skip(levels.start);
+        let quilts = parts.map(|part| Quilt::new(part, product.content.block(), product.content)).collect();
+        Pyramid { product: product.clone(), goes_on: levels.end < extents(product).len(), levels, quilts }
     }
 
-    pub fn write(&mut self, level: usize, rect: Rect, values: &[u8]) -> io::Result<()> {
-        let (content, has_overview) = (self.product.content, level + 1 < self.levels.len());
-        let Level { quilt, blocks } = &mut self.levels[level];
-        let (extent, side, mut halves) = (quilt.extent, content.block(), Vec::new());
+    /// Takes pixels of its first level, and gives the blocks that they complete.
+    pub fn add(&mut self, rect: Rect, values: &[u8]) -> io::Result<Vec<Block>> {
+        let mut blocks = Vec::new();
+        self.add_to(self.levels.start, rect, values, &mut blocks)?;
+        Ok(blocks)
+    }
+
+    fn add_to(&mut self, level: usize, rect: Rect, values: &[u8], blocks: &mut Vec<Block>) -> io::Result<()> {
+        let Some(quilt) = self.quilts.get_mut(level - self.levels.start) else {
+            blocks.push(Block(BlockKind::Overview { rect, pixels: values.to_vec().into() }));
+            return Ok(());
+        };
+        let has_overview = level + 1 < self.levels.end || self.goes_on;
+        let extent = quilt.extent;
+        let mut halves = Vec::new();
         quilt.add(rect, values, |block, values| {
-            let packed = compress(content, &values).map_err(io::Error::other)?;
-            self.spool.write_all(&packed)?;
-            let number = block.top as usize / side * extent.width.div_ceil(side) + block.left as usize / side;
-            blocks[number] = self.spooled..self.spooled + packed.len() as u64;
-            self.spooled += packed.len() as u64;
-            let part = block.intersection(extent).expect("a block has pixels");
-            halves.extend(has_overview.then(|| (halved(part), shrink(&self.product, part, &values))));
+            let bytes = compress(self.product.content, &values).map_err(io::Error::other)?.into();
+            blocks.push(Block(BlockKind::Compressed { level, top: block.top, left: block.left, bytes }));
+            if has_overview {
+                let part = block.intersection(extent).expect("a block has pixels");
+                halves.push((halved(part), shrink(&self.product, part, &values)));
+            }
             Ok(())
         })?;
-        halves.iter().try_for_each(|(rect, values)| self.write(level + 1, *rect, values))
+        halves.iter().try_for_each(|(rect, values)| self.add_to(level + 1, *rect, values, blocks))
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.quilts.iter().all(Quilt::is_complete)
     }
 }
 
@@ -96,19 +104,33 @@ fn floats(values: &[u8]) -> Vec<f32> {
 
 /// The pixels of `part`, which are those at the top left of a block, at half their size.
 fn shrink(product: &Product, part: Rect, values: &[u8]) -> Vec<u8> {
-    let (side, half, bands) = (product.content.block(), halved(part), product.content.bands());
-    // At an odd edge the last row or column counts twice.
-    let squares = (0..half.height).flat_map(|y| (0..half.width).map(move |x| (2 * y, 2 * x))).map(|(y, x)| {
-        let (below, right) = ((y + 1).min(part.height - 1), (x + 1).min(part.width - 1));
-        [y * side + x, y * side + right, below * side + x, below * side + right]
-    });
+    let side = product.content.block();
     if let Content::Labels(_) = product.content {
         let blank = product.nodata().map(|_| super::NO_CLASS);
-        return squares.map(|square| commonest(square.map(|i| values[i]), blank)).collect();
+        return reduce(part, side, 1, values, |labels| commonest(labels, blank));
     }
-    let values = &floats(values);
-    let means = squares.flat_map(|square| (0..bands).map(move |band| mean(square.map(|i| values[i * bands + band]))));
-    means.flat_map(f32::to_ne_bytes).collect()
+    bytemuck::cast_slice(&reduce(part, side, product.content.bands(), &floats(values), mean)).to_vec()
+}
+
+/// One value of each band for every square of four pixels. At an odd edge the last row or column counts twice.
+fn reduce<T: Copy>(part: Rect, side: usize, bands: usize, values: &[T], of_four: impl Fn([T; 4]) -> T) -> Vec<T> {
+    let mut reduced = Vec::with_capacity(halved(part).area() * bands);
+    for y in (0..part.height).step_by(2) {
+        let upper = &values[y * side * bands..];
+        let lower = &values[(y + 1).min(part.height - 1) * side * bands..];
+        for x in (0..part.width).step_by(2) {
+            let (left, right) = (x * bands, (x + 1).min(part.width - 1) * bands);
+            for band in 0..bands {
+                reduced.push(of_four([
+                    upper[left + band],
+                    upper[right + band],
+                    lower[left + band],
+                    lower[right + band],
+                ]));
+            }
+        }
+    }
+    reduced
 }
 
 /// One of the four, so no class is invented. It is blank only if all are.

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Arg;
+use seamline_job::Destination;
 
 /// What any of them comes to.
 #[derive(Default)]
@@ -12,6 +13,13 @@ pub struct Files {
     pub certificate: Option<PathBuf>,
     pub confidence: Option<PathBuf>,
     pub validate: Option<String>,
+}
+
+impl Files {
+    /// Where the result goes, if anywhere.
+    pub fn destination(&self) -> Option<Destination> {
+        Some(Destination { path: self.output.clone()?, confidence: self.confidence.clone(), window: None })
+    }
 }
 
 /// The flags with which a job writes nothing.
@@ -48,7 +56,7 @@ pub struct Label {
     output: Option<PathBuf>,
 
     /// For a grid, also write a map of how sure each label is, from 0 to 1
-    #[arg(long, value_name = "MAP.tif", conflicts_with = "detach")]
+    #[arg(long, value_name = "MAP.tif", requires = "output")]
     confidence: Option<PathBuf>,
 
     /// For a grid that fits in memory, also write the multipliers that prove the bound to tools/check.py
@@ -68,7 +76,7 @@ pub struct Marginals {
     output: Option<PathBuf>,
 
     /// For a grid, also write a map of each pixel's greatest probability
-    #[arg(long, value_name = "MAP.tif", conflicts_with = "detach")]
+    #[arg(long, value_name = "MAP.tif", requires = "output")]
     confidence: Option<PathBuf>,
 }
 

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use seamline_io::Size;
-use seamline_job::{Goal, Model, Reading, Settings, Task};
+use seamline_job::{Destination, Goal, Model, Reading, Settings, Task};
 use seamline_node::api::{Input, JobId, JobRequest, Priority};
 use seamline_node::{Alone, Client, Order};
 use serde::Serialize;
@@ -21,7 +21,7 @@ use super::users::Login;
 use super::{describe, heeding, threads_or_all};
 use crate::failure::Failure;
 use crate::report::{Reporter, listing};
-use crate::terminal;
+use crate::{signals, terminal};
 use files::Files;
 use outputs::Outputs;
 use validation::Validation;
@@ -98,7 +98,7 @@ struct OnCluster {
     #[arg(long, requires = "cluster")]
     priority: Option<Priority>,
 
-    /// Leave once the job is safely submitted. `seamline watch` follows it, and `seamline fetch` writes its result
+    /// Leave once the job is safely submitted. The cluster writes OUT by itself; without one, `seamline fetch` does later
     #[arg(long, requires = "cluster")]
     detach: bool,
 
@@ -131,14 +131,18 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
     let task = Task::checked(goal, &settings, &model)?;
     let validation = files.validate.as_ref().map(|scenes| Validation::check(scenes, &model.about())).transpose()?;
     let output = files.output.as_ref().filter(|_| !flags.on.detach && !flags.dry_run);
-    let outputs = output.map(|output| Outputs::claim(output, &files, memory, &model, &task)).transpose();
+    let destination = files.destination();
+    let claimed_here = destination.as_ref().filter(|_| output.is_some());
+    let outputs = claimed_here.map(|to| Outputs::claim(to, &files, memory, &model, &task)).transpose();
     // A refusal waits, to be told together with whatever falls short for the job itself.
     if let Err(failure @ Failure::BadInput(_)) = outputs {
         return Err(failure);
     }
 
     let (client, mut reporter) = start_client(&flags)?;
-    let order = client.order(request(goal, &model, settings, &flags), &model, flags.on.upload)?;
+    let owned_by_the_job = destination.as_ref().filter(|_| flags.on.detach).map(Destination::absolute);
+    let request = JobRequest { output: owned_by_the_job, ..request(goal, &model, settings, &flags) };
+    let order = client.order(request, &model, flags.on.upload)?;
     if let Some(why) = &order.unreadable {
         // The advice at its end is for somebody whose job has failed, and this one will run.
         let cause = why.rsplit_once("; ").map_or(why.as_str(), |(cause, _)| cause);
@@ -153,18 +157,17 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
     if flags.on.cluster.is_some() {
         reporter.event(&json!({"event": "submitted", "job": job.to_string()}))?;
     }
-    let Some(outputs) = outputs else {
-        if let Some(output) = &files.output {
-            terminal::note(format!("--detach writes nothing; `seamline fetch {job} -o {}` will", output.display()));
-        }
+    let Some((outputs, to)) = outputs.zip(claimed_here) else {
         return reporter.remark(job);
     };
 
     let mut done = follow(&client, job, &mut reporter)?;
-    let outputs = outputs.fill(&client, job, &mut reporter)?;
-    // Unless validation needs the client, it ends here, which frees the job's memory for the certificate.
-    let validation = validation.zip(output).zip(Some(client));
-    let written = outputs.publish(&done, &mut reporter)?;
+    let (written, validation) = signals::while_writing(to, || {
+        let outputs = outputs.fill(&client, job, &mut reporter)?;
+        // Unless validation needs the client, it ends here, which frees the job's memory for the certificate.
+        let validation = validation.zip(output).zip(Some(client));
+        outputs.publish(&done, &mut reporter).map(|written| (written, validation))
+    })?;
     if let Some(((validation, weights), client)) = validation {
         done["validation"] = validation.run(weights, &client, &mut reporter)?;
     }

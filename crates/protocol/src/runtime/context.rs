@@ -22,6 +22,8 @@ pub struct Context {
     pub links: Links,
     /// The bytes sent for each job since the leader was last told.
     pub wire_bytes: BTreeMap<JobId, u64>,
+    /// The bytes in the files to which memory has been spilled.
+    pub spilled_bytes: u64,
     /// Whether the node has computing to get on with.
     pub is_busy: bool,
     /// How long the node takes over a round of its quickest job, if it knows.
@@ -44,6 +46,7 @@ impl Context {
             outputs: VecDeque::new(),
             local: VecDeque::new(),
             wire_bytes: BTreeMap::new(),
+            spilled_bytes: 0,
             is_busy: false,
             pace: Duration::ZERO,
             identity: None,

@@ -34,6 +34,7 @@ impl SpillFile {
     pub fn write(cx: &mut Context, bytes: Bytes) -> (u64, SpillFile) {
         let name = format!("{SPILL_PREFIX}{:016x}", cx.new_nonce());
         let file = SpillFile { name: name.clone(), length: bytes.len() as u64, checksum: crc32fast::hash(&bytes) };
+        cx.spilled_bytes += file.length;
         (cx.disk(DiskOp::Append(name, vec![bytes])), file)
     }
 
@@ -50,6 +51,7 @@ impl SpillFile {
     }
 
     pub fn delete(self, cx: &mut Context) {
+        cx.spilled_bytes -= self.length;
         cx.disk(DiskOp::Delete(self.name));
     }
 }

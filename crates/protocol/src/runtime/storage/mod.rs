@@ -190,7 +190,9 @@ impl Storage {
     /// admitted by the sum of all disks, so it can come to that where many machines are lost.
     pub fn put_entry(&mut self, cx: &Context, key: Key, value: Bytes) {
         let limit = cx.config.profile.disk;
-        if self.bytes() + self.pending_bytes + value.len() as u64 <= limit - limit / 8 || cx.config.is_alone() {
+        if self.bytes() + self.pending_bytes + cx.spilled_bytes + value.len() as u64 <= limit - limit / 8
+            || cx.config.is_alone()
+        {
             return self.put(key, value);
         }
         self.overflow = Some((format!("the {limit} bytes that --disk allows it are nearly used up"), cx.now));

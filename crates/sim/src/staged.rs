@@ -3,6 +3,7 @@
 //! Each sets up a cluster, lets chosen faults strike at chosen moments, and then ends as a seed does: with a calm in
 //! which every promise is checked.
 
+mod authority;
 mod old_seeds;
 mod poison;
 mod replay;

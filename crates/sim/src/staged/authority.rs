@@ -1,0 +1,127 @@
+//! An etcd that has forgotten, and what a recovery makes of it.
+
+use seamline_protocol::{EtcdHealth, MemoryEtcd, Request};
+
+use super::{config, job};
+use crate::agenda::{Micros, SECOND};
+use crate::client::{Client, Role};
+use crate::faults::{Fault, Remedy};
+use crate::referee::Violation;
+use crate::store::Health;
+use crate::toy::Toy;
+use crate::world::World;
+
+const FOR_GOOD: Micros = 10_000 * SECOND;
+
+/// Three nodes, and a job of slow rounds of which clients have seen two.
+fn under_way() -> Result<World, Violation> {
+    let mut job = job("toy", Toy::in_a_row(3, 8), 2 * SECOND);
+    job.submission.window = Some(1);
+    let mut world = World::staged(config(3), 3, vec![job]);
+    world.run_until(|world| world.known[0].round == 2)?;
+    Ok(world)
+}
+
+impl World {
+    fn put_in_etcd(&mut self, content: MemoryEtcd) {
+        self.cluster.store.content = content;
+        self.operator.etcd_was_harmed = true;
+    }
+
+    fn kill_all(&mut self, length: Micros) -> Result<(), Violation> {
+        (0..self.cluster.hosts.len()).try_for_each(|host| self.kill(host, length).map(drop))
+    }
+
+    /// Has the job submitted again, and its status read, once a second. The referee checks each answer.
+    fn pester(&mut self, seconds: u64) -> Result<(), Violation> {
+        let submission = self.scenario.jobs[0].submission.clone();
+        for _ in 0..seconds {
+            for request in [Request::Submit(submission.clone()), Request::Status(self.scenario.jobs[0].id())] {
+                self.cluster
+                    .alarm(0, crate::world::Alarm::Ask(Box::new(Client { job: 0, request, role: Role::Visitor })));
+            }
+            self.run_a_second()?;
+        }
+        Ok(())
+    }
+
+    fn has_reached(&self, what: &str) -> bool {
+        self.cluster.chronicle.reached.contains(what)
+    }
+}
+
+/// Seed 79549. The user's own etcd loses all its data as four new nodes join, and those who know better are out of
+/// reach. One of the new nodes used to lead, and to take the job that was confirmed for a new one.
+#[test]
+fn new_nodes_do_not_take_an_emptied_etcd_for_a_new_cluster() -> Result<(), Violation> {
+    for has_joined in [false, true] {
+        let mut world = under_way()?;
+        world.kill_all(FOR_GOOD)?;
+        for _ in 0..4 {
+            world.add_host();
+        }
+        world.run_for(u64::from(has_joined))?;
+        world.put_in_etcd(MemoryEtcd::default());
+        world.pester(60)?;
+        assert_eq!(world.cluster.etcd_health(), EtcdHealth::Empty);
+        world.conclude()?;
+        assert!(world.has_reached("a job is restored from a survivor"));
+        assert!(!world.has_reached("a recovery loses rounds that were shown"));
+    }
+    Ok(())
+}
+
+/// No node lives through it, so only their disks can tell.
+#[test]
+fn an_etcd_that_is_put_back_during_a_power_cut_is_halted() -> Result<(), Violation> {
+    let mut world = under_way()?;
+    let backup = world.cluster.store.content.clone();
+    world.run_until(|world| world.known[0].round == 4)?;
+    world.run_for(1)?;
+    world.black_out(0, SECOND)?;
+    world.put_in_etcd(backup);
+    world.pester(60)?;
+    assert!(matches!(world.cluster.etcd_health(), EtcdHealth::Halted(_)));
+    world.conclude()?;
+    assert!(!world.has_reached("a recovery loses rounds that were shown"));
+    Ok(())
+}
+
+/// The replicas have a round that no mirror has heard of. For all the survivors know, it was confirmed.
+#[test]
+fn a_recovery_rebuilds_what_the_replicas_hold_before_it_answers() -> Result<(), Violation> {
+    let mut world = under_way()?;
+    world.cluster.store.health = Health::Down;
+    world.run_for(20)?;
+    world.kill_all(SECOND)?;
+    world.put_in_etcd(MemoryEtcd::default());
+    world.apply(Remedy::MendEtcd);
+    world.run_for(2)?;
+    assert!(world.recover());
+    assert_eq!(world.known[0].round, 2);
+    // From here on the referee refuses a confirmed answer at an earlier round.
+    world.known[0].round = 3;
+    world.lower_open_questions();
+    world.pester(5)?;
+    assert!(world.has_reached("a status tells of a recovery"));
+    world.conclude()
+}
+
+/// Every disk is emptied, the cluster is recovered without the job, and then one survivor gets its old disk back.
+#[test]
+fn a_survivor_whose_old_disk_holds_what_the_recovery_lost_stops() -> Result<(), Violation> {
+    let mut world = under_way()?;
+    let old_disk = world.cluster.hosts[0].disk.clone();
+    world.put_in_etcd(MemoryEtcd::default());
+    for host in 0..3 {
+        world.damage(Fault::Wipe, host, SECOND)?;
+    }
+    world.run_for(2)?;
+    assert!(world.recover());
+    world.run_until(|world| world.cluster.etcd_health() == EtcdHealth::Serving)?;
+    world.replace_disk(Fault::OldDisk, 0, old_disk, 0)?;
+    world.run_for(10)?;
+    assert!(world.has_reached("a node of an old identity stops"));
+    assert_eq!(world.cluster.etcd_health(), EtcdHealth::Serving);
+    world.conclude()
+}

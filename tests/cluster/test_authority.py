@@ -369,6 +369,20 @@ def test_recover_keeps_what_only_one_part_of_the_survivors_disks_holds(up, work,
     assert cluster.fetch(earlier.id()).tobytes() == labels.tobytes()
 
 
+def test_recover_names_and_keeps_the_data_of_etcd_that_it_cannot_read(up):
+    cluster = up(3)
+    earlier = cluster.follow("mosaic:96x96,seed=1", "--tile", 32)
+    labels = earlier.job().labels
+    cluster.kill(*cluster.pids)
+    for log in cluster.folder.glob("n*/etcd/*/data/member/wal/*.wal"):
+        log.write_bytes(b"\xff" * 4096)
+    cluster.start(*cluster.pids)
+    unread = cluster.recover()["unread"]
+    kept = list(cluster.folder.glob("n*/unread-etcd-*"))
+    assert len(unread) == len(kept) == 3 and all(any(str(folder) in line for line in unread) for folder in kept)
+    assert cluster.fetch(earlier.id()).tobytes() == labels.tobytes()
+
+
 def test_no_cluster_comes_into_being_until_it_is_created_and_then_only_once(folders):
     cluster = folders(network.Relayed).launch_all("abc")
     rig.until(lambda: len(cluster.having("up")) == 3, "the nodes to answer")

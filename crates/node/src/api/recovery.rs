@@ -28,4 +28,6 @@ pub struct RecoveryView {
     pub jobs: Vec<JobView>,
     /// How often the users had been changed, by the newest table that a survivor had.
     pub users_version: u64,
+    /// The old data of etcd that a survivor has, and could not read. It may hold more than the cluster has kept.
+    pub unread: Vec<String>,
 }

@@ -121,6 +121,13 @@ impl Folder {
         paths.filter(|path| path.is_dir() && *path != self.home(identity)).collect()
     }
 
+    /// Moves a former member's folder to where no node reads or deletes it, and gives that place.
+    pub fn set_aside(&self, home: &std::path::Path) -> io::Result<PathBuf> {
+        let place = self.0.join(format!("unread-etcd-{}", home.file_name().unwrap_or_default().display()));
+        fs::rename(home, &place)?;
+        Ok(place)
+    }
+
     fn home(&self, identity: &ClusterIdentity) -> PathBuf {
         self.0.join("etcd").join(identity.to_string())
     }

@@ -255,6 +255,16 @@ impl Etcd {
         .await
     }
 
+    /// What the survivors of the last recovery could not read of their old members' data. That data is kept.
+    pub async fn unsalvaged(self: &Arc<Self>) -> Result<Vec<String>, String> {
+        self.run(async |etcd| {
+            let survivors = etcd.peers.identity().map(|identity| identity.survivors).unwrap_or_default();
+            let answers = etcd.peers.greet(survivors.iter().map(ToString::to_string).collect::<Vec<_>>()).await;
+            Ok(answers.into_iter().filter_map(|it| Some(format!("on {}, {}", it.address, it.salvage_error?))).collect())
+        })
+        .await
+    }
+
     /// Waits until the cluster turns out to have been recovered without this node, and gives its new identity.
     pub async fn superseded(&self) -> ClusterIdentity {
         let mut successor = self.peers.superseded_by.subscribe();
@@ -288,12 +298,19 @@ impl Etcd {
                 continue;
             };
             let former_homes = self.peers.folder.former_homes(&identity);
-            for data in former_homes.iter().map(|home| home.join("data")).filter(|data| data.exists()) {
+            let mut salvage_error = None;
+            for home in former_homes.iter().filter(|home| home.join("data").exists()) {
+                let data = home.join("data");
                 match salvage::salvage(&self.peers.supervisor, &self.http, &prefix(&self.cluster), &data).await {
                     Ok(values) => driver.input(Input::Salvaged(values)),
-                    Err(error) => tracing::warn!(%error, "nothing can be salvaged from {}", data.display()),
+                    Err(error) => {
+                        let kept = self.peers.folder.set_aside(home).unwrap_or(data);
+                        tracing::warn!(%error, "nothing can be salvaged from {}", kept.display());
+                        salvage_error = Some(format!("{} cannot be read: {error}", kept.display()));
+                    }
                 }
             }
+            *self.peers.salvage_error.lock().unwrap() = salvage_error;
             self.told.store(identity.nonce, Relaxed);
             driver.input(Input::Identity(identity));
             tokio::select! {

@@ -46,6 +46,8 @@ pub struct Greeting {
     pub has_order: bool,
     /// How many nodes have greeted it. The more there are, the less often each should.
     pub callers: usize,
+    /// Why the data of its old member could not be read for the last recovery.
+    pub salvage_error: Option<String>,
 }
 
 /// What this node knows of the others.
@@ -58,6 +60,8 @@ pub struct Peers {
     pub identity: watch::Sender<Option<ClusterIdentity>>,
     /// The identity of a recovery that has left this node out.
     pub superseded_by: watch::Sender<Option<ClusterIdentity>>,
+    /// See [`Greeting::salvage_error`].
+    pub salvage_error: Mutex<Option<String>>,
     /// Why etcd cannot be used, if no member that was last greeted had a leader.
     pub trouble: watch::Sender<Option<String>>,
     /// Asks for the next round of greetings ahead of time.
@@ -104,6 +108,7 @@ impl Peers {
             known: Mutex::new(Known { directory, nodes: folder.nodes(), ..Known::default() }),
             identity: watch::Sender::new(identity),
             superseded_by: watch::Sender::new(None),
+            salvage_error: Mutex::default(),
             trouble: watch::Sender::new(Some("this node has just started, and is looking for etcd".into())),
             hurry: Notify::new(),
             changing: Default::default(),
@@ -194,6 +199,7 @@ impl Peers {
             is_able: self.supervisor.is_able(),
             is_leaving: known.is_leaving,
             callers: known.heard.len(),
+            salvage_error: self.salvage_error.lock().unwrap().clone(),
         }
     }
 

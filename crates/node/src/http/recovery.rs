@@ -24,7 +24,8 @@ pub(super) async fn outcome(State(host): Hosted, _: Operator) -> Result<Json<Rec
     match host.driver.ask(Request::Recovery).await {
         Reply::Recovery(recovery) => {
             let jobs = recovery.jobs.into_iter().map(JobView::from).collect();
-            Ok(Json(RecoveryView { jobs, users_version: recovery.users_version }))
+            let unread = host.etcd.unsalvaged().await.map_err(Error::Unavailable)?;
+            Ok(Json(RecoveryView { jobs, users_version: recovery.users_version, unread }))
         }
         Reply::Refused(refusal) => Err(refusal.into()),
         other => Err(Error::Unavailable(format!("a reply of the wrong kind: {other:?}"))),

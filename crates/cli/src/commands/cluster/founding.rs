@@ -70,7 +70,7 @@ impl Recover {
         note(NOT_FENCED);
         note(NOT_VOUCHED_FOR);
 
-        let RecoveryView { jobs, users_version } = client.recovery().map_err(|why| {
+        let RecoveryView { jobs, users_version, unread } = client.recovery().map_err(|why| {
             Failure::Failed(format!("the cluster has its new etcd, but its jobs cannot be listed yet: {why}"))
         })?;
         let (uncertain, kept): (Vec<JobView>, Vec<JobView>) =
@@ -82,9 +82,13 @@ impl Recover {
                 "kept": kept,
                 "uncertain": uncertain,
                 "users_version": users_version,
+                "unread": unread,
             }));
         }
         print(format!("Jobs that had ended, and are kept as they were: {}.", kept.len()))?;
+        for data in &unread {
+            print(format!("The old etcd may have held more, but {data}. That folder is kept."))?;
+        }
         for job in &uncertain {
             let round = job.recovered_at.unwrap_or_default();
             print(format!(

@@ -20,12 +20,18 @@ use crate::runtime::world::World;
 /// Most jobs end within so many rounds, and then work done ahead is wasted.
 const ROUNDS_FEW: Round = 2;
 
+/// Of the memory that a node does not need for one task, one part in so many keeps decoded input before
+/// there are more lanes. Of what the lanes then leave, it may have two thirds.
+const CACHE_PART: u64 = 3;
+
 /// How a node's memory is divided.
 pub(super) struct Budget {
     /// How many tasks may run at once.
     pub lanes: usize,
     /// What is left for tiles and for what is kept until it is saved.
     room: u64,
+    /// What programs may keep of the input that they have decoded.
+    cache: u64,
 }
 
 impl Worker {
@@ -37,18 +43,29 @@ impl Worker {
 
         let memory = job_memory(memory).saturating_sub(most(Plan::node_memory));
         let shards: u64 = self.runs.values().map(|run| run.shard_count() * run.header.plan.shard_memory()).sum();
-        let lanes = (memory.saturating_sub(shards) / most(Plan::task_memory).max(1)).clamp(1, threads.max(1).into());
+        let spare = memory.saturating_sub(shards).saturating_sub(most(Plan::task_memory));
+        let wanted = most(|plan| plan.outline.needs.cache_bytes);
+        let for_more_lanes = spare - wanted.min(spare / CACHE_PART);
+        let lanes = (1 + for_more_lanes / most(Plan::task_memory).max(1)).min(threads.max(1).into());
+        let beside_lanes = spare - (lanes - 1) * most(Plan::task_memory);
+        let cache = wanted.min((spare / CACHE_PART).max(beside_lanes / 3 * 2));
+        let memory = memory - cache;
         let room = memory.saturating_sub(lanes * most(|plan| plan.outline.needs.workspace_bytes));
 
         let all_spilled = plans().map(|plan| (plan.copy_disk() + plan.spill_disk()).saturating_mul(plan.shards.into()));
         let may_spill_all = all_spilled.fold(0, u64::saturating_add) <= disk;
-        Budget { lanes: lanes as usize, room: if may_spill_all { room.min(cx.config.resident_bytes) } else { room } }
+        Budget {
+            lanes: lanes as usize,
+            cache,
+            room: if may_spill_all { room.min(cx.config.resident_bytes) } else { room },
+        }
     }
 
     /// Starts as many tasks as there are threads and memory for: for frontier rounds, then for other nodes' frontier
     /// rounds, then ahead. Jobs go in the order of their [turns](super::turns).
     pub fn schedule(&mut self, cx: &mut Context, world: &World, programs: &mut Programs) {
         let budget = self.budget(cx);
+        self.cache_bytes = budget.cache;
         if self.bytes() > budget.room && self.spill(cx, budget.lanes) {
             return;
         }
@@ -122,7 +139,7 @@ impl Worker {
         let is_suspect = |run: &&Run| run.id == of.run && run.runner(of.shard).is_some_and(Runner::is_suspect);
         let suspect = self.runs.get(&of.run.job).filter(is_suspect);
         let suspect = suspect.map(|run| Suspect { job: of.run.job, spec: run.header.submission.spec.clone() });
-        cx.outputs.push_back(Output::Run(Task { id, program, work, suspect }));
+        cx.outputs.push_back(Output::Run(Task { id, program, work, suspect, cache_bytes: self.cache_bytes }));
     }
 }
 

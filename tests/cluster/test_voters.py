@@ -1,6 +1,10 @@
 """etcd's voters move, restart and are cut off, under a job. A quorum lives, or comes back by itself."""
+import contextlib
+import http.client
+import json
 import os
 import signal
+import ssl
 
 import pytest
 
@@ -81,3 +85,33 @@ def test_two_clusters_share_the_users_own_etcd_through_its_failures(their_etcd, 
     their_etcd.start(0)
     cluster.finish(client, work.expected)
     assert other.jobs() == []
+
+
+def test_a_job_gets_past_each_member_that_is_frozen_while_its_node_runs(up, long_work):
+    cluster = up(3)
+    client = cluster.follow(*long_work.arguments, "--rounds-ahead", 2)
+    for name in cluster.voters():
+        (member,) = rig.processes_in(cluster.pids[name]).keys() - {cluster.pids[name]}
+        os.kill(member, signal.SIGSTOP)
+        assert all(cluster.status(client.id(), at=asked)["confirmed"] for asked in cluster.pids)
+        os.kill(member, signal.SIGCONT)
+        assert len(cluster.voters()) == 3
+    cluster.finish(client, long_work.expected)
+
+
+def test_etcd_compacts_its_history(up):
+    """The leader writes every second, so without that etcd would reach its quota within days."""
+    cluster = up(3)
+    name = cluster.voters()[0]
+    host, _, port = cluster.nodes()[name]["address"].rpartition(":")
+    tls = ssl.create_default_context(cafile=cluster.disk(name) / "etcd/ca.pem")
+    tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
+    tls.load_cert_chain(cluster.disk(name) / "etcd/member.pem")
+
+    def read_the_past():
+        with contextlib.closing(http.client.HTTPSConnection(host, int(port) + 1, context=tls)) as connection:
+            connection.request("POST", "/v3/kv/range", json.dumps({"key": "AA==", "revision": "1"}))
+            return connection.getresponse().read().decode()
+
+    rig.until(lambda: "has been compacted" in read_the_past(), "the first revision to be compacted")
+    assert cluster.jobs() == []

@@ -169,9 +169,18 @@ impl Isolated {
         attempt
     }
 
+    /// A child may be killed as it starts, like any process. That is no reason to run a suspect tile in the node.
+    fn start_child(&self) -> Result<Arc<Child>, String> {
+        let mut started = Child::start(&self.spec, &self.blobs);
+        for _ in 0..DEATHS_ALONE {
+            started = started.or_else(|_| Child::start(&self.spec, &self.blobs));
+        }
+        started
+    }
+
     fn attempt(&self, request: &Request) -> Attempt {
         let mut place = self.ward.child.lock().unwrap();
-        let child = match place.clone().map_or_else(|| Child::start(&self.spec, &self.blobs), Ok) {
+        let child = match place.clone().map_or_else(|| self.start_child(), Ok) {
             Ok(child) => place.insert(child).clone(),
             Err(why) => return Attempt::Impossible(why),
         };

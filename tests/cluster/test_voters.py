@@ -96,7 +96,7 @@ def test_a_job_gets_past_each_member_that_is_frozen_while_its_node_runs(up, long
         assert all(cluster.status(client.id(), at=asked)["confirmed"] for asked in cluster.pids)
         os.kill(member, signal.SIGCONT)
         assert len(cluster.voters()) == 3
-    cluster.finish(client, long_work.expected)
+    assert client.job().answer == long_work.expected.answer
 
 
 def test_etcd_compacts_its_history(up):

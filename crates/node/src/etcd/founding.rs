@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use seamline_protocol::voters::VOTERS_MAX;
-use seamline_protocol::{ClusterIdentity, EtcdHealth, SEAT_KEY, StoreOp, StoreReply};
+use seamline_protocol::{ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, LEADER_KEY};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -57,7 +57,7 @@ async fn create(etcd: &Etcd) -> Result<(), String> {
     let identity = ClusterIdentity::new(random());
     if etcd.is_foreign() {
         // If it holds a cluster already, the protocol meets that one, and the order is dropped.
-        if etcd.transact(&identity.founding(None)).await? == StoreReply::Swapped(true) {
+        if etcd.transact(&identity.founding(None)).await? == EtcdReply::Swapped(true) {
             peers.meet(&identity).await;
         }
         return Ok(());
@@ -118,10 +118,10 @@ async fn confirmed_leader_value(etcd: &Etcd) -> Result<Option<Bytes>, String> {
         let confirmed = async {
             let leader = etcd.leader_value().await?;
             // A leader changes the key all the time, so a comparison that fails shows a quorum just as well.
-            let put = leader.iter().map(|value| (SEAT_KEY.into(), value.clone())).collect();
-            let rewrite = StoreOp::Swap { key: SEAT_KEY.into(), expect: leader.clone(), put, delete: Vec::new() };
+            let put = leader.iter().map(|value| (LEADER_KEY.into(), value.clone())).collect();
+            let rewrite = EtcdOp::Swap { key: LEADER_KEY.into(), expect: leader.clone(), put, delete: Vec::new() };
             match etcd.transact(&rewrite).await? {
-                StoreReply::Swapped(true) => Ok(leader),
+                EtcdReply::Swapped(true) => Ok(leader),
                 _ => etcd.leader_value().await,
             }
         };

@@ -32,7 +32,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use bytes::Bytes;
 pub use seamline_protocol::voters::VOTERS_MAX;
-use seamline_protocol::{ClusterIdentity, EtcdHealth, Input, SEAT_KEY, StoreOp, StoreReply};
+use seamline_protocol::{ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -196,14 +196,14 @@ impl Etcd {
     }
 
     /// Does one of the protocol's operations. After an error, which is for people, a swap may still take effect.
-    pub async fn apply(&self, op: &StoreOp) -> Result<StoreReply, String> {
+    pub async fn apply(&self, op: &EtcdOp) -> Result<EtcdReply, String> {
         if self.peers.identity.borrow().as_ref().is_some_and(|identity| identity.nonce != self.told.load(Relaxed)) {
             return Err("this node is reading its disk, to take part in the cluster".into());
         }
         self.transact(op).await
     }
 
-    async fn transact(&self, op: &StoreOp) -> Result<StoreReply, String> {
+    async fn transact(&self, op: &EtcdOp) -> Result<EtcdReply, String> {
         if let Some(urls) = &self.foreign_urls {
             return self.client.apply(urls, op).await.map_err(|error| error.to_string());
         }
@@ -222,9 +222,9 @@ impl Etcd {
 
     /// The value of the leader's key. It may be stale.
     async fn leader_value(&self) -> Result<Option<Bytes>, String> {
-        match self.transact(&StoreOp::Read(SEAT_KEY.into())).await? {
-            StoreReply::Values(values) => Ok(values.into_iter().find(|(key, _)| key == SEAT_KEY).map(|pair| pair.1)),
-            StoreReply::Swapped(_) => unreachable!("it was a read"),
+        match self.transact(&EtcdOp::Read(LEADER_KEY.into())).await? {
+            EtcdReply::Values(values) => Ok(values.into_iter().find(|(key, _)| key == LEADER_KEY).map(|pair| pair.1)),
+            EtcdReply::Swapped(_) => unreachable!("it was a read"),
         }
     }
 
@@ -251,6 +251,16 @@ impl Etcd {
         self.run(async |etcd| {
             let _one_at_a_time = etcd.recovering.lock().await;
             founding::recover(&etcd, addresses).await
+        })
+        .await
+    }
+
+    /// What the survivors of the last recovery could not read of their old members' data. That data is kept.
+    pub async fn unsalvaged(self: &Arc<Self>) -> Result<Vec<String>, String> {
+        self.run(async |etcd| {
+            let survivors = etcd.peers.identity().map(|identity| identity.survivors).unwrap_or_default();
+            let answers = etcd.peers.greet(survivors.iter().map(ToString::to_string).collect::<Vec<_>>()).await;
+            Ok(answers.into_iter().filter_map(|it| Some(format!("on {}, {}", it.address, it.salvage_error?))).collect())
         })
         .await
     }
@@ -288,12 +298,19 @@ impl Etcd {
                 continue;
             };
             let former_homes = self.peers.folder.former_homes(&identity);
-            for data in former_homes.iter().map(|home| home.join("data")).filter(|data| data.exists()) {
+            let mut salvage_error = None;
+            for home in former_homes.iter().filter(|home| home.join("data").exists()) {
+                let data = home.join("data");
                 match salvage::salvage(&self.peers.supervisor, &self.http, &prefix(&self.cluster), &data).await {
                     Ok(values) => driver.input(Input::Salvaged(values)),
-                    Err(error) => tracing::warn!(%error, "nothing can be salvaged from {}", data.display()),
+                    Err(error) => {
+                        let kept = self.peers.folder.set_aside(home).unwrap_or(data);
+                        tracing::warn!(%error, "nothing can be salvaged from {}", kept.display());
+                        salvage_error = Some(format!("{} cannot be read: {error}", kept.display()));
+                    }
                 }
             }
+            *self.peers.salvage_error.lock().unwrap() = salvage_error;
             self.told.store(identity.nonce, Relaxed);
             driver.input(Input::Identity(identity));
             tokio::select! {

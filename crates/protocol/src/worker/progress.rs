@@ -7,7 +7,7 @@ use seamline_model::Round;
 use super::Worker;
 use super::run::Run;
 use super::runner::Wish;
-use crate::world::World;
+use crate::runtime::world::World;
 use crate::{JobId, TileProgress};
 
 impl Worker {

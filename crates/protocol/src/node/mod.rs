@@ -170,7 +170,7 @@ impl Node {
     }
 
     /// How far this node has come with each job of which it runs some shards.
-    pub fn tile_progress(&self) -> Vec<(crate::JobId, crate::TileProgress)> {
+    pub fn tile_progress(&self) -> Vec<(crate::api::JobId, crate::api::TileProgress)> {
         self.worker.tile_progress(&self.world)
     }
 

@@ -7,8 +7,8 @@ use seamline_model::Round;
 use super::Worker;
 use super::run::Run;
 use super::runner::Wish;
+use crate::api::{JobId, TileProgress};
 use crate::runtime::world::World;
-use crate::{JobId, TileProgress};
 
 impl Worker {
     pub fn tile_progress(&self, world: &World) -> Vec<(JobId, TileProgress)> {

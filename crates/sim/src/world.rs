@@ -33,8 +33,10 @@ const PATIENCE: Micros = 20 * SECOND;
 /// The memory that a node may hold without a job, and so beyond its limit for jobs.
 pub const IDLE_MEMORY_BYTES: u64 = 256 << 10;
 
-/// A run with more events has nodes that talk in circles. The usual run has a fiftieth of this.
+/// Nodes that have more events in one period talk in circles. The usual run has a fiftieth of this, and ends within the
+/// first. One in which a slow machine replays a shard for an hour would reach it by heartbeats alone.
 const EVENTS_MAX: u64 = 1_000_000;
+const EVENTS_PERIOD: Micros = 1_000 * SECOND;
 
 /// One run under way.
 pub struct World {
@@ -52,6 +54,8 @@ pub struct World {
     pub storming: bool,
     questions: BTreeMap<u64, Question>,
     tickets: u64,
+    /// The events before the present period.
+    earlier_events: u64,
 }
 
 /// The world's own events.
@@ -119,8 +123,20 @@ impl World {
         let known = vec![Known::default(); scenario.jobs.len()];
         let (copies, plots, operator, questions) = Default::default();
         let (owners, storming, tickets) = (0, true, 0);
-        let mut world =
-            World { scenario, cluster, dice, copies, plots, operator, known, owners, storming, questions, tickets };
+        let mut world = World {
+            scenario,
+            cluster,
+            dice,
+            copies,
+            plots,
+            operator,
+            known,
+            owners,
+            storming,
+            questions,
+            tickets,
+            earlier_events: 0,
+        };
         for number in 0..world.known.len() {
             let job = &world.scenario.jobs[number];
             world.employ(job.start, Client::owner(number, job));
@@ -220,7 +236,10 @@ impl World {
 
     fn inspect(&mut self) -> Result<(), Violation> {
         self.cluster.alarm(SECOND, Alarm::Inspection);
-        require!(self.cluster.events() <= EVENTS_MAX, Thrift, "the nodes never stop talking");
+        require!(self.cluster.events() - self.earlier_events <= EVENTS_MAX, Thrift, "the nodes never stop talking");
+        if self.cluster.now().is_multiple_of(EVENTS_PERIOD) {
+            self.earlier_events = self.cluster.events();
+        }
         for Question { client, host, asked, .. } in self.questions.values() {
             let waited = self.awake_for(*host, *asked);
             require!(waited <= ANSWER_WITHIN, Contract, "n{host} never answers {:?}", client.request);
@@ -386,7 +405,7 @@ impl World {
             },
             Reply::Status(status) if status.recovered_at.is_some() => "a status tells of a recovery",
             Reply::Users(users) if users.version > 1 => "the users are changed",
-            Reply::Status(status) if !status.confirmed => "a node answers without the store",
+            Reply::Status(status) if !status.confirmed => "a node answers without etcd",
             Reply::Best(best) if ["grid ", "graph "].iter().any(|kind| best.status.title.starts_with(kind)) => {
                 return self.cluster.chronicle.reach(format!("the result of {} is fetched", best.status.title));
             }

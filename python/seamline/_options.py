@@ -30,7 +30,9 @@ class Options(TypedDict, total=False):
     state: Place
     rounds_ahead: int
     # On a cluster
-    cluster: Place
+    cluster: Union[Place, bool]
+    name: str
+    forget_after: str
     token_file: Place
     priority: Literal["low", "normal", "high"]
     upload: bool
@@ -62,6 +64,7 @@ class MarginalsOptions(InferenceOptions, total=False):
 
 class LearnOptions(Options, total=False):
     labels: int
+    legend: Union[Place, dict[str, Any]]
     validate: Scenes
     objective: Literal["errors", "likelihood"]
     class_weights: Sequence[float]

@@ -3,6 +3,7 @@
 //! Each sets up a cluster, lets chosen faults strike at chosen moments, and then ends as a seed does: with a calm in
 //! which every promise is checked.
 
+mod authority;
 mod old_seeds;
 mod poison;
 mod replay;
@@ -58,6 +59,7 @@ fn job(key: &str, program: impl Program + 'static, cost: Micros) -> Job {
         key: key.into(),
         claim: Claim::default(),
         title: key.into(),
+        description: Default::default(),
         spec: key.to_owned().into(),
         outline,
         blobs: Vec::new(),

@@ -1,14 +1,14 @@
-//! The entries that holders may still need from a runner, when they have been moved to the disk for want of memory.
+//! The entries that replicas may still need from a runner, when they have been moved to the disk for want of memory.
 
 use std::collections::BTreeMap;
 
 use seamline_model::Round;
 
 use super::Runner;
-use crate::context::Context;
-use crate::entry::Sealed;
+use crate::job::entry::Sealed;
+use crate::runtime::context::Context;
+use crate::runtime::driver::{DiskOp, DiskReply};
 use crate::worker::cargo::SpillFile;
-use crate::{DiskOp, DiskReply};
 
 /// By round. They are older than all the entries that are in memory.
 pub type SpilledEntries = BTreeMap<Round, SpillFile>;

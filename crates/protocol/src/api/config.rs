@@ -1,0 +1,129 @@
+//! What a node is told when it starts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Where a node's peers reach it, and so its identity among them. The protocol only compares these.
+pub type Address = Arc<str>;
+
+/// A node, as it introduces itself to the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// What people call it.
+    pub name: String,
+    /// Its failure domain. No two copies of anything are placed on one machine.
+    pub machine: String,
+    /// Where its peers reach it.
+    pub address: Address,
+    /// The fingerprint of its build of the solvers, for clients to see. It can open only that engine's jobs.
+    pub engine: String,
+    /// How many tasks it runs at once, at least 1.
+    pub threads: u32,
+    /// The bytes of memory that jobs may use. The driver keeps back what the process itself needs.
+    pub memory: u64,
+    /// The bytes of disk that jobs may use.
+    pub disk: u64,
+}
+
+/// How a node's work is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// One process whose disk dies with it: nothing is written that only a restart would read.
+    Scratch,
+    /// One process that can be started again on the same disk. That disk takes the place of etcd.
+    Alone,
+    /// One of many. All must name the same number of replicas.
+    Cluster {
+        /// How many machines hold each shard. A majority of them saves a round.
+        replicas: u32,
+    },
+}
+
+/// A node's settings. None of them changes a bit of any answer.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The node itself.
+    pub profile: Profile,
+    /// Whether it has peers.
+    pub mode: Mode,
+    /// A random number, new at every start. What a node said in one life counts for nothing in the next.
+    pub incarnation: u64,
+    /// The longest that a node and the leader stay silent. Retries and housekeeping are paced by it too.
+    pub heartbeat: Duration,
+    /// The silence after which a node, or the leader, is taken for dead. At least four heartbeats.
+    pub failure_timeout: Duration,
+    /// How many shards a job gets for each thread of the cluster, unless its submission says otherwise.
+    pub shards_per_thread: u32,
+    /// How many rounds pass between two savings of a shard's states, and so about the longest replay.
+    pub replay_rounds: u32,
+    /// Tiles are only lent if a second of work on them takes no more bytes than this to send.
+    pub loan_bytes_per_second: u64,
+    /// The size at which a log file is closed and the next begun.
+    pub segment_bytes: u64,
+    /// How many ended jobs are remembered, with their results. Beyond that the oldest is forgotten.
+    pub ended_jobs_kept: usize,
+    /// How long a node that is down stays among the members.
+    pub absence_kept: Duration,
+    /// Tiles beyond this many bytes are spilled though there is memory for them, if the disk could take them all.
+    pub resident_bytes: u64,
+}
+
+impl Config {
+    /// The default settings.
+    pub fn new(profile: Profile, mode: Mode, incarnation: u64) -> Config {
+        Config {
+            profile,
+            mode,
+            incarnation,
+            heartbeat: Duration::from_millis(500),
+            failure_timeout: Duration::from_secs(4),
+            shards_per_thread: 32,
+            replay_rounds: 32,
+            loan_bytes_per_second: 12 << 20,
+            segment_bytes: 8 << 20,
+            ended_jobs_kept: 1000,
+            absence_kept: Duration::from_secs(3600),
+            resident_bytes: u64::MAX,
+        }
+    }
+
+    /// How many machines hold each shard.
+    pub fn replicas(&self) -> usize {
+        match self.mode {
+            Mode::Scratch | Mode::Alone => 1,
+            Mode::Cluster { replicas } => replicas.max(1) as usize,
+        }
+    }
+
+    /// How many of them must have a round on disk before it is saved.
+    pub fn quorum(&self) -> usize {
+        self.replicas() / 2 + 1
+    }
+
+    pub(crate) fn is_alone(&self) -> bool {
+        !matches!(self.mode, Mode::Cluster { .. })
+    }
+}
+
+/// A mistake that the simulator plants in a node, to show that it would be caught.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A replica counts an entry as durable once it is written.
+    AcknowledgeBeforeSync,
+    /// The leader shows a round to clients as soon as it is judged.
+    ReportBeforeCommit,
+    /// The leader goes on counting the copies that a node had in an earlier life.
+    CountWipedReplica,
+    /// A restored shard overlooks the last borders in its log, and goes on from those before.
+    StaleMultiplier,
+    /// A node that finds etcd empty starts the cluster afresh.
+    FoundAnEmptyEtcd,
+    /// Nobody halts an etcd that has gone backwards.
+    TrustAnOldEtcd,
+    /// A new leader believes a read of etcd, though it may be stale.
+    TrustAStaleRead,
+    /// A recovery does not wait for all of its survivors.
+    RecoverWithoutWaiting,
+}

@@ -33,8 +33,8 @@ The shared machine had two to three times more work than cores. On the second ma
 | Input | Memory | Machine | Ratio | Bar | Decodes (bar 1.2) |
 |---|---|---|---|---|---|
 | The clear survey, three seeds | 1 GiB | second | 1.05, 1.16, 1.21 | 1.5 | 1.07 to 1.08 |
-| The same | 1 GiB | shared | 1.3 to 1.5; an early version 1.56 | 1.5 | 1.08 |
-| The same values as COGs under a VRT, an early version | 1 GiB | shared | 1.46 | 1.5 | 1.28 with the guide's sample, which is no longer counted |
+| The same | 1 GiB | shared | 1.25; an early version 1.56 | 1.5 | 1.07 |
+| The same values as COGs under a VRT | 1 GiB | shared | 1.05; an early version 1.46 | 1.5 | 1.08 |
 | float32, zstd GeoTIFF | 3.5 GiB | second | **1.29** | 1.25 | **1.26** |
 | float32, Zarr | 3.5 GiB | shared | **1.96** | 1.25 | **1.21** |
 | float16, zstd GeoTIFF | 1.25 GiB | shared | **1.71** | 1.25 | **1.22** |
@@ -48,6 +48,7 @@ clearing pages: blocks of 180 MiB come and go, the process stays near its limit,
 - mimalloc gives back any block over 32 MiB at once, whatever its delay says. A decoded chunk is 45 MiB, and 14 GB were given back in one job.
 - The first `vpexpandb` loop took 2.3 s. We suspected its masked load, and then a false dependency on AMD's processors. Mending those gained little: it was waiting for memory, and fetching the next row ahead made it 1.1 s.
 - `object_store` ignores "unsigned" for some writes to Google's store, and asks the machine's metadata service for a token. An unsigned store now gets an empty one.
+- The read-ahead threads lived for ever, which a test of Ctrl-C in Python caught. They now end when their queue is empty.
 
 ## Mosaics
 

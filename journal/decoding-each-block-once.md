@@ -42,6 +42,10 @@ The shared machine had two to three times more work than cores. On the second ma
 Floats miss their bars, and each of those rows is a single run. Deflate and float16 Zarr were not measured at this size. On the shared machine a quarter of the float32 job is the kernel
 clearing pages: blocks of 180 MiB come and go, the process stays near its limit, and there the allocator gives memory back at once. Buffers that the readers keep and use again are the next thing to try.
 
+**Cold files** are fetched eight tiles ahead by other threads. No gain has been shown. `benches/cold_files.py --size 2560` on the shared machine's disk gave 2.5, 1.8 and 1.0 times
+the larger of reading and solving, against 0.7, 1.2 and 1.6 at 9374bb4 just before, and the bar is 1.5. The disk's own speed varied fourfold, and the job itself took 2.8 to 3.1 s against 2.5 to 2.9.
+It has not been measured on separate machines, nor for compressed rasters.
+
 ## Wrong guesses
 
 - We blamed the cache's size for that clearing, and left the allocator a third of the readers' memory as slack (6585b37). The process reached its limit all the same, and read 81 GB for 42 GB of files. It was removed.

@@ -4,6 +4,8 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 pub(crate) use seamline_model::codec::{decode, encode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zstd::bulk::{Compressor, Decompressor};
 
 thread_local! {
@@ -28,4 +30,29 @@ pub(crate) fn decompress(bytes: &[u8]) -> Vec<u8> {
 
 pub(crate) fn inflate(bytes: &[u8], size_max: usize) -> Option<Vec<u8>> {
     DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(bytes, size_max)).ok()
+}
+
+/// The value at the front of some bytes, and the bytes after it. The empty string is the default value.
+pub(crate) fn decode_front<T: DeserializeOwned + Default>(bytes: &[u8]) -> (T, &[u8]) {
+    if bytes.is_empty() {
+        return (T::default(), bytes);
+    }
+    postcard::take_from_bytes(bytes).expect("a state of this version")
+}
+
+/// Many words, which are copied as they are instead of being coded one by one.
+pub(crate) struct Words(pub Vec<u16>);
+
+impl Serialize for Words {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let words: Vec<[u8; 2]> = self.0.iter().map(|word| word.to_le_bytes()).collect();
+        serializer.serialize_bytes(words.as_flattened())
+    }
+}
+
+impl<'de> Deserialize<'de> for Words {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Words, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        Ok(Words(bytes.as_chunks().0.iter().map(|&word| u16::from_le_bytes(word)).collect()))
+    }
 }

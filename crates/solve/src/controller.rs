@@ -1,33 +1,24 @@
 //! Adds up a round, reports it, and decides whether the job ends.
 //!
-//! A job has *converged* when its gap is within the tolerance and it has no *suspect gap* left. That is the gap in
-//! places where the global figure could hide a wrong area: in and around blanks, and in tiles that are far worse than
-//! the tolerance. Where the relaxation is loose neither need ever close, so the job also ends once they stop closing.
+//! A job has *converged* when its gap is within the tolerance and no flat area is still owed its attempt from coarse to
+//! fine. It has *stalled* when no tile has any work left to do.
 
 use seamline_model::report::{self, Digest, Status};
 use seamline_model::{Round, TileId, Tiling, Verdict};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::wake::Balance;
 use crate::{LabelConfig, codec};
 
 /// Rounds from a verdict to the tiles, and so the furthest that any can run ahead.
 pub(crate) const LAG: Round = 16;
 
-/// A job has stalled after this many rounds without progress: time for a directive to arrive and to work.
-const PATIENCE: Round = LAG + 24;
+/// Tiles work by turns, so none has work left once this many rounds have passed without any.
+const IDLE_ROUNDS: Round = 2;
 
-/// Within the tolerance, a bad patch has less time to mend: a whole large job may be waiting for it.
-const PATCH_PATIENCE: Round = 12;
-
-/// A blank has more: its label may have to wait for a stale scent to fade, which shows as no progress.
-const BLANK_PATIENCE: Round = 64;
-
-/// A labeling that costs twice the bound has a whole blank wrong, and shows no progress while its label is on the way.
-const WRONG_BLANK_PATIENCE: Round = 5 * PATIENCE;
-
-/// After this many rounds without progress, tiles that sleep within the tolerance are asked for more.
-const ROUNDS_BEFORE_SQUEEZE: Round = 3;
+/// The tolerance of the tiles is halved at most this many times.
+const HALVINGS_MAX: u8 = 3;
 
 /// The sums of some tiles for one round. Energies are in the job's units.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -37,17 +28,21 @@ pub(crate) struct PartialSums {
     pub energy: i128,
     /// A lower bound on the energy.
     pub bound: i128,
-    pub suspect_gap: i128,
-    /// Whether some of that is a blank's.
-    pub is_blank_suspect: bool,
-    /// The most that reaches a tile from its neighbours.
-    pub unrest: u8,
+    /// The part of the gap in tiles that have stopped making progress.
+    pub retired_gap: i128,
+    /// The tiles for whose attempt from coarse to fine the job waits.
+    pub attempts_owed: u32,
     /// The worst tile. In one tile's sums, that tile.
     pub worst: TileGap,
     /// Sums over all rounds so far.
+    pub steps: u64,
     pub border_bytes: u64,
     pub pixel_sweeps: u64,
     pub digest: Digest,
+    /// For one tile's next round, as in [`Situation`](crate::wake::Situation). They mean nothing in a total.
+    pub own: Balance,
+    pub shared: Balance,
+    pub heard: Option<u32>,
 }
 
 /// A tile's part of the gap and of the bound, with half of each of its seams.
@@ -71,13 +66,16 @@ impl PartialSums {
             ceiling: self.ceiling + other.ceiling,
             energy: self.energy + other.energy,
             bound: self.bound + other.bound,
-            suspect_gap: self.suspect_gap + other.suspect_gap,
-            is_blank_suspect: self.is_blank_suspect || other.is_blank_suspect,
-            unrest: self.unrest.max(other.unrest),
+            retired_gap: self.retired_gap + other.retired_gap,
+            attempts_owed: self.attempts_owed + other.attempts_owed,
+            steps: self.steps + other.steps,
             worst: if rank(self.worst) < rank(other.worst) { other.worst } else { self.worst },
             border_bytes: self.border_bytes + other.border_bytes,
             pixel_sweeps: self.pixel_sweeps + other.pixel_sweeps,
             digest: self.digest.merge(other.digest),
+            own: self.own + other.own,
+            shared: self.shared + other.shared,
+            heard: self.heard.max(other.heard),
         }
     }
 }
@@ -86,7 +84,13 @@ impl PartialSums {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Directive {
     /// How often to halve the tolerance. Some tiles cannot reach it, and the others must make up for them.
-    pub squeeze: u8,
+    halvings: u8,
+}
+
+impl Directive {
+    pub fn tighten(self, tolerance: f64) -> f64 {
+        tolerance / f64::from(1 << self.halvings)
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -97,28 +101,13 @@ pub(crate) struct ControllerState {
     /// The highest lower bound, in the model's units, and the last round that had it.
     bound: i128,
     bound_round: Round,
-    /// The gap, the suspect gap and the bound when each last made progress, and the last round in which one did.
-    marks: [Option<i128>; 2],
-    bound_mark: i128,
+    /// The tiles' steps so far, and the last round in which one made any or a directive is due.
+    steps: u64,
+    busy_round: Round,
+    /// The gap when it last fell by a twenty-fifth, and that round.
+    gap_mark: i128,
     progress_round: Round,
-    pixel_sweeps: u64,
     directive: Directive,
-}
-
-impl ControllerState {
-    /// Progress is a fall of a quarter in the suspect gap or of 4% in the gap, or a bound that has closed 1% of the gap.
-    /// Less from the labeling alone is luck, which a loose model has for hundreds of rounds.
-    fn note_progress(&mut self, round: Round, excess: i128, suspect_gap: i128) {
-        if excess > 0 && 100 * (self.bound - self.bound_mark) >= excess {
-            (self.bound_mark, self.progress_round) = (self.bound, round);
-        }
-        let figures = [(excess, 96), (suspect_gap, 75)];
-        for (mark, (now, percent)) in self.marks.iter_mut().zip(figures) {
-            if now > 0 && mark.is_none_or(|mark| 100 * now <= percent * mark) {
-                (*mark, self.progress_round) = (Some(now), round);
-            }
-        }
-    }
 }
 
 pub(crate) struct Controller {
@@ -140,28 +129,29 @@ impl Controller {
         if round == 1 || sums.energy <= state.best.energy {
             (state.best, state.best_round) = (sums, round);
         }
-        if round == 1 {
-            state.bound_mark = bound;
-        }
         let excess = (state.best.energy >> self.shift) - state.bound;
         assert!(excess >= 0, "a bound is below a score");
         let is_within = self.gap(&state, &state.best).is_some_and(|gap| gap <= self.config.tolerance);
 
-        state.note_progress(round, if is_within { 0 } else { excess }, sums.suspect_gap);
-        let waited = round - state.progress_round;
-        let is_idle = std::mem::replace(&mut state.pixel_sweeps, sums.pixel_sweeps) == sums.pixel_sweeps;
-        if !is_within && (is_idle || waited >= ROUNDS_BEFORE_SQUEEZE) {
-            state.directive.squeeze = (state.directive.squeeze + 1).min(8);
+        if std::mem::replace(&mut state.steps, sums.steps) != sums.steps {
+            state.busy_round = state.busy_round.max(round);
         }
-        let is_sure = excess == 0 || is_idle || state.best.suspect_gap == 0;
-        let is_last = round >= self.config.max_rounds;
-        let patience = match (is_within, sums.is_blank_suspect) {
-            (true, false) => PATCH_PATIENCE,
-            (false, true) if excess > state.bound => WRONG_BLANK_PATIENCE,
-            (_, true) => BLANK_PATIENCE,
-            _ => PATIENCE,
+        if round == 1 || 25 * excess <= 24 * state.gap_mark {
+            (state.gap_mark, state.progress_round) = (excess, round);
+        }
+        // Tiles that have retired in debt leave less of the tolerance to the others, who are asked for more if that can do.
+        let allowed = self.config.tolerance * sums.bound as f64;
+        let can_make_up = (sums.retired_gap as f64) < allowed && state.directive.halvings < HALVINGS_MAX;
+        if round >= state.busy_round + IDLE_ROUNDS && can_make_up {
+            state.directive.halvings += 1;
+            state.busy_round = round + LAG;
+        }
+        let has_stalled = match self.config.patience {
+            Some(patience) => round - state.progress_round >= patience,
+            None => round >= state.busy_round + IDLE_ROUNDS,
         };
-        let has_stalled = waited >= self.config.patience.unwrap_or(patience);
+        let is_last = round >= self.config.max_rounds;
+        let is_sure = excess == 0 || sums.attempts_owed == 0;
         let status = Status::of(is_within && (is_sure || has_stalled || is_last), has_stalled, is_last);
 
         let ending = status.map(|status| {
@@ -178,7 +168,7 @@ impl Controller {
         });
         Verdict {
             report: Some(self.event(json!({"event": "round"}), round, &state, &sums).to_string()),
-            directive: if state.directive.squeeze == 0 { Default::default() } else { codec::encode(&state.directive) },
+            directive: if state.directive.halvings == 0 { Default::default() } else { codec::encode(&state.directive) },
             best_round: state.best_round,
             memo: codec::encode(&state),
             ending,

@@ -32,18 +32,17 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod audit;
-mod blanks;
 mod certificate;
 mod codec;
 mod controller;
+mod flats;
 mod labeling;
 mod labels;
 mod limits;
-mod network;
 mod opening;
 mod output;
 mod penalty;
-mod routes;
+mod pyramid;
 mod schedule;
 mod seam;
 mod seam_messages;

@@ -8,7 +8,7 @@
 use seamline_model::{Grid, InputError, Rect, Shape, Side};
 
 use crate::penalty::{VECTORS_MAX, Way, level};
-use crate::seam::Border;
+use crate::seam::End;
 use crate::simd::{LANES, Lanes, Vector, Word, vectorised};
 use crate::subproblem::{EDGE, Loader, Seams};
 use crate::units::Units;
@@ -20,7 +20,7 @@ const REACH: usize = EDGE / 2;
 const SWEEPS: usize = 6;
 
 /// The first side's border, and the highest and the lowest seam messages that will do.
-pub(crate) type Guess<W> = (Border, [Vec<Lanes<W>>; 2]);
+pub(crate) type Guess<W> = (End, [Vec<Lanes<W>>; 2]);
 
 fn reach(tile: Rect, side: Side) -> usize {
     REACH.min(if side.is_upright() { tile.width } else { tile.height })
@@ -86,5 +86,5 @@ pub(crate) fn guess<W: Word>(
         }
         high.as_flattened_mut()[units.labels..].fill(W::MAX);
     });
-    Ok((Border { strengths, hints, ..Border::default() }, [seam_messages, lows]))
+    Ok((End { strengths, hints, ..End::default() }, [seam_messages, lows]))
 }

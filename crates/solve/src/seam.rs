@@ -1,88 +1,128 @@
-//! What crosses a seam, and the multipliers that both sides derive from it.
-//!
-//! Each end of a cut edge sends a message: `a` by the first pixel, `b` by the second. The edge's term of the bound is
-//!
-//! ```text
-//! c = min over x, y of  a(x) + w * penalty(x, y) + b(y)
-//! ```
-//!
-//! Each seam message has one writer, so the bound holds for *any* two records, however long either tile has slept. At
-//! the start of a round one side *takes* all that the edge believes, and the other *gives* it:
-//!
-//! ```text
-//! taker's multiplier = send(giver's seam message)
-//! giver's multiplier = send(-taker's multiplier)
-//! ```
-//!
-//! The edge's term stays `c` and neither pixel loses anything, so the bound cannot fall, whoever is awake. Tiles take
-//! by turns, as the squares of a chessboard, so what one sends has crossed whole within two rounds.
+//! What crosses a seam, and the multipliers that follow from it. The [crate's page](crate) states the update.
 
 use bytes::Bytes;
-use seamline_model::{Label, Round, Side};
+use seamline_model::{Label, Side};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
-use crate::penalty::{VECTORS_MAX, level};
-use crate::routes::Routes;
+use crate::penalty::level;
+use crate::pyramid::Resolution;
 use crate::seam_messages::SeamMessages;
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, least, vectorised};
 use crate::subproblem::{Beyond, way_out};
 use crate::units::Units;
+use crate::wake::Balance;
 
-/// One tile's side of a seam.
-#[derive(Default, Serialize, Deserialize)]
+/// All that a tile tells one neighbour.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Border {
-    /// Sent by the first side only.
-    pub strengths: Vec<u32>,
-    /// In round 0 the first side sends a guess, and the second nothing.
-    pub seam_messages: SeamMessages,
-    /// None in round 0.
-    pub labels: Vec<Label>,
-    /// In round 0, a guess at the labels of each edge's first and second pixel, except in a blank area.
-    pub hints: Vec<Option<[Label; 2]>>,
-    /// The edges in or beside a blank area.
-    pub watched: Vec<bool>,
-    /// Where the labels that flow through a blank are wanted.
-    pub routes: Routes,
-    /// The number of seams across which this tile's trouble may still wake others.
-    pub unrest: u8,
-    /// Makes every border new, so that it wakes a neighbour that rests.
-    pub round: Round,
+    /// A compressed [`End`]. Only this counts towards the score and the bound.
+    pub pixels: Bytes,
+    /// Whether a flat area of the tile reaches this seam.
+    pub is_flat: bool,
+    /// This seam's share of the gap and the energy inside the tile.
+    pub balance: Balance,
+    /// Present while the tile is on its way from coarse to fine.
+    pub coarse: Option<CoarseBorder>,
 }
 
-impl Border {
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct CoarseBorder {
+    /// The rounds until the tile returns to its pixels, or 0 if its flat area does not reach this seam.
+    pub countdown: u32,
+    /// The size of its cells and a compressed [`End`], for a neighbour that works on cells too.
+    pub cells: Option<(usize, Bytes)>,
+}
+
+/// One tile's end of the edges across a seam.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct End {
+    /// Between pixels, only the first side sends them.
+    pub strengths: Vec<u32>,
+    /// In round 0 the first side sends a guess, and the second nothing.
+    pub messages: SeamMessages,
+    /// None in round 0.
+    pub labels: Vec<Label>,
+    /// In round 0, a guess at the labels of each edge's first and second pixel, except in a flat area.
+    pub hints: Vec<Option<[Label; 2]>>,
+    /// Whether each edge lies in or beside a flat area. Empty if none does.
+    pub is_flat: Vec<bool>,
+}
+
+impl End {
     pub fn encode(&self) -> Bytes {
         codec::compress(&codec::encode(self))
     }
 
-    fn decode(bytes: &[u8]) -> Border {
+    pub fn decode(bytes: &[u8]) -> End {
         codec::decode(&codec::decompress(bytes))
+    }
+
+    pub fn unpack<W: Word>(&self, units: &Units<W>, strengths: &[u32]) -> Unpacked<W> {
+        let mut messages = Vec::new();
+        if !self.messages.is_empty() {
+            messages.resize(strengths.len() * units.vectors(), [W::ZERO; LANES]);
+            let mut read = self.messages.reader(units.labels);
+            vectorised!(units.isa, _S => for (message, &strength) in messages.chunks_exact_mut(units.vectors()).zip(strengths) {
+                read(units.penalty.cap(W::of(strength)), message);
+            });
+        }
+        Unpacked { messages, floor: self.messages.floor, labels: self.labels.clone() }
     }
 }
 
-/// The unrest of a tile that is in trouble itself. It falls by one across each seam of a blank area.
-pub(crate) const UNREST_MAX: u8 = 32;
-
-/// What a tile's labeling is charged at its seams.
-///
-/// TRW-S rounds by taking the labels behind a pixel as given and following the messages from ahead. Done a tile at a
-/// time, that spreads agreement from one corner, a tile a round, and cannot oscillate. But the corner decides on the
-/// least evidence and never gives way, so two corners take turns, in phases that grow to cross ever wider areas. Each
-/// phase ends with a few rounds of plain descent, in which every tile takes all its neighbours' labels as given.
-enum Steering {
-    FromTopLeft,
-    FromBottomRight,
-    ByLabels,
+/// An [`End`] in the form that the kernels take.
+#[derive(Default)]
+pub(crate) struct Unpacked<W> {
+    /// `[edge][vector]` over all labels, each with a least value of 0.
+    pub messages: Vec<Lanes<W>>,
+    /// The sum of the least values that were taken off.
+    pub floor: i64,
+    pub labels: Vec<Label>,
 }
 
-impl Steering {
-    fn of(round: Round) -> Steering {
-        let phase = round.isqrt().max(2);
-        match (phase + 1).wrapping_pow(2).wrapping_sub(round) {
-            left if left <= phase.min(4) => Steering::ByLabels,
-            _ if phase.is_multiple_of(2) => Steering::FromTopLeft,
-            _ => Steering::FromBottomRight,
-        }
+impl<W: Word> Unpacked<W> {
+    /// The sum of the messages at the labels.
+    pub fn sent(&self) -> i64 {
+        let messages = self.messages.chunks_exact(self.messages.len() / self.labels.len());
+        let words = messages.zip(&self.labels).map(|(message, &label)| message.as_flattened()[label as usize].wide());
+        self.floor + words.sum::<i64>()
+    }
+
+    /// The same end, `pixels` long, for edges of these `strengths` at another resolution.
+    ///
+    /// A message is a flow of energy through a face, so it is added up over small faces and spread evenly over a large one.
+    pub fn resample<V: Word>(
+        &self,
+        [from, to]: [Resolution; 2],
+        pixels: usize,
+        units: &Units<V>,
+        strengths: &[u32],
+    ) -> Unpacked<V> {
+        let n = units.vectors();
+        let mut messages = vec![[V::ZERO; LANES]; strengths.len() * n];
+        let mut sums = vec![0u64; n * LANES];
+        vectorised!(units.isa, _S => for (edge, message) in messages.chunks_exact_mut(n).enumerate() {
+            let face = to.span(edge, pixels);
+            sums.fill(0);
+            for source in face.start / from.cell..face.end.div_ceil(from.cell) {
+                let length = from.span(source, pixels).len();
+                let weight = Resolution::weight([from, to], face.len().min(length), length);
+                for (sum, word) in sums.iter_mut().zip(self.messages[source * n..][..n].as_flattened()) {
+                    *sum += u64::from(word.get()) * weight;
+                }
+            }
+            let lowest = sums[..units.labels].iter().copied().min().unwrap_or(0);
+            let cap = u64::from(units.penalty.cap(V::of(strengths[edge])).get());
+            let message = message.as_flattened_mut();
+            for (word, sum) in message.iter_mut().zip(&sums) {
+                *word = V::of((sum.saturating_sub(lowest) >> Resolution::WEIGHT_BITS).min(cap) as u32);
+            }
+            message[units.labels..].fill(V::of(cap as u32));
+        });
+        let middle = |edge| to.span(edge, pixels).start + to.span(edge, pixels).len() / 2;
+        let labels = (0..strengths.len()).map(|edge| self.labels[middle(edge) / from.cell]).collect();
+        Unpacked { messages, floor: 0, labels }
     }
 }
 
@@ -95,115 +135,98 @@ pub(crate) struct SeamSums {
     pub energy: i64,
     /// The seam's part of the gap.
     pub local_gap: i64,
-    /// The part of that on watched edges.
-    pub suspect_gap: i64,
-    /// This side's seam messages at its labels.
-    pub sent: i64,
 }
 
-/// Both sides of a seam, seen from the tile that has it on `side`.
+/// What a labeling is charged at a seam, in parts of [`Trust::FULL`]: so many parts are what the edges charge against
+/// the neighbour's labels, and the others are its message.
+///
+/// Under full trust no move can raise the energy, but no area that spans a seam can change either, since each tile
+/// alone would pay for the whole boundary. Messages tell what the neighbour could do in return, but leave ties open.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Trust(pub u32);
+
+impl Trust {
+    const BITS: u32 = 3;
+    pub const FULL: u32 = 1 << Self::BITS;
+}
+
+/// Both ends of a seam, seen from the tile that has it on `side`.
 pub(crate) struct Seam<'a, W> {
-    units: &'a Units<W>,
-    side: Side,
-    own: Border,
-    other: Border,
+    pub units: &'a Units<W>,
+    pub side: Side,
+    pub strengths: Vec<u32>,
+    pub own: Unpacked<W>,
+    pub other: Unpacked<W>,
+    /// See [`End::hints`].
+    pub hints: Vec<Option<[Label; 2]>>,
 }
 
 impl<'a, W: Word> Seam<'a, W> {
-    pub fn new(units: &'a Units<W>, side: Side, own: &[u8], other: &[u8]) -> Self {
-        Seam { units, side, own: Border::decode(own), other: Border::decode(other) }
-    }
-
-    /// How much of the other side's unrest reaches this one. Outside a blank area it goes no further.
-    pub fn unrest(&self) -> u8 {
-        let is_watched = self.own.watched.contains(&true) || self.other.watched.contains(&true);
-        if is_watched { self.other.unrest } else { (self.other.unrest == UNREST_MAX).into() }
-    }
-
-    /// What the other side and this one have told of their flows.
-    pub fn into_routes(self) -> (Routes, Routes) {
-        (self.other.routes, self.own.routes)
-    }
-
-    /// Calls `visit` with each edge's number and strength, this side's seam message and the other's.
-    #[inline(always)]
-    fn each_edge(&self, mut visit: impl FnMut(usize, W, &mut [Lanes<W>], &mut [Lanes<W>])) {
-        let mut buffers = [[[W::ZERO; LANES]; VECTORS_MAX]; 2];
-        let [mut read_own, mut read_other] =
-            [&self.own, &self.other].map(|side| side.seam_messages.reader(self.units.labels));
-        let [own, other] = buffers.each_mut().map(|buffer| &mut buffer[..self.units.vectors()]);
-        let first = if self.side.is_first() { &self.own } else { &self.other };
-        for (i, &strength) in first.strengths.iter().enumerate() {
-            let strength = W::of(strength);
-            read_own(self.units.penalty.cap(strength), own);
-            read_other(self.units.penalty.cap(strength), other);
-            visit(i, strength, own, other);
-        }
-    }
-
-    /// Turns a message to the edge on `side` into the one from it. Returns the constant taken off.
-    #[inline(always)]
-    fn send<S: Simd>(&self, side: Side, strength: W, outgoing: &mut [Lanes<W>]) -> i64 {
-        level::<S, W>(outgoing, W::MAX).wide() + self.units.penalty.send::<S>(way_out(side), strength, outgoing).wide()
+    pub fn new(units: &'a Units<W>, side: Side, own: &End, other: &End) -> Self {
+        let End { strengths, hints, .. } = if side.is_first() { own } else { other };
+        let [own, other] = [own, other].map(|end| end.unpack(units, strengths));
+        Seam { units, side, strengths: strengths.clone(), own, other, hints: hints.clone() }
     }
 
     pub fn sums(&self) -> SeamSums {
-        let (own, other) = (self.own.seam_messages.floor, self.other.seam_messages.floor);
-        let mut sums = SeamSums { bound: own + other, sent: own, ..SeamSums::default() };
-        vectorised!(self.units.isa, S => self.each_edge(#[inline(always)] |i, strength, own, other| {
-            let (x, y) = (self.own.labels[i], self.other.labels[i]);
-            let sent = [own.as_flattened()[x as usize].wide(), other.as_flattened()[y as usize].wide()];
-            let (first, second) = if self.side.is_first() { (x, y) } else { (y, x) };
-            let energy = self.units.penalty.charge(strength, first, second);
-            let constant = self.send::<S>(self.side.opposite(), strength, other);
-            for (belief, message) in own.iter_mut().zip(&*other) {
-                *belief = W::In::<S>::load(belief).add(Vector::load(message)).lanes();
+        let (units, n) = (self.units, self.units.vectors());
+        let mut sums = SeamSums { bound: self.own.floor + self.other.floor, ..SeamSums::default() };
+        let mut belief = vec![[W::ZERO; LANES]; n];
+        vectorised!(units.isa, S => for (edge, &strength) in self.strengths.iter().enumerate() {
+            let (own, other) = (self.own.labels[edge], self.other.labels[edge]);
+            let (first, second) = if self.side.is_first() { (own, other) } else { (other, own) };
+            sums.energy += units.penalty.charge(W::of(strength), first, second);
+            belief.copy_from_slice(&self.other.messages[edge * n..][..n]);
+            sums.bound += send::<S, W>(units, self.side.opposite(), W::of(strength), &mut belief);
+            for (belief, own) in belief.iter_mut().zip(&self.own.messages[edge * n..]) {
+                *belief = W::In::<S>::load(belief).add(Vector::load(own)).lanes();
             }
-            let bound = constant + least::<S, W>(own).wide();
-            let local_gap = sent[0] + energy + sent[1] - bound;
-            sums.bound += bound;
-            sums.energy += energy;
-            sums.local_gap += local_gap;
-            sums.suspect_gap += if self.own.watched[i] || self.other.watched[i] { local_gap } else { 0 };
-            sums.sent += sent[0];
-        }));
+            sums.bound += least::<S, W>(&belief).wide();
+        });
+        sums.local_gap = self.own.sent() + sums.energy + self.other.sent() - sums.bound;
         sums
     }
 
     /// This side's multipliers for the next round, and how its labeling is steered.
     /// Before there are labels, both sides take round 0's hints as given, and so nearly always meet.
-    pub fn handshake(&self, is_turn_to_take: bool, round: Round) -> Beyond<W> {
-        let follows_message = match Steering::of(round) {
-            Steering::FromTopLeft => self.side.is_first(),
-            Steering::FromBottomRight => !self.side.is_first(),
-            Steering::ByLabels => false,
-        };
-        let leaders =
-            if matches!(Steering::of(round), Steering::ByLabels) { &[] } else { &self.other.routes.leaders[..] };
-        // Round 0 leaves one seam message, which the other side must take.
-        let takes = self.own.seam_messages.is_empty() || (is_turn_to_take && !self.other.seam_messages.is_empty());
-        let (penalty, way_in) = (&self.units.penalty, way_out(self.side.opposite()));
-        let first = if self.side.is_first() { &self.own } else { &self.other };
-        let (mut multipliers, mut steering) = (Vec::new(), Vec::new());
-        vectorised!(self.units.isa, S => self.each_edge(#[inline(always)] |i, strength, own, other| {
-            self.send::<S>(self.side.opposite(), strength, other);
+    pub fn update(self, is_turn_to_take: bool, trust: Trust) -> Beyond<W> {
+        let Seam { units, side, strengths, own, other, hints } = self;
+        let (n, penalty, way_in) = (units.vectors(), &units.penalty, way_out(side.opposite()));
+        // Round 0 leaves one message, which the other side must take.
+        let takes = own.messages.is_empty() || (is_turn_to_take && !other.messages.is_empty());
+        let (mut multipliers, mut steering) = (own.messages, other.messages);
+        multipliers.resize(strengths.len() * n, [W::ZERO; LANES]);
+        steering.resize(strengths.len() * n, [W::ZERO; LANES]);
+        let mut charges = vec![[W::ZERO; LANES]; n];
+        let edges = multipliers.chunks_exact_mut(n).zip(steering.chunks_exact_mut(n)).enumerate();
+        vectorised!(units.isa, S => for (edge, (multiplier, steering)) in edges {
+            let strength = W::of(strengths[edge]);
+            send::<S, W>(units, side.opposite(), strength, steering);
             if takes {
-                own.copy_from_slice(other);
+                multiplier.copy_from_slice(steering);
             } else {
-                self.send::<S>(self.side, strength, own);
-                penalty.complement::<S>(way_in, strength, own);
+                send::<S, W>(units, side, strength, multiplier);
+                penalty.complement::<S>(way_in, strength, multiplier);
             }
-            multipliers.extend_from_slice(own);
-            match (self.other.labels.get(i), first.hints.get(i)) {
-                (None, Some(Some(hint))) => penalty.charges(way_in, strength, hint[usize::from(self.side.is_first())], other),
-                (None, _) => other.copy_from_slice(own),
-                (Some(&label), _) => match leaders.get(i).copied().flatten() {
-                    None if follows_message => {}
-                    leader => penalty.charges(way_in, strength, leader.unwrap_or(label), other),
-                },
+            match (other.labels.get(edge), hints.get(edge)) {
+                (Some(&label), _) => {
+                    penalty.charges(way_in, strength, label, &mut charges);
+                    let [trusted, doubted] = [trust.0, Trust::FULL - trust.0].map(|parts| W::In::<S>::splat(W::of(parts)));
+                    for (steering, charges) in steering.iter_mut().zip(&charges) {
+                        let sum = trusted.mul(Vector::load(charges)).add(doubted.mul(Vector::load(steering)));
+                        *steering = sum.halved(Trust::BITS).lanes();
+                    }
+                }
+                (None, Some(Some(hint))) => penalty.charges(way_in, strength, hint[usize::from(side.is_first())], steering),
+                (None, _) => steering.copy_from_slice(multiplier),
             }
-            steering.extend_from_slice(other);
-        }));
-        Beyond { multipliers, steering, labels: self.other.labels.clone() }
+        });
+        Beyond { multipliers, steering, labels: other.labels }
     }
+}
+
+/// Turns a message to the edge on `side` into the one from it. Returns the constant taken off.
+#[inline(always)]
+fn send<S: Simd, W: Word>(units: &Units<W>, side: Side, strength: W, message: &mut [Lanes<W>]) -> i64 {
+    level::<S, W>(message, W::MAX).wide() + units.penalty.send::<S>(way_out(side), strength, message).wide()
 }

@@ -26,9 +26,6 @@ const COMMONS: u64 = 8;
 /// How much of each seam message is told.
 #[derive(Clone, Copy)]
 pub(crate) struct Detail<'a, W> {
-    /// The most labels that are listed. The others are those that lie closest together, since in a blank a label may
-    /// stand out either way. They sink to the depth of the deepest among them.
-    pub listed_max: usize,
     /// Depths are rounded up to about this many bits of the side's largest cap.
     pub bits: u32,
     /// Laid out as the seam messages: how low each word may go at no cost. Empty if every word matters.
@@ -51,8 +48,8 @@ pub(crate) struct SeamMessages {
 
 impl SeamMessages {
     /// The most bytes for one edge. A cap is less than an eighth of a word, so a depth's varint is no longer than one.
-    pub fn bytes_max<W>(listed_max: usize) -> usize {
-        (size_of::<W>() + 1) * (listed_max + 1)
+    pub fn bytes_max<W>(labels: usize) -> usize {
+        (size_of::<W>() + 1) * labels
     }
 
     /// From `[edge][vector]` over all labels.
@@ -84,15 +81,7 @@ impl SeamMessages {
                 }
                 simplify::<S, W>(depths, deepest, units.labels, cap(strength).get() >> grain);
             }
-            let (mut common, count) = sparse::common::<S, W>(depths, units.labels);
-            if count > detail.listed_max {
-                let mut sorted = depths.as_flattened()[..units.labels].to_vec();
-                sorted.sort_unstable();
-                let runs = sorted.windows(units.labels - detail.listed_max).map(|run| run[0]..run[run.len() - 1]);
-                let run = runs.min_by_key(|run| run.end - run.start).expect("a label is not listed");
-                common = run.end;
-                depths.as_flattened_mut().iter_mut().filter(|depth| run.contains(depth)).for_each(|depth| *depth = common);
-            }
+            let (common, _) = sparse::common::<S, W>(depths, units.labels);
             let (before, mut last) = (code.steps.len(), 0);
             sparse::each_exception::<S, W>(depths, units.labels, common, |label, depth| {
                 code.steps.push(label - std::mem::replace(&mut last, label));

@@ -25,25 +25,33 @@ pub(crate) struct Units<W> {
     pub shift: u32,
     /// Pixel costs are lowered to this, in the model's units, before they enter a message.
     pub clip: W,
+    /// The most that an edge can charge.
+    pub cap_max: u32,
     pub isa: Isa,
 }
 
-fn cap_max(grid: &dyn Grid) -> u64 {
-    u64::from(grid.strength_max().max(1)) * u64::from(penalty::span(grid.penalty()))
+fn cap_max(grid: &dyn Grid, strength_max: u32) -> u64 {
+    u64::from(strength_max.max(1)) * u64::from(penalty::span(grid.penalty()))
 }
 
 /// Whether 16 bits are enough for this model's messages.
 pub(crate) fn fits_narrow(grid: &dyn Grid) -> bool {
-    (9 * cap_max(grid) + 5) << NARROW_SHIFT_MIN <= u64::from(u16::MAX)
+    (9 * cap_max(grid, grid.strength_max()) + 5) << NARROW_SHIFT_MIN <= u64::from(u16::MAX)
 }
 
 impl<W: Word> Units<W> {
     pub fn new(grid: &dyn Grid, isa: Isa) -> Self {
-        let (cap, room) = (cap_max(grid), u64::from(W::MAX.get().min(i32::MAX as u32)));
+        Self::for_strengths(grid, grid.strength_max(), isa)
+    }
+
+    /// For a model with the labels and the penalty of `grid`, and strengths of its own.
+    pub fn for_strengths(grid: &dyn Grid, strength_max: u32, isa: Isa) -> Self {
+        let (cap, room) = (cap_max(grid, strength_max), u64::from(W::MAX.get().min(i32::MAX as u32)));
         let shift = (room / (9 * cap + 5)).checked_ilog2().unwrap_or(0).min(SHIFT_MAX);
         let clip = (room >> shift).saturating_sub(5 * cap + 4).min(u16::MAX.into());
         let labels = grid.shape().labels;
-        Units { labels, penalty: Penalty::new(grid.penalty(), labels), shift, clip: W::of(clip as u32), isa }
+        let penalty = Penalty::new(grid.penalty(), labels);
+        Units { labels, penalty, shift, clip: W::of(clip as u32), cap_max: (cap << shift) as u32, isa }
     }
 
     /// The vectors that all of a pixel's labels fill.

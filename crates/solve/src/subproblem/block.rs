@@ -228,6 +228,12 @@ impl<W: Word> Block<W> {
         &mut self.edges[axis(side)].messages[edge * n..][..n]
     }
 
+    /// A pixel's costs, in the model's units.
+    #[inline(always)]
+    pub fn costs(&self, (y, x): (usize, usize)) -> &[Lanes<u16>] {
+        &self.costs[(y * self.width + x) * self.vectors()..][..self.vectors()]
+    }
+
     /// A pixel's exact cost for a label, unless that is lumped with the rest.
     #[inline(always)]
     pub fn cost(&self, (y, x): (usize, usize), label: Label) -> Option<u16> {

@@ -34,6 +34,8 @@ pub(crate) struct Loader<'a, W> {
     rect: Rect,
     /// By [`Side`]. The edges that cross a side with nothing beyond it are left out of the subproblem.
     beyond: &'a [Option<Beyond<W>>; 4],
+    /// Whether palettes keep apart the labels that tie in any part of a block, and not only in a flat one.
+    pub counts_ties: bool,
     patch: Patch,
     /// The part of the subproblem that is in `patch`.
     part: Rect,
@@ -41,7 +43,7 @@ pub(crate) struct Loader<'a, W> {
 
 impl<'a, W: Word> Loader<'a, W> {
     pub fn new(grid: &'a dyn Grid, units: &'a Units<W>, rect: Rect, beyond: &'a [Option<Beyond<W>>; 4]) -> Self {
-        Loader { grid, units, rect, beyond, patch: Patch::default(), part: Rect::default() }
+        Loader { grid, units, rect, beyond, counts_ties: false, patch: Patch::default(), part: Rect::default() }
     }
 
     /// From what the last round [kept](Subproblem::keep), if anything, and its labels.
@@ -181,6 +183,7 @@ impl<'a, W: Word> Loader<'a, W> {
         [&across, &down].into_iter().for_each(|strengths| see(cast_slice(strengths)));
         let old = if let Wish::Wider(old) = wish { Some(old) } else { None };
         let required = self.required(place, old.map(Palette::singles), labels);
+        let counts_ties = self.counts_ties;
         let stride = self.part.width * units.labels;
         let words = bytemuck::cast_slice_mut(&mut self.patch.scores[y * stride + x * units.labels..]);
         let scores = Scores { words, stride, height, width, labels: units.labels };
@@ -190,8 +193,7 @@ impl<'a, W: Word> Loader<'a, W> {
         let lanes_before = old.map_or(0, |old| old.vectors() * LANES);
         let palette = match wish {
             Wish::Same(palette) => palette.clone(),
-            _ if is_blank => Palette::whole(units.labels),
-            _ => screening.choose::<S>(&required, lanes_before, labels, units.penalty.is_potts()),
+            _ => screening.choose::<S>(&required, lanes_before, labels, units.penalty.is_potts(), counts_ties),
         };
         let ceiling = screening.ceiling - (own_strength * u64::from(units.penalty.floor)) as i64;
         let mut block = Block {

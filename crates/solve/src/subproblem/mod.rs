@@ -18,29 +18,27 @@
 //! | `keep` | What is left of it between rounds |
 
 mod block;
-mod flow;
 mod keep;
-mod levels;
 mod load;
 mod local_gap;
 mod palette;
 mod pass;
 mod rounding;
 mod screening;
-mod signed;
 mod sweep;
+mod transfer;
 
 use seamline_model::{Label, Rect, Side};
 
 use crate::simd::{LANES, Lanes, Word};
 use crate::units::Units;
 pub(crate) use block::{Block, way_out};
-pub(crate) use flow::AlongSeams;
 pub(crate) use keep::overhead_bytes;
-pub(crate) use levels::{LEVELS_MAX, level_sets};
 pub(crate) use load::{BLOCKS_IN_PATCH, Loader};
 pub(crate) use local_gap::LocalGaps;
+pub(crate) use palette::Palette;
 pub(crate) use sweep::Seams;
+pub(crate) use transfer::Flows;
 
 /// The height and width of a block.
 pub(crate) const EDGE: usize = 16;

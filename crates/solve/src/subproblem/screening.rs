@@ -195,7 +195,7 @@ impl<'a> Screening<'a> {
 
     /// What each label gains on the label that `rival` gives for each pixel: at most a cap a pixel.
     #[inline(always)]
-    fn claims<S: Simd>(&self, rival: impl Fn(usize, usize) -> Label) -> Sums {
+    fn claims<S: Simd>(&self, margin: u16, rival: impl Fn(usize, usize) -> Label) -> Sums {
         let (&Scores { height, width, .. }, cap, mut claims) =
             (&self.scores, self.cap.clamp(1, REACH_MAX) as u16, [0; LABELS_MAX]);
         for cell in self.cells() {
@@ -205,8 +205,8 @@ impl<'a> Screening<'a> {
                 |y, x| {
                     let cost = self.scores.words[self.start(y, x) + rival(y, x) as usize] - self.best[y][x];
                     let is_rim = (y == 0) | (x == 0) | (y + 1 == height) | (x + 1 == width);
-                    let weight = if is_rim & (cost > 2 * cap) { SLIVER_WEIGHT } else { u16::from(cost > 0) };
-                    (self.best[y][x] + cost.min(cap), weight)
+                    let weight = if is_rim & (cost > 2 * cap) { SLIVER_WEIGHT } else { u16::from(cost > 0 || margin > 0) };
+                    ((self.best[y][x] + cost.min(cap)).saturating_add(margin), weight)
                 },
             );
             claims.iter_mut().zip(sums).for_each(|(claim, sum)| *claim += sum);
@@ -223,11 +223,15 @@ impl<'a> Screening<'a> {
         lanes_before: usize,
         labels: Option<impl Fn(usize, usize) -> Label>,
         is_potts: bool,
+        counts_ties: bool,
     ) -> Palette {
         /// More than any claim, and than any size allows.
         const FIRST: u32 = 1 << 20;
         let (count, winner) = (self.scores.labels, |y: usize, x: usize| self.winners[y / CELL][x / CELL]);
+        // Where labels tie, the rest lane gains nothing on any pixel and yet holds the bound back.
+        let margin = if counts_ties || self.is_blank { self.cap.min(REACH_MAX).div_ceil(16) as u16 } else { 0 };
         let mut claims = self.claims::<S>(
+            margin,
             #[inline(always)]
             |y, x| labels.as_ref().map_or(winner(y, x), |labels| labels(y, x)),
         );

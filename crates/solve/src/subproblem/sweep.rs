@@ -75,19 +75,6 @@ impl<W: Word> Subproblem<'_, W> {
         })
     }
 
-    /// Gives the pixels along a block's sides what is theirs between sweeps: from a seam its multipliers, and from a
-    /// block to the left or above the complement of that block's messages.
-    #[inline(always)]
-    pub(super) fn face_neighbours<S: Simd>(&mut self, index: usize) {
-        let units = self.units;
-        self.blocks[index].restore_multipliers();
-        for side in ahead(Way::Backward) {
-            if let Some([block, other]) = self.pair(index, side) {
-                block.take_debt::<S>(side, other, units);
-            }
-        }
-    }
-
     /// The blocks that are awake, in the order of a pass, each with the memory of the one after it.
     pub(super) fn tour(&self, way: Way) -> Vec<(usize, Prefetch)> {
         let mut awake = self.awake();

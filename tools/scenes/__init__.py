@@ -12,7 +12,7 @@ from .scene import Scene, aerial, parcels, wrong_pixels
 
 __all__ = ["CATALOGUE", "Scene", "make", "options", "wrong_pixels"]
 
-MARGINS = {"wins": 0.3, "just-wins": 0.02, "just-loses": -0.02, "loses": -0.3}
+MARGINS = {"wins": 0.2, "just-wins": 0.02, "just-loses": -0.02, "loses": -0.2}
 
 STEPS = np.minimum(np.abs(np.arange(10) - np.arange(10)[:, None]), 3)
 
@@ -96,7 +96,7 @@ CATALOGUE = {
     **{
         f"{name}-{outcome}{ending}": lambda rng, build=build, n=n, outcome=outcome: build(rng, n, margin=MARGINS[outcome])
         for name, build in NARROWS.items()
-        for outcome in ("just-wins", "just-loses")
+        for outcome in MARGINS
         for ending, n in (("-t64", 200), ("", 540))
     },
     **{f"{name}-t64": lambda rng, build=build: build(rng, 200) for name, build in SQUARES.items()},

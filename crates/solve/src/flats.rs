@@ -7,7 +7,7 @@ use crate::simd::Word;
 use crate::subproblem::{EDGE, Subproblem};
 
 /// Where a subproblem is flat.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Flats {
     /// By block: whether it is flat or touches one that is.
     pub is_near: Vec<bool>,
@@ -37,6 +37,11 @@ impl Flats {
         }
         let columns = subproblem.columns();
         Flats { band: columns.max(is_near.len() / columns), is_near, largest, columns }
+    }
+
+    /// Adds the block of a pixel that a flat area beyond a seam reaches.
+    pub fn include(&mut self, (y, x): (usize, usize)) {
+        self.is_near[y / EDGE * self.columns + x / EDGE] = true;
     }
 
     /// Whether a pixel lies in a flat block or next to one.

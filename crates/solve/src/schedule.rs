@@ -44,7 +44,7 @@ impl Schedule {
             sweeps_max: k("SWEEPS_MAX", 32),
             lift_sweeps: k("LIFT_SWEEPS", 24),
             progress: knob("PROGRESS", 0.05),
-            patience: config.patience.map_or(k("PATIENCE", 3), |rounds| rounds.div_ceil(2)),
+            patience: config.patience.map_or(k("PATIENCE", 8), |rounds| rounds.div_ceil(2)),
             wide_blocks: k("WIDE", 16) as usize,
             level_rounds: [k("R16", 8), k("R8", 8), k("R4", 6)],
             level_sweeps: [k("S16", 16), k("S8", 16), k("S4", 12)],

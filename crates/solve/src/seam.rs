@@ -150,6 +150,36 @@ impl Trust {
     pub const FULL: u32 = 1 << Self::BITS;
 }
 
+/// How much a tile takes of what an edge believes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Share {
+    All,
+    Half,
+    Nothing,
+}
+
+/// Carries the `multipliers` of a seam further the way that they have moved since the `last` round, by the part
+/// `momentum` of that move. `last` becomes what they were before this.
+pub(crate) fn extrapolate(units: &Units<u32>, strengths: &[u32], multipliers: &mut [Lanes<u32>], last: &mut Vec<u32>, momentum: f64) {
+    let (labels, lanes) = (units.labels, units.vectors() * LANES);
+    let before = std::mem::replace(last, multipliers.as_flattened().to_vec());
+    let weight = (momentum * 256.0) as i64;
+    let mut moved = vec![0; labels];
+    let edges = multipliers.as_flattened_mut().chunks_exact_mut(lanes).zip(before.chunks_exact(lanes)).zip(strengths);
+    vectorised!(units.isa, _S => for ((multiplier, before), &strength) in edges {
+        for (moved, (&now, &before)) in moved.iter_mut().zip(multiplier.iter().zip(before)) {
+            *moved = i64::from(now) + ((i64::from(now) - i64::from(before)) * weight >> 8);
+        }
+        // Both tiles must cut off the same, so the range that an edge can carry is centred.
+        let cap = i64::from(units.penalty.cap(strength));
+        let (least, most) = moved.iter().fold((i64::MAX, i64::MIN), |(least, most), &word| (least.min(word), most.max(word)));
+        let floor = least.max((least + most - cap) / 2);
+        for (word, moved) in multiplier.iter_mut().zip(&moved) {
+            *word = (moved - floor).clamp(0, cap) as u32;
+        }
+    });
+}
+
 /// Both ends of a seam, seen from the tile that has it on `side`.
 pub(crate) struct Seam<'a, W> {
     pub units: &'a Units<W>,
@@ -189,11 +219,15 @@ impl<'a, W: Word> Seam<'a, W> {
 
     /// This side's multipliers for the next round, and how its labeling is steered.
     /// Before there are labels, both sides take round 0's hints as given, and so nearly always meet.
-    pub fn update(self, is_turn_to_take: bool, trust: Trust) -> Beyond<W> {
+    pub fn update(self, share: Share, trust: Trust) -> Beyond<W> {
         let Seam { units, side, strengths, own, other, hints } = self;
         let (n, penalty, way_in) = (units.vectors(), &units.penalty, way_out(side.opposite()));
         // Round 0 leaves one message, which the other side must take.
-        let takes = own.messages.is_empty() || (is_turn_to_take && !other.messages.is_empty());
+        let share = match (own.messages.is_empty(), other.messages.is_empty()) {
+            (true, _) => Share::All,
+            (_, true) => Share::Nothing,
+            _ => share,
+        };
         let (mut multipliers, mut steering) = (own.messages, other.messages);
         multipliers.resize(strengths.len() * n, [W::ZERO; LANES]);
         steering.resize(strengths.len() * n, [W::ZERO; LANES]);
@@ -202,11 +236,16 @@ impl<'a, W: Word> Seam<'a, W> {
         vectorised!(units.isa, S => for (edge, (multiplier, steering)) in edges {
             let strength = W::of(strengths[edge]);
             send::<S, W>(units, side.opposite(), strength, steering);
-            if takes {
+            if share == Share::All {
                 multiplier.copy_from_slice(steering);
             } else {
                 send::<S, W>(units, side, strength, multiplier);
                 penalty.complement::<S>(way_in, strength, multiplier);
+            }
+            if share == Share::Half {
+                for (multiplier, all) in multiplier.iter_mut().zip(&*steering) {
+                    *multiplier = W::In::<S>::load(multiplier).mean(Vector::load(all)).lanes();
+                }
             }
             match (other.labels.get(edge), hints.get(edge)) {
                 (Some(&label), _) => {

@@ -13,7 +13,7 @@ use crate::flats::Flats;
 use crate::limits::Limits;
 use crate::pyramid::{CELLS, Pyramid, Resolution, Scale, places};
 use crate::schedule::{Effort, Schedule, knob, share, solve};
-use crate::seam::{Border, CoarseBorder, End, Seam, Trust, Unpacked};
+use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust, extrapolate, Unpacked};
 use crate::seam_messages::{COARSE_BITS, Detail, EXACT_BITS, GUESS_BITS, SeamMessages};
 use crate::simd::{LANES, Lanes, Word};
 use crate::subproblem::{Beyond, Flows, Loader, Subproblem};
@@ -50,6 +50,7 @@ struct Coarse {
     pyramid: Option<Pyramid>,
     /// The multipliers and the labels of its last round on cells.
     solution: Option<(Flows, Vec<Label>)>,
+    last: [Vec<u32>; 4],
 }
 
 /// A tile's seam at the start of a round.
@@ -228,7 +229,27 @@ impl<W: Word> TileSolver<W> {
             if other.coarse.is_some() && index == 0 {
                 gap += seam.sums().local_gap;
             }
-            beyond[*side as usize] = Some(seam.update(situation.is_its_turn, schedule.level_trust[index]));
+            let strengths = seam.strengths.clone();
+            let momentum = knob(["M16", "M8", "M4"][index], [0.85, 0.7, 0.5][index]);
+            let share = if momentum > 0.0 { Share::Half } else if situation.is_its_turn { Share::All } else { Share::Nothing };
+            let trust = match knob("CSTEER", 0.0) as u32 >> index & 1 {
+                0 => schedule.level_trust[index],
+                _ => Trust(if side.is_first() == (index != 1) && countdown >= 2 { 0 } else { Trust::FULL }),
+            };
+            let mut outside = seam.update(share, trust);
+            if other.coarse.is_none() && knob("SHORE", 0.0) > 0.0 {
+                let n = units.vectors();
+                for (edge, (multiplier, &label)) in outside.multipliers.chunks_exact_mut(n).zip(&outside.labels).enumerate() {
+                    units.penalty.charges(crate::subproblem::way_out(side.opposite()), strengths[edge], label, multiplier);
+                }
+                outside.steering.clone_from(&outside.multipliers);
+            }
+            let last = &mut coarse.last[*side as usize];
+            if last.len() != outside.multipliers.len() * LANES || other.coarse.is_none() {
+                last.clear();
+            }
+            if momentum > 0.0 { extrapolate(units, &strengths, &mut outside.multipliers, last, momentum); }
+            beyond[*side as usize] = Some(outside);
         }
 
         // A solution on smaller cells is of no use on larger ones.
@@ -250,7 +271,9 @@ impl<W: Word> TileSolver<W> {
         if index == 0 {
             gap += solved.local_gap.total();
             standing.progress = standing.progress.observe(gap, schedule.coarse_progress);
-            let matters = gap > share(knob("MATTERS", 0.25), units.cap_max.into());
+            let units_gap = gap as f64 / resolution.unit * f64::from(1 << self.units.shift);
+            let matters = units_gap as i64 > share(knob("MATTERS", 1.0) * situation.tolerance, situation.own.energy) + share(knob("MEDGE", 0.5), self.units.cap_max.into());
+            if knob("TRACE", 0.0) > 1.0 { eprintln!("C {} {:?} {}", turn.round, self.tiling.position(turn.tile), units_gap as i64 >> self.units.shift); }
             if matters && standing.progress.idle == 0 && standing.coarse_rounds < schedule.coarse_rounds_max {
                 countdown = schedule.attempt_rounds();
             }
@@ -311,7 +334,7 @@ impl<W: Word> TileSolver<W> {
                 seam.other.labels[edge] = lifted.labels[edge];
             }
         }
-        seam.update(takes, trust)
+        seam.update(if takes { Share::All } else { Share::Nothing }, trust)
     }
 
     /// A visit to the pixels, which makes new labels and a new term of the bound.
@@ -333,6 +356,16 @@ impl<W: Word> TileSolver<W> {
         });
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
         for neighbour in &neighbours {
+            let round = turn.round;
+            let trust = match knob("STEER", 8.0) as u32 {
+                _ if is_lift => trust,
+                0 => trust,
+                mode => {
+                    let (phase, descends) = if mode == 1 { let phase = round.isqrt().max(2); (phase, (phase + 1).pow(2) - round <= phase.min(4)) } else { (round / mode, round % mode >= mode - knob("DESC", 2.0) as u32) };
+                    let follows = !descends && progress.idle < schedule.patience && neighbour.side.is_first() == (phase % 2 == 0);
+                    Trust(if follows { knob("T0", 0.0) as u32 } else { Trust::FULL })
+                }
+            };
             beyond[neighbour.side as usize] = Some(self.multipliers(neighbour, rect, situation.is_its_turn, trust));
         }
 
@@ -349,7 +382,15 @@ impl<W: Word> TileSolver<W> {
         if !is_first && subproblem.input_hash() != before.input_hash {
             return Err(InputError::changed_near(&*self.grid, rect));
         }
-        let flats = Flats::find(&subproblem);
+        let mut flats = coarse.pyramid.as_ref().map_or_else(|| Flats::find(&subproblem), |pyramid| pyramid.flats.clone());
+        let mut flat_edges = 0;
+        for Neighbour { side, own, other } in neighbours.iter().filter(|_| is_first) {
+            let hints = End::decode(if side.is_first() { &own.pixels } else { &other.pixels }).hints;
+            for (pixel, _) in subproblem.along(*side).zip(hints).filter(|(_, hint)| hint.is_none()) {
+                flats.include(pixel);
+                flat_edges += 1;
+            }
+        }
         if let Some((flows, _)) = &coarse.solution {
             let resolution = Resolution::of_pixels(&self.units);
             subproblem.lift(flows, resolution, (rect.height, rect.width), |block| flats.is_near[block] || knob("ALL_LIFT", 0.0) > 0.0);
@@ -408,7 +449,7 @@ impl<W: Word> TileSolver<W> {
             kept = subproblem.keep(&solved.labels, &flats.is_near, &solved.local_gap, crate::limits::kept_bytes(rect.area()));
             coarse.solution = None;
         }
-        if is_first && (is_wide || (flats.largest >= 2 && ends.iter().any(|end| !end.is_flat.is_empty()))) {
+        if is_first && (is_wide || flat_edges >= knob("FLAT_EDGES", 32.0) as usize) {
             coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &self.scale));
         }
         let standing = Standing {

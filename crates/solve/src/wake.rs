@@ -49,7 +49,7 @@ pub(crate) struct Progress {
 impl Progress {
     /// A gap has moved if it has fallen by the part `fall`, or if news from elsewhere has doubled it.
     pub fn observe(self, gap: i64, fall: f64) -> Progress {
-        if self.mark - gap > share(fall, self.mark) || gap > 2 * self.mark {
+        if self.mark - gap > share(fall, self.mark) || gap as f64 > crate::schedule::knob("RISE", 4.0) * self.mark as f64 {
             Progress { mark: gap, idle: 0 }
         } else {
             Progress { idle: self.idle + 1, ..self }

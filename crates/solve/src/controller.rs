@@ -43,6 +43,7 @@ pub(crate) struct PartialSums {
     pub own: Balance,
     pub shared: Balance,
     pub heard: Option<u32>,
+    pub is_lifted_area: bool,
 }
 
 /// A tile's part of the gap and of the bound, with half of each of its seams.
@@ -75,6 +76,7 @@ impl PartialSums {
             digest: self.digest.merge(other.digest),
             own: self.own + other.own,
             shared: self.shared + other.shared,
+            is_lifted_area: self.is_lifted_area || other.is_lifted_area,
             heard: self.heard.max(other.heard),
         }
     }
@@ -85,11 +87,13 @@ impl PartialSums {
 pub(crate) struct Directive {
     /// How often to halve the tolerance. Some tiles cannot reach it, and the others must make up for them.
     halvings: u8,
+    release: u8,
 }
 
 impl Directive {
-    pub fn tighten(self, tolerance: f64) -> f64 {
-        tolerance / f64::from(1 << self.halvings)
+    pub fn tighten(self, tolerance: f64, is_lifted_area: bool) -> f64 {
+        let leeway = if is_lifted_area { [1e30, 8.0, 8.0, 3.0, 3.0, 1.0][self.release as usize] } else { 1.0 };
+        tolerance.max(1e-12) * leeway / f64::from(1 << self.halvings)
     }
 }
 
@@ -139,6 +143,10 @@ impl Controller {
         if round == 1 || 25 * excess <= 24 * state.gap_mark {
             (state.gap_mark, state.progress_round) = (excess, round);
         }
+        if sums.is_lifted_area && sums.attempts_owed == 0 && state.directive.release < 5 {
+            state.directive.release += 1;
+            state.busy_round = round + LAG;
+        }
         // Tiles that have retired in debt leave less of the tolerance to the others, who are asked for more if that can do.
         let allowed = self.config.tolerance * sums.bound as f64;
         let can_make_up = (sums.retired_gap as f64) < allowed && state.directive.halvings < HALVINGS_MAX;
@@ -150,7 +158,7 @@ impl Controller {
             Some(patience) => round - state.progress_round >= patience,
             None => round >= state.busy_round + IDLE_ROUNDS,
         };
-        let is_last = round >= self.config.max_rounds;
+        let is_last = round >= self.config.max_rounds || (crate::schedule::knob("STOP", 0.0) > 0.0 && sums.attempts_owed == 0);
         let is_sure = excess == 0 || sums.attempts_owed == 0;
         let status = Status::of(is_within && (is_sure || has_stalled || is_last), has_stalled, is_last);
 
@@ -167,8 +175,8 @@ impl Controller {
             done.to_string()
         });
         Verdict {
-            report: Some(self.event(json!({"event": "round"}), round, &state, &sums).to_string()),
-            directive: if state.directive.halvings == 0 { Default::default() } else { codec::encode(&state.directive) },
+            report: Some(self.event(json!({"event": "round"}), round, &state, &state.best).to_string()),
+            directive: if state.directive.halvings + state.directive.release == 0 { Default::default() } else { codec::encode(&state.directive) },
             best_round: state.best_round,
             memo: codec::encode(&state),
             ending,

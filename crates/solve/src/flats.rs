@@ -35,6 +35,10 @@ impl Flats {
             }
             largest = largest.max(size);
         }
+        for _ in 1..crate::schedule::knob("RING", 1.0) as u32 {
+            let was = is_near.clone();
+            (0..was.len()).filter(|&i| was[i]).flat_map(|i| subproblem.around(i)).for_each(|i| is_near[i] = true);
+        }
         let columns = subproblem.columns();
         Flats { band: columns.max(is_near.len() / columns), is_near, largest, columns }
     }

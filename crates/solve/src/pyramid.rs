@@ -80,7 +80,9 @@ pub(crate) struct Pyramid {
     width: usize,
     /// For each block of pixels, its palette and the costs of its finest cells, `[cell][lane]`.
     blocks: Vec<(Vec<Label>, Words)>,
-    /// For each of [`CELLS`], the strengths across and down, laid out as in a [`Patch`].
+    /// The sides of its cells, coarsest first.
+    cells: Vec<usize>,
+    /// For each of those, the strengths across and down, laid out as in a [`Patch`].
     strengths: Vec<[Words; 2]>,
 }
 
@@ -92,9 +94,10 @@ impl Pyramid {
         blocks * (lanes + 8) + cells * 2 * (lanes + 2 * CELLS.len()) + 64
     }
 
-    pub fn new<W: Word>(subproblem: &Subproblem<'_, W>, flats: Flats, scale: &Scale) -> Pyramid {
+    pub fn new<W: Word>(subproblem: &Subproblem<'_, W>, flats: Flats, cells: &[usize], scale: &Scale) -> Pyramid {
+        let finest = cells[cells.len() - 1];
         let (Rect { height, width, .. }, units) = (subproblem.rect, subproblem.units);
-        let blocks = subproblem.merged_costs(FINEST, scale.factor / FINEST as f64);
+        let blocks = subproblem.merged_costs(finest, scale.factor / finest as f64, &flats.is_near);
         // A block holds its strengths in words, and with the penalty's common factor.
         let factor = scale.factor / f64::from(units.penalty.step.max(1) << units.shift);
         let mut across = vec![0; height * (width + 1)];
@@ -122,12 +125,12 @@ impl Pyramid {
             };
             [Words(places(rows, columns + 1).map(upright).collect()), Words(places(rows + 1, columns).map(lying).collect())]
         };
-        Pyramid { flats, height, width, blocks, strengths: CELLS.map(level).into() }
+        Pyramid { flats, height, width, blocks, cells: cells.to_vec(), strengths: cells.iter().copied().map(level).collect() }
     }
 
     /// The level with one of [`CELLS`].
     pub fn level<'a>(&'a self, cell: usize, scale: &'a Scale) -> Level<'a> {
-        let index = CELLS.iter().position(|&size| size == cell).expect("a size of cell");
+        let index = self.cells.iter().position(|&size| size == cell).expect("a size of cell");
         let (height, width) = (self.height.div_ceil(cell) as u64, self.width.div_ceil(cell) as u64);
         let shape = Shape { height, width, labels: scale.units.labels };
         Level { pyramid: self, cell, shape, strengths: &self.strengths[index], isa: scale.units.isa }
@@ -176,7 +179,8 @@ impl Level<'_> {
     #[inline(always)]
     fn read_scores(&self, rect: Rect, scores: &mut [i16]) {
         let (Pyramid { height, width, blocks, .. }, labels) = (self.pyramid, self.shape.labels);
-        let (in_block, merged) = (EDGE / self.cell, self.cell / FINEST);
+        let smallest = self.pyramid.cells[self.pyramid.cells.len() - 1];
+        let (in_block, merged) = (EDGE / self.cell, self.cell / smallest);
         let (top, left) = (rect.top as usize, rect.left as usize);
         let (mut sums, mut costs) = (Vec::new(), Vec::<Lanes<u16>>::new());
         let mut all = vec![[0; LANES]; labels.div_ceil(LANES)];
@@ -184,7 +188,7 @@ impl Level<'_> {
             for column in left / in_block..(left + rect.width).div_ceil(in_block) {
                 let (singles, Words(finest)) = &blocks[row * width.div_ceil(EDGE) + column];
                 let palette = Palette::new(singles.clone(), labels);
-                let [rows, columns] = [height - row * EDGE, width - column * EDGE].map(|pixels| pixels.min(EDGE).div_ceil(FINEST));
+                let [rows, columns] = [height - row * EDGE, width - column * EDGE].map(|pixels| pixels.min(EDGE).div_ceil(smallest));
                 let lanes = finest.len() / (rows * columns);
                 costs.resize(lanes / LANES, [0; LANES]);
                 for (y, x) in places(rows.div_ceil(merged), columns.div_ceil(merged)) {

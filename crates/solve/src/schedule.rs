@@ -46,9 +46,9 @@ impl Schedule {
             progress: knob("PROGRESS", 0.05),
             patience: config.patience.map_or(k("PATIENCE", 8), |rounds| rounds.div_ceil(2)),
             wide_blocks: k("WIDE", 16) as usize,
-            level_rounds: [k("R16", 8), k("R8", 8), k("R4", 6)],
+            level_rounds: [k("R16", 8), k("R8", 6), k("R4", 4)],
             level_sweeps: [k("S16", 16), k("S8", 16), k("S4", 12)],
-            level_trust: [k("T16", 0), k("T8", 2), k("T4", 4)].map(Trust),
+            level_trust: [k("T16", 6), k("T8", 5), k("T4", 4)].map(Trust),
             coarse_progress: knob("CPROGRESS", 0.2),
             coarse_rounds_max: k("CMAX", 128),
         }

@@ -20,6 +20,7 @@ pub(crate) struct Border {
     pub pixels: Bytes,
     /// Whether a flat area of the tile reaches this seam.
     pub is_flat: bool,
+    pub was_lifted: bool,
     /// This seam's share of the gap and the energy inside the tile.
     pub balance: Balance,
     /// Present while the tile is on its way from coarse to fine.

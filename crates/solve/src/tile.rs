@@ -88,7 +88,8 @@ impl<W: Word> Solver for TileSolver<W> {
         let (row, column) = self.tiling.position(turn.tile);
         let situation = Situation {
             standing: note.standing,
-            tolerance: directive.tighten(self.config.tolerance),
+            tolerance: directive.tighten(self.config.tolerance, false),
+            wake_above: directive.tighten(self.config.tolerance, sums.is_lifted_area),
             own: sums.own,
             shared: sums.shared,
             heard: sums.heard,
@@ -123,6 +124,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let mut seams = Balance::default();
         let mut neighbours = Balance::default();
         let mut heard = None;
+        let mut is_lifted_area = note.standing.was_lifted;
         for Neighbour { side, own, other } in self.neighbours(tile, record, inbox) {
             let sums = Seam::new(&self.units, side, &End::decode(&own.pixels), &End::decode(&other.pixels)).sums();
             if side.is_first() {
@@ -131,12 +133,14 @@ impl<W: Word> Solver for TileSolver<W> {
             }
             seams = seams + Balance { gap: sums.local_gap, energy: sums.energy };
             neighbours = neighbours + other.balance;
+            is_lifted_area |= other.was_lifted;
             heard = heard.max(other.coarse.map(|coarse| coarse.countdown));
         }
         let own = note.inside + seams.part(2);
+        if knob("TRACE", 0.0) > 0.0 && note.standing.countdown.is_none() { let (r, c) = self.tiling.position(tile); eprintln!("Y {r} {c} {} {} {}", note.standing.was_lifted as u8, note.inside.gap >> self.units.shift, seams.gap >> self.units.shift); }
         let shared = if inbox.is_empty() { own } else { (note.inside + neighbours + seams).part(2) };
         let situation =
-            Situation { standing: note.standing, tolerance: self.config.tolerance, own, shared, heard, is_its_turn: true };
+            Situation { standing: note.standing, tolerance: self.config.tolerance, wake_above: 0.0, own, shared, heard, is_its_turn: true };
         PartialSums {
             ceiling: note.ceiling.into(),
             energy: energy.into(),
@@ -151,6 +155,7 @@ impl<W: Word> Solver for TileSolver<W> {
             own,
             shared,
             heard,
+            is_lifted_area,
         }
     }
 }
@@ -232,10 +237,8 @@ impl<W: Word> TileSolver<W> {
             let strengths = seam.strengths.clone();
             let momentum = knob(["M16", "M8", "M4"][index], [0.85, 0.7, 0.5][index]);
             let share = if momentum > 0.0 { Share::Half } else if situation.is_its_turn { Share::All } else { Share::Nothing };
-            let trust = match knob("CSTEER", 0.0) as u32 >> index & 1 {
-                0 => schedule.level_trust[index],
-                _ => Trust(if side.is_first() == (index != 1) && countdown >= 2 { 0 } else { Trust::FULL }),
-            };
+            let is_free = countdown + knob("FREE", 4.0) as u32 >= schedule.attempt_rounds();
+            let trust = if is_free { Trust(if side.is_first() { 0 } else { knob("BEHIND", 8.0) as u32 }) } else { schedule.level_trust[index] };
             let mut outside = seam.update(share, trust);
             if other.coarse.is_none() && knob("SHORE", 0.0) > 0.0 {
                 let n = units.vectors();
@@ -256,14 +259,23 @@ impl<W: Word> TileSolver<W> {
         let last = coarse.solution.take().filter(|(flows, _)| flows.resolution.cell >= resolution.cell);
         let labels = last.as_ref().map(|(flows, labels)| enlarge(labels, rect, flows.resolution.cell, resolution.cell));
         let mut loader = Loader::new(&level, units, cells, &beyond);
-        loader.counts_ties = true;
+        loader.counts_ties = knob("CTIES", 7.0) as u32 >> index & 1 == 1;
         let mut subproblem = loader.load(&[], labels.as_deref())?;
         if let Some((flows, _)) = &last {
             subproblem.lift(flows, resolution, (rect.height, rect.width), |_| true);
         }
         let sweeps = schedule.level_sweeps[index];
-        let effort = Effort { aim: 0.0, opening_sweeps: sweeps / knob("CDIV", 2.0) as u32, sweeps, expands: knob("CEXPAND", 1.0) > 0.0 && situation.is_its_turn };
-        let solved = solve(&mut subproblem, &mut loader, labels.unwrap_or_default(), effort)?;
+        let effort = Effort { aim: knob("CAIM", 0.0), opening_sweeps: sweeps / knob("CDIV", 2.0) as u32, sweeps, expands: knob("CEXPAND", 7.0) as u32 >> index & 1 == 1 && situation.is_its_turn };
+        let solved = match labels {
+            Some(labels) if !situation.is_its_turn && knob("CTURNS", 1.0) > 0.0 => {
+                (1..sweeps).for_each(|_| subproblem.sweep(crate::subproblem::Seams::Closed));
+                subproblem.sweep(crate::subproblem::Seams::Open);
+                let mut local_gap = crate::subproblem::LocalGaps::new(subproblem.blocks.len());
+                subproblem.measure(&labels, &mut local_gap);
+                crate::schedule::Solved { labels, local_gap, pixel_sweeps: 0, has_met_aim: false }
+            }
+            labels => solve(&mut subproblem, &mut loader, labels.unwrap_or_default(), effort)?,
+        };
         let flows = subproblem.sweep_to_flows(resolution);
 
         // The coarsest level goes on while its gap is closing, however far the news has to travel.
@@ -274,10 +286,11 @@ impl<W: Word> TileSolver<W> {
             let units_gap = gap as f64 / resolution.unit * f64::from(1 << self.units.shift);
             let matters = units_gap as i64 > share(knob("MATTERS", 1.0) * situation.tolerance, situation.own.energy) + share(knob("MEDGE", 0.5), self.units.cap_max.into());
             if knob("TRACE", 0.0) > 1.0 { eprintln!("C {} {:?} {}", turn.round, self.tiling.position(turn.tile), units_gap as i64 >> self.units.shift); }
-            if matters && standing.progress.idle == 0 && standing.coarse_rounds < schedule.coarse_rounds_max {
+            if matters && standing.progress.idle <= knob("CIDLE", 0.0) as u32 && standing.coarse_rounds < schedule.coarse_rounds_max {
                 countdown = schedule.attempt_rounds();
             }
         }
+        if let Ok(dir) = std::env::var("DUMP") { let (r, c) = self.tiling.position(turn.tile); std::fs::write(format!("{dir}/{}-{r}-{c}", turn.round), enlarge(&solved.labels, rect, resolution.cell, 4)).unwrap(); }
         standing.countdown = Some(countdown);
         standing.coarse_rounds += 1;
 
@@ -378,6 +391,9 @@ impl<W: Word> TileSolver<W> {
         }
         let mut loader = Loader::new(&*self.grid, &self.units, rect, &beyond);
         loader.counts_ties = coarse.pyramid.is_some() && knob("TIES", 1.0) > 0.0;
+        if is_first && knob("TIES1", 0.0) > 0.0 {
+            loader.counts_ties = neighbours.iter().any(|n| End::decode(if n.side.is_first() { &n.own.pixels } else { &n.other.pixels }).hints.contains(&None));
+        }
         let mut subproblem = loader.load(kept, labels.as_deref())?;
         if !is_first && subproblem.input_hash() != before.input_hash {
             return Err(InputError::changed_near(&*self.grid, rect));
@@ -393,6 +409,24 @@ impl<W: Word> TileSolver<W> {
         }
         if let Some((flows, _)) = &coarse.solution {
             let resolution = Resolution::of_pixels(&self.units);
+            let finer;
+            let flows = if knob("S2", 16.0) > 0.0 {
+                let (units, half) = (&self.scale.units, self.scale.resolution(2));
+                let pyramid = Pyramid::new(&subproblem, flats.clone(), &[2], &self.scale);
+                let level = pyramid.level(2, &self.scale);
+                let outside = Side::ALL.map(|side| beyond[side as usize].as_ref().map(|beyond| {
+                    let end = Unpacked { messages: beyond.multipliers.clone(), floor: 0, labels: beyond.labels.clone() };
+                    let end = end.resample([resolution, half], beyond.labels.len(), units, &level.seam_strengths(side, units));
+                    Beyond { steering: end.messages.clone(), multipliers: end.messages, labels: end.labels }
+                }));
+                let mut loader = Loader::new(&level, units, level.shape().rect(), &outside);
+                loader.counts_ties = true;
+                let mut cells = loader.load(&[], None)?;
+                cells.lift(flows, half, (rect.height, rect.width), |_| true);
+                (1..knob("S2", 16.0) as u32).for_each(|_| cells.sweep(crate::subproblem::Seams::Closed));
+                finer = cells.sweep_to_flows(half);
+                &finer
+            } else { flows };
             subproblem.lift(flows, resolution, (rect.height, rect.width), |block| flats.is_near[block] || knob("ALL_LIFT", 0.0) > 0.0);
         }
 
@@ -401,7 +435,7 @@ impl<W: Word> TileSolver<W> {
         let effort = if is_first {
             Effort { aim, opening_sweeps: 2, sweeps: if is_wide { 2 } else { schedule.first_sweeps }, expands: false }
         } else if is_lift {
-            Effort { aim, opening_sweeps: knob("LIFT_OPEN", 6.0) as u32, sweeps: schedule.lift_sweeps, expands: knob("LIFT_EXPAND", 0.0) > 0.0 }
+            Effort { aim, opening_sweeps: knob("LIFT_OPEN", 6.0) as u32, sweeps: schedule.lift_sweeps, expands: knob("LIFT_EXPAND", 1.0) > 0.0 }
         } else {
             let sweeps = (schedule.sweeps * before.standing.visits).min(schedule.sweeps_max);
             Effort { aim, opening_sweeps: knob("OPEN", 4.0) as u32, sweeps, expands: progress.idle >= knob("EXPAND_IDLE", 1.0) as u32 }
@@ -439,7 +473,7 @@ impl<W: Word> TileSolver<W> {
             let is_flat = !end.is_flat.is_empty();
             let countdown = if is_flat { schedule.attempt_rounds() } else { 0 };
             let coarse = starts_attempt.then_some(CoarseBorder { countdown, cells: None });
-            codec::encode(&Border { pixels: end.encode(), is_flat, balance: inside.part(ends.len() as i64), coarse })
+            codec::encode(&Border { pixels: end.encode(), is_flat, was_lifted: before.standing.was_lifted || is_lift, balance: inside.part(ends.len() as i64), coarse })
         };
         let borders: Vec<Bytes> = ends.iter().map(border).collect();
 
@@ -450,11 +484,12 @@ impl<W: Word> TileSolver<W> {
             coarse.solution = None;
         }
         if is_first && (is_wide || flat_edges >= knob("FLAT_EDGES", 32.0) as usize) {
-            coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &self.scale));
+            coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &CELLS, &self.scale));
         }
         let standing = Standing {
             visits: before.standing.visits + 1,
             progress,
+            was_lifted: before.standing.was_lifted || is_lift,
             has_pyramid: coarse.pyramid.is_some(),
             is_untried: if is_first { is_wide } else { before.standing.is_untried && !is_lift },
             countdown: starts_attempt.then(|| schedule.attempt_rounds()),

@@ -20,7 +20,7 @@ pub(crate) struct Balance {
 
 impl Balance {
     pub fn is_in_debt(self, tolerance: f64) -> bool {
-        self.gap > share(tolerance, self.energy - self.gap)
+        self.gap > share(tolerance, (self.energy - self.gap).max(1))
     }
 
     /// One of so many equal parts. The gap is rounded up, so that no debt is lost.
@@ -42,6 +42,8 @@ impl Add for Balance {
 pub(crate) struct Progress {
     /// The gap when it last moved.
     mark: i64,
+    /// The gap when it last rose.
+    highest: i64,
     /// The observations since.
     pub idle: u32,
 }
@@ -49,8 +51,10 @@ pub(crate) struct Progress {
 impl Progress {
     /// A gap has moved if it has fallen by the part `fall`, or if news from elsewhere has doubled it.
     pub fn observe(self, gap: i64, fall: f64) -> Progress {
-        if self.mark - gap > share(fall, self.mark) || gap as f64 > crate::schedule::knob("RISE", 4.0) * self.mark as f64 {
-            Progress { mark: gap, idle: 0 }
+        if gap as f64 > crate::schedule::knob("RISE", 2.0) * self.highest as f64 {
+            Progress { mark: gap, highest: gap, idle: 0 }
+        } else if self.mark - gap > share(fall, self.mark) {
+            Progress { mark: gap, idle: 0, ..self }
         } else {
             Progress { idle: self.idle + 1, ..self }
         }
@@ -70,6 +74,8 @@ pub(crate) struct Standing {
     pub is_untried: bool,
     /// During such an attempt, the rounds on cells that are left.
     pub countdown: Option<u32>,
+    /// Whether it has finished an attempt.
+    pub was_lifted: bool,
     /// The rounds that it has ever spent on cells.
     pub coarse_rounds: u32,
 }
@@ -79,6 +85,7 @@ pub(crate) struct Standing {
 pub(crate) struct Situation {
     pub standing: Standing,
     pub tolerance: f64,
+    pub wake_above: f64,
     /// With half of each seam.
     pub own: Balance,
     /// The part of the job's sums that it answers for.
@@ -120,7 +127,7 @@ impl Situation {
             Some(countdown) => Action::Cells { countdown: countdown.saturating_sub(1) },
             // A neighbour in an attempt is about to replace all that it has told.
             None if self.heard.is_some() => Action::Sleep,
-            None if !self.shared.is_in_debt(self.tolerance) || self.has_retired(schedule) => Action::Sleep,
+            None if !self.shared.is_in_debt(self.wake_above) || self.has_retired(schedule) => Action::Sleep,
             None if self.is_its_turn => Action::Pixels { progress: progress.observe(self.shared.gap, schedule.progress) },
             None => Action::Wait,
         }

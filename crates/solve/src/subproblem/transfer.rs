@@ -67,7 +67,7 @@ impl Subproblem<'_, u32> {
     /// One more sweep of all blocks. An edge's flow is half of its backward message less its forward one.
     pub fn sweep_to_flows(&mut self, resolution: Resolution) -> Flows {
         self.blocks.iter_mut().for_each(|block| block.is_awake = true);
-        self.pass_forward(Seams::Open);
+        self.pass_forward(if resolution.cell == 2 && crate::schedule::knob("CLOSED2", 1.0) > 0.0 { Seams::Closed } else { Seams::Open });
         let forward: Vec<_> = self.blocks.iter().map(|block| block.held(true)).collect();
         self.pass_backward();
         // A flow lies between 0 and its edge's cap.
@@ -112,10 +112,13 @@ impl Block<u32> {
 
 impl<W: Word> Subproblem<'_, W> {
     /// For each block, its palette and `[cell][lane]`: the sums of its costs over square cells, times a factor.
-    pub fn merged_costs(&self, cell: usize, factor: f64) -> Vec<(Vec<Label>, Words)> {
+    pub fn merged_costs(&self, cell: usize, factor: f64, is_near: &[bool]) -> Vec<(Vec<Label>, Words)> {
         let weight = (factor * f64::from(1 << Resolution::WEIGHT_BITS)) as u64;
+        let rest = crate::schedule::knob("REST", 8.0) as u64;
+        let near = crate::schedule::knob("REST_NEAR", 1.0) as u64;
         let mut merged = Vec::new();
-        vectorised!(self.units.isa, _S => for block in &self.blocks {
+        vectorised!(self.units.isa, _S => for (block, &is_near) in self.blocks.iter().zip(is_near) {
+            let rest = if is_near { near } else { rest };
             let (lanes, columns) = (block.vectors() * LANES, block.width.div_ceil(cell));
             let mut sums = vec![0u32; block.height.div_ceil(cell) * columns * lanes];
             for (y, x) in block.pixels() {
@@ -124,9 +127,10 @@ impl<W: Word> Subproblem<'_, W> {
             }
             let mut costs = vec![0; sums.len()];
             for (costs, sums) in costs.chunks_exact_mut(lanes).zip(sums.chunks_exact(lanes)) {
-                let lowest = sums.iter().copied().min().unwrap_or(0);
-                for (cost, sum) in costs.iter_mut().zip(sums) {
-                    *cost = ((u64::from(sum - lowest) * weight) >> Resolution::WEIGHT_BITS).min(u16::MAX.into()) as u16;
+                let singles = block.palette.singles().len();
+                let lowest = sums[..singles].iter().copied().min().unwrap_or(0);
+                for (cost, sum) in costs.iter_mut().zip(sums).enumerate().map(|(lane, (cost, sum))| (cost, u64::from(sum.abs_diff(lowest)) * if lane < singles { 1 } else { rest })) {
+                    *cost = ((sum * weight) >> Resolution::WEIGHT_BITS).min(u16::MAX.into()) as u16;
                 }
             }
             merged.push((block.palette.singles().to_vec(), Words(costs)));

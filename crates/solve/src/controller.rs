@@ -8,7 +8,7 @@ use seamline_model::{Round, TileId, Tiling, Verdict};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::wake::Balance;
+use crate::wake::Surroundings;
 use crate::{LabelConfig, codec};
 
 /// Rounds from a verdict to the tiles, and so the furthest that any can run ahead.
@@ -16,6 +16,9 @@ pub(crate) const LAG: Round = 16;
 
 /// Tiles work by turns, so none has work left once this many rounds have passed without any.
 const IDLE_ROUNDS: Round = 2;
+
+/// Flat areas that are released start with 2 to the power of this times the tolerance, and lose half of it each round.
+const LEEWAY_MAX: u8 = 4;
 
 /// The tolerance of the tiles is halved at most this many times.
 const HALVINGS_MAX: u8 = 3;
@@ -30,8 +33,9 @@ pub(crate) struct PartialSums {
     pub bound: i128,
     /// The part of the gap in tiles that have stopped making progress.
     pub retired_gap: i128,
-    /// The tiles for whose attempt from coarse to fine the job waits.
-    pub attempts_owed: u32,
+    /// Whether a flat area is still owed its attempt from coarse to fine, and whether any has had it.
+    pub is_attempt_owed: bool,
+    pub is_any_lifted: bool,
     /// The worst tile. In one tile's sums, that tile.
     pub worst: TileGap,
     /// Sums over all rounds so far.
@@ -39,11 +43,8 @@ pub(crate) struct PartialSums {
     pub border_bytes: u64,
     pub pixel_sweeps: u64,
     pub digest: Digest,
-    /// For one tile's next round, as in [`Situation`](crate::wake::Situation). They mean nothing in a total.
-    pub own: Balance,
-    pub shared: Balance,
-    pub heard: Option<u32>,
-    pub is_lifted_area: bool,
+    /// For one tile's next round. A total has none.
+    pub surroundings: Surroundings,
 }
 
 /// A tile's part of the gap and of the bound, with half of each of its seams.
@@ -68,32 +69,37 @@ impl PartialSums {
             energy: self.energy + other.energy,
             bound: self.bound + other.bound,
             retired_gap: self.retired_gap + other.retired_gap,
-            attempts_owed: self.attempts_owed + other.attempts_owed,
+            is_attempt_owed: self.is_attempt_owed || other.is_attempt_owed,
+            is_any_lifted: self.is_any_lifted || other.is_any_lifted,
             steps: self.steps + other.steps,
             worst: if rank(self.worst) < rank(other.worst) { other.worst } else { self.worst },
             border_bytes: self.border_bytes + other.border_bytes,
             pixel_sweeps: self.pixel_sweeps + other.pixel_sweeps,
             digest: self.digest.merge(other.digest),
-            own: self.own + other.own,
-            shared: self.shared + other.shared,
-            is_lifted_area: self.is_lifted_area || other.is_lifted_area,
-            heard: self.heard.max(other.heard),
+            surroundings: Surroundings::default(),
         }
     }
 }
 
-/// What the tiles are told.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+/// What the tiles are told. Most jobs end without it: it only ever asks for more than the tiles would do by themselves.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Directive {
-    /// How often to halve the tolerance. Some tiles cannot reach it, and the others must make up for them.
+    /// How often the tolerance is halved, to make up for the tiles that have retired in debt.
     halvings: u8,
-    release: u8,
+    /// A flat area has little energy, so it is often still in debt after its attempt, and the land makes up for that.
+    /// It rests until it is released, and then has 2 to the power of this times the tolerance, so the worst go first.
+    leeway: Option<u8>,
 }
 
 impl Directive {
-    pub fn tighten(self, tolerance: f64, is_lifted_area: bool) -> f64 {
-        let leeway = if is_lifted_area { [1e30, 8.0, 8.0, 3.0, 3.0, 1.0][self.release as usize] } else { 1.0 };
-        tolerance.max(1e-12) * leeway / f64::from(1 << self.halvings)
+    pub fn tighten(self, tolerance: f64) -> f64 {
+        tolerance / f64::from(1 << self.halvings)
+    }
+
+    /// The gap above which a tile wakes, unless it is to rest.
+    pub fn limit(self, tolerance: f64, is_lifted: bool) -> Option<f64> {
+        let leeway = if is_lifted { self.leeway? } else { 0 };
+        Some(self.tighten(tolerance) * f64::from(1 << leeway))
     }
 }
 
@@ -112,6 +118,24 @@ pub(crate) struct ControllerState {
     gap_mark: i128,
     progress_round: Round,
     directive: Directive,
+}
+
+impl ControllerState {
+    /// Asks the tiles for more, if what they do by themselves has not met the gap.
+    fn direct(&mut self, round: Round, sums: &PartialSums, tolerance: f64) {
+        let before = self.directive;
+        if sums.is_any_lifted && !sums.is_attempt_owed {
+            self.directive.leeway = Some(before.leeway.map_or(LEEWAY_MAX, |leeway| leeway.saturating_sub(1)));
+        }
+        let is_idle = self.directive == before && round >= self.busy_round + IDLE_ROUNDS;
+        let can_make_up = (sums.retired_gap as f64) < tolerance * sums.bound as f64;
+        if is_idle && can_make_up && before.halvings < HALVINGS_MAX {
+            self.directive.halvings += 1;
+        }
+        if self.directive != before {
+            self.busy_round = round + LAG;
+        }
+    }
 }
 
 pub(crate) struct Controller {
@@ -143,23 +167,13 @@ impl Controller {
         if round == 1 || 25 * excess <= 24 * state.gap_mark {
             (state.gap_mark, state.progress_round) = (excess, round);
         }
-        if sums.is_lifted_area && sums.attempts_owed == 0 && state.directive.release < 5 {
-            state.directive.release += 1;
-            state.busy_round = round + LAG;
-        }
-        // Tiles that have retired in debt leave less of the tolerance to the others, who are asked for more if that can do.
-        let allowed = self.config.tolerance * sums.bound as f64;
-        let can_make_up = (sums.retired_gap as f64) < allowed && state.directive.halvings < HALVINGS_MAX;
-        if round >= state.busy_round + IDLE_ROUNDS && can_make_up {
-            state.directive.halvings += 1;
-            state.busy_round = round + LAG;
-        }
+        state.direct(round, &sums, self.config.tolerance);
         let has_stalled = match self.config.patience {
             Some(patience) => round - state.progress_round >= patience,
             None => round >= state.busy_round + IDLE_ROUNDS,
         };
-        let is_last = round >= self.config.max_rounds || (crate::schedule::knob("STOP", 0.0) > 0.0 && sums.attempts_owed == 0);
-        let is_sure = excess == 0 || sums.attempts_owed == 0;
+        let is_last = round >= self.config.max_rounds;
+        let is_sure = excess == 0 || !sums.is_attempt_owed;
         let status = Status::of(is_within && (is_sure || has_stalled || is_last), has_stalled, is_last);
 
         let ending = status.map(|status| {
@@ -176,7 +190,11 @@ impl Controller {
         });
         Verdict {
             report: Some(self.event(json!({"event": "round"}), round, &state, &state.best).to_string()),
-            directive: if state.directive.halvings + state.directive.release == 0 { Default::default() } else { codec::encode(&state.directive) },
+            directive: if state.directive == Directive::default() {
+                Default::default()
+            } else {
+                codec::encode(&state.directive)
+            },
             best_round: state.best_round,
             memo: codec::encode(&state),
             ending,

@@ -6,25 +6,29 @@ use serde::{Deserialize, Serialize};
 use crate::simd::Word;
 use crate::subproblem::{EDGE, Subproblem};
 
+/// However small the tile, a flat area of fewer blocks is within easy reach of its shores.
+const WIDE_BLOCKS_MIN: usize = 4;
+
 /// Where a subproblem is flat.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Flats {
-    /// By block: whether it is flat or touches one that is.
+    /// By block: whether it is flat or touches a flat area.
     pub is_near: Vec<bool>,
     /// The blocks in the largest connected flat area.
-    pub largest: usize,
-    /// The blocks in a band across the subproblem.
-    pub band: usize,
+    largest: usize,
+    /// Blocks in a row.
     columns: usize,
 }
 
 impl Flats {
-    pub fn find<W: Word>(subproblem: &Subproblem<'_, W>) -> Flats {
+    /// `shores` are the pixels that a flat area beyond a seam reaches.
+    pub fn find<W: Word>(subproblem: &Subproblem<'_, W>, shores: &[(usize, usize)]) -> Flats {
         let mut is_new: Vec<bool> = subproblem.blocks.iter().map(|block| block.input.is_blank).collect();
         let mut is_near = vec![false; is_new.len()];
         let mut largest = 0;
+        let mut waiting = Vec::new();
         for start in 0..is_new.len() {
-            let mut waiting = vec![start];
+            waiting.push(start);
             let mut size = 0;
             while let Some(index) = waiting.pop() {
                 if std::mem::take(&mut is_new[index]) {
@@ -35,17 +39,17 @@ impl Flats {
             }
             largest = largest.max(size);
         }
-        for _ in 1..crate::schedule::knob("RING", 1.0) as u32 {
-            let was = is_near.clone();
-            (0..was.len()).filter(|&i| was[i]).flat_map(|i| subproblem.around(i)).for_each(|i| is_near[i] = true);
-        }
         let columns = subproblem.columns();
-        Flats { band: columns.max(is_near.len() / columns), is_near, largest, columns }
+        for (y, x) in shores {
+            is_near[y / EDGE * columns + x / EDGE] = true;
+        }
+        Flats { is_near, largest, columns }
     }
 
-    /// Adds the block of a pixel that a flat area beyond a seam reaches.
-    pub fn include(&mut self, (y, x): (usize, usize)) {
-        self.is_near[y / EDGE * self.columns + x / EDGE] = true;
+    /// Whether one flat area has so many blocks, or as many as a band across the subproblem.
+    pub fn is_wide(&self, blocks: usize) -> bool {
+        let band = self.columns.max(self.is_near.len() / self.columns);
+        self.largest >= band.clamp(WIDE_BLOCKS_MIN, blocks)
     }
 
     /// Whether a pixel lies in a flat block or next to one.

@@ -38,15 +38,13 @@ impl<W: Word> Limits<'_, W> {
         let cell = CELLS[CELLS.len() - 1];
         let (rows, columns) = (height.div_ceil(cell), width.div_ceil(cell));
         let pyramid = Pyramid::bytes_max(rect, lanes);
-        let solution = Flows::bytes_max(rows, columns, lanes) + rows * columns;
+        let solution = Flows::bytes_max(rows, columns, lanes) + rows * columns + 2 * (rows + columns) * lanes * 5;
         let messages = edges * sparse::bytes_max::<W>(lanes) + blocks * overhead_bytes::<W>(lanes);
         let state = pyramid + solution.max(messages.min(kept_bytes(pixels)));
 
         // In a thin model, most of a tile's sides face no neighbour.
         let [upright, lying] = [self.tiling.columns(), self.tiling.rows()].map(|tiles| (tiles - 1).min(2) as usize);
-        let border = |edges: usize| {
-            self.end_bytes::<W>(edges) + self.end_bytes::<u32>(edges.div_ceil(cell))
-        };
+        let border = |edges: usize| self.end_bytes::<W>(edges) + self.end_bytes::<u32>(edges.div_ceil(cell));
         let borders = upright * border(height) + lying * border(width);
 
         // A level of the pyramid has a sixteenth of the pixels, and so takes less than they do, with all its copies.
@@ -59,7 +57,8 @@ impl<W: Word> Limits<'_, W> {
         let (labels, passing) = (16 * pixels, (144 * pixels).max(2 * state));
         let coarse = pyramid + solution;
         Needs {
-            workspace_bytes: (subproblem + tables + reading + labels + passing + coarse + 4 * borders + (1 << 20)) as u64,
+            workspace_bytes: (subproblem + tables + reading + labels + passing + coarse + 4 * borders + (1 << 20))
+                as u64,
             state_bytes: state as u64,
             border_bytes: borders as u64,
             output_bytes: output::bytes_max(pixels) as u64 + 192,

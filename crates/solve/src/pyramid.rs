@@ -80,9 +80,7 @@ pub(crate) struct Pyramid {
     width: usize,
     /// For each block of pixels, its palette and the costs of its finest cells, `[cell][lane]`.
     blocks: Vec<(Vec<Label>, Words)>,
-    /// The sides of its cells, coarsest first.
-    cells: Vec<usize>,
-    /// For each of those, the strengths across and down, laid out as in a [`Patch`].
+    /// For each of [`CELLS`], the strengths across and down, laid out as in a [`Patch`].
     strengths: Vec<[Words; 2]>,
 }
 
@@ -91,13 +89,12 @@ impl Pyramid {
     pub fn bytes_max(Rect { height, width, .. }: Rect, lanes: usize) -> usize {
         let blocks = height.div_ceil(EDGE) * width.div_ceil(EDGE);
         let cells = (height.div_ceil(FINEST) + 1) * (width.div_ceil(FINEST) + 1);
-        blocks * (lanes + 8) + cells * 2 * (lanes + 2 * CELLS.len()) + 64
+        blocks * (lanes + 9) + cells * 2 * (lanes + 2 * CELLS.len()) + 64
     }
 
-    pub fn new<W: Word>(subproblem: &Subproblem<'_, W>, flats: Flats, cells: &[usize], scale: &Scale) -> Pyramid {
-        let finest = cells[cells.len() - 1];
+    pub fn new<W: Word>(subproblem: &Subproblem<'_, W>, flats: Flats, scale: &Scale) -> Pyramid {
         let (Rect { height, width, .. }, units) = (subproblem.rect, subproblem.units);
-        let blocks = subproblem.merged_costs(finest, scale.factor / finest as f64, &flats.is_near);
+        let blocks = subproblem.merged_costs(FINEST, scale.factor / FINEST as f64, &flats.is_near);
         // A block holds its strengths in words, and with the penalty's common factor.
         let factor = scale.factor / f64::from(units.penalty.step.max(1) << units.shift);
         let mut across = vec![0; height * (width + 1)];
@@ -123,17 +120,26 @@ impl Pyramid {
                 let line = |y| resolution.span(column, width).map(|x| u64::from(down[y * width + x])).sum();
                 word(weakest_line(face, cell, height, line))
             };
-            [Words(places(rows, columns + 1).map(upright).collect()), Words(places(rows + 1, columns).map(lying).collect())]
+            [
+                Words(places(rows, columns + 1).map(upright).collect()),
+                Words(places(rows + 1, columns).map(lying).collect()),
+            ]
         };
-        Pyramid { flats, height, width, blocks, cells: cells.to_vec(), strengths: cells.iter().copied().map(level).collect() }
+        Pyramid { flats, height, width, blocks, strengths: CELLS.map(level).into() }
     }
 
     /// The level with one of [`CELLS`].
     pub fn level<'a>(&'a self, cell: usize, scale: &'a Scale) -> Level<'a> {
-        let index = self.cells.iter().position(|&size| size == cell).expect("a size of cell");
+        let index = CELLS.iter().position(|&size| size == cell).expect("a size of cell");
         let (height, width) = (self.height.div_ceil(cell) as u64, self.width.div_ceil(cell) as u64);
         let shape = Shape { height, width, labels: scale.units.labels };
-        Level { pyramid: self, cell, shape, strengths: &self.strengths[index], isa: scale.units.isa }
+        Level {
+            resolution: scale.resolution(cell),
+            pyramid: self,
+            shape,
+            strengths: &self.strengths[index],
+            isa: scale.units.isa,
+        }
     }
 }
 
@@ -144,7 +150,6 @@ fn weakest_line(face: usize, cell: usize, pixels: usize, line: impl Fn(usize) ->
     if place == 0 || place >= pixels {
         return line(place.min(pixels));
     }
-    if crate::schedule::knob("EXACT_FACE", 0.0) > 0.0 { return line(place); }
     (place - cell / 2 + 1..pixels.min(place + cell / 2 + 1)).map(line).min().unwrap_or(0)
 }
 
@@ -155,8 +160,8 @@ pub(crate) fn places(rows: usize, columns: usize) -> impl Iterator<Item = (usize
 
 /// One level of a pyramid. Its penalty and its largest strength are in [`Scale::units`].
 pub(crate) struct Level<'a> {
+    pub resolution: Resolution,
     pyramid: &'a Pyramid,
-    cell: usize,
     shape: Shape,
     strengths: &'a [Words; 2],
     isa: Isa,
@@ -179,8 +184,7 @@ impl Level<'_> {
     #[inline(always)]
     fn read_scores(&self, rect: Rect, scores: &mut [i16]) {
         let (Pyramid { height, width, blocks, .. }, labels) = (self.pyramid, self.shape.labels);
-        let smallest = self.pyramid.cells[self.pyramid.cells.len() - 1];
-        let (in_block, merged) = (EDGE / self.cell, self.cell / smallest);
+        let (in_block, merged) = (EDGE / self.resolution.cell, self.resolution.cell / FINEST);
         let (top, left) = (rect.top as usize, rect.left as usize);
         let (mut sums, mut costs) = (Vec::new(), Vec::<Lanes<u16>>::new());
         let mut all = vec![[0; LANES]; labels.div_ceil(LANES)];
@@ -188,7 +192,8 @@ impl Level<'_> {
             for column in left / in_block..(left + rect.width).div_ceil(in_block) {
                 let (singles, Words(finest)) = &blocks[row * width.div_ceil(EDGE) + column];
                 let palette = Palette::new(singles.clone(), labels);
-                let [rows, columns] = [height - row * EDGE, width - column * EDGE].map(|pixels| pixels.min(EDGE).div_ceil(smallest));
+                let [rows, columns] =
+                    [height - row * EDGE, width - column * EDGE].map(|pixels| pixels.min(EDGE).div_ceil(FINEST));
                 let lanes = finest.len() / (rows * columns);
                 costs.resize(lanes / LANES, [0; LANES]);
                 for (y, x) in places(rows.div_ceil(merged), columns.div_ceil(merged)) {

@@ -1,6 +1,6 @@
 //! The solver's parameters, and the loop that works on one subproblem.
 
-use seamline_model::{InputError, Label, Side};
+use seamline_model::{InputError, Label, Round, Side};
 
 use crate::LabelConfig;
 use crate::penalty::Way;
@@ -9,78 +9,116 @@ use crate::seam::Trust;
 use crate::simd::Word;
 use crate::subproblem::{Loader, LocalGaps, Seams, Subproblem};
 
-pub(crate) fn knob(name: &'static str, default: f64) -> f64 {
-    thread_local! { static KNOBS: std::cell::RefCell<std::collections::BTreeMap<&'static str, Option<f64>>> = Default::default(); }
-    KNOBS.with_borrow_mut(|k| *k.entry(name).or_insert_with(|| std::env::var(name).ok().map(|v| v.parse().unwrap()))).unwrap_or(default)
-}
-
 /// Every parameter of the schedule. None of them can make a bound untrue, and none depends on the model's size.
+///
+/// A *visit* is a round in which a tile works on its pixels. An *attempt* is the run of rounds in which a flat area is
+/// solved on ever smaller cells, and it ends with a visit, the *lift*.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Schedule {
-    pub first_aim: f64,
-    pub aim: f64,
-    pub first_sweeps: u32,
-    pub sweeps: u32,
-    pub sweeps_max: u32,
-    pub lift_sweeps: u32,
+    /// Round 1, which is all that most tiles need.
+    pub first_visit: Effort,
+    /// The visit that ends an attempt.
+    pub lift: Effort,
+    /// Any other visit.
+    pub later_visit: Effort,
+
+    /// A tile makes progress when the gap that it answers for falls by this part.
     pub progress: f64,
+    /// It retires after this many visits without any.
     pub patience: u32,
+    /// Labels are rounded across tiles from the top left and from the bottom right by turns, so many rounds each.
+    pub phase_rounds: Round,
+    /// Each phase ends with so many rounds of plain descent.
+    pub descent_rounds: Round,
+
+    /// A flat area starts an attempt if it has this many blocks in one tile, or as many as a band across the tile.
     pub wide_blocks: usize,
-    pub level_rounds: [u32; CELLS.len()],
-    pub level_sweeps: [u32; CELLS.len()],
-    pub level_trust: [Trust; CELLS.len()],
+    /// A tile can join its neighbours' attempt if this many edges of its seams are flat.
+    pub flat_edges: usize,
+    /// For each of [`CELLS`].
+    pub levels: [Level; CELLS.len()],
+    /// The coarsest level starts over while its gap is closing by this part, within this many rounds.
     pub coarse_progress: f64,
-    pub coarse_rounds_max: u32,
+    pub coarse_patience: u32,
+    /// For so many rounds after each start, labels follow the messages. From then on they hold together.
+    pub free_rounds: u32,
+    /// They hold together by this much in the lift, and for so many visits after it.
+    pub lifted_trust: Trust,
+    pub held_visits: u32,
 }
 
-impl Schedule {
-    pub fn new(config: &LabelConfig) -> Schedule {
-        let k = |name, default: u32| knob(name, default.into()) as u32;
-        Schedule {
-            first_aim: knob("FIRST_AIM", 0.85),
-            aim: knob("AIM", 0.7),
-            first_sweeps: k("FIRST_SWEEPS", 24),
-            sweeps: k("SWEEPS", 16),
-            sweeps_max: k("SWEEPS_MAX", 32),
-            lift_sweeps: k("LIFT_SWEEPS", 24),
-            progress: knob("PROGRESS", 0.05),
-            patience: config.patience.map_or(k("PATIENCE", 8), |rounds| rounds.div_ceil(2)),
-            wide_blocks: k("WIDE", 16) as usize,
-            level_rounds: [k("R16", 8), k("R8", 6), k("R4", 4)],
-            level_sweeps: [k("S16", 16), k("S8", 16), k("S4", 12)],
-            level_trust: [k("T16", 6), k("T8", 5), k("T4", 4)].map(Trust),
-            coarse_progress: knob("CPROGRESS", 0.2),
-            coarse_rounds_max: k("CMAX", 128),
-        }
-    }
-
-    /// The rounds on cells in an attempt that is never prolonged.
-    pub fn attempt_rounds(&self) -> u32 {
-        self.level_rounds.iter().sum()
-    }
-
-    /// The level of a round after which `countdown` are left, as an index into [`CELLS`].
-    pub fn level(&self, countdown: u32) -> usize {
-        (0..CELLS.len()).find(|&level| countdown >= self.level_rounds[level + 1..].iter().sum()).unwrap_or(0)
-    }
-
-    /// Whether the next round of a tile with this countdown is on the coarsest level.
-    pub fn is_coarsest(&self, countdown: u32) -> bool {
-        countdown > 0 && self.level(countdown - 1) == 0
-    }
-}
-
-/// What one call of [`Work::solve`] aims at, and may spend.
-#[derive(Clone, Copy)]
+/// What one call of [`solve`] aims at, and may spend.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Effort {
-    /// The local gap at which it ends, as a part of the energy.
+    /// The local gap at which it ends, as a part of what the tolerance allows. The rest is left for the seams.
     pub aim: f64,
     /// The sweeps before the first evaluation.
     pub opening_sweeps: u32,
     /// Its budget, in sweeps of the whole subproblem.
     pub sweeps: u32,
-    /// Whether it ends with expansion moves even if they cover a large area.
-    pub expands: bool,
+    /// Whether it takes the dear steps too: it sweeps every block, widens every palette that has some of the gap, and
+    /// makes expansion moves over large areas.
+    pub is_thorough: bool,
+}
+
+/// The part of an attempt that is spent on one size of cell.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Level {
+    pub rounds: u32,
+    /// In each round.
+    pub sweeps: u32,
+    /// The part of its last move that a seam's multiplier makes again.
+    pub momentum: f64,
+    pub trust: Trust,
+}
+
+impl Schedule {
+    pub fn new(config: &LabelConfig) -> Schedule {
+        Schedule {
+            first_visit: Effort { aim: 0.85, opening_sweeps: 2, sweeps: 24, is_thorough: false },
+            lift: Effort { aim: 0.5, opening_sweeps: 6, sweeps: 24, is_thorough: true },
+            later_visit: Effort { aim: 0.7, opening_sweeps: 4, sweeps: 24, is_thorough: false },
+            progress: 0.05,
+            // A tile visits in every other round.
+            patience: config.patience.map_or(8, |rounds| rounds.div_ceil(2)),
+            phase_rounds: 8,
+            descent_rounds: 2,
+            wide_blocks: 16,
+            flat_edges: 32,
+            levels: [
+                Level { rounds: 8, sweeps: 16, momentum: 0.85, trust: Trust::FULL },
+                Level { rounds: 6, sweeps: 16, momentum: 0.7, trust: Trust::eighths(7) },
+                Level { rounds: 4, sweeps: 12, momentum: 0.5, trust: Trust::eighths(6) },
+            ],
+            coarse_progress: 0.2,
+            coarse_patience: 6,
+            free_rounds: 4,
+            lifted_trust: Trust::eighths(6),
+            held_visits: 3,
+        }
+    }
+
+    /// The rounds on cells in an attempt that never starts over.
+    pub fn attempt_rounds(&self) -> u32 {
+        self.levels.iter().map(|level| level.rounds).sum()
+    }
+
+    /// The level of a round after which `countdown` are left, as an index into [`CELLS`].
+    pub fn level(&self, countdown: u32) -> usize {
+        let finer_rounds = |index: usize| self.levels[index + 1..].iter().map(|level| level.rounds).sum();
+        (0..CELLS.len()).find(|&index| countdown >= finer_rounds(index)).unwrap_or(0)
+    }
+
+    /// How a visit trusts the labels beyond one side.
+    ///
+    /// TRW-S rounds by taking the labels behind a pixel as given, and following the messages from ahead. Done a tile at a
+    /// time, that spreads agreement from one corner and cannot oscillate. But the corner decides on the least evidence
+    /// and never gives way, so two corners take turns.
+    pub fn trust(&self, round: Round, side: Side) -> Trust {
+        let is_ahead = side.is_first() == (round / self.phase_rounds).is_multiple_of(2);
+        let is_descent = round % self.phase_rounds + self.descent_rounds >= self.phase_rounds;
+        if is_ahead && !is_descent { Trust::NONE } else { Trust::FULL }
+    }
 }
 
 pub(crate) struct Solved {
@@ -90,60 +128,79 @@ pub(crate) struct Solved {
     pub has_met_aim: bool,
 }
 
+/// Sweeps have stalled when so many evaluations have taken off less than an eighth of the gap. What is left is then
+/// mostly at the seams, and waits for the neighbours.
+const STALLED_EVALUATIONS: usize = 3;
+
+/// Noise loses half its gap in about two sweeps, and an evaluation costs several. So a subproblem that is far from its
+/// aim is evaluated less often, but after no more sweeps than this.
+const SWEEPS_MAX: u32 = 6;
+
 /// Sweeps a subproblem until its local gap is small, stops closing, or the budget is spent.
 ///
 /// After a few sweeps most blocks have no gap at all. From then on only those that have, and the ring around them, are
-/// swept and labeled. A block whose rest lane holds it back gets a wider palette. `labels` may be empty, and are only ever
-/// changed for the better, as the seams steer them.
+/// swept and labeled. `labels` may be empty. They are only ever changed for the better, as the seams steer them.
 pub(crate) fn solve<'a, W: Word>(
     subproblem: &mut Subproblem<'a, W>,
     loader: &mut Loader<'a, W>,
     mut labels: Vec<Label>,
+    tolerance: f64,
     effort: Effort,
 ) -> Result<Solved, InputError> {
+    let target = |local_gap: &LocalGaps| share(effort.aim * tolerance, local_gap.energy());
     let budget = u64::from(effort.sweeps) * subproblem.rect.area() as u64;
-    let is_first = labels.is_empty();
     let mut local_gap = LocalGaps::new(subproblem.blocks.len());
+    if subproblem.blocks.iter().any(|block| !block.is_awake) {
+        // Of the blocks that were kept, only those wake that the new multipliers have put in trouble.
+        let was_awake = subproblem.awake();
+        subproblem.measure(&labels, &mut local_gap);
+        wake_troubled(subproblem, &local_gap, target(&local_gap), true);
+        for (index, block) in subproblem.blocks.iter_mut().enumerate() {
+            block.is_awake |= effort.is_thorough || was_awake.binary_search(&index).is_ok();
+        }
+    }
+
     let mut history = Vec::new();
     let mut pixel_sweeps = 0;
     let mut sweeps = effort.opening_sweeps;
-    subproblem.blocks.iter_mut().for_each(|block| block.is_awake = true);
-    loader.read_awake(subproblem)?;
     loop {
         // The two ways of rounding go wrong in different places, so the better parts of both are far better than either.
-        let way = if history.len() % 2 == 0 { Way::Forward } else { Way::Backward };
+        let way = if history.len().is_multiple_of(2) { Way::Forward } else { Way::Backward };
+        loader.read_awake(subproblem)?;
         let (proposal, regrets) = sweep_and_round(subproblem, sweeps, way, &mut labels);
         subproblem.measure(&labels, &mut local_gap);
         let awake = subproblem.blocks.iter().filter(|block| block.is_awake);
         pixel_sweeps += u64::from(sweeps) * awake.map(|block| block.place().area() as u64).sum::<u64>();
-
-        let (gap, target) = (local_gap.total(), share(effort.aim, local_gap.energy()));
+        let (gap, target) = (local_gap.total(), target(&local_gap));
         if gap <= target {
             break;
         }
+
         history.push(gap);
-        wake_troubled(subproblem, &local_gap, target, !is_first || history.len() % 3 == 0);
-        let has_stalled = history.iter().rev().nth(3).is_some_and(|&before| gap as f64 > knob("STALL", 0.875) * before as f64);
-        if has_stalled || pixel_sweeps >= budget || history.len() >= knob("EVALS", 12.0) as usize {
-            if effort.expands || subproblem.awake().len() <= subproblem.blocks.len() / 8 {
+        wake_troubled(subproblem, &local_gap, target, effort.is_thorough || history.len().is_multiple_of(3));
+        loader.read_awake(subproblem)?;
+        let has_stalled = history.iter().rev().nth(STALLED_EVALUATIONS).is_some_and(|&before| 8 * gap > 7 * before);
+        if has_stalled || pixel_sweeps >= budget {
+            if effort.is_thorough || subproblem.awake().len() <= subproblem.blocks.len() / 8 {
                 subproblem.expand(&mut labels, &proposal);
                 subproblem.measure(&labels, &mut local_gap);
             }
             break;
         }
+
+        // A block gets more lanes if its rest lane was preferred. Rounding does not see one that holds the bound back
+        // only as a fraction, so for a thorough effort the local gap is reason enough.
         let allowance = target / subproblem.blocks.len() as i64;
         for index in subproblem.awake() {
-            // Rounding does not see a rest lane that holds the bound back only as a fraction.
-            let is_stuck = effort.expands && history.len() == 1 && local_gap.blocks[index] > allowance && knob("STUCK", 1.0) > 0.0;
-            if (regrets[index] > allowance || is_stuck) && !subproblem.blocks[index].palette.is_whole() {
+            let is_suspect = effort.is_thorough && history.len() == 1 && local_gap.blocks[index] > allowance;
+            if (regrets[index] > allowance || is_suspect) && !subproblem.blocks[index].palette.is_whole() {
                 loader.widen(subproblem, index, &labels)?;
             }
         }
-        // Noise loses half its gap in about two sweeps, and an evaluation costs several.
         let halvings = (gap / target.max(1)).checked_ilog2().unwrap_or(0);
-        sweeps = (2 * halvings).min(knob("BETWEEN", 6.0) as u32).max(2 + history.len() as u32 / 4);
+        sweeps = (2 * halvings).max(2 + history.len() as u32 / 4).min(SWEEPS_MAX);
     }
-    let has_met_aim = local_gap.total() <= share(effort.aim, local_gap.energy());
+    let has_met_aim = local_gap.total() <= target(&local_gap);
     Ok(Solved { labels, local_gap, pixel_sweeps, has_met_aim })
 }
 

@@ -18,13 +18,20 @@ use crate::wake::Balance;
 pub(crate) struct Border {
     /// A compressed [`End`]. Only this counts towards the score and the bound.
     pub pixels: Bytes,
-    /// Whether a flat area of the tile reaches this seam.
-    pub is_flat: bool,
-    pub was_lifted: bool,
     /// This seam's share of the gap and the energy inside the tile.
     pub balance: Balance,
-    /// Present while the tile is on its way from coarse to fine.
+    /// Whether a flat area of the tile reaches this seam.
+    pub is_flat: bool,
+    /// Whether the tile has finished an attempt.
+    pub is_lifted: bool,
+    /// Present while the tile is in an attempt.
     pub coarse: Option<CoarseBorder>,
+}
+
+impl Border {
+    pub fn cells(&self) -> Option<&(usize, Bytes)> {
+        self.coarse.as_ref()?.cells.as_ref()
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -138,17 +145,22 @@ pub(crate) struct SeamSums {
     pub local_gap: i64,
 }
 
-/// What a labeling is charged at a seam, in parts of [`Trust::FULL`]: so many parts are what the edges charge against
-/// the neighbour's labels, and the others are its message.
+/// What steers a labeling at a seam: this part of it is what the edges charge against the neighbour's labels, and the
+/// rest is the neighbour's message.
 ///
 /// Under full trust no move can raise the energy, but no area that spans a seam can change either, since each tile
 /// alone would pay for the whole boundary. Messages tell what the neighbour could do in return, but leave ties open.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Trust(pub u32);
+pub(crate) struct Trust(u32);
 
 impl Trust {
     const BITS: u32 = 3;
-    pub const FULL: u32 = 1 << Self::BITS;
+    pub const NONE: Trust = Trust(0);
+    pub const FULL: Trust = Trust(1 << Self::BITS);
+
+    pub fn eighths(eighths: u32) -> Trust {
+        Trust(eighths)
+    }
 }
 
 /// How much a tile takes of what an edge believes.
@@ -161,7 +173,16 @@ pub(crate) enum Share {
 
 /// Carries the `multipliers` of a seam further the way that they have moved since the `last` round, by the part
 /// `momentum` of that move. `last` becomes what they were before this.
-pub(crate) fn extrapolate(units: &Units<u32>, strengths: &[u32], multipliers: &mut [Lanes<u32>], last: &mut Vec<u32>, momentum: f64) {
+///
+/// Plain updates diffuse across `n` tiles in about `n^2` rounds, and these in about `n` (the second-order scheme of
+/// Muthukrishnan, Ghosh and Schultz 1998). They can lower the bound for a while, so they are used only on cells.
+pub(crate) fn extrapolate(
+    units: &Units<u32>,
+    strengths: &[u32],
+    multipliers: &mut [Lanes<u32>],
+    last: &mut Vec<u32>,
+    momentum: f64,
+) {
     let (labels, lanes) = (units.labels, units.vectors() * LANES);
     let before = std::mem::replace(last, multipliers.as_flattened().to_vec());
     let weight = (momentum * 256.0) as i64;
@@ -169,7 +190,7 @@ pub(crate) fn extrapolate(units: &Units<u32>, strengths: &[u32], multipliers: &m
     let edges = multipliers.as_flattened_mut().chunks_exact_mut(lanes).zip(before.chunks_exact(lanes)).zip(strengths);
     vectorised!(units.isa, _S => for ((multiplier, before), &strength) in edges {
         for (moved, (&now, &before)) in moved.iter_mut().zip(multiplier.iter().zip(before)) {
-            *moved = i64::from(now) + ((i64::from(now) - i64::from(before)) * weight >> 8);
+            *moved = i64::from(now) + (((i64::from(now) - i64::from(before)) * weight) >> 8);
         }
         // Both tiles must cut off the same, so the range that an edge can carry is centred.
         let cap = i64::from(units.penalty.cap(strength));
@@ -251,7 +272,7 @@ impl<'a, W: Word> Seam<'a, W> {
             match (other.labels.get(edge), hints.get(edge)) {
                 (Some(&label), _) => {
                     penalty.charges(way_in, strength, label, &mut charges);
-                    let [trusted, doubted] = [trust.0, Trust::FULL - trust.0].map(|parts| W::In::<S>::splat(W::of(parts)));
+                    let [trusted, doubted] = [trust.0, Trust::FULL.0 - trust.0].map(|parts| W::In::<S>::splat(W::of(parts)));
                     for (steering, charges) in steering.iter_mut().zip(&charges) {
                         let sum = trusted.mul(Vector::load(charges)).add(doubted.mul(Vector::load(steering)));
                         *steering = sum.halved(Trust::BITS).lanes();

@@ -3,12 +3,14 @@
 //! The job's gap is within the tolerance if `sum of gaps <= tolerance * sum of bounds`. Each tile answers for half of
 //! its own terms of those sums and for a share of its neighbours', and is *in debt* if its part breaks the inequality.
 //! So the gap is met once no tile is in debt, a good tile makes up for a poor one beside it, and a very poor one wakes
-//! the neighbours that it needs. Tiles in debt work by turns, as the squares of a chessboard, until they make no progress.
+//! the neighbours that it needs. Tiles in debt work by turns, as the squares of a chessboard, until they stop making
+//! progress and *retire*.
 
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
 
+use crate::controller::Directive;
 use crate::schedule::{Schedule, share};
 
 /// A part of the gap, and the energy of the same area.
@@ -20,7 +22,7 @@ pub(crate) struct Balance {
 
 impl Balance {
     pub fn is_in_debt(self, tolerance: f64) -> bool {
-        self.gap > share(tolerance, (self.energy - self.gap).max(1))
+        self.gap > share(tolerance, self.energy - self.gap)
     }
 
     /// One of so many equal parts. The gap is rounded up, so that no debt is lost.
@@ -40,19 +42,19 @@ impl Add for Balance {
 /// How long a gap has stood still.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Progress {
-    /// The gap when it last moved.
+    /// The gap when it last moved, and when it last moved up.
     mark: i64,
-    /// The gap when it last rose.
-    highest: i64,
-    /// The observations since.
+    peak: i64,
+    /// The observations since it last moved.
     pub idle: u32,
 }
 
 impl Progress {
-    /// A gap has moved if it has fallen by the part `fall`, or if news from elsewhere has doubled it.
+    /// A gap has moved if it has fallen by the part `fall`, or if news from elsewhere has taken it to twice its peak.
+    /// Neither can go on for ever, so every tile comes to rest.
     pub fn observe(self, gap: i64, fall: f64) -> Progress {
-        if gap as f64 > crate::schedule::knob("RISE", 2.0) * self.highest as f64 {
-            Progress { mark: gap, highest: gap, idle: 0 }
+        if gap > 2 * self.peak {
+            Progress { mark: gap, peak: gap, idle: 0 }
         } else if self.mark - gap > share(fall, self.mark) {
             Progress { mark: gap, idle: 0, ..self }
         } else {
@@ -64,72 +66,98 @@ impl Progress {
 /// Where a tile stands in the schedule.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Standing {
-    /// The rounds in which it has worked on its pixels.
+    /// Its visits so far, and the progress from one to the next.
     pub visits: u32,
-    /// Of its debt from visit to visit, or of its coarse gap from round to round.
     pub progress: Progress,
-    /// Whether it keeps a pyramid, and so can join a neighbour's attempt.
+    /// Whether it keeps a pyramid, and so can join an attempt.
     pub has_pyramid: bool,
-    /// Whether it has a wide flat area that has not been solved from coarse to fine.
-    pub is_untried: bool,
-    /// During such an attempt, the rounds on cells that are left.
+    /// Whether it has a flat area that is wide enough to start one.
+    pub is_wide: bool,
+    /// During an attempt, the rounds on cells that are left.
     pub countdown: Option<u32>,
-    /// Whether it has finished an attempt.
-    pub was_lifted: bool,
-    /// The rounds that it has ever spent on cells.
+    /// Its rounds on cells so far, and the progress of those on the coarsest level.
     pub coarse_rounds: u32,
+    pub coarse_progress: Progress,
+    /// Which of its visits ended its last attempt.
+    pub lifted_at: Option<u32>,
 }
 
-/// What a tile knows when a round begins.
-#[derive(Clone, Copy)]
-pub(crate) struct Situation {
-    pub standing: Standing,
-    pub tolerance: f64,
-    pub wake_above: f64,
-    /// With half of each seam.
+/// What follows from a tile's record and its neighbours' borders.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Surroundings {
+    /// The tile's own, with half of each seam.
     pub own: Balance,
     /// The part of the job's sums that it answers for.
     pub shared: Balance,
     /// The highest countdown that a neighbour has told, if any is in an attempt.
-    pub heard: Option<u32>,
-    /// Whether its square of the chessboard has this round.
-    pub is_its_turn: bool,
+    pub countdown: Option<u32>,
+    /// Whether it or a neighbour has finished an attempt.
+    pub is_lifted: bool,
 }
 
 pub(crate) enum Action {
     Sleep,
-    /// It has work to do in the next round. A tile that slept might not be asked again.
+    /// It has a visit to make in the next round. A tile that slept might not be asked again.
     Wait,
     /// A round on cells, after which so many are left.
-    Cells { countdown: u32 },
-    /// A visit to its pixels.
-    Pixels { progress: Progress },
+    SolveCells {
+        countdown: u32,
+    },
+    Visit,
 }
 
-impl Situation {
-    /// Whether the job must go on for this tile's first attempt, even if its gap is met.
+/// What a tile knows when a round begins.
+#[derive(Clone, Copy)]
+pub(crate) struct Situation<'a> {
+    pub schedule: &'a Schedule,
+    pub tolerance: f64,
+    pub standing: Standing,
+    pub surroundings: Surroundings,
+}
+
+impl Situation<'_> {
+    /// Whether the job must go on for this tile's first attempt, even if its gap is met. A label that wins a flat area
+    /// by a little changes the energy by that little, however many pixels it covers.
     pub fn is_owed_attempt(&self) -> bool {
-        self.standing.is_untried && (self.standing.countdown.is_some() || self.own.is_in_debt(self.tolerance))
+        let Standing { is_wide, countdown, lifted_at, .. } = self.standing;
+        lifted_at.is_none() && (countdown.is_some() || (is_wide && self.surroundings.own.is_in_debt(self.tolerance)))
     }
 
-    pub fn has_retired(&self, schedule: &Schedule) -> bool {
-        self.standing.progress.observe(self.shared.gap, schedule.progress).idle > schedule.patience
+    /// The progress that a visit would begin with.
+    pub fn progress(&self) -> Progress {
+        self.standing.progress.observe(self.surroundings.shared.gap, self.schedule.progress)
     }
 
-    pub fn action(&self, schedule: &Schedule) -> Action {
-        let Standing { visits, progress, has_pyramid, countdown, .. } = self.standing;
-        // Tiles join an attempt only on its coarsest level, and from then on count down together.
-        let invitation = self.heard.filter(|&heard| has_pyramid && schedule.is_coarsest(heard));
-        let fresh = || self.is_owed_attempt().then(|| schedule.attempt_rounds());
-        match countdown.max(invitation).or_else(fresh) {
-            _ if visits == 0 => Action::Pixels { progress },
-            Some(0) if self.is_its_turn => Action::Pixels { progress: Progress::default() },
-            Some(countdown) => Action::Cells { countdown: countdown.saturating_sub(1) },
-            // A neighbour in an attempt is about to replace all that it has told.
-            None if self.heard.is_some() => Action::Sleep,
-            None if !self.shared.is_in_debt(self.wake_above) || self.has_retired(schedule) => Action::Sleep,
-            None if self.is_its_turn => Action::Pixels { progress: progress.observe(self.shared.gap, schedule.progress) },
-            None => Action::Wait,
+    pub fn has_retired(&self) -> bool {
+        self.progress().idle > self.schedule.patience
+    }
+
+    pub fn action(&self, directive: Directive, is_its_turn: bool) -> Action {
+        let Situation { schedule, standing, surroundings, .. } = self;
+        if standing.visits == 0 {
+            return Action::Visit;
+        }
+
+        // Tiles join an attempt only on its coarsest level, and from then on they count down together.
+        let is_open = |&countdown: &u32| countdown > 0 && schedule.level(countdown - 1) == 0;
+        let invitation = surroundings.countdown.filter(is_open).filter(|_| standing.has_pyramid);
+        match standing.countdown.max(invitation) {
+            Some(0) if is_its_turn => return Action::Visit,
+            Some(countdown) => return Action::SolveCells { countdown: countdown.saturating_sub(1) },
+            None if self.is_owed_attempt() => return Action::SolveCells { countdown: schedule.attempt_rounds() - 1 },
+            None => {}
+        }
+
+        // A neighbour that is in an attempt is about to replace all that it has told.
+        let is_waiting = surroundings.countdown.is_some();
+        let limit = directive.limit(self.tolerance, surroundings.is_lifted);
+        let is_in_debt = limit.is_some_and(|limit| surroundings.shared.is_in_debt(limit));
+        if is_waiting || !is_in_debt || self.has_retired() {
+            Action::Sleep
+        } else if is_its_turn {
+            Action::Visit
+        } else {
+            Action::Wait
         }
     }
 }

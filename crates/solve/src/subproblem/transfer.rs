@@ -5,15 +5,20 @@
 //! linearly between a cell's opposite faces. Every pixel of the cell then gets an equal share of the cell's net flow.
 //! Any messages are a valid start for TRW-S, so a poor lift costs sweeps and never the bound's truth.
 
-use seamline_model::{Label, Side};
+use seamline_model::{Label, Rect, Side};
 use serde::{Deserialize, Serialize};
 
 use super::block::Block;
 use super::palette::{Palette, Translation};
 use super::{EDGE, Seams, Subproblem};
 use crate::codec::Words;
+use crate::penalty::level;
 use crate::pyramid::{Resolution, places};
 use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
+
+/// A rest lane costs the least of its labels at each pixel, and so over a cell far less than any one of them. Away
+/// from flat areas it is made this many times dearer, or every coarse block would need a lane for every label.
+const REST_FACTOR: u64 = 8;
 
 /// The flows on all the edges of a coarse level, in 16 bits. Each is known only up to a constant.
 #[derive(Serialize, Deserialize)]
@@ -67,7 +72,7 @@ impl Subproblem<'_, u32> {
     /// One more sweep of all blocks. An edge's flow is half of its backward message less its forward one.
     pub fn sweep_to_flows(&mut self, resolution: Resolution) -> Flows {
         self.blocks.iter_mut().for_each(|block| block.is_awake = true);
-        self.pass_forward(if resolution.cell == 2 && crate::schedule::knob("CLOSED2", 1.0) > 0.0 { Seams::Closed } else { Seams::Open });
+        self.pass_forward(Seams::Open);
         let forward: Vec<_> = self.blocks.iter().map(|block| block.held(true)).collect();
         self.pass_backward();
         // A flow lies between 0 and its edge's cap.
@@ -112,41 +117,43 @@ impl Block<u32> {
 
 impl<W: Word> Subproblem<'_, W> {
     /// For each block, its palette and `[cell][lane]`: the sums of its costs over square cells, times a factor.
-    pub fn merged_costs(&self, cell: usize, factor: f64, is_near: &[bool]) -> Vec<(Vec<Label>, Words)> {
+    pub fn merged_costs(&self, cell: usize, factor: f64, is_near_flat: &[bool]) -> Vec<(Vec<Label>, Words)> {
         let weight = (factor * f64::from(1 << Resolution::WEIGHT_BITS)) as u64;
-        let rest = crate::schedule::knob("REST", 8.0) as u64;
-        let near = crate::schedule::knob("REST_NEAR", 1.0) as u64;
+        let word = |cost: u64| ((cost * weight) >> Resolution::WEIGHT_BITS).min(u16::MAX.into()) as u16;
         let mut merged = Vec::new();
-        vectorised!(self.units.isa, _S => for (block, &is_near) in self.blocks.iter().zip(is_near) {
-            let rest = if is_near { near } else { rest };
+        vectorised!(self.units.isa, _S => for (block, &is_near_flat) in self.blocks.iter().zip(is_near_flat) {
             let (lanes, columns) = (block.vectors() * LANES, block.width.div_ceil(cell));
             let mut sums = vec![0u32; block.height.div_ceil(cell) * columns * lanes];
             for (y, x) in block.pixels() {
                 let sums = &mut sums[(y / cell * columns + x / cell) * lanes..][..lanes];
-                sums.iter_mut().zip(block.costs((y, x)).as_flattened()).for_each(|(sum, &cost)| *sum += u32::from(cost));
-            }
-            let mut costs = vec![0; sums.len()];
-            for (costs, sums) in costs.chunks_exact_mut(lanes).zip(sums.chunks_exact(lanes)) {
-                let singles = block.palette.singles().len();
-                let lowest = sums[..singles].iter().copied().min().unwrap_or(0);
-                for (cost, sum) in costs.iter_mut().zip(sums).enumerate().map(|(lane, (cost, sum))| (cost, u64::from(sum.abs_diff(lowest)) * if lane < singles { 1 } else { rest })) {
-                    *cost = ((sum * weight) >> Resolution::WEIGHT_BITS).min(u16::MAX.into()) as u16;
+                for (sum, &cost) in sums.iter_mut().zip(block.costs((y, x)).as_flattened()) {
+                    *sum += u32::from(cost);
                 }
             }
-            merged.push((block.palette.singles().to_vec(), Words(costs)));
+            let singles = block.palette.singles();
+            let mut costs = vec![0; sums.len()];
+            for (costs, sums) in costs.chunks_exact_mut(lanes).zip(sums.chunks_exact(lanes)) {
+                let lowest = sums[..singles.len()].iter().copied().min().unwrap_or(0);
+                for (cost, sum) in costs.iter_mut().zip(sums) {
+                    *cost = word(sum.abs_diff(lowest).into());
+                }
+                if !is_near_flat && !block.palette.is_whole() {
+                    costs[lanes - 1] = word(REST_FACTOR * u64::from(sums[lanes - 1].abs_diff(lowest)));
+                }
+            }
+            merged.push((singles.to_vec(), Words(costs)));
         });
         merged
     }
 
     /// Starts the messages of the `wanted` blocks from the flows of this level or a coarser one.
-    /// `pixels` are the tile's height and width.
-    pub fn lift(&mut self, flows: &Flows, resolution: Resolution, pixels: (usize, usize), wanted: impl Fn(usize) -> bool) {
+    pub fn lift(&mut self, flows: &Flows, resolution: Resolution, tile: Rect, wanted: impl Fn(usize) -> bool) {
         let units = self.units;
         let ratio = flows.resolution.cell / resolution.cell;
         vectorised!(units.isa, S => for (_, block) in self.blocks.iter_mut().enumerate().filter(|&(index, _)| wanted(index)) {
             let coarse = &flows.blocks[block.top / ratio / EDGE * flows.columns + block.left / ratio / EDGE];
             let palette = Palette::new(coarse.singles.clone(), units.labels);
-            let lift = Lift { coarse, palette, resolutions: [flows.resolution, resolution], pixels, largest: units.penalty.largest };
+            let lift = Lift { coarse, palette, resolutions: [flows.resolution, resolution], tile, largest: units.penalty.largest };
             lift.fill::<S>(block);
         });
     }
@@ -158,7 +165,7 @@ struct Lift<'a, W> {
     palette: Palette,
     /// The coarse one, then the fine one.
     resolutions: [Resolution; 2],
-    pixels: (usize, usize),
+    tile: Rect,
     largest: W,
 }
 
@@ -178,8 +185,8 @@ impl<W: Word> Lift<'_, W> {
                 translation.apply::<S>(face(side), u16::MAX, &mut ahead);
                 translation.apply::<S>(face(side.opposite()), u16::MAX, &mut behind);
                 let (cell, pixels, faces, steps) = match side.is_upright() {
-                    true => (row, self.pixels.0, rows, columns),
-                    false => (column, self.pixels.1, columns, rows),
+                    true => (row, self.tile.height, rows, columns),
+                    false => (column, self.tile.width, columns, rows),
                 };
                 for along in 0..faces {
                     let part = to.span(cell * ratio + along, pixels).len();
@@ -190,7 +197,7 @@ impl<W: Word> Lift<'_, W> {
                         let pixel = (y * ratio + down, x * ratio + across);
                         let cap = (block.strength(pixel, side) * self.largest).get();
                         interpolate([&behind, &ahead], weights, &mut flow);
-                        crate::penalty::level::<S, u32>(&mut flow, cap);
+                        level::<S, u32>(&mut flow, cap);
                         for (message, flow) in block.message_mut(pixel, side).iter_mut().zip(&flow) {
                             *message = flow.map(W::of);
                         }

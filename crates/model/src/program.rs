@@ -99,6 +99,10 @@ pub struct Needs {
     pub verdict_bytes: u64,
     /// How many memos the judge is given besides the last. A long history then costs each round only its own part.
     pub older_memos: Round,
+    /// Guesses at the mean state of a tile, and at its mean record, for ordinary data. 0 means as much as for the worst.
+    pub usual_state_bytes: u64,
+    /// See [`Needs::usual_state_bytes`].
+    pub usual_record_bytes: u64,
     /// A guess at one core's time for one tile over a whole ordinary job. It is only ever shown to people.
     pub tile_micros: u64,
 }

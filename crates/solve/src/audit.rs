@@ -28,9 +28,9 @@ pub enum AuditError {
     /// The model could not be read.
     #[error(transparent)]
     Input(#[from] InputError),
-    /// From some round on tiles follow the controller, who hears from all of them.
-    #[error("it or a neighbour worked in round {0}, and after round {1} a tile depends on the whole grid")]
-    TooLate(Round, Round),
+    /// A job that needs more than its tiles do by themselves is directed by the controller, who hears from all of them.
+    #[error("its record of round {0} does not replay, and by then a tile may have depended on the whole grid")]
+    TooLate(Round),
     /// The job did not commit what this model and this version give.
     #[error("the saved record of tile {} is not the one that a replay gives", .0.0)]
     Differs(TileId),
@@ -41,17 +41,15 @@ pub fn audit(labeling: &Labeling, tile: TileId, saved: &[(TileId, Bytes)]) -> Re
     let mut cone = Cone { labeling, last_rounds: BTreeMap::new(), steps: BTreeMap::new() };
     for (tile, output) in saved {
         let round = output::round(output).ok_or(AuditError::Differs(*tile))?;
-        // Round 0's verdict has no directive.
-        if round > labeling.lag() {
-            return Err(AuditError::TooLate(round, labeling.lag()));
-        }
         cone.include(*tile, round);
     }
     let (tiling, shift) = (labeling.tiling(), labeling.solver.shift());
     let mut certificate = Certificate::new(labeling, tiling.rect(tile).grown(1, tiling.shape().rect()));
     cone.replay(&mut certificate)?;
     if let Some((tile, _)) = saved.iter().find(|(tile, output)| cone.record(*tile).output != output) {
-        return Err(AuditError::Differs(*tile));
+        // Round 0's verdict has no directive.
+        let last = cone.last_rounds.values().copied().max().unwrap_or(0);
+        return Err(if last > labeling.lag() { AuditError::TooLate(last) } else { AuditError::Differs(*tile) });
     }
     let sums = labeling.solver.tally(tile, cone.record(tile), &cone.inbox(tile));
     let ceiling = sums.ceiling << shift;

@@ -23,7 +23,7 @@ pub struct LabelConfig {
     pub tolerance: f64,
     /// The round after which it must.
     pub max_rounds: u32,
-    /// The rounds without progress after which it has stalled, if not as many as the controller thinks right.
+    /// The rounds without progress after which it has stalled, if not as many as the schedule has.
     pub patience: Option<u32>,
     /// The height and width of a tile, in pixels.
     pub tile: u64,

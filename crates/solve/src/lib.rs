@@ -1,14 +1,53 @@
 //! Labels a grid by dual decomposition over fixed tiles, and proves how good the labeling is.
 //!
+//! # The dual
+//!
+//! A labeling `x` has the energy `sum_p cost_p(x_p) + sum_e w_e * penalty(x_first, x_second)`, which is to be minimised.
+//! Let each pixel `p` leave a vector `a_pe` over its labels with each of its edges `e`. This *reparametrisation* changes no
+//! labeling's energy, and no labeling can beat the sum of the terms' own minima:
+//!
+//! ```text
+//! bound(a) = sum over pixels p of      min over x of     cost_p(x) - sum over e of a_pe(x)
+//!          + sum over edges e = pq of  min over x, y of  a_pe(x) + w_e * penalty(x, y) + a_qe(y)
+//! ```
+//!
+//! The largest such bound is the dual of the LP relaxation over the local polytope (Werner 2007, section 3). What a
+//! labeling pays above the minimum in some terms is their *local gap*, and all local gaps add up to the duality gap.
+//!
+//! # Inside a tile, and across a seam
+//!
+//! A tile is a subproblem of the dual decomposition (Komodakis, Paragios and Tziritas 2011). Inside it, TRW-S raises the
+//! bound by exact block steps (Kolmogorov 2006, figure 3). An edge across a seam has the vector `a` from one tile and `b`
+//! from the other. Each has one writer, so the bound holds for *any* two records, however long either tile has slept.
+//!
+//! With `send(b)(x) = min over y of w * penalty(x, y) + b(y)`, a tile begins its round by adding a *multiplier* to the
+//! costs of its border pixel, in place of `-a`:
+//!
+//! ```text
+//! to take all that the edge believes:    send(b)
+//! to give it all to the other tile:      send(-send(a))
+//! to share it:                           the mean of the two
+//! ```
+//!
+//! Under any of them the edge's term and the pixel's together lose nothing, as in the edge update of MPLP++ (Tourani,
+//! Shekhovtsov, Rother and Savchynskyy 2018, section 4). After round 1, tiles work by turns, as the squares of a
+//! chessboard, and the one that works takes all. So this is block coordinate ascent too.
+//!
+//! # The rounds
+//!
+//! 1. Round 0 guesses each seam's multipliers from a narrow strip, and round 1 solves every tile. Most jobs end here.
+//! 2. The tiles of a flat area, such as a cloud or a sea, then solve it together from coarse to fine.
+//! 3. Any other tile works again only while its neighbourhood has more than its share of the gap, and is closing it.
+//!
 //! [`Labeling`] is the whole solver, as a [`Program`](seamline_model::Program). Read it from the top down:
 //!
 //! | Module | What it decides |
 //! |---|---|
 //! | `labeling`, `controller` | The job: its limits, its reports and when it ends |
+//! | `schedule`, `wake` | Every parameter, the loop that works on a subproblem, and whether a tile sleeps |
 //! | `tile`, `opening`, `limits` | A tile's round, the record that it leaves, and the most that it may hold, keep and send |
-//! | `wake`, `schedule`, `blanks` | Whether a tile sleeps, how long it sweeps, and where a small gap is not enough |
+//! | `flats`, `pyramid` | Where a tile is flat, and its model on coarse cells |
 //! | `seam`, `seam_messages`, `sparse` | What crosses a seam, and the multipliers that follow from it |
-//! | `routes`, `network` | How a label flows through a blank, across tiles and inside one |
 //! | `output`, `certificate`, `audit` | What a client gets, and how it can check that |
 //! | `subproblem`, `labels` | Message passing inside a tile, and the labeling that comes of it |
 //! | `penalty`, `units`, `simd` | One message, the integers that it is in, and the instructions that make it |

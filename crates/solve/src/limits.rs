@@ -62,6 +62,9 @@ impl<W: Word> Limits<'_, W> {
             state_bytes: state as u64,
             border_bytes: borders as u64,
             output_bytes: output::bytes_max(pixels) as u64 + 192,
+            // On a survey with weather, one tile in six has a flat area, and keeps about 20 bytes a pixel for it.
+            usual_state_bytes: (4 * pixels).min(state) as u64,
+            usual_record_bytes: (pixels / 16 + 24 * (height + width) + 512) as u64,
             tile_micros: (pixels * if self.units.penalty.is_potts() { 1 } else { 8 }).div_ceil(2) as u64,
             ..Needs::default()
         }

@@ -22,13 +22,11 @@ pub(crate) struct Schedule {
     /// Any other visit.
     pub later_visit: Effort,
 
-    /// A tile makes progress when the gap that it answers for falls by this part.
+    /// A tile makes progress when its debt falls by this part.
     pub progress: f64,
-    /// It retires after this many visits without any.
-    pub patience: u32,
-    /// Labels are rounded across tiles from the top left and from the bottom right by turns, so many rounds each.
-    pub phase_rounds: Round,
-    /// Each phase ends with so many rounds of plain descent.
+    /// An area retires after this many rounds without any.
+    pub patience: Round,
+    /// Each phase of [rounding across tiles](Self::trust) ends with so many rounds of plain descent.
     pub descent_rounds: Round,
 
     /// A flat area starts an attempt if it has this many blocks in one tile, or as many as a band across the tile.
@@ -56,9 +54,10 @@ pub(crate) struct Effort {
     pub opening_sweeps: u32,
     /// Its budget, in sweeps of the whole subproblem.
     pub sweeps: u32,
-    /// Whether it takes the dear steps too: it sweeps every block, widens every palette that has some of the gap, and
-    /// makes expansion moves over large areas.
+    /// Whether it takes the dear steps too: it sweeps every block, and widens every palette that has some of the gap.
     pub is_thorough: bool,
+    /// Whether it ends with expansion moves even over a large area.
+    pub expands: bool,
 }
 
 /// The part of an attempt that is spent on one size of cell.
@@ -75,14 +74,12 @@ pub(crate) struct Level {
 impl Schedule {
     pub fn new(config: &LabelConfig) -> Schedule {
         Schedule {
-            first_visit: Effort { aim: 0.85, opening_sweeps: 2, sweeps: 24, is_thorough: false },
-            lift: Effort { aim: 0.5, opening_sweeps: 6, sweeps: 24, is_thorough: true },
-            later_visit: Effort { aim: 0.7, opening_sweeps: 4, sweeps: 24, is_thorough: false },
+            first_visit: Effort { aim: 0.85, opening_sweeps: 2, sweeps: 24, is_thorough: false, expands: false },
+            lift: Effort { aim: 0.5, opening_sweeps: 6, sweeps: 24, is_thorough: true, expands: true },
+            later_visit: Effort { aim: 0.7, opening_sweeps: 4, sweeps: 24, is_thorough: false, expands: false },
             progress: 0.05,
-            // A tile visits in every other round.
-            patience: config.patience.map_or(8, |rounds| rounds.div_ceil(2)),
-            phase_rounds: 8,
-            descent_rounds: 2,
+            patience: config.patience.unwrap_or(20),
+            descent_rounds: 4,
             wide_blocks: 16,
             flat_edges: 32,
             levels: [
@@ -113,11 +110,16 @@ impl Schedule {
     ///
     /// TRW-S rounds by taking the labels behind a pixel as given, and following the messages from ahead. Done a tile at a
     /// time, that spreads agreement from one corner and cannot oscillate. But the corner decides on the least evidence
-    /// and never gives way, so two corners take turns.
+    /// and never gives way, so two corners take turns, in phases that grow to cross ever wider areas.
     pub fn trust(&self, round: Round, side: Side) -> Trust {
-        let is_ahead = side.is_first() == (round / self.phase_rounds).is_multiple_of(2);
-        let is_descent = round % self.phase_rounds + self.descent_rounds >= self.phase_rounds;
-        if is_ahead && !is_descent { Trust::NONE } else { Trust::FULL }
+        let is_ahead = side.is_first() == round.isqrt().max(2).is_multiple_of(2);
+        if is_ahead && !self.is_descent(round) { Trust::NONE } else { Trust::FULL }
+    }
+
+    /// Whether a round is among the last of its phase, in which all labels beyond a seam are taken as given.
+    pub fn is_descent(&self, round: Round) -> bool {
+        let phase = round.isqrt().max(2);
+        (phase + 1).wrapping_pow(2).wrapping_sub(round) <= self.descent_rounds.min(phase)
     }
 }
 
@@ -181,7 +183,7 @@ pub(crate) fn solve<'a, W: Word>(
         loader.read_awake(subproblem)?;
         let has_stalled = history.iter().rev().nth(STALLED_EVALUATIONS).is_some_and(|&before| 8 * gap > 7 * before);
         if has_stalled || pixel_sweeps >= budget {
-            if effort.is_thorough || subproblem.awake().len() <= subproblem.blocks.len() / 8 {
+            if effort.expands || subproblem.awake().len() <= subproblem.blocks.len() / 8 {
                 subproblem.expand(&mut labels, &proposal);
                 subproblem.measure(&labels, &mut local_gap);
             }

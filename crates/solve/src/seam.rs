@@ -1,7 +1,7 @@
 //! What crosses a seam, and the multipliers that follow from it. The [crate's page](crate) states the update.
 
 use bytes::Bytes;
-use seamline_model::{Label, Side};
+use seamline_model::{Label, Round, Side};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
@@ -20,6 +20,8 @@ pub(crate) struct Border {
     pub pixels: Bytes,
     /// This seam's share of the gap and the energy inside the tile.
     pub balance: Balance,
+    /// See [`Standing::progress_round`](crate::wake::Standing::progress_round).
+    pub progress_round: Round,
     /// Whether a flat area of the tile reaches this seam.
     pub is_flat: bool,
     /// Whether the tile has finished an attempt.
@@ -156,6 +158,8 @@ pub(crate) struct Trust(u32);
 impl Trust {
     const BITS: u32 = 3;
     pub const NONE: Trust = Trust(0);
+    /// The most for labels of cells, close to where they change.
+    const BLURRED: Trust = Trust(2);
     pub const FULL: Trust = Trust(1 << Self::BITS);
 
     pub fn eighths(eighths: u32) -> Trust {
@@ -240,8 +244,9 @@ impl<'a, W: Word> Seam<'a, W> {
     }
 
     /// This side's multipliers for the next round, and how its labeling is steered.
+    /// Labels that were found on cells place a boundary only to within `blur` edges, so there the messages count more.
     /// Before there are labels, both sides take round 0's hints as given, and so nearly always meet.
-    pub fn update(self, share: Share, trust: Trust) -> Beyond<W> {
+    pub fn update(self, share: Share, trust: Trust, blur: usize) -> Beyond<W> {
         let Seam { units, side, strengths, own, other, hints } = self;
         let (n, penalty, way_in) = (units.vectors(), &units.penalty, way_out(side.opposite()));
         // Round 0 leaves one message, which the other side must take.
@@ -271,6 +276,8 @@ impl<'a, W: Word> Seam<'a, W> {
             }
             match (other.labels.get(edge), hints.get(edge)) {
                 (Some(&label), _) => {
+                    let nearby = &other.labels[edge.saturating_sub(blur)..strengths.len().min(edge + blur + 1)];
+                    let trust = if nearby.iter().all(|&near| near == label) { trust } else { Trust(trust.0.min(Trust::BLURRED.0)) };
                     penalty.charges(way_in, strength, label, &mut charges);
                     let [trusted, doubted] = [trust.0, Trust::FULL.0 - trust.0].map(|parts| W::In::<S>::splat(W::of(parts)));
                     for (steering, charges) in steering.iter_mut().zip(&charges) {

@@ -160,7 +160,6 @@ mod tests {
         #[test]
         fn a_seam_message_is_only_ever_lowered(
             outgoing in vec(prop_oneof![Just(CAP), 0..=CAP], LABELS),
-            listed_max in prop_oneof![Just(LABELS - 1), 0..LABELS],
             leeway in prop_oneof![Just(0), 0..CAP],
             bits in prop_oneof![Just(EXACT_BITS), 1..16u32],
         ) {
@@ -169,10 +168,10 @@ mod tests {
             let mut lanes = vec![[CAP; 16]; 3];
             lanes.as_flattened_mut()[..LABELS].copy_from_slice(&outgoing);
             let lows: Vec<_> = lanes.iter().map(|lanes| lanes.map(|word| word.saturating_sub(leeway))).collect();
-            let code = SeamMessages::new(&Units::new(&grid, Isa::best()), &lanes, &[CAP.into()], Detail { listed_max, bits, lows: &lows });
-            prop_assert!(codec::encode(&code).len() <= SeamMessages::bytes_max::<u16>(listed_max) + 8);
+            let code = SeamMessages::new(&Units::new(&grid, Isa::best()), &lanes, &[CAP.into()], Detail { bits, lows: &lows });
+            prop_assert!(codec::encode(&code).len() <= SeamMessages::bytes_max::<u16>(LABELS) + 8);
             code.reader(LABELS)(CAP, &mut lanes);
-            let is_exact = listed_max == LABELS - 1 && bits == EXACT_BITS;
+            let is_exact = bits == EXACT_BITS;
             for (&told, &word) in lanes.as_flattened().iter().zip(&outgoing) {
                 let told = told + code.floor as u16;
                 prop_assert!(told <= word && (word - told <= leeway || !is_exact));

@@ -6,17 +6,18 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use seamline_model::{
-    DenseGrid, Grid, InputError, Isa, Label, Patch, Program, Record, Rect, Round, Shape, Side, Step, TileId, Turn,
+    DenseGrid, Grid, InputError, Isa, Label, Lockstep, Patch, Program, Rect, Round, Shape, Side, Step, TileId, Turn,
     inbox,
 };
 
-use crate::blanks::Blanks;
 use crate::controller::PartialSums;
+use crate::flats::Flats;
 use crate::penalty::Way;
-use crate::seam::{Border, Seam};
+use crate::seam::{Border, End, Seam, Share, Trust};
 use crate::seam_messages::{Detail, EXACT_BITS, SeamMessages};
 use crate::simd::{LANES, Word};
 use crate::subproblem::{Loader, LocalGaps, Seams, Subproblem};
+use crate::tile::attempt::Coarse;
 use crate::units::{Units, fits_narrow};
 use crate::{LabelConfig, Labeling, codec};
 
@@ -76,7 +77,7 @@ fn check_unread<W: Word>(grid: &DenseGrid, bytes: usize, woken: u32) -> Result<(
     first.round(Way::Forward, &mut labels);
     let [mut before, mut after] = [LocalGaps::new(blocks), LocalGaps::new(blocks)];
     first.measure(&labels, &mut before);
-    let state = first.keep(&labels, &Blanks::find(&first).watched, &before, bytes * rect.area());
+    let state = first.keep(&labels, &Flats::find(&first, &[]).is_near, &before, bytes * rect.area());
 
     let mut loader = Loader::new(grid, &units, rect, &nothing);
     let mut subproblem = loader.load(&state, Some(&labels))?;
@@ -107,7 +108,7 @@ const ROOMY: usize = 10_000;
 
 /// One cut edge, with any two seam messages. The pixels' gains and the edge's new term must add up to its old term or
 /// more.
-fn check_handshake<W: Word>(grid: &DenseGrid, words: &[u32], first_takes: bool) -> Result<(), TestCaseError> {
+fn check_seam_update<W: Word>(grid: &DenseGrid, words: &[u32], first_takes: bool) -> Result<(), TestCaseError> {
     let (units, labels) = (Units::<W>::new(grid, Isa::best()), grid.shape.labels);
     let strength = units.strength(grid.strength_max());
     let cap = units.penalty.cap(strength);
@@ -118,16 +119,19 @@ fn check_handshake<W: Word>(grid: &DenseGrid, words: &[u32], first_takes: bool) 
         outgoing
     });
     let borders = seam_messages.each_ref().map(|outgoing| {
-        let (strengths, detail) =
-            (vec![strength.get()], Detail { listed_max: labels - 1, bits: EXACT_BITS, lows: &[] });
+        let (strengths, detail) = (vec![strength.get()], Detail { bits: EXACT_BITS, lows: &[] });
         let seam_messages = SeamMessages::new(&units, outgoing, &strengths, detail);
-        Border { strengths, seam_messages, labels: vec![0], watched: vec![false], ..Border::default() }.encode()
+        End { strengths, messages: seam_messages, labels: vec![0], ..End::default() }
     });
     let seams = [
         Seam::new(&units, Side::Right, &borders[0], &borders[1]),
         Seam::new(&units, Side::Left, &borders[1], &borders[0]),
     ];
-    let multipliers = [seams[0].handshake(first_takes, 2).multipliers, seams[1].handshake(!first_takes, 2).multipliers];
+    let term = seams[0].sums().bound;
+    let [first, second] = seams;
+    let shares = if first_takes { [Share::All, Share::Nothing] } else { [Share::Nothing, Share::All] };
+    let multipliers =
+        [first.update(shares[0], Trust::FULL, 0).multipliers, second.update(shares[1], Trust::FULL, 0).multipliers];
 
     let [a, b, m, n] =
         [&seam_messages[0], &seam_messages[1], &multipliers[0], &multipliers[1]].map(|lanes| lanes.as_flattened());
@@ -138,12 +142,12 @@ fn check_handshake<W: Word>(grid: &DenseGrid, words: &[u32], first_takes: bool) 
     let gain = |outgoing: &[W], multiplier: &[W]| (0..labels).map(|x| outgoing[x].wide() + multiplier[x].wide()).min();
     let before = least(&|x, y| a[x].wide() + b[y].wide());
     let after = least(&|x, y| -m[x].wide() - n[y].wide()) + [gain(a, m), gain(b, n)].iter().flatten().sum::<i64>();
-    prop_assert_eq!(seams[0].sums().bound, before);
+    prop_assert_eq!(term, before);
     prop_assert!(after >= before, "the bound fell from {before} to {after}");
     Ok(())
 }
 
-/// Noise around a blank, so that flows run through blocks of different palettes, and across seams.
+/// Noise around a blank, so that attempts run through blocks of different palettes, and across seams.
 fn blanks() -> impl Strategy<Value = (DenseGrid, LabelConfig)> {
     let parts = (prop::sample::select(vec![2, 5, 40]), prop::sample::select(vec![9u32, 400, 1 << 20]), 17..50u64);
     parts.prop_perturb(|(labels, strength, tile), mut rng| {
@@ -174,6 +178,7 @@ fn blanks() -> impl Strategy<Value = (DenseGrid, LabelConfig)> {
 /// What went into a tile's round, and what came of it.
 struct Trace {
     inbox: Vec<Bytes>,
+    /// Whether it had kept the messages of its pixels.
     had_state: bool,
     step: Option<Step>,
 }
@@ -187,7 +192,7 @@ fn trace(job: &Labeling, rounds: Round) -> Vec<(Vec<Trace>, i128)> {
             let step = job
                 .advance(Turn { tile, round, directive: &[], record, state, inbox, tally: sums })
                 .expect("a valid model");
-            Trace { inbox: inbox.clone(), had_state: !state.is_empty(), step }
+            Trace { inbox: inbox.clone(), had_state: !codec::decode_front::<Coarse>(state).1.is_empty(), step }
         };
         let traces: Vec<Trace> = tiles().zip(&last).map(advance).collect();
         for (last, step) in last.iter_mut().zip(&traces).filter_map(|(last, trace)| Some((last, trace.step.clone()?))) {
@@ -226,11 +231,11 @@ proptest! {
     }
 
     #[test]
-    fn no_handshake_lowers_the_bound(grid in grids(3), words in vec(any::<u32>(), 512), first_takes: bool) {
+    fn no_seam_update_lowers_the_bound(grid in grids(3), words in vec(any::<u32>(), 512), first_takes: bool) {
         if fits_narrow(&grid) {
-            check_handshake::<u16>(&grid, &words, first_takes)?;
+            check_seam_update::<u16>(&grid, &words, first_takes)?;
         } else {
-            check_handshake::<u32>(&grid, &words, first_takes)?;
+            check_seam_update::<u32>(&grid, &words, first_takes)?;
         }
     }
 }
@@ -240,7 +245,7 @@ proptest! {
 
     #[test]
     fn no_round_from_kept_state_lowers_the_bound((grid, config) in prop_oneof![jobs(), blanks()]) {
-        let rounds = trace(&Labeling::new(Arc::new(grid), config)?, 10);
+        let rounds = trace(&Labeling::new(Arc::new(grid), config)?, 40);
         for ((_, before), (traces, after)) in rounds[1..].iter().zip(&rounds[2..]) {
             let is_from_state = traces.iter().all(|trace| trace.had_state || trace.step.is_none());
             prop_assert!(after >= before || !is_from_state, "the bound fell from {before} to {after}");
@@ -250,7 +255,7 @@ proptest! {
     #[test]
     fn a_job_keeps_to_its_needs_and_a_tile_sleeps_until_its_inbox_changes((grid, config) in prop_oneof![3 => jobs(), 1 => blanks()]) {
         let job = Labeling::new(Arc::new(grid), config)?;
-        let (needs, rounds) = (job.needs(), trace(&job, 10));
+        let (needs, rounds) = (job.needs(), trace(&job, 40));
         for Step { record, state, .. } in rounds.iter().flat_map(|(traces, _)| traces).flat_map(|trace| &trace.step) {
             prop_assert!(state.len() as u64 <= needs.state_bytes);
             prop_assert!(record.borders.iter().map(|border| border.len() as u64).sum::<u64>() <= needs.border_bytes);
@@ -262,7 +267,7 @@ proptest! {
     }
 }
 
-/// In a huge model a tile keeps 12 bytes a pixel, far less than the messages of a blank with many labels in play.
+/// The messages of a blank with many labels in play may be far more than a tile can keep.
 #[test]
 fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
     // Label 7 holds the shore. Label 9 gains 1 a pixel inside it, 8,836 in all, and would lose 9,024 along the shore.
@@ -287,7 +292,7 @@ fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
         let keep = |bytes| {
             subproblem.keep(
                 &vec![7; side * side],
-                &Blanks::find(&subproblem).watched,
+                &Flats::find(&subproblem, &[]).is_near,
                 &LocalGaps::new(subproblem.blocks.len()),
                 bytes * side * side,
             )
@@ -301,24 +306,38 @@ fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
     Ok(())
 }
 
-/// A tall model of which only the top is ever read.
-struct Tall(DenseGrid);
+/// A blank with a shore of label 1 down its left side, in the top left corner of a grid that has nothing else to decide.
+/// Label 2 gains 1 a pixel in the blank's right half, and would pay `strength` a row.
+struct Bay {
+    shape: Shape,
+    strength: u32,
+}
 
-impl Grid for Tall {
+impl Bay {
+    const HEIGHT: u64 = 64;
+    const WIDTH: u64 = 200;
+
+    fn labeling(side: u64, strength: u32) -> Result<Labeling, InputError> {
+        let shape = Shape { height: side.max(Self::HEIGHT), width: side.max(Self::WIDTH), labels: 3 };
+        Labeling::new(Arc::new(Bay { shape, strength }), LabelConfig { tile: 40, ..Default::default() })
+    }
+}
+
+impl Grid for Bay {
     fn name(&self) -> &str {
-        self.0.name()
+        "a bay"
     }
 
     fn shape(&self) -> Shape {
-        Shape { height: 1 << 21, ..self.0.shape }
+        self.shape
     }
 
     fn penalty(&self) -> Option<&[u32]> {
-        self.0.penalty()
+        None
     }
 
     fn strength_max(&self) -> u32 {
-        self.0.strength_max()
+        self.strength
     }
 
     fn can_change(&self) -> bool {
@@ -326,34 +345,58 @@ impl Grid for Tall {
     }
 
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        self.0.read(rect, patch)
+        let places = |rows: usize, columns: usize| {
+            (rect.top..).take(rows).flat_map(move |y| (rect.left..).take(columns).map(move |x| (y, x)))
+        };
+        let is_inside = |y, x| y < Self::HEIGHT && x < Self::WIDTH;
+        let scores = |(y, x)| match x {
+            _ if !is_inside(y, x) => [9, 0, 0],
+            0 => [0, 2000, 0],
+            _ => [0, 0, i16::from(x >= Self::WIDTH / 2)],
+        };
+        let strength = |is_edge: bool| if is_edge { self.strength } else { 0 };
+        patch.scores = places(rect.height, rect.width).flat_map(scores).collect();
+        patch.across = places(rect.height, rect.width + 1).map(|(y, x)| strength(x > 0 && is_inside(y, x))).collect();
+        patch.along = places(rect.height + 1, rect.width).map(|(y, x)| strength(y > 0 && is_inside(y, x))).collect();
+        Ok(())
     }
 }
 
-/// The noisier the scores, the longer a border. Some of these fit their limit only if they are compressed well.
 #[test]
-fn the_level_of_compression_changes_no_border() -> Result<(), InputError> {
-    let (shape, config) =
-        (Shape { height: 96, width: 32, labels: 180 }, LabelConfig { tile: 32, ..Default::default() });
-    let pixels = shape.pixels() as usize;
-    for spread in [4, 16, 64, 256, 1024] {
-        let score = |i: u64| ((i * i).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % spread;
-        let scores = (0..pixels as u64 * 180).map(|i| score(i) as i16).collect();
-        let grid =
-            DenseGrid { shape, scores, right: vec![99; pixels - 96], down: vec![99; pixels - 32], penalty: None };
-        let job = Labeling::new(Arc::new(Tall(grid)), config)?;
-        let first_border_at = |level| {
-            codec::set_compression_level(level);
-            let record = &Record::default();
-            let opening =
-                Turn { tile: TileId(0), round: 0, directive: &[], record, state: &[], inbox: &[], tally: &[] };
-            let own = job.advance(opening)?.expect("no tile sleeps in round 0").record;
-            let below = job.advance(Turn { tile: TileId(1), ..opening })?.expect("no tile sleeps in round 0").record;
-            let inbox = inbox(&job, TileId(0), |_| &below);
-            let step = job.advance(Turn { round: 1, record: &own, inbox: &inbox, ..opening })?;
-            Ok::<_, InputError>(codec::decompress(&step.expect("every tile works in round 1").record.borders[0]))
-        };
-        assert!(first_border_at(-1000)? == first_border_at(19)?, "with scores up to {spread}");
+fn a_blank_gets_the_label_that_wins_by_a_fifth() -> Result<(), InputError> {
+    for (strength, winner) in [(83, 2), (125, 1)] {
+        let labeling = Bay::labeling(0, strength)?;
+        let labels = labeling.assemble(Lockstep::run(&labeling)?.best_outputs());
+        let far_half = labels.chunks(Bay::WIDTH as usize).flat_map(|row| &row[110..]);
+        assert!(far_half.into_iter().all(|&label| label == winner), "at a strength of {strength}");
     }
+    Ok(())
+}
+
+/// The larger grid has 1,600 tiles.
+#[test]
+fn an_area_is_solved_alike_in_a_grid_of_any_size() -> Result<(), InputError> {
+    let corner = |side| {
+        let labeling = Bay::labeling(side, 83)?;
+        let job = Lockstep::run(&labeling)?;
+        let record = job.records()[labeling.tiling().at(1, 3).0 as usize].clone();
+        Ok::<_, InputError>((job.verdicts().len(), record))
+    };
+    assert!(corner(320)? == corner(1600)?);
+    Ok(())
+}
+
+#[test]
+fn the_level_of_compression_changes_no_answer() -> Result<(), InputError> {
+    let answer_at = |level| {
+        codec::set_compression_level(level);
+        let labeling = Bay::labeling(0, 83)?;
+        let job = Lockstep::run(&labeling)?;
+        let reports: Vec<_> = job.verdicts().iter().map(|verdict| verdict.report.clone()).collect();
+        let borders = job.records().iter().flat_map(|record| &record.borders);
+        let ends: Vec<_> = borders.map(|border| codec::decompress(&codec::decode::<Border>(border).pixels)).collect();
+        Ok::<_, InputError>((reports, ends))
+    };
+    assert!(answer_at(-1000)? == answer_at(19)?);
     Ok(())
 }

@@ -8,6 +8,7 @@
 
 use std::ops::Add;
 
+use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
 use crate::controller::Directive;
@@ -22,7 +23,11 @@ pub(crate) struct Balance {
 
 impl Balance {
     pub fn is_in_debt(self, tolerance: f64) -> bool {
-        self.gap > share(tolerance, self.energy - self.gap)
+        self.debt(tolerance) > 0
+    }
+
+    fn debt(self, tolerance: f64) -> i64 {
+        self.gap - share(tolerance, self.energy - self.gap)
     }
 
     /// One of so many equal parts. The gap is rounded up, so that no debt is lost.
@@ -66,9 +71,12 @@ impl Progress {
 /// Where a tile stands in the schedule.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Standing {
-    /// Its visits so far, and the progress from one to the next.
+    /// Its visits so far, the round of the last, and the progress of its debt from one to the next.
     pub visits: u32,
+    pub visit_round: Round,
     pub progress: Progress,
+    /// The last round in which its area made progress, as far as it has heard.
+    pub progress_round: Round,
     /// Whether it keeps a pyramid, and so can join an attempt.
     pub has_pyramid: bool,
     /// Whether it has a flat area that is wide enough to start one.
@@ -89,6 +97,8 @@ pub(crate) struct Surroundings {
     pub own: Balance,
     /// The part of the job's sums that it answers for.
     pub shared: Balance,
+    /// The latest [`Standing::progress_round`] of a neighbour.
+    pub progress_round: Round,
     /// The highest countdown that a neighbour has told, if any is in an attempt.
     pub countdown: Option<u32>,
     /// Whether it or a neighbour has finished an attempt.
@@ -123,13 +133,24 @@ impl Situation<'_> {
         lifted_at.is_none() && (countdown.is_some() || (is_wide && self.surroundings.own.is_in_debt(self.tolerance)))
     }
 
-    /// The progress that a visit would begin with.
+    /// The progress that a visit would begin with. Close to its aim, a small gain is a large part of what is left.
     pub fn progress(&self) -> Progress {
-        self.standing.progress.observe(self.surroundings.shared.gap, self.schedule.progress)
+        let debt = self.surroundings.shared.debt(self.schedule.later_visit.aim * self.tolerance).max(0);
+        self.standing.progress.observe(debt, self.schedule.progress)
+    }
+
+    /// The last round in which its area has made progress, for a visit in `round`. Tiles need their neighbours, so they
+    /// count each other's progress too, though for a round less across each seam.
+    pub fn progress_round(&self, round: Round) -> Round {
+        if self.progress().idle == 0 {
+            return round;
+        }
+        self.standing.progress_round.max(self.surroundings.progress_round.saturating_sub(1))
     }
 
     pub fn has_retired(&self) -> bool {
-        self.progress().idle > self.schedule.patience
+        let last = self.standing.visit_round;
+        last.saturating_sub(self.progress_round(last)) >= self.schedule.patience
     }
 
     pub fn action(&self, directive: Directive, is_its_turn: bool) -> Action {

@@ -14,7 +14,7 @@
 //! | `block`, `palette` | What a block holds, and how its lanes stand for all the labels |
 //! | `sweep`, `pass`, `crossing` | TRW-S over the blocks that are awake, inside one, and between two |
 //! | `rounding`, `local_gap` | A labeling from the messages, and where its gap lies |
-//! | `flow`, `levels`, `signed` | A maximum flow in place of many sweeps: under Potts, and under a table |
+//! | `transfer` | Its costs on coarser cells, and its messages from theirs |
 //! | `keep` | What is left of it between rounds |
 
 mod block;

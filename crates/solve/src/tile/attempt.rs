@@ -23,7 +23,7 @@ use crate::{codec, output};
 
 /// The front of a tile's state. The messages of its pixels, if it keeps any, follow it.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Coarse {
+pub(crate) struct Coarse {
     pub pyramid: Option<Pyramid>,
     /// Kept until the pixels have messages of their own to keep.
     pub solution: Option<Solution>,
@@ -31,7 +31,7 @@ pub(super) struct Coarse {
 
 /// What the last round on cells found.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Solution {
+pub(crate) struct Solution {
     pub flows: Flows,
     labels: Vec<Label>,
     /// By side, the multipliers that it began with, before their momentum.
@@ -73,7 +73,7 @@ impl<W: Word> Task<'_, W> {
             subproblem.lift(&last.flows, resolution, self.rect, |_| true);
         }
         let sweeps = schedule.levels[index].sweeps;
-        let effort = Effort { aim: 0.0, opening_sweeps: sweeps / 2, sweeps, is_thorough: true };
+        let effort = Effort { aim: 0.0, opening_sweeps: sweeps / 2, sweeps, is_thorough: true, expands: true };
         let solved = match labels {
             // Neighbours that changed their labels in the same round could swap them for ever.
             Some(labels) if !self.is_its_turn => sweep_only(&mut subproblem, labels, sweeps),
@@ -136,7 +136,7 @@ impl<W: Word> Task<'_, W> {
                 (true, false) => Trust::FULL,
                 (false, _) => parameters.trust,
             };
-            let mut outside = seam.update(Share::Half, trust);
+            let mut outside = seam.update(Share::Half, trust, 1);
             if is_mutual {
                 let last = &mut last_multipliers[side as usize];
                 extrapolate(units, &strengths, &mut outside.multipliers, last, parameters.momentum);

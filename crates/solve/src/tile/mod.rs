@@ -5,7 +5,7 @@
 //! | `visit` | On the pixels. It reads the model, and makes new labels and a new term of the bound |
 //! | `attempt` | On cells, in a flat area. It reads nothing, and changes neither |
 
-mod attempt;
+pub(crate) mod attempt;
 mod visit;
 
 use std::sync::Arc;
@@ -135,6 +135,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let mut bound = note.bound;
         let mut seams = Balance::default();
         let mut neighbours = Balance::default();
+        let mut progress_round = 0;
         let mut countdown = None;
         let mut is_lifted = note.standing.lifted_at.is_some();
         for Neighbour { side, own, other } in self.neighbours(tile, record, inbox) {
@@ -145,12 +146,13 @@ impl<W: Word> Solver for TileSolver<W> {
             }
             seams = seams + Balance { gap: sums.local_gap, energy: sums.energy };
             neighbours = neighbours + other.balance;
+            progress_round = progress_round.max(other.progress_round);
             countdown = countdown.max(other.coarse.map(|coarse| coarse.countdown));
             is_lifted |= other.is_lifted;
         }
         let own = note.inside + seams.part(2);
         let shared = if inbox.is_empty() { own } else { (note.inside + neighbours + seams).part(2) };
-        let surroundings = Surroundings { own, shared, countdown, is_lifted };
+        let surroundings = Surroundings { own, shared, progress_round, countdown, is_lifted };
         let situation = self.situation(note.standing, surroundings);
         PartialSums {
             ceiling: note.ceiling.into(),

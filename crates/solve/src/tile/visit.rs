@@ -78,6 +78,12 @@ impl<W: Word> Task<'_, W> {
         let standing = Standing {
             visits,
             progress: if visit == Visit::Later { self.situation.progress() } else { Progress::default() },
+            visit_round: self.turn.round,
+            progress_round: if visit == Visit::Later {
+                self.situation.progress_round(self.turn.round)
+            } else {
+                self.turn.round
+            },
             has_pyramid,
             is_wide,
             countdown: starts_attempt.then(|| solver.schedule.attempt_rounds()),
@@ -113,8 +119,18 @@ impl<W: Word> Task<'_, W> {
             Visit::First => schedule.first_visit,
             Visit::Lift => schedule.lift,
             // A gap that has stood still has to travel, and through blocks that have none of their own.
-            Visit::Later => Effort { is_thorough: self.situation.progress().idle > 0, ..schedule.later_visit },
+            Visit::Later => {
+                let is_stuck = self.situation.progress().idle > 0;
+                let is_descent = self.is_ending() || schedule.is_descent(self.turn.round);
+                Effort { is_thorough: is_stuck, expands: is_stuck && is_descent, ..schedule.later_visit }
+            }
         }
+    }
+
+    /// Whether the tile's area is about to retire.
+    fn is_ending(&self) -> bool {
+        let (schedule, round) = (&self.solver.schedule, self.turn.round);
+        round - self.situation.progress_round(round) + schedule.descent_rounds > schedule.patience
     }
 
     fn trust(&self, visit: Visit, side: Side) -> Trust {
@@ -122,7 +138,7 @@ impl<W: Word> Task<'_, W> {
         let Standing { visits, lifted_at, .. } = self.note.standing;
         if visit == Visit::Lift || lifted_at.is_some_and(|lift| visits < lift + schedule.held_visits) {
             schedule.lifted_trust
-        } else if self.situation.progress().idle >= schedule.patience {
+        } else if self.is_ending() {
             // It is about to retire, and should leave the best labels that fit its neighbours'.
             Trust::FULL
         } else {
@@ -146,7 +162,7 @@ impl<W: Word> Task<'_, W> {
                 }
             }
         }
-        seam.update(Share::All, trust)
+        seam.update(Share::All, trust, neighbour.other.cells().map_or(0, |(cell, _)| *cell))
     }
 
     /// The pixels whose edge across a seam round 0 found to be flat.
@@ -217,6 +233,7 @@ impl<W: Word> Task<'_, W> {
             codec::encode(&Border {
                 pixels: end.encode(),
                 balance: inside.part(ends.len() as i64),
+                progress_round: standing.progress_round,
                 is_flat,
                 is_lifted: standing.lifted_at.is_some(),
                 coarse: standing.countdown.map(told),

@@ -48,10 +48,32 @@ def test_nodes_write_the_pieces_where_they_may_and_the_client_where_not(folders,
     with rasters.rasterio.open(out / "part.vrt") as part:
         assert (part.read(1) == expected.labels[7:57, 1111:4111]).all() and part.xy(0, 0, offset="ul") == pytest.approx(rasters.TRANSFORM @ (1111, 7))
 
-    piece = {"path": str(tmp_path / "b.vrt"), "piece": {"attempt": 1, "rect": {"top": 0, "left": 0, "height": 70, "width": 1024}}}
-    path, headers = f"jobs/{client.id()}/rounds/{expected.done['round']}/pieces", {"Authorization": f"Bearer {cluster.token()}"}
-    response, why = cluster.call(cluster.addresses()[0], "POST", path, piece, headers | {"Content-Type": "application/json"})
-    assert response.status == 422 and b"not allowed" in why
+    # A viewer gets the same map, but no node writes for them or opens the model.
+    (tmp_path / "viewer").write_text(rig.succeed("user", "add", "viewer", "--role", "viewer", "--cluster", cluster.folder))
+    process = fetch(out / "seen.zarr", "--token-file", tmp_path / "viewer")
+    assert (labels_of(out / "seen.zarr") == expected.labels).all() and "by the nodes" not in process.stdout
+    process = fetch(out / "c.zarr", "--confidence", out / "d.zarr", "--token-file", tmp_path / "viewer")
+    assert process.returncode == 2 and "takes the role" in process.stderr and not list(out.glob("[cd.]*"))
+
+
+@pytest.mark.parametrize("upload", [(), ("--upload",)])
+def test_the_nodes_make_the_very_files_of_one_process(calm, tmp_path, upload):
+    """They may write nowhere, so they send their blocks. With --upload the model is gone before the confidence is made."""
+    model = rasters.write(tmp_path / "a.tif", rasters.speckled(3, 1100, 2500, classes=3)[1])
+    files = lambda name: ("-o", tmp_path / f"{name}.tif", "--confidence", tmp_path / f"{name}-sure.tif")
+    rasters.run("label", model, *SETTINGS, *files("alone"))
+    job = calm.ask("label", model, *SETTINGS, *files("nodes"), *upload)[0]["job"]
+    if upload:
+        model.unlink()
+    calm.ask("fetch", job, "-o", tmp_path / "part.npy", "--confidence", tmp_path / "part.zarr", "--window", "70,1000,1030x1301")
+    for ending in (".tif", "-sure.tif"):
+        assert (tmp_path / f"nodes{ending}").read_bytes() == (tmp_path / f"alone{ending}").read_bytes()
+    part = xarray.open_zarr(tmp_path / "part.zarr", chunks=None).confidence
+    assert (part == rasters.read(tmp_path / "alone-sure.tif")[70:, 1000:2301]).all()
+    if not upload:
+        model.unlink()
+        process = jobs.run("fetch", job, "--cluster", calm.folder, *files("late"))
+        assert process.returncode == 1 and "a.tif" in process.stderr and not list(tmp_path.glob("*late*"))
 
 
 def test_a_mosaic_cannot_lead_a_node_out_of_its_roots(folders, strip, tmp_path):

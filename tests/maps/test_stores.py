@@ -1,5 +1,10 @@
 """Input and output over https:// and s3://, with real servers on loopback."""
+import contextlib
 import itertools
+import os
+import signal
+import subprocess
+import threading
 import time
 import uuid
 
@@ -46,7 +51,7 @@ def test_every_format_from_s3(files, s3):
 
 
 def test_every_kind_of_request_passes_a_server_that_checks_signatures(files, tmp_path):
-    odd, large = "été/a=b,(1)", rasters.write(tmp_path / "a.tif", np.random.default_rng(9).standard_normal((2, 1500, 1500), np.float32))
+    odd, large = "été/a=b,(1)", rasters.write(tmp_path / "a.tif", np.random.default_rng(9).standard_normal((2, 2000, 2000), np.float32))
     with stores.strict_s3("maps", tmp_path / "store") as s3:
         s3.upload(files)
         for name in MODELS:
@@ -90,7 +95,7 @@ def test_a_store_that_throttles_hangs_and_cuts_off(files, s3, tmp_path, model, o
 
 
 def test_a_large_file_goes_up_in_parts(s3, tmp_path):
-    model = rasters.write(tmp_path / "a.tif", np.random.default_rng(9).standard_normal((2, 1500, 1500), np.float32))
+    model = rasters.write(tmp_path / "a.tif", np.random.default_rng(9).standard_normal((2, 2000, 2000), np.float32))
     arguments = ("label", model, "--scores", "logits", "--smoothing", 0, "-o", tmp_path / "b.npy", "--confidence")
     rasters.run(*arguments, tmp_path / "here.tif")
     rasters.run(*arguments, f"{s3.url}/there.tif", env=s3.env())
@@ -153,3 +158,31 @@ def test_keys_from_a_profile(files, s3, tmp_path):
     (tmp_path / ".aws/config").write_text(f"[profile maps]\nregion = eu-west-1\nendpoint_url = http://127.0.0.1:{s3.port}\n")
     found = jobs.label(f"{s3.url}/cog.tif", *LOGITS, env={"HOME": str(tmp_path), "AWS_PROFILE": "maps"})
     assert found.answer == jobs.label(files / "cog.tif", *LOGITS).answer
+
+
+@contextlib.contextmanager
+def held_in_the_middle(s3, *arguments):
+    """Starts a command, and gives it once it has stored some chunks and hangs on another."""
+    is_held = threading.Event()
+
+    def hold(method, path):
+        if method == "PUT" and path.endswith(("labels/0.4", "labels/0/4", "0-2048.tif")):
+            is_held.set()
+            return "hang"
+
+    with stores.serving(stores.Proxy(s3.port, hold)) as port:
+        process = subprocess.Popen(jobs.command(*arguments, "--threads", 1), env=os.environ | s3.env(port) | QUICK)
+        assert is_held.wait(300)
+        yield process
+
+
+@pytest.mark.parametrize("out", ["b.zarr", "b.vrt"])
+def test_an_interrupted_writer_clears_up_and_a_killed_one_is_cleared_up_after(s3, out):
+    inputs, arguments = s3.keys(), ("label", "mosaic:9x2100,seed=1", "-o", f"{s3.url}/{out}")
+    for stop in (signal.SIGTERM, signal.SIGKILL):
+        with held_in_the_middle(s3, *arguments) as process:
+            process.send_signal(stop)
+            assert process.wait() == -stop
+        assert (s3.keys() == inputs) == (stop == signal.SIGTERM)
+    rasters.run("label", "mosaic:9x9,seed=1", *arguments[2:], env=s3.env())
+    assert len(set(s3.keys()) - set(inputs)) == {"b.zarr": 6, "b.vrt": 2}[out]

@@ -69,9 +69,14 @@ impl Spec {
     }
 
     /// Opens the model, from `blobs` if it was uploaded, and makes the program.
+    pub fn program(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
+        attempt(|| self.assemble(blobs)).map_err(InputError::Invalid)?
+    }
+
+    /// The model, and the memory that reading it takes on each thread.
     ///
     /// Another engine's job is as unreadable here as a file that is missing, so the cluster gives it to other nodes.
-    pub fn program(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
+    pub(crate) fn open(&self, blobs: Arc<dyn Blobs>) -> Result<(Opened, u64), InputError> {
         if self.engine != engine() {
             return Err(InputError::Unreadable(format!(
                 "the job was started by engine {}, and this node has engine {}; \
@@ -80,10 +85,6 @@ impl Spec {
                 engine()
             )));
         }
-        attempt(|| self.assemble(blobs)).map_err(InputError::Invalid)?
-    }
-
-    fn assemble(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
         let (opened, reading_bytes): (Opened, u64) = match &self.source {
             Source::Shared(model) => (model.open()?, model.reading_bytes()),
             Source::Uploaded(upload) => upload.open(blobs)?,
@@ -93,6 +94,12 @@ impl Spec {
         if opened.grid().is_some_and(|grid| Some(grid.shape()) != about.shape()) {
             return Err(InputError::Invalid(format!("{} is not of the size that its description says", about.name)));
         }
+        Ok((opened, reading_bytes))
+    }
+
+    fn assemble(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
+        let (opened, reading_bytes) = self.open(blobs)?;
+        let about = self.source.about();
         let holed = opened.grid().cloned().filter(|_| about.map.has_holes);
         let mut program = self.task.program(opened, &about)?;
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {

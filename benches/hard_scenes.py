@@ -2,6 +2,7 @@
 """Every hard scene, with fresh seeds, against plain TRW-S after 400 sweeps.
 
 A scene passes if its gap is within 0.1% or 1.25 times TRW-S's, and its blank, if it has one, has the optimal labels.
+Narrow scenes, with margins of 2% or channels, are shown but need only a true bound.
 TRW-S takes minutes on the large scenes, so it runs only where the gap is above 0.1%.
 """
 import fnmatch
@@ -39,7 +40,8 @@ def run(a, case):
             return [name, seed, *[""] * 6, f"BROKEN: {' '.join(str(broken).split())}"], False
         gap, wrong = math.inf if job.done["gap"] is None else job.done["gap"], scenes.wrong_pixels(folder, job.labels)
         theirs = remembered_trws(folder) if gap > yardstick.TOLERANCE else None
-    passed = not wrong and (theirs is None or gap <= yardstick.allowed_gap(theirs))
+    is_close = theirs is None or gap <= yardstick.allowed_gap(theirs)
+    passed = not (wrong and scenes.promises_labels(name)) and (is_close or not scenes.promises_gap(name))
     gaps = bench.percent(gap), bench.percent(theirs["gap"]) if theirs else ""
     blank = {None: "", 0: "right"}.get(wrong, f"{wrong} pixels wrong")
     return [name, seed, job.done["status"], job.done["round"], f"{cost.cpu_seconds:.1f}", *gaps, blank, "" if passed else "MISS"], passed

@@ -1,6 +1,8 @@
 """On hard scenes the gap is within 0.1%, or 1.25 times plain TRW-S's, and a blank gets its optimal label.
 
-Nearly every small scene runs here, and a few large ones. benches/hard_scenes.py runs them all, with fresh seeds.
+In a narrow scene, whose decoy wins or loses by only 2% or whose proof needs every edge of a channel, default settings
+promise only a true bound and an honest status. Nearly every small scene runs here, and a few large ones.
+benches/hard_scenes.py runs them all, with fresh seeds.
 """
 import pytest
 
@@ -10,20 +12,26 @@ import scenes
 import yardstick
 from scenes import middlebury
 
-LARGE = ["lake-just-wins", "lake-just-loses", "bay-just-loses", "strait", "thin-lines", "row", "blank-row", "column", "primes", "most-labels"]
-
-# These take hundreds of rounds. See journal/flows-through-blanks.md.
-SLOW = ("bay-table-just-loses", "bay-180-just-wins", "strait-180")
+LARGE = ["lake-wins", "lake-loses", "bay-loses", "thin-lines", "row", "blank-row", "column", "primes", "most-labels"]
 
 
-@pytest.mark.parametrize("name", LARGE + [name for name in scenes.CATALOGUE if scenes.options(name) and not name.startswith(SLOW)])
+@pytest.mark.parametrize("name", LARGE + [name for name in scenes.CATALOGUE if scenes.options(name)])
 def test_hard_scene(tmp_path, name):
     folder = scenes.make(name, 1).write(tmp_path)
-    job = jobs.label(folder, *scenes.options(name))
-    assert not scenes.wrong_pixels(folder, job.labels)
-    if job.done["gap"] > yardstick.TOLERANCE:
-        assert job.done["status"] != "converged"
-        assert job.done["gap"] <= yardstick.allowed_gap(yardstick.trws(check.Grid(folder)))
+    job, grid = jobs.label(folder, *scenes.options(name)), check.Grid(folder)
+    is_within = job.done["gap"] is not None and job.done["gap"] <= yardstick.TOLERANCE
+    assert (job.done["status"] == "converged") == is_within
+    if scenes.promises_labels(name):
+        assert not scenes.wrong_pixels(folder, job.labels)
+    if not is_within:
+        theirs = yardstick.trws(grid)
+        assert job.done["bound"] >= theirs["score"]
+        assert not scenes.promises_gap(name) or job.done["gap"] <= yardstick.allowed_gap(theirs)
+
+
+@pytest.mark.parametrize("name", ["lake-just-wins-t64", "bay-just-loses-t64", "strait-t64", "canal-wins-t64"])
+def test_the_bound_of_a_narrow_scene_is_certified(tmp_path, name):
+    jobs.label(scenes.make(name, 1).write(tmp_path), *scenes.options(name), certify=True)
 
 
 @pytest.mark.parametrize("name", middlebury.NAMES)

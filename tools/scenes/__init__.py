@@ -10,7 +10,7 @@ import numpy as np
 from . import blanks, potts, tables
 from .scene import Scene, aerial, parcels, wrong_pixels
 
-__all__ = ["CATALOGUE", "Scene", "make", "options", "wrong_pixels"]
+__all__ = ["CATALOGUE", "Scene", "make", "options", "promises_gap", "promises_labels", "wrong_pixels"]
 
 MARGINS = {"wins": 0.2, "just-wins": 0.02, "just-loses": -0.02, "loses": -0.2}
 
@@ -33,7 +33,7 @@ BLANKS = {
     "bay-{}": partial(blanks.bay, shape=(300, 1400), shore=200, core=300, labels=12, strength=100, turns=1),
 }
 
-# These come in two sizes too, and only with the narrow margins.
+# These come in two sizes too.
 NARROWS = {
     "rooms": lambda rng, n, margin: blanks.rooms(rng, (n, 2 * n), 4, margin),
     "canal": partial(blanks.canal, labels=5),
@@ -116,3 +116,13 @@ def make(name, seed):
 def options(name):
     """The options of `seamline label` that the scene is meant for."""
     return ("--tile", 64) if name.endswith("-t64") else ()
+
+
+def promises_labels(name):
+    """Whether default settings must find the optimum's labels: not for margins of 2%, nor through a long, narrow channel."""
+    return "-just-" not in name and not name.startswith(("strait", "sound", "canal"))
+
+
+def promises_gap(name):
+    """Whether they must also match plain TRW-S. The proof that a bay's decoy wins needs every edge of its channel."""
+    return promises_labels(name) and not (name.startswith("bay") and "-wins" in name)

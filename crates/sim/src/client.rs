@@ -67,6 +67,8 @@ impl Client {
             sums_bytes,
             verdict_bytes,
             older_memos,
+            usual_state_bytes: 0,
+            usual_record_bytes: 0,
             tile_micros,
         };
         let (outline, shards, window) = (Outline { tiles: wild(), lag: wild(), needs }, Some(wild()), Some(wild()));

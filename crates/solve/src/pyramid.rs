@@ -23,6 +23,9 @@ const FINEST: usize = CELLS[CELLS.len() - 1];
 /// Every level is scaled so that its strongest edge can charge about this much. That leaves costs sixteen times the room.
 const CAP: u32 = 1 << 12;
 
+/// Two labels of a pixel are tied if they differ by no more than this part of what the strongest edge can charge.
+const TIE_PART: u32 = 4;
+
 /// What the numbers of a level mean.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Resolution {
@@ -97,33 +100,23 @@ impl Pyramid {
         let blocks = subproblem.merged_costs(FINEST, scale.factor / FINEST as f64, &flats.is_near);
         // A block holds its strengths in words, and with the penalty's common factor.
         let factor = scale.factor / f64::from(units.penalty.step.max(1) << units.shift);
-        let mut across = vec![0; height * (width + 1)];
-        let mut down = vec![0; (height + 1) * width];
-        for block in &subproblem.blocks {
+        let mut lines = [Lines::new(height, width), Lines::new(width, height)];
+        let tie = ((units.cap_max >> units.shift) / TIE_PART).min(u16::MAX.into()) as u16;
+        vectorised!(units.isa, _S => for block in &subproblem.blocks {
             for pixel in block.pixels() {
                 let (y, x) = (block.top + pixel.0, block.left + pixel.1);
-                across[y * (width + 1) + x] = block.strength(pixel, Side::Left).get();
-                across[y * (width + 1) + x + 1] = block.strength(pixel, Side::Right).get();
-                down[y * width + x] = block.strength(pixel, Side::Top).get();
-                down[(y + 1) * width + x] = block.strength(pixel, Side::Bottom).get();
+                let is_tied = block.costs(pixel).as_flattened().iter().map(|&cost| u16::from(cost <= tie)).sum::<u16>() > 1;
+                let strength = |side| block.strength(pixel, side).get();
+                lines[0].set((y, x), [strength(Side::Left), strength(Side::Right)], is_tied);
+                lines[1].set((x, y), [strength(Side::Top), strength(Side::Bottom)], is_tied);
             }
-        }
+        });
         let level = |cell: usize| {
             let (rows, columns) = (height.div_ceil(cell), width.div_ceil(cell));
-            let (resolution, factor) = (scale.resolution(cell), factor / cell as f64);
-            let word = |sum: u64| (sum as f64 * factor).round() as u16;
-            let upright = |(row, face)| {
-                let line = |x| resolution.span(row, height).map(|y| u64::from(across[y * (width + 1) + x])).sum();
-                word(weakest_line(face, cell, width, line))
-            };
-            let lying = |(face, column)| {
-                let line = |y| resolution.span(column, width).map(|x| u64::from(down[y * width + x])).sum();
-                word(weakest_line(face, cell, height, line))
-            };
-            [
-                Words(places(rows, columns + 1).map(upright).collect()),
-                Words(places(rows + 1, columns).map(lying).collect()),
-            ]
+            let word = |sum: u64| (sum as f64 * factor / cell as f64).round() as u16;
+            let across = places(rows, columns + 1).map(|(row, face)| word(lines[0].face(row, face, cell)));
+            let down = places(rows + 1, columns).map(|(face, column)| word(lines[1].face(column, face, cell)));
+            [Words(across.collect()), Words(down.collect())]
         };
         Pyramid { flats, height, width, blocks, strengths: CELLS.map(level).into() }
     }
@@ -143,14 +136,49 @@ impl Pyramid {
     }
 }
 
-/// The strength of a face. A boundary between two cells can run anywhere between their middles, and takes the weakest
-/// line of edges, such as a coast in the guide. A seam stays where it is, so that both of its tiles find the same.
-fn weakest_line(face: usize, cell: usize, pixels: usize, line: impl Fn(usize) -> u64) -> u64 {
-    let place = face * cell;
-    if place == 0 || place >= pixels {
-        return line(place.min(pixels));
+/// The edges of a tile that run one way, line by line: those across as rows, and those down as columns.
+struct Lines {
+    /// The pixels in a line.
+    length: usize,
+    /// `[line][length + 1]`.
+    strengths: Vec<u32>,
+    /// `[line][length]`: whether a pixel has another label that is nearly as good as its best.
+    is_tied: Vec<bool>,
+}
+
+impl Lines {
+    fn new(lines: usize, length: usize) -> Lines {
+        Lines { length, strengths: vec![0; lines * (length + 1)], is_tied: vec![false; lines * length] }
     }
-    (place - cell / 2 + 1..pixels.min(place + cell / 2 + 1)).map(line).min().unwrap_or(0)
+
+    #[inline(always)]
+    fn set(&mut self, (line, at): (usize, usize), strengths: [u32; 2], is_tied: bool) {
+        self.strengths[line * (self.length + 1) + at..][..2].copy_from_slice(&strengths);
+        self.is_tied[line * self.length + at] = is_tied;
+    }
+
+    /// The strength of a face in a `band` of cells.
+    ///
+    /// A boundary between two cells can slide over tied pixels as far as their middles, and will take the weakest edges
+    /// there, such as a coast in the guide. A seam stays where it is, so that both of its tiles find the same.
+    fn face(&self, band: usize, face: usize, cell: usize) -> u64 {
+        let place = self.length.min(face * cell);
+        let reach = if place == 0 || place == self.length { 0 } else { cell / 2 };
+        // For each shift of the boundary, backwards and forwards.
+        let mut sums = [[0; EDGE / 2 + 1]; 2];
+        for line in band * cell..(self.is_tied.len() / self.length).min((band + 1) * cell) {
+            let is_tied = &self.is_tied[line * self.length..][..self.length];
+            let mut at = [place; 2];
+            for shift in 0..=reach {
+                for (sums, at) in sums.iter_mut().zip(at) {
+                    sums[shift] += u64::from(self.strengths[line * (self.length + 1) + at]);
+                }
+                at[0] -= usize::from(at[0] > 1 && is_tied[at[0] - 1]);
+                at[1] += usize::from(at[1] + 1 < self.length && is_tied[at[1]]);
+            }
+        }
+        sums.iter().flat_map(|sums| &sums[..=reach]).copied().min().unwrap_or(0)
+    }
 }
 
 /// Rows and columns, row by row.

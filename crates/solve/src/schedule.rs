@@ -78,7 +78,8 @@ impl Schedule {
             lift: Effort { aim: 0.5, opening_sweeps: 6, sweeps: 24, is_thorough: true, expands: true },
             later_visit: Effort { aim: 0.7, opening_sweeps: 4, sweeps: 24, is_thorough: false, expands: false },
             progress: 0.05,
-            patience: config.patience.unwrap_or(20),
+            // News crosses one tile in a round, so small tiles need more rounds, and theirs are cheap.
+            patience: config.patience.unwrap_or(20.max(160 / config.tile.isqrt()) as Round),
             descent_rounds: 4,
             wide_blocks: 16,
             flat_edges: 32,

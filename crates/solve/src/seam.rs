@@ -258,6 +258,7 @@ impl<'a, W: Word> Seam<'a, W> {
         let (mut multipliers, mut steering) = (own.messages, other.messages);
         multipliers.resize(strengths.len() * n, [W::ZERO; LANES]);
         steering.resize(strengths.len() * n, [W::ZERO; LANES]);
+let blurred = if blur == 1 { [trust.0.min(2), 8 - trust.0.min(2)] } else { ["BT", "BM"].map(|k| crate::schedule::knob(k).unwrap_or(0.0) as u32) }; //TUNE
         let mut charges = vec![[W::ZERO; LANES]; n];
         let edges = multipliers.chunks_exact_mut(n).zip(steering.chunks_exact_mut(n)).enumerate();
         vectorised!(units.isa, S => for (edge, (multiplier, steering)) in edges {
@@ -277,9 +278,13 @@ impl<'a, W: Word> Seam<'a, W> {
             match (other.labels.get(edge), hints.get(edge)) {
                 (Some(&label), _) => {
                     let nearby = &other.labels[edge.saturating_sub(blur)..strengths.len().min(edge + blur + 1)];
-                    let trust = if nearby.iter().all(|&near| near == label) { trust } else { Trust(trust.0.min(Trust::BLURRED.0)) };
+                    let parts = match nearby.iter().all(|&near| near == label) {
+                        true => [trust.0, Trust::FULL.0 - trust.0],
+                        false => [trust.0.min(Trust::BLURRED.0), Trust::FULL.0 / 2],
+                    };
+let parts = if blur > 0 && !nearby.iter().all(|&near| near == label) { blurred } else { parts }; //TUNE
+                    let [trusted, doubted] = parts.map(|parts| W::In::<S>::splat(W::of(parts)));
                     penalty.charges(way_in, strength, label, &mut charges);
-                    let [trusted, doubted] = [trust.0, Trust::FULL.0 - trust.0].map(|parts| W::In::<S>::splat(W::of(parts)));
                     for (steering, charges) in steering.iter_mut().zip(&charges) {
                         let sum = trusted.mul(Vector::load(charges)).add(doubted.mul(Vector::load(steering)));
                         *steering = sum.halved(Trust::BITS).lanes();

@@ -158,7 +158,7 @@ pub(crate) struct Trust(u32);
 impl Trust {
     const BITS: u32 = 3;
     pub const NONE: Trust = Trust(0);
-    /// The most for labels of cells, close to where they change.
+    /// Close to where the labels of cells change, they count for nothing, and the message loses only this much.
     const BLURRED: Trust = Trust(2);
     pub const FULL: Trust = Trust(1 << Self::BITS);
 
@@ -258,7 +258,6 @@ impl<'a, W: Word> Seam<'a, W> {
         let (mut multipliers, mut steering) = (own.messages, other.messages);
         multipliers.resize(strengths.len() * n, [W::ZERO; LANES]);
         steering.resize(strengths.len() * n, [W::ZERO; LANES]);
-let blurred = if blur == 1 { [trust.0.min(2), 8 - trust.0.min(2)] } else { ["BT", "BM"].map(|k| crate::schedule::knob(k).unwrap_or(0.0) as u32) }; //TUNE
         let mut charges = vec![[W::ZERO; LANES]; n];
         let edges = multipliers.chunks_exact_mut(n).zip(steering.chunks_exact_mut(n)).enumerate();
         vectorised!(units.isa, S => for (edge, (multiplier, steering)) in edges {
@@ -280,9 +279,8 @@ let blurred = if blur == 1 { [trust.0.min(2), 8 - trust.0.min(2)] } else { ["BT"
                     let nearby = &other.labels[edge.saturating_sub(blur)..strengths.len().min(edge + blur + 1)];
                     let parts = match nearby.iter().all(|&near| near == label) {
                         true => [trust.0, Trust::FULL.0 - trust.0],
-                        false => [trust.0.min(Trust::BLURRED.0), Trust::FULL.0 / 2],
+                        false => [0, Trust::FULL.0 - trust.0.min(Trust::BLURRED.0)],
                     };
-let parts = if blur > 0 && !nearby.iter().all(|&near| near == label) { blurred } else { parts }; //TUNE
                     let [trusted, doubted] = parts.map(|parts| W::In::<S>::splat(W::of(parts)));
                     penalty.charges(way_in, strength, label, &mut charges);
                     for (steering, charges) in steering.iter_mut().zip(&charges) {

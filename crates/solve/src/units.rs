@@ -27,6 +27,9 @@ pub(crate) struct Units<W> {
     pub clip: W,
     /// The most that an edge can charge.
     pub cap_max: u32,
+    /// What the lanes beyond the last label cost besides that, in these units, so that they too are always beaten. It
+    /// is above 0 only under edges so strong that 16 bits of cost are too few, and so only in wide words.
+    pub padding: W,
     pub isa: Isa,
 }
 
@@ -51,7 +54,8 @@ impl<W: Word> Units<W> {
         let clip = (room >> shift).saturating_sub(5 * cap + 4).min(u16::MAX.into());
         let labels = grid.shape().labels;
         let penalty = Penalty::new(grid.penalty(), labels);
-        Units { labels, penalty, shift, clip: W::of(clip as u32), cap_max: (cap << shift) as u32, isa }
+        let padding = W::of(((4 * cap + 1).saturating_sub(clip) << shift) as u32);
+        Units { labels, penalty, shift, clip: W::of(clip as u32), padding, cap_max: (cap << shift) as u32, isa }
     }
 
     /// The vectors that all of a pixel's labels fill.

@@ -14,6 +14,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [What a tile keeps](what-a-tile-keeps.md) | How 1,000 bytes a pixel fit into 43 |
 | [Tile size and sweeps](tile-size-and-sweeps.md) | How to end in round 1 |
 | [Blank areas](blank-areas.md), [flows through blanks](flows-through-blanks.md) | How the right label crosses a cloud |
+| [Coarse to fine](coarse-to-fine.md), [a local schedule](a-local-schedule.md) | What replaced the flows, and the switches on a model's size |
 | [When a job ends](when-a-job-ends.md) | Why a small gap is not enough |
 | [The solver's speed](solver-speed.md) | Where one thread's time goes |
 

@@ -25,14 +25,14 @@ Gaps with a patience of ten visits (0bcc4dc):
 | Steering at the seams | `scribbles-t64` | `uneven-t64` | `cloud-decoy-t64` | `ties-t64` |
 |---|---|---|---|---|
 | Labels as given | 42% | 8.0% | 1.4% | 1.7% |
-| A mix of labels and messages, with more trust as progress slows | 5.6% | 5.4% | under 0.1% | |
+| A mix of labels and messages, with more trust as progress slows (and twenty visits) | 5.6% | 5.4% | under 0.1% | |
 | **TRW-S's order across tiles, in phases that end with descent** | 0 | 0.098% | 0.100% | 0.145% |
 
 Keeping the best labels of each area exactly would need a sum over every connected patch that two labelings differ in, which takes as many rounds as the patch has tiles. We did not build it. What holds is less:
 an area that sleeps keeps its labels, a lifted one holds them, every area ends with descent before it retires, and clients only ever see the best round.
 
 ## Who retires
-At first each tile retired by itself. It then no longer followed its neighbours, and five of fifteen hard scenes stalled between 0.13% and 0.19%. Now tiles hear of each other's progress, and an area retires as one (1da4f23):
+At first each tile retired by itself. It then no longer followed its neighbours, and four of fifteen hard scenes stalled between 0.13% and 0.19%. Now tiles hear of each other's progress, and an area retires as one (1da4f23):
 all of those converge. Progress is a fall in the *debt*, not in the gap, so a scene close to its tolerance goes on for small gains and a hopeless one does not.
 
 A first rule took any doubling of a gap for news, and flickering labels then kept four scenes going to round 1,000. Now it must be twice the highest so far, which can happen only so often.

@@ -118,6 +118,7 @@ impl Scenario {
             shards_per_thread: dice.one_of(&[1, 2, 4]),
             replay_rounds: dice.one_of(&[1, 3, 8, 32]),
             segment_bytes: dice.scale(500..=100_000),
+            absence_kept: Duration::from_secs(if seed.is_multiple_of(2) { 3600 } else { 15 }),
             ..Config::new(profile, mode, 0)
         };
         let hosts = if let Mode::Cluster { replicas } = mode { replicas as usize + dice.below(5) } else { 1 };
@@ -226,6 +227,7 @@ impl Job {
             blobs: blobs.iter().map(|blob| BlobId::of(blob)).collect(),
             shards: dice.percent(50).then(|| dice.scale(1..=30) as u32),
             window: dice.percent(30).then(|| dice.scale(1..=outline.lag.into()) as Round),
+            output: None,
         };
         let (source, start) = (Source::new(program, Box::new(cost)), dice.among(0..=storm / 4));
         let work = 3 * usual * u64::from(outline.tiles * (truth.last_round() + 1));

@@ -91,10 +91,6 @@ impl World {
         let mut cluster = Cluster::new(dice.fork(), detail);
         cluster.tamper = tamper;
         cluster.tell(format_args!("seed {seed}: {scenario}"));
-        for job in &scenario.jobs {
-            cluster.tell(format_args!("{job}"));
-            cluster.sources.insert(job.submission.spec.clone(), job.source.clone());
-        }
         (0..scenario.hosts).for_each(|number| cluster.join(scenario.host(&mut dice, number)));
         match scenario.etcd {
             _ if !matches!(scenario.config.mode, Mode::Cluster { .. }) => {}
@@ -105,13 +101,21 @@ impl World {
             }
             EtcdKind::Reliable | EtcdKind::Fallible => cluster.alarm(dice.scale(0..=SECOND), Alarm::Creation),
         }
-        cluster.alarm(SECOND, Alarm::Inspection);
         cluster.alarm(dice.among(0..=2 * scenario.gap), Alarm::Fault);
         cluster.alarm(0, Alarm::Visitor);
         if scenario.has_drift {
             cluster.alarm(dice.among(5 * SECOND..=25 * SECOND), Alarm::Drift(Drift::Begin));
         }
+        World::of(scenario, cluster, dice)
+    }
 
+    /// A world in which the scenario's jobs are about to be submitted.
+    pub fn of(scenario: Scenario, mut cluster: Cluster<Alarm>, dice: Dice) -> World {
+        for job in &scenario.jobs {
+            cluster.tell(format_args!("{job}"));
+            cluster.sources.insert(job.submission.spec.clone(), job.source.clone());
+        }
+        cluster.alarm(SECOND, Alarm::Inspection);
         let known = vec![Known::default(); scenario.jobs.len()];
         let (copies, plots, operator, questions) = Default::default();
         let (owners, storming, tickets) = (0, true, 0);
@@ -221,6 +225,7 @@ impl World {
             let waited = self.awake_for(*host, *asked);
             require!(waited <= ANSWER_WITHIN, Contract, "n{host} never answers {:?}", client.request);
         }
+        self.back_up_a_disk();
         self.operate()?;
         self.see_off()
     }
@@ -260,6 +265,10 @@ impl World {
                 (0..self.known.len()).try_for_each(|job| self.check_durable(job))?;
             }
             Deed::Halfway => self.cut_power_halfway(host)?,
+            Deed::Aborted => {
+                self.cluster.tell(format_args!("n{host} is killed by a tile"));
+                self.cluster.kill(host);
+            }
             Deed::Reconfigured => self.cut_power_in_a_change()?,
             Deed::Sent | Deed::Proposed | Deed::Answered => {}
         }

@@ -29,7 +29,7 @@ const PATCH: (usize, usize) = (16, 128);
 const RUN: usize = 16;
 
 /// The low bits of a confidence are noise, since scores are rounded to 1/256 nat or more. Without these it is within
-/// 0.0002 of the exact value, and its file is half the size.
+/// 0.0002 of the exact value, and its file is much smaller.
 const DROPPED_BITS: u32 = 12;
 
 /// The conditional distributions of a grid's pixels.

@@ -38,6 +38,7 @@ pub enum Key {
     Users(u64),
     /// An empty value, which says that the mirror was part of the cluster after so many recoveries.
     Recoveries(u32),
+    Result(ShardId),
 }
 
 /// A later form of a round's entry takes the place of an earlier one, once it is durable.
@@ -45,7 +46,6 @@ pub enum Key {
 pub enum Form {
     Single,
     Base,
-    Results,
 }
 
 pub enum Event {
@@ -98,6 +98,8 @@ enum Step {
 #[derive(Default)]
 pub struct Storage {
     index: BTreeMap<Key, Location>,
+    /// The most keys that the index has had since it was last built.
+    index_peak: usize,
     segments: BTreeMap<u64, Segment>,
     steps: BTreeMap<u64, Step>,
     pub events: VecDeque<Event>,

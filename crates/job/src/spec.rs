@@ -101,12 +101,13 @@ impl Spec {
 
     fn assemble(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
         let (opened, reading_bytes) = self.open(blobs)?;
+        let cache_bytes = if let Source::Shared(model) = &self.source { model.cache_bytes() } else { 0 };
         let about = self.source.about();
         let holed = opened.grid().cloned().filter(|_| about.map.has_holes);
         let mut program = self.task.program(opened, &about)?;
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {
             program = Box::new(Masked { program, grid, tiling });
         }
-        Ok(Arc::new(Contained(Sourced { program, fraction_bits: about.fraction_bits, reading_bytes })))
+        Ok(Arc::new(Contained(Sourced { program, fraction_bits: about.fraction_bits, reading_bytes, cache_bytes })))
     }
 }

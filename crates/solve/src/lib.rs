@@ -35,7 +35,7 @@
 //!
 //! # The rounds
 //!
-//! 1. Round 0 guesses each seam's multipliers from a narrow strip, and round 1 solves every tile. Most jobs end here.
+//! 1. Round 1 guesses each seam's multipliers from a narrow strip, and solves every tile. Most jobs end here.
 //! 2. The tiles of a flat area, such as a cloud or a sea, then solve it together from coarse to fine.
 //! 3. Any other tile works again only while its neighbourhood has more than its share of the gap, and is closing it.
 //!
@@ -45,7 +45,8 @@
 //! |---|---|
 //! | `labeling`, `controller` | The job: its limits, its reports and when it ends |
 //! | `schedule`, `wake` | Every parameter, the loop that works on a subproblem, and whether a tile sleeps |
-//! | `tile`, `opening`, `limits` | A tile's round, the record that it leaves, and the most that it may hold, keep and send |
+//! | `tile`, `limits` | A tile's round, the record that it leaves, and the most that it may hold, keep and send |
+//! | `opening`, `guesses` | The first guess at a seam, which its two tiles share |
 //! | `flats`, `pyramid` | Where a tile is flat, and its model on coarse cells |
 //! | `seam`, `seam_messages`, `sparse` | What crosses a seam, and the multipliers that follow from it |
 //! | `output`, `certificate`, `audit` | What a client gets, and how it can check that |
@@ -75,6 +76,7 @@ mod certificate;
 mod codec;
 mod controller;
 mod flats;
+mod guesses;
 mod labeling;
 mod labels;
 mod limits;

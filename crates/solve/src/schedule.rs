@@ -84,9 +84,9 @@ impl Schedule {
             wide_blocks: 16,
             flat_edges: 32,
             levels: [
-                Level { rounds: 8, sweeps: 16, momentum: 0.85, trust: Trust::FULL },
-                Level { rounds: 6, sweeps: 16, momentum: 0.7, trust: Trust::eighths(7) },
-                Level { rounds: 4, sweeps: 12, momentum: 0.5, trust: Trust::eighths(6) },
+                Level { rounds: 8, sweeps: 8, momentum: 0.85, trust: Trust::FULL },
+                Level { rounds: 4, sweeps: 10, momentum: 0.7, trust: Trust::eighths(7) },
+                Level { rounds: 3, sweeps: 8, momentum: 0.5, trust: Trust::eighths(6) },
             ],
             coarse_progress: 0.2,
             coarse_patience: 6,

@@ -49,11 +49,11 @@ pub(crate) struct CoarseBorder {
 pub(crate) struct End {
     /// Between pixels, only the first side sends them.
     pub strengths: Vec<u32>,
-    /// In round 0 the first side sends a guess, and the second nothing.
+    /// Before round 1 the first side has a guess, and the second nothing.
     pub messages: SeamMessages,
-    /// None in round 0.
+    /// None before round 1.
     pub labels: Vec<Label>,
-    /// In round 0, a guess at the labels of each edge's first and second pixel, except in a flat area.
+    /// Before round 1, a guess at the labels of each edge's first and second pixel, except in a flat area.
     pub hints: Vec<Option<[Label; 2]>>,
     /// Whether each edge lies in or beside a flat area. Empty if none does.
     pub is_flat: Vec<bool>,
@@ -245,11 +245,11 @@ impl<'a, W: Word> Seam<'a, W> {
 
     /// This side's multipliers for the next round, and how its labeling is steered.
     /// Labels that were found on cells place a boundary only to within `blur` edges, so there the messages count more.
-    /// Before there are labels, both sides take round 0's hints as given, and so nearly always meet.
+    /// Before there are labels, both sides take the guess's hints as given, and so nearly always meet.
     pub fn update(self, share: Share, trust: Trust, blur: usize) -> Beyond<W> {
         let Seam { units, side, strengths, own, other, hints } = self;
         let (n, penalty, way_in) = (units.vectors(), &units.penalty, way_out(side.opposite()));
-        // Round 0 leaves one message, which the other side must take.
+        // A guess is one message, which the other side must take.
         let share = match (own.messages.is_empty(), other.messages.is_empty()) {
             (true, _) => Share::All,
             (_, true) => Share::Nothing,

@@ -5,6 +5,7 @@ mod map;
 mod packed;
 mod scenes;
 mod weighted;
+mod window;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use map::{MapModel, MapReading};
 use scenes::Scenes;
 pub use scenes::{SceneSource, Survey};
 pub use weighted::{ImageSource, Weighted, read_weights};
+pub use window::Window;
 
 /// How a MODEL argument is to be read. These are flags of the program, keys in a request and keywords in Python.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
@@ -176,6 +178,18 @@ impl Model {
             Model::Map(map) => map.reading_bytes(),
             Model::Scenes(scenes) => scenes.source.reading_bytes(),
             Model::Mosaic(_) | Model::Folder(_) => 0,
+        }
+    }
+
+    /// The memory that a node could use besides, to decode its blocks less often.
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        /// Scenes are read again in every round, so any amount helps.
+        const SCENES_BYTES: u64 = 2 << 30;
+        match self {
+            Model::Weighted(weighted) => weighted.raster().map_or(0, |raster| raster.cache_bytes()),
+            Model::Map(map) => map.cache_bytes(),
+            Model::Scenes(scenes) if scenes.source.reading_bytes() > 0 => SCENES_BYTES,
+            Model::Mosaic(_) | Model::Folder(_) | Model::Graph(_) | Model::Scenes(_) => 0,
         }
     }
 }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::certificate::Certificate;
 use crate::controller::{Directive, PartialSums, TileGap};
+use crate::guesses::Guesses;
 use crate::limits::Limits;
 use crate::pyramid::Scale;
 use crate::schedule::Schedule;
@@ -60,7 +61,7 @@ struct Neighbour {
 }
 
 impl Neighbour {
-    /// The end that has the strengths, and round 0's hints.
+    /// The end that has the strengths, and the first guess's hints.
     fn first_end(&self) -> End {
         End::decode(if self.side.is_first() { &self.own.pixels } else { &self.other.pixels })
     }
@@ -73,6 +74,7 @@ pub(crate) struct TileSolver<W> {
     schedule: Schedule,
     units: Units<W>,
     scale: Scale,
+    guesses: Guesses,
 }
 
 /// All that a tile's round starts from.
@@ -98,8 +100,12 @@ impl<W: Word> Solver for TileSolver<W> {
 
     fn advance(&self, turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError> {
         if turn.round == 0 {
-            return self.open(turn.tile).map(Some);
+            let borders = self.tiling.neighbours(turn.tile).map(|_| Bytes::new()).collect();
+            let record = Record { borders, note: codec::encode(&Note::default()), output: Bytes::new() };
+            return Ok(Some(Step { record, ..Step::default() }));
         }
+        let opening = (turn.round == 1).then(|| self.open(turn)).transpose()?;
+        let turn = opening.as_ref().map_or(turn, |(record, inbox)| Turn { record, inbox, ..turn });
         let note: Note = codec::decode(&turn.record.note);
         let sums: PartialSums = codec::decode(turn.tally);
         let directive: Directive = codec::decode(turn.directive);
@@ -175,7 +181,7 @@ impl<W: Word> TileSolver<W> {
     pub fn new(grid: Arc<dyn Grid>, tiling: Tiling, config: LabelConfig, isa: Isa) -> Self {
         let units = Units::new(&*grid, isa);
         let scale = Scale::new(&*grid, isa);
-        TileSolver { grid, tiling, config, schedule: Schedule::new(&config), units, scale }
+        TileSolver { grid, tiling, config, schedule: Schedule::new(&config), units, scale, guesses: Guesses::default() }
     }
 
     fn situation(&self, standing: Standing, surroundings: Surroundings) -> Situation<'_> {
@@ -190,17 +196,22 @@ impl<W: Word> TileSolver<W> {
         neighbours
     }
 
-    /// Round 0.
-    fn open(&self, tile: TileId) -> Result<Step, InputError> {
-        let mut borders = Vec::new();
-        for (side, _) in self.tiling.neighbours(tile) {
-            borders.push(if side.is_first() { self.guess(tile, side)? } else { Bytes::new() });
+    /// The record and the inbox that round 1 starts from: each seam's guess, as if its first tile had sent it.
+    fn open(&self, turn: Turn<'_>) -> Result<(Record, Vec<Bytes>), InputError> {
+        let (mut record, mut inbox) = (turn.record.clone(), turn.inbox.to_vec());
+        let seams: Vec<_> = self.tiling.neighbours(turn.tile).enumerate().collect();
+        // Right and below come first, since another thread may be making the others just now.
+        for (i, (side, other)) in seams.into_iter().rev() {
+            let (first, side, border) = match side.is_first() {
+                true => (turn.tile, side, &mut record.borders[i]),
+                false => (other, side.opposite(), &mut inbox[i]),
+            };
+            *border = self.guesses.take(first, side, || self.guess(first, side))?;
         }
-        let note = codec::encode(&Note { border_bytes: length(&borders), ..Note::default() });
-        Ok(Step { record: Record { borders, note, output: Bytes::new() }, ..Step::default() })
+        Ok((record, inbox))
     }
 
-    /// Round 0's border, for the seam to the right of a tile or below it.
+    /// The first guess at a border, for the seam to the right of a tile or below it.
     fn guess(&self, tile: TileId, side: Side) -> Result<Bytes, InputError> {
         let (mut end, [highs, lows]) = opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
         end.messages = self.pack(&self.units, highs, &end.strengths, Detail { bits: GUESS_BITS, lows: &lows });

@@ -158,7 +158,7 @@ pub(crate) struct Trust(u32);
 impl Trust {
     const BITS: u32 = 3;
     pub const NONE: Trust = Trust(0);
-    /// The most for labels of cells, close to where they change.
+    /// Close to where the labels of cells change, they count for nothing, and the message loses only this much.
     const BLURRED: Trust = Trust(2);
     pub const FULL: Trust = Trust(1 << Self::BITS);
 
@@ -277,9 +277,12 @@ impl<'a, W: Word> Seam<'a, W> {
             match (other.labels.get(edge), hints.get(edge)) {
                 (Some(&label), _) => {
                     let nearby = &other.labels[edge.saturating_sub(blur)..strengths.len().min(edge + blur + 1)];
-                    let trust = if nearby.iter().all(|&near| near == label) { trust } else { Trust(trust.0.min(Trust::BLURRED.0)) };
+                    let parts = match nearby.iter().all(|&near| near == label) {
+                        true => [trust.0, Trust::FULL.0 - trust.0],
+                        false => [0, Trust::FULL.0 - trust.0.min(Trust::BLURRED.0)],
+                    };
+                    let [trusted, doubted] = parts.map(|parts| W::In::<S>::splat(W::of(parts)));
                     penalty.charges(way_in, strength, label, &mut charges);
-                    let [trusted, doubted] = [trust.0, Trust::FULL.0 - trust.0].map(|parts| W::In::<S>::splat(W::of(parts)));
                     for (steering, charges) in steering.iter_mut().zip(&charges) {
                         let sum = trusted.mul(Vector::load(charges)).add(doubted.mul(Vector::load(steering)));
                         *steering = sum.halved(Trust::BITS).lanes();

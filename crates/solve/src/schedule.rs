@@ -58,6 +58,9 @@ pub(crate) struct Effort {
     pub is_thorough: bool,
     /// Whether it ends with expansion moves even over a large area.
     pub expands: bool,
+    /// The rows of blocks in a [sliding band](Subproblem::sweep_in_bands), if it sweeps in those. That suits noise, but
+    /// not a gap that has to travel.
+    pub band_rows: Option<usize>,
 }
 
 /// The part of an attempt that is spent on one size of cell.
@@ -74,9 +77,23 @@ pub(crate) struct Level {
 impl Schedule {
     pub fn new(config: &LabelConfig) -> Schedule {
         Schedule {
-            first_visit: Effort { aim: 0.85, opening_sweeps: 2, sweeps: 24, is_thorough: false, expands: false },
-            lift: Effort { aim: 0.5, opening_sweeps: 6, sweeps: 24, is_thorough: true, expands: true },
-            later_visit: Effort { aim: 0.7, opening_sweeps: 4, sweeps: 24, is_thorough: false, expands: false },
+            first_visit: Effort {
+                aim: 0.85,
+                opening_sweeps: 2,
+                sweeps: 24,
+                is_thorough: false,
+                expands: false,
+                band_rows: Some(3),
+            },
+            lift: Effort { aim: 0.5, opening_sweeps: 6, sweeps: 24, is_thorough: true, expands: true, band_rows: None },
+            later_visit: Effort {
+                aim: 0.7,
+                opening_sweeps: 4,
+                sweeps: 24,
+                is_thorough: false,
+                expands: false,
+                band_rows: None,
+            },
             progress: 0.05,
             // News crosses one tile in a round, so small tiles need more rounds, and theirs are cheap.
             patience: config.patience.unwrap_or(20.max(160 / config.tile.isqrt()) as Round),
@@ -170,7 +187,7 @@ pub(crate) fn solve<'a, W: Word>(
         // The two ways of rounding go wrong in different places, so the better parts of both are far better than either.
         let way = if history.len().is_multiple_of(2) { Way::Forward } else { Way::Backward };
         loader.read_awake(subproblem)?;
-        let (proposal, regrets) = sweep_and_round(subproblem, sweeps, way, &mut labels);
+        let (proposal, regrets) = sweep_and_round(subproblem, sweeps, effort.band_rows, way, &mut labels);
         subproblem.measure(&labels, &mut local_gap);
         let awake = subproblem.blocks.iter().filter(|block| block.is_awake);
         pixel_sweeps += u64::from(sweeps) * awake.map(|block| block.place().area() as u64).sum::<u64>();
@@ -211,17 +228,22 @@ pub(crate) fn solve<'a, W: Word>(
 fn sweep_and_round<W: Word>(
     subproblem: &mut Subproblem<'_, W>,
     sweeps: u32,
+    band_rows: Option<usize>,
     way: Way,
     labels: &mut Vec<Label>,
 ) -> (Vec<Label>, Vec<i64>) {
     let mut proposal = if labels.is_empty() { vec![0; subproblem.rect.area()] } else { labels.clone() };
-    for _ in 1..sweeps {
-        subproblem.sweep(Seams::Closed);
-    }
-    subproblem.pass_forward(Seams::Open);
-    let halfway = (way == Way::Backward).then(|| subproblem.round(way, &mut proposal));
-    subproblem.pass_backward();
-    let regrets = halfway.unwrap_or_else(|| subproblem.round(way, &mut proposal));
+    let regrets = if let Some(rows) = band_rows {
+        subproblem.sweep_in_bands(sweeps as usize, rows, way, &mut proposal)
+    } else {
+        for _ in 1..sweeps {
+            subproblem.sweep(Seams::Closed);
+        }
+        subproblem.pass_forward(Seams::Open);
+        let halfway = (way == Way::Backward).then(|| subproblem.round(way, &mut proposal));
+        subproblem.pass_backward();
+        halfway.unwrap_or_else(|| subproblem.round(way, &mut proposal))
+    };
     if labels.is_empty() {
         labels.clone_from(&proposal);
     } else {

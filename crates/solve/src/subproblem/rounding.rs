@@ -8,6 +8,7 @@
 //! in different places, so the better parts of both are far better than either.
 
 use std::array::from_fn;
+use std::ops::Range;
 
 use seamline_model::{LABELS_MAX, Label, Side};
 
@@ -23,10 +24,17 @@ impl<W: Word> Subproblem<'_, W> {
     ///
     /// Returns each block's *regret*: by how much the rest lane would have been preferred to the labels chosen.
     pub fn round(&self, way: Way, labels: &mut [Label]) -> Vec<i64> {
-        let (units, stride, mut regrets) = (self.units, self.rect.width, vec![0; self.blocks.len()]);
+        let mut regrets = vec![0; self.blocks.len()];
+        self.round_over(&(0..self.blocks.len()), way, labels, &mut regrets);
+        regrets
+    }
+
+    /// The same for some of the blocks, once those behind them have their labels.
+    pub(super) fn round_over(&self, band: &Range<usize>, way: Way, labels: &mut [Label], regrets: &mut [i64]) {
+        let (units, stride) = (self.units, self.rect.width);
         // Any Potts row is a window on this.
         let unlike: [W; 2 * LABELS_MAX] = from_fn(|i| W::of((i != LABELS_MAX).into()));
-        vectorised!(units.isa, S => for (index, next) in self.tour(way) {
+        vectorised!(units.isa, S => for (index, next) in self.tour(band, way) {
             let (block, next) = (&self.blocks[index], self.blocks[next].prefetch(way));
             let rounding = Rounding { block, units, unlike: &unlike, stride };
             regrets[index] = match way {
@@ -34,7 +42,6 @@ impl<W: Word> Subproblem<'_, W> {
                 Way::Backward => rounding.choose::<S>(labels, next, Way::Backward),
             };
         });
-        regrets
     }
 }
 

@@ -4,7 +4,9 @@
 //! the messages on its right and lower sides, so those are held fixed, and so are the ones that it sent. A sweep of
 //! the others is then still a block step on the same dual.
 
-use seamline_model::Side;
+use std::ops::Range;
+
+use seamline_model::{Label, Side};
 
 use super::Subproblem;
 use super::block::{Block, axis, way_out};
@@ -31,30 +33,77 @@ impl<W: Word> Subproblem<'_, W> {
         self.pass_backward();
     }
 
+    /// Sweeps each block that is awake so many times, and [rounds](Self::round) it into `labels`. Returns the regrets.
+    ///
+    /// A subproblem is larger than a core's share of the cache, so with all cores at work every pass over it waits for
+    /// memory. Here a *band* of a few `rows` of blocks slides over it instead, a row at a time, and is swept at each
+    /// step while the rest sleeps. A block then comes from memory once for all its sweeps and its rounding. The price is
+    /// that messages travel no further against the slide than the band is high.
+    pub fn sweep_in_bands(&mut self, sweeps: usize, rows: usize, way: Way, labels: &mut [Label]) -> Vec<i64> {
+        let (columns, all_rows) = (self.columns(), self.blocks.len() / self.columns());
+        let blocks = |rows: Range<usize>| match way {
+            Way::Forward => rows.start * columns..rows.end * columns,
+            Way::Backward => (all_rows - rows.end) * columns..(all_rows - rows.start) * columns,
+        };
+        let rows = rows.min(sweeps);
+        let mut regrets = vec![0; self.blocks.len()];
+        for front in 1..all_rows + rows {
+            let band = blocks(front.saturating_sub(rows)..front.min(all_rows));
+            // The row at the back of a full band is about to leave it.
+            let leaving = blocks(front.saturating_sub(rows)..(front + 1).saturating_sub(rows));
+            // Any `rows` steps in a row have `sweeps` between them.
+            for _ in 1..(front + 1) * sweeps / rows - front * sweeps / rows {
+                self.forward_over(&band, 0..0);
+                self.backward_over(&band);
+            }
+            self.forward_over(&band, leaving.clone());
+            if way == Way::Backward {
+                self.round_over(&leaving, way, labels, &mut regrets);
+            }
+            self.backward_over(&band);
+            if way == Way::Forward {
+                self.round_over(&leaving, way, labels, &mut regrets);
+            }
+        }
+        regrets
+    }
+
     /// The first half of a sweep. It leaves each inner edge with its message to its second pixel.
     pub fn pass_forward(&mut self, seams: Seams) {
+        let all = 0..self.blocks.len();
+        self.forward_over(&all, if seams == Seams::Open { all.clone() } else { 0..0 });
+    }
+
+    /// The second half of a sweep.
+    pub fn pass_backward(&mut self) {
+        self.backward_over(&(0..self.blocks.len()));
+    }
+
+    /// Blocks outside the `band` count as asleep. Only the seams of the `open` ones are [open](Seams::Open).
+    fn forward_over(&mut self, band: &Range<usize>, open: Range<usize>) {
         let (units, mut held) = (self.units, [Vec::new(), Vec::new()]);
-        vectorised!(units.isa, S => for (index, next) in self.tour(Way::Forward) {
+        vectorised!(units.isa, S => for (index, next) in self.tour(band, Way::Forward) {
             let next = self.blocks[next].prefetch(Way::Forward);
             self.blocks[index].restore_multipliers();
             for side in ahead(Way::Backward) {
-                match self.pair(index, side) {
-                    Some([block, other]) if other.is_awake => _ = block.receive::<S>(side, other, units),
-                    Some([block, other]) => block.take_debt::<S>(side, other, units),
+                match self.pair(band, index, side) {
+                    Some((block, Neighbour::Awake(other))) => _ = block.receive::<S>(side, other, units),
+                    Some((block, Neighbour::Asleep(other))) => block.take_debt::<S>(side, other, units),
                     None => {}
                 }
             }
             for (side, held) in ahead(Way::Forward).into_iter().zip(&mut held) {
-                if let Some([block, _]) = self.pair(index, side).filter(|[_, other]| !other.is_awake) {
+                if let Some((block, Neighbour::Asleep(_))) = self.pair(band, index, side) {
                     block.read_side(side, held);
                 }
             }
             pass::<S, W, true>(&mut self.blocks[index], units, next);
+            let seams = if open.contains(&index) { Seams::Open } else { Seams::Closed };
             let mut caps = 0;
             for (side, held) in ahead(Way::Forward).into_iter().zip(&held) {
-                match self.pair(index, side) {
-                    Some([_, other]) if other.is_awake => {}
-                    Some([block, _]) => block.write_side(side, held),
+                match self.pair(band, index, side) {
+                    Some((_, Neighbour::Awake(_))) => {}
+                    Some((block, Neighbour::Asleep(_))) => block.write_side(side, held),
                     None => caps += self.blocks[index].send_to_seam::<S>(side, seams, &units.penalty),
                 }
             }
@@ -62,21 +111,20 @@ impl<W: Word> Subproblem<'_, W> {
         })
     }
 
-    /// The second half of a sweep.
-    pub fn pass_backward(&mut self) {
+    fn backward_over(&mut self, band: &Range<usize>) {
         let units = self.units;
-        vectorised!(units.isa, S => for (index, next) in self.tour(Way::Backward) {
+        vectorised!(units.isa, S => for (index, next) in self.tour(band, Way::Backward) {
             let next = self.blocks[next].prefetch(Way::Backward);
             for side in ahead(Way::Forward) {
-                if let Some([block, other]) = self.pair(index, side).filter(|[_, other]| other.is_awake) {
+                if let Some((block, Neighbour::Awake(other))) = self.pair(band, index, side) {
                     other.bound += block.receive::<S>(side, other, units);
                 }
             }
             let mut constants = pass::<S, W, false>(&mut self.blocks[index], units, next);
             for side in ahead(Way::Backward) {
-                match self.pair(index, side) {
-                    Some([_, other]) if other.is_awake => {}
-                    Some([block, other]) => constants += block.pay_debt::<S>(side, other, units),
+                match self.pair(band, index, side) {
+                    Some((_, Neighbour::Awake(_))) => {}
+                    Some((block, Neighbour::Asleep(other))) => constants += block.pay_debt::<S>(side, other, units),
                     None => _ = self.blocks[index].send_to_seam::<S>(side, Seams::Open, &units.penalty),
                 }
             }
@@ -84,9 +132,9 @@ impl<W: Word> Subproblem<'_, W> {
         })
     }
 
-    /// The blocks that are awake, in the order of a pass, each with the one after it.
-    pub(super) fn tour(&self, way: Way) -> Vec<(usize, usize)> {
-        let mut awake = self.awake();
+    /// The blocks of a band that are awake, in the order of a pass, each with the one after it.
+    pub(super) fn tour(&self, band: &Range<usize>, way: Way) -> Vec<(usize, usize)> {
+        let mut awake: Vec<usize> = band.clone().filter(|&index| self.blocks[index].is_awake).collect();
         if way == Way::Backward {
             awake.reverse();
         }
@@ -95,10 +143,18 @@ impl<W: Word> Subproblem<'_, W> {
 
     /// A block and the one beside it.
     #[inline(always)]
-    fn pair(&mut self, index: usize, side: Side) -> Option<[&mut Block<W>; 2]> {
-        let other = self.beside(index, side)?;
-        self.blocks.get_disjoint_mut([index, other]).ok()
+    fn pair(&mut self, band: &Range<usize>, index: usize, side: Side) -> Option<(&mut Block<W>, Neighbour<'_, W>)> {
+        let beside = self.beside(index, side)?;
+        let [block, other] = self.blocks.get_disjoint_mut([index, beside]).ok()?;
+        let is_awake = band.contains(&beside) && other.is_awake;
+        Some((block, if is_awake { Neighbour::Awake(other) } else { Neighbour::Asleep(other) }))
     }
+}
+
+/// A block beside one that is being swept.
+enum Neighbour<'a, W> {
+    Awake(&'a mut Block<W>),
+    Asleep(&'a Block<W>),
 }
 
 impl<W: Word> Block<W> {

@@ -70,7 +70,9 @@ impl Spec {
 
     /// Opens the model, from `blobs` if it was uploaded, and makes the program.
     pub fn program(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
-        attempt(|| self.assemble(blobs)).map_err(InputError::Invalid)?
+        // The runtime asks these on a thread whose panic would end the node, so they are tried here first.
+        let outline = |program: &Arc<dyn Program>| _ = (program.tiles(), program.lag(), program.needs());
+        attempt(|| self.assemble(blobs).inspect(outline)).map_err(InputError::Invalid)?
     }
 
     /// The model, and the memory that reading it takes on each thread.

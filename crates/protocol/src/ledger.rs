@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::encoded_len;
 use crate::plan::{Plan, RunId};
+use crate::publication::Publication;
 use crate::{JobId, JobState, JobStatus, Recomputed, Submission};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,6 +44,15 @@ impl SavedRound {
     }
 }
 
+/// What stands in for the rounds of an [archived](crate::leader) job. Their reports are [kept apart](crate::result).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Summary {
+    /// How many rounds were saved, round 0 included.
+    rounds: Round,
+    last: Option<Arc<SavedRound>>,
+    best_report: Option<String>,
+}
+
 /// A job was unfinished when the cluster was recovered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Recovered {
@@ -63,7 +73,10 @@ pub struct Fate {
     /// How often the job has been started again from round 0, and how often it has caught up with its saved rounds.
     pub rewinds: u32,
     pub caught_up: u32,
+    pub publication: Publication,
     pub recomputed: Vec<Recomputed>,
+    /// The ledger's rounds are dropped once it has this.
+    pub summary: Option<Arc<Summary>>,
 }
 
 /// How much of a [`Fate`] there is.
@@ -75,7 +88,9 @@ pub struct FateVersion {
     forgotten: bool,
     rewinds: u32,
     caught_up: u32,
+    publication: u8,
     pub recomputed: u32,
+    pub archived: bool,
 }
 
 impl FateVersion {
@@ -87,7 +102,9 @@ impl FateVersion {
         forgotten: true,
         rewinds: u32::MAX,
         caught_up: u32::MAX,
+        publication: u8::MAX,
         recomputed: u32::MAX,
+        archived: true,
     };
 
     fn covers(&self, other: &FateVersion) -> bool {
@@ -97,7 +114,9 @@ impl FateVersion {
             && self.forgotten >= other.forgotten
             && self.rewinds >= other.rewinds
             && self.caught_up >= other.caught_up
+            && self.publication >= other.publication
             && self.recomputed >= other.recomputed
+            && self.archived >= other.archived
     }
 }
 
@@ -105,7 +124,17 @@ impl Fate {
     fn version(&self) -> FateVersion {
         let Fate { cancelled, recovered, forgotten, rewinds, caught_up, .. } = *self;
         let (failed, recomputed) = (self.failure.is_some(), self.recomputed.len() as u32);
-        FateVersion { cancelled, failed, recovered, forgotten, rewinds, caught_up, recomputed }
+        FateVersion {
+            cancelled,
+            failed,
+            recovered,
+            forgotten,
+            rewinds,
+            caught_up,
+            publication: self.publication.rank(),
+            recomputed,
+            archived: self.summary.is_some(),
+        }
     }
 
     fn merge(&mut self, other: &Fate) {
@@ -113,9 +142,11 @@ impl Fate {
         self.cancelled |= other.cancelled;
         self.recovered = self.recovered.max(other.recovered);
         self.forgotten |= other.forgotten;
+        self.publication.merge(&other.publication);
         self.rewinds = self.rewinds.max(other.rewinds);
         self.caught_up = self.caught_up.max(other.caught_up);
         self.recomputed.extend(other.recomputed.iter().skip(self.recomputed.len()));
+        self.summary = self.summary.take().or_else(|| other.summary.clone());
     }
 }
 
@@ -220,7 +251,50 @@ impl Ledger {
 
     /// The number of saved rounds, round 0 included.
     pub fn len(&self) -> Round {
-        self.rounds.len() as Round
+        self.fate.summary.as_ref().map_or(self.rounds.len() as Round, |summary| summary.rounds)
+    }
+
+    /// A saved round. An archived job has only its last.
+    pub fn round(&self, round: Round) -> Option<&SavedRound> {
+        match &self.fate.summary {
+            Some(summary) => summary.last.as_deref().filter(|_| round == summary.rounds - 1),
+            None => self.rounds.get(round as usize).map(|saved| &**saved),
+        }
+    }
+
+    pub fn last_round(&self) -> Option<&SavedRound> {
+        self.round(self.len().checked_sub(1)?)
+    }
+
+    /// The report of a round that is, or once was, the best.
+    pub fn report_of_best(&self, best: Round) -> Option<String> {
+        match &self.fate.summary {
+            Some(summary) => summary.best_report.clone(),
+            None => self.round(best)?.verdict.report.clone(),
+        }
+    }
+
+    pub fn is_archived(&self) -> bool {
+        self.fate.summary.is_some()
+    }
+
+    /// Whether the job is archived, and no results of it are being made again. It then has no place in the view.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_archived() && !self.is_rewound()
+    }
+
+    /// Whether old memos and directives may be gone, so that a rewound run has to be judged again.
+    pub fn drops_verdicts(&self) -> bool {
+        self.is_archived() || self.header.as_ref().is_some_and(|header| header.plan.sheds())
+    }
+
+    /// Replaces an ended job's rounds by a summary.
+    pub fn archive(&mut self) {
+        let last = self.last_round();
+        let best_report = last.and_then(|last| self.report_of_best(last.verdict.best_round));
+        let summary = Summary { rounds: self.len(), last: last.map(SavedRound::shed), best_report };
+        self.fate.summary = Some(Arc::new(summary));
+        self.rounds = Vec::new();
     }
 
     /// The run whose records count. If a rewind fails, that is the run before it again: its copies may yet return.
@@ -229,9 +303,19 @@ impl Ledger {
         RunId { job: self.job, attempt: self.nonce.wrapping_add(attempt) }
     }
 
+    /// The last run that reached the saved rounds. Clients read its results while a rewound run is under way.
+    pub fn run_with_results(&self) -> RunId {
+        RunId { job: self.job, attempt: self.nonce.wrapping_add(self.fate.caught_up) }
+    }
+
+    /// Whether a run has been given up or succeeded for good. That holds even if this ledger is out of date.
+    pub fn has_replaced(&self, run: RunId) -> bool {
+        self.fate.forgotten || (self.has_outlived(run) && run.attempt.wrapping_sub(self.nonce) <= self.fate.rewinds)
+    }
+
     /// Whether a run's records are of no more use.
     pub fn has_outlived(&self, run: RunId) -> bool {
-        self.fate.forgotten || (run != self.run() && run.attempt != self.nonce.wrapping_add(self.fate.caught_up))
+        self.fate.forgotten || (run != self.run() && run != self.run_with_results())
     }
 
     pub fn is_rewound(&self) -> bool {
@@ -242,17 +326,28 @@ impl Ledger {
         self.ending(&self.version()).is_some() || self.header.is_none()
     }
 
-    /// The best round as of a saved round.
+    /// Whether the job is done, and has an output of its own that is neither published nor abandoned yet.
+    pub fn is_publishing(&self) -> bool {
+        self.header.as_ref().is_some_and(|header| header.submission.output.is_some())
+            && !self.fate.publication.has_ended()
+            && matches!(self.ending(&self.version()), Some(JobState::Done(_)))
+    }
+
+    /// The best round as of a saved round. To an archived job only the final best matters, and each round before
+    /// that one counts as the best so far.
     pub fn best_at(&self, round: Round) -> Option<Round> {
-        self.rounds.get(round as usize).map(|saved| saved.verdict.best_round)
+        let saved = if self.is_archived() && round < self.len() { self.last_round() } else { self.round(round) };
+        saved.map(|saved| saved.verdict.best_round.min(round))
     }
 
     /// The parts that a ledger of some version lacks.
     pub fn since(&self, version: &Version) -> Delta {
         let version = if version.nonce == self.nonce { *version } else { Version::default() };
         let header = self.header.clone().filter(|_| !version.header).map(Part::Header);
-        let rounds = (version.rounds..self.len()).map(|round| Part::Round(round, self.rounds[round as usize].clone()));
-        let fate = (self.fate.version() != version.fate).then(|| Part::Fate(self.len(), self.fate.clone()));
+        let rounds = (version.rounds..self.rounds.len() as Round)
+            .map(|round| Part::Round(round, self.rounds[round as usize].clone()));
+        let fate =
+            (self.fate.version() != version.fate).then(|| Part::Fate(self.rounds.len() as Round, self.fate.clone()));
         let parts = header.into_iter().chain(rounds).chain(fate).collect();
         Delta { job: self.job, nonce: self.nonce, parts }
     }
@@ -276,6 +371,7 @@ impl Ledger {
         for part in &delta.parts {
             match part {
                 Part::Header(header) => self.header = Some(header.clone()),
+                Part::Round(..) if self.is_archived() => {}
                 Part::Round(round, saved) if *round == self.len() && self.header.is_some() => {
                     self.rounds.push(saved.clone());
                 }
@@ -285,6 +381,9 @@ impl Ledger {
                 Part::Fate(rounds, fate) if *rounds <= self.len() => self.fate.merge(fate),
                 Part::Round(..) | Part::Fate(..) => {}
             }
+        }
+        if self.is_archived() {
+            self.rounds = Vec::new();
         }
         if self.fate.forgotten {
             self.forget();
@@ -309,7 +408,7 @@ impl Ledger {
     }
 
     fn ending(&self, shown: &Version) -> Option<JobState> {
-        let last = self.rounds[..shown.rounds.min(self.len()) as usize].last();
+        let last = shown.rounds.min(self.len()).checked_sub(1).and_then(|last| self.round(last));
         // A failure after the end only means that lost results cannot be made again.
         let done = last.and_then(|last| last.verdict.ending.clone()).map(JobState::Done);
         let cancelled = shown.fate.cancelled.then_some(JobState::Cancelled);
@@ -320,7 +419,7 @@ impl Ledger {
     pub fn status(&self, shown: &Version, state: JobState, progress: f32) -> Option<JobStatus> {
         let header = self.header.as_ref()?;
         let rounds = shown.rounds.min(self.len());
-        let last = self.rounds[..rounds as usize].last();
+        let last = rounds.checked_sub(1).and_then(|last| self.round(last));
         let ending = self.ending(&Version { rounds, ..*shown }).filter(|_| rounds == shown.rounds);
         Some(JobStatus {
             job: self.job,
@@ -337,6 +436,7 @@ impl Ledger {
             submitted: header.submitted,
             elapsed: last.map_or(Duration::ZERO, |last| last.elapsed),
             wire_bytes: last.map_or(0, |last| last.wire_bytes),
+            output: header.submission.output.clone().map(|output| (output, self.fate.publication.clone())),
         })
     }
 }

@@ -30,6 +30,8 @@ struct Follower<'a, Sink> {
     recovered: Option<Value>,
     /// The most of the next round that any node has said is done. A new leader begins by knowing of none.
     progress: f64,
+    /// The same for the job's own output.
+    published: Option<f64>,
     /// When the first of the attempts that have failed since the last event did.
     failing: Option<Instant>,
 }
@@ -42,8 +44,17 @@ pub(super) async fn follow<E: From<Error>>(
     sink: impl FnMut(&Value) -> Result<(), E>,
 ) -> Result<Value, E> {
     let start = Instant::now();
-    let mut follower =
-        Follower { remote, job, position, sink, waiting: None, recovered: None, progress: 0.0, failing: None };
+    let mut follower = Follower {
+        remote,
+        job,
+        position,
+        sink,
+        waiting: None,
+        recovered: None,
+        progress: 0.0,
+        published: None,
+        failing: None,
+    };
     loop {
         let mut why = remote.nodes.excuse().unwrap_or_else(|| "no node of the cluster answers".into());
         if let Some(node) = remote.node(start).await? {
@@ -102,6 +113,8 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
             Some("resumed") => self.waiting = None,
             Some("round") => (self.waiting, self.progress) = (None, 0.0),
             Some("progress") if event["progress"].as_f64() < Some(self.progress) => return Ok(()),
+            Some("publishing") if event["progress"].as_f64() <= self.published => return Ok(()),
+            Some("publishing") => self.published = event["progress"].as_f64(),
             Some("progress") => self.progress = event["progress"].as_f64().unwrap_or_default(),
             _ => {}
         }

@@ -8,10 +8,13 @@ use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::election::{SEAT_KEY, Seat};
 use crate::ledger::{Delta, Ledger, Part, assemble};
+use crate::result::{report_key, reports_prefix};
 use crate::{Bug, JobId, StoreOp, StoreReply, Users};
 
-const JOBS_PREFIX: &str = "job";
-const USERS_KEY: &str = "users";
+/// All that a new leader reads. The [reports](crate::result) of jobs lie outside it.
+const STATE_PREFIX: &str = "state/";
+const JOBS_PREFIX: &str = "state/job";
+const USERS_KEY: &str = "state/users";
 const CHANGES_MAX: usize = 100;
 const BYTES_MAX: usize = 256 << 10;
 /// A part of any size may follow this much. So a large round and the shedding of an old one share a transaction.
@@ -128,7 +131,19 @@ impl Committer {
         'fill: for Delta { job, nonce, parts } in deltas {
             for part in parts {
                 let key = key(job, nonce, &part);
-                let forgets = matches!(&part, Part::Fate(_, fate) if fate.forgotten);
+                let dropped = match &part {
+                    Part::Fate(_, fate) if fate.forgotten => vec![format!("{JOBS_PREFIX}/{job}/"), reports_prefix(job)],
+                    Part::Fate(_, fate) if fate.summary.is_some() => {
+                        vec![format!("{JOBS_PREFIX}/{job}/{nonce:08x}/round/")]
+                    }
+                    _ => Vec::new(),
+                };
+                let report = match &part {
+                    Part::Round(round, saved) => {
+                        saved.verdict.report.clone().map(|it| (report_key(job, nonce, *round), it.into()))
+                    }
+                    _ => None,
+                };
                 let delta = Delta { job, nonce, parts: vec![part] };
                 let value = encode(&delta);
                 let full = transaction.put.len() + transaction.delete.len() >= CHANGES_MAX;
@@ -136,8 +151,9 @@ impl Committer {
                     break 'fill;
                 }
                 bytes += value.len();
-                transaction.delete.extend(forgets.then(|| format!("{JOBS_PREFIX}/{job}/")));
+                transaction.delete.extend(dropped);
                 transaction.put.push((key, value));
+                transaction.put.extend(report);
                 transaction.changes.deltas.push(delta);
             }
         }
@@ -148,10 +164,10 @@ impl Committer {
     fn send(&mut self, cx: &mut Context) {
         let op = match &self.step {
             None | Some(Step::Save { .. }) => return,
-            Some(Step::Load) if cx.has_bug(Bug::TrustAStaleRead) => StoreOp::Read(String::new()),
+            Some(Step::Load) if cx.has_bug(Bug::TrustAStaleRead) => StoreOp::Read(STATE_PREFIX.into()),
             // Only a state with our own claim in it is sure to have all that earlier leaders committed.
             Some(Step::Load) => {
-                StoreOp::ReadIf { key: SEAT_KEY.into(), expect: self.stored.clone(), prefix: String::new() }
+                StoreOp::ReadIf { key: SEAT_KEY.into(), expect: self.stored.clone(), prefix: STATE_PREFIX.into() }
             }
             Some(Step::Check(_)) => StoreOp::Read(SEAT_KEY.into()),
             Some(Step::Swap(transaction)) => {

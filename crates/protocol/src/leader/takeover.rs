@@ -36,6 +36,7 @@ impl Leader {
             let job = self.jobs.entry(ledger.job).or_insert_with(|| Job::new(cx, ledger.job, ledger.nonce));
             if ledger.version().adds_to(&job.draft.version()) {
                 job.draft = ledger.clone();
+                job.is_inherited = true;
                 self.committed(&ledger.since(&Version::default()));
             }
         }
@@ -100,14 +101,14 @@ impl Leader {
             {
                 Some(job) => {
                     job.frontier = job.frontier.max(view.standing.frontier.min(job.committed.len()));
-                    job.retired = view.standing.retired;
+                    job.retired |= view.standing.retired;
                 }
                 None => self.post(Change::Remove(id)),
             }
         }
         for (&id, job) in &mut self.jobs {
             // The memos of the rounds that were judged again have gone with the last leader.
-            let lacks_memos = job.draft.is_rewound() && job.plan().is_some_and(|plan| plan.sheds());
+            let lacks_memos = job.draft.is_rewound() && job.draft.drops_verdicts();
             // A survivor's ledger may be shorter than its logs are folded, and then nothing joins the two.
             let folded = self.copies.get(&job.draft.run()).map_or(0, |copies| copies.most_folded());
             let is_short = !job.draft.has_ended() && folded > job.draft.len();

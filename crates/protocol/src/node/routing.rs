@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Node;
 use crate::election::{Candidate, Outcome, Succession};
+use crate::fetch::Wanted;
 use crate::front::reply;
 use crate::leader::Leader;
 use crate::message::{LogRequest, Message, News, Role};
@@ -26,9 +27,10 @@ impl Node {
             (Message::Report(report), Some(leader)) => leader.report(cx, from, *report),
             (Message::Ask(id, request), Some(leader)) => leader.ask(cx, from, id, *request),
             (Message::Sums(sums), Some(leader)) => leader.sums(cx, programs, sums),
+            (Message::Locate(id, run, shards), Some(leader)) => leader.locate(cx, &from, id, run, shards),
             (Message::OfferUsers(users), Some(leader)) => leader.take_users(users),
             (Message::Join(_) | Message::Report(_) | Message::Ask(..) | Message::Sums(_), None) => {}
-            (Message::OfferUsers(_), None) => {}
+            (Message::OfferUsers(_) | Message::Locate(..), None) => {}
             (Message::Welcome(join, ticket), _) => self.follower.welcome(cx, world, holder, join, ticket),
             (Message::Expired(ticket), _) => self.follower.expired(ticket),
             (Message::Superseded(ticket), _) => {
@@ -66,6 +68,15 @@ impl Node {
             (Message::WantOutputs(request), _) => holder.want_outputs(cx, world, storage, from, request),
             (Message::Outputs(id, shard, outputs), _) => self.fetcher.take(cx, id, shard, outputs),
 
+            (Message::Located(id, holders), _) => self.fetcher.located(id, holders),
+            (Message::WantReports(request), _) => holder.want_reports(cx, storage, from, request),
+            (Message::CopyResults(run, sources), _) => holder.results.want(run, sources),
+            (Message::WantResult(of), _) => holder.want_result(cx, storage, from, of),
+            (Message::Result(of, entry), _) => {
+                holder.results.take(cx, storage, of, entry);
+                holder.results.ask(cx, storage);
+            }
+
             (Message::WantSums(request), _) => worker.want_sums(cx, world, programs, &from, request),
             (Message::WantLoan(run), _) => worker.lend(cx, world, &from, run),
             (Message::Loan(loan), _) => worker.borrow(cx, from, loan),
@@ -88,6 +99,10 @@ impl Node {
 
     fn take_news(&mut self, news: &News) {
         let Node { cx, world, storage, worker, holder, .. } = self;
+        if self.follower.is_answered_by(news) {
+            news.rejected.iter().for_each(|&of| holder.discard(storage, of));
+            news.surplus.iter().for_each(|(run, shards)| holder.results.remove_surplus(storage, *run, shards));
+        }
         let Some(mut touched) = self.follower.take(cx, world, holder, news) else { return };
         if !news.is_recovering {
             world.mirror.note_recoveries(storage, cx.recoveries());
@@ -138,7 +153,7 @@ impl Node {
             return reply(cx, client, Err(Refusal::Unavailable("this node has too many requests waiting".into())));
         }
         match request {
-            Request::Outputs(job, round, tiles) => self.fetcher.ask(cx, client, job, round, tiles),
+            Request::Outputs(job, round, tiles) => self.fetcher.ask(cx, client, job, round, Wanted::Outputs(tiles)),
             Request::PutBlob(content) => self.blobs.request(cx, client, BlobId::of(&content), Some(content)),
             Request::GetBlob(id) => self.blobs.request(cx, client, id, None),
             request => self.front.ask(cx, &self.world, client, request),
@@ -170,12 +185,17 @@ impl Node {
                 Mirror::durable(storage, key);
             }
             match event {
-                Event::Durable(Key::Entry { of, .. }, value) => holder.durable(storage, of, value),
+                Event::Durable(Key::Entry { of, .. } | Key::Result(of), value) if !self.started => {
+                    holder.found(storage, of, value)
+                }
+                Event::Durable(Key::Entry { of, .. } | Key::Result(of), value) => {
+                    holder.durable(world, storage, of, value)
+                }
                 Event::Durable(Key::Ledger { job, nonce, .. }, value) if !self.started => {
                     world.mirror.found(job, nonce, &value)
                 }
                 Event::Durable(Key::Ledger { job, .. }, _) => _ = ledgers.insert(job),
-                Event::Lost(key @ Key::Entry { of, .. }) => holder.lost(of, key),
+                Event::Lost(key @ (Key::Entry { of, .. } | Key::Result(of))) => holder.lost(storage, of, key),
                 Event::Lost(Key::Ledger { job, .. }) => world.mirror.lost(job),
                 Event::Durable(Key::Users(version), table) => {
                     // A copy, since the value may be a slice of a whole segment.
@@ -194,6 +214,7 @@ impl Node {
     pub(super) fn store_done(&mut self, id: u64, outcome: &Result<StoreReply, String>) {
         let cx = &mut self.cx;
         self.leader.iter_mut().for_each(|leader| leader.store_done(cx, id, outcome));
+        self.fetcher.store_done(&self.world, id, outcome);
         let candidate = Candidate {
             silence: self.follower.silence(cx),
             has_view: self.world.me.is_some(),

@@ -8,6 +8,7 @@ import audit
 import check
 import jobs
 import rig
+import scenes
 
 # Sixteen tiles, of which those at the right and the bottom are cut short.
 MOSAIC = "mosaic:230x200,seed=4,top=900,left=70", "--tile", 64
@@ -90,7 +91,13 @@ def test_another_model_does_not_replay(job):
     assert refusal(job, "--at", "70,70", "--model", "mosaic:9x9")[0] == refusal(job, "--at", "230,0")[0] == 2
 
 
-def test_a_tile_that_depends_on_the_whole_grid_is_refused(calm, work, tmp_path):
-    assert work.expected.done["best_round"] > 16
-    code, why = refusal(finished(calm, tmp_path, *work.arguments), "--at", "0,0")
+def test_the_tiles_of_a_blank_hold_after_their_many_rounds(calm, tmp_path):
+    model = scenes.make("lake-wins-t64", 1).write(tmp_path / "model")
+    audit.check_tiles(finished(calm, tmp_path, model, "--tile", 64, "--upload"), 12, random.Random(1))
+
+
+def test_a_tile_that_depends_on_the_whole_grid_is_refused(calm, tmp_path):
+    """Its attempt from coarse to fine leaves this bay's gap open, so the controller asks for more."""
+    model = scenes.make("bay-wins-t64", 1).write(tmp_path / "model")
+    code, why = refusal(finished(calm, tmp_path, model, "--tile", 64, "--upload"), "--at", "70,200")
     assert code == 2 and "--certificate" in why

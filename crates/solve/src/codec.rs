@@ -37,6 +37,15 @@ pub(crate) fn inflate(bytes: &[u8], size_max: usize) -> Option<Vec<u8>> {
     DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(bytes, size_max)).ok()
 }
 
+/// A large value followed by some bytes, with one allocation.
+pub(crate) fn encode_front(value: &impl Serialize, rest: &[u8]) -> Bytes {
+    let size =
+        postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("plain data encodes");
+    let mut bytes = postcard::to_extend(value, Vec::with_capacity(size + rest.len())).expect("plain data encodes");
+    bytes.extend_from_slice(rest);
+    bytes.into()
+}
+
 /// The value at the front of some bytes, and the bytes after it. The empty string is the default value.
 pub(crate) fn decode_front<T: DeserializeOwned + Default>(bytes: &[u8]) -> (T, &[u8]) {
     if bytes.is_empty() {
@@ -50,8 +59,8 @@ pub(crate) struct Words(pub Vec<u16>);
 
 impl Serialize for Words {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let words: Vec<[u8; 2]> = self.0.iter().map(|word| word.to_le_bytes()).collect();
-        serializer.serialize_bytes(words.as_flattened())
+        const { assert!(cfg!(target_endian = "little"), "a state must be the same bytes on every machine") };
+        serializer.serialize_bytes(bytemuck::cast_slice(&self.0))
     }
 }
 

@@ -10,8 +10,8 @@ use crate::units::Units;
 use crate::{codec, output, sparse};
 
 /// A tile keeps at most this many bytes of its pixels' messages, or a large one [`KEPT_BYTES_A_PIXEL`].
-const KEPT_BYTES: usize = 16 << 20;
-const KEPT_BYTES_A_PIXEL: usize = 256;
+const KEPT_BYTES: usize = 4 << 20;
+const KEPT_BYTES_A_PIXEL: usize = 128;
 
 /// The most bytes of an edge besides its message, and of an end besides its edges.
 const EDGE_BYTES: usize = 10;

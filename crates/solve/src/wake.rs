@@ -164,7 +164,8 @@ impl Situation<'_> {
         let invitation = surroundings.countdown.filter(is_open).filter(|_| standing.has_pyramid);
         match standing.countdown.max(invitation) {
             Some(0) if is_its_turn => return Action::Visit,
-            Some(countdown) => return Action::SolveCells { countdown: countdown.saturating_sub(1) },
+            Some(0) => return Action::Wait,
+            Some(countdown) => return Action::SolveCells { countdown: countdown - 1 },
             None if self.is_owed_attempt() => return Action::SolveCells { countdown: schedule.attempt_rounds() - 1 },
             None => {}
         }

@@ -74,7 +74,7 @@ impl<W: Word> Task<'_, W> {
         }
         let sweeps = schedule.levels[index].sweeps;
         let effort =
-            Effort { aim: 0.0, opening_sweeps: sweeps / 2, sweeps, is_thorough: true, expands: true, band_rows: None };
+            Effort { aim: 0.0, opening_sweeps: sweeps, sweeps, is_thorough: true, expands: true, band_rows: None };
         let solved = match labels {
             // Neighbours that changed their labels in the same round could swap them for ever.
             Some(labels) if !self.is_its_turn => sweep_only(&mut subproblem, labels, sweeps),
@@ -105,7 +105,7 @@ impl<W: Word> Task<'_, W> {
         }
         let record = output::renew(self.turn.round, borders, codec::encode(&self.note), &self.turn.record.output);
         let solution = Solution { flows, labels: solved.labels, multipliers };
-        let state = codec::encode(&Coarse { pyramid: Some(pyramid), solution: Some(solution) });
+        let state = codec::encode_front(&Coarse { pyramid: Some(pyramid), solution: Some(solution) }, &[]);
         Ok(Step { record, state, ..Step::default() })
     }
 

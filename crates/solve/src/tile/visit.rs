@@ -107,8 +107,8 @@ impl<W: Word> Task<'_, W> {
         if has_pyramid && coarse.pyramid.is_none() {
             coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &solver.scale));
         }
-        let state = if has_pyramid || keeps { [&codec::encode(&coarse)[..], &kept].concat() } else { Vec::new() };
-        Ok(Step { record, state: state.into(), ..Step::default() })
+        let state = if has_pyramid || keeps { codec::encode_front(&coarse, &kept) } else { Bytes::new() };
+        Ok(Step { record, state, ..Step::default() })
     }
 
     fn effort(&self, visit: Visit, is_wide: bool) -> Effort {

@@ -38,6 +38,8 @@ pub(crate) struct Schedule {
     /// The coarsest level starts over while its gap is closing by this part, within this many rounds.
     pub coarse_progress: f64,
     pub coarse_patience: u32,
+    /// It does not for a gap of less than this part of what a face between two of its cells can charge.
+    pub face_allowance: f64,
     /// For so many rounds after each start, labels follow the messages. From then on they hold together.
     pub free_rounds: u32,
     /// They hold together by this much in the lift, and for so many visits after it.
@@ -85,7 +87,7 @@ impl Schedule {
                 expands: false,
                 band_rows: Some(3),
             },
-            lift: Effort { aim: 0.5, opening_sweeps: 6, sweeps: 24, is_thorough: true, expands: true, band_rows: None },
+            lift: Effort { aim: 0.5, opening_sweeps: 6, sweeps: 12, is_thorough: true, expands: true, band_rows: None },
             later_visit: Effort {
                 aim: 0.7,
                 opening_sweeps: 4,
@@ -107,6 +109,7 @@ impl Schedule {
             ],
             coarse_progress: 0.2,
             coarse_patience: 6,
+            face_allowance: 0.5,
             free_rounds: 4,
             lifted_trust: Trust::eighths(6),
             held_visits: 3,

@@ -38,8 +38,8 @@ pub(crate) struct Schedule {
     /// The coarsest level starts over while its gap is closing by this part, within this many rounds.
     pub coarse_progress: f64,
     pub coarse_patience: u32,
-    /// It does not for a gap of less than this part of what a face between two of its cells can charge.
-    pub face_allowance: f64,
+    /// It does not for a gap within this many times the tolerance: cells are too coarse for that to say much.
+    pub coarse_leeway: f64,
     /// For so many rounds after each start, labels follow the messages. From then on they hold together.
     pub free_rounds: u32,
     /// They hold together by this much in the lift, and for so many visits after it.
@@ -107,9 +107,9 @@ impl Schedule {
                 Level { rounds: 4, sweeps: 10, momentum: 0.7, trust: Trust::eighths(7) },
                 Level { rounds: 3, sweeps: 8, momentum: 0.5, trust: Trust::eighths(6) },
             ],
-            coarse_progress: 0.2,
-            coarse_patience: 6,
-            face_allowance: 0.5,
+            coarse_progress: 0.3,
+            coarse_patience: 4,
+            coarse_leeway: 4.0,
             free_rounds: 4,
             lifted_trust: Trust::eighths(6),
             held_visits: 3,

@@ -8,7 +8,7 @@
 //! on. A tile whose gap on the coarsest level is still closing starts its countdown over, and its neighbours adopt the
 //! highest that they hear. So an area stays there for as long as news is crossing it, and then descends as one.
 
-use seamline_model::{Grid, InputError, Label, Rect, Side, Step};
+use seamline_model::{Grid, InputError, Label, Rect, Step};
 use serde::{Deserialize, Serialize};
 
 use super::{Neighbour, Task, labels_along};
@@ -82,7 +82,7 @@ impl<W: Word> Task<'_, W> {
         };
         let flows = subproblem.sweep_to_flows(resolution);
 
-        if index == 0 && self.is_worth_more(&level, seam_gap + solved.local_gap.total()) {
+        if index == 0 && self.is_worth_more(resolution, seam_gap + solved.local_gap.total()) {
             countdown = schedule.attempt_rounds();
         }
         self.note.standing.countdown = Some(countdown);
@@ -148,13 +148,14 @@ impl<W: Word> Task<'_, W> {
     }
 
     /// Notes the `gap` of a round on the coarsest level, and tells whether that both matters and is closing.
-    fn is_worth_more(&mut self, level: &Level<'_>, gap: i64) -> bool {
-        let (schedule, units) = (&self.solver.schedule, &self.solver.scale.units);
+    fn is_worth_more(&mut self, resolution: Resolution, gap: i64) -> bool {
+        let (schedule, units) = (&self.solver.schedule, &self.solver.units);
+        let gap = share(Resolution::of_pixels(units).unit / resolution.unit, gap);
         let progress = &mut self.note.standing.coarse_progress;
         *progress = progress.observe(gap, schedule.coarse_progress);
-        // Cells place a boundary only to within a face, so a gap of less than that says little about the pixels.
-        let face = Side::ALL.into_iter().flat_map(|side| level.seam_strengths(side, units)).max().unwrap_or(0);
-        let allowed = share(schedule.face_allowance, units.penalty.cap(face).into());
+        // A tile that is all flat may have no energy at all, so it is allowed half an edge as well.
+        let tolerance = schedule.coarse_leeway * self.situation.tolerance;
+        let allowed = share(tolerance, self.note.inside.energy) + i64::from(units.cap_max / 2);
         gap > allowed && progress.idle <= schedule.coarse_patience
     }
 

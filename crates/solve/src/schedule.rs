@@ -17,6 +17,9 @@ use crate::subproblem::{Loader, LocalGaps, Seams, Subproblem};
 pub(crate) struct Schedule {
     /// Round 1, which is all that most tiles need.
     pub first_visit: Effort,
+    /// The first guesses leave up to this much gap at the seams, divided by a tile's edge. Under a smaller tolerance every
+    /// tile expects a second visit.
+    pub guess_gap: f64,
     /// The visit that ends an attempt.
     pub lift: Effort,
     /// Any other visit.
@@ -87,6 +90,7 @@ impl Schedule {
                 expands: false,
                 band_rows: Some(3),
             },
+            guess_gap: 0.05,
             lift: Effort { aim: 0.5, opening_sweeps: 6, sweeps: 12, is_thorough: true, expands: true, band_rows: None },
             later_visit: Effort {
                 aim: 0.7,
@@ -109,7 +113,7 @@ impl Schedule {
             ],
             coarse_progress: 0.3,
             coarse_patience: 4,
-            coarse_leeway: 4.0,
+            coarse_leeway: 8.0,
             free_rounds: 4,
             lifted_trust: Trust::eighths(6),
             held_visits: 3,

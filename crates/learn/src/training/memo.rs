@@ -1,18 +1,18 @@
 //! What the judge remembers of each round. All memos of a job have one length, so a window of them needs no index.
 
+use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use seamline_model::Round;
 use seamline_model::report::Digest;
 
-const HEAD_BYTES: usize = 8 * 8 + 32;
+const HEAD_BYTES: usize = size_of::<Head>();
 
 /// The few numbers in a memo.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
 pub struct Head {
     /// This round's objective.
     pub objective: f64,
-    /// The greater of its gradient and its disagreement.
-    pub residual: f64,
     /// The part of a full step that may be taken.
     pub trust: f64,
     /// The round with the least objective so far, and what was reported of it.
@@ -22,13 +22,16 @@ pub struct Head {
 }
 
 /// What is reported of a round.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
 pub struct Standing {
     pub round: Round,
+    /// How many weights a limit keeps from growing.
+    pub at_limit: u32,
     pub objective: f64,
     pub gradient: f64,
     pub disagreement: f64,
-    pub digest: Digest,
+    pub digest: [[u8; 16]; 2],
 }
 
 /// The name of some weights, bit for bit.
@@ -42,17 +45,10 @@ pub fn bytes(weights: usize) -> usize {
 
 /// A round's memo: its head, its gradient, and the weights that it sent out.
 pub fn encode(head: Head, gradient: &[f64], sent: &[u8]) -> Bytes {
-    let best = head.best;
-    let floats =
-        [head.objective, head.residual, head.trust, best.objective, best.gradient, best.disagreement].map(f64::to_bits);
-    let numbers = floats.into_iter().chain([best.round.into(), head.border_bytes]).flat_map(u64::to_le_bytes);
-    let gradient = gradient.iter().flat_map(|&entry| (entry as f32).to_le_bytes());
-    numbers
-        .chain(best.digest.0.into_iter().flat_map(u128::to_le_bytes))
-        .chain(gradient)
-        .chain(sent.iter().copied())
-        .collect::<Vec<_>>()
-        .into()
+    let mut memo = bytemuck::bytes_of(&head).to_vec();
+    memo.extend(gradient.iter().flat_map(|&entry| (entry as f32).to_le_bytes()));
+    memo.extend(sent);
+    memo.into()
 }
 
 pub fn encode_weights(weights: &[f32]) -> Bytes {
@@ -73,18 +69,7 @@ pub struct Window<'a> {
 impl Window<'_> {
     /// The head of so many rounds ago, from 1.
     pub fn head(&self, ago: Round) -> Option<Head> {
-        let (numbers, digest) = self.memo(ago)?[..HEAD_BYTES].split_last_chunk::<32>()?;
-        let number = |i: usize| u64::from_le_bytes(numbers.as_chunks().0[i]);
-        let [objective, residual, trust, least, gradient, disagreement] =
-            std::array::from_fn(|i| f64::from_bits(number(i)));
-        let best = Standing {
-            round: number(6) as Round,
-            objective: least,
-            gradient,
-            disagreement,
-            digest: Digest([0, 1].map(|i| u128::from_le_bytes(digest.as_chunks().0[i]))),
-        };
-        Some(Head { objective, residual, trust, best, border_bytes: number(7) })
+        Some(bytemuck::pod_read_unaligned(&self.memo(ago)?[..HEAD_BYTES]))
     }
 
     pub fn gradient(&self, ago: Round) -> Option<Vec<f32>> {

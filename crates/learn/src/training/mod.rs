@@ -4,9 +4,8 @@
 //! objective(w, messages) = (loss(w, messages) + sum_i ridge_i (w_i - centre_i)^2 / 2) / examples
 //! ```
 //!
-//! The loss is a dual bound on log Z less the annotations' score. It is convex in the weights and the messages together,
-//! and whatever the messages, it is no less than the true loss (Hazan, Schwing and Urtasun 2016). So tiles lower it by
-//! passing messages while the judge lowers it by moving the weights, and neither waits for the other.
+//! The loss is [the difference between two inferences](crate::evidence). Tiles improve their messages while the judge
+//! moves the weights, and neither waits for the other (Hazan, Schwing and Urtasun 2016).
 //!
 //! **The lag.** The judge of round `r` sees the gradient at the weights of round `r`, but those of the next `lag - 1`
 //! rounds are already on their way. Adding a step to the newest of them would take that step `lag` times over. So the
@@ -16,6 +15,7 @@
 mod judge;
 mod memo;
 mod nested;
+mod scale;
 mod step;
 mod sums;
 #[cfg(test)]
@@ -24,9 +24,9 @@ pub mod testing;
 use bytes::Bytes;
 use seamline_model::{InputError, Needs, Round, TileId};
 
-use memo::encode_weights;
-pub use memo::{decode_weights, digest};
+pub use memo::{decode_weights, digest, encode_weights};
 pub use nested::Nested;
+pub use scale::Scale;
 pub use sums::Sums;
 
 /// The longest lag.
@@ -37,7 +37,7 @@ const WINDOW: Round = 60;
 /// When weights arrive, and when training ends.
 #[derive(Clone, Copy, Debug)]
 pub struct Schedule {
-    /// Both the gradient and the disagreement must be this small.
+    /// How well the beliefs must agree, and the weights have settled.
     pub tolerance: f64,
     /// The round after which the job must end.
     pub max_rounds: Round,
@@ -62,6 +62,10 @@ impl Unknown {
     /// A weight that stays as it is.
     pub fn fixed(value: f32) -> Unknown {
         Unknown { start: value, centre: value, ridge: 1.0, limits: (value, value) }
+    }
+
+    fn is_fixed(&self) -> bool {
+        self.limits.0 == self.limits.1
     }
 }
 
@@ -95,12 +99,14 @@ pub struct Trainer {
     pub schedule: Schedule,
     /// One for each weight.
     pub unknowns: Vec<Unknown>,
+    /// What they are divided by before tiles use them.
+    pub scale: Scale,
     /// The guess at the Hessian.
     pub metric: Box<dyn Metric>,
     /// The length of [`Sums::curvature`].
     pub curvatures: usize,
-    /// The number of annotated variables. The objective and the disagreement are reported for one of them.
-    pub examples: u64,
+    /// The number of annotated variables. The objective is reported for one of them.
+    pub examples: f64,
     /// The number of edges between tiles, for the last report.
     pub cut_edges: u64,
 }
@@ -124,7 +130,8 @@ impl Schedule {
 impl Trainer {
     /// The weights that a tile is to use, given its directive.
     pub fn weights(&self, directive: &[u8]) -> Vec<f32> {
-        if directive.is_empty() { self.start() } else { decode_weights(directive) }
+        let weights = if directive.is_empty() { self.start() } else { decode_weights(directive) };
+        self.scale.apply(&weights, &self.unknowns)
     }
 
     /// The output of a tile in a round with these weights. The first tile's is the job's result.
@@ -145,7 +152,8 @@ impl Trainer {
         }
     }
 
-    fn start(&self) -> Vec<f32> {
+    /// The weights of the first rounds, before they are scaled.
+    pub fn start(&self) -> Vec<f32> {
         self.unknowns.iter().map(|unknown| unknown.start).collect()
     }
 }

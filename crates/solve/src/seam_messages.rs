@@ -120,18 +120,23 @@ impl SeamMessages {
 /// Gives one depth to as many labels as can have it, and to each of the others the roundest that it can have.
 #[inline(always)]
 fn simplify<S: Simd, W: Word>(depths: &mut [Lanes<W>], deepest: &[Lanes<W>], labels: usize, depth_max: u32) {
+    let guess = |step: u64| W::of((u64::from(depth_max) * step / COMMONS) as u32);
+    // The depth that suits the last label suits most, as a rule. With that one tried first, the others soon lose.
+    let first = (0..COMMONS).find(|&step| guess(step) >= depths.as_flattened()[labels - 1]).unwrap_or(COMMONS);
     let (mut common, mut misfits) = (W::ZERO, (u32::MAX, [0; VECTORS_MAX]));
-    for guess in (0..=COMMONS).map(|step| W::of((u64::from(depth_max) * step / COMMONS) as u32)) {
+    'guesses: for guess in (first..=COMMONS).chain(0..first).map(guess) {
         let (depth, mut count, mut masks) = (W::In::<S>::splat(guess), 0, [0; VECTORS_MAX]);
         for (i, (least, most)) in depths.iter().zip(deepest).enumerate() {
-            let least = W::In::<S>::load(least);
-            masks[i] = !(least.min(depth).equal(least) & depth.min(Vector::load(most)).equal(depth))
-                & sparse::in_use(i, labels);
+            let (least, most) = (W::In::<S>::load(least), W::In::<S>::load(most));
+            // Both parts are 0 just where the depth lies in the range.
+            let outside = least.min(depth).xor(least).or(depth.min(most).xor(depth));
+            masks[i] = !outside.equal(Vector::splat(W::ZERO)) & sparse::in_use(i, labels);
             count += masks[i].count_ones();
+            if count >= misfits.0 {
+                continue 'guesses;
+            }
         }
-        if count < misfits.0 {
-            (common, misfits) = (guess, (count, masks));
-        }
+        (common, misfits) = (guess, (count, masks));
     }
     for ((lanes, deepest), mask) in depths.iter_mut().zip(deepest).zip(misfits.1) {
         let least = std::mem::replace(lanes, [common; LANES]);

@@ -21,6 +21,9 @@ pub(crate) const LANES: usize = 16;
 /// One vector in memory.
 pub(crate) type Lanes<W> = [W; LANES];
 
+/// Work that needs setting up is done for this many vectors at a time, which still fit in the registers.
+pub(crate) const BATCH: usize = 8;
+
 /// The scores in one chunk.
 pub(crate) const CHUNK: usize = 2 * LANES;
 
@@ -139,11 +142,13 @@ pub(crate) trait Vector<W: Copy>: Copy {
         Self::load(&lanes)
     }
 
-    /// A function that gives lane `i` the word `sources[i]` of so many vectors. It pays if it is called many times.
+    /// For each of a batch of inputs, all equally long: the vector whose lane `i` is that input's word `sources[i]`.
     #[inline(always)]
-    fn gatherer(sources: Lanes<u8>, _vectors: usize) -> impl Fn(&[Lanes<W>]) -> Self {
-        #[inline(always)]
-        move |vectors| Self::load(&std::array::from_fn(|i| vectors.as_flattened()[usize::from(sources[i])]))
+    fn gather(sources: &Lanes<u8>, inputs: [&[Lanes<W>]; BATCH]) -> [Self; BATCH] {
+        inputs.map(
+            #[inline(always)]
+            |input| Self::load(&std::array::from_fn(|i| input.as_flattened()[usize::from(sources[i])])),
+        )
     }
 }
 
@@ -155,8 +160,8 @@ pub(crate) trait ScoreVector: Copy {
     fn add(self, other: Self) -> Self;
     fn min(self, other: Self) -> Self;
     fn max(self, other: Self) -> Self;
-    /// The greatest lane of each. Eight are reduced together in less than half the instructions that they need apart.
-    fn greatest(eight: [Self; 8]) -> [i16; 8];
+    /// The greatest lane of each. A batch is reduced together in less than half the instructions that it needs apart.
+    fn greatest(batch: [Self; BATCH]) -> [i16; BATCH];
 }
 
 /// The positions of the ones in a mask, lowest first.
@@ -263,7 +268,8 @@ mod tests {
         let sources = [a, b, x.half().lanes(), y.half().lanes(), x.add(y).lanes()];
         for count in 1..=sources.len() {
             let places = c.map(|word| word as u8 % (count * LANES) as u8);
-            vectors.push(W::In::<S>::gatherer(places, count)(&sources[..count]));
+            let inputs = std::array::from_fn(|i| &sources[i % (sources.len() + 1 - count)..][..count]);
+            vectors.extend(W::In::<S>::gather(&places, inputs));
         }
         (vectors.into_iter().map(Vector::lanes).collect(), x.least(), [x.min(y).equal(x), x.min(y).below(x)])
     }

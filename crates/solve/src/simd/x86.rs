@@ -6,7 +6,7 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{Chunk, LANES, Lanes, ScoreVector, Simd, Vector, ones};
+use super::{BATCH, Chunk, LANES, Lanes, ScoreVector, Simd, Vector, ones};
 
 /// Work that can be compiled for wider instructions.
 ///
@@ -108,44 +108,34 @@ impl<const IS_AVX512: bool> Vector<u16> for Narrow<IS_AVX512> {
     /// AVX2 picks bytes from eight words at a time, so it needs a shuffle for each eight that a source lies in.
     /// AVX-512 picks from four vectors at a time, or else from one, into the lanes whose source lies there.
     #[inline(always)]
-    fn gatherer(sources: Lanes<u8>, vectors: usize) -> impl Fn(&[Lanes<u16>]) -> Self {
-        let places = Self::load(&sources.map(u16::from));
-        let (mut shuffles, mut count, mut masks) = ([(0, Self::splat(0)); LANES], 0, [0; LANES]);
+    fn gather(sources: &Lanes<u8>, inputs: [&[Lanes<u16>]; BATCH]) -> [Self; BATCH] {
+        let (places, vectors) = (Self::load(&sources.map(u16::from)), inputs[0].len());
+        let mut all = [Self::splat(0); BATCH];
         if IS_AVX512 {
-            for (vector, mask) in masks[..vectors].iter_mut().enumerate() {
-                *mask = !places.below(Self::splat((vector * LANES) as u16));
-            }
-        } else {
-            let in_use = || sources.iter().fold(0u32, |eights, source| eights | 1 << (source / 8));
-            for eight in ones(if vectors == 1 { 0b11 } else { in_use() }) {
-                // The two bytes of each place among these eight. Any other place gets bytes that give 0.
-                let place = places.sub(Self::splat(8 * eight as u16)).min(Self::splat(8));
-                let bytes = place.mul(Self::splat(0x0202)).add(Self::splat(0x7170));
-                (shuffles[count], count) = ((eight, bytes), count + 1);
-            }
-        }
-        #[inline(always)]
-        move |vectors| {
-            if IS_AVX512 {
-                let ((fours, others), mut all) = (vectors.as_chunks::<4>(), places);
-                for (i, four) in fours.iter().enumerate() {
-                    all = if i == 0 {
-                        places.permute_four(four)
-                    } else {
-                        all.blend(places.permute_four(four), masks[4 * i])
+            let mut first = 0;
+            while first < vectors {
+                let (mask, is_four) = (!places.below(Self::splat((first * LANES) as u16)), first + 4 <= vectors);
+                for i in 0..BATCH {
+                    let picked = match inputs[i][first..vectors].first_chunk() {
+                        Some(four) => places.permute_four(four),
+                        None => places.permute(&inputs[i][first]),
                     };
+                    all[i] = all[i].blend(picked, mask);
                 }
-                for (i, lanes) in (4 * fours.len()..).zip(others) {
-                    all = if i == 0 { places.permute(lanes) } else { all.blend(places.permute(lanes), masks[i]) };
-                }
-                return all;
+                first += if is_four { 4 } else { 1 };
             }
-            let (eights, mut all) = (vectors.as_flattened().as_chunks().0, Self::splat(0));
-            for &(eight, bytes) in &shuffles[..count] {
-                all = all.or(bytes.shuffle(&eights[eight]));
-            }
-            all
+            return all;
         }
+        let in_use = || sources.iter().fold(0u32, |eights, source| eights | 1 << (source / 8));
+        for eight in ones(if vectors <= 2 { (1 << (2 * vectors)) - 1 } else { in_use() }) {
+            // The two bytes of each place among these eight. Any other place gets bytes that give 0.
+            let place = places.sub(Self::splat(8 * eight as u16)).min(Self::splat(8));
+            let bytes = place.mul(Self::splat(0x0202)).add(Self::splat(0x7170));
+            for i in 0..BATCH {
+                all[i] = all[i].or(bytes.shuffle(&inputs[i][..vectors].as_flattened().as_chunks().0[eight]));
+            }
+        }
+        all
     }
 }
 

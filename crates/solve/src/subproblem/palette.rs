@@ -8,7 +8,7 @@ use seamline_model::{LABELS_MAX, Label};
 
 use super::EDGE;
 use crate::penalty::{Penalty, Rows, VECTORS_MAX};
-use crate::simd::{LANES, Lanes, Simd, Vector, Word};
+use crate::simd::{BATCH, LANES, Lanes, Simd, Vector, Word};
 
 /// Lanes `0..singles.len()` are single labels, in ascending order. The last lane is the rest, unless all are single.
 #[derive(Clone, Debug)]
@@ -153,42 +153,41 @@ pub(crate) struct Translation<W> {
 impl<W: Word> Translation<W> {
     #[inline(always)]
     pub fn new(old: &Palette, new: &Palette) -> Self {
-        let mut translation = Self::by(|label| old.lane(label), old.singles.len(), new);
-        if !old.is_whole {
-            // The old rest overlaps the new one, whatever has left it.
-            translation.outside_rest.as_flattened_mut()[old.singles.len()] = W::ZERO;
-        }
-        translation.is_identity = old.singles == new.singles;
-        translation
+        // The old rest overlaps the new one, whatever has left it.
+        let old_lanes = old.singles.len() + usize::from(!old.is_whole);
+        Self::by(|label| old.lane(label), old.singles.len(), old_lanes, new)
     }
 
     /// From the lanes of all labels.
     #[inline(always)]
     pub fn from_labels(labels: usize, new: &Palette) -> Self {
-        Self::by(usize::from, labels, new)
+        Self::by(usize::from, labels, labels, new)
     }
 
     #[inline(always)]
-    fn by(old_lane: impl Fn(Label) -> usize, old_singles: usize, new: &Palette) -> Self {
-        let (mut sources, mut outside_rest) = ([[0; LANES]; VECTORS_MAX], [[W::ZERO; LANES]; VECTORS_MAX]);
-        let (mask, vectors) = (outside_rest.as_flattened_mut(), [old_singles.div_ceil(LANES), new.vectors()]);
-        for (source, &label) in sources.as_flattened_mut().iter_mut().zip(&new.singles) {
+    fn by(old_lane: impl Fn(Label) -> usize, old_singles: usize, old_lanes: usize, new: &Palette) -> Self {
+        let mut translation = Translation {
+            sources: [[0; LANES]; VECTORS_MAX],
+            singles: new.singles.len(),
+            outside_rest: [[W::ZERO; LANES]; VECTORS_MAX],
+            vectors: [old_singles.div_ceil(LANES), new.vectors()],
+            is_identity: new.is_whole && old_singles == new.singles.len(),
+            is_whole: new.is_whole,
+        };
+        let (sources, mask) = (translation.sources.as_flattened_mut(), translation.outside_rest.as_flattened_mut());
+        for (source, &label) in sources.iter_mut().zip(&new.singles) {
             *source = old_lane(label) as u8;
-            mask[old_lane(label)] = W::MAX;
+            mask[usize::from(*source)] = W::MAX;
         }
-        // Lanes beyond the last label overlap nothing.
-        mask[old_singles..vectors[0] * LANES].fill(W::MAX);
+        if old_lanes > old_singles {
+            mask[old_singles] = W::ZERO;
+        } else {
+            // Lanes beyond the last label overlap nothing.
+            mask[old_singles..translation.vectors[0] * LANES].fill(W::MAX);
+        }
         // The rest lane is gathered with the others, from wherever that is cheap, and then overwritten.
-        sources[vectors[1] - 1][LANES - 1] = sources.as_flattened()[new.singles.len() - 1];
-        let (singles, is_whole) = (new.singles.len(), new.is_whole);
-        Translation {
-            sources,
-            singles,
-            outside_rest,
-            vectors,
-            is_identity: is_whole && old_singles == singles,
-            is_whole,
-        }
+        sources[new.vectors() * LANES - 1] = sources[new.singles.len() - 1];
+        translation
     }
 
     /// Lanes beyond the last label get `padding`, unless the palettes are the same.
@@ -242,12 +241,20 @@ impl<W: Word> Translation<W> {
             }
             return;
         }
-        for (i, sources) in self.sources[..n].iter().enumerate() {
-            let gather = W::In::<S>::gatherer(*sources, m);
-            for &(old, _, place) in places {
-                let singles = gather(&old[..m]);
-                let lanes = if i + 1 == n { singles.with_last(self.rest::<S>(&old[..m])) } else { singles };
-                new[place * n + i] = lanes.lanes();
+        for places in places.chunks(BATCH) {
+            let inputs: [_; BATCH] = std::array::from_fn(|i| &places[i.min(places.len() - 1)].0[..m]);
+            for (vector, sources) in self.sources[..n].iter().enumerate() {
+                let gathered = W::In::<S>::gather(sources, inputs);
+                for i in 0..BATCH {
+                    if let Some(&(_, _, place)) = places.get(i) {
+                        let lanes = if vector + 1 == n {
+                            gathered[i].with_last(self.rest::<S>(inputs[i]))
+                        } else {
+                            gathered[i]
+                        };
+                        new[place * n + vector] = lanes.lanes();
+                    }
+                }
             }
         }
     }

@@ -10,11 +10,13 @@
 
 use std::array::from_fn;
 
-use seamline_model::Label;
+use seamline_model::{LABELS_MAX, Label};
 
 use super::EDGE;
 use super::palette::Palette;
-use crate::simd::{CHUNK, Chunk, Isa, LANES, Lanes, ScoreVector, Simd, Vector, vectorised};
+use crate::penalty::VECTORS_MAX;
+use crate::simd::{BATCH, CHUNK, Chunk, Isa, LANES, Lanes, ScoreVector, Simd, Vector, ones, vectorised};
+use crate::sparse::in_use;
 
 /// The height and width of a cell. Until a block has labels, each cell's best label stands in for them.
 const CELL: usize = EDGE / 2;
@@ -145,8 +147,8 @@ impl<'a, const C: usize> Screening<'a, C> {
     fn highest<S: Simd>(&self, y: usize, mask: &[Chunk; C], first_masked: usize) -> [i16; EDGE] {
         let mut row = [0; EDGE];
         for (half, highest) in row.as_chunks_mut().0.iter_mut().enumerate() {
-            let mut eight = [S::Scores::splat(i16::MIN); 8];
-            for (x, highest) in (8 * half..).zip(&mut eight) {
+            let mut batch = [S::Scores::splat(i16::MIN); BATCH];
+            for (x, highest) in (BATCH * half..).zip(&mut batch) {
                 let chunks = self.chunks(self.start(y, x.min(self.scores.width - 1)));
                 for i in 0..C {
                     let scores = S::Scores::load(&chunks[i]);
@@ -154,7 +156,7 @@ impl<'a, const C: usize> Screening<'a, C> {
                         highest.max(if i < first_masked { scores } else { scores.min(ScoreVector::load(&mask[i])) });
                 }
             }
-            *highest = S::Scores::greatest(eight);
+            *highest = S::Scores::greatest(batch);
         }
         row
     }
@@ -283,17 +285,19 @@ impl<'a, const C: usize> Screening<'a, C> {
         // Where labels tie, the rest lane gains nothing on any pixel and yet holds the bound back.
         let margin = if demands.counts_ties || is_blank { self.cap.min(REACH_MAX).div_ceil(TIE_PART) } else { 0 };
         let (count, mut claims) = (self.scores.labels, self.claims::<S>(margin as u16, demands.labels));
-        let claims = &mut claims.as_flattened_mut()[..count];
         let winners = self.cells().map(|[rows, columns]| self.winners[rows.start / CELL][columns.start / CELL]);
         for label in winners.chain(demands.required.iter().copied()) {
-            claims[usize::from(label)] = REQUIRED;
+            claims.as_flattened_mut()[usize::from(label)] = REQUIRED;
         }
 
         // Most labels have no claim, and need not be ranked.
-        let (mut ranks, mut claimants) = ([0; 1 << 8], 0);
-        for (label, &claim) in (0..).zip(&*claims) {
-            ranks[claimants % ranks.len()] = (REQUIRED - claim) << 8 | label;
-            claimants += usize::from(claim > 0);
+        let (mut ranks, mut claimants) = ([0; LABELS_MAX], 0);
+        for (first, claims) in (0..).step_by(LANES).zip(claims.as_flattened().as_chunks().0) {
+            let has_claim = !S::Wide::load(claims).equal(Vector::splat(0));
+            for lane in ones(has_claim & in_use(first / LANES, count)) {
+                ranks[claimants] = (REQUIRED - claims[lane]) << 8 | (first + lane) as u32;
+                claimants += 1;
+            }
         }
         let ranks = &mut ranks[..claimants];
         if claimants >= LANES {
@@ -308,9 +312,7 @@ impl<'a, const C: usize> Screening<'a, C> {
             let threat: u64 = others.iter().map(|rank| u64::from(REQUIRED - (rank >> 8))).sum();
             let has_required = others.first().is_none_or(|rank| rank >> 8 > 0);
             if has_required && threat * caution <= caps * u64::from(self.cap) {
-                let idle = (0..count).filter(|&label| claims[label] == 0).map(|label| label as Label);
-                let singles = singles.iter().map(|&rank| rank as Label).chain(idle);
-                return Palette::new(singles.take(lanes - 1).collect(), count);
+                return Palette::new(fill_up(singles.iter().map(|&rank| rank as Label), lanes - 1, count), count);
             }
         }
         Palette::whole(count)
@@ -336,20 +338,24 @@ impl<'a, const C: usize> Screening<'a, C> {
             return costs;
         }
 
-        let (singles, mut rest, mut gatherers) = (palette.singles(), self.mask(), Vec::with_capacity(n));
+        let (singles, mut rest) = (palette.singles(), self.mask());
         for &label in singles {
             rest.as_flattened_mut()[usize::from(label)] = i16::MIN;
         }
-        for i in 0..n {
-            let sources = from_fn(|lane| singles[(i * LANES + lane).min(singles.len() - 1)]);
-            gatherers.push(S::Narrow::gatherer(sources, C * CHUNK / LANES));
-        }
+        let mut sources = [[singles[0]; LANES]; VECTORS_MAX];
+        sources.as_flattened_mut()[..singles.len()].copy_from_slice(singles);
         // Row by row, so that the scores stay in the nearest cache.
         for (y, row) in costs.chunks_exact_mut(width * n).enumerate() {
             let best = &self.best[y][..width];
-            for (i, gather) in gatherers.iter().enumerate() {
-                for x in 0..width {
-                    row[x * n + i] = S::Narrow::splat(best[x] as u16).sub(gather(vectors(y, x))).lanes();
+            for first in (0..width).step_by(BATCH) {
+                let inputs = from_fn(|i| vectors(y, (first + i).min(width - 1)));
+                for (vector, sources) in sources[..n].iter().enumerate() {
+                    let scores = S::Narrow::gather(sources, inputs);
+                    for i in 0..BATCH {
+                        if let Some(&best) = best.get(first + i) {
+                            row[(first + i) * n + vector] = S::Narrow::splat(best as u16).sub(scores[i]).lanes();
+                        }
+                    }
                 }
             }
             let rest = self.highest::<S>(y, &rest, 0);
@@ -359,6 +365,28 @@ impl<'a, const C: usize> Screening<'a, C> {
         }
         costs
     }
+}
+
+/// The `chosen` labels, and others until there are `count`. Those with numbers close to theirs come first: they tend to
+/// be alike, and scores that lie together are the cheapest to gather.
+fn fill_up(chosen: impl Iterator<Item = Label>, count: usize, labels: usize) -> Vec<Label> {
+    let (mut singles, mut taken) = (Vec::with_capacity(count), [0u8; LABELS_MAX / 8]);
+    for label in chosen {
+        singles.push(label);
+        taken[usize::from(label / 8)] |= 1 << (label % 8);
+    }
+    for is_near in [true, false] {
+        for (eight, &taken) in taken.iter().enumerate().filter(|&(_, &taken)| (taken != 0) == is_near) {
+            let free = ones(!taken).map(|bit| 8 * eight + bit).filter(|&label| label < labels);
+            for label in free {
+                if singles.len() == count {
+                    return singles;
+                }
+                singles.push(label as Label);
+            }
+        }
+    }
+    singles
 }
 
 #[cfg(test)]

@@ -35,7 +35,7 @@ struct Avx2 {
     shift: __m128i,
 }
 
-/// One family's classes. The first eight are in the lower lanes, and the last eight in the upper.
+/// One family's classes, a lane for each.
 struct Siblings {
     /// For each pair of bands, as bytes.
     weights: [__m256i; BANDS / 2],
@@ -45,12 +45,14 @@ struct Siblings {
     bias: __m256i,
 }
 
-/// The first class of the upper lanes.
-const UPPER: usize = SIBLINGS as usize - 8;
+const LAST_FAMILY: usize = FAMILIES as usize - 1;
+
+/// The families' parts are made for this many pixels at a time, so that they have reached memory when they are read.
+const BATCH: usize = 8;
 
 impl Siblings {
     fn new(scene: &Scene, family: usize) -> Siblings {
-        let labels: [usize; 16] = from_fn(|lane| family * SIBLINGS as usize + lane / 8 * UPPER + lane % 8);
+        let labels: [usize; 16] = from_fn(|lane| family * SIBLINGS as usize + lane % SIBLINGS as usize);
         let mean = scene.family_mean(family);
         let own = |label: usize, band: usize| i32::from(scene.prototypes[label][band]) - mean[band];
         // A half of eight bands spans at most 8 * 24 * 255 = 48,960.
@@ -87,7 +89,6 @@ impl Avx2 {
 
     #[target_feature(enable = "avx2")]
     fn classify(&self, features: &[Features], scores: &mut [[i16; LABELS]]) {
-        const BATCH: usize = 8;
         let mut parts = [[[0; 16]; 2]; BATCH];
         for (features, scores) in features.chunks(BATCH).zip(scores.chunks_mut(BATCH)) {
             for (features, parts) in features.iter().zip(&mut parts) {
@@ -98,20 +99,27 @@ impl Avx2 {
                 for (pair, bytes) in pairs.iter_mut().zip(features.as_chunks().0) {
                     *pair = _mm256_set1_epi16(i16::from_le_bytes(*bytes));
                 }
-                for (family, own) in self.own.iter().enumerate() {
-                    let mut halves = [_mm256_add_epi16(own.starts[0], _mm256_set1_epi32(low[family])), own.starts[1]];
-                    for pair in 0..BANDS / 2 {
-                        let products = _mm256_maddubs_epi16(pairs[pair], own.weights[pair]);
-                        halves[pair / 4] = _mm256_add_epi16(halves[pair / 4], products);
-                    }
-                    let sum = _mm256_srl_epi16(_mm256_avg_epu16(halves[0], halves[1]), self.shift);
-                    let all = _mm256_add_epi16(sum, _mm256_add_epi16(own.bias, _mm256_set1_epi32(high[family])));
-                    let ([lower, upper], first) = (cast::<_, [[i16; 8]; 2]>(all), family * SIBLINGS as usize);
-                    scores[first..][..8].copy_from_slice(&lower);
-                    scores[first + UPPER..][..8].copy_from_slice(&upper);
+                let of_family = |family: usize| self.siblings(&self.own[family], &pairs, high[family], low[family]);
+                // Each store reaches one score into the next family's, which the next store puts right.
+                for family in 0..LAST_FAMILY {
+                    scores[family * SIBLINGS as usize..][..16].copy_from_slice(&of_family(family));
                 }
+                let last = of_family(LAST_FAMILY);
+                scores[LAST_FAMILY * SIBLINGS as usize..].copy_from_slice(&last[..SIBLINGS as usize]);
             }
         }
+    }
+
+    /// The scores of one family's classes, from the pairs of a pixel's features and the family's own part.
+    #[target_feature(enable = "avx2")]
+    #[inline]
+    fn siblings(&self, own: &Siblings, pairs: &[__m256i; BANDS / 2], high: i32, low: i32) -> [i16; 16] {
+        let mut halves = [_mm256_add_epi16(own.starts[0], _mm256_set1_epi32(low)), own.starts[1]];
+        for pair in 0..BANDS / 2 {
+            halves[pair / 4] = _mm256_add_epi16(halves[pair / 4], _mm256_maddubs_epi16(pairs[pair], own.weights[pair]));
+        }
+        let sum = _mm256_srl_epi16(_mm256_avg_epu16(halves[0], halves[1]), self.shift);
+        cast(_mm256_add_epi16(sum, _mm256_add_epi16(own.bias, _mm256_set1_epi32(high))))
     }
 
     /// Each family's sum, shifted, and the bits that were shifted out. Each is a 16-bit word twice over.

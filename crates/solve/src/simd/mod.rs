@@ -21,9 +21,6 @@ pub(crate) const LANES: usize = 16;
 /// One vector in memory.
 pub(crate) type Lanes<W> = [W; LANES];
 
-/// Work that needs setting up is done for this many vectors at a time, which still fit in the registers.
-pub(crate) const BATCH: usize = 8;
-
 /// The scores in one chunk.
 pub(crate) const CHUNK: usize = 2 * LANES;
 
@@ -142,13 +139,11 @@ pub(crate) trait Vector<W: Copy>: Copy {
         Self::load(&lanes)
     }
 
-    /// For each of a batch of inputs, all equally long: the vector whose lane `i` is that input's word `sources[i]`.
+    /// A function that gives lane `i` the word `sources[i]` of so many vectors. It pays if it is called many times.
     #[inline(always)]
-    fn gather(sources: &Lanes<u8>, inputs: [&[Lanes<W>]; BATCH]) -> [Self; BATCH] {
-        inputs.map(
-            #[inline(always)]
-            |input| Self::load(&std::array::from_fn(|i| input.as_flattened()[usize::from(sources[i])])),
-        )
+    fn gatherer(sources: Lanes<u8>, _vectors: usize) -> impl Fn(&[Lanes<W>]) -> Self {
+        #[inline(always)]
+        move |vectors| Self::load(&std::array::from_fn(|i| vectors.as_flattened()[usize::from(sources[i])]))
     }
 }
 
@@ -160,8 +155,8 @@ pub(crate) trait ScoreVector: Copy {
     fn add(self, other: Self) -> Self;
     fn min(self, other: Self) -> Self;
     fn max(self, other: Self) -> Self;
-    /// The greatest lane of each. A batch is reduced together in less than half the instructions that it needs apart.
-    fn greatest(batch: [Self; BATCH]) -> [i16; BATCH];
+    /// The greatest lane.
+    fn greatest(self) -> i16;
 }
 
 /// The positions of the ones in a mask, lowest first.
@@ -268,8 +263,7 @@ mod tests {
         let sources = [a, b, x.half().lanes(), y.half().lanes(), x.add(y).lanes()];
         for count in 1..=sources.len() {
             let places = c.map(|word| word as u8 % (count * LANES) as u8);
-            let inputs = std::array::from_fn(|i| &sources[i % (sources.len() + 1 - count)..][..count]);
-            vectors.extend(W::In::<S>::gather(&places, inputs));
+            vectors.push(W::In::<S>::gatherer(places, count)(&sources[..count]));
         }
         (vectors.into_iter().map(Vector::lanes).collect(), x.least(), [x.min(y).equal(x), x.min(y).below(x)])
     }

@@ -93,7 +93,7 @@ impl ScoreVector for Chunk {
     }
 
     #[inline(always)]
-    fn greatest(eight: [Self; 8]) -> [i16; 8] {
-        eight.map(|chunk| chunk.iter().fold(i16::MIN, |greatest, &score| greatest.max(score)))
+    fn greatest(self) -> i16 {
+        self.iter().fold(i16::MIN, |greatest, &score| greatest.max(score))
     }
 }

@@ -6,7 +6,7 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{BATCH, Chunk, LANES, Lanes, ScoreVector, Simd, Vector, ones};
+use super::{Chunk, LANES, Lanes, ScoreVector, Simd, Vector, ones};
 
 /// Work that can be compiled for wider instructions.
 ///
@@ -108,34 +108,44 @@ impl<const IS_AVX512: bool> Vector<u16> for Narrow<IS_AVX512> {
     /// AVX2 picks bytes from eight words at a time, so it needs a shuffle for each eight that a source lies in.
     /// AVX-512 picks from four vectors at a time, or else from one, into the lanes whose source lies there.
     #[inline(always)]
-    fn gather(sources: &Lanes<u8>, inputs: [&[Lanes<u16>]; BATCH]) -> [Self; BATCH] {
-        let (places, vectors) = (Self::load(&sources.map(u16::from)), inputs[0].len());
-        let mut all = [Self::splat(0); BATCH];
+    fn gatherer(sources: Lanes<u8>, vectors: usize) -> impl Fn(&[Lanes<u16>]) -> Self {
+        let places = Self::load(&sources.map(u16::from));
+        let (mut shuffles, mut count, mut masks) = ([(0, Self::splat(0)); LANES], 0, [0; LANES]);
         if IS_AVX512 {
-            let mut first = 0;
-            while first < vectors {
-                let (mask, is_four) = (!places.below(Self::splat((first * LANES) as u16)), first + 4 <= vectors);
-                for i in 0..BATCH {
-                    let picked = match inputs[i][first..vectors].first_chunk() {
-                        Some(four) => places.permute_four(four),
-                        None => places.permute(&inputs[i][first]),
+            for (vector, mask) in masks[..vectors].iter_mut().enumerate() {
+                *mask = !places.below(Self::splat((vector * LANES) as u16));
+            }
+        } else {
+            let in_use = || sources.iter().fold(0u32, |eights, source| eights | 1 << (source / 8));
+            for eight in ones(if vectors == 1 { 0b11 } else { in_use() }) {
+                // The two bytes of each place among these eight. Any other place gets bytes that give 0.
+                let place = places.sub(Self::splat(8 * eight as u16)).min(Self::splat(8));
+                let bytes = place.mul(Self::splat(0x0202)).add(Self::splat(0x7170));
+                (shuffles[count], count) = ((eight, bytes), count + 1);
+            }
+        }
+        #[inline(always)]
+        move |vectors| {
+            if IS_AVX512 {
+                let ((fours, others), mut all) = (vectors.as_chunks::<4>(), places);
+                for (i, four) in fours.iter().enumerate() {
+                    all = if i == 0 {
+                        places.permute_four(four)
+                    } else {
+                        all.blend(places.permute_four(four), masks[4 * i])
                     };
-                    all[i] = all[i].blend(picked, mask);
                 }
-                first += if is_four { 4 } else { 1 };
+                for (i, lanes) in (4 * fours.len()..).zip(others) {
+                    all = if i == 0 { places.permute(lanes) } else { all.blend(places.permute(lanes), masks[i]) };
+                }
+                return all;
             }
-            return all;
-        }
-        let in_use = || sources.iter().fold(0u32, |eights, source| eights | 1 << (source / 8));
-        for eight in ones(if vectors <= 2 { (1 << (2 * vectors)) - 1 } else { in_use() }) {
-            // The two bytes of each place among these eight. Any other place gets bytes that give 0.
-            let place = places.sub(Self::splat(8 * eight as u16)).min(Self::splat(8));
-            let bytes = place.mul(Self::splat(0x0202)).add(Self::splat(0x7170));
-            for i in 0..BATCH {
-                all[i] = all[i].or(bytes.shuffle(&inputs[i][..vectors].as_flattened().as_chunks().0[eight]));
+            let (eights, mut all) = (vectors.as_flattened().as_chunks().0, Self::splat(0));
+            for &(eight, bytes) in &shuffles[..count] {
+                all = all.or(bytes.shuffle(&eights[eight]));
             }
+            all
         }
-        all
     }
 }
 
@@ -223,20 +233,18 @@ impl Vector<u32> for Wide {
     }
 }
 
-/// Transposes eight registers while it reduces them: word `i` of each 128 bits of the result is the greatest in those
-/// bits of register `i`.
-macro_rules! transposed_max {
-    ($eight:expr, $max:ident, $($low:ident $high:ident),*) => {{
-        let (mut registers, mut count) = ($eight, 8);
-        $(
-            count /= 2;
-            for i in 0..count {
-                let (first, second) = (registers[2 * i], registers[2 * i + 1]);
-                registers[i] = $max($low(first, second), $high(first, second));
-            }
-        )*
-        registers[0]
-    }};
+/// The greatest of 16 scores. The one instruction that reduces finds the least of eight unsigned words, and
+/// `score ^ 0x7fff`, read as unsigned, is `32767 - score`.
+///
+/// # Safety
+/// The processor must have AVX2.
+#[inline(always)]
+unsafe fn greatest(scores: __m256i) -> i16 {
+    // SAFETY: the caller has seen to that.
+    unsafe {
+        let eight = _mm_max_epi16(_mm256_castsi256_si128(scores), _mm256_extracti128_si256::<1>(scores));
+        _mm_cvtsi128_si32(_mm_minpos_epu16(_mm_xor_si128(eight, _mm_set1_epi16(i16::MAX)))) as i16 ^ i16::MAX
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -252,17 +260,7 @@ impl ScoreVector for ScorePair {
         fn add(self, other: Self) -> Self { Self(_mm256_add_epi16(self.0, other.0), _mm256_add_epi16(self.1, other.1)) }
         fn min(self, other: Self) -> Self { Self(_mm256_min_epi16(self.0, other.0), _mm256_min_epi16(self.1, other.1)) }
         fn max(self, other: Self) -> Self { Self(_mm256_max_epi16(self.0, other.0), _mm256_max_epi16(self.1, other.1)) }
-        fn greatest(eight: [Self; 8]) -> [i16; 8] {
-            let mut halves = [eight[0].0; 8];
-            for i in 0..8 {
-                halves[i] = _mm256_max_epi16(eight[i].0, eight[i].1);
-            }
-            let two = transposed_max!(halves, _mm256_max_epi16,
-                _mm256_unpacklo_epi16 _mm256_unpackhi_epi16,
-                _mm256_unpacklo_epi32 _mm256_unpackhi_epi32,
-                _mm256_unpacklo_epi64 _mm256_unpackhi_epi64);
-            transmute::<__m128i, [i16; 8]>(_mm_max_epi16(_mm256_castsi256_si128(two), _mm256_extracti128_si256::<1>(two)))
-        }
+        fn greatest(self) -> i16 { greatest(_mm256_max_epi16(self.0, self.1)) }
     }
 }
 
@@ -277,13 +275,8 @@ impl ScoreVector for Scores {
         fn add(self, other: Self) -> Self { Self(_mm512_add_epi16(self.0, other.0)) }
         fn min(self, other: Self) -> Self { Self(_mm512_min_epi16(self.0, other.0)) }
         fn max(self, other: Self) -> Self { Self(_mm512_max_epi16(self.0, other.0)) }
-        fn greatest(eight: [Self; 8]) -> [i16; 8] {
-            let four = transposed_max!(eight.map(|scores| scores.0), _mm512_max_epi16,
-                _mm512_unpacklo_epi16 _mm512_unpackhi_epi16,
-                _mm512_unpacklo_epi32 _mm512_unpackhi_epi32,
-                _mm512_unpacklo_epi64 _mm512_unpackhi_epi64);
-            let two = _mm256_max_epi16(_mm512_castsi512_si256(four), _mm512_extracti64x4_epi64::<1>(four));
-            transmute::<__m128i, [i16; 8]>(_mm_max_epi16(_mm256_castsi256_si128(two), _mm256_extracti128_si256::<1>(two)))
+        fn greatest(self) -> i16 {
+            greatest(_mm256_max_epi16(_mm512_castsi512_si256(self.0), _mm512_extracti64x4_epi64::<1>(self.0)))
         }
     }
 }

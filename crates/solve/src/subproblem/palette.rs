@@ -8,7 +8,7 @@ use seamline_model::{LABELS_MAX, Label};
 
 use super::EDGE;
 use crate::penalty::{Penalty, Rows, VECTORS_MAX};
-use crate::simd::{BATCH, LANES, Lanes, Simd, Vector, Word};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word};
 
 /// Lanes `0..singles.len()` are single labels, in ascending order. The last lane is the rest, unless all are single.
 #[derive(Clone, Debug)]
@@ -241,20 +241,12 @@ impl<W: Word> Translation<W> {
             }
             return;
         }
-        for places in places.chunks(BATCH) {
-            let inputs: [_; BATCH] = std::array::from_fn(|i| &places[i.min(places.len() - 1)].0[..m]);
-            for (vector, sources) in self.sources[..n].iter().enumerate() {
-                let gathered = W::In::<S>::gather(sources, inputs);
-                for i in 0..BATCH {
-                    if let Some(&(_, _, place)) = places.get(i) {
-                        let lanes = if vector + 1 == n {
-                            gathered[i].with_last(self.rest::<S>(inputs[i]))
-                        } else {
-                            gathered[i]
-                        };
-                        new[place * n + vector] = lanes.lanes();
-                    }
-                }
+        for (i, sources) in self.sources[..n].iter().enumerate() {
+            let gather = W::In::<S>::gatherer(*sources, m);
+            for &(old, _, place) in places {
+                let singles = gather(&old[..m]);
+                let lanes = if i + 1 == n { singles.with_last(self.rest::<S>(&old[..m])) } else { singles };
+                new[place * n + i] = lanes.lanes();
             }
         }
     }

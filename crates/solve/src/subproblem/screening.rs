@@ -14,8 +14,7 @@ use seamline_model::{LABELS_MAX, Label};
 
 use super::EDGE;
 use super::palette::Palette;
-use crate::penalty::VECTORS_MAX;
-use crate::simd::{BATCH, CHUNK, Chunk, Isa, LANES, Lanes, ScoreVector, Simd, Vector, ones, vectorised};
+use crate::simd::{CHUNK, Chunk, Isa, LANES, Lanes, ScoreVector, Simd, Vector, ones, vectorised};
 use crate::sparse::in_use;
 
 /// The height and width of a cell. Until a block has labels, each cell's best label stands in for them.
@@ -141,24 +140,16 @@ impl<'a, const C: usize> Screening<'a, C> {
         self.scores.words[start..start + C * CHUNK].as_chunks().0
     }
 
-    /// For each pixel of a row, the highest score among the labels that a [mask](Self::mask) lets through. The chunks
-    /// before the `first_masked` need none. Beyond the row's end, its last pixel is repeated.
+    /// The highest of a pixel's scores among the labels that a [mask](Self::mask) lets through. The chunks before the
+    /// `first_masked` need none.
     #[inline(always)]
-    fn highest<S: Simd>(&self, y: usize, mask: &[Chunk; C], first_masked: usize) -> [i16; EDGE] {
-        let mut row = [0; EDGE];
-        for (half, highest) in row.as_chunks_mut().0.iter_mut().enumerate() {
-            let mut batch = [S::Scores::splat(i16::MIN); BATCH];
-            for (x, highest) in (BATCH * half..).zip(&mut batch) {
-                let chunks = self.chunks(self.start(y, x.min(self.scores.width - 1)));
-                for i in 0..C {
-                    let scores = S::Scores::load(&chunks[i]);
-                    *highest =
-                        highest.max(if i < first_masked { scores } else { scores.min(ScoreVector::load(&mask[i])) });
-                }
-            }
-            *highest = S::Scores::greatest(batch);
+    fn highest<S: Simd>(chunks: &[Chunk], mask: &[Chunk; C], first_masked: usize) -> i16 {
+        let mut highest = S::Scores::splat(i16::MIN);
+        for i in 0..C {
+            let scores = S::Scores::load(&chunks[i]);
+            highest = highest.max(if i < first_masked { scores } else { scores.min(ScoreVector::load(&mask[i])) });
         }
-        row
+        highest.greatest()
     }
 
     /// A limit for each score, which lets all labels through and nothing beyond the last.
@@ -173,8 +164,10 @@ impl<'a, const C: usize> Screening<'a, C> {
     fn find_best<S: Simd>(&mut self) {
         let mask = self.mask();
         for y in 0..self.scores.height.min(EDGE) {
-            self.best[y] = self.highest::<S>(y, &mask, C.saturating_sub(OVERRUN / CHUNK));
-            self.best[y][self.scores.width..].fill(0);
+            for x in 0..self.scores.width.min(EDGE) {
+                let chunks = self.chunks(self.start(y, x));
+                self.best[y][x] = Self::highest::<S>(chunks, &mask, C.saturating_sub(OVERRUN / CHUNK));
+            }
         }
     }
 
@@ -292,10 +285,9 @@ impl<'a, const C: usize> Screening<'a, C> {
 
         // Most labels have no claim, and need not be ranked.
         let (mut ranks, mut claimants) = ([0; LABELS_MAX], 0);
-        for (first, claims) in (0..).step_by(LANES).zip(claims.as_flattened().as_chunks().0) {
-            let has_claim = !S::Wide::load(claims).equal(Vector::splat(0));
-            for lane in ones(has_claim & in_use(first / LANES, count)) {
-                ranks[claimants] = (REQUIRED - claims[lane]) << 8 | (first + lane) as u32;
+        for (vector, claims) in claims.as_flattened().as_chunks().0.iter().enumerate() {
+            for lane in ones(!S::Wide::load(claims).equal(Vector::splat(0)) & in_use(vector, count)) {
+                ranks[claimants] = (REQUIRED - claims[lane]) << 8 | (vector * LANES + lane) as u32;
                 claimants += 1;
             }
         }
@@ -312,7 +304,11 @@ impl<'a, const C: usize> Screening<'a, C> {
             let threat: u64 = others.iter().map(|rank| u64::from(REQUIRED - (rank >> 8))).sum();
             let has_required = others.first().is_none_or(|rank| rank >> 8 > 0);
             if has_required && threat * caution <= caps * u64::from(self.cap) {
-                return Palette::new(fill_up(singles.iter().map(|&rank| rank as Label), lanes - 1, count), count);
+                let idle = (0..count).filter(|&label| claims.as_flattened()[label] == 0).map(|label| label as Label);
+                let mut chosen = Vec::with_capacity(lanes);
+                chosen.extend(singles.iter().map(|&rank| rank as Label));
+                chosen.extend(idle.take(lanes - 1 - singles.len()));
+                return Palette::new(chosen, count);
             }
         }
         Palette::whole(count)
@@ -338,55 +334,31 @@ impl<'a, const C: usize> Screening<'a, C> {
             return costs;
         }
 
-        let (singles, mut rest) = (palette.singles(), self.mask());
+        let (singles, mut rest, mut gatherers) = (palette.singles(), self.mask(), Vec::with_capacity(n));
         for &label in singles {
             rest.as_flattened_mut()[usize::from(label)] = i16::MIN;
         }
-        let mut sources = [[singles[0]; LANES]; VECTORS_MAX];
-        sources.as_flattened_mut()[..singles.len()].copy_from_slice(singles);
+        for i in 0..n {
+            let sources = from_fn(|lane| singles[(i * LANES + lane).min(singles.len() - 1)]);
+            gatherers.push(S::Narrow::gatherer(sources, C * CHUNK / LANES));
+        }
+        let (last, others) = gatherers.split_last().expect("a palette has lanes");
         // Row by row, so that the scores stay in the nearest cache.
         for (y, row) in costs.chunks_exact_mut(width * n).enumerate() {
             let best = &self.best[y][..width];
-            for first in (0..width).step_by(BATCH) {
-                let inputs = from_fn(|i| vectors(y, (first + i).min(width - 1)));
-                for (vector, sources) in sources[..n].iter().enumerate() {
-                    let scores = S::Narrow::gather(sources, inputs);
-                    for i in 0..BATCH {
-                        if let Some(&best) = best.get(first + i) {
-                            row[(first + i) * n + vector] = S::Narrow::splat(best as u16).sub(scores[i]).lanes();
-                        }
-                    }
-                }
-            }
-            let rest = self.highest::<S>(y, &rest, 0);
             for x in 0..width {
-                row[x * n + n - 1][LANES - 1] = best[x].wrapping_sub(rest[x]) as u16;
+                let rest = Self::highest::<S>(self.chunks(self.start(y, x)), &rest, 0);
+                let scores = last(vectors(y, x)).with_last(rest as u16);
+                row[x * n + n - 1] = S::Narrow::splat(best[x] as u16).sub(scores).lanes();
+            }
+            for (i, gather) in others.iter().enumerate() {
+                for x in 0..width {
+                    row[x * n + i] = S::Narrow::splat(best[x] as u16).sub(gather(vectors(y, x))).lanes();
+                }
             }
         }
         costs
     }
-}
-
-/// The `chosen` labels, and others until there are `count`. Those with numbers close to theirs come first: they tend to
-/// be alike, and scores that lie together are the cheapest to gather.
-fn fill_up(chosen: impl Iterator<Item = Label>, count: usize, labels: usize) -> Vec<Label> {
-    let (mut singles, mut taken) = (Vec::with_capacity(count), [0u8; LABELS_MAX / 8]);
-    for label in chosen {
-        singles.push(label);
-        taken[usize::from(label / 8)] |= 1 << (label % 8);
-    }
-    for is_near in [true, false] {
-        for (eight, &taken) in taken.iter().enumerate().filter(|&(_, &taken)| (taken != 0) == is_near) {
-            let free = ones(!taken).map(|bit| 8 * eight + bit).filter(|&label| label < labels);
-            for label in free {
-                if singles.len() == count {
-                    return singles;
-                }
-                singles.push(label as Label);
-            }
-        }
-    }
-    singles
 }
 
 #[cfg(test)]

@@ -36,6 +36,7 @@ struct Avx2 {
 }
 
 /// One family's classes, a lane for each.
+#[derive(Clone, Copy)]
 struct Siblings {
     /// For each pair of bands, as bytes.
     weights: [__m256i; BANDS / 2],
@@ -47,8 +48,19 @@ struct Siblings {
 
 const LAST_FAMILY: usize = FAMILIES as usize - 1;
 
-/// The families' parts are made for this many pixels at a time, so that they have reached memory when they are read.
-const BATCH: usize = 8;
+/// The pixels that are scored together. Their scores stay in the nearest cache.
+const BATCH: usize = 32;
+
+/// What all of a pixel's scores start from. Each entry is 16 bits twice over, which a load alone can broadcast.
+#[derive(Clone, Copy, Default)]
+#[repr(align(32))]
+struct Pixel {
+    /// Its features, two bytes at a time.
+    pairs: [i32; BANDS / 2],
+    /// Each family's sum, shifted, and the bits that were shifted out.
+    high: [i32; 16],
+    low: [i32; 16],
+}
 
 impl Siblings {
     fn new(scene: &Scene, family: usize) -> Siblings {
@@ -89,54 +101,52 @@ impl Avx2 {
 
     #[target_feature(enable = "avx2")]
     fn classify(&self, features: &[Features], scores: &mut [[i16; LABELS]]) {
-        let mut parts = [[[0; 16]; 2]; BATCH];
+        let mut pixels = [Pixel::default(); BATCH];
         for (features, scores) in features.chunks(BATCH).zip(scores.chunks_mut(BATCH)) {
-            for (features, parts) in features.iter().zip(&mut parts) {
-                *parts = self.family_parts(features);
+            for (features, pixel) in features.iter().zip(&mut pixels) {
+                *pixel = self.prepare(features);
             }
-            for ((features, [high, low]), scores) in features.iter().zip(&parts).zip(scores) {
-                let mut pairs = [_mm256_setzero_si256(); BANDS / 2];
-                for (pair, bytes) in pairs.iter_mut().zip(features.as_chunks().0) {
-                    *pair = _mm256_set1_epi16(i16::from_le_bytes(*bytes));
+            // One family's weights fit in the registers. Its store reaches a score into the next, which puts that right.
+            for (family, &own) in self.own[..LAST_FAMILY].iter().enumerate() {
+                for (pixel, scores) in pixels.iter().zip(&mut *scores) {
+                    scores[family * SIBLINGS as usize..][..16].copy_from_slice(&self.siblings(&own, pixel, family));
                 }
-                let of_family = |family: usize| self.siblings(&self.own[family], &pairs, high[family], low[family]);
-                // Each store reaches one score into the next family's, which the next store puts right.
-                for family in 0..LAST_FAMILY {
-                    scores[family * SIBLINGS as usize..][..16].copy_from_slice(&of_family(family));
-                }
-                let last = of_family(LAST_FAMILY);
+            }
+            let own = self.own[LAST_FAMILY];
+            for (pixel, scores) in pixels.iter().zip(scores) {
+                let last = self.siblings(&own, pixel, LAST_FAMILY);
                 scores[LAST_FAMILY * SIBLINGS as usize..].copy_from_slice(&last[..SIBLINGS as usize]);
             }
         }
     }
 
-    /// The scores of one family's classes, from the pairs of a pixel's features and the family's own part.
     #[target_feature(enable = "avx2")]
     #[inline]
-    fn siblings(&self, own: &Siblings, pairs: &[__m256i; BANDS / 2], high: i32, low: i32) -> [i16; 16] {
-        let mut halves = [_mm256_add_epi16(own.starts[0], _mm256_set1_epi32(low)), own.starts[1]];
+    fn siblings(&self, own: &Siblings, pixel: &Pixel, family: usize) -> [i16; 16] {
+        let mut halves = [_mm256_add_epi16(own.starts[0], _mm256_set1_epi32(pixel.low[family])), own.starts[1]];
         for pair in 0..BANDS / 2 {
-            halves[pair / 4] = _mm256_add_epi16(halves[pair / 4], _mm256_maddubs_epi16(pairs[pair], own.weights[pair]));
+            let products = _mm256_maddubs_epi16(_mm256_set1_epi32(pixel.pairs[pair]), own.weights[pair]);
+            halves[pair / 4] = _mm256_add_epi16(halves[pair / 4], products);
         }
         let sum = _mm256_srl_epi16(_mm256_avg_epu16(halves[0], halves[1]), self.shift);
-        cast(_mm256_add_epi16(sum, _mm256_add_epi16(own.bias, _mm256_set1_epi32(high))))
+        cast(_mm256_add_epi16(sum, _mm256_add_epi16(own.bias, _mm256_set1_epi32(pixel.high[family]))))
     }
 
-    /// Each family's sum, shifted, and the bits that were shifted out. Each is a 16-bit word twice over.
     #[target_feature(enable = "avx2")]
-    fn family_parts(&self, features: &Features) -> [[i32; 16]; 2] {
+    #[inline]
+    fn prepare(&self, features: &Features) -> Pixel {
         let pairs: [i32; BANDS / 2] = cast(_mm256_cvtepu8_epi16(cast(*features)));
         let twice = |words| _mm256_blend_epi16::<0b1010_1010>(words, _mm256_slli_epi32::<16>(words));
-        let mut parts = [[_mm256_setzero_si256(); 2]; 2];
+        let [mut high, mut low] = [[_mm256_setzero_si256(); 2]; 2];
         for (eight, weights) in self.shared.iter().enumerate() {
             let mut sum = _mm256_setzero_si256();
             for (&pair, &weights) in pairs.iter().zip(weights) {
                 sum = _mm256_add_epi32(sum, _mm256_madd_epi16(_mm256_set1_epi32(pair), weights));
             }
-            parts[0][eight] = twice(_mm256_srai_epi32::<{ SHIFT as i32 }>(sum));
-            parts[1][eight] = twice(_mm256_and_si256(sum, _mm256_set1_epi32((1 << SHIFT) - 1)));
+            high[eight] = twice(_mm256_srai_epi32::<{ SHIFT as i32 }>(sum));
+            low[eight] = twice(_mm256_and_si256(sum, _mm256_set1_epi32((1 << SHIFT) - 1)));
         }
-        cast(parts)
+        Pixel { pairs: cast(twice(_mm256_cvtepu16_epi32(cast(*features)))), high: cast(high), low: cast(low) }
     }
 }
 
@@ -175,7 +185,7 @@ impl Avx512 {
     #[target_feature(enable = "avx512bw,avx512vl,avx512vnni")]
     fn classify(&self, features: &[Features], scores: &mut [[i16; LABELS]]) {
         // Two blocks' weights fit in the registers, and a batch's scores in the nearest cache.
-        for (features, scores) in features.chunks(32).zip(scores.chunks_mut(32)) {
+        for (features, scores) in features.chunks(BATCH).zip(scores.chunks_mut(BATCH)) {
             for (pair, &blocks) in self.0.as_chunks::<2>().0.iter().enumerate() {
                 for (features, scores) in features.iter().zip(&mut *scores) {
                     for (block, halves) in (2 * pair..).zip(&blocks) {

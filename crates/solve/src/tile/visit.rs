@@ -107,8 +107,8 @@ impl<W: Word> Task<'_, W> {
         if has_pyramid && coarse.pyramid.is_none() {
             coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &solver.scale));
         }
-        let state = if has_pyramid || keeps { [&codec::encode(&coarse)[..], &kept].concat() } else { Vec::new() };
-        Ok(Step { record, state: state.into(), ..Step::default() })
+        let state = if has_pyramid || keeps { codec::encode_front(&coarse, &kept) } else { Bytes::new() };
+        Ok(Step { record, state, ..Step::default() })
     }
 
     fn effort(&self, visit: Visit, is_wide: bool) -> Effort {
@@ -165,7 +165,7 @@ impl<W: Word> Task<'_, W> {
         seam.update(Share::All, trust, neighbour.other.cells().map_or(0, |(cell, _)| *cell))
     }
 
-    /// The pixels whose edge across a seam round 0 found to be flat.
+    /// The pixels whose edge across a seam the first guess found to be flat.
     fn flat_edges(&self) -> Vec<(usize, usize)> {
         let (bottom, right) = (self.rect.height - 1, self.rect.width - 1);
         let mut pixels = Vec::new();

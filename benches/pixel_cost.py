@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""What a pixel costs on one thread, in CPU time for the whole process, to the default gap of 0.1%.
+"""What a pixel costs, in CPU time for the whole process, to the default gap of 0.1%.
 
-    mosaic   the mosaic against an older program (--baseline), with the best instructions and with AVX2
+    mosaic   the mosaic against an older program (--baseline), with AVX2 and AVX-512, and then on all cores
     trees    the mosaic's scores under class trees of two and three levels, against Potts
     logits   a network's flat logits of 180 classes against the older program, at smoothing 1 and at 3 with a guide
 
-The programs that are compared run alternately. The logits need the folder of test data in SEAMLINE_TEST_DATA.
+All other jobs have one thread. The programs that are compared run alternately.
+The logits need the folder of test data in SEAMLINE_TEST_DATA.
 """
 import os
 import sys
@@ -24,16 +25,16 @@ from scenes import Scene, tables
 TREES = {"two levels": ([15], 3), "three levels": ([15, 60], 4)}
 
 
-def cpu_seconds(seed, name, model, *options, binary=None):
-    job, cost = bench.solve("label", model, "--threads", 1, *options, binary=binary)
+def cpu_seconds(seed, name, model, *options, binary=None, threads=1):
+    job, cost = bench.solve("label", model, "--threads", threads, *options, binary=binary)
     check.require(job.done["status"] == "converged", f"{name} reached no gap of 0.1%: {job.done}")
     bench.row(seed, name, job.done["round"], bench.percent(job.done["gap"]), f"{cost.cpu_seconds:.2f}")
     return cost.cpu_seconds
 
 
-def against_baseline(arguments, seed, name, *command):
-    before = cpu_seconds(seed, f"{name}, baseline", *command, binary=arguments.baseline)
-    return cpu_seconds(seed, name, *command) / before
+def against_baseline(arguments, seed, name, *command, threads=1):
+    before = cpu_seconds(seed, f"{name}, baseline", *command, binary=arguments.baseline, threads=threads)
+    return cpu_seconds(seed, name, *command, threads=threads) / before
 
 
 def mosaics(arguments, seed, _):
@@ -42,6 +43,8 @@ def mosaics(arguments, seed, _):
         name = f"The mosaic {isa}".strip()
         yield f"{name}, over the baseline", 0.8, against_baseline(arguments, seed, name, f"mosaic:4096x4096,seed={seed}")
     del os.environ["SEAMLINE_ISA"]
+    name, model = "The mosaic on all cores", f"mosaic:8192x8192,seed={seed}"
+    yield f"{name}, over the baseline", 0.8, against_baseline(arguments, seed, name, model, threads=os.cpu_count())
 
 
 def trees(_, seed, folder):

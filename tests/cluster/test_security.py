@@ -21,8 +21,8 @@ from test_api import peer_channel
 SMALL = {"model": "mosaic:64x64"}
 JOB = "jobs/0123456789abcdef"
 LOOKING = [("GET", path) for path in ("node", "nodes", "etcd", "session", "jobs", JOB, f"{JOB}/events", f"{JOB}/best", f"{JOB}/labels")]
-LOOKING += [("POST", f"{JOB}/rounds/1/tiles")]
-RUNNING = [("POST", path) for path in ("jobs", "estimate", "check", "blobs", f"{JOB}/cancel", f"{JOB}/rounds/1/pieces")] + [("DELETE", JOB)]
+LOOKING += [("POST", f"{JOB}/rounds/1/{what}") for what in ("tiles", "pieces")]
+RUNNING = [("POST", path) for path in ("jobs", "estimate", "check", "blobs", f"{JOB}/cancel")] + [("DELETE", JOB)]
 RULING = [("GET", "users"), ("POST", "users"), ("DELETE", "users/nobody"), ("GET", "recovery"), ("POST", "recovery")]
 
 

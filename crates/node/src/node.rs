@@ -71,10 +71,11 @@ impl Node {
         if config.disk_bytes.is_none() {
             tasks.spawn(notice_freed_disk(files, disk_bytes, driver.clone()));
         }
-        let quotas = Arc::new(Quotas::new(config.memory_bytes));
+        let quotas = Arc::new(Quotas::new(config.memory_bytes, config.threads));
         let host = http::Host {
             driver: driver.clone(),
             quotas,
+            painters: Arc::default(),
             config,
             traffic: traffic.clone(),
             links,

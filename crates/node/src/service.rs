@@ -6,14 +6,16 @@ use bytes::Bytes;
 use futures_util::{Stream, stream};
 use seamline_job::{Spec, engine};
 use seamline_model::{Round, TileId};
-use seamline_protocol::{BlobId, Claim, JobId, Outline, Reply, Request, Submission};
+use seamline_protocol::{Best, BlobId, Claim, JobId, Outline, Refusal, Reply, Request, Submission, Suspect};
 use serde_json::Value;
 
 use crate::api::{BestView, Error, EstimateView, JobRequest, JobView, Narrator, Position, UsageView};
 use crate::driver::Driver;
+use crate::painting::Painters;
+use crate::quarantine::Quarantine;
 use crate::quota::{Quotas, Share};
-use crate::tiles;
 use crate::trust::{Role, User};
+use crate::{sample, tiles};
 
 const KEY_BYTES_MAX: usize = 256;
 
@@ -33,13 +35,24 @@ macro_rules! ask {
 pub(crate) struct Service {
     pub driver: Driver,
     pub quotas: Arc<Quotas>,
+    pub painters: Arc<Painters>,
     pub user: User,
 }
 
 impl Service {
     pub async fn submit(&self, request: JobRequest) -> Result<JobView, Error> {
-        let submitted =
-            ask!(self, Request::Submit(self.prepare(request).await?), Reply::Status(status) => status.into());
+        let submission = self.prepare(request).await?;
+        let mut reply = self.driver.ask(Request::Submit(submission.clone())).await;
+        // The program's guess at its disk allows for hard data. A sample takes seconds, so it is only the second try.
+        if matches!(&reply, Reply::Refused(Refusal::TooLarge(why)) if why.contains("of disk") && !why.contains("of memory"))
+        {
+            reply = self.driver.ask(Request::Submit(self.sampled(submission).await?)).await;
+        }
+        let submitted = match reply {
+            Reply::Status(status) => Ok(status.into()),
+            Reply::Refused(refusal) => Err(Error::from(refusal)),
+            other => Err(Error::Unavailable(format!("a reply of the wrong kind: {other:?}"))),
+        };
         submitted
             .inspect(|job: &JobView| tracing::info!(job = job.job, user = job.user, model = job.model, "submitted"))
     }
@@ -47,7 +60,28 @@ impl Service {
     pub async fn estimate(&self, request: JobRequest) -> Result<EstimateView, Error> {
         let submission = self.prepare(request).await?;
         let tiles = submission.outline.tiles;
-        ask!(self, Request::DryRun(submission), Reply::Estimate(estimate) => EstimateView::new(tiles, estimate))
+        let dry_run = async |submission| ask!(self, Request::DryRun(submission), Reply::Estimate(estimate) => estimate);
+        let mut estimate = dry_run(submission.clone()).await?;
+        if !estimate.refusal.as_ref().is_some_and(|why| why.contains("of memory")) {
+            estimate = dry_run(self.sampled(submission).await?).await?;
+        }
+        Ok(EstimateView::new(tiles, estimate))
+    }
+
+    /// Adds what a sample of a large job's tiles takes. They run in quarantine, since no leader has seen them yet.
+    async fn sampled(&self, mut submission: Submission) -> Result<Submission, Error> {
+        if !sample::is_worthwhile(&submission.outline) {
+            return Ok(submission);
+        }
+        let (blobs, turn) = (Arc::new(self.driver.clone()), self.quotas.checks.take(&self.user.name, 1).await);
+        let sampled = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            let program = Spec::decode(&submission.spec)?.program(blobs.clone())?;
+            let suspect = Suspect { job: JobId::of(&submission.key), spec: submission.spec.clone() };
+            submission.outline.sample = Some(sample::take(&*Quarantine::new(blobs).isolate(suspect, program))?);
+            Ok(submission)
+        });
+        sampled.await.unwrap_or_else(|_| Err(Error::Invalid("the solver failed on a sample of the job's tiles".into())))
     }
 
     /// Opens the job's program on this node, which finds bad input and tells what the job needs.
@@ -126,8 +160,12 @@ impl Service {
         })
     }
 
+    pub async fn best_as_saved(&self, job: JobId) -> Result<Best, Error> {
+        ask!(self, Request::Fetch(job), Reply::Best(best) => best)
+    }
+
     pub async fn best(&self, job: JobId) -> Result<BestView, Error> {
-        let best = ask!(self, Request::Fetch(job), Reply::Best(best) => best)?;
+        let best = self.best_as_saved(job).await?;
         let report = serde_json::from_str(&best.report).expect("the judge writes JSON");
         let spec = Spec::decode(&best.spec)?;
         Ok(BestView {
@@ -167,10 +205,13 @@ impl Service {
         let share = self.quotas.memory.take_soon(&self.user.name, tiles.len() * output_bytes as usize).await?;
         // The protocol goes on gathering though the client has gone, and so must the share be held.
         let service = self.clone();
-        let gathering = async move {
-            ask!(service, Request::Outputs(job, round, tiles), Reply::Outputs(outputs) => (outputs, share))
-        };
+        let gathering = async move { Ok((service.gather_unmetered(job, round, tiles).await?, share)) };
         tokio::spawn(gathering).await.map_err(|why| Error::Unavailable(why.to_string()))?
+    }
+
+    /// For a caller who has the memory for the outputs already.
+    pub async fn gather_unmetered(&self, job: JobId, round: Round, tiles: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
+        ask!(self, Request::Outputs(job, round, tiles), Reply::Outputs(outputs) => outputs)
     }
 
     pub async fn put_blob(&self, content: Bytes) -> Result<BlobId, Error> {

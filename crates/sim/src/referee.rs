@@ -78,6 +78,11 @@ pub struct Known {
     pub blobs: usize,
     /// Whether it was last said to wait for the disk that ended jobs keep.
     pub crowded_out: bool,
+    /// Each different reason for which it was said to be paused, and how often it was then said to run.
+    #[cfg(test)]
+    pub pauses: Vec<String>,
+    #[cfg(test)]
+    pub resumptions: usize,
     /// Whether anyone has asked to cancel it.
     pub cancelling: bool,
     /// Whether anyone has asked to forget it.
@@ -214,6 +219,12 @@ impl Referee<'_> {
             require!(self.before.ending.is_none() || state.has_ended(), Durability, "an ended job is {state:?}");
         }
         let known = &mut *self.known;
+        #[cfg(test)]
+        match state {
+            JobState::Paused(reason) if known.pauses.last() != Some(reason) => known.pauses.push(reason.clone()),
+            JobState::Running if !known.pauses.is_empty() => known.resumptions += 1,
+            _ => {}
+        }
         known.crowded_out = matches!(state, JobState::Queued(reason) if reason.contains("forgotten"));
         if let Some(ending) = &known.ending {
             // A result that was lost, and whose input has changed since, is all that an ended job may still report.

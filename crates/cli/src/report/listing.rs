@@ -81,14 +81,24 @@ pub fn of_round(event: &Value) -> String {
 }
 
 pub fn of_estimate(estimate: &EstimateView) -> String {
-    let share = |needed, available| format!("{} for the worst data, of {}", Size(needed), Size(available));
+    let share = |needed, available| format!("{} of {}", Size(needed), Size(available));
     let time = HumanDuration(Duration::try_from_secs_f64(estimate.seconds.max(1.0)).unwrap_or(Duration::MAX));
-    let lines = [
+    let mut lines = vec![
         format!("{} tiles in {} shards", HumanCount(estimate.tiles.into()), estimate.shards),
-        format!("  memory  {}", share(estimate.memory_needed_bytes, estimate.memory_available_bytes)),
-        format!("  disk    {}", share(estimate.disk_needed_bytes, estimate.disk_available_bytes)),
+        format!(
+            "  memory  {}, whatever the data",
+            share(estimate.memory_needed_bytes, estimate.memory_available_bytes)
+        ),
+        format!(
+            "  disk    about {}, and {} for the worst data",
+            share(estimate.disk_needed_bytes, estimate.disk_available_bytes),
+            Size(estimate.disk_worst_bytes)
+        ),
         format!("  time    about {time}, for an ordinary scene"),
     ];
+    if let Some(nodes) = estimate.fewest_nodes.filter(|&nodes| nodes > 1) {
+        lines.push(format!("  nodes   at least {nodes}, if they are like the smallest here"));
+    }
     lines.join("\n")
 }
 

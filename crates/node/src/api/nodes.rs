@@ -66,7 +66,7 @@ pub struct UsageView {
     pub shards: u64,
     /// The shards of which it holds a copy.
     pub copies: u64,
-    /// The memory that is set aside for the worst data of those that it runs.
+    /// The memory that is set aside for those that it runs.
     pub memory_bytes: u64,
     /// The disk space that it has filled.
     pub disk_bytes: u64,

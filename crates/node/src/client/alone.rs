@@ -28,8 +28,7 @@ pub struct Alone {
     /// The memory that the process may use. What does not fit goes to disk. By default it may use
     /// [most of the machine's](crate::default_memory_bytes), but takes no more than helps.
     pub memory_bytes: Option<u64>,
-    /// The disk space to count on, if not what is free. Real data needs a small part of what the worst would, so this
-    /// lets a job try that would be refused. If the disk does fill, the job fails.
+    /// The disk space to count on, if not what is free. If the disk does fill, the job fails.
     pub disk_bytes: Option<u64>,
     /// A folder in which to save every round, so that the job can be resumed. Without one, the disk that the job uses
     /// is in the system's temporary folder and goes with the process.
@@ -94,8 +93,8 @@ impl Alone {
         }
         if refusal.contains("of disk") {
             let folder = self.state.clone().unwrap_or_else(std::env::temp_dir);
-            let tip = "ordinary data needs a small part of it: to try anyway, promise the amount with --disk";
-            refusal += &format!(". That disk space, under {}, is for the worst data, and {tip}", folder.display());
+            let tip = "free some, or name another folder with --state or TMPDIR";
+            refusal += &format!(". That disk space is under {}; {tip}", folder.display());
         }
         refusal
     }

@@ -12,7 +12,7 @@ mod sums;
 mod timesheet;
 mod turns;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::compute::task::Finished;
@@ -21,7 +21,7 @@ pub use cargo::SPILL_PREFIX;
 use helper::Helper;
 use run::Run;
 use runner::Runner;
-use spilling::Move;
+use spilling::{Move, Spilled};
 use turns::Turns;
 
 use crate::api::{Address, JobId};
@@ -55,8 +55,10 @@ pub struct Worker {
     turns: Turns,
     /// The shards whose tiles are on their way to or from the disk, by operation.
     moving: BTreeMap<u64, (ShardId, Move)>,
-    /// Replicas' requests for entries that are spilled.
-    requests: VecDeque<(Address, LogRequest)>,
+    /// Other nodes' requests for things that are spilled.
+    requests: BTreeSet<(ShardId, Spilled, Address)>,
+    /// With more than so many bytes in memory, borders come faster than they can be spilled.
+    flood_bytes: u64,
     /// Why the last spill failed, and when.
     spill_error: Option<(String, Duration)>,
     was_behind: bool,
@@ -123,10 +125,14 @@ impl Worker {
         }
     }
 
-    pub fn hear(&mut self, seam: SeamRound, borders: Vec<Border>) {
+    /// In a flood borders are dropped, and asked for again when they are needed.
+    pub fn hear(&mut self, cx: &mut Context, seam: SeamRound, borders: Vec<Border>) {
+        if self.bytes() > self.flood_bytes && self.is_spilling() && !borders.is_empty() {
+            return;
+        }
         self.with(seam.of.run.shard(seam.to), |runner| {
             if seam.round >= runner.next {
-                runner.seams.hear(seam.of.shard, seam.round, borders);
+                runner.seams.hear(cx, seam.of.shard, seam.round, borders);
             }
         });
     }
@@ -138,7 +144,7 @@ impl Worker {
     /// Answers a replica. A runner that has dropped what is needed starts again.
     pub fn want_log(&mut self, cx: &mut Context, world: &World, replica: &Address, request: LogRequest) {
         if self.with(request.of, |runner| runner.has_spilled(request.from)) == Some(true) {
-            self.serve_spilled(cx, replica.clone(), request);
+            self.serve_spilled(replica.clone(), request.of, Spilled::Entry(request.from));
         } else if self.with(request.of, |runner| runner.give_log(cx, world, replica, request)) == Some(false) {
             self.restart(cx, world, request.of);
         }

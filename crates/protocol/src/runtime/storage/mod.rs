@@ -122,7 +122,9 @@ pub struct Storage {
     last_write: Duration,
     /// Why the last write failed, and its length. Nothing is written until a probe of that length succeeds.
     failure: Option<(String, u64)>,
-    /// Why an entry was last turned away, and when.
+    /// The entries that there was no room for, and their lengths. They count until there is, or their job has ended.
+    refused: BTreeMap<Key, u64>,
+    /// What the node says of that, and when it last turned one away.
     overflow: Option<(String, Duration)>,
 
     waiting_reads: VecDeque<(u64, Vec<Key>)>,
@@ -186,14 +188,47 @@ impl Storage {
         self.segments.values().map(|segment| segment.bytes).sum()
     }
 
-    /// Puts an entry, unless that would leave too little of the node's disk for ledgers and for cleaning up. Jobs are
-    /// admitted by the sum of all disks, so it can come to that where many machines are lost.
-    pub fn put_entry(&mut self, cx: &Context, key: Key, value: Bytes) {
+    /// The bytes of entries that the disk could still take. An eighth is left for ledgers and for cleaning up, and
+    /// spilling may use half of that.
+    fn room_for_entries(&self, cx: &Context) -> u64 {
         let limit = cx.config.profile.disk;
-        if self.bytes() + self.pending_bytes + value.len() as u64 <= limit - limit / 8 || cx.config.is_alone() {
+        (limit - limit / 8).saturating_sub(self.bytes() + self.pending_bytes).min(self.room_to_spill(cx))
+    }
+
+    /// A process alone has nobody to hand its work to, and goes on until the disk is really full.
+    pub fn room_to_spill(&self, cx: &Context) -> u64 {
+        let limit = if cx.config.is_alone() { u64::MAX } else { cx.config.profile.disk };
+        (limit - limit / 16).saturating_sub(self.bytes() + self.pending_bytes + cx.spilled_bytes)
+    }
+
+    /// Puts an entry if there is room. Admission only estimates the disk, and as a sum over all nodes.
+    pub fn put_entry(&mut self, cx: &Context, key: Key, value: Bytes) {
+        if value.len() as u64 <= self.room_for_entries(cx) || cx.config.is_alone() {
+            self.refused.remove(&key);
             return self.put(key, value);
         }
-        self.overflow = Some((format!("the {limit} bytes that --disk allows it are nearly used up"), cx.now));
+        self.refused.insert(key, value.len() as u64);
+        self.overflow = Some((self.shortage(cx), cx.now));
+    }
+
+    fn shortage(&self, cx: &Context) -> String {
+        let missing = self.refused.values().sum::<u64>().saturating_sub(self.room_for_entries(cx));
+        format!(
+            "it needs at least {missing} more bytes of disk than the {} that --disk allows it; forget ended jobs, \
+             add machines, or raise --disk",
+            cx.config.profile.disk
+        )
+    }
+
+    /// Takes entries again once there is room for the largest that was turned away, if its job has not ended since.
+    pub fn review_overflow(&mut self, cx: &Context, has_ended: impl Fn(JobId) -> bool) {
+        if self.overflow.as_ref().is_some_and(|(_, when)| cx.since(*when) > cx.config.failure_timeout) {
+            self.refused.retain(|key, _| matches!(key, Key::Entry { of, .. } if !has_ended(of.run.job)));
+            if self.refused.values().max().is_none_or(|&largest| largest <= self.room_for_entries(cx)) {
+                self.refused.clear();
+                self.overflow = None;
+            }
+        }
     }
 
     pub fn put(&mut self, key: Key, value: Bytes) {

@@ -11,6 +11,9 @@ use crate::runtime::context::Context;
 /// No node has this much memory, and below it a plan's sums cannot overflow.
 const TILE_BYTES_MAX: u64 = 1 << 44;
 
+/// The largest cluster that a dry run would suggest.
+const NODES_MAX: usize = 10_000;
+
 pub fn sum(amounts: impl Iterator<Item = u64>) -> u64 {
     amounts.fold(0, u64::saturating_add)
 }
@@ -61,7 +64,29 @@ pub fn estimate(plan: &Plan, nodes: &[&Profile]) -> Estimate {
 
     let refusal = (!short.is_empty()).then(|| short.join("; "));
     let (shards, time) = (plan.shards, usual_time(&plan.outline, nodes));
-    Estimate { shards, memory_needed, memory_available, disk_needed, disk_available, time, refusal }
+    let disk_worst = self::disk_needed(&plan.for_worst_data(), nodes.len(), memory_available);
+    Estimate {
+        shards,
+        memory_needed,
+        memory_available,
+        disk_needed,
+        disk_available,
+        disk_worst,
+        fewest_nodes: None,
+        time,
+        refusal,
+    }
+}
+
+/// The fewest nodes like the smallest one that is up which would admit a job, up to [`NODES_MAX`].
+pub fn fewest_nodes(cx: &Context, cluster: &Nodes, submission: &Submission) -> Option<u32> {
+    let smallest = cluster.profiles().into_iter().min_by_key(|node| (node.memory, node.disk))?;
+    let counts: Vec<usize> = (cx.config.replicas()..=if cx.config.is_alone() { 1 } else { NODES_MAX }).collect();
+    let too_few = counts.partition_point(|&count| {
+        let nodes = vec![smallest; count];
+        estimate(&Plan::new(submission, &cx.config, &nodes), &nodes).refusal.is_some()
+    });
+    counts.get(too_few).map(|&count| count as u32)
 }
 
 /// Plans a job for the nodes that are up, and says what it would need of them.

@@ -1,0 +1,55 @@
+//! Jobs whose data is far worse than admission expected.
+
+use seamline_protocol::{Config, JobState, Profile, Request};
+
+use super::{config, job, keeps_to_its_memory};
+use crate::agenda::{MILLI, SECOND};
+use crate::client::{Client, Role};
+use crate::referee::Violation;
+use crate::toy::Toy;
+use crate::world::World;
+
+fn nodes_with(memory: u64, disk: u64) -> Config {
+    let config = config(3);
+    Config { profile: Profile { memory, disk, ..config.profile }, ..config }
+}
+
+/// Its borders alone are twice the memory of the nodes, and its states as much again. One node is slow, so the
+/// others' borders pile up, and one restarts.
+#[test]
+fn the_worst_data_stays_within_memory_and_never_pauses_the_job() -> Result<(), Violation> {
+    let scenario = || {
+        let toy = Toy::in_a_row(400, 3).with_states_of(160_000).with_borders_of(80_000).understated();
+        let mut world = World::staged(nodes_with(4 << 20, 8 << 30), 4, vec![job("toy", toy, 10 * MILLI)]);
+        world.cluster.hosts[3].hardware.slowness_percent = 300;
+        world
+    };
+    keeps_to_its_memory(10, scenario)?;
+
+    let mut world = scenario();
+    world.run_until(|world| world.known[0].round == 1)?;
+    world.kill(2, SECOND)?;
+    world.run_until(|world| !world.has_clients())?;
+    assert!(matches!(world.known[0].ending, Some(JobState::Done(_))));
+    assert_eq!(world.known[0].pauses, [""; 0]);
+    world.conclude()
+}
+
+/// Another job's result takes part of the disks, and is forgotten to make room.
+#[test]
+fn a_job_that_outgrows_its_disk_pauses_once_says_how_much_and_resumes() -> Result<(), Violation> {
+    let first = job("first", Toy::in_a_row(60, 1).with_outputs_of(100_000).understated(), MILLI);
+    let mut second = job("second", Toy::in_a_row(60, 1).with_outputs_of(100_000).understated(), MILLI);
+    second.start = 60 * SECOND;
+    let mut world = World::staged(nodes_with(1 << 30, 9 << 20), 3, vec![first, second]);
+    world.run_for(180)?;
+    assert!(world.known[0].ending.is_some() && world.known[1].ending.is_none());
+    assert!(matches!(world.known[1].pauses.last(), Some(why) if why.contains("more bytes of disk")));
+    assert_eq!(world.known[1].resumptions, 0);
+
+    let forget = Request::Forget(world.scenario.jobs[0].id());
+    world.employ(0, Client { job: 0, request: forget, role: Role::Owner });
+    world.run_until(|world| !world.has_clients())?;
+    assert!(matches!(world.known[1].ending, Some(JobState::Done(_))));
+    world.conclude()
+}

@@ -34,6 +34,8 @@ const LEARNING: Needs = Needs {
     sums_bytes: 80_000,
     verdict_bytes: 120_000,
     older_memos: 10,
+    usual_state_bytes: 0,
+    usual_record_bytes: 0,
     tile_micros: 0,
 };
 

@@ -222,8 +222,9 @@ impl Program for Toy {
             sums_bytes: 8 * self.sums_words,
             verdict_bytes: if self.ballast_bytes > 0 { 2 * self.ballast_bytes + 64 } else { 0 },
             older_memos: self.older_memos,
+            usual_state_bytes: 0,
+            usual_record_bytes: 0,
             tile_micros: 1_000,
-            ..Needs::default()
         })
     }
 

@@ -158,6 +158,11 @@ impl Disk {
         self.files.iter().map(|(name, file)| (name.as_str(), file.content.len() as u64))
     }
 
+    /// Whether the last file to be deleted held only spilled memory, on which no saved round rests.
+    pub fn has_deleted_a_spill(&self) -> bool {
+        self.deleted.last().is_some_and(|(name, _)| name.starts_with("spill"))
+    }
+
     /// The bytes in all files.
     pub fn used(&self) -> u64 {
         self.lengths().map(|(_, length)| length).sum()

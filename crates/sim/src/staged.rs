@@ -4,6 +4,7 @@
 //! which every promise is checked.
 
 mod admission;
+mod authority;
 mod old_seeds;
 mod poison;
 mod replay;
@@ -55,6 +56,7 @@ fn config(replicas: u32) -> Config {
 fn job(key: &str, program: impl Program + 'static, cost: Micros) -> Job {
     let (truth, outline) = (Truth::of(&program), Outline::of(&program));
     let submission = Submission {
+        output: None,
         key: key.into(),
         claim: Claim::default(),
         title: key.into(),

@@ -143,6 +143,11 @@ impl Node {
         Membership { members, leader: leader.map(|place| place as usize), ready: self.follower.is_current }
     }
 
+    /// If this node leads, the jobs that are done and whose outputs its driver has yet to write.
+    pub fn unpublished(&self) -> Option<Vec<JobStatus>> {
+        self.leader.as_ref().map(|leader| leader.unpublished())
+    }
+
     /// The users as this node last heard of them, unless no leader has checked them since it started.
     pub fn users(&self) -> Option<&Users> {
         Some(&self.world.mirror.users).filter(|_| self.world.mirror.has_checked_users)
@@ -254,7 +259,7 @@ impl Node {
 
     fn flush(&mut self) {
         if !self.storage.is_congested(&self.cx) {
-            let disk_left = self.storage.room_to_spill(&self.cx);
+            let disk_left = self.storage.room_to_work(&self.cx);
             self.worker.schedule(&mut self.cx, &self.world, &mut self.programs, disk_left);
         }
         if let Some(leader) = self.follower.leader() {

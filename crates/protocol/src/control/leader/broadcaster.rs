@@ -179,7 +179,7 @@ fn ledger_news(
         if known.covers(&job.committed.version()) {
             // The leader would otherwise keep a version for every node and every job that there has been. If the ledger
             // changes after all, the node is sent the whole of it, which is short by now.
-            if job.is_over() {
+            if job.is_over() && !job.committed.is_publishing() {
                 peer.ledgers.remove(&id);
             }
             continue;

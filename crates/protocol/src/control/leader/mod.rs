@@ -44,7 +44,7 @@ use review::Reviewer;
 use scheduler::{Balancer, Scheduler};
 use takeover::Takeover;
 
-use crate::api::{Address, Bug, JobId, JobState, Request, Users};
+use crate::api::{Address, Bug, JobId, JobState, JobStatus, Request, Users};
 use crate::control::election::Election;
 use crate::control::leadership::Leadership;
 use crate::job::ledger::Delta;
@@ -167,6 +167,11 @@ impl Leader {
     pub fn due(&self, cx: &Context) -> Option<Duration> {
         let placement = self.scheduler.due(cx, &self.nodes).filter(|_| self.phase == Phase::Leading);
         self.broadcaster.due(cx, &self.nodes).into_iter().chain(placement).min()
+    }
+
+    /// The jobs that are [publishing](crate::job::ledger::Ledger::is_publishing), oldest first.
+    pub fn unpublished(&self) -> Vec<JobStatus> {
+        requests::statuses(&self.jobs, |job| job.committed.is_publishing())
     }
 
     fn is_ready_to_lead(&mut self, cx: &mut Context) -> bool {

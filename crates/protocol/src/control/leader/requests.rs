@@ -12,7 +12,9 @@ use super::nodes::Nodes;
 use super::recovery::check_rebuilt;
 use super::scheduler::{fewest_nodes, plan};
 use super::usage::usage;
-use crate::api::{Address, Best, Estimate, JobId, JobStatus, Recovery, Refusal, Reply, Request, Submission, Users};
+use crate::api::{
+    Address, Best, Estimate, JobId, JobStatus, Publication, Recovery, Refusal, Reply, Request, Submission, Users,
+};
 use crate::job::ledger::{Header, Version};
 use crate::runtime::context::Context;
 use crate::transport::message::Message;
@@ -128,12 +130,20 @@ fn act(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, request: &Request) -> R
             return submit(cx, nodes, jobs, submission).map(Some);
         }
         Request::Status(id) | Request::Cancel(id) | Request::Forget(id) | Request::Fetch(id) => *id,
+        Request::Publish(id, _) => *id,
         Request::Jobs | Request::Recovery => return check_rebuilt(jobs, None).map(|()| None),
         Request::SetUsers(users) => return set_users(jobs, users).map(|()| None),
         _ => return Ok(None),
     };
     check_rebuilt(jobs, Some(id))?;
     match (request, jobs.edit(id).map(|job| &mut job.draft)) {
+        (Request::Publish(_, next), Some(draft)) if draft.is_publishing() => draft.fate.publication.merge(next),
+        (Request::Cancel(_), Some(draft)) if draft.is_publishing() => {
+            draft.fate.publication.merge(&Publication::Abandoning(None));
+        }
+        (Request::Forget(_), Some(draft)) if draft.is_publishing() => {
+            return Err(Refusal::Invalid(format!("job {id} is still writing its output; wait, or cancel it first")));
+        }
         (Request::Cancel(_), Some(draft)) => draft.cancel(),
         (Request::Forget(_), Some(draft)) if draft.has_ended() => draft.forget(),
         (Request::Forget(_), Some(_)) => {
@@ -161,10 +171,10 @@ fn submit(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, submission: &Submiss
         .map(|job| &job.draft)
         .filter(|draft| draft.version() != Version { nonce: draft.nonce, ..Version::default() })
     {
-        let same = draft.header.as_ref().is_some_and(|header| header.submission.spec == submission.spec);
+        let same = draft.header.as_ref().is_some_and(|header| header.submission.is_repeated_by(submission));
         return same.then_some(id).ok_or_else(|| {
             Refusal::Invalid(format!(
-                "that key belongs to job {id}, which has another model, settings or engine, or has been forgotten"
+                "that key belongs to job {id}, which has another model, settings, engine or output, or has been forgotten"
             ))
         });
     }
@@ -198,9 +208,9 @@ fn status(jobs: &Jobs, id: JobId) -> Result<JobStatus, Refusal> {
     Ok(JobStatus { confirmed: true, ..status.ok_or(Refusal::NoSuchJob(id))? })
 }
 
-/// Oldest first.
-fn statuses(jobs: &Jobs) -> Vec<JobStatus> {
-    let mut statuses: Vec<JobStatus> = jobs.iter().filter_map(|(id, _)| status(jobs, id).ok()).collect();
+/// Those of the jobs that pass a test, oldest first.
+pub fn statuses(jobs: &Jobs, test: impl Fn(&Job) -> bool) -> Vec<JobStatus> {
+    let mut statuses: Vec<JobStatus> = jobs.ids(test).into_iter().filter_map(|id| status(jobs, id).ok()).collect();
     statuses.sort_by_key(|status| status.submitted);
     statuses
 }
@@ -217,13 +227,15 @@ fn answer(cx: &Context, nodes: &Nodes, jobs: &mut Jobs, request: &Request) -> Re
             let (_, estimate) = plan(cx, nodes, submission)?;
             Ok(Reply::Estimate(Estimate { fewest_nodes: fewest_nodes(cx, nodes, submission), ..estimate }))
         }
-        Request::Status(id) | Request::Cancel(id) => status(jobs, *id).map(Reply::Status),
+        Request::Status(id) | Request::Cancel(id) | Request::Publish(id, _) => status(jobs, *id).map(Reply::Status),
         Request::Forget(id) => jobs.get(*id).map(|_| Reply::Forgotten).ok_or(Refusal::NoSuchJob(*id)),
         Request::Fetch(id) => best(cx, jobs, *id).map(Reply::Best),
         Request::Usage => Ok(Reply::Usage(usage(cx, nodes, jobs))),
-        Request::Jobs => Ok(Reply::Jobs(statuses(jobs))),
+        Request::Jobs => Ok(Reply::Jobs(statuses(jobs, |_| true))),
         Request::Users | Request::SetUsers(_) => Ok(Reply::Users(jobs.users.clone())),
-        Request::Recovery => Ok(Reply::Recovery(Recovery { jobs: statuses(jobs), users_version: jobs.users.version })),
+        Request::Recovery => {
+            Ok(Reply::Recovery(Recovery { jobs: statuses(jobs, |_| true), users_version: jobs.users.version }))
+        }
         _ => Err(Refusal::Invalid("any node answers that by itself".into())),
     }
 }

@@ -77,7 +77,7 @@ fn forget_oldest(cx: &Context, jobs: &mut Jobs) {
     for (header, job, id) in ended {
         let rank = kept.entry(&header.submission.claim.user).or_default();
         *rank += 1;
-        if job.pins.is_empty() {
+        if job.pins.is_empty() && !job.draft.is_publishing() {
             idle.push((Reverse(*rank), header.submitted, id, job.retired));
         }
     }

@@ -135,6 +135,11 @@ impl Replica {
                     _ => entry::fold(&log, best),
                 };
                 if let Some(folded) = folded.filter(|_| self.copies.contains_key(&of)) {
+                    if folded.bytes.len() as u64 > storage.room_to_work(cx) {
+                        // The logs that were folded before it have yet to be cleaned up.
+                        self.grown.insert(of);
+                        return;
+                    }
                     storage.put(key(of, &folded.head), folded.bytes);
                 }
                 self.fold_next(cx, world, storage);

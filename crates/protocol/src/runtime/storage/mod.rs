@@ -188,22 +188,26 @@ impl Storage {
         self.segments.values().map(|segment| segment.bytes).sum()
     }
 
-    /// The bytes of entries that the disk could still take. An eighth is left for ledgers and for cleaning up, and
-    /// spilling may use half of that.
-    fn room_for_entries(&self, cx: &Context) -> u64 {
-        let limit = cx.config.profile.disk;
-        (limit - limit / 8).saturating_sub(self.bytes() + self.pending_bytes).min(self.room_to_spill(cx))
+    /// The bytes that the disk could still take before only one part in so many of it is left. A process alone has
+    /// nobody to hand its work to, and goes on until the disk is really full.
+    fn room(&self, cx: &Context, part: u64) -> u64 {
+        let limit = if cx.config.is_alone() { u64::MAX } else { cx.config.profile.disk };
+        (limit - limit / part).saturating_sub(self.bytes() + self.pending_bytes + cx.spilled_bytes)
     }
 
-    /// A process alone has nobody to hand its work to, and goes on until the disk is really full.
-    pub fn room_to_spill(&self, cx: &Context) -> u64 {
-        let limit = if cx.config.is_alone() { u64::MAX } else { cx.config.profile.disk };
-        (limit - limit / 16).saturating_sub(self.bytes() + self.pending_bytes + cx.spilled_bytes)
+    /// Entries stop first, since they can go to another node.
+    fn room_for_entries(&self, cx: &Context) -> u64 {
+        self.room(cx, 8)
+    }
+
+    /// Spilling and folding may go further. What they leave is for ledgers, and for emptying a segment.
+    pub fn room_to_work(&self, cx: &Context) -> u64 {
+        self.room(cx, 16)
     }
 
     /// Puts an entry if there is room. Admission only estimates the disk, and as a sum over all nodes.
     pub fn put_entry(&mut self, cx: &Context, key: Key, value: Bytes) {
-        if value.len() as u64 <= self.room_for_entries(cx) || cx.config.is_alone() {
+        if value.len() as u64 <= self.room_for_entries(cx) {
             self.refused.remove(&key);
             return self.put(key, value);
         }
@@ -332,7 +336,7 @@ impl Storage {
             values.push((key, value.clone(), Location { segment: number, offset: segment.bytes, length }));
             pieces.extend([prefix, value]);
             segment.bytes += length;
-            self.open = self.open.filter(|_| segment.bytes < cx.config.segment_bytes);
+            self.open = self.open.filter(|_| segment.bytes < cx.config.segment_bytes.min(cx.config.profile.disk / 32));
         }
         self.steps.insert(cx.disk(DiskOp::Append(file_name(number), pieces)), Step::Append);
         self.steps.insert(cx.disk(DiskOp::Sync(file_name(number))), Step::Sync);

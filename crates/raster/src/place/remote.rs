@@ -1,6 +1,7 @@
 //! Requests to a store, as plain blocking calls. `object_store` signs them, and retries them on time-outs and throttling.
 
 use std::fs::File;
+use std::future::ready;
 use std::io::{self, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, mpsc};
@@ -14,7 +15,7 @@ use seamline_io::access;
 use tokio::runtime::{Builder, Runtime};
 
 use super::store::{Use, connect, root_cause};
-use super::{Moment, moment};
+use super::{Listing, Moment, moment};
 
 /// The requests that one call has under way at a time.
 const REQUESTS_MAX: usize = 8;
@@ -44,14 +45,14 @@ impl Remote {
     }
 
     fn new(url: &str, wanted: Use) -> io::Result<Remote> {
-        if let Some(rest) = url.strip_prefix("s3://") {
+        if let Some((scheme @ ("s3" | "gs" | "az"), rest)) = url.split_once("://") {
             let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
             // The name becomes part of another URL, which must be the one that was allowed.
             if bucket.is_empty() || !bucket.bytes().all(|c| c.is_ascii_alphanumeric() || b"-._".contains(&c)) {
                 return Err(io::Error::other("that is not the name of a bucket"));
             }
             let key = Key::parse(key).map_err(io::Error::other)?;
-            return Ok(Remote { store: connect(&format!("s3://{bucket}"), wanted)?, key, can_list: true });
+            return Ok(Remote { store: connect(&format!("{scheme}://{bucket}"), wanted)?, key, can_list: true });
         }
         let url = url::Url::parse(url).map_err(io::Error::other)?;
         let key = Key::from_url_path(url.path()).map_err(io::Error::other)?;
@@ -123,12 +124,23 @@ impl Remote {
         Ok(listing.common_prefixes.iter().filter_map(|key| key.filename().map(str::to_owned)).collect())
     }
 
-    pub fn newest(&self) -> io::Result<Option<Moment>> {
+    pub fn entries(&self) -> io::Result<Vec<String>> {
+        if !self.can_list {
+            return Err(io::Error::other("a web server cannot be listed; name the files in a .txt, one a line"));
+        }
+        let listing = self.run(|it| async move { it.store.list_with_delimiter(Some(&it.key)).await })?;
+        let keys = listing.common_prefixes.iter().chain(listing.objects.iter().map(|file| &file.location));
+        Ok(keys.filter_map(|key| key.filename().map(str::to_owned)).collect())
+    }
+
+    pub fn listing(&self) -> io::Result<Option<Listing>> {
         if !self.can_list {
             return Ok(None);
         }
-        let later = |newest: Option<Moment>, file| async move { Ok(newest.max(Some(modified(&file)))) };
-        self.run(|it| it.store.list(Some(&it.key)).try_fold(None, later))
+        let join = |listing, file: ObjectMeta| {
+            ready(Ok(Listing::join(listing, Some(Listing { newest: modified(&file), longest: file.size }))))
+        };
+        self.run(|it| it.store.list(Some(&it.key)).try_fold(None, join))
     }
 
     /// Sends a large object, or keeps a small one at hand. It does not appear until it is [completed](Upload::complete).
@@ -228,7 +240,7 @@ fn explain(error: object_store::Error) -> io::Error {
             io::Error::new(ErrorKind::Unsupported, text)
         }
         PermissionDenied { .. } | Unauthenticated { .. } => {
-            let fix = "check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and what they allow";
+            let fix = "check the keys (for S3, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY) and what they allow";
             io::Error::new(ErrorKind::PermissionDenied, format!("{text}; {fix}"))
         }
         _ => io::Error::other(text),

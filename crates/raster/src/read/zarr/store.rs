@@ -1,27 +1,34 @@
 //! Lets `zarrs` read through a [`Place`].
 
+use std::collections::HashMap;
 use std::sync::Mutex;
 
 use seamline_model::InputError;
 use zarrs::storage::byte_range::{ByteRange, ByteRangeIterator};
 use zarrs::storage::{MaybeBytes, MaybeBytesIterator, ReadableStorageTraits, StorageError, StoreKey};
 
-use crate::place::{Moment, Object, Place};
+use crate::place::{Listing, Moment, Object, Place};
 
 /// One array's folder, for the length of one call of `zarrs`.
 pub(super) struct Store {
     place: Place,
-    /// A file that was written after this is no part of the array that the job began on.
-    newest: Option<Moment>,
+    /// A file that was written after the newest of these, or is longer than the longest, is no part of the array that the job began on.
+    listing: Option<Listing>,
     /// The most that one request may fetch.
     bytes_max: u64,
+    /// Files that have been fetched already, until they are asked for.
+    fetched: Mutex<HashMap<StoreKey, MaybeBytes>>,
     /// `zarrs` keeps only the text of an error, and we need its kind.
     failure: Mutex<Option<InputError>>,
 }
 
 impl Store {
-    pub fn new(place: &Place, newest: Option<Moment>, bytes_max: u64) -> Store {
-        Store { place: place.clone(), newest, bytes_max, failure: Mutex::default() }
+    pub fn new(place: &Place, listing: Option<Listing>, bytes_max: u64) -> Store {
+        Store { place: place.clone(), listing, bytes_max, fetched: Mutex::default(), failure: Mutex::default() }
+    }
+
+    pub fn holding(self, fetched: impl Iterator<Item = (StoreKey, MaybeBytes)>) -> Store {
+        Store { fetched: Mutex::new(fetched.collect()), ..self }
     }
 
     /// Tells an array that could not be read from one that is wrong.
@@ -35,6 +42,9 @@ impl Store {
     }
 
     fn check_size(&self, key: &StoreKey, bytes: u64) -> Result<(), InputError> {
+        if self.listing.is_some_and(|listing| bytes > listing.longest) {
+            return Err(self.place.join(key.as_str()).changed());
+        }
         if bytes <= self.bytes_max {
             return Ok(());
         }
@@ -45,7 +55,7 @@ impl Store {
     }
 
     fn check_age(&self, key: &StoreKey, written: Moment) -> Result<(), StorageError> {
-        let is_newer = self.newest.is_some_and(|newest| written > newest);
+        let is_newer = self.listing.is_some_and(|listing| written > listing.newest);
         self.noting(if is_newer { Err(self.place.join(key.as_str()).changed()) } else { Ok(()) })
     }
 
@@ -57,6 +67,9 @@ impl Store {
 
 impl ReadableStorageTraits for Store {
     fn get(&self, key: &StoreKey) -> Result<MaybeBytes, StorageError> {
+        if let Some(fetched) = self.fetched.lock().unwrap().remove(key) {
+            return Ok(fetched);
+        }
         let file = self.noting(self.place.join(key.as_str()).get(|bytes| self.check_size(key, bytes)))?;
         file.map(|(bytes, written, ())| self.check_age(key, written).map(|()| bytes)).transpose()
     }
@@ -66,6 +79,18 @@ impl ReadableStorageTraits for Store {
         key: &StoreKey,
         ranges: ByteRangeIterator<'a>,
     ) -> Result<MaybeBytesIterator<'a>, StorageError> {
+        if let Some(fetched) = self.fetched.lock().unwrap().get(key) {
+            let Some(bytes) = fetched.clone() else { return Ok(None) };
+            let size = bytes.len() as u64;
+            let part = move |range: ByteRange| match range {
+                ByteRange::FromStart(start, length) if start.saturating_add(length.unwrap_or(0)) <= size => {
+                    Ok(bytes.slice(range.to_range_usize(size)))
+                }
+                ByteRange::Suffix(length) if length <= size => Ok(bytes.slice(range.to_range_usize(size))),
+                _ => Err(StorageError::Other("a chunk is too short".into())),
+            };
+            return Ok(Some(Box::new(ranges.map(part))));
+        }
         let Some(file) = self.open(key)? else { return Ok(None) };
         let place = |range| match range {
             ByteRange::FromStart(start, bytes) => start..bytes.map_or(file.size(), |bytes| start.saturating_add(bytes)),

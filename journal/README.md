@@ -57,6 +57,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The engine's fingerprint](the-engines-fingerprint.md) | How a half-upgraded cluster gives the answer of one build, and not of neither |
 | [The lost result](the-lost-result.md) | Why an old disk took away a finished job, and what an ended job shrinks to |
 | [Poison](poison.md) | How to tell a tile that kills its node from bad luck |
+| [Admission by construction](admission-by-construction.md) | How to bound memory for any data without refusing ordinary jobs |
 | [Placement](placement.md) | Who runs and who holds each shard |
 | [Stragglers](stragglers.md) | How not to wait for the slowest machine |
 | [The transport](the-transport-between-nodes.md) | How a frozen peer delays nobody else |

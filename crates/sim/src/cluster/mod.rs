@@ -103,6 +103,7 @@ pub enum Deed {
     Aborted,
 }
 
+#[allow(clippy::large_enum_variant, reason = "the agenda boxes every event")]
 enum Event<A> {
     Alarm(A),
     Arrival {

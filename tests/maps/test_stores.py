@@ -1,10 +1,12 @@
-"""Input and output over https:// and s3://, with real servers on loopback."""
+"""Input and output over https://, s3://, gs:// and az://, with real servers on loopback."""
 import contextlib
 import itertools
 import os
 import signal
 import subprocess
 import threading
+import json
+import shutil
 import time
 import uuid
 
@@ -48,6 +50,30 @@ def test_every_format_from_s3(files, s3):
     for name in MODELS:
         assert jobs.label(f"{s3.url}/{name}", *LOGITS, env=s3.env()).answer == jobs.label(files / name, *LOGITS).answer, name
     assert "no such raster" in rasters.refusal("label", f"{s3.url}/absent.tif", *LOGITS, "--dry-run", env=s3.env())
+
+
+def assert_reads_and_writes(files, url, env):
+    for name in [*MODELS, "parts/*.tif"]:
+        assert jobs.label(f"{url}/{name}", *LOGITS, env=env).answer == jobs.label(files / name, *LOGITS).answer, name
+    assert "no such raster" in rasters.refusal("label", f"{url}/absent.tif", *LOGITS, "--dry-run", env=env)
+    for ending in ("tif", "vrt", "zarr") * 2:
+        rasters.run("label", files / "cog.tif", *LOGITS, "-o", f"{url}/out.{ending}", env=env)
+        pinned = jobs.label("mosaic:300x280,seed=1", "--pins", f"{url}/out.{ending}", env=env)
+        assert (pinned.labels == jobs.label(files / "cog.tif", *LOGITS).labels).all()
+
+
+def test_gs_in_and_out(files, s3):
+    """Google's XML API is S3's, so this checks our names and requests, but neither Google's signing nor its own habits."""
+    s3.client.put_bucket_policy(Bucket=s3.bucket, Policy=json.dumps({"Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": "*"}]}))
+    assert_reads_and_writes(files, f"gs://{s3.bucket}", {"STORAGE_EMULATOR_HOST": f"http://127.0.0.1:{s3.port}"})
+
+
+@pytest.mark.skipif(not shutil.which("azurite-blob"), reason="needs `npm install -g azurite` and `pip install azure-storage-blob`")
+def test_az_in_and_out(files):
+    with stores.azure(shutil.which("azurite-blob"), "maps", files) as env:
+        assert_reads_and_writes(files, "az://maps", env)
+        wrong = {name: value.replace("Eby8", "AAAA") for name, value in env.items()}
+        assert "check the keys" in rasters.refusal("label", "az://maps/cog.tif", *LOGITS, "--dry-run", env=wrong)
 
 
 def test_every_kind_of_request_passes_a_server_that_checks_signatures(files, tmp_path):

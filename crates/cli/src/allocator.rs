@@ -12,7 +12,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Under this limit, what the allocator keeps for reuse would be too large a part of it.
 const TIGHT_BYTES: u64 = 512 << 20;
 
-/// Too short a time for freed memory to fill a quarter of a limit that is not tight.
+/// How near to a limit the process may come before freed memory is given back, but from an eighth to a quarter of it.
+const MARGIN_BYTES: u64 = 256 << 20;
+
+/// Too short a time for freed memory to fill the margin.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(1);
@@ -28,12 +31,13 @@ pub fn keep_within(memory_bytes: u64) {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, NO_BLOCK_IS_LARGER_KIB);
     std::thread::spawn(move || {
         let usual_delay = mimalloc::option_get(PURGE_DELAY);
+        let margin = (memory_bytes / 4).min(MARGIN_BYTES).max(memory_bytes / 8);
         let mut is_keeping = true;
         while let Some(bytes) = resident_bytes() {
-            if is_keeping && bytes > memory_bytes / 4 * 3 {
+            if is_keeping && bytes > memory_bytes - margin {
                 is_keeping = false;
                 stop_keeping();
-            } else if !is_keeping && bytes < memory_bytes / 8 * 5 {
+            } else if !is_keeping && bytes < memory_bytes - margin - margin / 4 {
                 is_keeping = true;
                 mimalloc::option_set(PURGE_DELAY, usual_delay);
             }

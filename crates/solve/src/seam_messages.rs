@@ -26,9 +26,6 @@ const COMMONS: u64 = 8;
 /// How much of each seam message is told.
 #[derive(Clone, Copy)]
 pub(crate) struct Detail<'a, W> {
-    /// The most labels that are listed. The others are those that lie closest together, since in a blank a label may
-    /// stand out either way. They sink to the depth of the deepest among them.
-    pub listed_max: usize,
     /// Depths are rounded up to about this many bits of the side's largest cap.
     pub bits: u32,
     /// Laid out as the seam messages: how low each word may go at no cost. Empty if every word matters.
@@ -51,8 +48,8 @@ pub(crate) struct SeamMessages {
 
 impl SeamMessages {
     /// The most bytes for one edge. A cap is less than an eighth of a word, so a depth's varint is no longer than one.
-    pub fn bytes_max<W>(listed_max: usize) -> usize {
-        (size_of::<W>() + 1) * (listed_max + 1)
+    pub fn bytes_max<W>(labels: usize) -> usize {
+        (size_of::<W>() + 1) * labels
     }
 
     /// From `[edge][vector]` over all labels.
@@ -84,15 +81,7 @@ impl SeamMessages {
                 }
                 simplify::<S, W>(depths, deepest, units.labels, cap(strength).get() >> grain);
             }
-            let (mut common, count) = sparse::common::<S, W>(depths, units.labels);
-            if count > detail.listed_max {
-                let mut sorted = depths.as_flattened()[..units.labels].to_vec();
-                sorted.sort_unstable();
-                let runs = sorted.windows(units.labels - detail.listed_max).map(|run| run[0]..run[run.len() - 1]);
-                let run = runs.min_by_key(|run| run.end - run.start).expect("a label is not listed");
-                common = run.end;
-                depths.as_flattened_mut().iter_mut().filter(|depth| run.contains(depth)).for_each(|depth| *depth = common);
-            }
+            let (common, _) = sparse::common::<S, W>(depths, units.labels);
             let (before, mut last) = (code.steps.len(), 0);
             sparse::each_exception::<S, W>(depths, units.labels, common, |label, depth| {
                 code.steps.push(label - std::mem::replace(&mut last, label));
@@ -171,7 +160,6 @@ mod tests {
         #[test]
         fn a_seam_message_is_only_ever_lowered(
             outgoing in vec(prop_oneof![Just(CAP), 0..=CAP], LABELS),
-            listed_max in prop_oneof![Just(LABELS - 1), 0..LABELS],
             leeway in prop_oneof![Just(0), 0..CAP],
             bits in prop_oneof![Just(EXACT_BITS), 1..16u32],
         ) {
@@ -180,10 +168,10 @@ mod tests {
             let mut lanes = vec![[CAP; 16]; 3];
             lanes.as_flattened_mut()[..LABELS].copy_from_slice(&outgoing);
             let lows: Vec<_> = lanes.iter().map(|lanes| lanes.map(|word| word.saturating_sub(leeway))).collect();
-            let code = SeamMessages::new(&Units::new(&grid, Isa::best()), &lanes, &[CAP.into()], Detail { listed_max, bits, lows: &lows });
-            prop_assert!(codec::encode(&code).len() <= SeamMessages::bytes_max::<u16>(listed_max) + 8);
+            let code = SeamMessages::new(&Units::new(&grid, Isa::best()), &lanes, &[CAP.into()], Detail { bits, lows: &lows });
+            prop_assert!(codec::encode(&code).len() <= SeamMessages::bytes_max::<u16>(LABELS) + 8);
             code.reader(LABELS)(CAP, &mut lanes);
-            let is_exact = listed_max == LABELS - 1 && bits == EXACT_BITS;
+            let is_exact = bits == EXACT_BITS;
             for (&told, &word) in lanes.as_flattened().iter().zip(&outgoing) {
                 let told = told + code.floor as u16;
                 prop_assert!(told <= word && (word - told <= leeway || !is_exact));

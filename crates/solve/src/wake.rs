@@ -1,61 +1,185 @@
-//! Whether a tile works in a round, and how far it is to go.
+//! What a tile does in a round. That depends on the tile, its neighbours and the round, and never on the model's size.
 //!
-//! A tile without local gap of its own may be the pipe or the pump for a flow that another needs, most of all in a blank
-//! area. So trouble spreads *unrest*, and a tile sleeps only when it has neither and has said so.
+//! The job's gap is within the tolerance if `sum of gaps <= tolerance * sum of bounds`. Each tile answers for half of
+//! its own terms of those sums and for a share of its neighbours', and is *in debt* if its part breaks the inequality.
+//! So the gap is met once no tile is in debt, a good tile makes up for a poor one beside it, and a very poor one wakes
+//! the neighbours that it needs. Tiles in debt work by turns, as the squares of a chessboard, until they stop making
+//! progress and *retire*.
 
-use seamline_model::{Round, Tiling, Turn};
+use std::ops::Add;
 
-use crate::codec;
-use crate::controller::{Directive, PartialSums};
-use crate::schedule::share;
-use crate::seam::UNREST_MAX;
+use seamline_model::Round;
+use serde::{Deserialize, Serialize};
 
-/// Among this many tiles the good make up for the poor, so one wakes only if it is this many times over the tolerance.
-/// Should the sum miss after all, the squeeze takes the leeway away.
-const MANY_TILES: u32 = 1024;
-const LEEWAY: f64 = 4.0;
+use crate::controller::Directive;
+use crate::schedule::{Schedule, share};
 
-/// From this round on, a tile that is still over the tolerance wakes its neighbours.
-const LATE_ROUND: Round = 4;
-
-/// A tile closes its own gap first, which would leave the errors lined up along its seams. So, among few tiles, one
-/// that has had to wake for being over the tolerance also mends its seams, until this round at most. A larger tile than
-/// this has too few pixels beside a seam to pay for that.
-const MENDING_ROUNDS: Round = 12;
-const MENDING_EDGE_MAX: u64 = 128;
-
-/// What a round asks of a tile.
-#[derive(Clone, Copy)]
-pub(crate) struct Orders {
-    pub round: Round,
-    pub tolerance: f64,
-    /// Whether it takes its seams' beliefs or gives them. Tiles do so by turns, as the squares of a chessboard.
-    pub is_taker: bool,
-    /// Whether its seams are held to a tolerance of their own.
-    pub mends_seams: bool,
-    /// Above 0, blank blocks are swept for the sake of other tiles, whatever their own local gap.
-    pub unrest: u8,
+/// A part of the gap, and the energy of the same area.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Balance {
+    pub gap: i64,
+    pub energy: i64,
 }
 
-/// `None` if the tile sleeps. `told` is the unrest that its last round told its neighbours.
-pub(crate) fn orders(turn: Turn<'_>, tiling: Tiling, tolerance: f64, told: u8, was_mending: bool) -> Option<Orders> {
-    let (sums, directive): (PartialSums, Directive) = (codec::decode(turn.tally), codec::decode(turn.directive));
-    let (round, (row, column), is_few) = (turn.round, tiling.position(turn.tile), tiling.tiles() < MANY_TILES);
-    let limit = tolerance * if is_few { 1.0 } else { LEEWAY } / f64::from(1 << directive.squeeze);
-    let is_over = sums.worst.local_gap > share(limit, sums.worst.bound);
-    let is_troubled = sums.suspect_gap > 0 || (is_over && round >= LATE_ROUND);
-    let is_taker = (row + column + u64::from(round)) % 2 == 0;
-    let may_mend = is_few && tiling.edge() <= MENDING_EDGE_MAX && round < MENDING_ROUNDS;
-    let is_awake = match sums.unrest.max(told) {
-        0 => round == 1 || is_over || is_troubled,
-        // A giver would learn nothing new. It can rest, since a neighbour is sure to run and so to wake it again.
-        _ => is_taker || tiling.tiles() == 1,
-    };
-    is_awake.then_some(Orders {
-        round,
-        tolerance: limit.min(tolerance),
-        is_taker,
-        mends_seams: may_mend && (was_mending || is_over),
-        unrest: if is_troubled { UNREST_MAX } else { sums.unrest.saturating_sub(1) },
-    })
+impl Balance {
+    pub fn is_in_debt(self, tolerance: f64) -> bool {
+        self.debt(tolerance) > 0
+    }
+
+    fn debt(self, tolerance: f64) -> i64 {
+        self.gap - share(tolerance, self.energy - self.gap)
+    }
+
+    /// One of so many equal parts. The gap is rounded up, so that no debt is lost.
+    pub fn part(self, parts: i64) -> Balance {
+        Balance { gap: (self.gap + parts - 1).div_euclid(parts), energy: self.energy / parts }
+    }
+}
+
+impl Add for Balance {
+    type Output = Balance;
+
+    fn add(self, other: Balance) -> Balance {
+        Balance { gap: self.gap + other.gap, energy: self.energy + other.energy }
+    }
+}
+
+/// How long a gap has stood still.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// The gap when it last moved, and when it last moved up.
+    mark: i64,
+    peak: i64,
+    /// The observations since it last moved.
+    pub idle: u32,
+}
+
+impl Progress {
+    /// A gap has moved if it has fallen by the part `fall`, or if news from elsewhere has taken it to twice its peak.
+    /// Neither can go on for ever, so every tile comes to rest.
+    pub fn observe(self, gap: i64, fall: f64) -> Progress {
+        if gap > 2 * self.peak {
+            Progress { mark: gap, peak: gap, idle: 0 }
+        } else if self.mark - gap > share(fall, self.mark) {
+            Progress { mark: gap, idle: 0, ..self }
+        } else {
+            Progress { idle: self.idle + 1, ..self }
+        }
+    }
+}
+
+/// Where a tile stands in the schedule.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// Its visits so far, the round of the last, and the progress of its debt from one to the next.
+    pub visits: u32,
+    pub visit_round: Round,
+    pub progress: Progress,
+    /// The last round in which its area made progress, as far as it has heard.
+    pub progress_round: Round,
+    /// Whether it keeps a pyramid, and so can join an attempt.
+    pub has_pyramid: bool,
+    /// Whether it has a flat area that is wide enough to start one.
+    pub is_wide: bool,
+    /// During an attempt, the rounds on cells that are left.
+    pub countdown: Option<u32>,
+    /// Its rounds on cells so far, and the progress of those on the coarsest level.
+    pub coarse_rounds: u32,
+    pub coarse_progress: Progress,
+    /// Which of its visits ended its last attempt.
+    pub lifted_at: Option<u32>,
+}
+
+/// What follows from a tile's record and its neighbours' borders.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Surroundings {
+    /// The tile's own, with half of each seam.
+    pub own: Balance,
+    /// The part of the job's sums that it answers for.
+    pub shared: Balance,
+    /// The latest [`Standing::progress_round`] of a neighbour.
+    pub progress_round: Round,
+    /// The highest countdown that a neighbour has told, if any is in an attempt.
+    pub countdown: Option<u32>,
+    /// Whether it or a neighbour has finished an attempt.
+    pub is_lifted: bool,
+}
+
+pub(crate) enum Action {
+    Sleep,
+    /// It has a visit to make in the next round. A tile that slept might not be asked again.
+    Wait,
+    /// A round on cells, after which so many are left.
+    SolveCells {
+        countdown: u32,
+    },
+    Visit,
+}
+
+/// What a tile knows when a round begins.
+#[derive(Clone, Copy)]
+pub(crate) struct Situation<'a> {
+    pub schedule: &'a Schedule,
+    pub tolerance: f64,
+    pub standing: Standing,
+    pub surroundings: Surroundings,
+}
+
+impl Situation<'_> {
+    /// Whether the job must go on for this tile's first attempt, even if its gap is met. A label that wins a flat area
+    /// by a little changes the energy by that little, however many pixels it covers.
+    pub fn is_owed_attempt(&self) -> bool {
+        let Standing { is_wide, countdown, lifted_at, .. } = self.standing;
+        lifted_at.is_none() && (countdown.is_some() || (is_wide && self.surroundings.own.is_in_debt(self.tolerance)))
+    }
+
+    /// The progress that a visit would begin with. Close to its aim, a small gain is a large part of what is left.
+    pub fn progress(&self) -> Progress {
+        let debt = self.surroundings.shared.debt(self.schedule.later_visit.aim * self.tolerance).max(0);
+        self.standing.progress.observe(debt, self.schedule.progress)
+    }
+
+    /// The last round in which its area has made progress, for a visit in `round`. Tiles need their neighbours, so they
+    /// count each other's progress too, though for a round less across each seam.
+    pub fn progress_round(&self, round: Round) -> Round {
+        if self.progress().idle == 0 {
+            return round;
+        }
+        self.standing.progress_round.max(self.surroundings.progress_round.saturating_sub(1))
+    }
+
+    pub fn has_retired(&self) -> bool {
+        let last = self.standing.visit_round;
+        last.saturating_sub(self.progress_round(last)) >= self.schedule.patience
+    }
+
+    pub fn action(&self, directive: Directive, is_its_turn: bool) -> Action {
+        let Situation { schedule, standing, surroundings, .. } = self;
+        if standing.visits == 0 {
+            return Action::Visit;
+        }
+
+        // Tiles join an attempt only on its coarsest level, and from then on they count down together.
+        let is_open = |&countdown: &u32| countdown > 0 && schedule.level(countdown - 1) == 0;
+        let invitation = surroundings.countdown.filter(is_open).filter(|_| standing.has_pyramid);
+        match standing.countdown.max(invitation) {
+            Some(0) if is_its_turn => return Action::Visit,
+            Some(0) => return Action::Wait,
+            Some(countdown) => return Action::SolveCells { countdown: countdown - 1 },
+            None if self.is_owed_attempt() => return Action::SolveCells { countdown: schedule.attempt_rounds() - 1 },
+            None => {}
+        }
+
+        // A neighbour that is in an attempt is about to replace all that it has told.
+        let is_waiting = surroundings.countdown.is_some();
+        let limit = directive.limit(self.tolerance, surroundings.is_lifted);
+        let is_in_debt = limit.is_some_and(|limit| surroundings.shared.is_in_debt(limit));
+        if is_waiting || !is_in_debt || self.has_retired() {
+            Action::Sleep
+        } else if is_its_turn {
+            Action::Visit
+        } else {
+            Action::Wait
+        }
+    }
 }

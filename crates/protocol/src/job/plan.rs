@@ -47,6 +47,8 @@ const WORST_SHARD_BYTES_MAX: u64 = 256 << 20;
 const SHARDS_IN_TRANSIT: u64 = 6;
 /// A tile's log is taken to hold so many usual records, its result included.
 const USUAL_RECORDS_LOGGED: u64 = 3;
+/// What is usual is a mean over many tiles. So many of any job's tiles are counted for the worst data.
+const WORST_TILES: u32 = 64;
 /// Beyond this many shards the leader's work for a round would begin to show.
 const SHARDS_DEFAULT_MAX: u64 = 1 << 14;
 pub const SHARDS_MAX: u32 = 1 << 20;
@@ -260,7 +262,14 @@ impl Plan {
         let log = self.outline.sample.map_or(guessed, |sample| sample.log_bytes);
         let state = if self.resumable { self.expected_state_bytes() } else { 0 };
         let bytes = log.saturating_add(state).saturating_mul(self.tiles_max());
-        bytes.saturating_add(bytes / 4).min(self.worst_copy_disk())
+        self.with_worst_tiles(bytes.saturating_add(bytes / 4), self.worst_copy_disk())
+    }
+
+    /// A shard's usual size, raised by its part of the job's [worst tiles](WORST_TILES).
+    fn with_worst_tiles(&self, usual: u64, worst: u64) -> u64 {
+        let tiles = self.outline.tiles.max(1);
+        let excess = u128::from(worst.saturating_sub(usual)) * u128::from(WORST_TILES.min(tiles)) / u128::from(tiles);
+        usual.min(worst) + excess as u64
     }
 
     /// The most that it can take: a base with the best outputs, the log since, the snapshots of two rounds that
@@ -275,7 +284,7 @@ impl Plan {
     /// The disk that a shard is expected to take if it does not fit in memory.
     pub fn spill_disk(&self) -> u64 {
         let tile = self.usual_record_bytes() + self.expected_state_bytes() + self.outline.needs.sums_bytes;
-        tile.saturating_mul(self.tiles_max())
+        self.with_worst_tiles(tile.saturating_mul(self.tiles_max()), self.tile_bytes().saturating_mul(self.tiles_max()))
     }
 }
 

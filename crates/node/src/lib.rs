@@ -30,6 +30,7 @@ mod programs;
 mod publisher;
 mod quarantine;
 mod quota;
+mod sample;
 mod service;
 mod tiles;
 pub mod trust;

@@ -1,7 +1,7 @@
 //! What clients ask, and what they ask next. They take any node each time, and repeat whatever was not answered.
 
 use seamline_model::{Needs, Round, TileId};
-use seamline_protocol::{BlobId, Cursor, JobId, JobState, Outline, Refusal, Reply, Request, Submission, Users};
+use seamline_protocol::{BlobId, Cursor, JobId, JobState, Outline, Refusal, Reply, Request, Sample, Submission, Users};
 
 use crate::dice::Dice;
 use crate::referee::Known;
@@ -70,11 +70,13 @@ impl Client {
             sums_bytes,
             verdict_bytes,
             older_memos,
-            usual_state_bytes: 0,
-            usual_record_bytes: 0,
+            usual_state_bytes: border_bytes,
+            usual_record_bytes: workspace_bytes,
             tile_micros,
         };
-        let (outline, shards, window) = (Outline { tiles: wild(), lag: wild(), needs }, Some(wild()), Some(wild()));
+        let sample = Sample { state_bytes: output_bytes, log_bytes: state_bytes, tile_micros };
+        let (outline, shards, window) =
+            (Outline { tiles: wild(), lag: wild(), needs, sample: Some(sample) }, Some(wild()), Some(wild()));
         let requests = [
             Request::DryRun(Submission { outline, shards, window, ..job.submission.clone() }),
             Request::Watch(job.id(), Cursor { round: wild(), recomputed: wild(), state: wild() }),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seamline_model::{Program, Round, TileId};
-use seamline_protocol::{BlobId, Claim, Config, JobId, Mode, Outline, Priority, Profile, Submission};
+use seamline_protocol::{BlobId, Claim, Config, JobId, Mode, Outline, Priority, Profile, Sample, Submission};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::dice::{Dice, mix};
@@ -188,6 +188,7 @@ impl fmt::Display for Scenario {
 fn program(seed: u64, dice: &mut Dice, heavy: bool) -> (&'static str, Arc<dyn Program>) {
     match seed {
         ..LEARNING_SEEDS if !heavy && dice.percent(15) => ("labeling", Arc::new(real::labeling(dice))),
+        ..LEARNING_SEEDS if heavy && seed.is_multiple_of(3) => ("toy", Arc::new(Toy::draw(dice, heavy).understated())),
         ..LEARNING_SEEDS => ("toy", Arc::new(Toy::draw(dice, heavy))),
         VOTER_SEEDS.. => ("toy", Arc::new(Toy::draw(dice, heavy))),
         CROWDED_SEEDS.. => ("contender", Arc::new(Toy::draw_contender(dice))),
@@ -206,6 +207,10 @@ impl Job {
         let heavy = config.profile.memory <= CRAMPED_BYTES;
         let (title, program) = program(seed, dice, heavy);
         let (truth, mut outline) = (Truth::of(&*program), Outline::of(&*program));
+        if heavy && outline.needs.usual_record_bytes > 0 {
+            // It may understate its memory, but with too little disk it would rightly pause for good.
+            outline.sample = Some(Sample { state_bytes: u64::MAX, log_bytes: u64::MAX, tile_micros: 1_000 });
+        }
         let too_large = dice.percent(4);
         if too_large {
             outline.needs.workspace_bytes = config.profile.memory + 1;
@@ -242,7 +247,7 @@ impl Job {
 
 impl fmt::Display for Job {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Submission { title, outline: Outline { tiles, lag, needs }, shards, window, .. } = &self.submission;
+        let Submission { title, outline: Outline { tiles, lag, needs, .. }, shards, window, .. } = &self.submission;
         write!(f, "job {}, a {title} of {tiles} tiles and {} rounds, ", self.id(), self.truth.last_round())?;
         write!(f, "lag {lag}, shards {shards:?}, window {window:?}, state {}", needs.state_bytes)
     }

@@ -211,7 +211,7 @@ impl From<JobStatus> for JobView {
     }
 }
 
-/// What a job needs for the worst data, over all nodes, beside what they have.
+/// What a job needs over all nodes, beside what they have. The memory is enough for any data; the disk is an estimate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename = "estimate")]
 #[allow(missing_docs)]
@@ -222,6 +222,10 @@ pub struct EstimateView {
     pub memory_available_bytes: u64,
     pub disk_needed_bytes: u64,
     pub disk_available_bytes: u64,
+    /// The most disk that any data could take.
+    pub disk_worst_bytes: u64,
+    /// How many nodes like the smallest of these it would take, if any number would do.
+    pub fewest_nodes: Option<u32>,
     /// A guess at an ordinary job's time.
     pub seconds: f64,
     /// Why a submission would be refused, if it would.
@@ -237,6 +241,8 @@ impl EstimateView {
             memory_available_bytes: estimate.memory_available,
             disk_needed_bytes: estimate.disk_needed,
             disk_available_bytes: estimate.disk_available,
+            disk_worst_bytes: estimate.disk_worst,
+            fewest_nodes: estimate.fewest_nodes,
             seconds: estimate.time.as_secs_f64(),
             refusal: estimate.refusal,
         }

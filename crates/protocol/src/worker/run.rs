@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use seamline_model::{Round, TileId};
 
-use super::helper::Repayment;
 use super::runner::{Runner, Wish};
-use crate::context::Context;
-use crate::ledger::Header;
-use crate::message::{Load, Spare};
-use crate::plan::{RunId, Shard};
-use crate::world::World;
+use super::seams::Crossing;
+use crate::api::Address;
+use crate::compute::loan::Repayment;
+use crate::job::ledger::Header;
+use crate::job::plan::{RunId, Shard};
+use crate::runtime::context::Context;
+use crate::runtime::world::World;
+use crate::transport::message::{Load, Spare};
 
 /// A task stops taking further tiles after about this long.
 const TASK_TIME: Duration = Duration::from_millis(25);
@@ -63,6 +65,8 @@ pub struct Run {
     /// The shards that wait to load their logs, and how many are loading.
     waiting: BTreeSet<Shard>,
     loading: u64,
+    /// Spilled borders that a node wants to be told again, until the worker takes note.
+    pub owed_borders: Vec<(Shard, Address, Crossing)>,
     pub cargo_bytes: u64,
     pub kept_bytes: u64,
     /// The sums of the rounds before this one have been sent to the leader.
@@ -85,6 +89,7 @@ impl Run {
             resident,
             waiting: BTreeSet::new(),
             loading: 0,
+            owed_borders: Vec::new(),
             cargo_bytes: 0,
             kept_bytes: 0,
             offered: 0,
@@ -125,6 +130,7 @@ impl Run {
         let (runner, old) = self.runners.get_mut(&shard)?;
         let before = (runner.tasks, runner.cargo.tiles.len(), runner.cargo.changes);
         let result = action(runner);
+        self.owed_borders.extend(runner.seams.owed.drain(..).map(|(asker, crossing)| (shard, asker, crossing)));
         // Weighing the tiles takes time, so it is done only when a task, a borrower or the disk has had them.
         let same_cargo = before == (runner.tasks, runner.cargo.tiles.len(), runner.cargo.changes);
         let cargo_bytes = if same_cargo { old.cargo_bytes } else { runner.cargo.bytes() };
@@ -173,7 +179,7 @@ impl Run {
 
     /// Lets as many shards load their logs as would fit in some memory, and one in any case.
     pub fn load_logs(&mut self, cx: &mut Context, world: &World, memory: u64) {
-        let most = (memory / self.header.plan.copy_disk().max(1)).max(1);
+        let most = (memory / self.header.plan.for_worst_data().copy_disk().max(1)).max(1);
         while self.loading < most
             && let Some(&shard) = self.waiting.first()
         {
@@ -183,8 +189,7 @@ impl Run {
 
     pub fn stop(&mut self, cx: &mut Context, shard: Shard) {
         if let Some((mut runner, account)) = self.runners.remove(&shard) {
-            runner.cargo.discard_file(cx);
-            runner.forget_entries(cx, Round::MAX);
+            runner.discard(cx);
             self.strike(shard, &account);
         }
     }

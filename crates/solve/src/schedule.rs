@@ -22,11 +22,12 @@ pub(crate) struct Schedule {
     pub guess_gap: f64,
     /// The visit that ends an attempt.
     pub lift: Effort,
-    /// Any other visit.
+    /// Any other visit. It is thorough and relabels lines only if its gap has stood still, and then expands in a descent.
     pub later_visit: Effort,
 
-    /// A tile makes progress when its debt falls by this part.
-    pub progress: f64,
+    /// A tile makes progress when its debt falls by ten times its relative gap, but by a part within these limits. A
+    /// gap of several percent that does not fall fast is one that the relaxation cannot close.
+    pub progress: [f64; 2],
     /// An area retires after this many rounds without any.
     pub patience: Round,
     /// Each phase of [rounding across tiles](Self::trust) ends with so many rounds of plain descent.
@@ -61,6 +62,8 @@ pub(crate) struct Effort {
     pub sweeps: u32,
     /// Whether it takes the dear steps too: it sweeps every block, and widens every palette that has some of the gap.
     pub is_thorough: bool,
+    /// How often each rounding is improved row by row and column by column.
+    pub line_passes: u32,
     /// Whether it ends with expansion moves even over a large area.
     pub expands: bool,
     /// The rows of blocks in a [sliding band](Subproblem::sweep_in_bands), if it sweeps in those. That suits noise, but
@@ -87,20 +90,30 @@ impl Schedule {
                 opening_sweeps: 2,
                 sweeps: 24,
                 is_thorough: false,
+                line_passes: 0,
                 expands: false,
                 band_rows: Some(3),
             },
             guess_gap: 0.05,
-            lift: Effort { aim: 0.5, opening_sweeps: 6, sweeps: 12, is_thorough: true, expands: true, band_rows: None },
+            lift: Effort {
+                aim: 0.5,
+                opening_sweeps: 6,
+                sweeps: 12,
+                is_thorough: true,
+                line_passes: 0,
+                expands: true,
+                band_rows: None,
+            },
             later_visit: Effort {
-                aim: 0.7,
+                aim: 0.6,
                 opening_sweeps: 4,
-                sweeps: 24,
+                sweeps: 16,
                 is_thorough: false,
+                line_passes: 1,
                 expands: false,
                 band_rows: None,
             },
-            progress: 0.05,
+            progress: [0.05, 0.3],
             // News crosses one tile in a round, so small tiles need more rounds, and theirs are cheap.
             patience: config.patience.unwrap_or(20.max(160 / config.tile.isqrt()) as Round),
             descent_rounds: 4,
@@ -194,7 +207,7 @@ pub(crate) fn solve<'a, W: Word>(
         // The two ways of rounding go wrong in different places, so the better parts of both are far better than either.
         let way = if history.len().is_multiple_of(2) { Way::Forward } else { Way::Backward };
         loader.read_awake(subproblem)?;
-        let (proposal, regrets) = sweep_and_round(subproblem, sweeps, effort.band_rows, way, &mut labels);
+        let (proposal, regrets) = sweep_and_round(subproblem, sweeps, effort, way, &mut labels);
         subproblem.measure(&labels, &mut local_gap);
         let awake = subproblem.blocks.iter().filter(|block| block.is_awake);
         pixel_sweeps += u64::from(sweeps) * awake.map(|block| block.place().area() as u64).sum::<u64>();
@@ -235,12 +248,12 @@ pub(crate) fn solve<'a, W: Word>(
 fn sweep_and_round<W: Word>(
     subproblem: &mut Subproblem<'_, W>,
     sweeps: u32,
-    band_rows: Option<usize>,
+    effort: Effort,
     way: Way,
     labels: &mut Vec<Label>,
 ) -> (Vec<Label>, Vec<i64>) {
     let mut proposal = if labels.is_empty() { vec![0; subproblem.rect.area()] } else { labels.clone() };
-    let regrets = if let Some(rows) = band_rows {
+    let regrets = if let Some(rows) = effort.band_rows {
         subproblem.sweep_in_bands(sweeps as usize, rows, way, &mut proposal)
     } else {
         for _ in 1..sweeps {
@@ -254,6 +267,9 @@ fn sweep_and_round<W: Word>(
     if labels.is_empty() {
         labels.clone_from(&proposal);
     } else {
+        for _ in 0..effort.line_passes {
+            subproblem.relabel_lines(&mut proposal);
+        }
         subproblem.improve(labels, &mut proposal);
     }
     (proposal, regrets)

@@ -136,7 +136,9 @@ impl Situation<'_> {
     /// The progress that a visit would begin with. Close to its aim, a small gain is a large part of what is left.
     pub fn progress(&self) -> Progress {
         let debt = self.surroundings.shared.debt(self.schedule.later_visit.aim * self.tolerance).max(0);
-        self.standing.progress.observe(debt, self.schedule.progress)
+        let Balance { gap, energy } = self.surroundings.shared;
+        let [least, most] = self.schedule.progress;
+        self.standing.progress.observe(debt, (10.0 * gap as f64 / energy.max(1) as f64).clamp(least, most))
     }
 
     /// The last round in which its area has made progress, for a visit in `round`. Tiles need their neighbours, so they

@@ -3,6 +3,7 @@
 
 mod cut;
 mod expansion;
+mod lines;
 
 use seamline_model::{Label, Side};
 

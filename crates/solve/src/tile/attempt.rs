@@ -73,8 +73,15 @@ impl<W: Word> Task<'_, W> {
             subproblem.lift(&last.flows, resolution, self.rect, |_| true);
         }
         let sweeps = schedule.levels[index].sweeps;
-        let effort =
-            Effort { aim: 0.0, opening_sweeps: sweeps, sweeps, is_thorough: true, expands: true, band_rows: None };
+        let effort = Effort {
+            aim: 0.0,
+            opening_sweeps: sweeps,
+            sweeps,
+            is_thorough: true,
+            line_passes: 0,
+            expands: true,
+            band_rows: None,
+        };
         let solved = match labels {
             // Neighbours that changed their labels in the same round could swap them for ever.
             Some(labels) if !self.is_its_turn => sweep_only(&mut subproblem, labels, sweeps),

@@ -123,7 +123,12 @@ impl<W: Word> Task<'_, W> {
             Visit::Later => {
                 let is_stuck = self.situation.progress().idle > 0;
                 let is_descent = self.is_ending() || schedule.is_descent(self.turn.round);
-                Effort { is_thorough: is_stuck, expands: is_stuck && is_descent, ..schedule.later_visit }
+                Effort {
+                    is_thorough: is_stuck,
+                    line_passes: if is_stuck { schedule.later_visit.line_passes } else { 0 },
+                    expands: is_stuck && is_descent,
+                    ..schedule.later_visit
+                }
             }
         }
     }

@@ -17,6 +17,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Coarse to fine](coarse-to-fine.md), [a local schedule](a-local-schedule.md) | What replaced the flows, and the switches on a model's size |
 | [When a job ends](when-a-job-ends.md) | Why a small gap is not enough |
 | [The solver's speed](solver-speed.md) | Where one thread's time goes |
+| [A band that stays in the cache, and tables that skip their rows](memory-and-tables.md) | Why all cores were slow together, and what makes a class tree cheap |
 
 | Marginals and learning on grids | |
 |---|---|

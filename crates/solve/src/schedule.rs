@@ -17,6 +17,9 @@ use crate::subproblem::{Loader, LocalGaps, Seams, Subproblem};
 pub(crate) struct Schedule {
     /// Round 1, which is all that most tiles need.
     pub first_visit: Effort,
+    /// The first guesses leave up to this much gap at the seams, divided by a tile's edge. Under a smaller tolerance every
+    /// tile expects a second visit.
+    pub guess_gap: f64,
     /// The visit that ends an attempt.
     pub lift: Effort,
     /// Any other visit.
@@ -38,8 +41,8 @@ pub(crate) struct Schedule {
     /// The coarsest level starts over while its gap is closing by this part, within this many rounds.
     pub coarse_progress: f64,
     pub coarse_patience: u32,
-    /// It does not for a gap of less than this part of what a face between two of its cells can charge.
-    pub face_allowance: f64,
+    /// It does not for a gap within this many times the tolerance: cells are too coarse for that to say much.
+    pub coarse_leeway: f64,
     /// For so many rounds after each start, labels follow the messages. From then on they hold together.
     pub free_rounds: u32,
     /// They hold together by this much in the lift, and for so many visits after it.
@@ -87,6 +90,7 @@ impl Schedule {
                 expands: false,
                 band_rows: Some(3),
             },
+            guess_gap: 0.05,
             lift: Effort { aim: 0.5, opening_sweeps: 6, sweeps: 12, is_thorough: true, expands: true, band_rows: None },
             later_visit: Effort {
                 aim: 0.7,
@@ -107,9 +111,9 @@ impl Schedule {
                 Level { rounds: 4, sweeps: 10, momentum: 0.7, trust: Trust::eighths(7) },
                 Level { rounds: 3, sweeps: 8, momentum: 0.5, trust: Trust::eighths(6) },
             ],
-            coarse_progress: 0.2,
-            coarse_patience: 6,
-            face_allowance: 0.5,
+            coarse_progress: 0.3,
+            coarse_patience: 4,
+            coarse_leeway: 8.0,
             free_rounds: 4,
             lifted_trust: Trust::eighths(6),
             held_visits: 3,

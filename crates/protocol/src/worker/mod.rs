@@ -3,40 +3,35 @@
 mod cargo;
 mod helper;
 mod lending;
-#[cfg(feature = "planted-bugs")]
-pub mod replay_check;
 mod run;
 mod runner;
 mod schedule;
 mod seams;
-mod shard;
 mod spilling;
 mod sums;
-mod task;
 mod timesheet;
 mod turns;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::compute::task::Finished;
+use crate::compute::task::Outcome;
 pub use cargo::SPILL_PREFIX;
 use helper::Helper;
-pub use helper::{Loan, Repayment};
 use run::Run;
 use runner::Runner;
-use spilling::Move;
-use task::Outcome;
-pub use task::{Finished, Suspect, Task, panic_message};
+use spilling::{Move, Spilled};
 use turns::Turns;
 
-use crate::context::Context;
-use crate::entry::Border;
-use crate::ledger::Ledger;
-use crate::message::{Load, LogAnswer, LogRequest, Message, SeamRound};
-use crate::plan::{RunId, Shard, ShardId};
-use crate::programs::Programs;
-use crate::world::World;
-use crate::{Address, JobId};
+use crate::api::{Address, JobId};
+use crate::job::entry::Border;
+use crate::job::ledger::Ledger;
+use crate::job::plan::{RunId, Shard, ShardId};
+use crate::runtime::context::Context;
+use crate::runtime::programs::Programs;
+use crate::runtime::world::World;
+use crate::transport::message::{Load, LogAnswer, LogRequest, Message, SeamRound};
 
 /// A task that is with the driver.
 struct Out {
@@ -62,8 +57,10 @@ pub struct Worker {
     cache_bytes: u64,
     /// The shards whose tiles are on their way to or from the disk, by operation.
     moving: BTreeMap<u64, (ShardId, Move)>,
-    /// Holders' requests for entries that are spilled.
-    requests: VecDeque<(Address, LogRequest)>,
+    /// Other nodes' requests for things that are spilled.
+    requests: BTreeSet<(ShardId, Spilled, Address)>,
+    /// With more than so many bytes in memory, borders come faster than they can be spilled.
+    flood_bytes: u64,
     /// Why the last spill failed, and when.
     spill_error: Option<(String, Duration)>,
     was_behind: bool,
@@ -130,10 +127,14 @@ impl Worker {
         }
     }
 
-    pub fn hear(&mut self, seam: SeamRound, borders: Vec<Border>) {
+    /// In a flood borders are dropped, and asked for again when they are needed.
+    pub fn hear(&mut self, cx: &mut Context, seam: SeamRound, borders: Vec<Border>) {
+        if self.bytes() > self.flood_bytes && self.is_spilling() && !borders.is_empty() {
+            return;
+        }
         self.with(seam.of.run.shard(seam.to), |runner| {
             if seam.round >= runner.next {
-                runner.seams.hear(seam.of.shard, seam.round, borders);
+                runner.seams.hear(cx, seam.of.shard, seam.round, borders);
             }
         });
     }
@@ -142,17 +143,17 @@ impl Worker {
         self.with(seam.of, |runner| runner.seams.repeat(cx, asker, seam.of, seam.to, seam.round));
     }
 
-    /// Answers a holder. A runner that has dropped what is needed starts again.
-    pub fn want_log(&mut self, cx: &mut Context, world: &World, holder: &Address, request: LogRequest) {
+    /// Answers a replica. A runner that has dropped what is needed starts again.
+    pub fn want_log(&mut self, cx: &mut Context, world: &World, replica: &Address, request: LogRequest) {
         if self.with(request.of, |runner| runner.has_spilled(request.from)) == Some(true) {
-            self.serve_spilled(cx, holder.clone(), request);
-        } else if self.with(request.of, |runner| runner.give_log(cx, world, holder, request)) == Some(false) {
+            self.serve_spilled(replica.clone(), request.of, Spilled::Entry(request.from));
+        } else if self.with(request.of, |runner| runner.give_log(cx, world, replica, request)) == Some(false) {
             self.restart(cx, world, request.of);
         }
     }
 
-    pub fn take_log(&mut self, cx: &mut Context, world: &World, holder: Address, answer: LogAnswer) {
-        self.with(answer.request.of, |runner| runner.take_log(cx, world, holder, answer));
+    pub fn take_log(&mut self, cx: &mut Context, world: &World, replica: Address, answer: LogAnswer) {
+        self.with(answer.request.of, |runner| runner.take_log(cx, world, replica, answer));
     }
 
     pub fn finished(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, finished: Finished) {

@@ -10,7 +10,7 @@ use crate::api::{Address, Cursor, JobId, Refusal, Reply};
 use crate::gateway::front::{Situation, archived_update};
 use crate::job::ledger::Ledger;
 use crate::job::plan::{Plan, Shard};
-use crate::job::result::{SHARD_WITH_REPORTS, ShardSet, report_key};
+use crate::job::result::{ShardSet, report_key, shards_with_reports};
 use crate::runtime::context::{Context, Retry};
 use crate::runtime::driver::{EtcdOp, EtcdReply};
 use crate::runtime::world::World;
@@ -109,7 +109,10 @@ impl Fetcher {
         let Some(missing) = &mut gathering.missing else { return };
         let Some((places, mut retry)) = missing.remove(&shard) else { return };
         match answer {
-            Ok(reports) if matches!(gathering.wanted, Wanted::Reports(_)) => gathering.gathered = reports,
+            Ok(reports) if matches!(gathering.wanted, Wanted::Reports(_)) => {
+                gathering.gathered = reports;
+                missing.clear();
+            }
             Ok(outputs) if outputs.len() == places.len() => {
                 for (place, output) in places.into_iter().zip(outputs) {
                     gathering.gathered[place] = output;
@@ -236,7 +239,9 @@ impl Gathering {
 
 impl Wanted {
     fn by_shard(&self, plan: &Plan) -> BTreeMap<Shard, (Vec<usize>, Retry)> {
-        let Wanted::Outputs(tiles) = self else { return BTreeMap::from([(SHARD_WITH_REPORTS, Default::default())]) };
+        let Wanted::Outputs(tiles) = self else {
+            return shards_with_reports(plan.shards).map(|shard| (shard, Default::default())).collect();
+        };
         let mut shards: BTreeMap<Shard, (Vec<usize>, Retry)> = BTreeMap::new();
         for (place, &tile) in tiles.iter().enumerate() {
             shards.entry(plan.shard_of(tile)).or_default().0.push(place);

@@ -16,10 +16,13 @@ use crate::codec::{decode, decode_prefix, encode, hash64};
 use crate::job::entry::{Head, Kind, Sealed};
 use crate::job::plan::{Shard, ShardId};
 
-/// This shard's result also has the job's reports, so that they outlast the loss of etcd.
-pub const SHARD_WITH_REPORTS: Shard = 0;
+/// The shards whose results also have the job's reports, so that those outlast the loss of etcd. They are spread over
+/// the job, since neighbouring shards share their replicas.
+pub fn shards_with_reports(shards: u32) -> impl Iterator<Item = Shard> {
+    (0..shards).step_by(shards.div_ceil(16).max(1) as usize)
+}
 
-/// etcd keeps a job's reports too, so that they outlast the loss of that shard. No leader ever reads them.
+/// etcd keeps a job's reports too, so that they outlast the loss of those shards. No leader ever reads them.
 pub fn reports_prefix(job: JobId) -> String {
     format!("reports/{job}/")
 }
@@ -33,7 +36,7 @@ pub struct ShardResult {
     pub best_round: Round,
     /// Each tile's output as of that round.
     pub outputs: BTreeMap<TileId, Bytes>,
-    /// The report of every round, from round 0. Empty in all shards but [one](SHARD_WITH_REPORTS).
+    /// The report of every round, from round 0. Empty in all shards but [a few](shards_with_reports).
     pub reports: Vec<String>,
 }
 

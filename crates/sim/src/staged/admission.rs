@@ -38,8 +38,8 @@ fn the_worst_data_stays_within_memory_and_never_pauses_the_job() -> Result<(), V
 /// Another job's result takes part of the disks, and is forgotten to make room.
 #[test]
 fn a_job_that_outgrows_its_disk_pauses_once_says_how_much_and_resumes() -> Result<(), Violation> {
-    let first = job("first", Toy::in_a_row(60, 1).with_outputs_of(100_000).understated(), MILLI);
-    let mut second = job("second", Toy::in_a_row(60, 1).with_outputs_of(100_000).understated(), MILLI);
+    let first = job("first", Toy::in_a_row(600, 1).with_outputs_of(10_000).understated(), MILLI);
+    let mut second = job("second", Toy::in_a_row(600, 1).with_outputs_of(10_000).understated(), MILLI);
     second.start = 60 * SECOND;
     let mut world = World::staged(nodes_with(1 << 30, 9 << 20), 3, vec![first, second]);
     world.run_for(180)?;

@@ -21,6 +21,14 @@ fn replay_is_exact_for_all_six_programs() {
         *replays.entry(title).or_default() += check_replay(&*program, shards, replay_rounds);
         *replays.entry("grid labeling").or_default() += check_replay(&real::labeling(&mut dice), shards, replay_rounds);
     }
+    // A graph is often labeled before its first snapshot, so it takes more draws.
+    for _ in 0..3000 {
+        if replays["graph labeling"] < 20
+            && let (title @ "graph labeling", program) = real::other(&mut dice)
+        {
+            *replays.entry(title).or_default() += check_replay(&*program, 5, 3);
+        }
+    }
     assert!(replays.len() == 6 && replays.values().all(|&count| count >= 20), "{replays:?}");
 }
 

@@ -9,7 +9,7 @@ use super::{LogCopy, Replica, key};
 use crate::api::{Address, Update};
 use crate::job::entry::{self, Kind, Sealed};
 use crate::job::plan::ShardId;
-use crate::job::result::{SHARD_WITH_REPORTS, ShardResult};
+use crate::job::result::{ShardResult, shards_with_reports};
 use crate::runtime::context::Context;
 use crate::runtime::storage::{Key, Storage};
 use crate::runtime::world::World;
@@ -171,7 +171,8 @@ fn send_outputs(cx: &mut Context, to: &Address, request: &OutputsRequest, all: O
 }
 
 fn make_result(world: &World, of: ShardId, log: &[Sealed], best_round: Round) -> Option<Sealed> {
-    let reports = if of.shard == SHARD_WITH_REPORTS { world.all_reports(of.run)? } else { Vec::new() };
+    let has_reports = shards_with_reports(world.plan(of.run.job)?.shards).any(|shard| shard == of.shard);
+    let reports = if has_reports { world.all_reports(of.run)? } else { Vec::new() };
     let result = ShardResult { best_round, outputs: entry::outputs(log, best_round)?, reports };
     Some(result.seal(of, log.last()?.head.clone()))
 }

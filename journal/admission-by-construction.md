@@ -29,7 +29,11 @@ which takes under 2 s, and goes by those: 32 GiB, or 17 such machines. The sampl
 that lost its node to a poison tile would try the next node.
 
 A job can outgrow any estimate. A node then refuses entries and says how many bytes it lacks. It used to take that back after 4 s
-whether or not it had room, so the job would have paused and resumed for ever; now it waits until the entry fits or its job has ended.
+whether or not it had room, so the job would have paused and resumed for ever; now it waits until the entries fit or their job has ended.
+
+A mean says little about a small job. One of 36 tiles, all of them hard, outgrew one and a half times its estimate, so 64 of any job's
+tiles are now counted for the worst data. And once shards really filled their memory, a node under `--memory 128MiB` reached 134 MiB:
+the sixth that is left for the allocator had applied only beyond 256 MiB, and the old sums' padding had hidden that.
 The scenario for this found two older ways past `--disk`. Folding wrote results faster than the logs that they replace were cleaned
 up, and one segment of 8 MiB could be most of a small disk, which left no room to empty it. Folds now wait for room, and a segment is
 at most a thirty-second of the disk.

@@ -52,6 +52,7 @@ The ledger keeps the header and a summary: the last round, and the best round's 
 its first report, so the reports have to be somewhere. **Our first guess was wrong:** we put them only into the result of shard 0. In
 the first 2,000 seeds, some lost that shard *and* changed the input, and their watchers waited for ever where before they had been
 served. Now etcd has them too, under a prefix that no leader reads. Either copy serves if the other is lost.
+Seeds 200854 and 201080 then lost etcd as well, so up to 16 results have the reports, spread over the job.
 
 The new seeds also found two mistakes of ours within minutes. A request for a result renewed its own timeout each time that the
 leader repeated its order, so it was never sent again. And a fold that failed once was never tried again, which had always been so,
@@ -65,6 +66,7 @@ and had not mattered until archiving waited for it.
 |---|---|---|
 | With archiving alone | 37 MiB | 245 MiB |
 | With huge pages switched off while the node is idle, the index rebuilt, and jobs archived after 8 s instead of 20 | 37 MiB | 111 MiB |
+| The same, measured again with the rest of the release merged | 35 MiB | 95 MiB |
 
 **Archiving alone freed the memory and gave none of it back.** A walk over the allocator's pages found 10 MiB in use. The rest was
 pages that a few small survivors of the busiest moment kept alive, and most of those were huge pages of 2 MiB. To do without huge

@@ -21,7 +21,7 @@ pub fn default_memory_bytes() -> u64 {
 /// The part of a process's memory that is left for the protocol, which counts only the bytes that are in use. The
 /// process needs `own_bytes` for itself, and the more it allocates, the more lies idle in the allocator.
 pub(crate) fn memory_for_jobs(memory_bytes: u64, own_bytes: u64) -> u64 {
-    memory_bytes.saturating_sub(own_bytes + memory_bytes.saturating_sub(256 << 20) / 6)
+    memory_bytes.saturating_sub(own_bytes) / 6 * 5
 }
 
 /// The most memory that this process has held.

@@ -224,11 +224,11 @@ impl Storage {
         )
     }
 
-    /// Takes entries again once there is room for the largest that was turned away, if its job has not ended since.
+    /// Takes entries again once there is room for those that were turned away, whose jobs have not ended since.
     pub fn review_overflow(&mut self, cx: &Context, has_ended: impl Fn(JobId) -> bool) {
         if self.overflow.as_ref().is_some_and(|(_, when)| cx.since(*when) > cx.config.failure_timeout) {
             self.refused.retain(|key, _| matches!(key, Key::Entry { of, .. } if !has_ended(of.run.job)));
-            if self.refused.values().max().is_none_or(|&largest| largest <= self.room_for_entries(cx)) {
+            if self.refused.values().sum::<u64>() <= self.room_for_entries(cx) {
                 self.refused.clear();
                 self.overflow = None;
             }

@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use seamline_model::{Grid, InputError, Isa};
 
+pub use blob::full_path;
 pub use blob::{Blob, Directory, Files, allow_many_files, changed};
 pub use folder::{Fingerprint, Folder};
 pub use mosaic::Mosaic;
@@ -26,7 +27,7 @@ pub use output::{
     BeliefFile, CertificateFile, Finished, GraphLabelFile, GraphMarginalFile, LabelFile, OutputError, Staged, colour,
     export, leftovers,
 };
-pub use scenes::{ImageFolder, Parcels, SceneSet, annotated};
+pub use scenes::{ArrayFile, Codes, Parcels, annotated, guided};
 pub use size::Size;
 
 /// Describes and opens a folder or a mosaic in one step.

@@ -1,18 +1,20 @@
 //! Learns a model's weights while its inference is still running.
 //!
-//! A round is a sweep in every tile, an exchange of borders, and a step in the weights. The messages are kept, and
-//! nothing ever waits for them to converge.
+//! A round is a sweep of two inferences in every tile, an exchange of borders, and a step in the weights. The messages are
+//! kept, and nothing ever waits for them to converge.
 //!
 //! | Module | What it holds |
 //! |---|---|
+//! | `evidence` | The objective, and what an annotation means for it. Start here |
 //! | `training` | The judge of any learning job: exact sums, the step under a lag, the reports. It knows no grids |
 //! | `config`, `layout` | [`LearnConfig`]; where each weight is in the vector that training sees |
-//! | `classes` | The classes' weights: their start, prior, gradient and curvature |
+//! | `classes` | The classes' weights: the classifier that they start from, their prior, gradient and curvature |
 //! | `features` | From an image's bands to features and kinds of edge |
 //! | `weights`, `weighted` | [`Weights`] and their file; the grid that they make of an image |
 //! | `scenes` | [`Learning`] from annotated scenes, and the [`Plan`] that is made for it first |
 //! | `graphs` | The same for region graphs: [`GraphWeights`], [`GraphPlan`] and [`GraphLearning`] |
 //! | `confusion` | Accuracy and IoU on held-out scenes |
+//! | `evaluation` | Those and the quality of borders, for a map of any size |
 //! | `matrix` | Products and eigenvectors, with the same bits on every processor |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -20,6 +22,8 @@
 mod classes;
 mod config;
 mod confusion;
+mod evaluation;
+mod evidence;
 mod features;
 mod graphs;
 mod layout;
@@ -29,10 +33,11 @@ mod training;
 mod weighted;
 mod weights;
 
-pub use classes::Class;
-pub use config::LearnConfig;
+pub use classes::Linear;
+pub use config::{LearnConfig, Objective};
 pub use confusion::Confusion;
-pub use features::{Band, Recipe};
+pub use evaluation::{ClassScores, Counts, LabelWindow, PatchCounter, Scores};
+pub use features::{Band, Contrast, Recipe};
 pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
 pub use scenes::{Learning, Plan};
 pub use training::Nested;

@@ -39,7 +39,7 @@ use nodata::Nodata;
 pub use place::WriteOnceFolder;
 pub use read::lent::{Array, Loan};
 pub use read::{Header, Raster};
-pub use scenes::RasterScenes;
+pub use scenes::{FeatureFiles, ImageFile, SceneFiles};
 pub use write::{
     Attempt, Block, Content, Encoder, NO_CLASS, Output, PieceWriter, Prepared, Product, Provenance, z_order,
 };

@@ -71,7 +71,7 @@ pub struct MapModel {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Base {
     Scores(Box<Scored>),
-    Other(Model),
+    Other(Box<Model>),
 }
 
 impl Map {
@@ -90,7 +90,8 @@ impl MapReading {
             let fix = "say --scores logits or --scores probabilities, or if they are features, give --weights";
             InputError::Invalid(format!("what the bands of {} hold is never guessed; {fix}", raster.name()))
         })?;
-        let given = self.legend.as_ref().map(|name| Legend::read(name, raster.header.bands.max(2))).transpose()?;
+        let given =
+            self.legend.as_ref().map(|name| Legend::read(name, Some(raster.header.bands.max(2)))).transpose()?;
         let legend = given.unwrap_or_else(|| match &raster.header.names[..] {
             [only] => Legend::of_names(&[format!("not {only}"), only.clone()]),
             names => Legend::of_names(names),
@@ -113,7 +114,8 @@ impl MapReading {
         let Form::Grid(shape) = form else {
             return invalid("is not a grid, so it takes no --legend, --pins, --window or --bbox");
         };
-        self.finish(Base::Other(model), self.legend.as_ref().map(|name| Legend::read(name, shape.labels)).transpose()?)
+        let legend = self.legend.as_ref().map(|name| Legend::read(name, Some(shape.labels))).transpose()?;
+        self.finish(Base::Other(model.into()), legend)
     }
 
     fn finish(&self, base: Base, legend: Option<Legend>) -> Result<Model, InputError> {
@@ -190,7 +192,7 @@ impl MapModel {
                 .ok_or_else(|| InputError::Invalid(format!("{} is no grid", about.name)))?,
         };
         if let Some(pins) = &self.pins {
-            grid = pins.hold(grid, about.map.has_holes)?;
+            grid = pins.hold(grid, about.map.has_holes, self.legend.as_ref().unwrap_or(&about.map.legend))?;
         }
         if let Some(window) = self.window {
             grid = windowed(grid, window.within(&about)?);

@@ -1,5 +1,6 @@
 //! What clients and nodes say to each other, as JSON. `docs/http-api.md` shows each of these in use.
 
+mod description;
 mod error;
 mod events;
 mod jobs;
@@ -7,10 +8,11 @@ mod nodes;
 mod recovery;
 mod users;
 
+pub use description::Description;
 pub use error::Error;
 pub(crate) use events::{Narrator, Position};
 pub(crate) use jobs::destination;
-pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, OutputView, State};
+pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, LogLine, OutputView, State};
 pub use nodes::{MemberView, NodeView, UsageView};
 pub(crate) use recovery::RecoverRequest;
 pub use recovery::{RecoverView, RecoveryView};

@@ -3,6 +3,7 @@
 mod cargo;
 mod helper;
 mod lending;
+mod progress;
 mod run;
 mod runner;
 mod schedule;

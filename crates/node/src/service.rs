@@ -8,7 +8,9 @@ use futures_util::{Stream, stream};
 use seamline_io::OutputError;
 use seamline_job::{Destination, Source, Spec, engine};
 use seamline_model::{Round, TileId};
-use seamline_protocol::{Best, BlobId, Claim, JobId, Outline, Publication, Reply, Request, Submission};
+use seamline_protocol::{
+    Best, BlobId, Claim, JobId, Outline, Publication, Refusal, Reply, Request, Submission, Suspect,
+};
 use serde_json::Value;
 
 use crate::api::{
@@ -16,9 +18,10 @@ use crate::api::{
 };
 use crate::driver::Driver;
 use crate::painting::Painters;
+use crate::quarantine::Quarantine;
 use crate::quota::{Quotas, Share};
-use crate::tiles;
 use crate::trust::{Role, User};
+use crate::{sample, tiles};
 
 const KEY_BYTES_MAX: usize = 256;
 
@@ -47,8 +50,18 @@ pub(crate) struct Service {
 
 impl Service {
     pub async fn submit(&self, request: JobRequest) -> Result<JobView, Error> {
-        let submitted =
-            ask!(self, Request::Submit(self.prepare(request).await?), Reply::Status(status) => status.into());
+        let submission = self.prepare(request).await?;
+        let mut reply = self.driver.ask(Request::Submit(submission.clone())).await;
+        // The program's guess at its disk allows for hard data. A sample takes seconds, so it is only the second try.
+        if matches!(&reply, Reply::Refused(Refusal::TooLarge(why)) if why.contains("of disk") && !why.contains("of memory"))
+        {
+            reply = self.driver.ask(Request::Submit(self.sampled(submission).await?)).await;
+        }
+        let submitted = match reply {
+            Reply::Status(status) => Ok(status.into()),
+            Reply::Refused(refusal) => Err(Error::from(refusal)),
+            other => Err(Error::Unavailable(format!("a reply of the wrong kind: {other:?}"))),
+        };
         submitted
             .inspect(|job: &JobView| tracing::info!(job = job.job, user = job.user, model = job.model, "submitted"))
     }
@@ -56,7 +69,28 @@ impl Service {
     pub async fn estimate(&self, request: JobRequest) -> Result<EstimateView, Error> {
         let submission = self.prepare(request).await?;
         let tiles = submission.outline.tiles;
-        ask!(self, Request::DryRun(submission), Reply::Estimate(estimate) => EstimateView::new(tiles, estimate))
+        let dry_run = async |submission| ask!(self, Request::DryRun(submission), Reply::Estimate(estimate) => estimate);
+        let mut estimate = dry_run(submission.clone()).await?;
+        if !estimate.refusal.as_ref().is_some_and(|why| why.contains("of memory")) {
+            estimate = dry_run(self.sampled(submission).await?).await?;
+        }
+        Ok(EstimateView::new(tiles, estimate))
+    }
+
+    /// Adds what a sample of a large job's tiles takes. They run in quarantine, since no leader has seen them yet.
+    async fn sampled(&self, mut submission: Submission) -> Result<Submission, Error> {
+        if !sample::is_worthwhile(&submission.outline) {
+            return Ok(submission);
+        }
+        let (blobs, turn) = (Arc::new(self.driver.clone()), self.quotas.checks.take(&self.user.name, 1).await);
+        let sampled = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            let program = Spec::decode(&submission.spec)?.program(blobs.clone())?;
+            let suspect = Suspect { job: JobId::of(&submission.key), spec: submission.spec.clone() };
+            submission.outline.sample = Some(sample::take(&*Quarantine::new(blobs).isolate(suspect, program))?);
+            Ok(submission)
+        });
+        sampled.await.unwrap_or_else(|_| Err(Error::Invalid("the solver failed on a sample of the job's tiles".into())))
     }
 
     /// Opens the job's program on this node, which finds bad input and tells what the job needs.

@@ -279,6 +279,7 @@ impl World {
                 require!(used <= limit, Thrift, "n{host} uses {used} bytes of disk, with a limit of {limit}");
             }
             Deed::Synced => self.copies.touch(host),
+            Deed::Deleted if self.cluster.hosts[host].disk.has_deleted_a_spill() => {}
             Deed::Deleted => {
                 self.copies.touch(host);
                 (0..self.known.len()).try_for_each(|job| self.check_durable(job))?;

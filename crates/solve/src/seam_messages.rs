@@ -26,9 +26,6 @@ const COMMONS: u64 = 8;
 /// How much of each seam message is told.
 #[derive(Clone, Copy)]
 pub(crate) struct Detail<'a, W> {
-    /// The most labels that are listed. The others are those that lie closest together, since in a blank a label may
-    /// stand out either way. They sink to the depth of the deepest among them.
-    pub listed_max: usize,
     /// Depths are rounded up to about this many bits of the side's largest cap.
     pub bits: u32,
     /// Laid out as the seam messages: how low each word may go at no cost. Empty if every word matters.
@@ -51,8 +48,8 @@ pub(crate) struct SeamMessages {
 
 impl SeamMessages {
     /// The most bytes for one edge. A cap is less than an eighth of a word, so a depth's varint is no longer than one.
-    pub fn bytes_max<W>(listed_max: usize) -> usize {
-        (size_of::<W>() + 1) * (listed_max + 1)
+    pub fn bytes_max<W>(labels: usize) -> usize {
+        (size_of::<W>() + 1) * labels
     }
 
     /// From `[edge][vector]` over all labels.
@@ -84,15 +81,7 @@ impl SeamMessages {
                 }
                 simplify::<S, W>(depths, deepest, units.labels, cap(strength).get() >> grain);
             }
-            let (mut common, count) = sparse::common::<S, W>(depths, units.labels);
-            if count > detail.listed_max {
-                let mut sorted = depths.as_flattened()[..units.labels].to_vec();
-                sorted.sort_unstable();
-                let runs = sorted.windows(units.labels - detail.listed_max).map(|run| run[0]..run[run.len() - 1]);
-                let run = runs.min_by_key(|run| run.end - run.start).expect("a label is not listed");
-                common = run.end;
-                depths.as_flattened_mut().iter_mut().filter(|depth| run.contains(depth)).for_each(|depth| *depth = common);
-            }
+            let (common, _) = sparse::common::<S, W>(depths, units.labels);
             let (before, mut last) = (code.steps.len(), 0);
             sparse::each_exception::<S, W>(depths, units.labels, common, |label, depth| {
                 code.steps.push(label - std::mem::replace(&mut last, label));
@@ -131,18 +120,23 @@ impl SeamMessages {
 /// Gives one depth to as many labels as can have it, and to each of the others the roundest that it can have.
 #[inline(always)]
 fn simplify<S: Simd, W: Word>(depths: &mut [Lanes<W>], deepest: &[Lanes<W>], labels: usize, depth_max: u32) {
+    let guess = |step: u64| W::of((u64::from(depth_max) * step / COMMONS) as u32);
+    // The depth that suits the last label suits most, as a rule. With that one tried first, the others soon lose.
+    let first = (0..COMMONS).find(|&step| guess(step) >= depths.as_flattened()[labels - 1]).unwrap_or(COMMONS);
     let (mut common, mut misfits) = (W::ZERO, (u32::MAX, [0; VECTORS_MAX]));
-    for guess in (0..=COMMONS).map(|step| W::of((u64::from(depth_max) * step / COMMONS) as u32)) {
+    'guesses: for guess in (first..=COMMONS).chain(0..first).map(guess) {
         let (depth, mut count, mut masks) = (W::In::<S>::splat(guess), 0, [0; VECTORS_MAX]);
         for (i, (least, most)) in depths.iter().zip(deepest).enumerate() {
-            let least = W::In::<S>::load(least);
-            masks[i] = !(least.min(depth).equal(least) & depth.min(Vector::load(most)).equal(depth))
-                & sparse::in_use(i, labels);
+            let (least, most) = (W::In::<S>::load(least), W::In::<S>::load(most));
+            // Both parts are 0 just where the depth lies in the range.
+            let outside = least.min(depth).xor(least).or(depth.min(most).xor(depth));
+            masks[i] = !outside.equal(Vector::splat(W::ZERO)) & sparse::in_use(i, labels);
             count += masks[i].count_ones();
+            if count >= misfits.0 {
+                continue 'guesses;
+            }
         }
-        if count < misfits.0 {
-            (common, misfits) = (guess, (count, masks));
-        }
+        (common, misfits) = (guess, (count, masks));
     }
     for ((lanes, deepest), mask) in depths.iter_mut().zip(deepest).zip(misfits.1) {
         let least = std::mem::replace(lanes, [common; LANES]);
@@ -171,7 +165,6 @@ mod tests {
         #[test]
         fn a_seam_message_is_only_ever_lowered(
             outgoing in vec(prop_oneof![Just(CAP), 0..=CAP], LABELS),
-            listed_max in prop_oneof![Just(LABELS - 1), 0..LABELS],
             leeway in prop_oneof![Just(0), 0..CAP],
             bits in prop_oneof![Just(EXACT_BITS), 1..16u32],
         ) {
@@ -180,10 +173,10 @@ mod tests {
             let mut lanes = vec![[CAP; 16]; 3];
             lanes.as_flattened_mut()[..LABELS].copy_from_slice(&outgoing);
             let lows: Vec<_> = lanes.iter().map(|lanes| lanes.map(|word| word.saturating_sub(leeway))).collect();
-            let code = SeamMessages::new(&Units::new(&grid, Isa::best()), &lanes, &[CAP.into()], Detail { listed_max, bits, lows: &lows });
-            prop_assert!(codec::encode(&code).len() <= SeamMessages::bytes_max::<u16>(listed_max) + 8);
+            let code = SeamMessages::new(&Units::new(&grid, Isa::best()), &lanes, &[CAP.into()], Detail { bits, lows: &lows });
+            prop_assert!(codec::encode(&code).len() <= SeamMessages::bytes_max::<u16>(LABELS) + 8);
             code.reader(LABELS)(CAP, &mut lanes);
-            let is_exact = listed_max == LABELS - 1 && bits == EXACT_BITS;
+            let is_exact = bits == EXACT_BITS;
             for (&told, &word) in lanes.as_flattened().iter().zip(&outgoing) {
                 let told = told + code.floor as u16;
                 prop_assert!(told <= word && (word - told <= leeway || !is_exact));

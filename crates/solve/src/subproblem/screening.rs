@@ -10,11 +10,12 @@
 
 use std::array::from_fn;
 
-use seamline_model::Label;
+use seamline_model::{LABELS_MAX, Label};
 
 use super::EDGE;
 use super::palette::Palette;
-use crate::simd::{CHUNK, Chunk, Isa, LANES, Lanes, ScoreVector, Simd, Vector, vectorised};
+use crate::simd::{CHUNK, Chunk, Isa, LANES, Lanes, ScoreVector, Simd, Vector, ones, vectorised};
+use crate::sparse::in_use;
 
 /// The height and width of a cell. Until a block has labels, each cell's best label stands in for them.
 const CELL: usize = EDGE / 2;
@@ -122,7 +123,6 @@ impl<'a, const C: usize> Screening<'a, C> {
         let is_blank = screening.looks_blank::<S>(step, 3) && screening.looks_blank::<S>(1, 1);
         let palette = match choice {
             Choice::Given(palette) => palette.clone(),
-            Choice::Smallest(_) if is_blank => Palette::whole(scores.labels),
             Choice::Smallest(demands) => screening.choose::<S>(demands, is_blank),
         };
         let ceiling: i32 = screening.best.as_flattened().iter().map(|&best| i32::from(best)).sum();
@@ -140,24 +140,16 @@ impl<'a, const C: usize> Screening<'a, C> {
         self.scores.words[start..start + C * CHUNK].as_chunks().0
     }
 
-    /// For each pixel of a row, the highest score among the labels that a [mask](Self::mask) lets through. The chunks
-    /// before the `first_masked` need none. Beyond the row's end, its last pixel is repeated.
+    /// The highest of a pixel's scores among the labels that a [mask](Self::mask) lets through. The chunks before the
+    /// `first_masked` need none.
     #[inline(always)]
-    fn highest<S: Simd>(&self, y: usize, mask: &[Chunk; C], first_masked: usize) -> [i16; EDGE] {
-        let mut row = [0; EDGE];
-        for (half, highest) in row.as_chunks_mut().0.iter_mut().enumerate() {
-            let mut eight = [S::Scores::splat(i16::MIN); 8];
-            for (x, highest) in (8 * half..).zip(&mut eight) {
-                let chunks = self.chunks(self.start(y, x.min(self.scores.width - 1)));
-                for i in 0..C {
-                    let scores = S::Scores::load(&chunks[i]);
-                    *highest =
-                        highest.max(if i < first_masked { scores } else { scores.min(ScoreVector::load(&mask[i])) });
-                }
-            }
-            *highest = S::Scores::greatest(eight);
+    fn highest<S: Simd>(chunks: &[Chunk], mask: &[Chunk; C], first_masked: usize) -> i16 {
+        let mut highest = S::Scores::splat(i16::MIN);
+        for i in 0..C {
+            let scores = S::Scores::load(&chunks[i]);
+            highest = highest.max(if i < first_masked { scores } else { scores.min(ScoreVector::load(&mask[i])) });
         }
-        row
+        highest.greatest()
     }
 
     /// A limit for each score, which lets all labels through and nothing beyond the last.
@@ -172,8 +164,10 @@ impl<'a, const C: usize> Screening<'a, C> {
     fn find_best<S: Simd>(&mut self) {
         let mask = self.mask();
         for y in 0..self.scores.height.min(EDGE) {
-            self.best[y] = self.highest::<S>(y, &mask, C.saturating_sub(OVERRUN / CHUNK));
-            self.best[y][self.scores.width..].fill(0);
+            for x in 0..self.scores.width.min(EDGE) {
+                let chunks = self.chunks(self.start(y, x));
+                self.best[y][x] = Self::highest::<S>(chunks, &mask, C.saturating_sub(OVERRUN / CHUNK));
+            }
         }
     }
 
@@ -284,17 +278,18 @@ impl<'a, const C: usize> Screening<'a, C> {
         // Where labels tie, the rest lane gains nothing on any pixel and yet holds the bound back.
         let margin = if demands.counts_ties || is_blank { self.cap.min(REACH_MAX).div_ceil(TIE_PART) } else { 0 };
         let (count, mut claims) = (self.scores.labels, self.claims::<S>(margin as u16, demands.labels));
-        let claims = &mut claims.as_flattened_mut()[..count];
         let winners = self.cells().map(|[rows, columns]| self.winners[rows.start / CELL][columns.start / CELL]);
         for label in winners.chain(demands.required.iter().copied()) {
-            claims[usize::from(label)] = REQUIRED;
+            claims.as_flattened_mut()[usize::from(label)] = REQUIRED;
         }
 
         // Most labels have no claim, and need not be ranked.
-        let (mut ranks, mut claimants) = ([0; 1 << 8], 0);
-        for (label, &claim) in (0..).zip(&*claims) {
-            ranks[claimants % ranks.len()] = (REQUIRED - claim) << 8 | label;
-            claimants += usize::from(claim > 0);
+        let (mut ranks, mut claimants) = ([0; LABELS_MAX], 0);
+        for (vector, claims) in claims.as_flattened().as_chunks().0.iter().enumerate() {
+            for lane in ones(!S::Wide::load(claims).equal(Vector::splat(0)) & in_use(vector, count)) {
+                ranks[claimants] = (REQUIRED - claims[lane]) << 8 | (vector * LANES + lane) as u32;
+                claimants += 1;
+            }
         }
         let ranks = &mut ranks[..claimants];
         if claimants >= LANES {
@@ -309,9 +304,11 @@ impl<'a, const C: usize> Screening<'a, C> {
             let threat: u64 = others.iter().map(|rank| u64::from(REQUIRED - (rank >> 8))).sum();
             let has_required = others.first().is_none_or(|rank| rank >> 8 > 0);
             if has_required && threat * caution <= caps * u64::from(self.cap) {
-                let idle = (0..count).filter(|&label| claims[label] == 0).map(|label| label as Label);
-                let singles = singles.iter().map(|&rank| rank as Label).chain(idle);
-                return Palette::new(singles.take(lanes - 1).collect(), count);
+                let idle = (0..count).filter(|&label| claims.as_flattened()[label] == 0).map(|label| label as Label);
+                let mut chosen = Vec::with_capacity(lanes);
+                chosen.extend(singles.iter().map(|&rank| rank as Label));
+                chosen.extend(idle.take(lanes - 1 - singles.len()));
+                return Palette::new(chosen, count);
             }
         }
         Palette::whole(count)
@@ -345,17 +342,19 @@ impl<'a, const C: usize> Screening<'a, C> {
             let sources = from_fn(|lane| singles[(i * LANES + lane).min(singles.len() - 1)]);
             gatherers.push(S::Narrow::gatherer(sources, C * CHUNK / LANES));
         }
+        let (last, others) = gatherers.split_last().expect("a palette has lanes");
         // Row by row, so that the scores stay in the nearest cache.
         for (y, row) in costs.chunks_exact_mut(width * n).enumerate() {
             let best = &self.best[y][..width];
-            for (i, gather) in gatherers.iter().enumerate() {
+            for x in 0..width {
+                let rest = Self::highest::<S>(self.chunks(self.start(y, x)), &rest, 0);
+                let scores = last(vectors(y, x)).with_last(rest as u16);
+                row[x * n + n - 1] = S::Narrow::splat(best[x] as u16).sub(scores).lanes();
+            }
+            for (i, gather) in others.iter().enumerate() {
                 for x in 0..width {
                     row[x * n + i] = S::Narrow::splat(best[x] as u16).sub(gather(vectors(y, x))).lanes();
                 }
-            }
-            let rest = self.highest::<S>(y, &rest, 0);
-            for x in 0..width {
-                row[x * n + n - 1][LANES - 1] = best[x].wrapping_sub(rest[x]) as u16;
             }
         }
         costs

@@ -122,7 +122,9 @@ pub struct Storage {
     last_write: Duration,
     /// Why the last write failed, and its length. Nothing is written until a probe of that length succeeds.
     failure: Option<(String, u64)>,
-    /// Why an entry was last turned away, and when.
+    /// The entries that there was no room for, and their lengths. They count until there is, or their job has ended.
+    refused: BTreeMap<Key, u64>,
+    /// What the node says of that, and when it last turned one away.
     overflow: Option<(String, Duration)>,
 
     waiting_reads: VecDeque<(u64, Vec<Key>)>,
@@ -186,16 +188,51 @@ impl Storage {
         self.segments.values().map(|segment| segment.bytes).sum()
     }
 
-    /// Puts an entry, unless that would leave too little of the node's disk for ledgers and for cleaning up. Jobs are
-    /// admitted by the sum of all disks, so it can come to that where many machines are lost.
+    /// The bytes that the disk could still take before only one part in so many of it is left. A process alone has
+    /// nobody to hand its work to, and goes on until the disk is really full.
+    fn room(&self, cx: &Context, part: u64) -> u64 {
+        let limit = if cx.config.is_alone() { u64::MAX } else { cx.config.profile.disk };
+        (limit - limit / part).saturating_sub(self.bytes() + self.pending_bytes + cx.spilled_bytes)
+    }
+
+    /// Entries stop first, since they can go to another node.
+    fn room_for_entries(&self, cx: &Context) -> u64 {
+        self.room(cx, 8)
+    }
+
+    /// Spilling and folding may go further. What they leave is for ledgers, and for emptying a segment.
+    pub fn room_to_work(&self, cx: &Context) -> u64 {
+        self.room(cx, 16)
+    }
+
+    /// Puts an entry if there is room. Admission only estimates the disk, and as a sum over all nodes.
     pub fn put_entry(&mut self, cx: &Context, key: Key, value: Bytes) {
-        let limit = cx.config.profile.disk;
-        if self.bytes() + self.pending_bytes + cx.spilled_bytes + value.len() as u64 <= limit - limit / 8
-            || cx.config.is_alone()
-        {
+        if value.len() as u64 <= self.room_for_entries(cx) {
+            self.refused.remove(&key);
             return self.put(key, value);
         }
-        self.overflow = Some((format!("the {limit} bytes that --disk allows it are nearly used up"), cx.now));
+        self.refused.insert(key, value.len() as u64);
+        self.overflow = Some((self.shortage(cx), cx.now));
+    }
+
+    fn shortage(&self, cx: &Context) -> String {
+        let missing = self.refused.values().sum::<u64>().saturating_sub(self.room_for_entries(cx));
+        format!(
+            "it needs at least {missing} more bytes of disk than the {} that --disk allows it; forget ended jobs, \
+             add machines, or raise --disk",
+            cx.config.profile.disk
+        )
+    }
+
+    /// Takes entries again once there is room for those that were turned away, whose jobs have not ended since.
+    pub fn review_overflow(&mut self, cx: &Context, has_ended: impl Fn(JobId) -> bool) {
+        if self.overflow.as_ref().is_some_and(|(_, when)| cx.since(*when) > cx.config.failure_timeout) {
+            self.refused.retain(|key, _| matches!(key, Key::Entry { of, .. } if !has_ended(of.run.job)));
+            if self.refused.values().sum::<u64>() <= self.room_for_entries(cx) {
+                self.refused.clear();
+                self.overflow = None;
+            }
+        }
     }
 
     pub fn put(&mut self, key: Key, value: Bytes) {
@@ -299,7 +336,7 @@ impl Storage {
             values.push((key, value.clone(), Location { segment: number, offset: segment.bytes, length }));
             pieces.extend([prefix, value]);
             segment.bytes += length;
-            self.open = self.open.filter(|_| segment.bytes < cx.config.segment_bytes);
+            self.open = self.open.filter(|_| segment.bytes < cx.config.segment_bytes.min(cx.config.profile.disk / 32));
         }
         self.steps.insert(cx.disk(DiskOp::Append(file_name(number), pieces)), Step::Append);
         self.steps.insert(cx.disk(DiskOp::Sync(file_name(number))), Step::Sync);

@@ -70,6 +70,13 @@ Not worth their code, or not what we expected:
 - LLVM undid a `pavgw` that was followed by a constant shift, and added in 32 bits. The shift is now a field that it cannot see through.
 - On paper, pixels across the lanes would make trees trivial and palettes any size. A square block keeps only half the lanes of a wavefront busy, so it was not built.
 
+## Where it ended
+On the server, all cores take 0.59 to 0.66 of the old time, and the trees 2.3 to 3.0 and 2.5 to 3.5 times that of Potts. **One thread missed its bar**, at 0.74 to 1.06.
+Under AVX2 a quarter of its time makes the mosaic's scores, a fifth goes to passes, and a sixth to screening. Nothing else is much above a tenth.
+
+**Flat logits missed theirs on six jobs of ten.** Blocks no longer keep all 180 labels, and the jobs that took longest are four to eight times as fast. A job that
+took a few rounds before gains little: keeping and reloading messages is a fifth of its time, and cuts a tenth or more. [The figures](../docs/performance.md#what-a-pixel-costs).
+
 ## An old bug
 A property test, run with more cases than usual, found a bound that fell between two rounds, and it did so on the old code too. Costs have 16 bits.
 Under edges above 16,383 that is less than four edges, so the unused lanes beyond the last label could win. The bound stayed true, but was needlessly low.

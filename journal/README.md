@@ -14,8 +14,10 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [What a tile keeps](what-a-tile-keeps.md) | How 1,000 bytes a pixel fit into 43 |
 | [Tile size and sweeps](tile-size-and-sweeps.md) | How to end in round 1 |
 | [Blank areas](blank-areas.md), [flows through blanks](flows-through-blanks.md) | How the right label crosses a cloud |
+| [Coarse to fine](coarse-to-fine.md), [a local schedule](a-local-schedule.md) | What replaced the flows, and the switches on a model's size |
 | [When a job ends](when-a-job-ends.md) | Why a small gap is not enough |
 | [The solver's speed](solver-speed.md) | Where one thread's time goes |
+| [A band that stays in the cache, and tables that skip their rows](memory-and-tables.md) | Why all cores were slow together, and what makes a class tree cheap |
 
 | Marginals and learning on grids | |
 |---|---|
@@ -32,6 +34,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Tiles](tiles-of-a-region-graph.md) | Who cuts a graph, what a tile reads of it, and what only a large run showed |
 | [Annealing](annealing-a-region-graph.md) | How to reach the LP's bound across seams |
 | [Labelings](labelings-of-a-region-graph.md) | How to find one when ties and forbidden entries span tiles |
+| [Districts](districts.md) | How a graph of 200,000 variables gets the search that one of 200 does |
 | [Labels in play](labels-in-play-on-a-graph.md) | How 9 kB a variable fit into 1.3 |
 | [Marginals](marginals-of-a-region-graph.md) | Which entropy is accurate, and still a bound |
 | [Learning](learning-on-region-graphs.md) | What to learn when a factor is any table, and how much entropy it has |
@@ -39,7 +42,9 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | Data in and out | |
 |---|---|
 | [Reading model folders](reading-model-folders.md) | How to read a tile of a file that is larger than memory |
+| [Publishing without a client](publishing-without-a-client.md) | Who makes the confidence and the blocks, and why a new leader may simply start again |
 | [Reading rasters](reading-rasters.md) | What to do when a file's blocks are not our tiles |
+| [Decoding each block once](decoding-each-block-once.md) | Why real files cost three to twelve times the mosaic, and what waits where now |
 | [Hostile input](hostile-input.md) | How to keep a few kilobytes from taking gigabytes, and to tell `chmod` from a write |
 | [Reading what GDAL reads](reading-what-gdal-reads.md) | Sidecars, and the files that we misread without a word |
 | [Scores and nodata](scores-and-nodata.md) | How to round logits without a survey, and drop a pixel from the graph |
@@ -55,6 +60,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The engine's fingerprint](the-engines-fingerprint.md) | How a half-upgraded cluster gives the answer of one build, and not of neither |
 | [The lost result](the-lost-result.md) | Why an old disk took away a finished job, and what an ended job shrinks to |
 | [Poison](poison.md) | How to tell a tile that kills its node from bad luck |
+| [Admission by construction](admission-by-construction.md) | How to bound memory for any data without refusing ordinary jobs |
 | [Placement](placement.md) | Who runs and who holds each shard |
 | [Stragglers](stragglers.md) | How not to wait for the slowest machine |
 | [The transport](the-transport-between-nodes.md) | How a frozen peer delays nobody else |
@@ -64,6 +70,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | For its users | |
 |---|---|
 | [Python runs the commands](python-runs-the-commands.md) | How a library gives the same bits as the program |
+| [Storing a network's output](storing-a-networks-output.md) | Why a network and a lazy array are computed once, into a store |
 | [The locked door](the-locked-door.md) | How to be secure with no step for each machine |
 | [Trying to break it](trying-to-break-it.md) | What odd files and hostile requests found |
 | [Fair shares](fair-shares.md) | Why small jobs waited behind a huge one |
@@ -81,6 +88,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Auditing a huge answer](auditing-a-huge-answer.md) | How to check a proof of 115 TB |
 | [The baseline](baseline.md), [the full job](the-full-job.md) | What real machines showed |
 | [A newcomer's hour](a-newcomers-hour.md) | Which real image to show, and what following our own guides turned up |
+| [Watching a running job](watching-a-running-job.md) | Where progress comes from, what Ctrl-C means, and how the page may cancel |
 | [The time of the build](the-time-of-the-build.md) | Why a newcomer waited five minutes |
 | [The time of `make test`](the-time-of-make-test.md) | Where it goes |
 | [The simplifying pass](simplifying.md) | What a second reading removed, and the bugs that it found |

@@ -30,7 +30,9 @@ class Options(TypedDict, total=False):
     state: Place
     rounds_ahead: int
     # On a cluster
-    cluster: Place
+    cluster: Union[Place, bool]
+    name: str
+    forget_after: str
     token_file: Place
     priority: Literal["low", "normal", "high"]
     upload: bool
@@ -43,6 +45,8 @@ class InferenceOptions(Options, total=False):
     guide: Union[Place, ArrayLike]
     pins: Union[Place, ArrayLike]
     legend: Union[Place, dict[str, Any]]
+    window: str
+    bbox: Sequence[float]
     evidence: Place
     confidence: Place
 
@@ -60,13 +64,12 @@ class MarginalsOptions(InferenceOptions, total=False):
 
 class LearnOptions(Options, total=False):
     labels: int
+    legend: Union[Place, dict[str, Any]]
     validate: Scenes
-    max_margin: Union[bool, float]
+    objective: Literal["errors", "likelihood"]
     class_weights: Sequence[float]
     learn_penalty: bool
-    trust_annotations: bool
     windows: int
-    max_strength: float
     regularisation: float
     lag: int
     sweeps: int

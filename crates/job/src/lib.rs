@@ -18,10 +18,12 @@
 //! | `contained` | A panic that ends its job and not the node |
 //! | `masked` | Outputs that say which pixels have no data |
 //! | `output` | From the tiles' outputs to a file |
+//! | `evaluate` | How well a finished map matches its annotations |
 //! | `sketch` | From some of them to a small picture |
 
 mod contained;
 mod engine;
+mod evaluate;
 mod masked;
 mod model;
 mod output;
@@ -32,9 +34,10 @@ mod task;
 mod upload;
 
 pub use engine::engine;
+pub use evaluate::evaluate;
 pub use model::{
     About, Form, GraphModel, GraphSurvey, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey, Weighted,
-    read_graph_weights, read_weights,
+    Window, read_graph_weights, read_weights,
 };
 pub use output::{Block, Canvas, Destination, Draft, Painter, Piece, PieceWriter, Prepared, Sink};
 pub use sketch::{Layer, Sketch};

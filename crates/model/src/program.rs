@@ -86,6 +86,9 @@ pub struct Verdict {
 pub struct Needs {
     /// Memory that one call of [`Program::advance`] or [`Program::tally`] holds while it runs.
     pub workspace_bytes: u64,
+    /// Memory that a node could use, once, to keep input that it has decoded. The job runs without it, only slower, so
+    /// admission does not count it. See [`Program::allow_cache`].
+    pub cache_bytes: u64,
     /// The most state that a tile keeps.
     pub state_bytes: u64,
     /// The most bytes in all the borders of one record.
@@ -99,6 +102,10 @@ pub struct Needs {
     pub verdict_bytes: u64,
     /// How many memos the judge is given besides the last. A long history then costs each round only its own part.
     pub older_memos: Round,
+    /// Guesses at the mean state of a tile, and at its mean record, for ordinary data. 0 means as much as for the worst.
+    pub usual_state_bytes: u64,
+    /// See [`Needs::usual_state_bytes`].
+    pub usual_record_bytes: u64,
     /// A guess at one core's time for one tile over a whole ordinary job. It is only ever shown to people.
     pub tile_micros: u64,
 }
@@ -134,6 +141,9 @@ pub trait Program: Send + Sync {
 
     /// Says that a tile will probably be asked next, so that a disk can start on its input. It changes no result.
     fn expect(&self, _tile: TileId, _round: Round) {}
+
+    /// Says how much the node spares for [decoded input](Needs::cache_bytes), over all its jobs. It changes no result.
+    fn allow_cache(&self, _bytes: u64) {}
 
     /// A tile's part of a round's sums, a few hundred bytes. It does not read the model, and it need not be made again
     /// while record and inbox stay the same.

@@ -1,6 +1,6 @@
 //! Drives the protocol's state machines with real threads, disks and sockets.
 //!
-//! Nothing here decides anything about a job. One process alone is the same code without peers, sockets or etcd.
+//! Nothing here decides anything about a job's answer. One process alone is the same code without peers, sockets or etcd.
 //!
 //! | Module | Purpose |
 //! |---|---|
@@ -10,15 +10,20 @@
 //! | `programs` | From a job's spec to its program, on any node |
 //! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
 //! | `painting` | A node's part in writing a raster: one piece at a time on each thread |
+//! | `publisher` | The leader's part in writing the outputs of jobs whose clients have left |
+//! | `expiry` | The leader's part in forgetting jobs whose lifetime is over |
+//! | `activity`, `recent_log` | What all the nodes are doing and have lately logged, gathered only when somebody asks |
 //! | `quota` | How much of a node they may take |
 //! | `client` | The other end, which outlasts any node; or a driver of its own, to run a job alone |
 
+mod activity;
 pub mod api;
 mod client;
 mod config;
 mod disk;
 mod driver;
 pub mod etcd;
+mod expiry;
 mod http;
 mod machine;
 mod net;
@@ -26,8 +31,11 @@ mod node;
 mod painting;
 mod pool;
 mod programs;
+mod publisher;
 mod quarantine;
 mod quota;
+mod recent_log;
+mod sample;
 mod service;
 mod tiles;
 pub mod trust;
@@ -39,3 +47,4 @@ pub use machine::{default_memory_bytes, default_threads};
 pub use node::Node;
 pub use pool::watch_idleness;
 pub use quarantine::{allow_quarantine, serve_quarantine};
+pub use recent_log::RecentLog;

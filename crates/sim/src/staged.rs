@@ -3,6 +3,8 @@
 //! Each sets up a cluster, lets chosen faults strike at chosen moments, and then ends as a seed does: with a calm in
 //! which every promise is checked.
 
+mod admission;
+mod authority;
 mod old_seeds;
 mod poison;
 mod replay;
@@ -54,9 +56,11 @@ fn config(replicas: u32) -> Config {
 fn job(key: &str, program: impl Program + 'static, cost: Micros) -> Job {
     let (truth, outline) = (Truth::of(&program), Outline::of(&program));
     let submission = Submission {
+        output: None,
         key: key.into(),
         claim: Claim::default(),
         title: key.into(),
+        description: Default::default(),
         spec: key.to_owned().into(),
         outline,
         blobs: Vec::new(),
@@ -74,6 +78,18 @@ fn job(key: &str, program: impl Program + 'static, cost: Micros) -> Job {
         too_large: false,
         heavy: false,
     }
+}
+
+/// Only a node that is stopped can be weighed, so the scenario is played once for each of its first seconds.
+fn keeps_to_its_memory(seconds: u64, scenario: impl Fn() -> World) -> Result<(), Violation> {
+    for second in 1..=seconds {
+        let mut world = scenario();
+        world.run_for(second)?;
+        for host in 0..world.cluster.hosts.len() {
+            world.kill(host, SECOND)?;
+        }
+    }
+    scenario().conclude()
 }
 
 impl World {

@@ -27,6 +27,7 @@ const DISK: u64 = (69 << 30) / 10;
 
 /// What learning 10,000 weights of 180 classes needs, with tiles of 64 x 64 pixels.
 const LEARNING: Needs = Needs {
+    cache_bytes: 0,
     workspace_bytes: 16 << 20,
     state_bytes: 64 * 64 * 720,
     border_bytes: 4 * 64 * 60,
@@ -34,6 +35,8 @@ const LEARNING: Needs = Needs {
     sums_bytes: 80_000,
     verdict_bytes: 120_000,
     older_memos: 10,
+    usual_state_bytes: 0,
+    usual_record_bytes: 0,
     tile_micros: 0,
 };
 
@@ -118,10 +121,10 @@ pub struct Timing {
     pub leader: Load,
     /// The load of the node that had the median number.
     pub worker: Load,
-    /// Operations on the store.
-    pub store_operations: u64,
-    /// Bytes written to the store.
-    pub store_bytes: u64,
+    /// Operations on etcd.
+    pub etcd_operations: u64,
+    /// Bytes written to etcd.
+    pub etcd_bytes: u64,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a handful exist at a time")]
@@ -184,8 +187,8 @@ impl Trial {
             reached: cluster.chronicle.reached.clone(),
             leader: loads[loads.len() - 1],
             worker: loads[loads.len() / 2],
-            store_operations: cluster.store.operations,
-            store_bytes: cluster.store.written_bytes,
+            etcd_operations: cluster.store.operations,
+            etcd_bytes: cluster.store.written_bytes,
         })
     }
 
@@ -239,11 +242,13 @@ impl Trial {
             key: self.seed.to_string(),
             claim: Default::default(),
             title: "trial".into(),
+            description: Default::default(),
             spec: "trial".into(),
             outline: Outline::of(&*source.program),
             blobs: Vec::new(),
             shards: None,
             window: self.window,
+            output: None,
         };
         cluster.sources.insert(submission.spec.clone(), source);
         (0..self.nodes).for_each(|number| cluster.join(self.host(&mut dice, number)));
@@ -390,7 +395,7 @@ impl fmt::Display for Timing {
             write!(f, "{out:.0} packets and {sent:.0} kB sent, ")?;
             writeln!(f, "{syncs:.1} syncs, {:.1} real ms in the protocol", load.thinking.as_secs_f64() * 1e3 / time)?;
         }
-        let [operations, bytes] = [self.store_operations, self.store_bytes].map(|count| count as f64 / time);
-        write!(f, "store, a second: {operations:.1} operations, {:.1} kB written", bytes / 1e3)
+        let [operations, bytes] = [self.etcd_operations, self.etcd_bytes].map(|count| count as f64 / time);
+        write!(f, "etcd, a second: {operations:.1} operations, {:.1} kB written", bytes / 1e3)
     }
 }

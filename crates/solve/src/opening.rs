@@ -1,4 +1,4 @@
-//! Round 0: a first guess at each seam's multipliers, from a narrow strip that lies over it.
+//! A first guess at each seam's multipliers, from a narrow strip that lies over it.
 //!
 //! The influence of noise reaches a few pixels, so the strip's middle edges see nearly what they would in the whole
 //! model. The guess is any multiplier that their two last messages allow, so the code may choose the shortest.
@@ -8,26 +8,26 @@
 use seamline_model::{Grid, InputError, Rect, Shape, Side};
 
 use crate::penalty::{VECTORS_MAX, Way, level};
-use crate::seam::Border;
+use crate::seam::End;
 use crate::simd::{LANES, Lanes, Vector, Word, vectorised};
 use crate::subproblem::{EDGE, Loader, Seams};
 use crate::units::Units;
 
 /// How far a strip reaches to each side: it is one block wide.
-const REACH: usize = EDGE / 2;
+pub(crate) const REACH: usize = EDGE / 2;
 
 /// More sweeps of the strips save about as many in the tiles as they cost.
 const SWEEPS: usize = 6;
 
 /// The first side's border, and the highest and the lowest seam messages that will do.
-pub(crate) type Guess<W> = (Border, [Vec<Lanes<W>>; 2]);
+pub(crate) type Guess<W> = (End, [Vec<Lanes<W>>; 2]);
 
 fn reach(tile: Rect, side: Side) -> usize {
     REACH.min(if side.is_upright() { tile.width } else { tile.height })
 }
 
 /// The strip over the seam to the right of a tile or below it.
-pub(crate) fn strip(shape: Shape, tile: Rect, side: Side) -> Rect {
+fn strip(shape: Shape, tile: Rect, side: Side) -> Rect {
     let reach = reach(tile, side);
     let strip = match side.is_upright() {
         true => Rect { left: tile.right() - reach as u64, width: 2 * reach, ..tile },
@@ -86,5 +86,5 @@ pub(crate) fn guess<W: Word>(
         }
         high.as_flattened_mut()[units.labels..].fill(W::MAX);
     });
-    Ok((Border { strengths, hints, ..Border::default() }, [seam_messages, lows]))
+    Ok((End { strengths, hints, ..End::default() }, [seam_messages, lows]))
 }

@@ -2,6 +2,8 @@
 
 mod audit;
 mod cluster;
+mod evaluate;
+pub mod examples;
 mod export;
 mod jobs;
 mod node;
@@ -31,6 +33,9 @@ pub enum Command {
     /// Learn a model's weights from annotated scenes
     #[command(after_help = files::SCENES, mut_args = files::for_scenes)]
     Learn(run::Arguments<files::Learn, settings::Learn>),
+    /// Score a map against annotations: accuracy, IoU, the quality of borders, and speckle
+    #[command(after_help = evaluate::EXAMPLE)]
+    Evaluate(evaluate::Arguments),
     /// Start, inspect and stop a cluster on this machine; create or recover any cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -50,6 +55,11 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Write a grid as a folder of int16 arrays, or a region graph as chunks
     Export(export::Arguments),
+    /// Print a script that makes a shell complete commands and flags. In ~/.bashrc: eval "$(seamline completions bash)"
+    Completions {
+        /// The shell that is to read it
+        shell: clap_complete::Shell,
+    },
     /// Run suspect tiles for a node, which starts this by itself
     #[command(hide = true)]
     Quarantine,
@@ -61,6 +71,7 @@ impl Command {
             Command::Label(arguments) => arguments.run(Goal::Label),
             Command::Marginals(arguments) => arguments.run(Goal::Marginals),
             Command::Learn(arguments) => arguments.run(Goal::Learn),
+            Command::Evaluate(arguments) => evaluate::run(arguments),
             Command::Cluster(command) => cluster::run(command),
             Command::Node(arguments) => node::run(arguments),
             Command::Credentials { folder } => users::make_credentials(&folder),
@@ -68,9 +79,16 @@ impl Command {
             Command::Jobs(command) => command.run(),
             Command::Audit(arguments) => audit::run(arguments),
             Command::Export(arguments) => export::run(arguments),
+            Command::Completions { shell } => print_completions(shell),
             Command::Quarantine => node::run_quarantine(),
         }
     }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> Result<(), Failure> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut crate::interface(), "seamline", &mut script);
+    crate::terminal::print(String::from_utf8_lossy(&script))
 }
 
 /// Checks a MODEL argument. Before a job begins, a file that cannot be read is bad input too.

@@ -19,7 +19,7 @@ pub fn of_ending(done: &Value) -> String {
     if let Some(bound) = done.get("log_z_bound") {
         add("log Z", format!("at most {bound}"));
     } else if let Some(objective) = done["objective"].as_f64() {
-        add("objective", format!("{objective:.6} nats for each annotation, in round {}", done["best_round"]));
+        add("objective", format!("about {objective:.6} for each annotation, in round {}", done["best_round"]));
         add("gradient", format!("{:.1e}", done["gradient"].as_f64().unwrap_or(f64::NAN)));
     } else {
         add("score", number(&done["score"]));
@@ -35,6 +35,9 @@ pub fn of_ending(done: &Value) -> String {
         add("time", format!("{seconds:.2} s"));
     }
     add("digest", text(&done["digest"]));
+    if let Some(warning) = done["warning"].as_str() {
+        add("warning", warning.to_owned());
+    }
     if let Some(hint) = done["hint"].as_str() {
         add("hint", hint.to_owned());
     }
@@ -70,7 +73,7 @@ pub fn standing(event: &Value) -> String {
 /// What to tell a person of an event before the last, if anything. Rounds show in the progress bar, and a bad
 /// ending as the command's error.
 pub fn of_news(event: &Value) -> Option<String> {
-    let name = event["event"].as_str().filter(|name| !["round", "failed", "cancelled"].contains(name))?;
+    let name = event["event"].as_str().filter(|name| !["round", "publishing", "failed", "cancelled"].contains(name))?;
     let details = event.as_object()?.iter().filter(|(key, _)| *key != "event");
     let details: Vec<String> = details
         .map(|(key, value)| if key == "reason" { text(value) } else { format!("{key} {}", text(value)) })

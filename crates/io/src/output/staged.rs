@@ -33,6 +33,8 @@ impl Staged {
             let fix = "name a file in a folder that exists and that you may write to";
             OutputError::Unusable(format!("{} cannot be written: {error}; {fix}", path.display()))
         };
+        // First, so that a refusal tells nothing of what lies outside the roots.
+        to_write(path).map_err(unusable)?;
         let real = replaceable(path).map_err(unusable)?;
         let target = to_write(&real).map_err(unusable)?;
         let file = nameless::create(folder_of(&target)).map_err(unusable)?;
@@ -63,6 +65,17 @@ impl Staged {
 pub struct Finished(Staged);
 
 impl Finished {
+    /// Gives the file its name, unless another file has that already. The error is then `AlreadyExists`.
+    pub fn publish_new(self) -> io::Result<()> {
+        let Finished(Staged { file, path, target }) = self;
+        let folder = folder_of(&target);
+        let prefix = hidden_prefix(&path);
+        let named = nameless::link(&file, folder, &prefix).or_else(|_| copy(&file, folder, &prefix))?;
+        named.persist_noclobber(&*target)?;
+        let _ = File::open(folder).and_then(|folder| folder.sync_all());
+        Ok(())
+    }
+
     /// Puts the file in its place, in one step and durably.
     pub fn publish(self) -> Result<(), OutputError> {
         let Finished(staged) = self;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use seamline_io::OutputError;
 use seamline_model::{InputError, Rect, TileId, Tiling};
-use seamline_raster::{Attempt, Block, Content, Encoder, Output, PieceWriter, rects, z_order};
+use seamline_raster::{Attempt, Block, Content, Encoder, Output, PieceWriter, cache, rects, z_order};
 use serde::{Deserialize, Serialize};
 
 use super::confidence::Conditionals;
@@ -43,6 +43,7 @@ pub struct Painter {
 /// One piece, while it is painted.
 pub struct Canvas<'a> {
     painter: &'a Painter,
+    _reader: cache::Reader,
     layer: &'a Layer,
     output: Output,
     encoder: Encoder,
@@ -134,6 +135,7 @@ impl Painter {
         }
         Ok(Canvas {
             painter: self,
+            _reader: cache::Reader::new(self.reading_bytes),
             layer: &piece.layer,
             encoder: output.encoder(piece.rect)?,
             output,
@@ -180,7 +182,7 @@ impl Canvas<'_> {
             let labels = model.map.decode_labels(output, rect).ok_or_else(garbled)?;
             return match conditionals {
                 Some(conditionals) => self.gather(conditionals, rect, &labels, emit),
-                None => self.encode(rect, &labels, emit),
+                None => self.encode(rect, &model.map.legend.to_values(labels), emit),
             };
         }
         let classes = tiling.shape().labels;

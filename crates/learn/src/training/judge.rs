@@ -1,14 +1,13 @@
 //! One round's verdict: the report, whether the job ends, and the weights for `lag` rounds later.
 
-use std::ops::RangeInclusive;
+use std::ops::Range;
 
-use seamline_model::report::Status;
+use seamline_model::report::{Digest, Status};
 use seamline_model::{Round, Verdict};
 use serde_json::{Value, json};
 
 use super::memo::{self, Head, Standing, Window, encode_weights};
 use super::step::{Secant, newton};
-use super::sums::Exact;
 use super::{Sums, Trainer, Unknown, WINDOW};
 use crate::matrix::dot;
 
@@ -20,13 +19,17 @@ const SECANTS_MAX: usize = 16;
 const RISE: f64 = 1e-4;
 /// An objective this many times the best means that the weights have run away.
 const DIVERGED: f64 = 1e3;
+/// The weights have settled once so many rounds, or two lags if that is more, have gained next to nothing.
+const SETTLING: Round = 8;
+/// That is this part of the tolerance.
+const GAIN_MIN: f64 = 0.25;
 
 /// The objective at one round's weights.
-struct Point {
+pub struct Point {
     weights: Vec<f32>,
-    objective: f64,
+    pub objective: f64,
     /// Of the objective times the number of examples.
-    gradient: Vec<f64>,
+    pub gradient: Vec<f64>,
     /// False for a weight that presses against a limit, and so takes no part in the step.
     free: Vec<bool>,
 }
@@ -43,7 +46,8 @@ impl Trainer {
     pub fn judge(&self, round: Round, memos: &[u8], total: &[u8]) -> Verdict {
         let (window, sums) = (Window { memos, weights: self.unknowns.len() }, Sums::decode(total, self.unknowns.len()));
         let point = self.point(window.sent(self.schedule.lag).unwrap_or_else(|| self.start()), &sums);
-        let curvature: Vec<f64> = sums.curvature.iter().map(|sum| sum.get()).collect();
+        let size = self.scale.size(&point.weights);
+        let curvature: Vec<f64> = sums.curvature.iter().map(|sum| sum.get() / (size * size)).collect();
         let solve = |vector: &mut [f64]| self.metric.solve(&curvature, &self.unknowns, vector);
         let slope = point.masked(point.gradient.iter().copied());
         let mut solved = slope.clone();
@@ -53,17 +57,18 @@ impl Trainer {
         // the objective has left to fall.
         let now = Standing {
             round,
+            at_limit: self.count_at_limit(&point.weights),
             objective: point.objective,
-            gradient: (dot(&slope, &solved) / self.examples as f64).sqrt(),
-            disagreement: sums.disagreement.get() / self.examples as f64,
-            digest: memo::digest(&point.weights),
+            gradient: (dot(&slope, &solved) / self.examples).sqrt(),
+            disagreement: sums.disagreement.get() / sums.variables.max(1) as f64,
+            digest: memo::digest(&self.scale.apply(&point.weights, &self.unknowns)).0.map(u128::to_le_bytes),
         };
         let (head, status) = self.review(&window, now, sums.border_bytes);
 
         let mut step = newton(&slope, self.secants(&window, &point), solve);
         self.metric.restrain(&mut step);
         // The loss cannot fall below 0, so a step that promises more than that is too long.
-        let (possible, promised) = (point.objective.max(0.0) * self.examples as f64, dot(&slope, &step));
+        let (possible, promised) = (point.objective.max(0.0) * self.examples, dot(&slope, &step));
         let length = head.trust * if promised > possible { possible / promised } else { 1.0 };
         let next = self.follow(&window, &point, length, &step);
 
@@ -82,43 +87,53 @@ impl Trainer {
         }
     }
 
-    /// Adds the prior to a round's sums.
-    fn point(&self, weights: Vec<f32>, sums: &Sums) -> Point {
+    /// Takes a round's sums back through the scale, and adds the prior.
+    pub fn point(&self, weights: Vec<f32>, sums: &Sums) -> Point {
         let (mut objective, mut gradient, mut free) = (sums.loss.get(), Vec::new(), Vec::new());
         // If every tile sleeps there are no sums at all.
-        let slopes = sums.gradient.iter().copied().chain(std::iter::repeat(Exact::default()));
+        let mut slopes: Vec<f64> = sums.gradient.iter().map(|sum| sum.get()).collect();
+        slopes.resize(weights.len(), 0.0);
+        self.scale.pull_back(&weights, &self.unknowns, &mut slopes);
         for ((unknown, &weight), slope) in self.unknowns.iter().zip(&weights).zip(slopes) {
             let (distance, ridge) = (f64::from(weight) - f64::from(unknown.centre), f64::from(unknown.ridge));
-            let slope = slope.get() + ridge * distance;
+            let slope = slope + ridge * distance;
             objective += ridge * distance * distance / 2.0;
             gradient.push(slope);
             free.push((weight > unknown.limits.0 || slope < 0.0) && (weight < unknown.limits.1 || slope > 0.0));
         }
-        Point { weights, objective: objective / self.examples as f64, gradient, free }
+        Point { weights, objective: objective / self.examples, gradient, free }
     }
 
     /// The head of this round's memo, and the status with which the job ends now, if it does.
     fn review(&self, window: &Window, now: Standing, border_bytes: u64) -> (Head, Option<Status>) {
         let (schedule, last) = (self.schedule, window.head(1).unwrap_or(Head { trust: 1.0, ..Head::default() }));
-        let residual = now.gradient.max(now.disagreement);
-        let has_converged = now.round > 0 && residual <= schedule.tolerance;
-        let is_best = now.round <= 1 || now.objective < last.best.objective || has_converged;
+        let best = if now.round <= 1 || now.objective < last.best.objective { now } else { last.best };
+        let span = SETTLING.max(2 * schedule.lag);
+        let least = |rounds: Range<Round>| {
+            let reported = rounds.filter(|&ago| ago < now.round).filter_map(|ago| window.head(ago));
+            reported.fold(f64::INFINITY, |least, head| least.min(head.objective))
+        };
+        let level = least(1..span).min(now.objective) + GAIN_MIN * schedule.tolerance;
+        let has_settled = now.objective < level && least(span..2 * span) < level;
+        let is_flat = now.gradient <= schedule.tolerance;
+        let has_converged = now.round > 0 && now.disagreement <= schedule.tolerance && (has_settled || is_flat);
         // These weights came of a step from those of `lag` rounds ago. One bad step shows in that many rounds.
         let has_risen = window.head(schedule.lag).is_some_and(|then| now.objective > then.objective * (1.0 + RISE));
         let factor = if has_risen { 1.0 - 0.5 / f64::from(schedule.lag).sqrt() } else { 1.2 };
         let head = Head {
             objective: now.objective,
-            residual,
             trust: (last.trust * factor).clamp(0.01, 1.0),
-            best: if is_best { now } else { last.best },
+            best: if has_converged { now } else { best },
             border_bytes: last.border_bytes + border_bytes,
         };
-        // Near the end the objective is lost in the seams' rounding, but the residual still shows progress.
-        let least = |rounds: RangeInclusive<Round>| {
-            rounds.filter_map(|ago| window.head(ago)).fold(f64::MAX, |least, head| least.min(head.residual))
-        };
-        let has_stalled = now.round >= head.best.round + WINDOW && least(1..=WINDOW / 2) >= least(WINDOW / 2..=WINDOW);
+        let has_stalled = now.round >= best.round + WINDOW;
         (head, Status::of(has_converged, has_stalled, now.round >= schedule.max_rounds))
+    }
+
+    /// A strength of 0 only says that a term is of no use, so it does not count.
+    fn count_at_limit(&self, weights: &[f32]) -> u32 {
+        let is_held = |(unknown, weight): &(&Unknown, &f32)| !unknown.is_fixed() && **weight >= unknown.limits.1;
+        self.unknowns.iter().zip(weights).filter(is_held).count() as u32 + u32::from(self.scale.is_at_limit(weights))
     }
 
     /// Secants over half a lag each, end to end, from this round back.
@@ -151,6 +166,14 @@ impl Trainer {
     fn done(&self, status: Status, round: Round, head: Head) -> Value {
         let mut done = event(json!({"event": "done", "status": status}), round, head.best);
         done["best_round"] = json!(head.best.round);
+        done["objective_kind"] = json!("estimate");
+        done["weights_at_limit"] = json!(head.best.at_limit);
+        if head.best.at_limit > 0 {
+            done["hint"] = json!(
+                "the weights of the edges have ended at a limit, so that and not the annotations has set them; \
+                 annotate some places where classes meet"
+            );
+        }
         done["stats"] = json!({"cut_edges": self.cut_edges, "border_bytes": head.border_bytes});
         done
     }
@@ -170,7 +193,7 @@ fn event(mut event: Value, round: Round, standing: Standing) -> Value {
     event["objective"] = json!(standing.objective);
     event["gradient"] = json!(standing.gradient);
     event["disagreement"] = json!(standing.disagreement);
-    event["weights_digest"] = json!(standing.digest.to_string());
+    event["weights_digest"] = json!(Digest(standing.digest.map(u128::from_le_bytes)).to_string());
     event["digest"] = event["weights_digest"].clone();
     event
 }

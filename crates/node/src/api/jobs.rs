@@ -1,15 +1,16 @@
 //! Jobs, as clients ask for them and see them.
 
 use std::num::NonZero;
-use std::str::FromStr;
+use std::path::PathBuf;
 
-use seamline_job::{About, Goal, Model, Reading, Settings, Source, Spec, Task, Upload};
-use seamline_model::{InputError, Rect, Round};
-use seamline_protocol::{Estimate, JobState, JobStatus, Priority};
+use seamline_job::{About, Destination, Goal, Model, Reading, Settings, Source, Spec, Task, Upload};
+use seamline_model::{InputError, Round};
+use seamline_protocol::{Estimate, JobState, JobStatus, Priority, Publication};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::Error;
+use super::Description;
+use super::events::{publication, unpublished};
 
 /// A job to run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,12 +18,18 @@ use super::Error;
 pub struct JobRequest {
     /// One user's requests with the same key are one job, so a request is safe to repeat.
     pub key: String,
+    /// What to call it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// How long after its last round the cluster is to forget it, once it has ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forget_after_seconds: Option<NonZero<u64>>,
     /// What is wanted of the model.
     #[serde(default)]
     pub goal: Goal,
     /// The model.
     pub model: Input,
-    /// How to read it, if it is only named.
+    /// How to read it, if it is only named. Otherwise how the client read it, to be shown among the job's settings.
     #[serde(default)]
     pub reading: Reading,
     /// With the model, all that decides the answer.
@@ -36,6 +43,9 @@ pub struct JobRequest {
     pub priority: Option<Priority>,
     /// The fingerprint of the engine that must run it. By default, that of the node which takes the request.
     pub engine: Option<String>,
+    /// Where the cluster is to publish the result, with no client's help. Every node must be able to write there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub output: Option<Destination>,
 }
 
 impl JobRequest {
@@ -43,6 +53,8 @@ impl JobRequest {
     pub fn new(goal: Goal, model: Input, config: Settings) -> JobRequest {
         JobRequest {
             key: crate::machine::random_key(),
+            name: None,
+            forget_after_seconds: None,
             goal,
             model,
             reading: Reading::default(),
@@ -50,6 +62,7 @@ impl JobRequest {
             shards: None,
             rounds_ahead: None,
             priority: None,
+            output: None,
             engine: Some(seamline_job::engine().into()),
         }
     }
@@ -89,19 +102,31 @@ pub enum State {
     Running,
     /// It cannot go on, and will resume by itself.
     Paused,
-    /// It has its answer.
+    /// It has its answer, and the cluster is writing that to the job's output.
+    Publishing,
+    /// It has its answer, and its output is in place if it has one.
     Done,
     /// A client stopped it.
     Cancelled,
-    /// Its input is bad or has changed.
+    /// Its input is bad or has changed, or its output cannot be written.
     Failed,
+}
+
+impl State {
+    /// Whether the state is final.
+    pub fn has_ended(self) -> bool {
+        matches!(self, State::Done | State::Cancelled | State::Failed)
+    }
 }
 
 /// A job at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobView {
-    /// Its name.
+    /// Its id.
     pub job: String,
+    /// Its name and its settings.
+    #[serde(flatten)]
+    pub description: Description,
     /// Who submitted it.
     pub user: String,
     /// Its priority.
@@ -133,6 +158,58 @@ pub struct JobView {
     pub submitted: f64,
     /// The time from then until the last saved round.
     pub seconds: f64,
+    /// The output that the cluster writes for it, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub output: Option<OutputView>,
+}
+
+impl JobView {
+    /// When it is to be forgotten, in seconds since 1970, if it has ended and was given a lifetime.
+    pub fn expires(&self) -> Option<f64> {
+        let lifetime = self.description.forget_after_seconds.filter(|_| self.state.has_ended())?;
+        Some(self.submitted + self.seconds + lifetime.get() as f64)
+    }
+}
+
+/// What a node has logged about a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogLine {
+    /// When, in seconds since 1970, by that node's clock.
+    pub time: f64,
+    /// The node's name.
+    pub node: String,
+    /// The line.
+    pub text: String,
+}
+
+/// A job's own output.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutputView {
+    /// OUT.
+    pub path: PathBuf,
+    /// The map of confidence.
+    pub confidence: Option<PathBuf>,
+    /// The part that has been written, from 0 to 1.
+    pub progress: f64,
+    /// Whether the files are in place.
+    pub published: bool,
+}
+
+/// Where the cluster is to write a job's result, if anywhere.
+pub(crate) fn destination(status: &JobStatus) -> Option<Destination> {
+    serde_json::from_slice(&status.output.as_ref()?.0).ok()
+}
+
+impl OutputView {
+    fn of(status: &JobStatus) -> Option<OutputView> {
+        let Destination { path, confidence, .. } = destination(status)?;
+        let (progress, published) = match status.output.as_ref()?.1 {
+            Publication::Pending(percent) => (f64::from(percent) / 100.0, false),
+            Publication::Abandoning(_) | Publication::Abandoned(_) => (0.0, false),
+            Publication::Published(_) => (1.0, true),
+        };
+        Some(OutputView { path, confidence, progress, published })
+    }
 }
 
 impl From<JobStatus> for JobView {
@@ -141,12 +218,18 @@ impl From<JobStatus> for JobView {
             JobState::Queued(reason) => (State::Queued, Some(reason.clone())),
             JobState::Running => (State::Running, None),
             JobState::Paused(reason) => (State::Paused, Some(reason.clone())),
-            JobState::Done(_) => (State::Done, None),
+            JobState::Done(_) => match publication(&status) {
+                None | Some(Publication::Published(_)) => (State::Done, None),
+                Some(Publication::Pending(_) | Publication::Abandoning(_)) => (State::Publishing, None),
+                Some(Publication::Abandoned(None)) => (State::Cancelled, None),
+                Some(Publication::Abandoned(Some(why))) => (State::Failed, Some(unpublished(why))),
+            },
             JobState::Cancelled => (State::Cancelled, None),
             JobState::Failed(error) => (State::Failed, Some(error.to_string())),
         };
         JobView {
             job: status.job.to_string(),
+            description: serde_json::from_slice(&status.description).unwrap_or_default(),
             user: status.claim.user.clone(),
             priority: status.claim.priority,
             state,
@@ -161,12 +244,13 @@ impl From<JobStatus> for JobView {
             shards: status.shards,
             submitted: status.submitted.as_secs_f64(),
             seconds: status.elapsed.as_secs_f64(),
+            output: OutputView::of(&status),
             model: status.title,
         }
     }
 }
 
-/// What a job needs for the worst data, over all nodes, beside what they have.
+/// What a job needs over all nodes, beside what they have. The memory is enough for any data; the disk is an estimate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename = "estimate")]
 #[allow(missing_docs)]
@@ -177,6 +261,10 @@ pub struct EstimateView {
     pub memory_available_bytes: u64,
     pub disk_needed_bytes: u64,
     pub disk_available_bytes: u64,
+    /// The most disk that any data could take.
+    pub disk_worst_bytes: u64,
+    /// How many nodes like the smallest of these it would take, if any number would do.
+    pub fewest_nodes: Option<u32>,
     /// A guess at an ordinary job's time.
     pub seconds: f64,
     /// Why a submission would be refused, if it would.
@@ -192,6 +280,8 @@ impl EstimateView {
             memory_available_bytes: estimate.memory_available,
             disk_needed_bytes: estimate.disk_needed,
             disk_available_bytes: estimate.disk_available,
+            disk_worst_bytes: estimate.disk_worst,
+            fewest_nodes: estimate.fewest_nodes,
             seconds: estimate.time.as_secs_f64(),
             refusal: estimate.refusal,
         }
@@ -213,50 +303,4 @@ pub struct BestView {
     pub task: Task,
     /// The job.
     pub status: JobView,
-}
-
-/// A rectangle of pixels, written `TOP,LEFT,HxW`.
-///
-/// ```
-/// # use seamline_node::api::Window;
-/// let Window(rect) = "10,20,300x400".parse().unwrap();
-/// assert_eq!((rect.top, rect.left, rect.height, rect.width), (10, 20, 300, 400));
-/// ```
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Window(pub Rect);
-
-impl Window {
-    /// The window's pixels, if they all lie in this model.
-    pub fn within(self, model: &About) -> Result<Rect, Error> {
-        let no_grid = || Error::Invalid(format!("{} is not a grid, so it has no windows", model.name));
-        let shape = model.shape().ok_or_else(no_grid)?;
-        let Window(Rect { top, left, height, width }) = self;
-        let fits = |start: u64, length: usize, end: u64| start < end && length as u64 <= end - start;
-        if fits(top, height, shape.height) && fits(left, width, shape.width) {
-            return Ok(self.0);
-        }
-        let grid = format!("{}x{}", shape.height, shape.width);
-        Err(Error::Invalid(format!("the window {top},{left},{height}x{width} does not lie inside the {grid} grid")))
-    }
-}
-
-impl FromStr for Window {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Window, Error> {
-        let parse = || {
-            let [top, left, size] = text.split(',').collect::<Vec<_>>()[..] else { return None };
-            let (height, width) = size.split_once('x')?;
-            let length = |text: &str| text.parse().ok().map(NonZero::<usize>::get);
-            Some(Rect {
-                top: top.parse().ok()?,
-                left: left.parse().ok()?,
-                height: length(height)?,
-                width: length(width)?,
-            })
-        };
-        parse()
-            .map(Window)
-            .ok_or_else(|| Error::Invalid("write a window as TOP,LEFT,HxW, such as 0,512,100x200".into()))
-    }
 }

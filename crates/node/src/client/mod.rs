@@ -1,8 +1,10 @@
 //! Runs jobs, in this process or on a cluster, behind one blocking interface.
 
 mod alone;
+mod drain;
 mod follow;
 mod interrupt;
+mod lookup;
 mod nodes;
 mod order;
 mod pieces;
@@ -21,7 +23,7 @@ use seamline_model::{Round, TileId};
 use serde_json::Value;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::api::{BestView, Error, EstimateView, JobId, JobRequest, JobView, MemberView, Narrator, Position};
+use crate::api::{BestView, Error, EstimateView, JobId, JobRequest, JobView, LogLine, MemberView, Narrator, Position};
 use crate::quota::Quotas;
 use crate::service::Service;
 use crate::tiles;
@@ -121,7 +123,7 @@ impl Client {
         }
     }
 
-    /// Gives [`Error::Unreadable`] if some node cannot read a job's model, which must then be uploaded.
+    /// Gives [`Error::Unreadable`] if some node cannot read a job's model, or write its output.
     fn check_readable(&self, request: &JobRequest) -> Result<(), Error> {
         match &self.place {
             Place::Alone(..) => Ok(()),
@@ -151,6 +153,11 @@ impl Client {
             Place::Alone(_, service) => self.wait(service.status(job)),
             Place::Cluster(remote) => self.wait(remote.read(&format!("jobs/{job}"), slice::from_ref)),
         }
+    }
+
+    /// What the nodes of a cluster remember having logged about a job, oldest first.
+    pub fn log(&self, job: JobId) -> Result<Vec<LogLine>, Error> {
+        self.wait(self.cluster()?.call(Method::GET, &format!("jobs/{job}/log")))
     }
 
     /// Stops a job, unless it has ended. Its saved rounds can still be fetched.

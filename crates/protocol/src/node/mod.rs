@@ -4,21 +4,23 @@ mod routing;
 
 use std::time::Duration;
 
-use crate::blobs::Blobs;
-use crate::context::Context;
-use crate::election::{Election, Seat};
-use crate::fetch::Fetcher;
-use crate::follower::{CROWD, Follower};
-use crate::front::{Front, Situation};
-use crate::holder::Holder;
-use crate::leader::{Leader, Snapshot};
-use crate::ledger::Part;
-use crate::message::Report;
-use crate::programs::Programs;
-use crate::storage::Storage;
+use crate::api::{ClusterIdentity, Config, JobState, JobStatus, Membership, Users};
+use crate::control::election::Election;
+use crate::control::follower::{CROWD, Follower};
+use crate::control::leader::{Leader, Snapshot};
+use crate::control::leadership::Leadership;
+use crate::gateway::fetch::Fetcher;
+use crate::gateway::front::{Front, Situation};
+use crate::job::ledger::Part;
+use crate::log::blobs::Blobs;
+use crate::log::replica::Replica;
+use crate::runtime::context::Context;
+use crate::runtime::driver::{DiskOp, Input, Output};
+use crate::runtime::programs::Programs;
+use crate::runtime::storage::Storage;
+use crate::runtime::world::World;
+use crate::transport::message::Report;
 use crate::worker::Worker;
-use crate::world::World;
-use crate::{ClusterIdentity, Config, DiskOp, Input, JobState, JobStatus, Membership, Output, Users};
 
 /// One process's part in the protocol.
 pub struct Node {
@@ -27,7 +29,7 @@ pub struct Node {
     storage: Storage,
     programs: Programs,
     worker: Worker,
-    holder: Holder,
+    replica: Replica,
     blobs: Blobs,
     front: Front,
     fetcher: Fetcher,
@@ -60,7 +62,7 @@ impl Node {
             storage: Storage::default(),
             programs: Programs::default(),
             worker: Worker::default(),
-            holder: Holder::default(),
+            replica: Replica::default(),
             blobs: Blobs::default(),
             front: Front::default(),
             fetcher: Fetcher::default(),
@@ -87,7 +89,7 @@ impl Node {
             Input::Leave => (self.leaving, self.blobs.leaving) = (true, true),
             Input::Packet(packet) if packet.onward().is_some() => {
                 let is_for_member = packet.onward().is_some_and(|to| self.world.view.place_of(to).is_some());
-                cx.outputs.extend(cx.links.relay(packet).filter(|_| is_for_member));
+                cx.outputs.extend(cx.links.relay(packet).filter(|_| is_for_member).map(Output::from));
             }
             Input::Packet(packet) => {
                 let from = packet.from.clone();
@@ -100,7 +102,7 @@ impl Node {
             }
             Input::Finished(finished) => self.worker.finished(cx, &self.world, &mut self.programs, finished),
             Input::Disk(id, outcome) => self.disk_done(id, &outcome),
-            Input::Store(id, outcome) => self.store_done(id, &outcome),
+            Input::Etcd(id, outcome) => self.etcd_done(id, &outcome),
             Input::Identity(identity) => self.adopt(identity),
             Input::Salvaged(values) => self.remember(&Snapshot::decode(&values)),
             Input::DiskBytes(bytes) => {
@@ -141,6 +143,11 @@ impl Node {
         Membership { members, leader: leader.map(|place| place as usize), ready: self.follower.is_current }
     }
 
+    /// If this node leads, the jobs that are done and whose outputs its driver has yet to write.
+    pub fn unpublished(&self) -> Option<Vec<JobStatus>> {
+        self.leader.as_ref().map(|leader| leader.unpublished())
+    }
+
     /// The users as this node last heard of them, unless no leader has checked them since it started.
     pub fn users(&self) -> Option<&Users> {
         Some(&self.world.mirror.users).filter(|_| self.world.mirror.has_checked_users)
@@ -158,13 +165,18 @@ impl Node {
     }
 
     /// The most bytes in one output of a job, if this node has heard of it.
-    pub fn output_bytes(&self, job: crate::JobId) -> Option<u64> {
+    pub fn output_bytes(&self, job: crate::api::JobId) -> Option<u64> {
         self.world.plan(job).map(|plan| plan.outline.needs.output_bytes)
+    }
+
+    /// How far this node has come with each job of which it runs some shards.
+    pub fn tile_progress(&self) -> Vec<(crate::api::JobId, crate::api::TileProgress)> {
+        self.worker.tile_progress(&self.world)
     }
 
     /// Whether, after [`Input::Leave`], the node runs and holds nothing. With nobody to hand over to, it never does.
     pub fn has_left(&self) -> bool {
-        let is_empty = self.worker.is_idle() && self.holder.is_empty() && self.blobs.is_empty();
+        let is_empty = self.worker.is_idle() && self.replica.is_empty() && self.blobs.is_empty();
         let has_abdicated = self.leader.as_ref().is_none_or(|leader| leader.heir(&self.cx).is_none());
         self.leaving && self.follower.is_current && is_empty && has_abdicated
     }
@@ -176,7 +188,7 @@ impl Node {
 
     /// Makes the node misbehave from now on.
     #[cfg(feature = "planted-bugs")]
-    pub fn plant(&mut self, bug: crate::Bug) {
+    pub fn plant(&mut self, bug: crate::api::Bug) {
         self.cx.bug = Some(bug);
     }
 
@@ -217,7 +229,7 @@ impl Node {
         for snapshot in std::mem::take(&mut self.salvaged) {
             self.remember(&snapshot);
         }
-        self.holder.start(&self.world, &mut self.storage);
+        self.replica.start(&self.world, &mut self.storage);
         // What was removed may have been found again, and of a forgotten job no news will come.
         for job in self.world.mirror.ledgers.keys().copied().collect::<Vec<_>>() {
             self.reconcile(job);
@@ -252,7 +264,8 @@ impl Node {
 
     fn flush(&mut self) {
         if !self.storage.is_congested(&self.cx) {
-            self.worker.schedule(&mut self.cx, &self.world, &mut self.programs);
+            let disk_left = self.storage.room_to_work(&self.cx);
+            self.worker.schedule(&mut self.cx, &self.world, &mut self.programs, disk_left);
         }
         if let Some(leader) = self.follower.leader() {
             self.worker.offer_sums(&mut self.cx, &self.world, &mut self.programs, leader);
@@ -292,11 +305,11 @@ impl Node {
             }
         }
         let Some(mut leader) = self.leader.take_if(|leader| leader.resignation.is_some()) else { return };
-        let cause = leader.store_error().map(|error| format!(" ({error})")).unwrap_or_default();
+        let cause = leader.etcd_error().map(|error| format!(" ({error})")).unwrap_or_default();
         self.cx.log(format!("this node steps down: {}{cause}", leader.resignation.take().unwrap_or_default()));
         if !self.cx.config.is_alone() {
             leader.inform(&mut self.election);
-            self.election.step_down(&mut self.cx, leader.store_error().cloned());
+            self.election.step_down(&mut self.cx, leader.etcd_error().cloned());
         }
         // It may have confirmed something that no node has been told of yet.
         self.remember(&leader.into_snapshot());
@@ -304,9 +317,10 @@ impl Node {
 
     /// One process needs no election, and its mirror is all that was ever committed.
     fn lead_alone(&mut self) {
-        let seat = Seat { term: self.cx.new_nonce(), address: self.cx.address().clone(), ..Seat::default() };
-        self.follower.follow(&mut self.cx, &seat);
-        let mut leader = Leader::new(&mut self.cx, seat.clone(), &seat, self.world.view.clone());
+        let leadership =
+            Leadership { term: self.cx.new_nonce(), address: self.cx.address().clone(), ..Leadership::default() };
+        self.follower.follow(&mut self.cx, &leadership);
+        let mut leader = Leader::new(&mut self.cx, leadership.clone(), &leadership, self.world.view.clone());
         let ledgers = self.world.mirror.ledgers.values().cloned().collect();
         leader.load(&mut self.cx, Snapshot { ledgers, users: self.world.mirror.users.clone() });
         self.leader = Some(leader);
@@ -354,6 +368,7 @@ impl Node {
         cx.outputs.shrink_to(64);
         cx.local.shrink_to(64);
         storage.tick(cx);
+        storage.review_overflow(cx, |job| world.end(job).is_some());
         if !self.started {
             if self.listing.is_none() && !storage.has_listing() {
                 self.listing = Some(cx.disk(DiskOp::List));
@@ -370,7 +385,7 @@ impl Node {
         world.mirror.tick(storage);
         self.programs.tick(cx, world);
         self.worker.tick(cx, world);
-        self.holder.tick(cx, world, storage);
+        self.replica.tick(cx, world, storage);
         self.blobs.tick(cx, world);
     }
 
@@ -379,8 +394,8 @@ impl Node {
     }
 
     fn report_due(&self) -> Option<Duration> {
-        let has_news = !self.holder.changed.is_empty()
-            || !self.holder.results.changed.is_empty()
+        let has_news = !self.replica.changed.is_empty()
+            || !self.replica.results.changed.is_empty()
             || !self.world.mirror.changed.is_empty()
             || self.programs.changed
             || (self.worker.changed && !self.cx.config.is_alone())
@@ -396,18 +411,18 @@ impl Node {
             appetite: self.worker.appetite(&self.world),
             input_errors: self.programs.errors(),
             disk_error: self.disk_error().cloned(),
-            disk_used: self.storage.bytes() + self.blobs.bytes(),
+            disk_used: self.storage.bytes() + self.blobs.bytes() + self.cx.spilled_bytes,
             leaving: self.leaving,
             pins: std::mem::take(&mut self.fetcher.pins),
             wire_bytes: std::mem::take(&mut self.cx.wire_bytes).into_iter().collect(),
             ..Report::default()
         };
         self.cx.pace = report.loads.iter().map(|(_, load)| load.pace).min().unwrap_or_default();
-        self.follower.report(&mut self.cx, &mut self.world, &mut self.holder, report);
+        self.follower.report(&mut self.cx, &mut self.world, &mut self.replica, report);
     }
 }
 
-/// How often a node that has not heard the leader for so long reads the seat. The first few watch it closely. The
+/// How often a node that has not heard the leader for so long reads the leadership. The first few watch it closely. The
 /// others look later and less often.
 fn pause_between_looks(cx: &Context, world: &World, silence: Duration) -> Duration {
     let heartbeat = cx.config.heartbeat;

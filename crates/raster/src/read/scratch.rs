@@ -1,8 +1,8 @@
-//! Decoded blocks, kept in nameless temporary files.
+//! Decoded blocks that are too long for the [cache](crate::cache), kept in nameless temporary files.
 //!
-//! The solver reads a tile in many small patches, in every round, and a file's blocks are seldom its tiles: a strip may
-//! be 40 tiles wide, and a COG's block may take 180 MiB. So a block is fetched and decoded once, and from then on read
-//! like a `.npy` file. The system keeps as much of it in memory as there is room for, and takes that back when it must.
+//! A compressed strip may be 40 tiles wide, and a picture is all one block. Such a block is decoded once, and from then on
+//! read like a `.npy` file. The system keeps as much of it in memory as there is room for, and takes that back when it must.
+//! Scores of floats that the cache has no room for come here too, since to read them back is far cheaper than to decode them.
 //!
 //! There is one scratch space to a process, for as long as any raster is open. It is a queue of segments: blocks are
 //! appended to the newest, and the oldest is dropped when the space is full. Nothing here can change what is read.
@@ -15,27 +15,33 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use seamline_io::Size;
-use seamline_model::InputError;
+use seamline_model::{InputError, Rect};
+
+use crate::cache::{self, Owner};
 
 /// The most that is kept unless `SEAMLINE_SCRATCH` gives a size, and then no more than a quarter of what is free.
 const BYTES_MAX: u64 = 16 << 30;
 const SEGMENTS: u64 = 16;
 
+/// The least room that callers ask for, which bounds how many blocks there are to keep track of.
+pub(super) const ROOM_BYTES_MIN: usize = 256 << 10;
+
 /// An opened raster, a file or a mask of it, and a block of that.
 type Key = (u64, u64, u64);
 type Slot = Arc<OnceLock<Result<Kept, InputError>>>;
 
-/// One file's part of the scratch space.
+/// One file's part of the scratch space, and of the cache.
 #[derive(Clone)]
-pub(super) struct Corner {
+pub(crate) struct Corner {
     scratch: Arc<Mutex<Scratch>>,
     raster: u64,
+    owner: Arc<Owner>,
     part: u64,
 }
 
 /// A block, which stays readable while this is held.
 #[derive(Clone)]
-pub(super) struct Kept {
+pub(crate) struct Kept {
     file: Arc<File>,
     offset: u64,
 }
@@ -59,7 +65,7 @@ impl Corner {
         let mut shared = SHARED.lock().unwrap();
         let scratch = shared.upgrade().unwrap_or_else(|| Arc::new(Mutex::new(Scratch::new())));
         *shared = Arc::downgrade(&scratch);
-        Corner { scratch, raster: RASTERS.fetch_add(1, Ordering::Relaxed), part: 0 }
+        Corner { scratch, raster: RASTERS.fetch_add(1, Ordering::Relaxed), owner: Owner::new().into(), part: 0 }
     }
 
     /// The corner of one file of a mosaic.
@@ -72,6 +78,34 @@ impl Corner {
         Corner { part: self.part + 1, ..self.clone() }
     }
 
+    /// The name of one of this file's blocks in the cache.
+    pub fn key(&self, block: Rect) -> cache::Key {
+        self.owner.key(2 * self.part, block)
+    }
+
+    /// The name of the same block before it is decoded.
+    pub fn packed_key(&self, block: Rect) -> cache::Key {
+        self.owner.key(2 * self.part + 1, block)
+    }
+
+    /// Keeps a rectangle's bytes, unless the scratch space is too small to hold many such, or cannot be written.
+    pub fn spill(&self, rect: Rect, bytes: &[u8]) {
+        let bytes_max = self.scratch.lock().unwrap().bytes_max;
+        if bytes.len() as u64 <= bytes_max / 4 {
+            let _ = self.keep(self.spill_key(rect), bytes.len().max(ROOM_BYTES_MIN), |kept| kept.write_at(0, bytes));
+        }
+    }
+
+    /// What [`Corner::spill`] kept, if it is still there.
+    pub fn spilled(&self, rect: Rect) -> Option<Kept> {
+        let slot = self.scratch.lock().unwrap().slots.get(&self.spill_key(rect))?.clone();
+        slot.get()?.clone().ok()
+    }
+
+    fn spill_key(&self, Rect { top, left, height, width }: Rect) -> Key {
+        (self.raster, top << 32 | left, (height as u64) << 32 | width as u64)
+    }
+
     /// Finds a block of so many bytes, or has `decode` write it. Other threads that want it meanwhile wait, rather than
     /// do the same work.
     pub fn block(
@@ -80,7 +114,15 @@ impl Corner {
         bytes: usize,
         decode: impl FnOnce(&Kept) -> Result<(), InputError>,
     ) -> Result<Kept, InputError> {
-        let key = (self.raster, self.part, block);
+        self.keep((self.raster, self.part, block), bytes, decode)
+    }
+
+    fn keep(
+        &self,
+        key: Key,
+        bytes: usize,
+        decode: impl FnOnce(&Kept) -> Result<(), InputError>,
+    ) -> Result<Kept, InputError> {
         let slot = self.scratch.lock().unwrap().slots.entry(key).or_default().clone();
         let kept = slot.get_or_init(|| {
             let kept = self.scratch.lock().unwrap().reserve(key, bytes as u64).map_err(no_room)?;
@@ -142,7 +184,7 @@ mod tests {
     #[test]
     fn a_block_is_decoded_again_only_when_it_has_been_pushed_out() {
         let scratch = Arc::new(Mutex::new(Scratch { bytes_max: 3200, ..Scratch::new() }));
-        let (corner, mut decoded) = (Corner { scratch, raster: 0, part: 0 }, Vec::new());
+        let (corner, mut decoded) = (Corner { scratch, raster: 0, owner: Owner::new().into(), part: 0 }, Vec::new());
         let first = corner.block(0, 100, |kept| kept.write_at(0, &[0; 100])).unwrap();
         for block in (1..40).chain([39, 10, 1]) {
             let decode = |kept: &Kept| kept.write_at(0, &[block as u8; 100]).inspect(|_| decoded.push(block));

@@ -9,8 +9,11 @@ use std::path::PathBuf;
 use seamline_io::access::{self, Fence};
 use seamline_node::etcd::EtcdConfig;
 use seamline_node::trust::Credentials;
-use seamline_node::{Node, NodeConfig};
+use seamline_node::{Node, NodeConfig, RecentLog};
 use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::layer::{Layer, SubscriberExt};
+use tracing_subscriber::registry::LookupSpan;
+use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::failure::Failure;
 pub use options::Options;
@@ -99,7 +102,10 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         tracing::info!("starting as {} on {}, at {}", node.name, node.machine, node.address);
         let node = Node::start(node, etcd, credentials).map_err(Failure::Failed)?;
         let leave = async {
-            asked_to_leave.recv().await;
+            tokio::select! {
+                _ = asked_to_leave.recv() => {}
+                () = node.asked_to_drain() => {}
+            }
             tracing::info!("leaving");
             node.leave().await;
         };
@@ -127,7 +133,16 @@ fn start_logging(as_json: bool) {
         .with_target(false)
         .with_writer(std::io::stderr)
         .log_internal_errors(false);
-    if as_json { log.json().flatten_event(true).init() } else { log.init() }
+    if as_json {
+        log.json().flatten_event(true).finish().with(keep_recent_lines()).init();
+    } else {
+        log.finish().with(keep_recent_lines()).init();
+    }
+}
+
+/// For `seamline log`.
+fn keep_recent_lines<S: tracing::Subscriber + for<'a> LookupSpan<'a>>() -> impl Layer<S> {
+    tracing_subscriber::fmt::layer().without_time().with_target(false).with_level(false).with_writer(|| RecentLog)
 }
 
 /// Reads the credentials, and keeps jobs from them and from all else that was not allowed.
@@ -138,13 +153,24 @@ fn confine(arguments: &Arguments) -> Result<Credentials, Failure> {
     let credentials = Credentials::read(&path).map_err(Failure::BadInput)?;
     let private =
         [path, arguments.data.clone()].into_iter().chain(options.etcd_key.clone()).chain(arguments.private.clone());
-    // The keys to the stores are in the environment, which /proc shows, or in AWS's own files.
-    let named = ["AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE"].into_iter().filter_map(std::env::var_os);
-    let aws = named.map(PathBuf::from).chain(std::env::home_dir().map(|home| home.join(".aws")));
+    // The keys to the stores are in the environment, which /proc shows, or in the clouds' own files.
+    let named = [
+        "AWS_SHARED_CREDENTIALS_FILE",
+        "AWS_CONFIG_FILE",
+        "GOOGLE_APPLICATION_CREDENTIALS",
+        "GOOGLE_SERVICE_ACCOUNT",
+        "GOOGLE_SERVICE_ACCOUNT_PATH",
+        "AZURE_FEDERATED_TOKEN_FILE",
+    ]
+    .into_iter()
+    .filter_map(std::env::var_os);
+    let usual =
+        std::env::home_dir().into_iter().flat_map(|home| [".aws", ".config/gcloud", ".azure"].map(|it| home.join(it)));
+    let keys = named.map(PathBuf::from).chain(usual);
     access::confine(Fence {
         read: options.allow_read.clone(),
         write: options.allow_write.clone(),
-        private: private.chain(aws).chain(["/proc".into()]).collect(),
+        private: private.chain(keys).chain(["/proc".into()]).collect(),
         memory_bytes: options.memory_bytes(),
     });
     Ok(credentials)

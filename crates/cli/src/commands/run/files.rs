@@ -27,8 +27,9 @@ const NO_OUTPUT: [&str; 2] = ["detach", "dry_run"];
 
 pub const MODELS: &str = "\
 MODEL is one of:
-  NAME.tif, .vrt, .zarr  A raster, at a path, https:// or s3://. Its bands are
-                         classes, with --scores, or features, with --weights
+  NAME.tif, .vrt, .zarr  A raster, at a path, https://, s3://, gs:// or az://. Its
+                         bands are classes, with --scores, or features, with --weights
+  'DIR/*.tif', LIST.txt  The same, as a mosaic of these GeoTIFFs
   a folder               A grid: scores.npy, right.npy, down.npy and perhaps
                          penalty.npy; or features.npy, with --weights
   a folder of chunks     A region graph: graph.json and its chunks
@@ -39,7 +40,9 @@ MODEL is one of:
 pub const SCENES: &str = "\
 SCENES is one of:
   a folder, or s3://...  A folder in it for each scene, with features.tif and
-                         annotations.tif (or .vrt, .zarr, or on disk .npy)
+                         annotations.tif, and perhaps guide.tif (or .vrt, .zarr,
+                         .png, .jpg, or on disk .npy). Or the three kinds of
+                         file in images/, masks/ and guides/
   a folder of chunks     An annotated region graph, or a folder of those
   scenes:NxHxW,seed=S    N made-up scenes, of 180 classes or ,labels=L
   regions:N,seed=S       A made-up region graph of N parcels, likewise";
@@ -56,7 +59,7 @@ pub struct Label {
     output: Option<PathBuf>,
 
     /// For a grid, also write a map of how sure each label is, from 0 to 1
-    #[arg(long, value_name = "MAP.tif", conflicts_with = "detach")]
+    #[arg(long, value_name = "MAP.tif", requires = "output")]
     confidence: Option<PathBuf>,
 
     /// For a grid that fits in memory, also write the multipliers that prove the bound to tools/check.py
@@ -76,7 +79,7 @@ pub struct Marginals {
     output: Option<PathBuf>,
 
     /// For a grid, also write a map of each pixel's greatest probability
-    #[arg(long, value_name = "MAP.tif", conflicts_with = "detach")]
+    #[arg(long, value_name = "MAP.tif", requires = "output")]
     confidence: Option<PathBuf>,
 }
 
@@ -99,7 +102,8 @@ pub struct Learn {
 pub fn for_scenes(flag: Arg) -> Arg {
     match flag.get_id().as_str() {
         "weights" => flag.help("Start from these weights"),
-        "scores" | "smoothing" | "guide" | "legend" | "pins" | "evidence" => flag.hide(true),
+        "legend" => flag.help("The classes and their codes, instead of --labels. Annotations may also name its groups"),
+        "scores" | "smoothing" | "guide" | "pins" | "window" | "bbox" | "evidence" => flag.hide(true),
         _ => flag,
     }
 }

@@ -1,0 +1,342 @@
+//! How a job is cut into shards, and what those need. Admission and every node's allocator use these same figures.
+//!
+//! Memory is bounded by construction. Only the few shards that are in a task or in transit are counted for the worst
+//! data, and all else can spill. Disk is estimated, and a job that outgrows it pauses.
+
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use seamline_model::{Needs, Round, TileId};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Config, JobId, Mode, Outline, Profile, Submission};
+
+/// A shard's number within its job.
+pub type Shard = u32;
+
+/// One attempt at a job. There is a second only if saved records were lost that no neighbour's log can make again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunId {
+    pub job: JobId,
+    pub attempt: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ShardId {
+    pub run: RunId,
+    pub shard: Shard,
+}
+
+impl RunId {
+    pub fn shard(self, shard: Shard) -> ShardId {
+        ShardId { run: self, shard }
+    }
+
+    /// Every run that a job could have.
+    pub fn all_of(job: JobId) -> RangeInclusive<RunId> {
+        RunId { job, attempt: 0 }..=RunId { job, attempt: u32::MAX }
+    }
+}
+
+/// A shard is no larger for usual data, unless it is a single tile, so that it is quick to move.
+const SHARD_BYTES_MAX: u64 = 64 << 20;
+/// Nor than this for the worst data, with which it must still fit in a message, and in memory several times over.
+const WORST_SHARD_BYTES_MAX: u64 = 256 << 20;
+/// A node with peers may have so many whole shards in memory beside those of its tasks. It writes and folds two, sends
+/// two and receives two.
+const SHARDS_IN_TRANSIT: u64 = 6;
+/// A tile's log is taken to hold so many usual records, its result included.
+const USUAL_RECORDS_LOGGED: u64 = 3;
+/// What is usual is a mean over many tiles. So many of any job's tiles are counted for the worst data.
+const WORST_TILES: u32 = 64;
+/// Beyond this many shards the leader's work for a round would begin to show.
+const SHARDS_DEFAULT_MAX: u64 = 1 << 14;
+pub const SHARDS_MAX: u32 = 1 << 20;
+/// What is kept in memory of a tile that is spilled, and of a shard, beside borders.
+const TILE_OVERHEAD_BYTES: u64 = 256;
+const SHARD_OVERHEAD_BYTES: u64 = 4096;
+/// Shards take turns to save their states. Even when all logs are long, only one in so many does in a round.
+pub const STAGGER: u32 = 4;
+/// A job is long if it would keep the whole cluster busy for more than this.
+const BRIEF_MAX: Duration = Duration::from_secs(2);
+/// Of the memory that a long job claims for its shards, one part in so many is left for brief jobs.
+const RESERVE_PART: u64 = 8;
+
+/// What is fixed about a job when it is submitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    pub outline: Outline,
+    pub shards: u32,
+    pub window: Round,
+    pub replicas: u32,
+    pub replay_rounds: u32,
+    /// Whether tiles' states are ever logged. Without them the log serves results, but cannot restore a shard.
+    pub resumable: bool,
+    pub alone: bool,
+    /// Whether it has to leave room for brief jobs, which could otherwise wait for hours.
+    pub is_long: bool,
+}
+
+impl Plan {
+    pub fn new(submission: &Submission, config: &Config, nodes: &[&Profile]) -> Plan {
+        let outline = submission.outline;
+        let mut plan = Plan {
+            outline,
+            shards: 1,
+            window: submission.window.unwrap_or(outline.lag).clamp(1, outline.lag),
+            replicas: config.replicas() as u32,
+            replay_rounds: config.replay_rounds,
+            resumable: config.mode != Mode::Scratch,
+            alone: config.is_alone(),
+            is_long: !config.is_alone() && usual_time(&outline, nodes) > BRIEF_MAX,
+        };
+        let threads: u64 = nodes.iter().map(|node| u64::from(node.threads)).sum();
+        let default = (threads * u64::from(config.shards_per_thread)).min(SHARDS_DEFAULT_MAX);
+        let tiles_max = nodes.iter().map(|node| plan.tiles_in_a_shard(node)).max().unwrap_or(1);
+        let tiles = u64::from(outline.tiles);
+        let shards = submission.shards.map_or(default, u64::from).max(tiles.div_ceil(tiles_max));
+        plan.shards = shards.clamp(1, tiles.min(SHARDS_MAX.into())) as u32;
+        plan.fitted(nodes)
+    }
+
+    /// The most tiles in a shard that suits a node. The worst shards that it can have at once take under half its memory.
+    fn tiles_in_a_shard(&self, node: &Profile) -> u64 {
+        let usual = (node.memory / 32).min(SHARD_BYTES_MAX);
+        let at_once = SHARDS_IN_TRANSIT + 1 + u64::from(node.threads);
+        let worst = (node.memory / 2 / at_once).clamp(usual, WORST_SHARD_BYTES_MAX);
+        (usual / self.usual_tile_bytes().max(1)).min(worst / self.tile_bytes().max(1)).max(1)
+    }
+
+    /// The same plan, with the worst sizes wherever it would go by the usual ones.
+    pub fn for_worst_data(&self) -> Plan {
+        let needs = Needs { usual_state_bytes: 0, usual_record_bytes: 0, ..self.outline.needs };
+        Plan { outline: Outline { needs, sample: None, ..self.outline }, ..*self }
+    }
+
+    /// Every shard keeps its borders in memory, so fewer and larger shards may fit where these do not. Failing that,
+    /// the plan that comes nearest is the one to refuse.
+    fn fitted(self, nodes: &[&Profile]) -> Plan {
+        let fewer = |plan: &Plan| Some(Plan { shards: plan.shards * 3 / 4, ..*plan });
+        let plans = || {
+            let smaller = std::iter::successors(fewer(&self), fewer);
+            std::iter::once(self).chain(
+                smaller.take_while(|plan| plan.shards > 0 && plan.for_worst_data().spill_disk() <= SHARD_BYTES_MAX),
+            )
+        };
+        let room =
+            |plan: &Plan| nodes.iter().map(|node| plan.shards_in(job_memory(node.memory))).fold(0, u64::saturating_add);
+        let fitting = plans().find(|plan| room(plan) >= plan.shards.into());
+        fitting.or_else(|| plans().min_by_key(|plan| plan.memory_needed(nodes.len()))).unwrap_or(self)
+    }
+
+    pub fn tiles(&self, shard: Shard) -> Range<u32> {
+        let first = |shard: u32| (u64::from(shard) * u64::from(self.outline.tiles) / u64::from(self.shards)) as u32;
+        first(shard)..first(shard + 1)
+    }
+
+    pub fn shard_of(&self, tile: TileId) -> Shard {
+        (((u64::from(tile.0) + 1) * u64::from(self.shards) - 1) / u64::from(self.outline.tiles)) as Shard
+    }
+
+    pub fn has_sums(&self) -> bool {
+        self.outline.needs.sums_bytes > 0
+    }
+
+    /// Whether verdicts are so large that ledgers shed those which are no longer needed.
+    pub fn sheds(&self) -> bool {
+        self.has_sums() || self.outline.needs.verdict_bytes > 0
+    }
+
+    /// For how many rounds a memo or a directive may be needed: by the judge, or by the longest replay.
+    pub fn verdicts_kept(&self) -> Round {
+        let replayed = self.replay_rounds.saturating_add(self.replay_rounds / 4).saturating_add(self.outline.lag);
+        replayed.max(self.outline.needs.older_memos).saturating_add(1)
+    }
+
+    /// The memory, and the disk, that large verdicts take on every node. The leader's totals take no more.
+    pub fn ledger_bytes(&self) -> u64 {
+        let needs = self.outline.needs;
+        let verdicts = needs.verdict_bytes.saturating_mul(u64::from(self.verdicts_kept()) + u64::from(self.window));
+        verdicts.saturating_add(needs.sums_bytes.saturating_mul(self.window.into()))
+    }
+
+    fn tiles_max(&self) -> u64 {
+        u64::from(self.outline.tiles.div_ceil(self.shards))
+    }
+
+    fn record_bytes(&self) -> u64 {
+        self.outline.needs.border_bytes + self.outline.needs.output_bytes
+    }
+
+    fn logged_state_bytes(&self) -> u64 {
+        if self.resumable { self.outline.needs.state_bytes } else { 0 }
+    }
+
+    fn tile_bytes(&self) -> u64 {
+        self.record_bytes() + self.outline.needs.state_bytes + self.outline.needs.sums_bytes
+    }
+
+    fn usual_record_bytes(&self) -> u64 {
+        usual_or_worst(self.outline.needs.usual_record_bytes, self.record_bytes())
+    }
+
+    fn usual_state_bytes(&self) -> u64 {
+        usual_or_worst(self.outline.needs.usual_state_bytes, self.outline.needs.state_bytes)
+    }
+
+    fn usual_tile_bytes(&self) -> u64 {
+        self.usual_record_bytes() + self.usual_state_bytes() + self.outline.needs.sums_bytes
+    }
+
+    /// The mean state of this very job's tiles, as far as that is known.
+    fn expected_state_bytes(&self) -> u64 {
+        let sampled = self.outline.sample.map(|sample| sample.state_bytes.min(self.outline.needs.state_bytes));
+        sampled.unwrap_or(self.usual_state_bytes())
+    }
+
+    /// The usual borders that one shard tells others in a round. A compact area of n tiles has about 2 / sqrt(n) of its
+    /// borders on the outside.
+    fn seam_bytes(&self) -> u64 {
+        let tiles = self.tiles_max();
+        self.outline.needs.border_bytes.min(self.usual_record_bytes()).saturating_mul(tiles.min(2 * tiles.isqrt() + 1))
+    }
+
+    /// The bytes that a shard may log before it saves its states, which lets the log be folded.
+    pub fn log_bytes(&self) -> u64 {
+        (2 * self.record_bytes()).max(self.logged_state_bytes() / 4).saturating_mul(self.tiles_max())
+    }
+
+    /// Memory that is set aside for a shard for as long as a node runs it: enough for usual data's borders and sums,
+    /// and with peers its records, until their round is saved. States, and whatever other data needs beyond that, spill.
+    pub fn shard_memory(&self) -> u64 {
+        let tile = TILE_OVERHEAD_BYTES + if self.alone { 0 } else { self.usual_record_bytes() };
+        let shard = SHARD_OVERHEAD_BYTES + self.outline.needs.sums_bytes;
+        tile.saturating_mul(self.tiles_max()).saturating_add(shard).saturating_add(self.seam_bytes().saturating_mul(2))
+    }
+
+    /// The memory that it leaves for brief jobs beside each shard.
+    pub fn reserve_memory(&self) -> u64 {
+        if self.is_long { self.shard_memory() / (RESERVE_PART - 1) } else { 0 }
+    }
+
+    /// The memory that admission counts for a shard.
+    pub fn shard_claim(&self) -> u64 {
+        self.shard_memory().saturating_add(self.reserve_memory())
+    }
+
+    /// The plan by which to find runners. A job that has lost a machine takes its reserve before it pauses.
+    pub fn as_placed(self, has_started: bool) -> Plan {
+        Plan { is_long: self.is_long && !has_started, ..self }
+    }
+
+    /// Memory for each task that runs: the program's workspace, and the shard that it works on.
+    pub fn task_memory(&self) -> u64 {
+        self.outline.needs.workspace_bytes.saturating_add(self.tile_bytes().saturating_mul(self.tiles_max()))
+    }
+
+    /// Memory that a node needs once, for the ledger and for whole shards [in transit](SHARDS_IN_TRANSIT).
+    pub fn node_memory(&self) -> u64 {
+        let at_once = if self.alone { 2 } else { SHARDS_IN_TRANSIT };
+        let shards = (self.record_bytes() + self.logged_state_bytes()).saturating_mul(at_once * self.tiles_max());
+        shards.saturating_add(self.ledger_bytes())
+    }
+
+    /// How many shards fit in some memory, beside what a node needs to run any.
+    pub fn shards_in(&self, memory: u64) -> u64 {
+        memory.saturating_sub(self.node_memory()).saturating_sub(self.task_memory()) / self.shard_claim()
+    }
+
+    /// The memory that the job needs on so many nodes together.
+    pub fn memory_needed(&self, nodes: usize) -> u64 {
+        let each = self.node_memory().saturating_add(self.task_memory());
+        let nodes = (nodes as u64).clamp(1, self.shards.into());
+        self.shard_claim().saturating_mul(self.shards.into()).saturating_add(each.saturating_mul(nodes))
+    }
+
+    /// The disk that one copy of a shard is expected to take, with a quarter for slack.
+    pub fn copy_disk(&self) -> u64 {
+        if self.outline.needs.usual_record_bytes == 0 {
+            return self.worst_copy_disk();
+        }
+        let guessed = self.usual_record_bytes().saturating_mul(USUAL_RECORDS_LOGGED);
+        let log = self.outline.sample.map_or(guessed, |sample| sample.log_bytes);
+        let state = if self.resumable { self.expected_state_bytes() } else { 0 };
+        let bytes = log.saturating_add(state).saturating_mul(self.tiles_max());
+        self.with_worst_tiles(bytes.saturating_add(bytes / 4), self.worst_copy_disk())
+    }
+
+    /// A shard's usual size, raised by its part of the job's [worst tiles](WORST_TILES).
+    fn with_worst_tiles(&self, usual: u64, worst: u64) -> u64 {
+        let tiles = self.outline.tiles.max(1);
+        let excess = u128::from(worst.saturating_sub(usual)) * u128::from(WORST_TILES.min(tiles)) / u128::from(tiles);
+        usual.min(worst) + excess as u64
+    }
+
+    /// The most that it can take: a base with the best outputs, the log since, the snapshots of two rounds that
+    /// are not folded yet, and an eighth for what is being replaced.
+    fn worst_copy_disk(&self) -> u64 {
+        let base = self.record_bytes() + self.logged_state_bytes() + self.outline.needs.output_bytes;
+        let tile = base.saturating_add(2 * self.logged_state_bytes() / u64::from(self.replay_rounds.max(1)));
+        let bytes = tile.saturating_mul(self.tiles_max()).saturating_add(self.log_bytes());
+        bytes.saturating_add(bytes / 8)
+    }
+
+    /// The disk that a shard is expected to take if it does not fit in memory.
+    pub fn spill_disk(&self) -> u64 {
+        let tile = self.usual_record_bytes() + self.expected_state_bytes() + self.outline.needs.sums_bytes;
+        self.with_worst_tiles(tile.saturating_mul(self.tiles_max()), self.tile_bytes().saturating_mul(self.tiles_max()))
+    }
+}
+
+/// A program that does not say what is usual is taken to need the worst.
+fn usual_or_worst(usual: u64, worst: u64) -> u64 {
+    if usual == 0 { worst } else { usual.min(worst) }
+}
+
+/// A guess at an ordinary job's time, if it has these nodes to itself.
+pub fn usual_time(outline: &Outline, nodes: &[&Profile]) -> Duration {
+    let threads = nodes.iter().map(|node| u64::from(node.threads)).sum::<u64>().max(1);
+    let tile_micros = outline.sample.map_or(outline.needs.tile_micros, |sample| sample.tile_micros);
+    Duration::from_micros(tile_micros.saturating_mul(u64::from(outline.tiles).div_ceil(threads)))
+}
+
+/// The part of a node's memory for each of its queues: to the network, to the disk and from the disk.
+pub fn queue_bytes(memory: u64) -> u64 {
+    (memory / 32).min(128 << 20)
+}
+
+/// The part of a node's memory that is left for shards and tasks.
+pub fn job_memory(memory: u64) -> u64 {
+    memory - 3 * queue_bytes(memory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_divide_the_tiles_evenly_and_each_tile_knows_its_shard() {
+        for (tiles, shards) in [(1, 1), (7, 7), (97, 10), (611_524, 12_800), (u32::MAX, 1 << 20)] {
+            let outline = Outline { tiles, lag: 1, needs: Default::default(), sample: None };
+            let plan = Plan {
+                outline,
+                shards,
+                window: 1,
+                replicas: 3,
+                replay_rounds: 32,
+                resumable: true,
+                alone: false,
+                is_long: false,
+            };
+            let mut next = 0;
+            for shard in 0..shards {
+                let range = plan.tiles(shard);
+                assert_eq!(range.start, next);
+                assert!((tiles / shards..=tiles.div_ceil(shards)).contains(&(range.end - range.start)));
+                assert_eq!([range.start, range.end - 1].map(|tile| plan.shard_of(TileId(tile))), [shard; 2]);
+                next = range.end;
+            }
+            assert_eq!(next, tiles);
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! A round of one tile, and its part of the round's sums.
+//!
+//! | Module | The round |
+//! |---|---|
+//! | `visit` | On the pixels. It reads the model, and makes new labels and a new term of the bound |
+//! | `attempt` | On cells, in a flat area. It reads nothing, and changes neither |
+
+pub(crate) mod attempt;
+mod visit;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_model::report::Digest;
+use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Side, Step, TileId, Tiling, Turn};
+use serde::{Deserialize, Serialize};
+
+use crate::certificate::Certificate;
+use crate::controller::{Directive, PartialSums, TileGap};
+use crate::guesses::Guesses;
+use crate::limits::Limits;
+use crate::pyramid::Scale;
+use crate::schedule::Schedule;
+use crate::seam::{Border, End, Seam};
+use crate::seam_messages::{Detail, GUESS_BITS, SeamMessages};
+use crate::simd::{LANES, Lanes, Word};
+use crate::subproblem::Subproblem;
+use crate::units::Units;
+use crate::wake::{Action, Balance, Situation, Standing, Surroundings};
+use crate::{LabelConfig, codec, opening};
+
+/// [`TileSolver`] without its choice of word.
+pub(crate) trait Solver: Send + Sync {
+    fn shift(&self) -> u32;
+    fn needs(&self) -> Needs;
+    /// A tile that visits its pixels also writes its multipliers into `certificate`.
+    fn advance(&self, turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError>;
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> PartialSums;
+}
+
+/// A record's note. Energies are in the job's units, and are those of the last visit.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Note {
+    standing: Standing,
+    input_hash: u64,
+    ceiling: i64,
+    bound: i64,
+    /// Inside the tile, without its seams.
+    inside: Balance,
+    /// Sums over all rounds so far.
+    border_bytes: u64,
+    pixel_sweeps: u64,
+    digest: Digest,
+}
+
+/// The two borders of one of a tile's seams.
+struct Neighbour {
+    side: Side,
+    own: Border,
+    other: Border,
+}
+
+impl Neighbour {
+    /// The end that has the strengths, and the first guess's hints.
+    fn first_end(&self) -> End {
+        End::decode(if self.side.is_first() { &self.own.pixels } else { &self.other.pixels })
+    }
+}
+
+pub(crate) struct TileSolver<W> {
+    grid: Arc<dyn Grid>,
+    tiling: Tiling,
+    config: LabelConfig,
+    schedule: Schedule,
+    units: Units<W>,
+    scale: Scale,
+    guesses: Guesses,
+}
+
+/// All that a tile's round starts from.
+struct Task<'a, W> {
+    solver: &'a TileSolver<W>,
+    turn: Turn<'a>,
+    rect: Rect,
+    note: Note,
+    situation: Situation<'a>,
+    neighbours: Vec<Neighbour>,
+    /// Whether its square of the chessboard has this round.
+    is_its_turn: bool,
+}
+
+impl<W: Word> Solver for TileSolver<W> {
+    fn shift(&self) -> u32 {
+        self.units.shift
+    }
+
+    fn needs(&self) -> Needs {
+        Limits { units: &self.units, tiling: self.tiling }.needs()
+    }
+
+    fn advance(&self, turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError> {
+        if turn.round == 0 {
+            let borders = self.tiling.neighbours(turn.tile).map(|_| Bytes::new()).collect();
+            let record = Record { borders, note: codec::encode(&Note::default()), output: Bytes::new() };
+            return Ok(Some(Step { record, ..Step::default() }));
+        }
+        let opening = (turn.round == 1).then(|| self.open(turn)).transpose()?;
+        let turn = opening.as_ref().map_or(turn, |(record, inbox)| Turn { record, inbox, ..turn });
+        let note: Note = codec::decode(&turn.record.note);
+        let sums: PartialSums = codec::decode(turn.tally);
+        let directive: Directive = codec::decode(turn.directive);
+        let situation = self.situation(note.standing, sums.surroundings);
+        let (row, column) = self.tiling.position(turn.tile);
+        let is_its_turn = (row + column + u64::from(turn.round)).is_multiple_of(2) || self.tiling.tiles() == 1;
+        let task = || Task {
+            solver: self,
+            turn,
+            rect: self.tiling.rect(turn.tile),
+            note,
+            situation,
+            neighbours: self.neighbours(turn.tile, turn.record, turn.inbox),
+            is_its_turn,
+        };
+        let step = match situation.action(directive, is_its_turn) {
+            Action::Sleep => return Ok(None),
+            Action::Wait => {
+                Step { record: turn.record.clone(), state: Bytes::copy_from_slice(turn.state), ..Step::default() }
+            }
+            Action::SolveCells { countdown } => task().solve_cells(countdown)?,
+            Action::Visit => task().visit(directive.tighten(self.config.tolerance), certificate)?,
+        };
+        Ok(Some(step))
+    }
+
+    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> PartialSums {
+        let note: Note = codec::decode(&record.note);
+        if note.standing.visits == 0 {
+            return PartialSums::default();
+        }
+        let mut energy = note.inside.energy;
+        let mut bound = note.bound;
+        let mut seams = Balance::default();
+        let mut neighbours = Balance::default();
+        let mut progress_round = 0;
+        let mut countdown = None;
+        let mut is_lifted = note.standing.lifted_at.is_some();
+        for Neighbour { side, own, other } in self.neighbours(tile, record, inbox) {
+            let sums = Seam::new(&self.units, side, &End::decode(&own.pixels), &End::decode(&other.pixels)).sums();
+            if side.is_first() {
+                energy += sums.energy;
+                bound += sums.bound;
+            }
+            seams = seams + Balance { gap: sums.local_gap, energy: sums.energy };
+            neighbours = neighbours + other.balance;
+            progress_round = progress_round.max(other.progress_round);
+            countdown = countdown.max(other.coarse.map(|coarse| coarse.countdown));
+            is_lifted |= other.is_lifted;
+        }
+        let own = note.inside + seams.part(2);
+        let shared = if inbox.is_empty() { own } else { (note.inside + neighbours + seams).part(2) };
+        let surroundings = Surroundings { own, shared, progress_round, countdown, is_lifted };
+        let situation = self.situation(note.standing, surroundings);
+        PartialSums {
+            ceiling: note.ceiling.into(),
+            energy: energy.into(),
+            bound: bound.into(),
+            retired_gap: if situation.has_retired() { own.gap.into() } else { 0 },
+            is_attempt_owed: situation.is_owed_attempt(),
+            is_any_lifted: is_lifted,
+            worst: TileGap { tile, local_gap: own.gap, bound: own.energy - own.gap },
+            steps: u64::from(note.standing.visits + note.standing.coarse_rounds),
+            border_bytes: note.border_bytes,
+            pixel_sweeps: note.pixel_sweeps,
+            digest: note.digest,
+            surroundings,
+        }
+    }
+}
+
+impl<W: Word> TileSolver<W> {
+    pub fn new(grid: Arc<dyn Grid>, tiling: Tiling, config: LabelConfig, isa: Isa) -> Self {
+        let units = Units::new(&*grid, isa);
+        let scale = Scale::new(&*grid, isa);
+        TileSolver { grid, tiling, config, schedule: Schedule::new(&config), units, scale, guesses: Guesses::default() }
+    }
+
+    fn situation(&self, standing: Standing, surroundings: Surroundings) -> Situation<'_> {
+        Situation { schedule: &self.schedule, tolerance: self.config.tolerance, standing, surroundings }
+    }
+
+    fn neighbours(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Vec<Neighbour> {
+        let mut neighbours = Vec::new();
+        for ((side, _), (own, other)) in self.tiling.neighbours(tile).zip(record.borders.iter().zip(inbox)) {
+            neighbours.push(Neighbour { side, own: codec::decode(own), other: codec::decode(other) });
+        }
+        neighbours
+    }
+
+    /// The record and the inbox that round 1 starts from: each seam's guess, as if its first tile had sent it.
+    fn open(&self, turn: Turn<'_>) -> Result<(Record, Vec<Bytes>), InputError> {
+        let (mut record, mut inbox) = (turn.record.clone(), turn.inbox.to_vec());
+        let seams: Vec<_> = self.tiling.neighbours(turn.tile).enumerate().collect();
+        // Right and below come first, since another thread may be making the others just now.
+        for (i, (side, other)) in seams.into_iter().rev() {
+            let (first, side, border) = match side.is_first() {
+                true => (turn.tile, side, &mut record.borders[i]),
+                false => (other, side.opposite(), &mut inbox[i]),
+            };
+            *border = self.guesses.take(first, side, || self.guess(first, side))?;
+        }
+        Ok((record, inbox))
+    }
+
+    /// The first guess at a border, for the seam to the right of a tile or below it.
+    fn guess(&self, tile: TileId, side: Side) -> Result<Bytes, InputError> {
+        let (mut end, [highs, lows]) = opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
+        end.messages = self.pack(&self.units, highs, &end.strengths, Detail { bits: GUESS_BITS, lows: &lows });
+        Ok(codec::encode(&Border { pixels: end.encode(), ..Border::default() }))
+    }
+
+    fn pack<V: Word>(
+        &self,
+        units: &Units<V>,
+        mut messages: Vec<Lanes<V>>,
+        strengths: &[u32],
+        detail: Detail<'_, V>,
+    ) -> SeamMessages {
+        if !self.config.multipliers {
+            messages.fill([V::ZERO; LANES]);
+        }
+        SeamMessages::new(units, &messages, strengths, detail)
+    }
+}
+
+fn labels_along<V: Word>(subproblem: &Subproblem<'_, V>, labels: &[Label], side: Side) -> Vec<Label> {
+    subproblem.along(side).map(|(y, x)| labels[y * subproblem.rect.width + x]).collect()
+}
+
+fn length(borders: &[Bytes]) -> u64 {
+    borders.iter().map(|border| border.len() as u64).sum()
+}

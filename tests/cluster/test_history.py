@@ -216,6 +216,18 @@ def a_stream_is_not_told_of_a_pause(record):
     add(record, "event", late, **about, event={"event": "progress", "saved_round": 0})
 
 
+@caught_by(promises.a_wait_is_explained)
+def a_job_stands_still_and_gives_no_reason(record):
+    end, status = record.entries[-1]["ended"], last_status(record)["reply"]
+    record.of("calm")[0]["ended"] = end + 60
+    add(record, "status", end + 40, reply=status | {"state": "running", "reason": None})
+
+
+@caught_by(promises.nothing_is_lost)
+def the_result_of_an_ended_job_is_gone(record):
+    last_fetch(record, "label", "grid")["status"] = 410
+
+
 @caught_by(promises.no_silent_standstill)
 def a_minute_passes_with_nothing_to_show(record):
     record.of("calm")[0]["ended"] = record.entries[-1]["ended"] + 60

@@ -87,6 +87,21 @@ made a job stand still, as in seed 50768.
 | Parts that send each other events | The flags again, under another name |
 | **Queue a job whenever it is borrowed for a change, and let each part compare** | Chosen. `Jobs::edit` is the only way to change a job. The scheduler remembers on what basis it placed each, and looks at all once a heartbeat |
 
+Splitting it changed the course of every seed, and two then failed. In one, a node's spill files and its logs together exceeded `--disk`, since only the logs
+were counted. In the other the check was at fault: a slow machine replayed a shard for 5,500 s, and heartbeats alone passed the limit on a run's events. That
+limit now holds for each 1,000 s.
+
+## The lines
+We expected fewer, and were wrong. These are the lines under `src`, without the files of tests.
+
+| | Before, 9374bb4 | With one authority, 046cf62 |
+|---|---|---|
+| `protocol` | 11,148 | 11,976, of which the rules for voters are 409 |
+| `node` | 7,396 | 8,004 |
+| of which `node/etcd` | 2,068 | 2,544 |
+
+One consensus protocol went, but a cold start that is safe, a reader of etcd's log, and `recover` came. The gain is in what has to be proved, not in length.
+
 ## What is weaker than before
 A user's etcd that is put back from a backup used to be refilled. Now the cluster halts, and only if a node that remembers better is heard. So the simulator puts
 etcd back only under a running leader, and one scenario does it during a power cut. The tombstone of a forgotten job is kept for good, since a mirror that

@@ -40,7 +40,7 @@ pub(crate) struct Registry {
     driver: Driver,
     /// The latest table that is known to be committed, and its version.
     known: Mutex<Option<(u64, Table)>>,
-    /// When a request last waited for the leader, and why that gave no table, if it did not.
+    /// When a request last began to wait for the leader, and why that gave no table, if it did not.
     asked: tokio::sync::Mutex<Option<(Instant, Option<Error>)>>,
 }
 
@@ -73,7 +73,12 @@ impl Registry {
         if *hash == self.operator {
             return Ok(User::first_operator());
         }
-        let trouble = self.freshen().await;
+        let arrived = Instant::now();
+        let mut trouble = self.freshen(|asked| asked.elapsed() > FRESH).await;
+        if self.known.lock().unwrap().as_ref().is_none_or(|(_, table)| !table.0.contains_key(hash)) {
+            // The cluster made this token, so it may have been added a moment ago.
+            trouble = self.freshen(|asked| asked < arrived).await;
+        }
         let known = self.known.lock().unwrap();
         match known.as_ref().and_then(|(_, table)| table.0.get(hash)) {
             Some(user) if user.revoked => Err(Error::Unauthorized(format!("this token of {} was revoked", user.name))),
@@ -112,10 +117,11 @@ impl Registry {
         Ok(())
     }
 
-    /// Brings the table up to date if it is time, and gives the reason why the leader did not help, if it did not.
-    async fn freshen(self: &Arc<Self>) -> Option<Error> {
+    /// Brings the table up to date if the last question was too long ago. Gives the reason if the leader did not help.
+    async fn freshen(self: &Arc<Self>, is_too_old: impl Fn(Instant) -> bool) -> Option<Error> {
         let mut asked = self.asked.lock().await;
-        if asked.as_ref().is_none_or(|(then, _)| then.elapsed() > FRESH) {
+        if asked.as_ref().is_none_or(|(then, _)| is_too_old(*then)) {
+            let began = Instant::now();
             // In a task of its own, so that a slow answer still serves the next request.
             let registry = self.clone();
             let answer = tokio::spawn(async move { registry.ask(Request::Users).await });
@@ -123,7 +129,7 @@ impl Registry {
                 Ok(Ok(outcome)) => outcome.err(),
                 _ => Some(Error::Unavailable("the leader has not answered".into())),
             };
-            *asked = Some((Instant::now(), trouble));
+            *asked = Some((began, trouble));
         }
         if let Some(users) = self.driver.look(|node| node.users().cloned()).await.flatten() {
             self.learn(&users);

@@ -9,6 +9,7 @@ use seamline_protocol::{Estimate, JobState, JobStatus, Priority, Publication};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::Description;
 use super::events::{publication, unpublished};
 
 /// A job to run.
@@ -17,12 +18,18 @@ use super::events::{publication, unpublished};
 pub struct JobRequest {
     /// One user's requests with the same key are one job, so a request is safe to repeat.
     pub key: String,
+    /// What to call it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// How long after its last round the cluster is to forget it, once it has ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forget_after_seconds: Option<NonZero<u64>>,
     /// What is wanted of the model.
     #[serde(default)]
     pub goal: Goal,
     /// The model.
     pub model: Input,
-    /// How to read it, if it is only named.
+    /// How to read it, if it is only named. Otherwise how the client read it, to be shown among the job's settings.
     #[serde(default)]
     pub reading: Reading,
     /// With the model, all that decides the answer.
@@ -46,6 +53,8 @@ impl JobRequest {
     pub fn new(goal: Goal, model: Input, config: Settings) -> JobRequest {
         JobRequest {
             key: crate::machine::random_key(),
+            name: None,
+            forget_after_seconds: None,
             goal,
             model,
             reading: Reading::default(),
@@ -103,11 +112,21 @@ pub enum State {
     Failed,
 }
 
+impl State {
+    /// Whether the state is final.
+    pub fn has_ended(self) -> bool {
+        matches!(self, State::Done | State::Cancelled | State::Failed)
+    }
+}
+
 /// A job at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobView {
-    /// Its name.
+    /// Its id.
     pub job: String,
+    /// Its name and its settings.
+    #[serde(flatten)]
+    pub description: Description,
     /// Who submitted it.
     pub user: String,
     /// Its priority.
@@ -142,6 +161,25 @@ pub struct JobView {
     /// The output that the cluster writes for it, if any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub output: Option<OutputView>,
+}
+
+impl JobView {
+    /// When it is to be forgotten, in seconds since 1970, if it has ended and was given a lifetime.
+    pub fn expires(&self) -> Option<f64> {
+        let lifetime = self.description.forget_after_seconds.filter(|_| self.state.has_ended())?;
+        Some(self.submitted + self.seconds + lifetime.get() as f64)
+    }
+}
+
+/// What a node has logged about a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogLine {
+    /// When, in seconds since 1970, by that node's clock.
+    pub time: f64,
+    /// The node's name.
+    pub node: String,
+    /// The line.
+    pub text: String,
 }
 
 /// A job's own output.
@@ -191,6 +229,7 @@ impl From<JobStatus> for JobView {
         };
         JobView {
             job: status.job.to_string(),
+            description: serde_json::from_slice(&status.description).unwrap_or_default(),
             user: status.claim.user.clone(),
             priority: status.claim.priority,
             state,

@@ -47,7 +47,8 @@ copy that lacks those ignores it. So any copy, however damaged, is a true prefix
 
 ## The users
 They had a replication of their own, with its own majority. They are now one more value that the leader commits and the mirrors keep. Noticing, recovering
-and simulating them needed no further code, and a thousand nodes no longer poll etcd for them.
+and simulating them needed no further code, and a thousand nodes no longer poll etcd for them. We overlooked that the old way also told
+every node before it answered: on a loaded machine a revoked token then worked for a moment. The leader now waits until the nodes that are up report the change.
 
 ## One process alone
 It used to keep a map in memory for a store, and restore that from its witness at each start. With nobody waiting for mirrors, it would have shown rounds that a

@@ -45,7 +45,7 @@ Real processes found what neither model had: **a learner never notices that its 
 Its "I have a leader" kept every voter from starting.
 
 `make test` explores about 10 million states, with two to five voters, and requires three weakened rules to be caught.
-Larger models are behind `--ignored`.
+Larger models are behind `--ignored`. On the final rule they pass too: 158 million states in five models, with up to five voters during a change, in 27 minutes on eight busy cores.
 
 ## What is assumed, and what is left
 

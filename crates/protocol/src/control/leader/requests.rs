@@ -74,6 +74,7 @@ impl Requests {
                 (None, _) => waiter.begin(cx, committer, nodes, jobs).map(|()| None),
                 (Some(needs), _) if !needs.are_made(committer, jobs) => Ok(None),
                 (Some(_), Some(refusal)) => Err(refusal.clone()),
+                (Some(needs), None) if waiter.awaits_nodes(cx, nodes, needs) => Ok(None),
                 (Some(_), None) => answer(cx, nodes, jobs, &waiter.request).map(Some),
             };
             match reply.unwrap_or_else(|refusal| Some(Reply::Refused(refusal))) {
@@ -93,6 +94,14 @@ impl Requests {
 }
 
 impl Waiter {
+    /// A change of users is answered once every node that is up goes by it, unless one takes too long. It is safe in
+    /// etcd already: this is so that a token which has just been revoked opens no door.
+    fn awaits_nodes(&self, cx: &Context, nodes: &Nodes, needs: &Commits) -> bool {
+        matches!(self.request, Request::SetUsers(_))
+            && cx.since(self.since) < cx.config.failure_timeout
+            && nodes.up.values().any(|peer| peer.users_version < needs.users_version)
+    }
+
     /// Acts on the request, and notes what its answer has to wait for.
     fn begin(
         &mut self,

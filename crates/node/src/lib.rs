@@ -35,6 +35,7 @@ mod publisher;
 mod quarantine;
 mod quota;
 mod recent_log;
+mod sample;
 mod service;
 mod tiles;
 pub mod trust;

@@ -3,6 +3,7 @@
 //! Each sets up a cluster, lets chosen faults strike at chosen moments, and then ends as a seed does: with a calm in
 //! which every promise is checked.
 
+mod admission;
 mod authority;
 mod old_seeds;
 mod poison;
@@ -77,6 +78,18 @@ fn job(key: &str, program: impl Program + 'static, cost: Micros) -> Job {
         too_large: false,
         heavy: false,
     }
+}
+
+/// Only a node that is stopped can be weighed, so the scenario is played once for each of its first seconds.
+fn keeps_to_its_memory(seconds: u64, scenario: impl Fn() -> World) -> Result<(), Violation> {
+    for second in 1..=seconds {
+        let mut world = scenario();
+        world.run_for(second)?;
+        for host in 0..world.cluster.hosts.len() {
+            world.kill(host, SECOND)?;
+        }
+    }
+    scenario().conclude()
 }
 
 impl World {

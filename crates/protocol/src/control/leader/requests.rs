@@ -10,9 +10,11 @@ use super::commit::Committer;
 use super::jobs::{Job, Jobs};
 use super::nodes::Nodes;
 use super::recovery::check_rebuilt;
-use super::scheduler::plan;
+use super::scheduler::{fewest_nodes, plan};
 use super::usage::usage;
-use crate::api::{Address, Best, JobId, JobStatus, Publication, Recovery, Refusal, Reply, Request, Submission, Users};
+use crate::api::{
+    Address, Best, Estimate, JobId, JobStatus, Publication, Recovery, Refusal, Reply, Request, Submission, Users,
+};
 use crate::job::ledger::{Header, Version};
 use crate::runtime::context::Context;
 use crate::transport::message::Message;
@@ -230,7 +232,10 @@ fn answer(cx: &Context, nodes: &Nodes, jobs: &mut Jobs, request: &Request) -> Re
             Err(Refusal::Unavailable(format!("job {id} has only just been submitted; ask again")))
         }
         Request::Submit(submission) => status(jobs, JobId::of(&submission.key)).map(Reply::Status),
-        Request::DryRun(submission) => Ok(Reply::Estimate(plan(cx, nodes, submission)?.1)),
+        Request::DryRun(submission) => {
+            let (_, estimate) = plan(cx, nodes, submission)?;
+            Ok(Reply::Estimate(Estimate { fewest_nodes: fewest_nodes(cx, nodes, submission), ..estimate }))
+        }
         Request::Status(id) | Request::Cancel(id) | Request::Publish(id, _) => status(jobs, *id).map(Reply::Status),
         Request::Forget(id) => jobs.get(*id).map(|_| Reply::Forgotten).ok_or(Refusal::NoSuchJob(*id)),
         Request::Fetch(id) => best(cx, jobs, *id).map(Reply::Best),

@@ -16,7 +16,6 @@ impl Storage {
         self.events.shrink_to(64);
         self.queue.shrink_to(64);
         self.waiting_reads.shrink_to(64);
-        self.overflow.take_if(|(_, when)| cx.since(*when) > cx.config.failure_timeout);
         if !self.is_ready() {
             return;
         }

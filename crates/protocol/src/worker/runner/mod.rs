@@ -21,7 +21,7 @@ use seamline_model::{Program, Round, TileId};
 use self::unsaved::SpilledEntries;
 use super::cargo::Cargo;
 use super::run::TaskLimits;
-use super::seams::Seams;
+use super::seams::{Crossing, Direction, Seams};
 use super::timesheet::Timesheet;
 use crate::api::Address;
 use crate::compute::loan::{Loan, Repayment};
@@ -159,9 +159,10 @@ impl Runner {
         }
         let frontier = self.frontier(world);
         self.sums = self.sums.split_off(&frontier);
+        self.seams.forget_before(cx, Direction::Heard, self.next);
         self.timesheet.forget_before(frontier.min(self.next).saturating_sub(1));
         if !self.is_lost(world) {
-            self.seams.forget_before(frontier);
+            self.seams.forget_before(cx, Direction::Told, frontier);
             self.forget_entries(cx, frontier);
         }
         self.seams.follow(cx, world, self.id, self.next);
@@ -195,6 +196,19 @@ impl Runner {
             Stage::Listening if self.seams.has_heard(self.next) => Some(Wish::Seal),
             _ => None,
         }
+    }
+
+    /// Spilled borders that it needs in order to seal its round.
+    pub fn borders_to_recall(&self) -> Option<Crossing> {
+        self.seams.to_recall(self.next).filter(|_| self.wish() == Some(Wish::Seal))
+    }
+
+    /// Removes all its files.
+    pub fn discard(&mut self, cx: &mut Context) {
+        self.cargo.discard_file(cx);
+        self.forget_entries(cx, Round::MAX);
+        self.seams.forget_before(cx, Direction::Heard, Round::MAX);
+        self.seams.forget_before(cx, Direction::Told, Round::MAX);
     }
 
     pub fn kept_bytes(&self) -> u64 {

@@ -17,7 +17,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-pub use admission::plan;
+pub use admission::{fewest_nodes, plan};
 pub use balance::{Backlogs, Balancer};
 pub use placement::GROUP;
 use placement::{lack_of_disk, place_job};

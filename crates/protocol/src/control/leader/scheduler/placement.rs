@@ -81,7 +81,7 @@ pub fn place_job(
 }
 
 /// Why a job that has not started cannot have its disk yet, even with some others gone. Jobs that run are allowed
-/// their worst, and so are those that have only just ended, whose files the nodes have yet to report.
+/// their estimates, and so are those that have only just ended, whose files the nodes have yet to report.
 pub fn lack_of_disk(
     cx: &Context,
     nodes: &Nodes,

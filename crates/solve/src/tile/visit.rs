@@ -1,0 +1,250 @@
+//! A round on a tile's pixels: take the multipliers, solve, and leave a record with new messages for the seams.
+
+use bytes::Bytes;
+use seamline_model::report::Digest;
+use seamline_model::{InputError, Label, Side, Step};
+
+use super::attempt::Coarse;
+use super::{Neighbour, Note, Task, labels_along, length};
+use crate::certificate::Certificate;
+use crate::flats::Flats;
+use crate::pyramid::{Pyramid, Resolution, places};
+use crate::schedule::{Effort, Solved, share, solve};
+use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust};
+use crate::seam_messages::{COARSE_BITS, Detail, EXACT_BITS};
+use crate::simd::Word;
+use crate::subproblem::{Beyond, Loader, Subproblem};
+use crate::wake::{Balance, Progress, Standing};
+use crate::{codec, decode_labels, limits, output};
+
+/// A tile that ends round 1 within this many times the tolerance will probably never wake again.
+const NEAR: f64 = 2.0;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Visit {
+    First,
+    /// The one that ends an attempt.
+    Lift,
+    Later,
+}
+
+impl<W: Word> Task<'_, W> {
+    pub(super) fn visit(self, tolerance: f64, certificate: Option<&mut Certificate>) -> Result<Step, InputError> {
+        let Task { solver, rect, note: before, .. } = self;
+        let visit = match before.standing {
+            Standing { visits: 0, .. } => Visit::First,
+            Standing { countdown: Some(_), .. } => Visit::Lift,
+            _ => Visit::Later,
+        };
+        let (mut coarse, kept): (Coarse, _) = codec::decode_front(self.turn.state);
+        let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
+        for neighbour in &self.neighbours {
+            beyond[neighbour.side as usize] = Some(self.update_seam(neighbour, self.trust(visit, neighbour.side)));
+        }
+        let flat_edges = if visit == Visit::First { self.flat_edges() } else { Vec::new() };
+        let labels = self.starting_labels(visit, &coarse);
+
+        let mut loader = Loader::new(&*solver.grid, &solver.units, rect, &beyond);
+        loader.counts_ties = coarse.pyramid.is_some() || !flat_edges.is_empty();
+        let mut subproblem = loader.load(kept, labels.as_deref())?;
+        if visit != Visit::First && subproblem.input_hash() != before.input_hash {
+            return Err(InputError::changed_near(&*solver.grid, rect));
+        }
+        let flats = match &coarse.pyramid {
+            Some(pyramid) => pyramid.flats.clone(),
+            None => Flats::find(&subproblem, &flat_edges),
+        };
+        if let Some(solution) = &coarse.solution {
+            subproblem.lift(&solution.flows, Resolution::of_pixels(&solver.units), rect, |block| flats.is_near[block]);
+        }
+        let is_wide = flats.is_wide(solver.schedule.wide_blocks);
+        let effort = self.effort(visit, is_wide);
+        let solved = solve(&mut subproblem, &mut loader, labels.unwrap_or_default(), tolerance, effort)?;
+        if let Some(certificate) = certificate {
+            certificate.take_in(&subproblem);
+        }
+
+        // Only a tile that expects another visit from these very messages pays for keeping them, and for exact borders.
+        let starts_attempt = visit == Visit::First && is_wide && !solved.has_met_aim;
+        let is_near = solved.local_gap.total() <= share(NEAR * tolerance, solved.local_gap.energy());
+        let is_done = is_near && tolerance * solver.tiling.edge() as f64 > solver.schedule.guess_gap;
+        let keeps = visit == Visit::Later || (visit == Visit::First && !starts_attempt && !is_done);
+        let mut kept = Vec::new();
+        if keeps {
+            kept = subproblem.keep(&solved.labels, &flats.is_near, &solved.local_gap, limits::kept_bytes(rect.area()));
+            coarse.solution = None;
+        }
+        let has_pyramid = coarse.pyramid.is_some() || is_wide || flat_edges.len() >= solver.schedule.flat_edges;
+        let visits = before.standing.visits + 1;
+        let standing = Standing {
+            visits,
+            progress: if visit == Visit::Later { self.situation.progress() } else { Progress::default() },
+            visit_round: self.turn.round,
+            progress_round: if visit == Visit::Later {
+                self.situation.progress_round(self.turn.round)
+            } else {
+                self.turn.round
+            },
+            has_pyramid,
+            is_wide,
+            countdown: starts_attempt.then(|| solver.schedule.attempt_rounds()),
+            lifted_at: if visit == Visit::Lift { Some(visits) } else { before.standing.lifted_at },
+            ..before.standing
+        };
+        let (borders, inside) = self.borders(&subproblem, &solved, &flats, standing, keeps || visit == Visit::Lift);
+        let note = Note {
+            standing,
+            input_hash: subproblem.input_hash(),
+            ceiling: subproblem.ceiling(),
+            bound: subproblem.bound(),
+            inside,
+            border_bytes: before.border_bytes + length(&borders),
+            pixel_sweeps: before.pixel_sweeps + solved.pixel_sweeps,
+            digest: Digest::of(&codec::encode(&rect), &solved.labels),
+        };
+        let gap = solved.local_gap.total() as f32 / (inside.energy - solved.local_gap.total()).max(1) as f32;
+        let record = output::record(self.turn.round, borders, codec::encode(&note), gap, &solved.labels);
+
+        if has_pyramid && coarse.pyramid.is_none() {
+            coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &solver.scale));
+        }
+        let state = if has_pyramid || keeps { codec::encode_front(&coarse, &kept) } else { Bytes::new() };
+        Ok(Step { record, state, ..Step::default() })
+    }
+
+    fn effort(&self, visit: Visit, is_wide: bool) -> Effort {
+        let schedule = &self.solver.schedule;
+        match visit {
+            // More sweeps would be wasted on an area that is about to be solved on cells.
+            Visit::First if is_wide => Effort { sweeps: schedule.first_visit.opening_sweeps, ..schedule.first_visit },
+            Visit::First => schedule.first_visit,
+            Visit::Lift => schedule.lift,
+            // A gap that has stood still has to travel, and through blocks that have none of their own.
+            Visit::Later => {
+                let is_stuck = self.situation.progress().idle > 0;
+                let is_descent = self.is_ending() || schedule.is_descent(self.turn.round);
+                Effort {
+                    is_thorough: is_stuck,
+                    line_passes: if is_stuck { schedule.later_visit.line_passes } else { 0 },
+                    expands: is_stuck && is_descent,
+                    ..schedule.later_visit
+                }
+            }
+        }
+    }
+
+    /// Whether the tile's area is about to retire.
+    fn is_ending(&self) -> bool {
+        let (schedule, round) = (&self.solver.schedule, self.turn.round);
+        round - self.situation.progress_round(round) + schedule.descent_rounds > schedule.patience
+    }
+
+    fn trust(&self, visit: Visit, side: Side) -> Trust {
+        let schedule = &self.solver.schedule;
+        let Standing { visits, lifted_at, .. } = self.note.standing;
+        if visit == Visit::Lift || lifted_at.is_some_and(|lift| visits < lift + schedule.held_visits) {
+            schedule.lifted_trust
+        } else if self.is_ending() {
+            // It is about to retire, and should leave the best labels that fit its neighbours'.
+            Trust::FULL
+        } else {
+            schedule.trust(self.turn.round, side)
+        }
+    }
+
+    /// A seam's multipliers. In a flat area, what the neighbour has found on cells is a better guide than its pixels.
+    fn update_seam(&self, neighbour: &Neighbour, trust: Trust) -> Beyond<W> {
+        let units = &self.solver.units;
+        let ends = [&neighbour.own, &neighbour.other].map(|border| End::decode(&border.pixels));
+        let mut seam = Seam::new(units, neighbour.side, &ends[0], &ends[1]);
+        if neighbour.other.cells().is_some() {
+            let n = units.vectors();
+            let lifted =
+                self.resampled(neighbour, &neighbour.other, Resolution::of_pixels(units), units, &seam.strengths);
+            for edge in 0..seam.strengths.len() {
+                if ends.iter().any(|end| end.is_flat.get(edge) == Some(&true)) {
+                    seam.other.messages[edge * n..][..n].copy_from_slice(&lifted.messages[edge * n..][..n]);
+                    seam.other.labels[edge] = lifted.labels[edge];
+                }
+            }
+        }
+        seam.update(Share::All, trust, neighbour.other.cells().map_or(0, |(cell, _)| *cell))
+    }
+
+    /// The pixels whose edge across a seam the first guess found to be flat.
+    fn flat_edges(&self) -> Vec<(usize, usize)> {
+        let (bottom, right) = (self.rect.height - 1, self.rect.width - 1);
+        let mut pixels = Vec::new();
+        for neighbour in &self.neighbours {
+            let hints = neighbour.first_end().hints;
+            pixels.extend((0..hints.len()).filter(|&i| hints[i].is_none()).map(|i| match neighbour.side {
+                Side::Left => (i, 0),
+                Side::Top => (0, i),
+                Side::Right => (i, right),
+                Side::Bottom => (bottom, i),
+            }));
+        }
+        pixels
+    }
+
+    /// The last visit's labels, if there was one. A lift replaces those of the flat areas by the cells'.
+    fn starting_labels(&self, visit: Visit, coarse: &Coarse) -> Option<Vec<Label>> {
+        let mut labels = decode_labels(&self.turn.record.output, self.rect)?;
+        if let (Visit::Lift, Some(pyramid), Some(solution)) = (visit, &coarse.pyramid, &coarse.solution) {
+            let lifted = labels.iter_mut().zip(solution.labels(self.rect, 1));
+            for (pixel, (label, lifted)) in places(self.rect.height, self.rect.width).zip(lifted) {
+                if pyramid.flats.covers(pixel) {
+                    *label = lifted;
+                }
+            }
+        }
+        Some(labels)
+    }
+
+    /// The new borders, and the gap and the energy that are left inside the tile.
+    fn borders(
+        &self,
+        subproblem: &Subproblem<'_, W>,
+        solved: &Solved,
+        flats: &Flats,
+        standing: Standing,
+        is_exact: bool,
+    ) -> (Vec<Bytes>, Balance) {
+        let units = &self.solver.units;
+        let mut inside =
+            Balance { gap: solved.local_gap.energy() - subproblem.bound(), energy: solved.local_gap.energy() };
+        let mut ends = Vec::new();
+        for &Neighbour { side, .. } in &self.neighbours {
+            let strengths = subproblem.strengths(subproblem.along(side), side);
+            let lows = if is_exact { Vec::new() } else { subproblem.least_seam_messages(side) };
+            let detail = Detail { bits: if is_exact { EXACT_BITS } else { COARSE_BITS }, lows: &lows };
+            let mut end = End {
+                messages: self.solver.pack(units, subproblem.seam_messages(side), &strengths, detail),
+                labels: labels_along(subproblem, &solved.labels, side),
+                is_flat: subproblem.along(side).map(|pixel| flats.covers(pixel)).collect(),
+                ..End::default()
+            };
+            if !end.is_flat.contains(&true) {
+                end.is_flat.clear();
+            }
+            inside.gap -= end.unpack(units, &strengths).sent();
+            if side.is_first() {
+                end.strengths = strengths;
+            }
+            ends.push(end);
+        }
+        let border = |end: &End| {
+            let is_flat = !end.is_flat.is_empty();
+            let told = |countdown| CoarseBorder { countdown: if is_flat { countdown } else { 0 }, cells: None };
+            codec::encode(&Border {
+                pixels: end.encode(),
+                balance: inside.part(ends.len() as i64),
+                progress_round: standing.progress_round,
+                is_flat,
+                is_lifted: standing.lifted_at.is_some(),
+                coarse: standing.countdown.map(told),
+            })
+        };
+        (ends.iter().map(border).collect(), inside)
+    }
+}

@@ -40,6 +40,7 @@ class Options(TypedDict, total=False):
 class InferenceOptions(Options, total=False):
     scores: Literal["logits", "probabilities"]
     smoothing: float
+    sharpness: float
     guide: Union[Place, ArrayLike]
     pins: Union[Place, ArrayLike]
     legend: Union[Place, dict[str, Any]]

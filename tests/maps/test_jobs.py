@@ -107,3 +107,21 @@ def test_north_carolina_as_it_is_published(tmp_path, test_data):
         with rasterio.open(features) as theirs, rasterio.open(tmp_path / out) as ours:
             assert (ours.crs, ours.transform) == (theirs.crs, theirs.transform)
             assert ((ours.read(1) == 255) == (theirs.read_masks() == 0).any(0)).all()
+
+
+def test_a_guide_has_sharper_defaults_and_probabilities_are_not_taken_for_logits_in_silence(tmp_path):
+    draw = np.random.default_rng(1)
+    logits = 3 * draw.normal(size=(3, 40, 50)).astype(np.float32)
+    odds = np.exp(logits) / np.exp(logits).sum(0)
+    arrays = {"logits": logits, "floats": odds, "bytes": np.round(255 * odds).astype(np.uint8), "guide": odds[:1] ** 4}
+    for name, bands in arrays.items():
+        with rasterio.open(tmp_path / f"{name}.tif", "w", "GTiff", 50, 40, len(bands), dtype=bands.dtype) as file:
+            file.write(bands)
+    for name, kind, is_odd in [("logits", "logits", False), ("floats", "probabilities", False), ("floats", "logits", True), ("bytes", "logits", True)]:
+        process = jobs.run("label", tmp_path / f"{name}.tif", "--scores", kind, "-o", tmp_path / "x.npy")
+        assert (process.returncode, "look like probabilities" in process.stderr) == (0, is_odd)
+
+    def digest(*options):
+        return jobs.label(tmp_path / "logits.tif", "--scores", "logits", "--guide", tmp_path / "guide.tif", *options).done["digest"]
+
+    assert digest() == digest("--smoothing", 5, "--sharpness", 8) != digest("--smoothing", 5) == digest("--smoothing", 5, "--sharpness", 1)

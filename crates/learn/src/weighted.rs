@@ -167,13 +167,14 @@ fn round(isa: Isa, product: &[f32], labels: usize, scores: &mut [i16]) {
     );
 }
 
+/// Lanes are copied into arrays, since otherwise the compiler must assume that the rows overlap, and uses no vectors.
 #[inline(always)]
 fn round_in_lanes(row: &[f32], scores: &mut [i16]) {
     // Adding this leaves the nearest whole number in a float's low bits.
     const ROUNDER: f32 = (3 << 22) as f32;
-    let greater = |a: f32, b: f32| if a > b { a } else { b };
-    // As whole numbers in this order, floats compare as they do themselves, and the compiler may then reorder.
+    // The compiler finds the greatest of whole numbers in vectors, but not that of floats. These have the same order.
     let ordered = |bits: i32| bits ^ (bits >> 31 & i32::MAX);
+    let greater = |a: f32, b: f32| if a > b { a } else { b };
     let best = row.iter().fold(i32::MIN, |best, &value| best.max(ordered(greater(value, f32::MIN).to_bits() as i32)));
     let best = f32::from_bits(ordered(best) as u32);
     let whole = |value: f32| (greater(value - best, SCORE_MIN) + ROUNDER).to_bits() as i16;
@@ -181,9 +182,14 @@ fn round_in_lanes(row: &[f32], scores: &mut [i16]) {
         return scores.iter_mut().zip(row).for_each(|(score, &value)| *score = whole(value));
     };
     // The last vector overlaps the one before it.
-    for first in (0..last).step_by(LANES).chain([last]) {
-        let (scores, values) = (&mut scores[first..][..LANES], &row[first..][..LANES]);
-        scores.iter_mut().zip(values).for_each(|(score, &value)| *score = whole(value));
+    for vector in 0..row.len() / LANES {
+        let first = last.min(vector * LANES);
+        let values: [f32; LANES] = row[first..][..LANES].try_into().expect("it has that length");
+        let mut rounded = [0; LANES];
+        for lane in 0..LANES {
+            rounded[lane] = whole(values[lane]);
+        }
+        scores[first..][..LANES].copy_from_slice(&rounded);
     }
 }
 

@@ -10,6 +10,9 @@ use serde_json::json;
 use crate::{About, Form, Model, Opened, Window};
 
 const SMOOTHING: f64 = 1.0;
+/// The smoothing and the sharpness for a guide, if neither is given. An ordinary pair of pixels then costs about as much
+/// as with 1 and 1, but flat areas hold together better, and borders follow the image more closely.
+const GUIDED: (f64, f64) = (5.0, 8.0);
 
 /// The part of [`Reading`](crate::Reading) that has to do with rasters.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
@@ -19,13 +22,17 @@ pub struct MapReading {
     #[arg(long, value_name = "KIND")]
     pub scores: Option<ScoreKind>,
 
-    /// What it costs for two neighbours in such a raster to differ [default: 1]
+    /// What it costs for two neighbours in such a raster to differ [default: 1; 5 with --guide]
     #[arg(long, value_name = "NATS", allow_negative_numbers = true)]
     pub smoothing: Option<f64>,
 
     /// A raster on the same grid, such as the photograph. Smoothing gives way at its edges
     #[arg(long, value_name = "IMAGE")]
     pub guide: Option<String>,
+
+    /// How readily smoothing gives way at the guide's edges [default: 8; 1 if --smoothing is given]
+    #[arg(long, value_name = "S", requires = "guide", allow_negative_numbers = true)]
+    pub sharpness: Option<f64>,
 
     /// The classes' names, colours and groups. Smoothing is weaker between classes of one group
     #[arg(long, value_name = "LEGEND.json")]
@@ -96,9 +103,14 @@ impl MapReading {
             [only] => Legend::of_names(&[format!("not {only}"), only.clone()]),
             names => Legend::of_names(names),
         });
-        let smoothing = self.smoothing.unwrap_or(SMOOTHING);
-        let scored = Scored::describe(raster, kind, smoothing, legend, self.guide.as_deref())?;
-        MapReading { smoothing: Some(smoothing), ..self.clone() }.finish(Base::Scores(scored.into()), None)
+        let (smoothing, sharpness) = match self.smoothing {
+            None if self.guide.is_some() => GUIDED,
+            given => (given.unwrap_or(SMOOTHING), 1.0),
+        };
+        let guide = self.guide.as_deref().map(|name| (name, self.sharpness.unwrap_or(sharpness)));
+        let scored = Scored::describe(raster, kind, smoothing, legend, guide)?;
+        let sharpness = guide.map(|(_, sharpness)| sharpness);
+        MapReading { smoothing: Some(smoothing), sharpness, ..self.clone() }.finish(Base::Scores(scored.into()), None)
     }
 
     /// Any other model, with its legend and pins if it is given some.
@@ -108,7 +120,7 @@ impl MapReading {
         }
         let About { name, form, .. } = model.about();
         let invalid = |why| Err(InputError::Invalid(format!("{name} {why}; leave that out")));
-        if self.scores.is_some() || self.smoothing.is_some() || self.guide.is_some() {
+        if self.scores.is_some() || self.smoothing.or(self.sharpness).is_some() || self.guide.is_some() {
             return invalid("has edges of its own, and --scores, --smoothing and --guide are for a raster of scores");
         }
         let Form::Grid(shape) = form else {
@@ -146,6 +158,14 @@ impl Base {
 }
 
 impl MapModel {
+    /// A sample that cannot be read gives no warning, since the job will find that out itself.
+    pub(crate) fn warning(&self) -> Option<String> {
+        let Base::Scores(scored) = &self.base else { return None };
+        let fix = "if they are, give --scores probabilities, or smoothing will wipe out all small things";
+        let warning = format!("the logits in {} look like probabilities; {fix}", scored.raster.name());
+        scored.has_probabilities_for_logits().ok()?.then_some(warning)
+    }
+
     pub(crate) fn about(&self) -> About {
         let mut about = self.base.about();
         about.map.legend = self.legend.clone().unwrap_or(about.map.legend);

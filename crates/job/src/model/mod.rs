@@ -149,6 +149,11 @@ impl Model {
         }
     }
 
+    /// What is legal about it, but probably not what the user meant. This reads a few pixels.
+    pub fn warning(&self) -> Option<String> {
+        if let Model::Map(map) = self { map.warning() } else { None }
+    }
+
     /// The files that it consists of: none for a formula.
     pub fn files(&self) -> Vec<PathBuf> {
         match self {

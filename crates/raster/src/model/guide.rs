@@ -1,7 +1,8 @@
 //! Smoothing that gives way at an image's edges.
 //!
 //! With `d` the distance between the values of two neighbours, and `m` the mean of `d^2` over the image, their likeness
-//! is `1 / (1 + d^2 / 4m)^2`: 1 for equal pixels, 0.64 for an ordinary pair, 0.02 across an edge five times as sharp.
+//! is `1 / (1 + sharpness d^2 / 4m)^2`. With a sharpness of 1, that is 1 for equal pixels, 0.64 for an ordinary pair,
+//! and 0.02 across an edge five times as sharp.
 //! This is GrabCut's contrast term with a longer tail, and like it, it does not depend on the image's units.
 
 use seamline_io::memory;
@@ -19,12 +20,17 @@ const READERS_MAX: u64 = 4;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Guide {
     pub raster: Raster,
-    /// `1 / 4m`.
+    /// The sharpness over `4m`.
     sharpness: f64,
 }
 
 impl Guide {
-    pub fn describe(name: &str, scores: &Raster) -> Result<Guide, InputError> {
+    pub fn describe(name: &str, sharpness: f64, scores: &Raster) -> Result<Guide, InputError> {
+        if !(0.0..=1e6).contains(&sharpness) {
+            return Err(InputError::Invalid(format!(
+                "the sharpness is {sharpness}; give a number from 0 up, such as 8"
+            )));
+        }
         let raster = Raster::describe(name)?;
         scores.check_same_grid(&raster)?;
         let (image, extent) = (raster.open()?, raster.header.extent());
@@ -50,7 +56,10 @@ impl Guide {
         })?;
         let (sum, count) = sums.iter().fold((0.0, 0.0), |all, it| (all.0 + it.0, all.1 + it.1));
         // Where the sample is flat, any difference is an edge.
-        Ok(Guide { raster, sharpness: if sum > 0.0 { count / (4.0 * sum) } else { f64::MAX }.min(f32::MAX.into()) })
+        Ok(Guide {
+            raster,
+            sharpness: if sum > 0.0 { sharpness * count / (4.0 * sum) } else { f64::MAX }.min(f32::MAX.into()),
+        })
     }
 
     /// Where the guide has no data, it shows no edge.

@@ -73,15 +73,15 @@ struct ScoredGrid {
 }
 
 impl Scored {
-    /// Checks that the parts fit each other, and takes a sample of the guide.
+    /// Checks that the parts fit each other, and takes a sample of the guide, which comes with its sharpness.
     pub fn describe(
         raster: Raster,
         kind: ScoreKind,
         smoothing: f64,
         legend: Legend,
-        guide: Option<&str>,
+        guide: Option<(&str, f64)>,
     ) -> Result<Scored, InputError> {
-        let guide = guide.map(|name| Guide::describe(name, &raster)).transpose()?;
+        let guide = guide.map(|(name, sharpness)| Guide::describe(name, sharpness, &raster)).transpose()?;
         let scored = Scored { raster, kind, smoothing, legend, guide };
         scored.check().map(|()| scored)
     }
@@ -102,6 +102,27 @@ impl Scored {
             return invalid(format!("the smoothing is {}; give nats from 0 up, such as 1.5", self.smoothing));
         }
         self.guide.iter().try_for_each(|guide| self.raster.check_same_grid(&guide.raster))
+    }
+
+    /// Whether the scores are said to be logits, while in the middle of the raster each pixel's add up to 1, or as bytes
+    /// to about 255. Such scores differ by so little that smoothing overrules them all.
+    pub fn has_probabilities_for_logits(&self) -> Result<bool, InputError> {
+        const SIDE: usize = 16;
+        let header = &self.raster.header;
+        if self.kind != ScoreKind::Logits || header.bands < 2 {
+            return Ok(false);
+        }
+        let bytes = self.raster.reading_bytes.saturating_add(header.pixels_bytes((SIDE + 1).pow(2)));
+        let _reservation = seamline_io::memory::reserve(bytes, self.raster.name())?;
+        let middle = Rect { top: header.height / 2, left: header.width / 2, height: 1, width: 1 };
+        let mut pixels = seamline_model::Pixels::default();
+        self.raster.open()?.read(middle.grown(SIDE as u64 / 2, header.extent()), &mut pixels)?;
+        let (whole, rounding) = if header.is_whole { (255.0, 3.0 + header.bands as f32 / 4.0) } else { (1.0, 0.02) };
+        let is_distribution = |scores: &[f32]| {
+            scores.iter().all(|&it| it >= 0.0) && (scores.iter().sum::<f32>() - whole).abs() <= rounding
+        };
+        let mut sample = pixels.values.chunks_exact(header.bands).zip(&pixels.valid).filter(|(_, valid)| **valid);
+        Ok(pixels.valid.contains(&true) && sample.all(|(scores, _)| is_distribution(scores)))
     }
 
     /// The model's size.

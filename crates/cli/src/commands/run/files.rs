@@ -103,7 +103,7 @@ pub fn for_scenes(flag: Arg) -> Arg {
     match flag.get_id().as_str() {
         "weights" => flag.help("Start from these weights"),
         "legend" => flag.help("The classes and their codes, instead of --labels. Annotations may also name its groups"),
-        "scores" | "smoothing" | "guide" | "pins" | "window" | "bbox" | "evidence" => flag.hide(true),
+        "scores" | "smoothing" | "guide" | "sharpness" | "pins" | "window" | "bbox" | "evidence" => flag.hide(true),
         _ => flag,
     }
 }

@@ -129,6 +129,9 @@ fn run(goal: Goal, files: Files, settings: Settings, flags: Flags) -> Result<(),
     let reading = Reading { memory_bytes: Some(memory.0), ..flags.reading.clone() };
     let model = describe(&files.model, &reading, goal, &settings)?;
     let task = Task::checked(goal, &settings, &model)?;
+    if let Some(warning) = model.warning() {
+        terminal::note(format!("warning: {warning}"));
+    }
     let validation = files.validate.as_ref().map(|scenes| Validation::check(scenes, &model.about())).transpose()?;
     let output = files.output.as_ref().filter(|_| !flags.on.detach && !flags.dry_run);
     let destination = files.destination();

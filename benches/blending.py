@@ -53,6 +53,12 @@ for name, (seconds, objectives) in curves.items():
     reached = (there[0] + 1, f"{seconds[there[0]]:.1f}") if len(there) else (f"over {len(seconds)}", f"over {seconds[-1]:.0f}")
     bench.row(name, *reached, f"{objectives[-1]:.6f}")
     axes.semilogy(seconds, left, label=name)
+seconds, objectives = curves["blended, by default"]
+for name in ("nested", "nested, keeping messages"):
+    their_seconds, theirs = curves[name]
+    level = max(theirs[-1], objectives[-1], optimum + arguments.left * (start - optimum))
+    ratio = their_seconds[np.argmax(theirs <= level)] / seconds[np.argmax(objectives <= level)]
+    print(f"\nBlending gets to {level:.4f} {ratio:.1f} times sooner than {name}. The bar is 3.")
 axes.axhline(arguments.left, color="grey", linestyle=":")
 axes.set(xlabel="seconds on one thread", ylabel="part of the way to the optimum that is left", ylim=(arguments.left / 10, 1.5))
 axes.legend()

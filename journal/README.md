@@ -24,6 +24,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Numbers at a temperature](numbers-at-a-temperature.md) | How floats can be fast, true, and the same on every processor |
 | [Making marginals converge](making-marginals-converge.md) | What goes wrong when all tiles step at once |
 | [What learning learns](what-learning-learns.md) | Why the likelihood alone made the model worse |
+| [One objective for learning](one-objective-for-learning.md) | Why two inferences replaced the likelihood and its cap, how the scale is fixed, and what each setting was chosen on |
 | [The step under a lag](the-step-under-a-lag.md) | How to move the weights on a gradient that is four rounds old |
 | [A lag that follows the scenes](a-lag-that-follows-the-scenes.md) | How long a lag hides a freeze, and who can afford one |
 

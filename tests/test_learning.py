@@ -294,10 +294,13 @@ def test_scenes_and_weights_that_do_not_go_together_are_refused(small, folder, t
     features, annotations = small[0][0]
     mixed = write([(features, annotations), (features[..., :2], annotations)], tmp_path / "mixed")
     (tmp_path / "empty").mkdir()
+    drawn = write([(features,)], tmp_path / "drawn")
+    (drawn / "00/annotations.geojson").write_text("{}")
     (tmp_path / "junk.json").write_text('{"recipe": 1}')
     weights, learn = ("--weights", folder / "weights.json"), ("--labels", LABELS, "-o", tmp_path / "w.json")
     for arguments, words in [
         (("learn", mixed, *learn), "has 2 bands"),
+        (("learn", drawn, *learn), "seamline rasterize"),
         (("learn", tmp_path / "empty", *learn), "holds no scenes"),
         (("learn", mixed / "01", *weights, *learn), "learned on 3 bands"),
         (("learn", folder / "train", "--validate", mixed / "01", *learn), "learned on 3 bands"),

@@ -63,6 +63,7 @@ class MarginalsOptions(InferenceOptions, total=False):
 
 class LearnOptions(Options, total=False):
     labels: int
+    legend: Union[Place, dict[str, Any]]
     validate: Scenes
     objective: Literal["errors", "likelihood"]
     class_weights: Sequence[float]

@@ -235,7 +235,16 @@ impl Annotated {
         match (ImageFile::find(folder, "features")?, ImageFile::find(folder, "annotations")?) {
             (None, None) => Ok(None),
             (None, Some(_)) => Err(missing("features")),
-            (Some(_), None) => Err(missing("annotations")),
+            (Some(_), None) => {
+                for name in ["annotations.geojson", "annotations.gpkg", "annotations.shp"] {
+                    if folder.join(name).open()?.is_some() {
+                        let fix =
+                            "make annotations.tif of them first, with `seamline rasterize` (see docs/polygons.md)";
+                        return Err(folder.join(name).invalid(format!("these are polygons; {fix}")));
+                    }
+                }
+                Err(missing("annotations"))
+            }
             (Some(features), Some(annotations)) => {
                 Annotated::new(folder, features, ImageFile::find(folder, "guide")?, annotations).map(Some)
             }

@@ -55,15 +55,17 @@ impl Trainer {
 
         // The gradient is measured in the metric, so the features' units do not matter. Half its square is about what
         // the objective has left to fall.
+        let disagreement = sums.disagreement.get() / sums.variables.max(1) as f64;
         let now = Standing {
             round,
             at_limit: self.count_at_limit(&point.weights),
-            objective: point.objective,
+            // While beliefs disagree the estimate may be too low, and such a round must not pass for the best.
+            objective: point.objective + disagreement,
             gradient: (dot(&slope, &solved) / self.examples).sqrt(),
-            disagreement: sums.disagreement.get() / sums.variables.max(1) as f64,
+            disagreement,
             digest: memo::digest(&self.scale.apply(&point.weights, &self.unknowns)).0.map(u128::to_le_bytes),
         };
-        let (head, status) = self.review(&window, now, sums.border_bytes);
+        let (head, status) = self.review(&window, now, point.objective, sums.border_bytes);
 
         let mut step = newton(&slope, self.secants(&window, &point), solve);
         self.metric.restrain(&mut step);
@@ -105,7 +107,7 @@ impl Trainer {
     }
 
     /// The head of this round's memo, and the status with which the job ends now, if it does.
-    fn review(&self, window: &Window, now: Standing, border_bytes: u64) -> (Head, Option<Status>) {
+    fn review(&self, window: &Window, now: Standing, objective: f64, border_bytes: u64) -> (Head, Option<Status>) {
         let (schedule, last) = (self.schedule, window.head(1).unwrap_or(Head { trust: 1.0, ..Head::default() }));
         let best = if now.round <= 1 || now.objective < last.best.objective { now } else { last.best };
         let span = SETTLING.max(2 * schedule.lag);
@@ -113,15 +115,15 @@ impl Trainer {
             let reported = rounds.filter(|&ago| ago < now.round).filter_map(|ago| window.head(ago));
             reported.fold(f64::INFINITY, |least, head| least.min(head.objective))
         };
-        let level = least(1..span).min(now.objective) + GAIN_MIN * schedule.tolerance;
-        let has_settled = now.objective < level && least(span..2 * span) < level;
+        let level = least(1..span).min(objective) + GAIN_MIN * schedule.tolerance;
+        let has_settled = objective < level && least(span..2 * span) < level;
         let is_flat = now.gradient <= schedule.tolerance;
         let has_converged = now.round > 0 && now.disagreement <= schedule.tolerance && (has_settled || is_flat);
         // These weights came of a step from those of `lag` rounds ago. One bad step shows in that many rounds.
-        let has_risen = window.head(schedule.lag).is_some_and(|then| now.objective > then.objective * (1.0 + RISE));
+        let has_risen = window.head(schedule.lag).is_some_and(|then| objective > then.objective * (1.0 + RISE));
         let factor = if has_risen { 1.0 - 0.5 / f64::from(schedule.lag).sqrt() } else { 1.2 };
         let head = Head {
-            objective: now.objective,
+            objective,
             trust: (last.trust * factor).clamp(0.01, 1.0),
             best: if has_converged { now } else { best },
             border_bytes: last.border_bytes + border_bytes,

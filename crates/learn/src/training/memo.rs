@@ -11,7 +11,7 @@ const HEAD_BYTES: usize = size_of::<Head>();
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
 pub struct Head {
-    /// This round's objective.
+    /// This round's objective, without the disagreement that reports add to it.
     pub objective: f64,
     /// The part of a full step that may be taken.
     pub trust: f64,

@@ -3,40 +3,36 @@
 mod cargo;
 mod helper;
 mod lending;
-#[cfg(feature = "planted-bugs")]
-pub mod replay_check;
+mod progress;
 mod run;
 mod runner;
 mod schedule;
 mod seams;
-mod shard;
 mod spilling;
 mod sums;
-mod task;
 mod timesheet;
 mod turns;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use crate::compute::task::Finished;
+use crate::compute::task::Outcome;
 pub use cargo::SPILL_PREFIX;
 use helper::Helper;
-pub use helper::{Loan, Repayment};
 use run::Run;
 use runner::Runner;
 use spilling::Move;
-use task::Outcome;
-pub use task::{Finished, Suspect, Task, panic_message};
 use turns::Turns;
 
-use crate::context::Context;
-use crate::entry::Border;
-use crate::ledger::Ledger;
-use crate::message::{Load, LogAnswer, LogRequest, Message, SeamRound};
-use crate::plan::{RunId, Shard, ShardId};
-use crate::programs::Programs;
-use crate::world::World;
-use crate::{Address, JobId};
+use crate::api::{Address, JobId};
+use crate::job::entry::Border;
+use crate::job::ledger::Ledger;
+use crate::job::plan::{RunId, Shard, ShardId};
+use crate::runtime::context::Context;
+use crate::runtime::programs::Programs;
+use crate::runtime::world::World;
+use crate::transport::message::{Load, LogAnswer, LogRequest, Message, SeamRound};
 
 /// A task that is with the driver.
 struct Out {
@@ -62,7 +58,7 @@ pub struct Worker {
     cache_bytes: u64,
     /// The shards whose tiles are on their way to or from the disk, by operation.
     moving: BTreeMap<u64, (ShardId, Move)>,
-    /// Holders' requests for entries that are spilled.
+    /// Replicas' requests for entries that are spilled.
     requests: VecDeque<(Address, LogRequest)>,
     /// Why the last spill failed, and when.
     spill_error: Option<(String, Duration)>,
@@ -142,17 +138,17 @@ impl Worker {
         self.with(seam.of, |runner| runner.seams.repeat(cx, asker, seam.of, seam.to, seam.round));
     }
 
-    /// Answers a holder. A runner that has dropped what is needed starts again.
-    pub fn want_log(&mut self, cx: &mut Context, world: &World, holder: &Address, request: LogRequest) {
+    /// Answers a replica. A runner that has dropped what is needed starts again.
+    pub fn want_log(&mut self, cx: &mut Context, world: &World, replica: &Address, request: LogRequest) {
         if self.with(request.of, |runner| runner.has_spilled(request.from)) == Some(true) {
-            self.serve_spilled(cx, holder.clone(), request);
-        } else if self.with(request.of, |runner| runner.give_log(cx, world, holder, request)) == Some(false) {
+            self.serve_spilled(cx, replica.clone(), request);
+        } else if self.with(request.of, |runner| runner.give_log(cx, world, replica, request)) == Some(false) {
             self.restart(cx, world, request.of);
         }
     }
 
-    pub fn take_log(&mut self, cx: &mut Context, world: &World, holder: Address, answer: LogAnswer) {
-        self.with(answer.request.of, |runner| runner.take_log(cx, world, holder, answer));
+    pub fn take_log(&mut self, cx: &mut Context, world: &World, replica: Address, answer: LogAnswer) {
+        self.with(answer.request.of, |runner| runner.take_log(cx, world, replica, answer));
     }
 
     pub fn finished(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, finished: Finished) {

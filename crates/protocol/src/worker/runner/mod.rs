@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Neighbours are told a round's borders as soon as its tiles have advanced, before anything is durable: a lost record
-//! is made again bit for bit. The round's entry goes to the holders once the neighbours' borders have come.
+//! is made again bit for bit. The round's entry goes to the replicas once the neighbours' borders have come.
 
 mod log;
 mod unsaved;
@@ -20,25 +20,25 @@ use seamline_model::{Program, Round, TileId};
 
 use self::unsaved::SpilledEntries;
 use super::cargo::Cargo;
-use super::helper::{Loan, Repayment};
 use super::run::TaskLimits;
 use super::seams::Seams;
-use super::shard::{self, Books, Happened, Index, Layout};
-use super::task::{Outcome, Work};
 use super::timesheet::Timesheet;
-use crate::Address;
-use crate::context::{Context, Retry};
-use crate::entry::Sealed;
-use crate::message::Message;
-use crate::plan::{Plan, ShardId};
-use crate::world::World;
+use crate::api::Address;
+use crate::compute::loan::{Loan, Repayment};
+use crate::compute::shard::{self, Books, Happened, Index, Layout};
+use crate::compute::task::{Outcome, Work};
+use crate::job::entry::Sealed;
+use crate::job::plan::{Plan, ShardId};
+use crate::runtime::context::{Context, Retry};
+use crate::runtime::world::World;
+use crate::transport::message::Message;
 
 const LOAN_BYTES_MAX: u64 = 2 << 20;
 
 enum Stage {
     /// For memory to load the log into.
     Waiting,
-    /// Getting the log from the holders. These have given all that they have.
+    /// Getting the log from the replicas. These have given all that they have.
     Loading(Retry, BTreeSet<Address>),
     Restoring,
     Resting,
@@ -71,7 +71,7 @@ pub struct Runner {
     /// The round being worked on.
     pub next: Round,
     pub tasks: u32,
-    /// See [`Slot::suspect_until`](crate::view::Slot::suspect_until).
+    /// See [`Slot::suspect_until`](crate::job::view::Slot::suspect_until).
     suspect_until: Round,
     /// A loan of this round was never repaid. Its tiles may have killed their borrower, and get no other.
     defaulted: Option<Round>,
@@ -82,7 +82,7 @@ pub struct Runner {
     directive: Bytes,
     awake: Vec<Index>,
     pub seams: Seams,
-    /// The log while it is being loaded, and then the entries that holders may still need from us.
+    /// The log while it is being loaded, and then the entries that replicas may still need from us.
     kept: BTreeMap<Round, Sealed>,
     spilled: SpilledEntries,
     /// The digest and the sums of each round that is sealed and not saved.
@@ -374,8 +374,8 @@ impl Runner {
     }
 
     fn sealed(&mut self, cx: &mut Context, world: &World, (entry, sums): (Sealed, Bytes)) {
-        for holder in world.view.holders(self.id, cx.address()) {
-            cx.send(holder, Message::Entry(self.id, entry.clone()));
+        for replica in world.view.replicas(self.id, cx.address()) {
+            cx.send(replica, Message::Entry(self.id, entry.clone()));
         }
         if self.plan.has_sums() && self.next >= self.frontier(world) {
             self.sums.insert(self.next, (entry.head.mark.digest, sums));

@@ -28,7 +28,7 @@ The objective is not convex, and is a small difference of two unfinished duals. 
 Adam moves every weight about equally far, and at 180 classes most should hardly move. The two inferences err alike, so their difference is smoother than either. The old step stayed.
 
 It is not smooth enough to be trusted while beliefs disagree. On 180 classes the estimate dipped to 0.112 in round 11, and then settled at 0.132. A job that ends at its round limit
-returns the weights of its least objective, so reports now add the disagreement to it.
+returns the weights of its least objective, so reports now add the disagreement to it. That makes the dip shallower, 0.124, but does not remove it.
 
 ## The scale
 The expected errors fall as all weights grow, and the fast kernel has a range of 10 nats. Fixing the strongest edge would have been the cap again. Fixing the scores would have let the edges run into the range.
@@ -82,4 +82,4 @@ On `test` that gained only 0.2 points of boundary F, though boxiness fell from 0
 ## Labeling with weights
 Scores are made right into the solver's patch when there are no windows, twelve pixels at a time, and their unit follows the strongest edge, so that the solver stays in 16-bit words.
 The first "vectorised" rounding was scalar twice over: once in a closure that was not inlined, and once because the compiler could not rule out that two slices overlap. What is left is mostly the solver,
-which needs three or four rounds under the learned edges where the mosaic's own model needs one.
+which needs three to six rounds under the learned edges where the mosaic's own model needs one.

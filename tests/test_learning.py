@@ -154,6 +154,13 @@ def test_a_warm_start_reaches_the_same_objective_sooner(folder, trained):
     assert warm.done["objective"] == pytest.approx(trained.done["objective"], abs=0.01)
 
 
+def test_a_warm_start_that_never_saw_a_class_is_set_aside(small, folder, trained, tmp_path):
+    fewer = write([(features, np.where(annotations == 0, UNLABELED, annotations)) for features, annotations in small[0]], tmp_path / "s")
+    learn_to(tmp_path / "w.json", fewer, "--labels", LABELS, "--max-rounds", 3)
+    warm = jobs.learn(folder / "train", "--labels", LABELS, "--weights", tmp_path / "w.json")
+    assert warm.done["weights_digest"] == trained.done["weights_digest"]
+
+
 def test_divergence_stops_the_job_and_writes_nothing(folder, trained, tmp_path):
     weights = json.loads((folder / "weights.json").read_text())
     weights["classes"][0]["bias"] = 1e30

@@ -78,7 +78,7 @@ impl Scenes {
             "files": source.record(),
             "class_pixels": plan.class_pixels,
             "start": plan.choice(),
-            "warm_start": weights.as_ref().map(Weights::digest),
+            "warm_start": weights.as_ref().filter(|_| plan.is_warm()).map(Weights::digest),
         });
         Ok(Scenes { source, survey: Survey { plan: plan.into(), legend, record } })
     }

@@ -44,7 +44,8 @@ pub struct Plan {
 
 impl Plan {
     /// Reads all annotations and a sample of the features. The annotation `labels + i` stands for the classes in
-    /// `groups[i]`. With `warm` weights, training starts from those and keeps their features.
+    /// `groups[i]`. With `warm` weights, training starts from those and keeps their features,
+    /// unless a class is annotated that they have never seen.
     pub fn survey(
         scenes: &[Arc<dyn Scene>],
         config: &LearnConfig,
@@ -55,6 +56,10 @@ impl Plan {
         config.check()?;
         let meanings = Meanings::new(config.labels, groups);
         let sample = Sample::take(scenes, &meanings)?;
+        // Training only refines a model, and could not make up a class for which it has neither weights nor features.
+        let lacks_class =
+            |warm: &Weights| warm.classes.iter().zip(&sample.sampled).any(|(it, &n)| it.is_absent() && n > 0);
+        let warm = warm.filter(|warm| warm.classes.len() != config.labels || !lacks_class(warm));
         let mut recipe = match warm {
             Some(warm) if warm.classes.len() != config.labels => {
                 let (has, fix) = (warm.classes.len(), "give the same --labels, or start afresh");
@@ -74,8 +79,7 @@ impl Plan {
         if let Some(warm) = warm.filter(|warm| !warm.recipe.hidden.is_empty()) {
             for (class, known) in classes.iter_mut().zip(&warm.classes) {
                 if !class.is_absent() {
-                    let unknown = Linear { bias: 0.0, weights: vec![0.0; recipe.features()] };
-                    *class = if known.is_absent() { unknown } else { known.clone() };
+                    *class = known.clone();
                 }
             }
         }
@@ -94,6 +98,11 @@ impl Plan {
     /// The number of classes.
     pub fn labels(&self) -> usize {
         self.start.classes.len()
+    }
+
+    /// Whether training starts from the weights that were given.
+    pub fn is_warm(&self) -> bool {
+        self.warm.is_some()
     }
 
     /// The classifier that cross-validation chose, for the record.

@@ -14,8 +14,10 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [What a tile keeps](what-a-tile-keeps.md) | How 1,000 bytes a pixel fit into 43 |
 | [Tile size and sweeps](tile-size-and-sweeps.md) | How to end in round 1 |
 | [Blank areas](blank-areas.md), [flows through blanks](flows-through-blanks.md) | How the right label crosses a cloud |
+| [Coarse to fine](coarse-to-fine.md), [a local schedule](a-local-schedule.md) | What replaced the flows, and the switches on a model's size |
 | [When a job ends](when-a-job-ends.md) | Why a small gap is not enough |
 | [The solver's speed](solver-speed.md) | Where one thread's time goes |
+| [A band that stays in the cache, and tables that skip their rows](memory-and-tables.md) | Why all cores were slow together, and what makes a class tree cheap |
 
 | Marginals and learning on grids | |
 |---|---|
@@ -43,6 +45,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Reading model folders](reading-model-folders.md) | How to read a tile of a file that is larger than memory |
 | [Publishing without a client](publishing-without-a-client.md) | Who makes the confidence and the blocks, and why a new leader may simply start again |
 | [Reading rasters](reading-rasters.md) | What to do when a file's blocks are not our tiles |
+| [Decoding each block once](decoding-each-block-once.md) | Why real files cost three to twelve times the mosaic, and what waits where now |
 | [Hostile input](hostile-input.md) | How to keep a few kilobytes from taking gigabytes, and to tell `chmod` from a write |
 | [Reading what GDAL reads](reading-what-gdal-reads.md) | Sidecars, and the files that we misread without a word |
 | [Scores and nodata](scores-and-nodata.md) | How to round logits without a survey, and drop a pixel from the graph |
@@ -58,6 +61,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The engine's fingerprint](the-engines-fingerprint.md) | How a half-upgraded cluster gives the answer of one build, and not of neither |
 | [The lost result](the-lost-result.md) | Why an old disk took away a finished job, and what an ended job shrinks to |
 | [Poison](poison.md) | How to tell a tile that kills its node from bad luck |
+| [Admission by construction](admission-by-construction.md) | How to bound memory for any data without refusing ordinary jobs |
 | [Placement](placement.md) | Who runs and who holds each shard |
 | [Stragglers](stragglers.md) | How not to wait for the slowest machine |
 | [The transport](the-transport-between-nodes.md) | How a frozen peer delays nobody else |

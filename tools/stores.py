@@ -1,4 +1,4 @@
-"""Stores on loopback: two S3 servers, a web server with TLS, and a proxy that misbehaves in front of either."""
+"""Stores on loopback: two S3 servers, Azure's emulator, a web server with TLS, and a proxy that misbehaves in front of either."""
 import collections
 import contextlib
 import datetime
@@ -9,7 +9,9 @@ import ipaddress
 import logging
 import socket
 import ssl
+import subprocess
 import threading
+import time
 from pathlib import Path
 
 import boto3
@@ -85,6 +87,44 @@ def strict_s3(bucket, folder):
     finally:
         server.should_exit = True
         thread.join()
+
+
+@contextlib.contextmanager
+def emulator(command, port):
+    """Runs a store's own program until it is no longer needed."""
+    with subprocess.Popen([str(word) for word in command], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+        try:
+            while not is_listening(port):
+                assert process.poll() is None, f"{command[0]} has ended"
+                time.sleep(0.05)
+            yield
+        finally:
+            process.kill()
+
+
+def is_listening(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+@contextlib.contextmanager
+def azure(program, container, folder):
+    """Microsoft's emulator Azurite, which checks signatures, with a folder's files in a container. Gives the environment."""
+    from azure.storage.blob import BlobServiceClient
+
+    # The account and its key are Azurite's own, and public.
+    port, key = free_port(), "Eby8vdM02xNOcqFlqUwJPLlmEtlCDXJ1OUzFT50uSRZ6IFsuFq2UVErCz4I6tq/K1SZFPTOtr/KBHBeksoGMGw=="
+    connection = f"AccountName=devstoreaccount1;AccountKey={key};BlobEndpoint=http://127.0.0.1:{port}/devstoreaccount1"
+    with emulator([program, "--blobPort", port, "--inMemoryPersistence", "--disableTelemetry", "--skipApiVersionCheck"], port):
+        client = BlobServiceClient.from_connection_string(connection).create_container(container)
+        for path in (path for path in Path(folder).rglob("*") if path.is_file()):
+            client.upload_blob(str(path.relative_to(folder)), path.read_bytes())
+        yield {"AZURE_STORAGE_CONNECTION_STRING": connection}
 
 
 def certify(folder):

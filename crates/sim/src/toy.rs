@@ -119,6 +119,23 @@ impl Toy {
         Toy { state_bytes, ..self }
     }
 
+    /// The same, with borders of up to so many bytes.
+    #[cfg(test)]
+    pub fn with_borders_of(self, border_bytes: u64) -> Toy {
+        Toy { border_bytes, ..self }
+    }
+
+    /// The same, with outputs of up to so many bytes.
+    #[cfg(test)]
+    pub fn with_outputs_of(self, output_bytes: u64) -> Toy {
+        Toy { output_bytes, ..self }
+    }
+
+    /// The same, except that it claims to need next to nothing for usual data.
+    pub fn understated(self) -> Toy {
+        Toy { claims: Some(Needs { usual_state_bytes: 1, usual_record_bytes: 1, ..self.needs() }), ..self }
+    }
+
     /// A heavy job that says of itself that it is brief, or that it is long.
     pub fn draw_contender(dice: &mut Dice) -> Toy {
         let toy = Toy::draw(dice, true);
@@ -206,6 +223,8 @@ impl Program for Toy {
             sums_bytes: 8 * self.sums_words,
             verdict_bytes: if self.ballast_bytes > 0 { 2 * self.ballast_bytes + 64 } else { 0 },
             older_memos: self.older_memos,
+            usual_state_bytes: 0,
+            usual_record_bytes: 0,
             tile_micros: 1_000,
         })
     }

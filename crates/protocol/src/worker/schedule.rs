@@ -11,7 +11,7 @@ use super::spilling::Move;
 use super::{Out, Owner, Worker};
 use crate::api::{JobId, Profile};
 use crate::compute::task::{Suspect, Task, Work};
-use crate::job::plan::{Plan, ShardId, job_memory};
+use crate::job::plan::{Plan, ShardId, job_memory, queue_bytes};
 use crate::runtime::context::Context;
 use crate::runtime::driver::Output;
 use crate::runtime::programs::Programs;
@@ -52,7 +52,8 @@ impl Worker {
         let memory = memory - cache;
         let room = memory.saturating_sub(lanes * most(|plan| plan.outline.needs.workspace_bytes));
 
-        let all_spilled = plans().map(|plan| (plan.copy_disk() + plan.spill_disk()).saturating_mul(plan.shards.into()));
+        let worst = plans().map(|plan| plan.for_worst_data());
+        let all_spilled = worst.map(|plan| (plan.copy_disk() + plan.spill_disk()).saturating_mul(plan.shards.into()));
         let may_spill_all = all_spilled.fold(0, u64::saturating_add) <= disk;
         Budget {
             lanes: lanes as usize,
@@ -63,10 +64,12 @@ impl Worker {
 
     /// Starts as many tasks as there are threads and memory for: for frontier rounds, then for other nodes' frontier
     /// rounds, then ahead. Jobs go in the order of their [turns](super::turns).
-    pub fn schedule(&mut self, cx: &mut Context, world: &World, programs: &mut Programs) {
+    pub fn schedule(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, disk_left: u64) {
         let budget = self.budget(cx);
         self.cache_bytes = budget.cache;
-        if self.bytes() > budget.room && self.spill(cx, budget.lanes) {
+        self.flood_bytes = budget.room + queue_bytes(cx.config.profile.memory);
+        self.serve_next(cx);
+        if self.bytes() > budget.room && self.spill(cx, budget.lanes, disk_left) {
             return;
         }
         let share = budget.room.saturating_sub(self.bytes()) / self.runs.len().max(1) as u64;
@@ -103,7 +106,8 @@ impl Worker {
         let run = self.runs.get_mut(&job)?;
         let standing = world.view.standing(run.id)?;
         let program = programs.get(cx, job, &run.header).filter(|_| standing.is_running())?;
-        let recalled = |shard| self.moving.values().any(|moving| *moving == (run.id.shard(shard), Move::Recall));
+        let recalled =
+            |shard| self.moving.values().any(|(of, way)| *of == run.id.shard(shard) && matches!(way, Move::Recall(_)));
         let &(round, wish, shard) = run
             .wishes
             .iter()
@@ -117,10 +121,10 @@ impl Worker {
         if wish == Wish::Seal && run.with(shard, |runner| runner.seal_if_quiet(cx, world, &*program))? {
             return Some(());
         }
-        if !run.runner(shard)?.cargo.is_here() {
-            self.moving.insert(run.with(shard, |runner| runner.cargo.recall(cx))??, (of, Move::Recall));
+        if !self.recall(cx, of)? {
             return Some(());
         }
+        let run = self.runs.get_mut(&job)?;
         // Threads share a shard only when there are too few shards of this round to go round.
         let rivals = run.wishes.iter().take(budget.lanes).take_while(|wish| wish.0 == round).count();
         let (share, limits) = ((budget.lanes - self.tasks.len()).div_ceil(rivals.max(1)), run.limits(round));

@@ -17,12 +17,17 @@ use crate::transport::message::{Message, News, ViewNews};
 /// The bytes of large views that may be on their way to all nodes together. Only a small part of that
 /// is sent at a time, so that the leader is never deaf for long.
 const UPDATE_BYTES_MAX: usize = 16 << 20;
+/// The time between two such parts.
+const UPDATE_PAUSE: Duration = Duration::from_millis(1);
 /// The bytes of ledgers that may come with the news. Whatever is larger goes in a parcel.
 const NEWS_BYTES_MAX: usize = 32 << 10;
 
 pub struct Broadcaster {
     /// The nodes that are to be sent news.
     addressees: BTreeSet<Place>,
+    /// Those whose large views had to be put off, and when they get their next chance.
+    put_off: BTreeSet<Place>,
+    next_chance: Duration,
     last_broadcast: Duration,
     /// The version of the view at the last broadcast, unless something else has been committed since.
     broadcast_version: Option<u64>,
@@ -39,7 +44,13 @@ pub struct Situation<'a> {
 
 impl Broadcaster {
     pub fn new(cx: &Context) -> Broadcaster {
-        Broadcaster { addressees: BTreeSet::new(), last_broadcast: cx.now, broadcast_version: Some(0) }
+        Broadcaster {
+            addressees: BTreeSet::new(),
+            put_off: BTreeSet::new(),
+            next_chance: cx.now,
+            last_broadcast: cx.now,
+            broadcast_version: Some(0),
+        }
     }
 
     /// Has one node sent news at once.
@@ -59,26 +70,46 @@ impl Broadcaster {
         self.broadcast_soon();
     }
 
-    /// When the next broadcast is due, if one is.
+    /// When there is next something to send, if ever.
     pub fn due(&self, cx: &Context, nodes: &Nodes) -> Option<Duration> {
+        let next_chance = (!self.put_off.is_empty()).then_some(self.next_chance);
+        self.broadcast_due(cx, nodes).into_iter().chain(next_chance).min()
+    }
+
+    fn broadcast_due(&self, cx: &Context, nodes: &Nodes) -> Option<Duration> {
         let has_news = self.broadcast_version < Some(nodes.board.urgent_version);
         has_news.then(|| self.last_broadcast + gap(cx, nodes.up.len()))
     }
 
     pub fn send(&mut self, cx: &mut Context, nodes: &mut Nodes, situation: &Situation) {
-        if self.due(cx, nodes).is_some_and(|due| due <= cx.now) {
+        if self.broadcast_due(cx, nodes).is_some_and(|due| due <= cx.now) {
             self.broadcast_version = Some(nodes.board.version);
             self.last_broadcast = cx.now;
             self.addressees.extend(nodes.up.keys());
         }
-        if self.addressees.is_empty() {
+        let has_chance = !self.put_off.is_empty() && self.next_chance <= cx.now;
+        if self.addressees.is_empty() && !has_chance {
             return;
         }
         let on_the_way = nodes.up.values().filter_map(|peer| peer.update).map(|(bytes, _)| bytes).sum();
         let mut room = UPDATE_BYTES_MAX.saturating_sub(on_the_way).min(UPDATE_BYTES_MAX / 64);
-        while let Some(place) = self.addressees.pop_first() {
+        if has_chance {
+            self.next_chance = cx.now + UPDATE_PAUSE;
+        }
+        loop {
+            let may_resume = has_chance && room > 0;
+            let Some(place) =
+                self.addressees.pop_first().or_else(|| self.put_off.first().copied().filter(|_| may_resume))
+            else {
+                return;
+            };
+            self.put_off.remove(&place);
             let Some(peer) = nodes.up.get_mut(&place) else { continue };
             let view = if situation.is_leading { view_news(cx, peer, &mut nodes.board, &mut room) } else { None };
+            if situation.is_leading && view.is_none() && peer.update.is_none() && nodes.board.since(peer.view).is_some()
+            {
+                self.put_off.insert(place);
+            }
             send_news(cx, peer, &nodes.board.view.members[place as usize].profile.address, view, situation);
         }
     }

@@ -14,17 +14,17 @@ use crate::worker::cargo::SpillFile;
 pub type SpilledEntries = BTreeMap<Round, SpillFile>;
 
 impl Runner {
-    /// The length of the entries that could be spilled. A log that is being loaded has to stay.
-    pub fn spillable_bytes(&self) -> usize {
-        if self.layout.is_some() { self.kept.values().map(|entry| entry.bytes.len()).sum() } else { 0 }
+    /// The length of all entries in memory, and the round of the oldest. A log that is being loaded has to stay.
+    pub fn entry_to_spill(&self) -> Option<(u64, Round)> {
+        let (&oldest, _) = self.kept.first_key_value().filter(|_| self.layout.is_some())?;
+        Some((self.kept.values().map(|entry| entry.bytes.len() as u64).sum(), oldest))
     }
 
-    /// Starts to write the oldest entry out. Gives the disk operation, and the entry's round.
-    pub fn spill_entry(&mut self, cx: &mut Context) -> Option<(u64, Round)> {
-        let (&round, entry) = self.kept.first_key_value()?;
-        let (op, file) = SpillFile::write(cx, entry.bytes.clone());
+    /// Starts to write an entry out, and gives the disk operation.
+    pub fn spill_entry(&mut self, cx: &mut Context, round: Round) -> Option<u64> {
+        let (op, file) = SpillFile::write(cx, self.kept.get(&round)?.bytes.clone());
         self.spilled.insert(round, file);
-        Some((op, round))
+        Some(op)
     }
 
     /// The entry stays in memory until the disk has it.

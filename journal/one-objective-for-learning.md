@@ -13,8 +13,8 @@ does better. It used Adam on minibatches in double precision, and let the scale 
 | The prior's pull, the sharpness, the first strengths, when to stop | Six draws of blocks on Indian Pines (seeds 100 to 105), the synthetic sets with seed 7, and Landsat's usual split. The reported draws have other seeds, but Pines is one scene, and Landsat's test blocks are the same |
 | The weight of groups | Scribbles on Dubai reduced 3 times, scored on parts 004 and 006, and on Landsat |
 
-A learned model was scored on `dubai-network/test` three times. The first was halfway, and gave an accuracy of 0.817, a mean IoU of 0.672, a boundary F of 0.573 and a road IoU of 0.434.
-After that the folds, epsilon, the prior and the perceptron's costs changed, each by the scenes above. The other two were the benchmark, before and after the scores' units changed, with the same result.
+A learned model was scored on `dubai-network/test` four times. The first was halfway, and gave an accuracy of 0.817, a mean IoU of 0.672, a boundary F of 0.573 and a road IoU of 0.434.
+After that the folds, epsilon, the prior and the perceptron's costs changed, each by the scenes above. The other three were the benchmark, as the scores' units and then the solver changed, and agree within 0.001.
 
 ## The step: a wrong guess
 The objective is not convex, and is a small difference of two unfinished duals. So we expected the quasi-Newton step to fail, and built Adam in a whitened basis (5206ad7).
@@ -82,4 +82,4 @@ On `test` that gained only 0.2 points of boundary F, though boxiness fell from 0
 ## Labeling with weights
 Scores are made right into the solver's patch when there are no windows, twelve pixels at a time, and their unit follows the strongest edge, so that the solver stays in 16-bit words.
 The first "vectorised" rounding was scalar twice over: once in a closure that was not inlined, and once because the compiler could not rule out that two slices overlap. What is left is mostly the solver,
-which needs three to six rounds under the learned edges where the mosaic's own model needs one.
+which needs three to six rounds under the learned edges where the mosaic's own model needs one. With the earlier solver the job took 5.4 and 6.6 times the mosaic's CPU on two seeds, and with the new one 3.7 and 4.1.

@@ -154,6 +154,13 @@ def test_a_warm_start_reaches_the_same_objective_sooner(folder, trained):
     assert warm.done["objective"] == pytest.approx(trained.done["objective"], abs=0.01)
 
 
+def test_a_warm_start_that_never_saw_a_class_is_set_aside(small, folder, trained, tmp_path):
+    fewer = write([(features, np.where(annotations == 0, UNLABELED, annotations)) for features, annotations in small[0]], tmp_path / "s")
+    learn_to(tmp_path / "w.json", fewer, "--labels", LABELS, "--max-rounds", 3)
+    warm = jobs.learn(folder / "train", "--labels", LABELS, "--weights", tmp_path / "w.json")
+    assert warm.done["weights_digest"] == trained.done["weights_digest"]
+
+
 def test_divergence_stops_the_job_and_writes_nothing(folder, trained, tmp_path):
     weights = json.loads((folder / "weights.json").read_text())
     weights["classes"][0]["bias"] = 1e30
@@ -294,10 +301,13 @@ def test_scenes_and_weights_that_do_not_go_together_are_refused(small, folder, t
     features, annotations = small[0][0]
     mixed = write([(features, annotations), (features[..., :2], annotations)], tmp_path / "mixed")
     (tmp_path / "empty").mkdir()
+    drawn = write([(features,)], tmp_path / "drawn")
+    (drawn / "00/annotations.geojson").write_text("{}")
     (tmp_path / "junk.json").write_text('{"recipe": 1}')
     weights, learn = ("--weights", folder / "weights.json"), ("--labels", LABELS, "-o", tmp_path / "w.json")
     for arguments, words in [
         (("learn", mixed, *learn), "has 2 bands"),
+        (("learn", drawn, *learn), "seamline rasterize"),
         (("learn", tmp_path / "empty", *learn), "holds no scenes"),
         (("learn", mixed / "01", *weights, *learn), "learned on 3 bands"),
         (("learn", folder / "train", "--validate", mixed / "01", *learn), "learned on 3 bands"),

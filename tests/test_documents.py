@@ -18,7 +18,7 @@ import jobs
 ROOT = Path(__file__).resolve().parent.parent
 EXAMPLE = re.compile(r"^```(sh|python)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 PAGES = [page for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))] if EXAMPLE.search(page.read_text())]
-IN_THE_CLONE = ("README.md", "tutorial.md", "grids.md")
+IN_THE_CLONE = ("README.md", "tutorial.md", "grids.md", "nightly.md")
 
 
 def script_of(page):

@@ -1,0 +1,169 @@
+"""One night's run: learn from last night's weights, keep the better ones, label the mosaic, and publish the map.
+
+Each night works in a new folder inside NIGHTS. Publishing points the link NIGHTS/current at that folder, so readers
+get a map together with the weights and the report that belong to it. If a step fails or falls short, the script exits
+with 1 and the link stays as it was. docs/nightly.md is the guide.
+"""
+import argparse
+import fcntl
+import json
+import os
+import shlex
+import shutil
+import subprocess
+import sys
+from dataclasses import dataclass
+from datetime import datetime, timezone
+from pathlib import Path
+
+RASTER_ENDINGS = (".tif", ".vrt", ".zarr")
+
+
+class FellShort(Exception):
+    """Tonight's map must not be published, for the reason given."""
+
+
+@dataclass
+class Scene:
+    name: str
+    features: Path
+    annotations: Path
+    guide: Path | None
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("nights", type=Path, metavar="NIGHTS", help="the folder that keeps every night's results")
+    parser.add_argument("--train", required=True, help="the annotated scenes to learn from")
+    parser.add_argument("--held-out", required=True, type=Path, help="a folder of other scenes, to compare the weights on")
+    parser.add_argument("--mosaic", required=True, help="the features to label")
+    parser.add_argument("--legend", required=True, help="the classes, as a LEGEND.json")
+    parser.add_argument("--guide", help="the mosaic's guide image, if the scenes have guides")
+    parser.add_argument("--format", choices=["tif", "vrt", "zarr"], default="tif", help="of the map (default: tif)")
+    parser.add_argument("--min-iou", type=float, default=0, help="publish only with this mean IoU on the held-out scenes")
+    parser.add_argument("--afresh", action="store_true", help="compare with last night's weights, but do not start from them")
+    parser.add_argument("--cluster", help="run the jobs on this cluster, and not in one process")
+    parser.add_argument("--learn-flags", type=shlex.split, default=[], help="more flags for `seamline learn`")
+    parser.add_argument("--label-flags", type=shlex.split, default=[], help="more flags for labeling the mosaic")
+    return parser.parse_args()
+
+
+def flag(name, value):
+    """The words of a flag, or none if it has no value."""
+    return [name, value] if value else []
+
+
+def seamline(*words):
+    """Runs a command that must succeed, and returns its last report. Its errors go straight to our standard error."""
+    command = ["seamline", *map(str, words), "--json"]
+    print(shlex.join(command), flush=True)
+    process = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+    if process.returncode != 0:
+        raise FellShort(f"`seamline {words[0]} {words[1]}` exited with {process.returncode}")
+    return json.loads(process.stdout.splitlines()[-1])
+
+
+def converge(*words, cluster):
+    """Runs a job that must converge. The exit code cannot tell, since it is 0 for a job that stalls too."""
+    done = seamline(*words, *flag("--cluster", cluster))
+    if done["status"] != "converged":
+        raise FellShort(f"`seamline {words[0]} {words[1]}` ended as {done['status']} in round {done['round']}")
+    return done
+
+
+def find_raster(folder, name):
+    paths = [folder / (name + ending) for ending in RASTER_ENDINGS]
+    return next((path for path in paths if path.exists()), None)
+
+
+def find_scenes(folder):
+    """Each NAME/features.tif, with its annotations and perhaps a guide."""
+    scenes = []
+    for path in sorted(filter(Path.is_dir, folder.glob("*"))):
+        features = find_raster(path, "features")
+        annotations = find_raster(path, "annotations")
+        if not features or not annotations:
+            raise FellShort(f"the held-out scene {path} needs features.tif and annotations.tif")
+        scenes.append(Scene(path.name, features, annotations, find_raster(path, "guide")))
+    if not scenes:
+        raise FellShort(f"there are no held-out scenes in {folder}")
+    return scenes
+
+
+def evaluate(weights, scenes, maps, options):
+    """Labels the held-out scenes into the folder `maps`, and scores them all together."""
+    maps.mkdir()
+    pairs = []
+    for scene in scenes:
+        labels = maps / f"{scene.name}.tif"
+        guide = flag("--guide", scene.guide)
+        converge("label", scene.features, "--weights", weights, *guide, "-o", labels, cluster=options.cluster)
+        pairs += [labels, scene.annotations]
+    return seamline("evaluate", *pairs, "--legend", options.legend)
+
+
+def run_night(tonight, current, options, report):
+    """Every step but the publishing. Each adds to the report, so that a failed night shows how far it got."""
+    scenes = find_scenes(options.held_out)
+    candidates = {}
+    if current.is_symlink():
+        candidates["previous"] = current / "weights.json"
+    candidates["learned"] = tonight / "learned.json"
+
+    start = [] if options.afresh else flag("--weights", candidates.get("previous"))
+    learn = ["learn", options.train, "--legend", options.legend, *start, *options.learn_flags]
+    report["learn"] = converge(*learn, "-o", candidates["learned"], cluster=options.cluster)
+
+    # Last night's weights are scored afresh, since the held-out scenes may have changed.
+    scores = report["held_out"] = {}
+    for name, weights in candidates.items():
+        scores[name] = evaluate(weights, scenes, tonight / f"held-out-{name}", options)
+        print(f"the {name} weights have a mean IoU of {scores[name]['mean_iou']:.4f}")
+
+    # `max` returns the first of equals, so a tie keeps last night's weights.
+    kept = report["kept"] = max(scores, key=lambda name: scores[name]["mean_iou"])
+    if scores[kept]["mean_iou"] < options.min_iou:
+        raise FellShort(f"the best mean IoU is {scores[kept]['mean_iou']:.4f}, and --min-iou is {options.min_iou}")
+    weights = shutil.copyfile(candidates[kept], tonight / "weights.json")
+
+    label = ["label", options.mosaic, "--weights", weights, *flag("--guide", options.guide), *options.label_flags]
+    report["label"] = converge(*label, "-o", tonight / f"map.{options.format}", cluster=options.cluster)
+
+
+def publish(tonight, current):
+    """A rename replaces the link in one step, so there is no moment without a map."""
+    # After a power cut, the link must not lead to files that never reached the disk.
+    for path in [*tonight.rglob("*"), tonight]:
+        descriptor = os.open(path, os.O_RDONLY)
+        os.fsync(descriptor)
+        os.close(descriptor)
+    link = tonight / "link"
+    link.symlink_to(tonight.name)
+    link.replace(current)
+
+
+def main(options):
+    options.nights.mkdir(parents=True, exist_ok=True)
+    with open(options.nights / "lock", "w") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            sys.exit(f"error: another run is still working in {options.nights}")
+
+        current = options.nights / "current"
+        tonight = options.nights / datetime.now(timezone.utc).strftime("%Y-%m-%dT%H%M%S.%fZ")
+        tonight.mkdir()
+        report = {}
+        try:
+            run_night(tonight, current, options, report)
+        except FellShort as reason:
+            report["fell_short"] = str(reason)
+            sys.exit(f"error: {reason}. Nothing was published; see {tonight / 'report.json'}")
+        finally:
+            (tonight / "report.json").write_text(json.dumps(report, indent=1))
+        publish(tonight, current)
+        print(f"published {current}/map.{options.format}, made with the {report['kept']} weights")
+
+
+if __name__ == "__main__":
+    main(parse_arguments())

@@ -1,0 +1,158 @@
+"""examples/nightly.py, run with the real program on small made-up scenes."""
+import fcntl
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import rasterio
+
+import jobs
+
+CODES = np.uint8([11, 41, 42])
+ONE_CLASS_MISSING = CODES[[0, 1, 1]]
+PARCEL = 12
+
+
+def write_raster(path, bands):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    count, height, width = bands.shape
+    transform = rasterio.Affine(1, 0, 500_000, 0, -1, 4_000_000)
+    with rasterio.open(path, "w", "GTiff", width, height, count, "EPSG:32617", transform, bands.dtype) as raster:
+        raster.write(bands)
+
+
+def read_band(path):
+    with rasterio.open(path) as raster:
+        return raster.read(1)
+
+
+def write_scene(folder, seed, codes=CODES):
+    """Square parcels of three classes. Each class is bright in a band of its own, under much noise."""
+    random = np.random.default_rng(seed)
+    classes = random.integers(0, 3, (4, 4)).repeat(PARCEL, 0).repeat(PARCEL, 1)
+    signal = np.float32(classes == np.arange(3)[:, None, None])
+    write_raster(folder / "features.tif", np.float32(signal + random.normal(0, 0.5, signal.shape)))
+    write_raster(folder / "guide.tif", np.float32(signal + random.normal(0, 0.1, signal.shape)))
+    write_raster(folder / "annotations.tif", codes[classes][None])
+
+
+class Team:
+    """A folder with a team's scenes, their mosaic and their nights."""
+
+    def __init__(self, folder):
+        self.folder = folder
+        self.current = folder / "nights/current"
+
+    def annotate(self, codes):
+        for seed in range(3):
+            write_scene(self.folder / f"train/{seed}", seed, codes)
+
+    def run(self, *flags):
+        inputs = "--train train --held-out held-out --legend legend.json --mosaic mosaic/features.tif --guide mosaic/guide.tif"
+        command = [sys.executable, jobs.ROOT / "examples/nightly.py", "nights", *inputs.split(), *flags]
+        path = os.pathsep.join([str(jobs.binary().resolve().parent), os.environ["PATH"]])
+        return subprocess.run(command, cwd=self.folder, env=os.environ | {"PATH": path}, capture_output=True, text=True, timeout=900)
+
+    def publish(self, *flags):
+        """The report of a night that must succeed."""
+        process = self.run(*flags)
+        assert process.returncode == 0, process.stderr
+        return json.loads((self.current / "report.json").read_text())
+
+    def accuracy(self):
+        return np.mean(read_band(self.current / "map.tif") == read_band(self.folder / "mosaic/annotations.tif"))
+
+
+@pytest.fixture(scope="module")
+def first_night(tmp_path_factory):
+    team = Team(tmp_path_factory.mktemp("team"))
+    team.annotate(CODES)
+    write_scene(team.folder / "held-out/a", 10)
+    write_scene(team.folder / "held-out/b", 11)
+    write_scene(team.folder / "mosaic", 12)
+    classes = [{"name": f"class {code}", "value": int(code)} for code in CODES]
+    (team.folder / "legend.json").write_text(json.dumps({"classes": classes}))
+    team.publish()
+    return team
+
+
+@pytest.fixture
+def team(first_night, tmp_path):
+    """A team of the test's own, which has published one good map."""
+    return Team(Path(shutil.copytree(first_night.folder, tmp_path / "team", symlinks=True)))
+
+
+def test_the_first_night_publishes_a_good_map(first_night):
+    assert first_night.accuracy() > 0.95
+
+
+def test_worse_weights_are_not_kept(team):
+    last_night = team.current.resolve()
+    team.annotate(ONE_CLASS_MISSING)
+    report = team.publish()
+    assert report["kept"] == "previous"
+    assert team.current.resolve() != last_night
+    assert (team.current / "weights.json").read_bytes() == (last_night / "weights.json").read_bytes()
+    assert team.accuracy() > 0.95
+
+
+def test_learning_starts_from_last_nights_weights(team):
+    learn = ["learn", team.folder / "train", "--legend", team.folder / "legend.json", "-o", team.folder / "w.json", "--json"]
+    warm = jobs.events_of(jobs.succeed(*learn, "--weights", team.current / "weights.json"))[-1]
+    cold = jobs.events_of(jobs.succeed(*learn))[-1]
+    assert team.publish()["learn"]["digest"] == warm["digest"] != cold["digest"]
+
+
+def test_better_weights_are_kept(team):
+    shutil.rmtree(team.folder / "nights")
+    team.annotate(ONE_CLASS_MISSING)
+    team.publish()
+    assert team.accuracy() < 0.9
+
+    team.annotate(CODES)
+    assert team.publish("--afresh")["kept"] == "learned"
+    assert team.accuracy() > 0.95
+
+
+@pytest.mark.parametrize("flags, reason", [
+    (["--train", "missing"], "`seamline learn missing` exited with 2"),
+    (["--learn-flags", "--max-rounds 1"], "`seamline learn train` ended as round_limit"),
+    (["--held-out", "missing"], "no held-out scenes"),
+    (["--min-iou", "1.01"], "--min-iou is 1.01"),
+    (["--mosaic", "missing.tif"], "`seamline label missing.tif` exited with 2"),
+    (["--label-flags", "--max-rounds 1 --tolerance 0 --tile 8"], "`seamline label mosaic/features.tif` ended as round_limit"),
+])
+def test_a_step_that_falls_short_fails_the_night_and_publishes_nothing(team, flags, reason):
+    last_night = team.current.resolve()
+    process = team.run(*flags)
+    assert process.returncode == 1
+    assert reason in process.stderr
+    assert team.current.resolve() == last_night
+    tonight = max(team.folder.glob("nights/*Z"))
+    assert reason in json.loads((tonight / "report.json").read_text())["fell_short"]
+
+
+def test_two_nights_do_not_overlap(team):
+    with open(team.folder / "nights/lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        process = team.run()
+    assert process.returncode == 1
+    assert "another run is still working" in process.stderr
+
+
+def test_a_cluster_publishes_the_same_weights_and_map(team, first_night):
+    shutil.rmtree(team.folder / "nights")
+    cluster = team.folder / "cluster"
+    try:
+        jobs.succeed("cluster", "up", cluster, "--nodes", 3, "--threads", 1)
+        report = team.publish("--cluster", cluster)
+        assert report["learn"]["digest"] == json.loads((first_night.current / "report.json").read_text())["learn"]["digest"]
+        assert jobs.succeed("jobs", "--cluster", cluster).count("converged") == 4, "learning, two held-out scenes and the mosaic"
+    finally:
+        jobs.run("cluster", "down", cluster)
+    assert np.array_equal(read_band(team.current / "map.tif"), read_band(first_night.current / "map.tif"))

@@ -1,12 +1,11 @@
 # Each target installs what it needs on Debian or Ubuntu, given Rust and Python. System packages need root or sudo.
 #
 #   make          builds target/release/seamline, and installs etcd for its clusters
-#   make demo     labels a mosaic, leaves a picture in out/, and prints the proven gap
+#   make demo     installs Seamline into .venv, labels a satellite image, and shows the map
 #   make test     formatting, lints, Rust tests with the doc examples, and the Python tests from outside
 #   make wheel    installs the Python package into .venv, as `pip install .` would anywhere
 #   make bench    the benchmarks that need one machine; BENCHES=one_thread picks some
 
-SEAMLINE := target/release/seamline
 BENCHES := one_thread pixel_cost smooth_logits full_table peak_memory border_bytes hard_scenes cold_files rasters_in rasters_out local_cluster failover
 NEED := bash tools/need.sh
 # The Rust tests run tools/mosaic.py with this too.
@@ -28,9 +27,12 @@ build:
 	@$(NEED) compiler
 	cargo build --release --locked -p seamline-cli
 
-demo: build
-	@mkdir -p out
-	$(SEAMLINE) label mosaic:2048x2048,seed=1 -o out/demo.png
+demo:
+	@$(NEED) compiler venv
+	python3 -m venv .venv
+	"$(PYTHON)" -m pip install --disable-pip-version-check . rasterio pillow
+	. .venv/bin/activate && bash examples/demo.sh
+	@[ -z "$$DISPLAY$$WAYLAND_DISPLAY" ] || xdg-open out/demo.png >/dev/null 2>&1 &
 
 # Each build has long stretches on one or two cores, so they overlap well. The tests then have the machine to themselves.
 test:

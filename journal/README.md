@@ -86,6 +86,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Auditing a huge answer](auditing-a-huge-answer.md) | How to check a proof of 115 TB |
 | [The baseline](baseline.md), [the full job](the-full-job.md) | What real machines showed |
 | [A newcomer's hour](a-newcomers-hour.md) | Which real image to show, and what following our own guides turned up |
+| [The nightly run and the first screen](the-nightly-run-and-the-first-screen.md) | How a night publishes, where a warm start fails, and what the README may claim |
 | [Watching a running job](watching-a-running-job.md) | Where progress comes from, what Ctrl-C means, and how the page may cancel |
 | [The time of the build](the-time-of-the-build.md) | Why a newcomer waited five minutes |
 | [The time of `make test`](the-time-of-make-test.md) | Where it goes |

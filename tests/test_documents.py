@@ -24,7 +24,10 @@ IN_THE_CLONE = ("README.md", "tutorial.md", "grids.md", "nightly.md")
 def script_of(page):
     """One Python program, so that a page's Python blocks share their variables."""
     lines = ["import subprocess"]
-    for language, code in EXAMPLE.findall(page.read_text()):
+    examples = EXAMPLE.findall(page.read_text())
+    if page.name == "README.md":
+        examples.insert(0, ("sh", "bash examples/demo.sh"))  # `make demo`, without the installing
+    for language, code in examples:
         shell = f"subprocess.run(['bash', '-euo', 'pipefail', '-c', {code!r}], check=True)"
         lines.append(code if language == "python" else shell)
     return "\n".join(lines)

@@ -137,6 +137,13 @@ def test_a_step_that_falls_short_fails_the_night_and_publishes_nothing(team, fla
     assert reason in json.loads((tonight / "report.json").read_text())["fell_short"]
 
 
+@pytest.mark.parametrize("ending", ["vrt", "zarr"])
+def test_a_map_in_pieces_can_be_read_through_the_link(team, ending):
+    team.publish("--format", ending)
+    scores = jobs.succeed("evaluate", team.current / f"map.{ending}", team.folder / "mosaic/annotations.tif", "--json")
+    assert json.loads(scores)["accuracy"] > 0.95
+
+
 def test_two_nights_do_not_overlap(team):
     with open(team.folder / "nights/lock") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)

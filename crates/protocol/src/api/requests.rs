@@ -75,12 +75,25 @@ pub struct Outline {
     pub lag: Round,
     /// [`Program::needs`].
     pub needs: Needs,
+    /// What some of its tiles took, if any were tried. It counts instead of the program's guesses at disk and time.
+    pub sample: Option<Sample>,
+}
+
+/// What a tile of one job takes, on average.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    /// Its state.
+    pub state_bytes: u64,
+    /// All its records that are in the log at once, and its result.
+    pub log_bytes: u64,
+    /// One core's time for it.
+    pub tile_micros: u64,
 }
 
 impl Outline {
     /// A program's outline.
     pub fn of(program: &dyn Program) -> Outline {
-        Outline { tiles: program.tiles(), lag: program.lag(), needs: program.needs() }
+        Outline { tiles: program.tiles(), lag: program.lag(), needs: program.needs(), sample: None }
     }
 }
 
@@ -337,7 +350,7 @@ pub struct Best {
     pub status: JobStatus,
 }
 
-/// What a job needs for the worst data, over all nodes, beside what they have.
+/// What a job needs over all nodes, beside what they have. The memory is enough for any data; the disk is an estimate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Estimate {
@@ -346,6 +359,10 @@ pub struct Estimate {
     pub memory_available: u64,
     pub disk_needed: u64,
     pub disk_available: u64,
+    /// The most disk that any data could take.
+    pub disk_worst: u64,
+    /// How many nodes like the smallest of these it would take, if any number would do.
+    pub fewest_nodes: Option<u32>,
     /// A guess at an ordinary job's time.
     pub time: Duration,
     /// Why a submission would be refused, if it would.

@@ -1,9 +1,12 @@
 //! How a job is cut into shards, and what those need. Admission and every node's allocator use these same figures.
+//!
+//! Memory is bounded by construction. Only the few shards that are in a task or in transit are counted for the worst
+//! data, and all else can spill. Disk is estimated, and a job that outgrows it pauses.
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use seamline_model::{Round, TileId};
+use seamline_model::{Needs, Round, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Config, JobId, Mode, Outline, Profile, Submission};
@@ -35,9 +38,17 @@ impl RunId {
     }
 }
 
-/// A shard with its worst data is no larger, unless it is a single tile: it must fit in a message, and in memory a few
-/// times over.
+/// A shard is no larger for usual data, unless it is a single tile, so that it is quick to move.
 const SHARD_BYTES_MAX: u64 = 64 << 20;
+/// Nor than this for the worst data, with which it must still fit in a message, and in memory several times over.
+const WORST_SHARD_BYTES_MAX: u64 = 256 << 20;
+/// A node with peers may have so many whole shards in memory beside those of its tasks. It writes and folds two, sends
+/// two and receives two.
+const SHARDS_IN_TRANSIT: u64 = 6;
+/// A tile's log is taken to hold so many usual records, its result included.
+const USUAL_RECORDS_LOGGED: u64 = 3;
+/// What is usual is a mean over many tiles. So many of any job's tiles are counted for the worst data.
+const WORST_TILES: u32 = 64;
 /// Beyond this many shards the leader's work for a round would begin to show.
 const SHARDS_DEFAULT_MAX: u64 = 1 << 14;
 pub const SHARDS_MAX: u32 = 1 << 20;
@@ -81,12 +92,25 @@ impl Plan {
         };
         let threads: u64 = nodes.iter().map(|node| u64::from(node.threads)).sum();
         let default = (threads * u64::from(config.shards_per_thread)).min(SHARDS_DEFAULT_MAX);
-        let memory = nodes.iter().map(|node| node.memory).max().unwrap_or(0);
-        let tiles_max = ((memory / 32).min(SHARD_BYTES_MAX) / plan.tile_bytes().max(1)).max(1);
+        let tiles_max = nodes.iter().map(|node| plan.tiles_in_a_shard(node)).max().unwrap_or(1);
         let tiles = u64::from(outline.tiles);
         let shards = submission.shards.map_or(default, u64::from).max(tiles.div_ceil(tiles_max));
         plan.shards = shards.clamp(1, tiles.min(SHARDS_MAX.into())) as u32;
         plan.fitted(nodes)
+    }
+
+    /// The most tiles in a shard that suits a node. The worst shards that it can have at once take under half its memory.
+    fn tiles_in_a_shard(&self, node: &Profile) -> u64 {
+        let usual = (node.memory / 32).min(SHARD_BYTES_MAX);
+        let at_once = SHARDS_IN_TRANSIT + 1 + u64::from(node.threads);
+        let worst = (node.memory / 2 / at_once).clamp(usual, WORST_SHARD_BYTES_MAX);
+        (usual / self.usual_tile_bytes().max(1)).min(worst / self.tile_bytes().max(1)).max(1)
+    }
+
+    /// The same plan, with the worst sizes wherever it would go by the usual ones.
+    pub fn for_worst_data(&self) -> Plan {
+        let needs = Needs { usual_state_bytes: 0, usual_record_bytes: 0, ..self.outline.needs };
+        Plan { outline: Outline { needs, sample: None, ..self.outline }, ..*self }
     }
 
     /// Every shard keeps its borders in memory, so fewer and larger shards may fit where these do not. Failing that,
@@ -95,8 +119,9 @@ impl Plan {
         let fewer = |plan: &Plan| Some(Plan { shards: plan.shards * 3 / 4, ..*plan });
         let plans = || {
             let smaller = std::iter::successors(fewer(&self), fewer);
-            std::iter::once(self)
-                .chain(smaller.take_while(|plan| plan.shards > 0 && plan.spill_disk() <= SHARD_BYTES_MAX))
+            std::iter::once(self).chain(
+                smaller.take_while(|plan| plan.shards > 0 && plan.for_worst_data().spill_disk() <= SHARD_BYTES_MAX),
+            )
         };
         let room =
             |plan: &Plan| nodes.iter().map(|node| plan.shards_in(job_memory(node.memory))).fold(0, u64::saturating_add);
@@ -151,11 +176,29 @@ impl Plan {
         self.record_bytes() + self.outline.needs.state_bytes + self.outline.needs.sums_bytes
     }
 
-    /// The borders that one shard tells others in a round. A compact area of n tiles has about 2 / sqrt(n) of its
+    fn usual_record_bytes(&self) -> u64 {
+        usual_or_worst(self.outline.needs.usual_record_bytes, self.record_bytes())
+    }
+
+    fn usual_state_bytes(&self) -> u64 {
+        usual_or_worst(self.outline.needs.usual_state_bytes, self.outline.needs.state_bytes)
+    }
+
+    fn usual_tile_bytes(&self) -> u64 {
+        self.usual_record_bytes() + self.usual_state_bytes() + self.outline.needs.sums_bytes
+    }
+
+    /// The mean state of this very job's tiles, as far as that is known.
+    fn expected_state_bytes(&self) -> u64 {
+        let sampled = self.outline.sample.map(|sample| sample.state_bytes.min(self.outline.needs.state_bytes));
+        sampled.unwrap_or(self.usual_state_bytes())
+    }
+
+    /// The usual borders that one shard tells others in a round. A compact area of n tiles has about 2 / sqrt(n) of its
     /// borders on the outside.
     fn seam_bytes(&self) -> u64 {
         let tiles = self.tiles_max();
-        self.outline.needs.border_bytes.saturating_mul(tiles.min(2 * tiles.isqrt() + 1))
+        self.outline.needs.border_bytes.min(self.usual_record_bytes()).saturating_mul(tiles.min(2 * tiles.isqrt() + 1))
     }
 
     /// The bytes that a shard may log before it saves its states, which lets the log be folded.
@@ -163,10 +206,10 @@ impl Plan {
         (2 * self.record_bytes()).max(self.logged_state_bytes() / 4).saturating_mul(self.tiles_max())
     }
 
-    /// Memory that a shard holds for as long as a node runs it. Its states are not in this, since they can be spilled.
-    /// The frontier round's borders and sums are, and with peers its records, until the round is saved.
+    /// Memory that is set aside for a shard for as long as a node runs it: enough for usual data's borders and sums,
+    /// and with peers its records, until their round is saved. States, and whatever other data needs beyond that, spill.
     pub fn shard_memory(&self) -> u64 {
-        let tile = TILE_OVERHEAD_BYTES + if self.alone { 0 } else { self.record_bytes() };
+        let tile = TILE_OVERHEAD_BYTES + if self.alone { 0 } else { self.usual_record_bytes() };
         let shard = SHARD_OVERHEAD_BYTES + self.outline.needs.sums_bytes;
         tile.saturating_mul(self.tiles_max()).saturating_add(shard).saturating_add(self.seam_bytes().saturating_mul(2))
     }
@@ -191,10 +234,9 @@ impl Plan {
         self.outline.needs.workspace_bytes.saturating_add(self.tile_bytes().saturating_mul(self.tiles_max()))
     }
 
-    /// Memory that a node needs once: for the ledger, to write and fold whole shards, and with peers to send two and
-    /// receive two.
+    /// Memory that a node needs once, for the ledger and for whole shards [in transit](SHARDS_IN_TRANSIT).
     pub fn node_memory(&self) -> u64 {
-        let at_once = if self.alone { 2 } else { 6 };
+        let at_once = if self.alone { 2 } else { SHARDS_IN_TRANSIT };
         let shards = (self.record_bytes() + self.logged_state_bytes()).saturating_mul(at_once * self.tiles_max());
         shards.saturating_add(self.ledger_bytes())
     }
@@ -211,25 +253,51 @@ impl Plan {
         self.shard_claim().saturating_mul(self.shards.into()).saturating_add(each.saturating_mul(nodes))
     }
 
-    /// Disk for one copy of a shard: a base with the best outputs, the log since, the snapshots of two rounds that
-    /// are not folded yet, and an eighth for what is being replaced.
+    /// The disk that one copy of a shard is expected to take, with a quarter for slack.
     pub fn copy_disk(&self) -> u64 {
+        if self.outline.needs.usual_record_bytes == 0 {
+            return self.worst_copy_disk();
+        }
+        let guessed = self.usual_record_bytes().saturating_mul(USUAL_RECORDS_LOGGED);
+        let log = self.outline.sample.map_or(guessed, |sample| sample.log_bytes);
+        let state = if self.resumable { self.expected_state_bytes() } else { 0 };
+        let bytes = log.saturating_add(state).saturating_mul(self.tiles_max());
+        self.with_worst_tiles(bytes.saturating_add(bytes / 4), self.worst_copy_disk())
+    }
+
+    /// A shard's usual size, raised by its part of the job's [worst tiles](WORST_TILES).
+    fn with_worst_tiles(&self, usual: u64, worst: u64) -> u64 {
+        let tiles = self.outline.tiles.max(1);
+        let excess = u128::from(worst.saturating_sub(usual)) * u128::from(WORST_TILES.min(tiles)) / u128::from(tiles);
+        usual.min(worst) + excess as u64
+    }
+
+    /// The most that it can take: a base with the best outputs, the log since, the snapshots of two rounds that
+    /// are not folded yet, and an eighth for what is being replaced.
+    fn worst_copy_disk(&self) -> u64 {
         let base = self.record_bytes() + self.logged_state_bytes() + self.outline.needs.output_bytes;
         let tile = base.saturating_add(2 * self.logged_state_bytes() / u64::from(self.replay_rounds.max(1)));
         let bytes = tile.saturating_mul(self.tiles_max()).saturating_add(self.log_bytes());
         bytes.saturating_add(bytes / 8)
     }
 
-    /// Disk for a shard that does not fit in memory.
+    /// The disk that a shard is expected to take if it does not fit in memory.
     pub fn spill_disk(&self) -> u64 {
-        self.tile_bytes().saturating_mul(self.tiles_max())
+        let tile = self.usual_record_bytes() + self.expected_state_bytes() + self.outline.needs.sums_bytes;
+        self.with_worst_tiles(tile.saturating_mul(self.tiles_max()), self.tile_bytes().saturating_mul(self.tiles_max()))
     }
+}
+
+/// A program that does not say what is usual is taken to need the worst.
+fn usual_or_worst(usual: u64, worst: u64) -> u64 {
+    if usual == 0 { worst } else { usual.min(worst) }
 }
 
 /// A guess at an ordinary job's time, if it has these nodes to itself.
 pub fn usual_time(outline: &Outline, nodes: &[&Profile]) -> Duration {
     let threads = nodes.iter().map(|node| u64::from(node.threads)).sum::<u64>().max(1);
-    Duration::from_micros(outline.needs.tile_micros.saturating_mul(u64::from(outline.tiles).div_ceil(threads)))
+    let tile_micros = outline.sample.map_or(outline.needs.tile_micros, |sample| sample.tile_micros);
+    Duration::from_micros(tile_micros.saturating_mul(u64::from(outline.tiles).div_ceil(threads)))
 }
 
 /// The part of a node's memory for each of its queues: to the network, to the disk and from the disk.
@@ -249,7 +317,7 @@ mod tests {
     #[test]
     fn shards_divide_the_tiles_evenly_and_each_tile_knows_its_shard() {
         for (tiles, shards) in [(1, 1), (7, 7), (97, 10), (611_524, 12_800), (u32::MAX, 1 << 20)] {
-            let outline = Outline { tiles, lag: 1, needs: Default::default() };
+            let outline = Outline { tiles, lag: 1, needs: Default::default(), sample: None };
             let plan = Plan {
                 outline,
                 shards,

@@ -264,7 +264,8 @@ impl Node {
 
     fn flush(&mut self) {
         if !self.storage.is_congested(&self.cx) {
-            self.worker.schedule(&mut self.cx, &self.world, &mut self.programs);
+            let disk_left = self.storage.room_to_work(&self.cx);
+            self.worker.schedule(&mut self.cx, &self.world, &mut self.programs, disk_left);
         }
         if let Some(leader) = self.follower.leader() {
             self.worker.offer_sums(&mut self.cx, &self.world, &mut self.programs, leader);
@@ -367,6 +368,7 @@ impl Node {
         cx.outputs.shrink_to(64);
         cx.local.shrink_to(64);
         storage.tick(cx);
+        storage.review_overflow(cx, |job| world.end(job).is_some());
         if !self.started {
             if self.listing.is_none() && !storage.has_listing() {
                 self.listing = Some(cx.disk(DiskOp::List));
@@ -409,7 +411,7 @@ impl Node {
             appetite: self.worker.appetite(&self.world),
             input_errors: self.programs.errors(),
             disk_error: self.disk_error().cloned(),
-            disk_used: self.storage.bytes() + self.blobs.bytes(),
+            disk_used: self.storage.bytes() + self.blobs.bytes() + self.cx.spilled_bytes,
             leaving: self.leaving,
             pins: std::mem::take(&mut self.fetcher.pins),
             wire_bytes: std::mem::take(&mut self.cx.wire_bytes).into_iter().collect(),

@@ -31,7 +31,12 @@ impl Programs {
     pub fn get(&mut self, cx: &mut Context, job: JobId, header: &Header) -> Option<Arc<dyn Program>> {
         let opened = self.jobs.entry(job).or_insert_with(|| {
             cx.outputs.push_back(Output::Open(job, header.submission.spec.clone()));
-            Opened { outline: header.plan.outline, program: None, error: None, opening: true }
+            Opened {
+                outline: Outline { sample: None, ..header.plan.outline },
+                program: None,
+                error: None,
+                opening: true,
+            }
         });
         opened.program.clone()
     }

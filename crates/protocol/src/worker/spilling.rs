@@ -1,4 +1,7 @@
-//! Moving shards' [tiles](super::cargo) and unsaved entries to the disk when memory is short, and reading them back.
+//! Moving things to the disk when memory is short, and reading them back.
+//!
+//! Whatever grows with a job's data can be spilled: shards' [tiles](super::cargo), the entries that wait for their round
+//! to be saved, and the borders that wait at a seam. That is why admission need not count their worst sizes.
 
 use std::cmp::Reverse;
 
@@ -6,81 +9,132 @@ use seamline_model::Round;
 
 use super::Worker;
 use super::run::Run;
+use super::runner::Runner;
+use super::seams::Crossing;
 use crate::api::Address;
-use crate::job::plan::Shard;
+use crate::job::plan::{Shard, ShardId};
 use crate::runtime::context::Context;
 use crate::runtime::driver::DiskReply;
 use crate::runtime::world::World;
-use crate::transport::message::{LogAnswer, LogRequest};
+use crate::transport::message::{LogAnswer, LogRequest, Message, Role, SeamRound};
 
-/// Entries that take less than this in all are not worth a file.
-const SPILLED_ENTRY_BYTES_MIN: usize = 4 << 10;
+/// Less than this is not worth a file.
+const SPILLED_BYTES_MIN: u64 = 1 << 10;
 
+/// What a disk operation is for.
 #[derive(Clone, PartialEq)]
 pub enum Move {
-    Spill,
-    Recall,
-    SpillEntry(Round),
-    /// A spilled entry is being read for a replica.
-    Serve(Address, LogRequest),
+    Spill(Spilled),
+    /// The shard needs it, and waits.
+    Recall(Spilled),
+    /// Another node has asked for it. It is sent, and stays on the disk.
+    Serve(Address, Spilled),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Spilled {
+    Tiles,
+    Entry(Round),
+    Borders(Crossing),
 }
 
 impl Worker {
-    /// Moves something to the disk, from whichever takes more memory: tiles or entries. Says whether memory is worth
-    /// waiting for.
-    pub(super) fn spill(&mut self, cx: &mut Context, lanes: usize) -> bool {
-        let is_writing = self.moving.values().any(|(_, way)| matches!(way, Move::Spill | Move::SpillEntry(_)));
-        if self.spill_error.is_some() || is_writing {
+    pub(super) fn is_spilling(&self) -> bool {
+        self.moving.values().any(|(_, way)| matches!(way, Move::Spill(_)))
+    }
+
+    /// Moves something to the disk, from whichever takes more memory: tiles, or what is kept for others. Says whether
+    /// memory is worth waiting for. What the next tasks of so many `lanes` will need stays.
+    pub(super) fn spill(&mut self, cx: &mut Context, lanes: usize, disk_left: u64) -> bool {
+        if self.spill_error.is_some() || self.is_spilling() {
             return true;
         }
         let kept_bytes: u64 = self.runs.values().map(|run| run.kept_bytes).sum();
-        let entries_go_first = 2 * kept_bytes > self.bytes();
-        (entries_go_first && self.spill_entry(cx).is_some())
-            || self.spill_tiles(cx, lanes)
-            || self.spill_entry(cx).is_some()
+        let choice = if 2 * kept_bytes > self.bytes() {
+            self.largest_kept(lanes).or_else(|| self.last_needed_tiles(lanes))
+        } else {
+            self.last_needed_tiles(lanes).or_else(|| self.largest_kept(lanes))
+        };
+        let Some((bytes, of, what)) = choice else { return false };
+        if bytes > disk_left {
+            let missing = bytes - disk_left;
+            let why = format!("it needs at least {missing} more bytes of disk than --disk allows it, to spill");
+            self.spill_error = Some((why, cx.now));
+            return true;
+        }
+        let op = self.with(of, |runner| match what {
+            Spilled::Tiles => Some(runner.cargo.spill(cx)),
+            Spilled::Entry(round) => runner.spill_entry(cx, round),
+            Spilled::Borders(crossing) => runner.seams.spill(cx, crossing),
+        });
+        let Some(op) = op.flatten() else { return false };
+        self.moving.insert(op, (of, Move::Spill(what)));
+        true
     }
 
-    /// Spills the shard that will be needed last, but none that the next tasks of so many `lanes` will.
-    fn spill_tiles(&mut self, cx: &mut Context, lanes: usize) -> bool {
-        let mut largest_first: Vec<&mut Run> = self.runs.values_mut().collect();
+    /// The tiles of the shard that will be needed last, in the job that has the most in memory.
+    fn last_needed_tiles(&self, lanes: usize) -> Option<(u64, ShardId, Spilled)> {
+        let mut largest_first: Vec<&Run> = self.runs.values().collect();
         largest_first.sort_by_key(|run| Reverse(run.cargo_bytes));
-        for run in largest_first {
-            let soon: Vec<Shard> = run.wishes.iter().take(lanes).map(|&(.., shard)| shard).collect();
-            let idle =
-                |&shard: &Shard| !soon.contains(&shard) && run.runner(shard).is_some_and(|runner| !runner.is_busy());
-            if let Some(shard) = run.resident.iter().rev().map(|&(_, shard)| shard).find(idle) {
-                let op = run.with(shard, |runner| runner.cargo.spill(cx));
-                self.moving.extend(op.map(|op| (op, (run.id.shard(shard), Move::Spill))));
-                return true;
+        largest_first.into_iter().find_map(|run| {
+            let soon = needed_soon(run, lanes);
+            let resident = run.resident.iter().rev().filter(|(_, shard)| !soon.contains(shard));
+            let mut runners = resident.filter_map(|&(_, shard)| Some((shard, run.runner(shard)?)));
+            let (shard, runner) = runners.find(|(_, runner)| !runner.is_busy())?;
+            Some((runner.cargo.bytes(), run.id.shard(shard), Spilled::Tiles))
+        })
+    }
+
+    /// The largest entries or borders. Entries and told borders have been sent already, and are seldom read again.
+    fn largest_kept(&self, lanes: usize) -> Option<(u64, ShardId, Spilled)> {
+        let mut largest = None;
+        for run in self.runs.values() {
+            let soon = needed_soon(run, lanes);
+            for (shard, runner) in run.runners() {
+                let of = run.id.shard(shard);
+                let entry = runner.entry_to_spill().map(|(bytes, round)| (bytes, of, Spilled::Entry(round)));
+                let borders = runner.seams.largest(soon.contains(&shard).then_some(runner.next));
+                largest = largest.max(entry).max(borders.map(|(bytes, it)| (bytes, of, Spilled::Borders(it))));
             }
         }
-        false
+        largest.filter(|&(bytes, ..)| bytes >= SPILLED_BYTES_MIN)
     }
 
-    /// Spills the oldest entry of the shard that keeps the most. It has been sent already, and is seldom read again.
-    fn spill_entry(&mut self, cx: &mut Context) -> Option<()> {
-        let runners = self.runs.values().flat_map(|run| run.runners().map(|(shard, it)| (run.id.shard(shard), it)));
-        let sizes = runners.map(|(of, runner)| (runner.spillable_bytes(), of));
-        let (_, of) = sizes.filter(|&(bytes, _)| bytes >= SPILLED_ENTRY_BYTES_MIN).max()?;
-        let (op, round) = self.with(of, |runner| runner.spill_entry(cx))??;
-        self.moving.insert(op, (of, Move::SpillEntry(round)));
-        Some(())
+    /// Starts to read back something that a shard needs for its next task, unless all is here. Says whether it is.
+    pub(super) fn recall(&mut self, cx: &mut Context, of: ShardId) -> Option<bool> {
+        let (op, what) = self.with(of, |runner| match runner.borders_to_recall() {
+            Some(crossing) => (runner.seams.read(crossing).map(|read| cx.disk(read)), Some(Spilled::Borders(crossing))),
+            None if runner.cargo.is_here() => (None, None),
+            None => (runner.cargo.recall(cx), Some(Spilled::Tiles)),
+        })?;
+        let Some(what) = what else { return Some(true) };
+        self.moving.insert(op?, (of, Move::Recall(what)));
+        Some(false)
     }
 
-    /// Takes a replica's request for an entry that is spilled. They are read one at a time.
-    pub(super) fn serve_spilled(&mut self, cx: &mut Context, replica: Address, request: LogRequest) {
-        if !self.requests.contains(&(replica.clone(), request)) {
-            self.requests.push_back((replica, request));
+    /// Takes a request for something that is spilled.
+    pub(super) fn serve_spilled(&mut self, asker: Address, of: ShardId, what: Spilled) {
+        self.requests.insert((of, what, asker));
+    }
+
+    /// Such things are read one at a time.
+    pub(super) fn serve_next(&mut self, cx: &mut Context) {
+        for run in self.runs.values_mut() {
+            for (shard, asker, crossing) in std::mem::take(&mut run.owed_borders) {
+                self.requests.insert((run.id.shard(shard), Spilled::Borders(crossing), asker));
+            }
         }
-        self.serve_next(cx);
-    }
-
-    fn serve_next(&mut self, cx: &mut Context) {
-        while !self.moving.values().any(|(_, way)| matches!(way, Move::Serve(..)))
-            && let Some((replica, request)) = self.requests.pop_front()
+        while !self.requests.is_empty()
+            && !self.moving.values().any(|(_, way)| matches!(way, Move::Serve(..)))
+            && let Some((of, what, asker)) = self.requests.pop_first()
         {
-            if let Some(read) = self.with(request.of, |runner| runner.read_entry(request.from)).flatten() {
-                self.moving.insert(cx.disk(read), (request.of, Move::Serve(replica, request)));
+            let read = self.with(of, |runner| match what {
+                Spilled::Entry(round) => runner.read_entry(round),
+                Spilled::Borders(crossing) => runner.seams.read(crossing),
+                Spilled::Tiles => None,
+            });
+            if let Some(read) = read.flatten() {
+                self.moving.insert(cx.disk(read), (of, Move::Serve(asker, what)));
             }
         }
     }
@@ -89,28 +143,57 @@ impl Worker {
     /// its log.
     pub fn disk_done(&mut self, cx: &mut Context, world: &World, op: u64, outcome: &Result<DiskReply, String>) {
         let Some((of, way)) = self.moving.remove(&op) else { return };
-        if matches!(way, Move::Spill | Move::SpillEntry(_)) {
+        if matches!(way, Move::Spill(_)) {
             self.spill_error = outcome.clone().err().map(|error| (error, cx.now));
         }
         let reply = outcome.as_ref().ok();
         let is_whole = self.with(of, |runner| match way {
-            Move::Spill | Move::Recall => runner.cargo.disk_done(cx, op, reply),
-            Move::SpillEntry(round) => {
+            Move::Spill(Spilled::Tiles) | Move::Recall(Spilled::Tiles) => runner.cargo.disk_done(cx, op, reply),
+            Move::Spill(Spilled::Entry(round)) => {
                 runner.entry_written(cx, round, reply.is_some());
                 true
             }
-            Move::Serve(replica, request) => {
-                let Some(entry) = runner.entry_read(request.from, reply) else {
-                    return !runner.has_spilled(request.from);
-                };
-                let more = request.from + 1 < runner.next;
-                cx.send_log(&replica, LogAnswer { request, entries: vec![entry], more });
-                true
-            }
+            Move::Spill(Spilled::Borders(_)) => reply.is_some(),
+            Move::Recall(Spilled::Borders(crossing)) => runner.seams.recall(cx, crossing, reply),
+            Move::Serve(asker, Spilled::Entry(round)) => send_entry(cx, runner, of, &asker, round, reply),
+            Move::Serve(asker, Spilled::Borders(crossing)) => send_borders(cx, runner, of, &asker, crossing, reply),
+            Move::Recall(Spilled::Entry(_)) | Move::Serve(_, Spilled::Tiles) => true,
         });
         if is_whole == Some(false) {
             self.restart(cx, world, of);
         }
-        self.serve_next(cx);
     }
+}
+
+fn needed_soon(run: &Run, lanes: usize) -> Vec<Shard> {
+    run.wishes.iter().take(lanes).map(|&(.., shard)| shard).collect()
+}
+
+/// Says whether the runner still has all that it should.
+fn send_entry(
+    cx: &mut Context,
+    runner: &Runner,
+    of: ShardId,
+    to: &Address,
+    round: Round,
+    read: Option<&DiskReply>,
+) -> bool {
+    let Some(entry) = runner.entry_read(round, read) else { return !runner.has_spilled(round) };
+    let request = LogRequest { of, from: round, asker: Role::Replica };
+    cx.send_log(to, LogAnswer { request, entries: vec![entry], more: round + 1 < runner.next });
+    true
+}
+
+/// The same.
+fn send_borders(
+    cx: &mut Context,
+    runner: &Runner,
+    of: ShardId,
+    to: &Address,
+    crossing: Crossing,
+    read: Option<&DiskReply>,
+) -> bool {
+    let Some(borders) = runner.seams.was_read(crossing, read) else { return runner.seams.read(crossing).is_none() };
+    cx.send(to, Message::Borders(SeamRound { of, to: crossing.neighbour, round: crossing.round }, borders));
+    true
 }

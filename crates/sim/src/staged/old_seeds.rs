@@ -2,7 +2,7 @@
 
 use seamline_protocol::{Config, Profile};
 
-use super::{config, job};
+use super::{config, job, keeps_to_its_memory};
 use crate::agenda::{MILLI, SECOND};
 use crate::referee::Violation;
 use crate::store::Health;
@@ -42,18 +42,6 @@ fn a_round_is_judged_whose_replica_returns_with_it() -> Result<(), Violation> {
 fn cramped(replicas: u32, memory: u64) -> Config {
     let config = config(replicas);
     Config { profile: Profile { memory, ..config.profile }, ..config }
-}
-
-/// Only a node that is stopped can be weighed, so the scenario is played once for each of its first seconds.
-fn keeps_to_its_memory(seconds: u64, scenario: impl Fn() -> World) -> Result<(), Violation> {
-    for second in 1..=seconds {
-        let mut world = scenario();
-        world.run_for(second)?;
-        for host in 0..world.cluster.hosts.len() {
-            world.kill(host, SECOND)?;
-        }
-    }
-    scenario().conclude()
 }
 
 /// Seed 46603. Every round saves its states, so the entries that wait for a slow round are larger than admission had

@@ -19,7 +19,7 @@ We assumed that better annotations give better weights from any start, and the f
 | Good | The classes permuted | `round_limit` after 200 rounds |
 
 The likely cause is that the expected errors are flat where a model is confidently wrong; we did not confirm that. The comparison on held-out scenes keeps such weights from being published,
-but it would go on keeping the old ones for ever. So the script has `--afresh`, and the guide says when to use it. Learning both ways every night would need no such advice, and would double the cost.
+but it would go on keeping the old ones for ever. The learner now sets aside a warm start that lacks a class, which mends the first row. For the last, the script has `--afresh`, and the guide says when to use it. Learning both ways every night would need no such advice, and would double the cost.
 
 ## What the README claims
 Its table shows a mean IoU of 0.699 against 0.614 for the best filter. Alone that would mislead. Our own classifier of single pixels, followed by a sieve, gets 0.690, so the edges

@@ -75,6 +75,9 @@ def first_night(tmp_path_factory):
     write_scene(team.folder / "held-out/a", 10)
     write_scene(team.folder / "held-out/b", 11)
     write_scene(team.folder / "mosaic", 12)
+    # Hundreds of tiles cannot agree about pure noise in one round.
+    write_raster(team.folder / "noise.tif", np.float32(np.random.default_rng(13).normal(1 / 3, 0.5, (3, 192, 192))))
+    write_raster(team.folder / "flat.tif", np.zeros((3, 192, 192), np.float32))
     classes = [{"name": f"class {code}", "value": int(code)} for code in CODES]
     (team.folder / "legend.json").write_text(json.dumps({"classes": classes}))
     team.publish()
@@ -125,7 +128,8 @@ def test_better_weights_are_kept(team):
     (["--held-out", "missing"], "no held-out scenes"),
     (["--min-iou", "1.01"], "--min-iou is 1.01"),
     (["--mosaic", "missing.tif"], "`seamline label missing.tif` exited with 2"),
-    (["--label-flags", "--max-rounds 1 --tolerance 0 --tile 8"], "`seamline label mosaic/features.tif` ended as round_limit"),
+    (["--mosaic", "noise.tif", "--guide", "flat.tif", "--label-flags", "--max-rounds 1 --tolerance 0 --tile 8"],
+     "`seamline label noise.tif` ended as round_limit"),
 ])
 def test_a_step_that_falls_short_fails_the_night_and_publishes_nothing(team, flags, reason):
     last_night = team.current.resolve()

@@ -73,7 +73,7 @@ struct Resources {
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
 
-    /// The disk space to count on. The job fails if it needs more than is really free [default: what is free]
+    /// The most disk space to use. The job fails if it outgrows that [default: what is free]
     #[arg(long, value_name = "SIZE", conflicts_with = "cluster")]
     disk: Option<Size>,
 

@@ -188,10 +188,9 @@ impl Storage {
         self.segments.values().map(|segment| segment.bytes).sum()
     }
 
-    /// The bytes that the disk could still take before only one part in so many of it is left. A process alone has
-    /// nobody to hand its work to, and goes on until the disk is really full.
+    /// The bytes that the disk could still take before only one part in so many of it is left.
     fn room(&self, cx: &Context, part: u64) -> u64 {
-        let limit = if cx.config.is_alone() { u64::MAX } else { cx.config.profile.disk };
+        let limit = cx.config.profile.disk;
         (limit - limit / part).saturating_sub(self.bytes() + self.pending_bytes + cx.spilled_bytes)
     }
 

@@ -12,8 +12,9 @@ use seamline_protocol::{DiskOp, DiskReply};
 use crate::machine::free_disk_bytes;
 
 /// An empty folder of this name says how the files beside it are encoded: a name cannot be torn or have a byte flipped.
-/// The number goes up whenever an older disk would be misread.
-const FORMAT: &str = "format-3";
+fn format_marker() -> String {
+    format!("format-{}", seamline_protocol::DISK_VERSION)
+}
 
 /// Where a node's files are.
 pub(crate) enum Disk {
@@ -35,11 +36,11 @@ impl Disk {
         let folder = std::path::absolute(data)?.join("files");
         let missing = folder.ancestors().take_while(|path| !path.exists()).count();
         create_private_folder(&folder)?;
-        if !data.join(FORMAT).exists() && fs::read_dir(&folder)?.next().is_some() {
+        if !data.join(format_marker()).exists() && fs::read_dir(&folder)?.next().is_some() {
             let fix = "fetch its results with that version, and then start on an empty folder";
             return Err(io::Error::other(format!("another version of Seamline wrote it, in another format; {fix}")));
         }
-        fs::create_dir_all(data.join(FORMAT))?;
+        fs::create_dir_all(data.join(format_marker()))?;
         // Whoever made `data` just now may not have synced its name, hence two more than were missing.
         for path in folder.ancestors().take(missing.max(2) + 1) {
             File::open(path).map_or(Ok(()), |folder| folder.sync_all())?;
@@ -233,7 +234,7 @@ mod tests {
         let data = tempfile::tempdir().unwrap();
         Disk::durable(data.path()).unwrap().perform(append("log", &["record"])).unwrap();
         drop(Disk::durable(data.path()).unwrap());
-        fs::remove_dir(data.path().join(FORMAT)).unwrap();
+        fs::remove_dir(data.path().join(format_marker())).unwrap();
         for _ in 0..2 {
             assert!(Disk::durable(data.path()).is_err_and(|error| error.to_string().contains("another version")));
         }

@@ -7,6 +7,12 @@ use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+/// The version of what nodes send each other. A node refuses packets of any other.
+pub const WIRE_VERSION: u8 = 4;
+
+/// The version of what nodes and etcd keep. A node refuses a disk of any other.
+pub const DISK_VERSION: u8 = 3;
+
 pub fn encode(value: &impl Serialize) -> Bytes {
     let mut bytes = Vec::with_capacity(encoded_len(value));
     append(value, &mut bytes);

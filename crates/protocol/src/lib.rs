@@ -47,11 +47,14 @@ mod job;
 mod log;
 mod node;
 mod runtime;
+#[cfg(test)]
+mod tests;
 mod transport;
 pub mod voters;
 mod worker;
 
 pub use api::*;
+pub use codec::{DISK_VERSION, WIRE_VERSION};
 #[cfg(feature = "planted-bugs")]
 pub use compute::replay_check::check_replay;
 pub use compute::task::{Finished, Suspect, Task, panic_message};

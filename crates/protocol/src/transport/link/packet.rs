@@ -6,10 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::api::Address;
-use crate::codec::{append, decode, encoded_len};
+use crate::codec::{WIRE_VERSION, append, decode, encoded_len};
 use crate::transport::message::{Lane, Message};
-
-const VERSION: u8 = 4;
 
 /// A peer's packet, checked and decoded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,7 +66,7 @@ impl Packet {
         }
         match bytes.split_last_chunk() {
             Some((body, sum)) if crc32fast::hash(body) == u32::from_le_bytes(*sum) => match body {
-                [VERSION, packet @ ..] => decode(packet).ok_or_else(|| "the packet is malformed".into()),
+                [WIRE_VERSION, packet @ ..] => decode(packet).ok_or_else(|| "the packet is malformed".into()),
                 _ => Err("the packet is from another version of Seamline".into()),
             },
             _ => Err("the packet fails its checksum".into()),
@@ -80,9 +78,9 @@ impl Packet {
         if let Way::Onward(to) = &self.way { Some(to) } else { None }
     }
 
-    pub(super) fn encode(&self) -> Bytes {
+    pub(crate) fn encode(&self) -> Bytes {
         let mut bytes = Vec::with_capacity(encoded_len(self) + 5);
-        bytes.push(VERSION);
+        bytes.push(WIRE_VERSION);
         append(self, &mut bytes);
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes.into()

@@ -59,7 +59,7 @@ pub(crate) struct Words(pub Vec<u16>);
 
 impl Serialize for Words {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        const { assert!(cfg!(target_endian = "little"), "a state must be the same bytes on every machine") };
+        const { assert!(cfg!(target_endian = "little"), "a state must be the same bytes everywhere") };
         serializer.serialize_bytes(bytemuck::cast_slice(&self.0))
     }
 }

@@ -16,9 +16,6 @@ use crate::units::Units;
 /// How far a strip reaches to each side: it is one block wide.
 pub(crate) const REACH: usize = EDGE / 2;
 
-/// More sweeps of the strips save about as many in the tiles as they cost.
-const SWEEPS: usize = 6;
-
 /// The first side's border, and the highest and the lowest seam messages that will do.
 pub(crate) type Guess<W> = (End, [Vec<Lanes<W>>; 2]);
 
@@ -42,13 +39,14 @@ pub(crate) fn guess<W: Word>(
     units: &Units<W>,
     tile: Rect,
     side: Side,
+    sweeps: u32,
 ) -> Result<Guess<W>, InputError> {
     let (reach, strip) = (reach(tile, side), strip(grid.shape(), tile, side));
     let mut subproblem = Loader::new(grid, units, strip, &[const { None }; 4]).load(&[], None)?;
     let middle: Vec<_> =
         subproblem.along(side).map(|(y, x)| if side.is_upright() { (y, reach - 1) } else { (reach - 1, x) }).collect();
 
-    for _ in 1..SWEEPS {
+    for _ in 1..sweeps {
         subproblem.sweep(Seams::Open);
     }
     subproblem.pass_forward(Seams::Open);

@@ -17,9 +17,11 @@ use crate::subproblem::{Loader, LocalGaps, Seams, Subproblem};
 pub(crate) struct Schedule {
     /// Round 1, which is all that most tiles need.
     pub first_visit: Effort,
-    /// The first guesses leave up to this much gap at the seams, divided by a tile's edge. Under a smaller tolerance every
-    /// tile expects a second visit.
-    pub guess_gap: f64,
+    /// The sweeps of the strip from which a seam's multipliers are first guessed, and the bits that the guess keeps.
+    pub guess_sweeps: u32,
+    pub guess_bits: u32,
+    /// Whether the tolerance is so small that the seams alone may break it, so that every tile expects a second visit.
+    pub is_tight: bool,
     /// The visit that ends an attempt.
     pub lift: Effort,
     /// Any other visit. It is thorough and relabels lines only if its gap has stood still, and then expands in a descent.
@@ -84,6 +86,8 @@ pub(crate) struct Level {
 
 impl Schedule {
     pub fn new(config: &LabelConfig) -> Schedule {
+        // A quick guess leaves a gap of about 0.01% in tiles of 256 pixels, and more in proportion in smaller ones.
+        let is_tight = config.tolerance * (config.tile as f64) < 0.05;
         Schedule {
             first_visit: Effort {
                 aim: 0.85,
@@ -94,7 +98,9 @@ impl Schedule {
                 expands: false,
                 band_rows: Some(3),
             },
-            guess_gap: 0.05,
+            guess_sweeps: if is_tight { 18 } else { 6 },
+            guess_bits: if is_tight { 9 } else { 6 },
+            is_tight,
             lift: Effort {
                 aim: 0.5,
                 opening_sweeps: 6,
@@ -113,7 +119,8 @@ impl Schedule {
                 expands: false,
                 band_rows: None,
             },
-            progress: [0.05, 0.3],
+            // A tolerance of 0 asks for all that can be had.
+            progress: [0.05, if config.tolerance > 0.0 { 0.3 } else { 0.05 }],
             // News crosses one tile in a round, so small tiles need more rounds, and theirs are cheap.
             patience: config.patience.unwrap_or(20.max(160 / config.tile.isqrt()) as Round),
             descent_rounds: 4,

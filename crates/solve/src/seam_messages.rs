@@ -13,9 +13,7 @@ use crate::simd::{LANES, Lanes, Simd, Vector, Word, ones, vectorised};
 use crate::sparse;
 use crate::units::Units;
 
-/// The bits of round 0's guesses, and of the seam messages of a tile that is solved at once, or nearly. Fewer show in
-/// the gap.
-pub(crate) const GUESS_BITS: u32 = 6;
+/// The bits of the messages of a tile that expects no other visit. Fewer show in the gap.
 pub(crate) const COARSE_BITS: u32 = 9;
 /// From kept state the bound must not fall, so nothing is rounded.
 pub(crate) const EXACT_BITS: u32 = u32::BITS;

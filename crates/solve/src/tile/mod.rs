@@ -22,7 +22,7 @@ use crate::limits::Limits;
 use crate::pyramid::Scale;
 use crate::schedule::Schedule;
 use crate::seam::{Border, End, Seam};
-use crate::seam_messages::{Detail, GUESS_BITS, SeamMessages};
+use crate::seam_messages::{Detail, SeamMessages};
 use crate::simd::{LANES, Lanes, Word};
 use crate::subproblem::Subproblem;
 use crate::units::Units;
@@ -213,8 +213,10 @@ impl<W: Word> TileSolver<W> {
 
     /// The first guess at a border, for the seam to the right of a tile or below it.
     fn guess(&self, tile: TileId, side: Side) -> Result<Bytes, InputError> {
-        let (mut end, [highs, lows]) = opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
-        end.messages = self.pack(&self.units, highs, &end.strengths, Detail { bits: GUESS_BITS, lows: &lows });
+        let (mut end, [highs, lows]) =
+            opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side, self.schedule.guess_sweeps)?;
+        end.messages =
+            self.pack(&self.units, highs, &end.strengths, Detail { bits: self.schedule.guess_bits, lows: &lows });
         Ok(codec::encode(&Border { pixels: end.encode(), ..Border::default() }))
     }
 

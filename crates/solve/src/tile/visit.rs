@@ -67,7 +67,7 @@ impl<W: Word> Task<'_, W> {
         // Only a tile that expects another visit from these very messages pays for keeping them, and for exact borders.
         let starts_attempt = visit == Visit::First && is_wide && !solved.has_met_aim;
         let is_near = solved.local_gap.total() <= share(NEAR * tolerance, solved.local_gap.energy());
-        let is_done = is_near && tolerance * solver.tiling.edge() as f64 > solver.schedule.guess_gap;
+        let is_done = is_near && !solver.schedule.is_tight;
         let keeps = visit == Visit::Later || (visit == Visit::First && !starts_attempt && !is_done);
         let mut kept = Vec::new();
         if keeps {

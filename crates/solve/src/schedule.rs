@@ -22,6 +22,8 @@ pub(crate) struct Schedule {
     pub guess_bits: u32,
     /// Whether the tolerance is so small that the seams alone may break it, so that every tile expects a second visit.
     pub is_tight: bool,
+    /// How many times the gap on its seams counts in a tile's debt.
+    pub seam_weight: i64,
     /// The visit that ends an attempt.
     pub lift: Effort,
     /// Any other visit. It is thorough and relabels lines only if its gap has stood still, and then expands in a descent.
@@ -101,6 +103,7 @@ impl Schedule {
             guess_sweeps: if is_tight { 18 } else { 6 },
             guess_bits: if is_tight { 9 } else { 6 },
             is_tight,
+            seam_weight: if is_tight { 3 } else { 1 },
             lift: Effort {
                 aim: 0.5,
                 opening_sweeps: 6,
@@ -201,7 +204,7 @@ pub(crate) fn solve<'a, W: Word>(
         // Of the blocks that were kept, only those wake that the new multipliers have put in trouble.
         let was_awake = subproblem.awake();
         subproblem.measure(&labels, &mut local_gap);
-        wake_troubled(subproblem, &local_gap, target(&local_gap), true);
+        wake_troubled(subproblem, &local_gap, 0, true);
         for (index, block) in subproblem.blocks.iter_mut().enumerate() {
             block.is_awake |= effort.is_thorough || was_awake.binary_search(&index).is_ok();
         }

@@ -157,6 +157,8 @@ impl<W: Word> Solver for TileSolver<W> {
             is_lifted |= other.is_lifted;
         }
         let own = note.inside + seams.part(2);
+        // A tile closes its own gap first, which would leave the last errors lined up along the seams.
+        let seams = Balance { gap: seams.gap * self.schedule.seam_weight, ..seams };
         let shared = if inbox.is_empty() { own } else { (note.inside + neighbours + seams).part(2) };
         let surroundings = Surroundings { own, shared, progress_round, countdown, is_lifted };
         let situation = self.situation(note.standing, surroundings);

@@ -36,3 +36,27 @@ At first each tile retired by itself. It then no longer followed its neighbours,
 all of those converge. Progress is a fall in the *debt*, not in the gap, so a scene close to its tolerance goes on for small gains and a hopeless one does not.
 
 A first rule took any doubling of a gap for news, and flickering labels then kept four scenes going to round 1,000. Now it must be twice the highest so far, which can happen only so often.
+
+## A tight tolerance
+At `--tolerance 0.0001`, `mosaic:4096x4096` ends round 1 at 0.019%, and more than half of that is on the seams. CPU time against the default tolerance:
+
+| Round 1 | Ratio | Rounds |
+|---|---|---|
+| Keeps messages only in tiles that are far from their aim | 3.7 | 5 |
+| Keeps none, and guesses the seams with 24 sweeps | 2.6 | 4 |
+| **Every tile keeps its messages, so a second visit wakes only the blocks in trouble** | 2.3 | 4 |
+
+That has a price: 1.7 MB of state a tile, so a huge job at such a tolerance needs far more disk. The last errors also lined up along the seams, 133 against about 47 on other lines. Waking every block with any gap,
+and counting the seams' gap three times, brought that to 115, which only just passes `tests/test_splitting.py`. A lower aim for later visits and a better guess did next to nothing for it.
+
+## A gap that cannot close
+The aim was a quarter of the old time, at an energy within 0.2%. **It is missed.** The energy of a loose model goes on falling for hundreds of rounds, so stopping sooner only trades one figure for the other.
+Relabeling rows and columns by the Viterbi algorithm is a real gain on the frustrated scenes, and does little for the random tables. Single runs on a busy machine, with 12 sweeps a visit:
+
+| Scene | Old seconds | New seconds | Energy against the old |
+|---|---|---|---|
+| `loose-t64` | 28 | 3.1 | +0.07% |
+| `loose` | over 60 | 8.9 | +0.93% |
+| `frustrated-t64` | 4.6 | 4.1 | -0.56% |
+| `frustrated` | 24 | over 19 | -0.74% |
+| `ties-many-t64` | 14 | 9.3 | -0.04% |

@@ -50,3 +50,8 @@ and mended the 5 to 15 wrong pixels of the noisy lakes.
 ## What it does not do
 The proof that a bay's decoy wins, or where two labels meet in a strait, needs a flow through every edge of the channel. The flows found that, and this does not: such scenes end as `stalled`
 with gaps of 0.2% to 15%, and a strait may have its boundary in the wrong place. Margins of 2% are below what 16-pixel cells resolve.
+
+## What was traded for time
+The finer levels went from 6 and 4 rounds to 4 and 3, with about half the sweeps, and the lift from 24 sweeps to 12. That raised the features' gap from about 0.102% to 0.110%.
+Not widening palettes in the lift raised it to 0.119%, and was not kept. One of two fresh seeds then ended its lifts at 0.109% for the whole survey, and needed twenty more rounds. More sweeps in the lift
+took 0.001 points off that, more rounds on cells 0.003, and an aim of 0.75 instead of 0.85 in round 1 took 0.007. The ground is the cheapest place to find gap, so that aim is now 0.7.

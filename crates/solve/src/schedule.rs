@@ -92,7 +92,7 @@ impl Schedule {
         let is_tight = config.tolerance * (config.tile as f64) < 0.05;
         Schedule {
             first_visit: Effort {
-                aim: 0.85,
+                aim: 0.7,
                 opening_sweeps: 2,
                 sweeps: 24,
                 is_thorough: false,

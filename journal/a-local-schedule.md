@@ -47,7 +47,8 @@ At `--tolerance 0.0001`, `mosaic:4096x4096` ends round 1 at 0.019%, and more tha
 | **Every tile keeps its messages, so a second visit wakes only the blocks in trouble** | 2.3 | 4 |
 
 That has a price: 1.7 MB of state a tile, so a huge job at such a tolerance needs far more disk. The last errors also lined up along the seams, 133 against about 47 on other lines. Waking every block with any gap,
-and counting the seams' gap three times, brought that to 115, which only just passes `tests/test_splitting.py`. A lower aim for later visits and a better guess did next to nothing for it.
+and counting the seams' gap three times, brought that to 115, which `tests/test_splitting.py` passed or failed by chance. A lower aim for later visits and a better guess did next to nothing.
+Rounding rounds 2 and 3 in the chessboard's order, the first colour by messages and the second by labels, brought it to 99 against a limit of 110, and saves a round.
 
 ## A gap that cannot close
 The aim was a quarter of the old time, at an energy within 0.2%. **It is missed.** The energy of a loose model goes on falling for hundreds of rounds, so stopping sooner only trades one figure for the other.

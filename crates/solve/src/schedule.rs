@@ -125,7 +125,7 @@ impl Schedule {
             // A tolerance of 0 asks for all that can be had.
             progress: [0.05, if config.tolerance > 0.0 { 0.3 } else { 0.05 }],
             // News crosses one tile in a round, so small tiles need more rounds, and theirs are cheap.
-            patience: config.patience.unwrap_or(20.max(160 / config.tile.isqrt()) as Round),
+            patience: config.patience.unwrap_or(20.max(160 / config.tile.isqrt()).max(320 / config.tile) as Round),
             descent_rounds: 4,
             wide_blocks: 16,
             flat_edges: 32,
@@ -160,6 +160,12 @@ impl Schedule {
     /// time, that spreads agreement from one corner and cannot oscillate. But the corner decides on the least evidence
     /// and never gives way, so two corners take turns, in phases that grow to cross ever wider areas.
     pub fn trust(&self, round: Round, side: Side) -> Trust {
+        // Most jobs that get this far end soon. So the first two turns round in the chessboard's order, which needs no wave.
+        match round {
+            2 => return Trust::NONE,
+            3 => return Trust::FULL,
+            _ => {}
+        }
         let is_ahead = side.is_first() == round.isqrt().max(2).is_multiple_of(2);
         if is_ahead && !self.is_descent(round) { Trust::NONE } else { Trust::FULL }
     }

@@ -22,7 +22,7 @@ use crate::limits::Limits;
 use crate::pyramid::Scale;
 use crate::schedule::Schedule;
 use crate::seam::{Border, End, Seam};
-use crate::seam_messages::{Detail, GUESS_BITS, SeamMessages};
+use crate::seam_messages::{Detail, SeamMessages};
 use crate::simd::{LANES, Lanes, Word};
 use crate::subproblem::Subproblem;
 use crate::units::Units;
@@ -157,6 +157,8 @@ impl<W: Word> Solver for TileSolver<W> {
             is_lifted |= other.is_lifted;
         }
         let own = note.inside + seams.part(2);
+        // A tile closes its own gap first, which would leave the last errors lined up along the seams.
+        let seams = Balance { gap: seams.gap * self.schedule.seam_weight, ..seams };
         let shared = if inbox.is_empty() { own } else { (note.inside + neighbours + seams).part(2) };
         let surroundings = Surroundings { own, shared, progress_round, countdown, is_lifted };
         let situation = self.situation(note.standing, surroundings);
@@ -213,8 +215,10 @@ impl<W: Word> TileSolver<W> {
 
     /// The first guess at a border, for the seam to the right of a tile or below it.
     fn guess(&self, tile: TileId, side: Side) -> Result<Bytes, InputError> {
-        let (mut end, [highs, lows]) = opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side)?;
-        end.messages = self.pack(&self.units, highs, &end.strengths, Detail { bits: GUESS_BITS, lows: &lows });
+        let (mut end, [highs, lows]) =
+            opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side, self.schedule.guess_sweeps)?;
+        end.messages =
+            self.pack(&self.units, highs, &end.strengths, Detail { bits: self.schedule.guess_bits, lows: &lows });
         Ok(codec::encode(&Border { pixels: end.encode(), ..Border::default() }))
     }
 

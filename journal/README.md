@@ -26,6 +26,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Numbers at a temperature](numbers-at-a-temperature.md) | How floats can be fast, true, and the same on every processor |
 | [Making marginals converge](making-marginals-converge.md) | What goes wrong when all tiles step at once |
 | [What learning learns](what-learning-learns.md) | Why the likelihood alone made the model worse |
+| [One objective for learning](one-objective-for-learning.md) | Why two inferences replaced the likelihood and its cap, how the scale is fixed, and what each setting was chosen on |
 | [The step under a lag](the-step-under-a-lag.md) | How to move the weights on a gradient that is four rounds old |
 | [A lag that follows the scenes](a-lag-that-follows-the-scenes.md) | How long a lag hides a freeze, and who can afford one |
 
@@ -89,6 +90,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Auditing a huge answer](auditing-a-huge-answer.md) | How to check a proof of 115 TB |
 | [The baseline](baseline.md), [the full job](the-full-job.md) | What real machines showed |
 | [A newcomer's hour](a-newcomers-hour.md) | Which real image to show, and what following our own guides turned up |
+| [The nightly run and the first screen](the-nightly-run-and-the-first-screen.md) | How a night publishes, where a warm start fails, and what the README may claim |
 | [Watching a running job](watching-a-running-job.md) | Where progress comes from, what Ctrl-C means, and how the page may cancel |
 | [The time of the build](the-time-of-the-build.md) | Why a newcomer waited five minutes |
 | [The time of `make test`](the-time-of-make-test.md) | Where it goes |

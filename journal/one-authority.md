@@ -47,7 +47,8 @@ copy that lacks those ignores it. So any copy, however damaged, is a true prefix
 
 ## The users
 They had a replication of their own, with its own majority. They are now one more value that the leader commits and the mirrors keep. Noticing, recovering
-and simulating them needed no further code, and a thousand nodes no longer poll etcd for them.
+and simulating them needed no further code, and a thousand nodes no longer poll etcd for them. We overlooked that the old way also told
+every node before it answered: on a loaded machine a revoked token then worked for a moment. The leader now waits until the nodes that are up report the change.
 
 ## One process alone
 It used to keep a map in memory for a store, and restore that from its witness at each start. With nobody waiting for mirrors, it would have shown rounds that a
@@ -86,6 +87,21 @@ made a job stand still, as in seed 50768.
 | Look at every job after every input | No flags, but 5,000 reports a second times 1,000 remembered jobs |
 | Parts that send each other events | The flags again, under another name |
 | **Queue a job whenever it is borrowed for a change, and let each part compare** | Chosen. `Jobs::edit` is the only way to change a job. The scheduler remembers on what basis it placed each, and looks at all once a heartbeat |
+
+Splitting it changed the course of every seed, and two then failed. In one, a node's spill files and its logs together exceeded `--disk`, since only the logs
+were counted. In the other the check was at fault: a slow machine replayed a shard for 5,500 s, and heartbeats alone passed the limit on a run's events. That
+limit now holds for each 1,000 s.
+
+## The lines
+We expected fewer, and were wrong. These are the lines under `src`, without the files of tests.
+
+| | Before, 9374bb4 | With one authority, 046cf62 |
+|---|---|---|
+| `protocol` | 11,148 | 11,976, of which the rules for voters are 409 |
+| `node` | 7,396 | 8,004 |
+| of which `node/etcd` | 2,068 | 2,544 |
+
+One consensus protocol went, but a cold start that is safe, a reader of etcd's log, and `recover` came. The gain is in what has to be proved, not in length.
 
 ## What is weaker than before
 A user's etcd that is put back from a backup used to be refilled. Now the cluster halts, and only if a node that remembers better is heard. So the simulator puts

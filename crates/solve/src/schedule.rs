@@ -17,9 +17,13 @@ use crate::subproblem::{Loader, LocalGaps, Seams, Subproblem};
 pub(crate) struct Schedule {
     /// Round 1, which is all that most tiles need.
     pub first_visit: Effort,
-    /// The first guesses leave up to this much gap at the seams, divided by a tile's edge. Under a smaller tolerance every
-    /// tile expects a second visit.
-    pub guess_gap: f64,
+    /// The sweeps of the strip from which a seam's multipliers are first guessed, and the bits that the guess keeps.
+    pub guess_sweeps: u32,
+    pub guess_bits: u32,
+    /// Whether the tolerance is so small that the seams alone may break it, so that every tile expects a second visit.
+    pub is_tight: bool,
+    /// How many times the gap on its seams counts in a tile's debt.
+    pub seam_weight: i64,
     /// The visit that ends an attempt.
     pub lift: Effort,
     /// Any other visit. It is thorough and relabels lines only if its gap has stood still, and then expands in a descent.
@@ -84,9 +88,11 @@ pub(crate) struct Level {
 
 impl Schedule {
     pub fn new(config: &LabelConfig) -> Schedule {
+        // A quick guess leaves a gap of about 0.01% in tiles of 256 pixels, and more in proportion in smaller ones.
+        let is_tight = config.tolerance * (config.tile as f64) < 0.05;
         Schedule {
             first_visit: Effort {
-                aim: 0.85,
+                aim: 0.7,
                 opening_sweeps: 2,
                 sweeps: 24,
                 is_thorough: false,
@@ -94,7 +100,10 @@ impl Schedule {
                 expands: false,
                 band_rows: Some(3),
             },
-            guess_gap: 0.05,
+            guess_sweeps: if is_tight { 18 } else { 6 },
+            guess_bits: if is_tight { 9 } else { 6 },
+            is_tight,
+            seam_weight: if is_tight { 3 } else { 1 },
             lift: Effort {
                 aim: 0.5,
                 opening_sweeps: 6,
@@ -113,9 +122,10 @@ impl Schedule {
                 expands: false,
                 band_rows: None,
             },
-            progress: [0.05, 0.3],
+            // A tolerance of 0 asks for all that can be had.
+            progress: [0.05, if config.tolerance > 0.0 { 0.3 } else { 0.05 }],
             // News crosses one tile in a round, so small tiles need more rounds, and theirs are cheap.
-            patience: config.patience.unwrap_or(20.max(160 / config.tile.isqrt()) as Round),
+            patience: config.patience.unwrap_or(20.max(160 / config.tile.isqrt()).max(320 / config.tile) as Round),
             descent_rounds: 4,
             wide_blocks: 16,
             flat_edges: 32,
@@ -150,6 +160,12 @@ impl Schedule {
     /// time, that spreads agreement from one corner and cannot oscillate. But the corner decides on the least evidence
     /// and never gives way, so two corners take turns, in phases that grow to cross ever wider areas.
     pub fn trust(&self, round: Round, side: Side) -> Trust {
+        // Most jobs that get this far end soon. So the first two turns round in the chessboard's order, which needs no wave.
+        match round {
+            2 => return Trust::NONE,
+            3 => return Trust::FULL,
+            _ => {}
+        }
         let is_ahead = side.is_first() == round.isqrt().max(2).is_multiple_of(2);
         if is_ahead && !self.is_descent(round) { Trust::NONE } else { Trust::FULL }
     }
@@ -194,7 +210,7 @@ pub(crate) fn solve<'a, W: Word>(
         // Of the blocks that were kept, only those wake that the new multipliers have put in trouble.
         let was_awake = subproblem.awake();
         subproblem.measure(&labels, &mut local_gap);
-        wake_troubled(subproblem, &local_gap, target(&local_gap), true);
+        wake_troubled(subproblem, &local_gap, 0, true);
         for (index, block) in subproblem.blocks.iter_mut().enumerate() {
             block.is_awake |= effort.is_thorough || was_awake.binary_search(&index).is_ok();
         }

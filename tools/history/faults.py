@@ -310,7 +310,7 @@ def long_timetable(seed, machines, seconds):
             return faults
         first = draw.choice([("leader", "voters")] * 4 + [("voters",)] * 2 + [()])
         if kind in (kill_etcd, lost_quorum, flipped_bits_in_etcd, quorum_gone_for_good):
-            first = draw.choice([("leader", "voters"), ("voters",)])
+            first = draw.choice([("voters", "leader"), ("voters",)])
         faults.append(Fault(kind.__name__, at, steps, first, draw.sample(everyone, machines)))
         forgets = any(step.deed in ("wipe", "restore") or step.what == "etcd" for step in steps)
         at += steps[-1].at + (REPAIR_SECONDS if forgets else draw.choice([3, 5, 7, 9]))

@@ -43,6 +43,8 @@ impl<W: Word> Task<'_, W> {
         }
         let flat_edges = if visit == Visit::First { self.flat_edges() } else { Vec::new() };
         let labels = self.starting_labels(visit, &coarse);
+        // A kept block sleeps on the labels that it was kept with. Without those, every block starts afresh.
+        let kept = if labels.is_some() { kept } else { &[] };
 
         let mut loader = Loader::new(&*solver.grid, &solver.units, rect, &beyond);
         loader.counts_ties = coarse.pyramid.is_some() || !flat_edges.is_empty();

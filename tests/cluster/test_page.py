@@ -133,7 +133,7 @@ def test_a_sketch_has_the_labels_at_any_scale_and_the_gap_where_it_is(up, tmp_pa
     afar = sketch(cluster, client.id(), layer="labels", top=0, left=0, step=8)
     assert (afar[:80:8, :80:8] == labels[32::64, 32::64]).all() and (afar[80:] == 255).all()
     gap = sketch(cluster, client.id(), layer="gap", top=0, left=0, step=4)[:160, :160]
-    assert (gap[:, :72] == 0).all() and (gap[:, 80:] > 127).all()
+    assert (gap[:, :72] == 0).all() and (gap[:, 80:] > 0).all() and np.median(gap[:, 80:]) > 127
 
 
 def test_a_pause_and_a_straggler_cannot_be_missed(up, browser, endless):

@@ -77,7 +77,7 @@ fn check_unread<W: Word>(grid: &DenseGrid, bytes: usize, woken: u32) -> Result<(
     first.round(Way::Forward, &mut labels);
     let [mut before, mut after] = [LocalGaps::new(blocks), LocalGaps::new(blocks)];
     first.measure(&labels, &mut before);
-    let state = first.keep(&labels, &Flats::find(&first, &[]).is_near, &before, bytes * rect.area());
+    let state = first.keep(&labels, &Flats::find(&first, &[]).is_near, &before, bytes * rect.area()).join();
 
     let mut loader = Loader::new(grid, &units, rect, &nothing);
     let mut subproblem = loader.load(&state, Some(&labels))?;
@@ -290,12 +290,14 @@ fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
         loader.read_awake(&mut subproblem)?;
         (0..sweeps).for_each(|_| subproblem.sweep(Seams::Open));
         let keep = |bytes| {
-            subproblem.keep(
-                &vec![7; side * side],
-                &Flats::find(&subproblem, &[]).is_near,
-                &LocalGaps::new(subproblem.blocks.len()),
-                bytes * side * side,
-            )
+            subproblem
+                .keep(
+                    &vec![7; side * side],
+                    &Flats::find(&subproblem, &[]).is_near,
+                    &LocalGaps::new(subproblem.blocks.len()),
+                    bytes * side * side,
+                )
+                .join()
         };
         assert!(keep(12).len() <= 12 * side * side && keep(1000).len() > 12 * side * side);
         Ok::<_, InputError>((8836 - (subproblem.bound() >> units.shift), keep(12)))

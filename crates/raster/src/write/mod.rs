@@ -96,7 +96,11 @@ impl Output {
     /// The result that another machine has claimed, so that this one can write pieces of it.
     pub fn join(name: &str, product: Product, attempt: Attempt) -> Result<Output, OutputError> {
         let place = Place::parse(name).map_err(OutputError::Unusable)?;
-        let unknown = || OutputError::Unusable(format!("{place} has no known format; end it in .tif, .vrt or .zarr"));
+        let unknown = || {
+            OutputError::Unusable(format!(
+                "{place} has no known format; end it in .tif, .vrt or .zarr for a map, or .npy for an array on a disk"
+            ))
+        };
         let format = Format::of(&place.file_name()).ok_or_else(unknown)?;
         Ok(Output { format, place, product, attempt, cog: None })
     }

@@ -34,11 +34,26 @@ pub(crate) fn overhead_bytes<W>(lanes: usize) -> usize {
     lanes + 64 + Side::ALL.len() * sparse::bytes_max::<W>(LANES)
 }
 
+/// What is kept of each block. Joining the parts copies them, so it can wait until the subproblem is gone.
+#[derive(Default)]
+pub(crate) struct Kept(Vec<Vec<u8>>);
+
+impl Kept {
+    pub fn join(self) -> Vec<u8> {
+        let mut state = Vec::with_capacity(self.0.iter().map(|bytes| HEADER_BYTES + bytes.len()).sum());
+        for bytes in self.0 {
+            state.extend((bytes.len() as u32).to_le_bytes());
+            state.extend(bytes);
+        }
+        state
+    }
+}
+
 impl<W: Word> Subproblem<'_, W> {
     /// At most `bytes_max` bytes. The `watched` blocks, in and around blanks, come first, then those with the most
     /// local gap around them.
-    pub fn keep(&self, labels: &[Label], watched: &[bool], local_gap: &LocalGaps, bytes_max: usize) -> Vec<u8> {
-        let Some(mut room) = bytes_max.checked_sub(self.blocks.len() * HEADER_BYTES) else { return Vec::new() };
+    pub fn keep(&self, labels: &[Label], watched: &[bool], local_gap: &LocalGaps, bytes_max: usize) -> Kept {
+        let Some(mut room) = bytes_max.checked_sub(self.blocks.len() * HEADER_BYTES) else { return Kept::default() };
         let mut order: Vec<usize> = (0..self.blocks.len()).collect();
         order.sort_by_cached_key(|&index| {
             (!watched[index], -self.around(index).map(|near| local_gap.blocks[near]).sum::<i64>())
@@ -66,12 +81,7 @@ impl<W: Word> Subproblem<'_, W> {
             let Some(left) = room.checked_sub(bytes.len()) else { break };
             (kept[index], room) = (bytes, left);
         }
-        let mut state = Vec::with_capacity(bytes_max - room);
-        for bytes in kept {
-            state.extend((bytes.len() as u32).to_le_bytes());
-            state.extend(bytes);
-        }
-        state
+        Kept(kept)
     }
 
     fn exact(&self, block: &Block<W>, labels: &[Label]) -> Vec<u8> {

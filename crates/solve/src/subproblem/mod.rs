@@ -34,7 +34,7 @@ use seamline_model::{Label, Rect, Side};
 use crate::simd::{LANES, Lanes, Word};
 use crate::units::Units;
 pub(crate) use block::{Block, way_out};
-pub(crate) use keep::overhead_bytes;
+pub(crate) use keep::{Kept, overhead_bytes};
 pub(crate) use load::{BLOCKS_IN_PATCH, Loader};
 pub(crate) use local_gap::LocalGaps;
 pub(crate) use palette::Palette;

@@ -13,7 +13,7 @@ use crate::schedule::{Effort, Solved, share, solve};
 use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust};
 use crate::seam_messages::{COARSE_BITS, Detail, EXACT_BITS};
 use crate::simd::Word;
-use crate::subproblem::{Beyond, Loader, Subproblem};
+use crate::subproblem::{Beyond, Kept, Loader, Subproblem};
 use crate::wake::{Balance, Progress, Standing};
 use crate::{codec, decode_labels, limits, output};
 
@@ -71,7 +71,7 @@ impl<W: Word> Task<'_, W> {
         let is_near = solved.local_gap.total() <= share(NEAR * tolerance, solved.local_gap.energy());
         let is_done = is_near && !solver.schedule.is_tight;
         let keeps = visit == Visit::Later || (visit == Visit::First && !starts_attempt && !is_done);
-        let mut kept = Vec::new();
+        let mut kept = Kept::default();
         if keeps {
             kept = subproblem.keep(&solved.labels, &flats.is_near, &solved.local_gap, limits::kept_bytes(rect.area()));
             coarse.solution = None;
@@ -110,7 +110,8 @@ impl<W: Word> Task<'_, W> {
         if has_pyramid && coarse.pyramid.is_none() {
             coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &solver.scale));
         }
-        let state = if has_pyramid || keeps { codec::encode_front(&coarse, &kept) } else { Bytes::new() };
+        drop(subproblem);
+        let state = if has_pyramid || keeps { codec::encode_front(&coarse, &kept.join()) } else { Bytes::new() };
         Ok(Step { record, state, ..Step::default() })
     }
 

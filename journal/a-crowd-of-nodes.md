@@ -22,7 +22,7 @@ With certificates, 500 nodes on 8 cores never founded a store. We blamed the gre
 library's default where we had meant P-256, at about 9 ms a connection. With that mended, 1,000 nodes on 32 cores came up, but in 120 s and after five stores.
 Seeds now ask a crowd for a respite, and bystanders read the seat without pestering etcd about its health: one store and one leader within 7 s, in both of two runs.
 In both, `cluster up` then gave up, because it wanted one survey in which all 1,000 answered within 1.5 s, 400 at a time. It now asks 64 at a time, and again only
-those that were not ready. With that, 1,000 nodes came up in 23 s and [finished both jobs through kills](../docs/performance.md#1000-nodes), in the one run that we made.
+those that were not ready. With that, 1,000 nodes came up in 23 s and [finished both jobs through kills](the-first-figures.md#1000-nodes), in the one run that we made.
 The store was still replaced twice while the host was saturated, and the lead changed hands ten times after the first kills.
 
 ## Why the store was replaced
@@ -51,7 +51,7 @@ was wrong too: on a machine of one core, a slow leader's own solver then stood s
 
 Still weak: early in a job, when every node opens its connections at once, 2, 2 and 17 live nodes were late enough to be taken for dead. They came back within seconds.
 
-**What that short trial missed.** We chose by the mosaic alone. [The whole benchmark](../docs/performance.md#1000-nodes), run only on the final engine, kept one store through
+**What that short trial missed.** We chose by the mosaic alone. [The whole benchmark](the-first-figures.md#1000-nodes), run only on the final engine, kept one store through
 every job. But it replaced the store during `cluster up` in two runs of three, and an empty round now takes 0.8 s where it took 0.24. The suspects for that are the shared
 session, the niceness, the links' new windows and the roster's majorities. None was tried alone.
 

@@ -14,4 +14,4 @@ It was within the tolerance after 29 s and went on for five minutes. Every run b
 none of the limits for huge models apply. The causes were the [limit on an offer](seam-update.md#limiting-an-offer) and
 [who wakes](what-a-tile-keeps.md). The lesson: a rule that only large models meet needs a large model in the first hour.
 
-The figures against later commits are in [docs/performance.md](../docs/performance.md).
+The figures against later commits are in [the first figures](the-first-figures.md).

@@ -127,7 +127,7 @@ What should help is a round that reads only the blocks in trouble. A sleeping bl
 
 ## The third day
 The host was busier than ever, so choices were made by counting *work*: sweeps and looks, each weighted by its blocks' widths, and reads. The scenes were the three
-folders of `one_thread.py --seed 5`, one hot spot, and seven of logits, all of them other seeds than those reported in [the figures](../docs/performance.md#one-machine).
+folders of `one_thread.py --seed 5`, one hot spot, and seven of logits, all of them other seeds than those reported in [the figures](the-first-figures.md#one-machine).
 
 **The gap was the labeling's, not the bound's.** We had always looked at their sum. Printed apart, after 9 sweeps at noise 17 the bound lacked 2,300 and the labeling
 over 4,000, against a target of 2,900. Seven more looks, half of that tile's work, then went by while the same forward rounding made the same mistakes in the same blotches.

@@ -2,7 +2,7 @@
 
 **The problem.** A stranger should get from a clone to a picture in five minutes, and `pip install .` alone took that long on eight busy threads.
 We aimed at half. **We got a third off the wait and a quarter off the work**, which is enough for the five minutes on four cores.
-[performance.md](../docs/performance.md#from-a-clone-to-the-picture) has the runs.
+[the first figures](the-first-figures.md#from-a-clone-to-the-picture) has the runs.
 
 ## Where it went
 A wrapper round `rustc` noted each crate's CPU time, in a build of 1,320 CPU seconds and 210 s on ten jobs.

@@ -289,8 +289,9 @@ impl Links {
             fragment: None,
         };
         if link.route.tries_directly(now, self.heartbeat) {
-            // With no number, since it must not pass for the arrival of those before it.
-            let trial = Packet { number: 0, ..packet.clone() };
+            // With no number, since it must not pass for the arrival of those before it. It asks for an answer, since
+            // the relay may pass nothing on, and then only that answer brings us back to the direct way.
+            let trial = Packet { number: 0, wish: Wish::Soon, ..packet.clone() };
             outputs.push_back(Outgoing { to: peer.clone(), lane, packet: trial.encode() }.into());
         }
         link.pack_small(&mut packet);

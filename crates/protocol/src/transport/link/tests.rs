@@ -149,3 +149,29 @@ fn a_message_that_has_lost_a_fragment_is_soon_dropped() {
         assert!(b.links.values().all(|link| link.partial.is_empty()));
     }
 }
+
+/// The simulator's seed 600258: in a recovery, nodes with empty disks know no members, and so pass nothing on.
+#[test]
+fn a_link_returns_to_the_direct_way_though_its_relay_passes_nothing_on() {
+    let (mut a, mut b, (id, message)) = (links("a", 1), links("b", 2), blob(0, 50));
+    let mended_at = 2 * a.timeout;
+    let mut arrived = Vec::new();
+    for step in 0..40 {
+        let now = a.heartbeat * step;
+        let mut outputs = VecDeque::<Outgoing>::new();
+        a.send(now, &"b".into(), message.clone());
+        // The trial of the direct way goes with this message, and never with the probe that the tick adds.
+        a.flush(now, Duration::ZERO, &mut outputs);
+        a.tick(now, |_| Some("relay".into()));
+        a.flush(now, Duration::ZERO, &mut outputs);
+        for output in outputs.drain(..).filter(|output| now >= mended_at && &*output.to == "b") {
+            arrived.extend(b.receive(now, Packet::decode(output.packet).unwrap()));
+        }
+        b.tick(now, |_| None);
+        b.flush(now, Duration::ZERO, &mut outputs);
+        for output in outputs {
+            a.receive(now, Packet::decode(output.packet).unwrap());
+        }
+    }
+    assert!(matches!(arrived.first(), Some(Message::KeepBlob(first, _)) if *first == id));
+}

@@ -14,13 +14,15 @@ use crate::runtime::context::Context;
 use crate::runtime::world::World;
 use crate::transport::message::Message;
 
-/// The most reports in one update.
 /// What this node can say for the cluster just now.
 pub struct Situation<'a> {
     pub leader: Option<&'a Address>,
     /// Why nothing can be saved, if the node has been without a leader for long.
     pub stranded: Option<String>,
     pub is_alone: bool,
+    /// No leader has checked the mirror since the last recovery. It may hold jobs and rounds that the cluster lost
+    /// then, so clients are shown none of it.
+    pub mirror_predates_recovery: bool,
 }
 
 struct Question {
@@ -74,6 +76,7 @@ impl Front {
         self.questions.retain(|&id, question| question.pursue(cx, world, situation, id));
         self.watches.retain(|watch| {
             let archived = world.ledger(watch.job).filter(|ledger| ledger.is_archived());
+            let archived = archived.filter(|_| !situation.mirror_predates_recovery);
             if let Some(ledger) = archived.filter(|ledger| ledger.len().saturating_sub(1) > watch.cursor.round) {
                 let best = ledger.last_round().map_or(0, |last| last.verdict.best_round);
                 fetcher.ask(cx, watch.client, watch.job, best, Wanted::Reports(watch.cursor));
@@ -133,6 +136,9 @@ fn shown(world: &World, situation: &Situation, job: JobId) -> Version {
 
 /// A job as this node knows it.
 fn status(world: &World, situation: &Situation, job: JobId) -> Option<JobStatus> {
+    if situation.mirror_predates_recovery {
+        return None;
+    }
     let (ledger, standing) = (world.ledger(job)?, world.view.jobs.get(&job).map(|view| &view.standing));
     let state = match &situation.stranded {
         Some(reason) => JobState::Paused(reason.clone()),

@@ -281,7 +281,12 @@ impl Node {
         }
         let stranded = self.stranded();
         let cx = &mut self.cx;
-        let situation = Situation { leader: self.follower.leader(), stranded, is_alone: cx.config.is_alone() };
+        let situation = Situation {
+            leader: self.follower.leader(),
+            stranded,
+            is_alone: cx.config.is_alone(),
+            mirror_predates_recovery: self.world.mirror.recoveries < cx.recoveries(),
+        };
         self.front.flush(cx, &self.world, &situation, &mut self.fetcher);
         self.fetcher.flush(cx, &self.world, &situation);
         self.blobs.flush(cx, &self.world);

@@ -48,8 +48,9 @@ impl<W: Word> Limits<'_, W> {
         let border = |edges: usize| self.end_bytes::<W>(edges) + self.end_bytes::<u32>(edges.div_ceil(cell));
         let borders = upright * border(height) + lying * border(width);
 
-        // An edge of a seam holds five messages throughout. One side at a time holds up to twelve more.
-        let seams = (5 * 2 * (height + width) + 12 * height.max(width)) * lanes * word;
+        // An edge of a seam holds five messages throughout. Before the sweeps and after the moves, one side at a time
+        // holds up to twelve more.
+        let (seams, side) = (5 * 2 * (height + width) * lanes * word, 12 * height.max(width) * lanes * word);
         // A level of the pyramid has a sixteenth of the pixels, and so takes less than they do, with all its copies.
         let subproblem = pixels * lanes * 2 + edges * (lanes + 1) * word + blocks * 1024 + seams;
         // A merged table has two ways, and leads for each.
@@ -57,7 +58,7 @@ impl<W: Word> Limits<'_, W> {
         let reading = 2 * (BLOCKS_IN_PATCH + 2) * EDGE * EDGE * (lanes * 2 + 8);
         // The moves need a cut's node for each pixel, and are over before any block is kept. The parts are joined into a
         // state once the subproblem is gone. A round on cells makes its state beside its subproblem.
-        let solving = subproblem + tables + (144 * pixels).max(kept).max(pyramid + solution);
+        let solving = subproblem + tables + (144 * pixels).max(kept + side).max(pyramid + solution);
         // A state has a solution or kept blocks, never both. So a decoded solution has the room that those leave in it.
         let (labels, coarse) = (16 * pixels, pyramid + solution.saturating_sub(kept.saturating_sub(solution)));
         Needs {

@@ -40,25 +40,29 @@ impl<W: Word> Limits<'_, W> {
         let pyramid = Pyramid::bytes_max(rect, lanes);
         let solution = Flows::bytes_max(rows, columns, lanes) + rows * columns + 2 * (rows + columns) * lanes * 5;
         let messages = edges * sparse::bytes_max::<W>(lanes) + blocks * overhead_bytes::<W>(lanes);
-        let state = pyramid + solution.max(messages.min(kept_bytes(pixels)));
+        let kept = messages.min(kept_bytes(pixels));
+        let state = pyramid + solution.max(kept);
 
         // In a thin model, most of a tile's sides face no neighbour.
         let [upright, lying] = [self.tiling.columns(), self.tiling.rows()].map(|tiles| (tiles - 1).min(2) as usize);
         let border = |edges: usize| self.end_bytes::<W>(edges) + self.end_bytes::<u32>(edges.div_ceil(cell));
         let borders = upright * border(height) + lying * border(width);
 
+        // An edge of a seam holds five messages throughout. Before the sweeps and after the moves, one side at a time
+        // holds up to twelve more.
+        let (seams, side) = (5 * 2 * (height + width) * lanes * word, 12 * height.max(width) * lanes * word);
         // A level of the pyramid has a sixteenth of the pixels, and so takes less than they do, with all its copies.
-        let seams = 16 * (height + width) * lanes * size_of::<u32>();
         let subproblem = pixels * lanes * 2 + edges * (lanes + 1) * word + blocks * 1024 + seams;
         // A merged table has two ways, and leads for each.
         let tables = if self.units.penalty.is_potts() { 0 } else { blocks * lanes * lanes * word };
         let reading = 2 * (BLOCKS_IN_PATCH + 2) * EDGE * EDGE * (lanes * 2 + 8);
-        // The moves need a cut's node for each pixel, and are over before the state is made, in parts and then whole.
-        let (labels, passing) = (16 * pixels, (144 * pixels).max(2 * state));
-        let coarse = pyramid + solution;
+        // The moves need a cut's node for each pixel, and are over before any block is kept. The parts are joined into a
+        // state once the subproblem is gone. A round on cells makes its state beside its subproblem.
+        let solving = subproblem + tables + (144 * pixels).max(kept + side).max(pyramid + solution);
+        // A state has a solution or kept blocks, never both. So a decoded solution has the room that those leave in it.
+        let (labels, coarse) = (16 * pixels, pyramid + solution.saturating_sub(kept.saturating_sub(solution)));
         Needs {
-            workspace_bytes: (subproblem + tables + reading + labels + passing + coarse + 4 * borders + (1 << 20))
-                as u64,
+            workspace_bytes: (solving.max(2 * state) + reading + labels + coarse + 4 * borders + (1 << 20)) as u64,
             state_bytes: state as u64,
             border_bytes: borders as u64,
             output_bytes: output::bytes_max(pixels) as u64 + 192,

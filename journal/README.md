@@ -82,6 +82,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Testing the solver from outside](testing-the-solver-from-outside.md) | How to know the right answer to a hard scene |
 | [The simulator](the-simulator.md) | How to meet rare faults, and replay them |
 | [Six seeds](six-seeds.md) | Where a node held memory that nobody counted |
+| [A hundred thousand seeds](a-hundred-thousand-seeds.md) | What the rebuilt engine still gets wrong, once in 4,000 runs |
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
 | [The small side](the-small-side.md) | What a new store may not take back: the roster's majorities, old disks, and rulings |
 | [The independent check of one authority](the-independent-check-of-one-authority.md) | What an hour of faults on separate machines showed, and whether the replaced fault tests are as strict |
@@ -89,6 +90,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The cold start](the-cold-start.md) | How voters restart when one disk may be old, and what the model checker found wrong with each version of the rule |
 | [Auditing a huge answer](auditing-a-huge-answer.md) | How to check a proof of 115 TB |
 | [The baseline](baseline.md), [the full job](the-full-job.md) | What real machines showed |
+| [The figures of 0.1.0](the-first-figures.md) | What was measured before the solver and the control plane were rebuilt |
 | [A newcomer's hour](a-newcomers-hour.md) | Which real image to show, and what following our own guides turned up |
 | [The nightly run and the first screen](the-nightly-run-and-the-first-screen.md) | How a night publishes, where a warm start fails, and what the README may claim |
 | [Watching a running job](watching-a-running-job.md) | Where progress comes from, what Ctrl-C means, and how the page may cancel |

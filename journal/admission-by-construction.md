@@ -45,3 +45,9 @@ run does not say how many bytes will be read.
 
 A large view went out at 256 KiB a flush, and a node that missed its turn waited for its next heartbeat. Those nodes now stand in a
 queue that is served every millisecond.
+
+## When the solver's limits met these
+Once tiles kept 8 MiB of messages and a pyramid, three nodes of 256 MiB refused `mosaic:256x256`: it needed 177.8 MiB on each, and had 169.2. A tile's state was joined
+from its parts while the subproblem still lived, so the workspace held it twice. It is now joined afterwards, which saves 10 MiB. Two terms were also counted too high:
+a seam's messages as 32-bit words, and a solution beside kept blocks, which no state has together. `mosaic:1024x1024` now fits those nodes with less than 1 MiB to spare.
+These terms are derived by reading the code. Only `test_alone` holds them against a real process.

@@ -63,7 +63,10 @@ impl Narrator {
         let mut events = Vec::new();
         let waits = matches!(status.state, JobState::Paused(_) | JobState::Cancelled | JobState::Failed(_));
         if self.paused && (!waits || !reports.is_empty()) {
-            events.push(json!({"event": "resumed"}));
+            // A round that was judged just before a pause may be committed during it. The pause is then told again.
+            if !matches!(status.state, JobState::Paused(_)) {
+                events.push(json!({"event": "resumed"}));
+            }
             (self.paused, self.told) = (false, None);
         }
         if let Some(round) = status.recovered_at.filter(|&round| self.recovered_at != Some(round)) {

@@ -246,6 +246,10 @@ impl Job {
 
     /// Sets its state. `lacks_input` says whether some node cannot read its input.
     pub fn set_state(&mut self, state: JobState, lacks_input: bool) {
+        // What was committed or reported during a pause was done before it, and is no sign that the input is back.
+        if let (JobState::Paused(_), Some((_, then))) = (&self.state, &mut self.unreadable) {
+            *then = (self.frontier, self.progress);
+        }
         match &state {
             JobState::Paused(_) if !lacks_input => self.unreadable = None,
             JobState::Paused(reason) if self.still_unreadable().is_none() => {

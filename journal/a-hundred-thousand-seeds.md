@@ -23,3 +23,7 @@ not put an archived job's reports back into etcd, though a survivor may hold the
 one recovery old.
 
 **An earlier run** found that one process wrote past its `--disk` while real space was left (seed 1000311365). It now keeps to that limit.
+
+**A race that no seed showed.** `test_waiting` failed once on a busy machine: a job whose upload was lost told its client `resumed`. The client's events were not kept, so the
+cause is read from the code. A round that is judged just before a pause may be committed during it, and both the leader and the stream took that for a resumption. Neither does now.
+No test forces that order.

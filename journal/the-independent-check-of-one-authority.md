@@ -21,7 +21,7 @@ listed the promises, recorded clients through an hour of faults on separate mach
 | Users and revocations outlast any fault, nobody trespasses, and no token is shown | `access.py` |
 
 These promises are **not** in the record, and rest on their authors' tests: that a poisoned tile fails only its job, that a job is pinned to its engine, that a node
-keeps to `--memory`, that a job publishes its own output, and all that concerns the user's own etcd. Nor did any recovery here lose every replica of a shard, or leave a node out.
+keeps to `--memory`, that a job publishes its own output, and all that concerns the user's own etcd. Nor did any recovery here leave a node out.
 
 ## Method
 Seven machines of two cores ran the nodes, with Debian's etcd 3.4.23. An eighth ran 30 clients, which kept the nodes' cores busy with small jobs of all six programs.
@@ -38,7 +38,36 @@ other faults, and of repairs. Four kinds of fault are new:
 A cluster remembers only 1,000 ended jobs, and an hour makes thousands. So the clients keep 220 early jobs to the end, and the newest 700. They fetch each of the
 others once more just before they forget it.
 
-RESULTS
+## What happened
+**No promise was broken, in the hour or in its repeat on the final code.** No node exited by itself or panicked, and no recovery was needed but the planned ones.
+
+| | The hour, at 1f648de | The repeat, at edd4de9 |
+|---|---|---|
+| Seed, and seconds of record | 2301; 3,704 | 77; 648 |
+| Jobs, and requests | 7,672; 263,273 | 1,453; 45,370 |
+| **Faults** | **261** | **43** |
+| Aimed at the leader or a voter, and of those at the leader | 191; 122 | 30; 19 |
+| Kills and retirements, of nodes or of etcd alone, some with a second fault | 71 | 15 |
+| Freezes | 42 | 6 |
+| Power cuts, of one machine and of all | 14; 17 | 2; 4 |
+| Partitions: two-way, in steps, one-way, and dead links | 11; 8; 17; 3 | 1; 1; 3; 1 |
+| One disk wiped, old, flipped or truncated | 43 | 3 |
+| Damage before the repair | 17 | 4 |
+| A lost or old disk while the others are down | 14 | 2 |
+| Three machines lose etcd's data, and the operator runs `recover` | 4 | 1 |
+
+A fault that a power cut ended early is counted, if it had struck. In the hour, the 920 jobs that had not been forgotten could all be asked for at the end, and gave the bits of one process.
+
+- **Waiting.** Six standstills lasted more than 30 s, the longest 51 s. The first clients were told that etcd had no quorum after 11 to 21 s, and from 30 s on every answer had a reason.
+- **Recovery** took 16 to 22 s, of which 10 s is its wait for a quorum. It listed 7 to 10 unfinished jobs each time, and no client saw a round go back.
+- **One of the five missed the quorum,** since it was aimed at the leader, which was not a voter. `recover` rightly changed nothing. The timetable now aims at voters alone.
+- **After the hour,** three voters lost their whole disks at once, and the cluster was recovered. Of its 834 finished jobs, 833 gave the same bytes at once. The other had lost every
+  copy of three shards. Its first fetch was given up after 25 s, while they were being made again, and the second gave the same bytes.
+
+Three things are odd, and break no promise. Jobs report `recomputed` after a partition that loses no disk, presumably because all replicas of a shard were on the far side.
+At 1f648de, `recover` could not read the data of a member that had just been removed. And a cluster whose nodes were all killed 2 s after it was created needed `recover`, as `founding.rs` says.
+
+The hour's record was too large to keep. The nodes' logs were searched for panics, but not for tokens.
 
 ## Can the check fail?
 - **A real control.** On three nodes, all three disks were put back by 8 s, which is beyond the stated limit. Four promises were reported broken: `no_going_back` 4 times,

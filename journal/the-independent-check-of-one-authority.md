@@ -39,7 +39,7 @@ A cluster remembers only 1,000 ended jobs, and an hour makes thousands. So the c
 others once more just before they forget it.
 
 ## What happened
-**No promise was broken, in the hour or in its repeat on the final code.** No node exited by itself or panicked, and no recovery was needed but the planned ones.
+**No promise was broken, in the hour or in its repeat.** No node exited by itself or panicked, and no recovery was needed but the planned ones.
 
 | | The hour, at 1f648de | The repeat, at edd4de9 |
 |---|---|---|
@@ -94,4 +94,4 @@ The demand that a lost etcd be replaced with no operator was withdrawn, so a pau
 | The simulator's limit on events, now for each 1,000 s | The same for a shorter run, and looser for a longer one. Accepted, because heartbeats alone broke the old limit, and deadlines still bound every run |
 | A job that outgrows its disk may resume once | Looser than its first form, and accepted. Room does appear, and a job must then resume. It may still not flap |
 
-The first two mendings were written by the checker, and so have had no second reader.
+The first two mendings were written by the checker, and read by one other.

@@ -12,22 +12,22 @@ ROOT = Path(__file__).resolve().parent.parent
 # The crates that each crate may depend on. A new crate must find its place here.
 MAY_USE = {
     "model": set(),
-    "solve": {"model"},
-    "regions": {"model"},
-    "soft": {"model"},
-    "learn": {"model", "regions", "soft"},
+    "grid-labeling": {"model"},
+    "region-graphs": {"model"},
+    "grid-marginals": {"model"},
+    "learn": {"model", "region-graphs", "grid-marginals"},
     "protocol": {"model"},
     "io": {"model"},
     "raster": {"model", "io"},
-    "job": {"learn", "soft", "raster", "model", "regions", "solve", "io"},
-    "node": {"model", "solve", "protocol", "io", "job"},
-    "cli": {"learn", "model", "solve", "io", "job", "node"},
+    "job": {"learn", "grid-marginals", "raster", "model", "region-graphs", "grid-labeling", "io"},
+    "node": {"model", "grid-labeling", "protocol", "io", "job"},
+    "cli": {"learn", "model", "grid-labeling", "io", "job", "node"},
     "python": {"model", "io", "raster", "cli"},
-    "sim": {"model", "solve", "protocol", "io", "job"},
+    "sim": {"model", "grid-labeling", "protocol", "io", "job"},
 }
 
 # These know nothing of files, sockets, threads or time, and so take only libraries that do not either.
-PURE = ("model", "regions", "solve", "soft", "learn", "protocol")
+PURE = ("model", "region-graphs", "grid-labeling", "grid-marginals", "learn", "protocol")
 PURE_LIBRARIES = set("blake3 bytemuck bytes crc32fast fastrand postcard serde serde_json thiserror twox-hash zstd".split())
 
 # What a crate's own code may not reach in the standard library. A `Duration` is a number, not a clock.
@@ -57,7 +57,7 @@ def test_dependencies_point_one_way(dependencies):
 
 def test_the_architecture_lists_every_crate_below_those_that_it_uses(dependencies):
     table = (ROOT / "ARCHITECTURE.md").read_text().partition("## Crates")[2].partition("| Folder |")[0]
-    listed = re.findall(r"^\| `(\w+)/?` \|", table, re.MULTILINE)
+    listed = re.findall(r"^\| `([\w-]+)/?` \|", table, re.MULTILINE)
     assert sorted(listed) == sorted(dependencies) == sorted(MAY_USE)
     assert all(MAY_USE[crate] <= set(listed[:place]) for place, crate in enumerate(listed))
 
@@ -104,7 +104,7 @@ def test_only_the_outer_crates_have_sockets(dependencies):
     assert {crate for crate, names in dependencies.items() if names & SOCKET_LIBRARIES} <= NETWORKED
 
 
-@pytest.mark.parametrize("crate", ["solve", "soft", "regions", "learn"])
+@pytest.mark.parametrize("crate", ["grid-labeling", "grid-marginals", "region-graphs", "learn"])
 def test_the_solvers_know_no_shards_or_machines(crate):
     assert not [path for path, code in code_of(crate) if re.search("shard|machine", code, re.IGNORECASE)]
 

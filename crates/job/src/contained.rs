@@ -57,7 +57,7 @@ impl<P: Program> seamline_model::Wrapper for Contained<P> {
 
 #[cfg(test)]
 mod tests {
-    use seamline_solve::{LabelConfig, Labeling};
+    use seamline_grid_labeling::{LabelConfig, Labeling};
 
     use super::*;
 

@@ -49,12 +49,12 @@ impl Map {
 
     /// A tile's labels, with 255 where there is no data.
     pub fn decode_labels(&self, output: &[u8], tile: Rect) -> Option<Vec<Label>> {
-        self.decode(output, tile, NO_CLASS, |own| seamline_solve::decode_labels(own, tile))
+        self.decode(output, tile, NO_CLASS, |own| seamline_grid_labeling::decode_labels(own, tile))
     }
 
     /// A tile's marginals, with NaN where there is no data.
     pub fn decode_beliefs(&self, output: &[u8], tile: Rect, labels: usize) -> Option<Vec<f32>> {
-        self.decode(output, tile, f32::NAN, |own| seamline_soft::decode_beliefs(own, tile, labels))
+        self.decode(output, tile, f32::NAN, |own| seamline_grid_marginals::decode_beliefs(own, tile, labels))
     }
 }
 

@@ -103,7 +103,7 @@ impl Sketch {
     fn values(&self, tile: Rect, output: &[u8]) -> Option<Vec<u8>> {
         let (map, labels) = (&self.model.map, self.tiling.shape().labels);
         match self.layer {
-            Layer::Gap => Some(vec![shade(seamline_solve::decode_gap(output)?); tile.area()]),
+            Layer::Gap => Some(vec![shade(seamline_grid_labeling::decode_gap(output)?); tile.area()]),
             Layer::Labels if self.is_labeling => map.decode_labels(output, tile),
             Layer::Labels => {
                 Some(map.decode_beliefs(output, tile, labels)?.chunks_exact(labels).map(likeliest).collect())

@@ -2,11 +2,11 @@
 
 use std::fmt;
 
+use seamline_grid_labeling::{LabelConfig, Labeling};
+use seamline_grid_marginals::{Marginals, MarginalsConfig};
 use seamline_learn::{GraphLearning, LearnConfig, Learning};
 use seamline_model::{InputError, Program, Tiling};
-use seamline_regions as regions;
-use seamline_soft::{Marginals, MarginalsConfig};
-use seamline_solve::{LabelConfig, Labeling};
+use seamline_region_graphs as regions;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use seamline_grid_labeling::{LabelConfig, Labeling};
 use seamline_job::{Blobs, Goal, Model, Reading, Source, Spec};
 use seamline_model::{DenseGrid, InputError, Program, Shape};
-use seamline_solve::{LabelConfig, Labeling};
 use serde_json::{Value, json};
 
 use crate::dice::Dice;

@@ -6,11 +6,11 @@
 use std::fmt;
 use std::sync::Arc;
 
+use seamline_grid_labeling::{LabelConfig, Labeling};
 use seamline_model::{Lockstep, Needs, Program, Round, Shape, TileId, Tiling};
 use seamline_protocol::{
     Config, Cursor, JobId, JobState, Mode, Outline, Profile, Refusal, Reply, Request, Submission, Update,
 };
-use seamline_solve::{LabelConfig, Labeling};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::{Detail, Reached};

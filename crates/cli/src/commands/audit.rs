@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
+use seamline_grid_labeling::{Audit, AuditError, Certificate, Labeling, audit};
 use seamline_io::CertificateFile;
 use seamline_job::{Goal, Reading, Settings, Task};
 use seamline_model::{Program, Shape};
-use seamline_solve::{Audit, AuditError, Certificate, Labeling, audit};
 use serde_json::json;
 
 use super::jobs::Cluster;

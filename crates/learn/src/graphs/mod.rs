@@ -64,7 +64,7 @@ impl GraphLearning {
         };
         // Besides what inference holds there are two more copies of the piece, and the features twice.
         let largest = weighted.largest;
-        let inference = needs_of_both(seamline_regions::relax_needs(&weighted), largest.cut_links);
+        let inference = needs_of_both(seamline_region_graphs::relax_needs(&weighted), largest.cut_links);
         let features = largest.own * (plan.form.layout().features + config.labels) as u64
             + largest.regions * u64::from(plan.form.region_features);
         let workspace_bytes = inference.workspace_bytes + 3 * largest.bytes() + 16 * features;

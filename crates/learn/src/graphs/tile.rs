@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use seamline_model::graph::{FORBIDDEN, Piece, Region, Score, Table, UNLABELED};
 use seamline_model::{InputError, Record, Step, Turn};
-use seamline_regions::{RegionBelief, Relaxed, Visit, relax};
+use seamline_region_graphs::{RegionBelief, Relaxed, Visit, relax};
 
 use super::weighted::{FRACTION_BITS, NAT};
 use super::{GraphLearning, GraphWeights};

@@ -10,10 +10,10 @@ mod tile;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use seamline_grid_marginals::{Inference, Settings};
 use seamline_model::{
     InputError, Isa, Needs, Program, Record, Round, Scene, Shape, Step, TileId, Tiling, Turn, Verdict,
 };
-use seamline_soft::{Inference, Settings};
 
 use crate::LearnConfig;
 use crate::evidence::{Evidence, needs_of_both};

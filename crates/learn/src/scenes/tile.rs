@@ -1,8 +1,8 @@
 //! One round of one tile: features, scores, a sweep of each inference, and the tile's part of the loss and its gradient.
 
 use bytes::Bytes;
+use seamline_grid_marginals::{Outcome, Tile, Visit};
 use seamline_model::{InputError, Record, Rect, Scene, Side, Step, Turn};
-use seamline_soft::{Outcome, Tile, Visit};
 
 use super::Learning;
 use super::annotations::Annotations;

@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
+use seamline_grid_labeling::{Labeling, certify};
 use seamline_io::{CertificateFile, Finished, Size};
 use seamline_job::{Model, Task};
 use seamline_model::{Program, Round};
-use seamline_solve::{Labeling, certify};
 use serde_json::Value;
 
 use crate::commands::open_grid;

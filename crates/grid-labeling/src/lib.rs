@@ -56,7 +56,7 @@
 //! ```
 //! use std::sync::Arc;
 //! use seamline_model::{DenseGrid, Lockstep, Shape};
-//! use seamline_solve::{LabelConfig, Labeling};
+//! use seamline_grid_labeling::{LabelConfig, Labeling};
 //!
 //! // The middle pixel prefers label 1, but by less than its two edges would charge.
 //! let (shape, scores) = (Shape { height: 1, width: 3, labels: 2 }, vec![9, 0, 0, 5, 9, 0]);

@@ -7,7 +7,7 @@ use graphs::Recipe;
 use proptest::prelude::*;
 use seamline_model::TileId;
 use seamline_model::graph::{FORBIDDEN, Graph, Piece, Score, Table};
-use seamline_regions::{RegionBelief, Relaxed, Visit, relax};
+use seamline_region_graphs::{RegionBelief, Relaxed, Visit, relax};
 
 /// 2^-10 of the model's unit.
 const STEP: Score = 1 << 22;

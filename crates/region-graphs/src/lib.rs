@@ -20,7 +20,7 @@
 //! use std::sync::Arc;
 //! use seamline_model::Lockstep;
 //! use seamline_model::graph::{MemoryGraph, Piece, Table};
-//! use seamline_regions::{LabelConfig, Labeling};
+//! use seamline_region_graphs::{LabelConfig, Labeling};
 //!
 //! // The second variable prefers label 1, but by less than the edge would charge.
 //! let mut whole = Piece::default();

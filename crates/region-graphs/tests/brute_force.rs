@@ -5,7 +5,7 @@ mod graphs;
 use graphs::{Recipe, Truth, run};
 use proptest::prelude::*;
 use seamline_model::graph::Graph;
-use seamline_regions::{LabelConfig, Labeling, Marginals, MarginalsConfig};
+use seamline_region_graphs::{LabelConfig, Labeling, Marginals, MarginalsConfig};
 
 fn config() -> ProptestConfig {
     ProptestConfig { cases: 96, failure_persistence: None, ..ProptestConfig::default() }

@@ -1,15 +1,15 @@
 //! Finds the marginals of a mosaic on one thread, and says how many passes that took and what each cost.
 //!
-//!     cargo run --release -p seamline-soft --example rounds -- SIDE LABELS CONFIG_JSON [NOISE]
+//!     cargo run --release -p seamline-grid-marginals --example rounds -- SIDE LABELS CONFIG_JSON [NOISE]
 //!
 //! With fewer than 180 labels, the model keeps one in every few of the mosaic's.
 
 use std::sync::Arc;
 use std::time::Instant;
 
+use seamline_grid_marginals::Marginals;
 use seamline_io::Mosaic;
 use seamline_model::{DenseGrid, Lockstep, Patch, Shape};
-use seamline_soft::Marginals;
 use serde_json::Value;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {

@@ -47,11 +47,11 @@ pub fn audit(labeling: &Labeling, tile: TileId, saved: &[(TileId, Bytes)]) -> Re
     let mut certificate = Certificate::new(labeling, tiling.rect(tile).grown(1, tiling.shape().rect()));
     cone.replay(&mut certificate)?;
     if let Some((tile, _)) = saved.iter().find(|(tile, output)| cone.record(*tile).output != output) {
-        // Round 0's verdict has no directive.
+        // Round 0's decision has no directive.
         let last = cone.last_rounds.values().copied().max().unwrap_or(0);
         return Err(if last > labeling.lag() { AuditError::TooLate(last) } else { AuditError::Differs(*tile) });
     }
-    let sums = labeling.solver.tally(tile, cone.record(tile), &cone.inbox(tile));
+    let sums = labeling.solver.partial_sums(tile, cone.record(tile), &cone.inbox(tile));
     let ceiling = sums.ceiling << shift;
     Ok(Audit { ceiling, score: ceiling - sums.energy, bound: ceiling - sums.bound, certificate })
 }
@@ -81,8 +81,8 @@ impl Cone<'_> {
             for (&tile, _) in self.last_rounds.iter().filter(|&(_, &last)| last >= round) {
                 let Step { record, state, .. } = self.steps.get(&tile).unwrap_or(&nothing);
                 let inbox = &if round == 0 { Vec::new() } else { self.inbox(tile) };
-                let sums = &if round == 0 { Bytes::new() } else { self.labeling.tally(tile, record, inbox) };
-                let turn = Turn { tile, round, directive: &[], record, state, inbox, tally: sums };
+                let sums = &if round == 0 { Bytes::new() } else { self.labeling.partial_sums(tile, record, inbox) };
+                let turn = Turn { tile, round, directive: &[], record, state, inbox, partial_sums: sums };
                 steps.extend(self.labeling.solver.advance(turn, Some(certificate))?.map(|step| (tile, step)));
             }
             self.steps.extend(steps);

@@ -4,14 +4,14 @@
 //! fine. It has *stalled* when no tile has any work left to do.
 
 use seamline_model::report::{self, Digest, Status};
-use seamline_model::{Round, TileId, Tiling, Verdict};
+use seamline_model::{Decision, Round, TileId, Tiling};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::wake::Surroundings;
 use crate::{LabelConfig, codec};
 
-/// Rounds from a verdict to the tiles, and so the furthest that any can run ahead.
+/// Rounds from a decision to the tiles, and so the furthest that any can run ahead.
 pub(crate) const LAG: Round = 16;
 
 /// Tiles work by turns, so none has work left once this many rounds have passed without any.
@@ -145,9 +145,9 @@ pub(crate) struct Controller {
 }
 
 impl Controller {
-    pub fn verdict(&self, round: Round, mut state: ControllerState, sums: PartialSums) -> Verdict {
+    pub fn decision(&self, round: Round, mut state: ControllerState, sums: PartialSums) -> Decision {
         if round == 0 {
-            return Verdict::default();
+            return Decision::default();
         }
         // The optimum is a whole number, so a bound on it may be rounded up.
         let bound = -(-sums.bound >> self.shift);
@@ -188,7 +188,7 @@ impl Controller {
             });
             done.to_string()
         });
-        Verdict {
+        Decision {
             report: Some(self.event(json!({"event": "round"}), round, &state, &state.best).to_string()),
             directive: if state.directive == Directive::default() {
                 Default::default()
@@ -196,7 +196,7 @@ impl Controller {
                 codec::encode(&state.directive)
             },
             best_round: state.best_round,
-            memo: codec::encode(&state),
+            controller_state: codec::encode(&state),
             ending,
         }
     }

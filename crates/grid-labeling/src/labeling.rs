@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_model::{
-    Grid, InputError, Isa, Label, Needs, Program, Record, Rect, Round, Step, TileId, Tiling, Turn, Verdict,
+    Decision, Grid, InputError, Isa, Label, Needs, Program, Record, Rect, Round, Step, TileId, Tiling, Turn,
 };
 use serde::{Deserialize, Serialize};
 
@@ -122,15 +122,15 @@ impl Program for Labeling {
         }
     }
 
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        codec::encode(&self.solver.tally(tile, record, inbox))
+    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        codec::encode(&self.solver.partial_sums(tile, record, inbox))
     }
 
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
         codec::encode(&codec::decode::<PartialSums>(left).merge(codec::decode(right)))
     }
 
-    fn judge(&self, round: Round, state: &[u8], sums: &[u8]) -> Verdict {
-        self.controller.verdict(round, codec::decode(state), codec::decode(sums))
+    fn decide(&self, round: Round, state: &[u8], sums: &[u8]) -> Decision {
+        self.controller.decision(round, codec::decode(state), codec::decode(sums))
     }
 }

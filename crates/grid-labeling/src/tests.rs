@@ -190,7 +190,7 @@ fn trace(job: &Labeling, rounds: Round) -> Vec<(Vec<Trace>, i128)> {
     let mut run = |round| {
         let advance = |(tile, (Step { record, state, .. }, inbox, sums)): (TileId, &(Step, Vec<Bytes>, Bytes))| {
             let step = job
-                .advance(Turn { tile, round, directive: &[], record, state, inbox, tally: sums })
+                .advance(Turn { tile, round, directive: &[], record, state, inbox, partial_sums: sums })
                 .expect("a valid model");
             Trace { inbox: inbox.clone(), had_state: !codec::decode_front::<Coarse>(state).1.is_empty(), step }
         };
@@ -201,7 +201,7 @@ fn trace(job: &Labeling, rounds: Round) -> Vec<(Vec<Trace>, i128)> {
         for tile in tiles() {
             let inbox = inbox(job, tile, |other| &last[other.0 as usize].0.record);
             let own = &mut last[tile.0 as usize];
-            (own.2, own.1) = (job.tally(tile, &own.0.record, &inbox), inbox);
+            (own.2, own.1) = (job.partial_sums(tile, &own.0.record, &inbox), inbox);
         }
         (traces, last.iter().map(|(_, _, sums)| codec::decode::<PartialSums>(sums).bound).sum())
     };
@@ -382,7 +382,7 @@ fn an_area_is_solved_alike_in_a_grid_of_any_size() -> Result<(), InputError> {
         let labeling = Bay::labeling(side, 83)?;
         let job = Lockstep::run(&labeling)?;
         let record = job.records()[labeling.tiling().at(1, 3).0 as usize].clone();
-        Ok::<_, InputError>((job.verdicts().len(), record))
+        Ok::<_, InputError>((job.decisions().len(), record))
     };
     assert!(corner(320)? == corner(1600)?);
     Ok(())
@@ -394,7 +394,7 @@ fn the_level_of_compression_changes_no_answer() -> Result<(), InputError> {
         codec::set_compression_level(level);
         let labeling = Bay::labeling(0, 83)?;
         let job = Lockstep::run(&labeling)?;
-        let reports: Vec<_> = job.verdicts().iter().map(|verdict| verdict.report.clone()).collect();
+        let reports: Vec<_> = job.decisions().iter().map(|decision| decision.report.clone()).collect();
         let borders = job.records().iter().flat_map(|record| &record.borders);
         let ends: Vec<_> = borders.map(|border| codec::decompress(&codec::decode::<Border>(border).pixels)).collect();
         Ok::<_, InputError>((reports, ends))

@@ -32,7 +32,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let start = Instant::now();
     let job = Lockstep::run(&program)?;
     let seconds = start.elapsed().as_secs_f64();
-    let done: Value = job.verdicts().last().and_then(|last| last.ending.as_deref()).unwrap_or("null").parse()?;
+    let done: Value = job.decisions().last().and_then(|last| last.ending.as_deref()).unwrap_or("null").parse()?;
     let stat = |name: &str| done["stats"][name].as_f64().unwrap_or(0.0);
     println!(
         "{} in round {}: disagreement {:.1e}, bound {:.2}, {:.0} passes of {:.0} ns a pixel, {:.1} bytes a cut edge a round",
@@ -42,7 +42,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         done["log_z_bound"].as_f64().unwrap_or(0.0),
         stat("passes"),
         seconds * 1e9 / stat("passes") / all.pixels() as f64,
-        stat("border_bytes") / stat("cut_edges").max(1.0) / job.verdicts().len() as f64,
+        stat("border_bytes") / stat("cut_edges").max(1.0) / job.decisions().len() as f64,
     );
     Ok(())
 }

@@ -6,8 +6,8 @@ use seamline_model::{Isa, Level, Needs, Side, math};
 use crate::domain::{Domain, Logs, Odds};
 use crate::plan::{FAST_NATS_MAX, Plan};
 use crate::seam::{self, Seam};
-use crate::sheet::{BALANCE, READ, SEND, Sheet};
 use crate::state::Kept;
+use crate::subproblem::{BALANCE, READ, SEND, Subproblem};
 use crate::vector::{self, Floats, Real, Target, Vector, apart};
 
 /// The part of the way to its new level that a border goes. All tiles balance at once against the same stale cavities,
@@ -197,37 +197,41 @@ impl Call<'_> {
         assert!(!plan.is_fast || reach <= 2.02 * FAST_NATS_MAX, "an edge costs more than the settings allow");
         // Its four edges cannot make up for a score further down than this.
         let depth = 2.0 * reach + D::NEGLIGIBLE + math::ln(plan.settings.labels as f64);
-        let mut sheet = apart!(D::Target, Sheet::<D>::new(plan, tile, visit.statistics));
-        let mut seams = Side::ALL.map(|side| visit.inbox[side as usize].map(|_| Seam::new(&sheet, side)));
-        apart!(D::Target, sheet.load(depth, scores));
-        let kept = apart!(D::Target, Kept::restore(visit.state, &mut sheet, &mut seams, visit.passes));
+        let mut subproblem = apart!(D::Target, Subproblem::<D>::new(plan, tile, visit.statistics));
+        let mut seams = Side::ALL.map(|side| visit.inbox[side as usize].map(|_| Seam::new(&subproblem, side)));
+        apart!(D::Target, subproblem.load(depth, scores));
+        let kept = apart!(D::Target, Kept::restore(visit.state, &mut subproblem, &mut seams, visit.passes));
         for (seam, border) in seams.iter_mut().flatten().zip(visit.inbox.into_iter().flatten()) {
-            apart!(D::Target, seam.receive(&sheet, border));
+            apart!(D::Target, seam.receive(&subproblem, border));
         }
-        pass_to_and_fro(&mut sheet, &mut seams, visit.passes, beliefs);
+        pass_to_and_fro(&mut subproblem, &mut seams, visit.passes, beliefs);
 
         let stride = if plan.is_chain || visit.passes == 0 { 1.0 } else { stride };
         let mut outcome = Outcome::default();
         for (seam, border) in seams.iter_mut().zip(&mut outcome.borders) {
             let Some(seam) = seam else { continue };
-            let (sent, slack) = apart!(D::Target, seam.close(&mut sheet, stride));
+            let (sent, slack) = apart!(D::Target, seam.close(&mut subproblem, stride));
             (*border, outcome.slack) = (sent, outcome.slack + slack);
         }
         let kept_reach = if visit.passes == 0 { kept.reach } else { reach as f32 };
-        outcome.state = apart!(D::Target, kept.next(&mut sheet, &seams, kept_reach));
-        outcome.slack += rounding(&sheet, depth + 3.0 * reach.max(kept_reach.into()) + plan.knee_depth);
+        outcome.state = apart!(D::Target, kept.next(&mut subproblem, &seams, kept_reach));
+        outcome.slack += rounding(&subproblem, depth + 3.0 * reach.max(kept_reach.into()) + plan.knee_depth);
         if visit.statistics {
-            outcome.pairs = sheet.penalty.settle_counts().to_vec();
+            outcome.pairs = subproblem.penalty.settle_counts().to_vec();
         }
-        outcome.total_disagreement = sheet.reading.differences.sum().first().wide() / 2.0;
-        [outcome.across, outcome.along] = std::mem::take(&mut sheet.reading.penalties);
-        Outcome { dual: sheet.reading.dual, disagreement: sheet.reading.disagreement.top().first().wide(), ..outcome }
+        outcome.total_disagreement = subproblem.reading.differences.sum().first().wide() / 2.0;
+        [outcome.across, outcome.along] = std::mem::take(&mut subproblem.reading.penalties);
+        Outcome {
+            dual: subproblem.reading.dual,
+            disagreement: subproblem.reading.disagreement.top().first().wide(),
+            ..outcome
+        }
     }
 }
 
 /// One pass that only sends, `passes` that balance, and one that reads. They alternate, and the last goes forward.
 fn pass_to_and_fro<D: Domain>(
-    sheet: &mut Sheet<'_, D>,
+    subproblem: &mut Subproblem<'_, D>,
     seams: &mut [Option<Seam<D>>; 4],
     passes: u32,
     beliefs: TakeRow<'_>,
@@ -237,17 +241,17 @@ fn pass_to_and_fro<D: Domain>(
         let sides = if is_forward { [Side::Left, Side::Top] } else { [Side::Right, Side::Bottom] };
         for side in sides {
             match &seams[side as usize] {
-                Some(seam) => seam.enter(sheet),
-                None => sheet.enter_evenly(seam::axis(side)),
+                Some(seam) => seam.enter(subproblem),
+                None => subproblem.enter_evenly(seam::axis(side)),
             }
         }
         match to_go {
-            0 => apart!(D::Target, sheet.pass::<READ>(true, beliefs)),
-            _ if to_go > passes => apart!(D::Target, sheet.pass::<SEND>(is_forward, beliefs)),
-            _ => apart!(D::Target, sheet.pass::<BALANCE>(is_forward, beliefs)),
+            0 => apart!(D::Target, subproblem.pass::<READ>(true, beliefs)),
+            _ if to_go > passes => apart!(D::Target, subproblem.pass::<SEND>(is_forward, beliefs)),
+            _ => apart!(D::Target, subproblem.pass::<BALANCE>(is_forward, beliefs)),
         }
         for side in sides {
-            seams[side.opposite() as usize].iter_mut().for_each(|seam| seam.leave(sheet));
+            seams[side.opposite() as usize].iter_mut().for_each(|seam| seam.leave(subproblem));
         }
     }
 }
@@ -255,12 +259,12 @@ fn pass_to_and_fro<D: Domain>(
 /// The most by which rounding can have lowered a tile's bound, if its weights are within `range` nats of 1.
 ///
 /// A chain's log Z moves by no more than the logarithm of any one weight does, so the errors of its steps at most add.
-fn rounding<D: Domain>(sheet: &Sheet<'_, D>, range: f64) -> f64 {
-    let (tile, labels) = (sheet.tile, sheet.plan.settings.labels);
-    let operations = 32 + sheet.vectors + if tile.penalty.is_some() { 3 * labels } else { 0 };
+fn rounding<D: Domain>(subproblem: &Subproblem<'_, D>, range: f64) -> f64 {
+    let (tile, labels) = (subproblem.tile, subproblem.plan.settings.labels);
+    let operations = 32 + subproblem.vectors + if tile.penalty.is_some() { 3 * labels } else { 0 };
     let pixels = tile.pixels();
     let cut_edges = (tile.height + tile.width).min(2 * pixels);
     let additions = 4 * (tile.height + tile.width) + 8;
     (pixels + 2 * cut_edges) as f64 * D::error(operations as f64, range)
-        + sheet.reading.magnitude * (additions as f64 * f64::EPSILON + math::ERROR)
+        + subproblem.reading.magnitude * (additions as f64 * f64::EPSILON + math::ERROR)
 }

@@ -13,10 +13,10 @@
 //!
 //! | Module | What it holds |
 //! |---|---|
-//! | `marginals`, `config`, `judge`, `output` | The [`Marginals`] job: when tiles sleep, when it ends, what it gives |
+//! | `marginals`, `config`, `controller`, `output` | The [`Marginals`] job: when tiles sleep, when it ends, what it gives |
 //! | `inference` | [`Inference`]: one round of one tile, from scores to beliefs, borders and its part of the bound |
 //! | `plan` | What follows from the settings: kind of number, precision, memory |
-//! | `sheet`, `edge`, `reading` | The passes over a tile's pixels; the messages across one edge; what the last pass finds |
+//! | `subproblem`, `edge`, `reading` | The passes over a tile's pixels; the messages across one edge; what the last pass finds |
 //! | `seam`, `border` | What tiles publish and why the bound survives it; its bytes |
 //! | `state` | What a tile keeps |
 //! | `domain`, `vector` | Weights as fast `f32` odds or as `f64` logarithms; vectors; instruction sets |
@@ -26,17 +26,17 @@
 
 mod border;
 mod config;
+mod controller;
 mod domain;
 mod edge;
 mod inference;
-mod judge;
 mod marginals;
 mod output;
 mod plan;
 mod reading;
 mod seam;
-mod sheet;
 mod state;
+mod subproblem;
 #[cfg(test)]
 mod tests;
 mod vector;

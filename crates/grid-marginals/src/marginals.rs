@@ -5,12 +5,12 @@ use std::sync::Arc;
 use bytemuck::cast_slice;
 use bytes::Bytes;
 use seamline_model::{
-    Grid, InputError, Isa, Needs, Patch, Program, Record, Rect, Round, Step, TileId, Tiling, Turn, Verdict, codec,
+    Decision, Grid, InputError, Isa, Needs, Patch, Program, Record, Rect, Round, Step, TileId, Tiling, Turn, codec,
 };
 use twox_hash::XxHash3_64;
 
 use crate::config::{MarginalsConfig, is_chain};
-use crate::judge::{Judge, LAG, Tally};
+use crate::controller::{Controller, LAG, PartialSums};
 use crate::output::{self, Planes};
 use crate::{Inference, Outcome, Settings, Tile, Visit};
 
@@ -26,7 +26,7 @@ pub struct Marginals {
     grid: Arc<dyn Grid>,
     penalty: Option<Vec<f32>>,
     inference: Inference,
-    judge: Judge,
+    controller: Controller,
 }
 
 impl Marginals {
@@ -50,12 +50,12 @@ impl Marginals {
                 _ => config.row_share.unwrap_or(0.5),
             },
         };
-        let judge = Judge { config, tiling, is_exact: is_chain(shape), temperature };
-        Ok(Marginals { inference: Inference::new(settings, isa).with_momentum(), grid, penalty, judge })
+        let controller = Controller { config, tiling, is_exact: is_chain(shape), temperature };
+        Ok(Marginals { inference: Inference::new(settings, isa).with_momentum(), grid, penalty, controller })
     }
 
     pub(crate) fn tiling(&self) -> Tiling {
-        self.judge.tiling
+        self.controller.tiling
     }
 
     /// Reads a tile's part of the model, and gives its hash, which must be that of the round before, if any.
@@ -88,10 +88,10 @@ impl Marginals {
     ///
     /// None, once its beliefs agree well, and for as long as they still agree. The multipliers of labels that are out
     /// of play would go on drifting, and keep the seams slack and the neighbours awake.
-    fn passes(&self, round: Round, last: &Tally) -> u32 {
-        let enough = self.judge.config.tolerance * if last.is_balancing { 1.0 / 16.0 } else { 0.75 };
+    fn passes(&self, round: Round, last: &PartialSums) -> u32 {
+        let enough = self.controller.config.tolerance * if last.is_balancing { 1.0 / 16.0 } else { 0.75 };
         match () {
-            _ if self.judge.is_exact => 1,
+            _ if self.controller.is_exact => 1,
             _ if round > 0 && last.disagreement <= enough => 0,
             _ => PASSES,
         }
@@ -101,7 +101,7 @@ impl Marginals {
     fn is_at_rest(&self, turn: &Turn<'_>, passes: u32) -> bool {
         let is_quiet = turn.inbox.iter().chain(&turn.record.borders).all(Bytes::is_empty);
         // Before the first directive nothing could wake a tile for a last round.
-        turn.round > LAG && is_quiet && (passes == 0 || self.judge.is_exact)
+        turn.round > LAG && is_quiet && (passes == 0 || self.controller.is_exact)
     }
 }
 
@@ -126,15 +126,15 @@ impl Program for Marginals {
         let own = 2 * scores + 16 * (rect.area() + rect.height + rect.width) as u64 + 2 * output;
         Needs {
             workspace_bytes: needs.workspace_bytes + own,
-            output_bytes: output + size_of::<Tally>() as u64 * 2,
+            output_bytes: output + size_of::<PartialSums>() as u64 * 2,
             tile_micros: scores / 2,
             ..needs
         }
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        let last: Tally = codec::decode(&turn.record.note);
-        let is_wanted = self.judge.wants_beliefs(turn.round, turn.directive);
+        let last: PartialSums = codec::decode(&turn.record.note);
+        let is_wanted = self.controller.wants_beliefs(turn.round, turn.directive);
         let passes = self.passes(turn.round, &last);
         if self.is_at_rest(&turn, passes) && !(is_wanted && turn.record.output.is_empty()) {
             return Ok(None);
@@ -151,12 +151,12 @@ impl Program for Marginals {
 
         let is_sending = outcome.borders.iter().any(|border| !border.is_empty());
         // Nobody would read those of the last round.
-        let borders = if turn.round < self.judge.config.max_rounds { outcome.borders } else { Default::default() };
+        let borders = if turn.round < self.controller.config.max_rounds { outcome.borders } else { Default::default() };
         let borders: Vec<Bytes> = sides().map(|side| borders[side].clone()).collect();
         let border_bytes = borders.iter().map(|border| border.len() as u64).sum::<u64>();
         let (output, digest) = planes.map(|planes| planes.finish(turn.tile)).unwrap_or_default();
-        let note = codec::encode(&Tally {
-            bound: Tally::bound_of(outcome.dual, outcome.slack),
+        let note = codec::encode(&PartialSums {
+            bound: PartialSums::bound_of(outcome.dual, outcome.slack),
             disagreement: outcome.disagreement,
             is_balancing: passes > 0,
             is_sending,
@@ -176,15 +176,15 @@ impl Program for Marginals {
         }
     }
 
-    fn tally(&self, _: TileId, record: &Record, _: &[Bytes]) -> Bytes {
+    fn partial_sums(&self, _: TileId, record: &Record, _: &[Bytes]) -> Bytes {
         record.note.clone()
     }
 
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        codec::encode(&codec::decode::<Tally>(left).merge(codec::decode(right)))
+        codec::encode(&codec::decode::<PartialSums>(left).merge(codec::decode(right)))
     }
 
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        self.judge.verdict(round, codec::decode(memo), codec::decode(tally))
+    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
+        self.controller.decision(round, codec::decode(controller_state), codec::decode(partial_sums))
     }
 }

@@ -3,7 +3,7 @@
 use seamline_model::{Needs, math};
 
 use crate::edge::KERNELS_MAX;
-use crate::sheet::{PARTS, STRIP};
+use crate::subproblem::{PARTS, STRIP};
 use crate::{Settings, border, state};
 
 /// The dearest edge, in nats, that the fast kernel has the range for.

@@ -3,7 +3,7 @@
 use crate::domain::Domain;
 use crate::inference::{TakeRow, Tile};
 use crate::plan::Plan;
-use crate::sheet::STRIP;
+use crate::subproblem::STRIP;
 use crate::vector::{Floats, Real, Vector};
 
 pub(crate) struct Reading<D: Domain> {

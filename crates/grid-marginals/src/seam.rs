@@ -18,7 +18,7 @@ use seamline_model::Side;
 use crate::border;
 use crate::domain::Domain;
 use crate::reading::Belief;
-use crate::sheet::Sheet;
+use crate::subproblem::Subproblem;
 use crate::vector::{Floats, Vector, apart, flat, flat_mut};
 
 pub(crate) struct Seam<D: Domain> {
@@ -38,52 +38,54 @@ pub(crate) fn axis(side: Side) -> usize {
 
 impl<D: Domain> Seam<D> {
     /// A seam on which nothing has been published: all labels are alike.
-    pub fn new(sheet: &Sheet<'_, D>, side: Side) -> Self {
-        let zeros = vec![D::all(0.0); sheet.cavities[axis(side)].len()];
+    pub fn new(subproblem: &Subproblem<'_, D>, side: Side) -> Self {
+        let zeros = vec![D::all(0.0); subproblem.cavities[axis(side)].len()];
         Seam { side, ours: zeros.clone(), theirs: zeros.clone(), incoming: zeros.clone(), outgoing: zeros }
     }
 
     /// Takes the neighbour's border.
     #[inline(always)]
-    pub fn receive(&mut self, sheet: &Sheet<'_, D>, border: &[u8]) {
+    pub fn receive(&mut self, subproblem: &Subproblem<'_, D>, border: &[u8]) {
         border::apply(border, flat_mut(&mut self.theirs));
-        let chains = self.theirs.chunks_exact(sheet.vectors).zip(self.incoming.chunks_exact_mut(sheet.vectors));
+        let chains =
+            self.theirs.chunks_exact(subproblem.vectors).zip(self.incoming.chunks_exact_mut(subproblem.vectors));
         for (levels, cavity) in chains {
-            expand::<D>(levels, &sheet.live, cavity);
+            expand::<D>(levels, &subproblem.live, cavity);
         }
     }
 
-    /// Readies the sheet for a pass that starts from this side.
-    pub fn enter(&self, sheet: &mut Sheet<'_, D>) {
-        sheet.cavities[axis(self.side)].copy_from_slice(&self.incoming);
+    /// Readies the subproblem for a pass that starts from this side.
+    pub fn enter(&self, subproblem: &mut Subproblem<'_, D>) {
+        subproblem.cavities[axis(self.side)].copy_from_slice(&self.incoming);
     }
 
     /// Notes what a pass has brought to this side.
-    pub fn leave(&mut self, sheet: &Sheet<'_, D>) {
-        self.outgoing.copy_from_slice(&sheet.cavities[axis(self.side)]);
+    pub fn leave(&mut self, subproblem: &Subproblem<'_, D>) {
+        self.outgoing.copy_from_slice(&subproblem.cavities[axis(self.side)]);
     }
 
-    /// Adds the cut edges to the sheet's reading, and moves the published levels a `stride` towards the cavities.
+    /// Adds the cut edges to the subproblem's reading, and moves the published levels a `stride` towards the cavities.
     /// Gives the border that says so, and the seam's slack.
     #[inline(always)]
-    pub fn close(&mut self, sheet: &mut Sheet<'_, D>, stride: f64) -> (Bytes, f64) {
-        let (vectors, plan, mut slack) = (sheet.vectors, sheet.plan, 0.0);
+    pub fn close(&mut self, subproblem: &mut Subproblem<'_, D>, stride: f64) -> (Bytes, f64) {
+        let (vectors, plan, mut slack) = (subproblem.vectors, subproblem.plan, 0.0);
         let mut changes = vec![D::all(0.0); self.ours.len()];
-        let (mut published, mut scratch) = (sheet.live.clone(), [sheet.live.clone(), sheet.live.clone()]);
+        let (mut published, mut scratch) =
+            (subproblem.live.clone(), [subproblem.live.clone(), subproblem.live.clone()]);
         let knee = D::from_nats(D::all(plan.knee_depth));
         for chain in 0..self.ours.len() / vectors {
-            let (pixel, place) = sheet.tile.cut_edge(self.side, chain);
+            let (pixel, place) = subproblem.tile.cut_edge(self.side, chain);
             let range = chain * vectors..(chain + 1) * vectors;
             let (levels, incoming) = (&self.ours[range.clone()], &self.incoming[range.clone()]);
             let (outgoing, changes) = (&self.outgoing[range.clone()], &mut changes[range]);
-            if sheet.tile.skips(pixel) {
+            if subproblem.tile.skips(pixel) {
                 continue;
             }
-            expand::<D>(levels, &sheet.live, &mut published);
+            expand::<D>(levels, &subproblem.live, &mut published);
             let cut = Cut { side: self.side, place, outgoing, published: &published, incoming };
-            apart!(D::Target, cut.compare(sheet, &mut scratch[0]));
+            apart!(D::Target, cut.compare(subproblem, &mut scratch[0]));
             if self.side.is_first() {
-                slack += apart!(D::Target, cut.correct(sheet, &mut scratch));
+                slack += apart!(D::Target, cut.correct(subproblem, &mut scratch));
             }
             for j in 0..vectors {
                 let level = D::nats(D::plus(D::all(D::ONE), D::times(outgoing[j], knee)));
@@ -121,32 +123,32 @@ struct Cut<'a, D: Domain> {
 impl<D: Domain> Cut<'_, D> {
     /// Notes how far the belief of the tile's pixel is from that which the published cavities give it.
     #[inline(always)]
-    fn compare(&self, sheet: &mut Sheet<'_, D>, message: &mut [D::Weights]) {
-        let edge = sheet.edges[axis(self.side)][self.place];
-        sheet.penalty.send(edge, !self.side.is_first(), self.incoming, message);
+    fn compare(&self, subproblem: &mut Subproblem<'_, D>, message: &mut [D::Weights]) {
+        let edge = subproblem.edges[axis(self.side)][self.place];
+        subproblem.penalty.send(edge, !self.side.is_first(), self.incoming, message);
         let beliefs = [Belief::new(self.outgoing, message), Belief::new(self.published, message)];
-        sheet.reading.compare(beliefs, |_, _, _| {});
+        subproblem.reading.compare(beliefs, |_, _, _| {});
     }
 
     /// At the edge's first end: adds the mean ratio to the dual and its derivatives, and gives the slack.
     #[inline(always)]
-    fn correct(&self, sheet: &mut Sheet<'_, D>, [own, used]: &mut [Vec<D::Weights>; 2]) -> f64 {
+    fn correct(&self, subproblem: &mut Subproblem<'_, D>, [own, used]: &mut [Vec<D::Weights>; 2]) -> f64 {
         let (axis, place) = (axis(self.side), self.place);
-        let (edge, strength) = (sheet.edges[axis][place], sheet.tile.strengths()[axis][place]);
-        sheet.penalty.send(edge, true, self.outgoing, own);
-        sheet.penalty.send(edge, true, self.published, used);
+        let (edge, strength) = (subproblem.edges[axis][place], subproblem.tile.strengths()[axis][place]);
+        subproblem.penalty.send(edge, true, self.outgoing, own);
+        subproblem.penalty.send(edge, true, self.published, used);
         let totals = [D::dot(own, self.incoming), D::dot(used, self.incoming)];
         let mut greatest = D::all(D::ZERO);
         for j in 0..own.len() {
-            greatest = greatest.greater(D::times(D::over(own[j], used[j]), sheet.live[j]));
+            greatest = greatest.greater(D::times(D::over(own[j], used[j]), subproblem.live[j]));
         }
         let mean = D::wide_nats(totals[0].first()) - D::wide_nats(totals[1].first());
 
-        let (reading, share) = (&mut sheet.reading, sheet.plan.shares[axis]);
+        let (reading, share) = (&mut subproblem.reading, subproblem.plan.shares[axis]);
         reading.add(share * mean, share * mean.abs());
         if let Some(penalty) = reading.penalties[axis].get_mut(place) {
-            *penalty = sheet.penalty.expect(edge, [self.outgoing, self.incoming], totals[0], strength)
-                - sheet.penalty.expect(edge, [self.published, self.incoming], totals[1], -strength);
+            *penalty = subproblem.penalty.expect(edge, [self.outgoing, self.incoming], totals[0], strength)
+                - subproblem.penalty.expect(edge, [self.published, self.incoming], totals[1], -strength);
         }
         share * (D::wide_nats(greatest.top().first()) - mean).max(0.0)
     }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use crate::domain::Domain;
 use crate::plan::Plan;
 use crate::seam::Seam;
-use crate::sheet::Sheet;
+use crate::subproblem::Subproblem;
 use crate::vector::{Real, flat, flat_mut};
 
 /// The part of its speed by which a multiplier goes on, and the most nats that a speed can be.
@@ -46,16 +46,16 @@ pub(crate) struct Kept<'a> {
 }
 
 impl<'a> Kept<'a> {
-    /// Puts a state into the sheet and its seams, for a round of so many passes.
+    /// Puts a state into the subproblem and its seams, for a round of so many passes.
     #[inline(always)]
     pub fn restore<D: Domain>(
         state: &'a [u8],
-        sheet: &mut Sheet<'_, D>,
+        subproblem: &mut Subproblem<'_, D>,
         seams: &mut [Option<Seam<D>>],
         passes: u32,
     ) -> Self {
         let Some((reach, mut rest)) = state.split_first_chunk() else {
-            for multipliers in sheet.multipliers() {
+            for multipliers in subproblem.multipliers() {
                 multipliers.fill(D::all(D::ONE));
             }
             return Kept::default();
@@ -65,10 +65,10 @@ impl<'a> Kept<'a> {
             bytes.copy_from_slice(&rest[..bytes.len()]);
             rest = &rest[bytes.len()..];
         }
-        let (plan, labels) = (sheet.plan, sheet.plan.settings.labels);
-        let (multipliers, speeds) = rest.split_at(sheet.tile.pixels() * labels * multiplier_bytes(plan));
+        let (plan, labels) = (subproblem.plan, subproblem.plan.settings.labels);
+        let (multipliers, speeds) = rest.split_at(subproblem.tile.pixels() * labels * multiplier_bytes(plan));
         let kept = Kept { reach: f32::from_le_bytes(*reach), multipliers, speeds: speeds.as_chunks().0 };
-        for (pixel, multipliers) in sheet.multipliers().enumerate() {
+        for (pixel, multipliers) in subproblem.multipliers().enumerate() {
             multipliers[multipliers.len() - 1] = D::all(D::ONE);
             let multipliers = &mut flat_mut(multipliers)[..labels];
             kept.read::<D>(plan, pixel, multipliers);
@@ -84,16 +84,16 @@ impl<'a> Kept<'a> {
 
     /// The state for the next round.
     #[inline(always)]
-    pub fn next<D: Domain>(&self, sheet: &mut Sheet<'_, D>, seams: &[Option<Seam<D>>], reach: f32) -> Bytes {
-        let (plan, labels, seams) = (sheet.plan, sheet.plan.settings.labels, seams.iter().flatten());
-        let cut_edges = seams.clone().map(|seam| seam.ours.len() / sheet.vectors).sum();
-        let mut bytes = Vec::with_capacity(bytes_max(plan, sheet.tile.pixels(), cut_edges));
+    pub fn next<D: Domain>(&self, subproblem: &mut Subproblem<'_, D>, seams: &[Option<Seam<D>>], reach: f32) -> Bytes {
+        let (plan, labels, seams) = (subproblem.plan, subproblem.plan.settings.labels, seams.iter().flatten());
+        let cut_edges = seams.clone().map(|seam| seam.ours.len() / subproblem.vectors).sum();
+        let mut bytes = Vec::with_capacity(bytes_max(plan, subproblem.tile.pixels(), cut_edges));
         bytes.extend(reach.to_le_bytes());
         for levels in seams.flat_map(|seam| [&seam.ours, &seam.theirs]) {
             bytes.extend_from_slice(cast_slice(levels));
         }
         let mut halves = vec![Zeroable::zeroed(); labels];
-        for multipliers in sheet.multipliers().map(|multipliers| &flat(multipliers)[..labels]) {
+        for multipliers in subproblem.multipliers().map(|multipliers| &flat(multipliers)[..labels]) {
             if plan.is_halved {
                 for (half, &multiplier) in halves.iter_mut().zip(multipliers) {
                     *half = D::halve(multiplier, reach);
@@ -102,7 +102,7 @@ impl<'a> Kept<'a> {
             bytes.extend_from_slice(if plan.is_halved { cast_slice(&halves) } else { cast_slice(multipliers) });
         }
         let (mut before, mut speeds) = (vec![Real::of(D::ONE); labels], vec![Speed::default(); labels]);
-        for (pixel, multipliers) in sheet.multipliers().enumerate().take_while(|_| plan.has_momentum) {
+        for (pixel, multipliers) in subproblem.multipliers().enumerate().take_while(|_| plan.has_momentum) {
             if !self.multipliers.is_empty() {
                 self.read::<D>(plan, pixel, &mut before);
             }

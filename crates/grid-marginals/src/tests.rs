@@ -45,9 +45,9 @@ fn solve(grid: &DenseGrid, config: MarginalsConfig, isa: Isa) -> Answer {
     let (mut job, mut bounds, needs) = (Lockstep::new(&program), Vec::new(), program.needs());
     let ending = loop {
         let ending = job.step().unwrap().ending.clone();
-        let tally = job.records().iter().fold(Bytes::new(), |sum, record| program.merge(&sum, &record.note));
-        let first = program.judge(0, &[], &tally).memo;
-        let report: Value = program.judge(1, &first, &tally).report.unwrap().parse().unwrap();
+        let partial_sums = job.records().iter().fold(Bytes::new(), |sum, record| program.merge(&sum, &record.note));
+        let first = program.decide(0, &[], &partial_sums).controller_state;
+        let report: Value = program.decide(1, &first, &partial_sums).report.unwrap().parse().unwrap();
         bounds.push(report["log_z_bound"].as_f64().unwrap());
         for record in job.records() {
             assert!(record.borders.iter().map(Bytes::len).sum::<usize>() as u64 <= needs.border_bytes);
@@ -154,7 +154,7 @@ fn any_round_limit_gives_beliefs_and_states_are_within_their_needs() {
         assert!(solve(&grid, config, Isa::best()).done["round"].as_u64().unwrap() <= max_rounds.into());
         let program = Marginals::new(Arc::new(grid.clone()), config, Isa::best()).unwrap();
         let (tile, record) = (program.tiling().at(1, 1), &Default::default());
-        let turn = Turn { tile, round: 0, directive: &[], record, state: &[], inbox: &[], tally: &[] };
+        let turn = Turn { tile, round: 0, directive: &[], record, state: &[], inbox: &[], partial_sums: &[] };
         assert!(program.advance(turn).unwrap().unwrap().state.len() as u64 <= program.needs().state_bytes);
     }
 }

@@ -26,11 +26,11 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let (mut job, start) = (Lockstep::new(if is_blended { &program } else { &nested }), Instant::now());
     while start.elapsed().as_secs_f64() < seconds.parse()? {
-        let verdict = job.step()?;
-        if let Some(report) = &verdict.report {
+        let decision = job.step()?;
+        if let Some(report) = &decision.report {
             println!("{} {}", start.elapsed().as_secs_f64(), serde_json::from_str::<Value>(report)?["objective"]);
         }
-        if verdict.ending.is_some() {
+        if decision.ending.is_some() {
             break;
         }
     }

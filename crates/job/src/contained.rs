@@ -1,4 +1,4 @@
-//! Ends the job, rather than the node, when its program panics while it is opened, added up or judged. A panic in a
+//! Ends the job, rather than the node, when its program panics while it is opened, added up or decided. A panic in a
 //! tile is caught by the runtime, which names the tile.
 //!
 //! A program is a pure function of its job. So a panic that ended one node would end whichever took over, then the
@@ -7,11 +7,11 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
-use seamline_model::{Program, Round, TileId, Verdict};
+use seamline_model::{Decision, Program, Round, TileId};
 use serde_json::json;
 
 /// Stands for a sum that could not be made, and for any that it is part of.
-const SPOILT: &[u8] = b"\xff\xffa spoilt tally";
+const SPOILT: &[u8] = b"\xff\xffa spoilt partial_sums";
 
 pub(crate) struct Contained<P>(pub P);
 
@@ -42,15 +42,15 @@ impl<P: Program> seamline_model::Wrapper for Contained<P> {
         is_sound.then(|| attempt(|| self.0.merge(left, right)).ok()).flatten().unwrap_or(SPOILT.into())
     }
 
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        let verdict = match tally {
+    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
+        let decision = match partial_sums {
             SPOILT => Err(reason("a round could not be added up")),
-            _ => attempt(|| self.0.judge(round, memo, tally)),
+            _ => attempt(|| self.0.decide(round, controller_state, partial_sums)),
         };
-        verdict.unwrap_or_else(|reason| Verdict {
+        decision.unwrap_or_else(|reason| Decision {
             report: (round > 0).then(|| json!({"event": "round", "round": round}).to_string()),
             ending: Some(json!({"event": "failed", "status": "broken", "round": round, "reason": reason}).to_string()),
-            ..Verdict::default()
+            ..Decision::default()
         })
     }
 }
@@ -62,12 +62,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn nonsense_fails_the_job_when_it_is_added_up_or_judged() {
+    fn nonsense_fails_the_job_when_it_is_added_up_or_decided() {
         let grid = "mosaic:9x9".parse::<seamline_io::Mosaic>().unwrap().open().unwrap();
         let program = Contained(Labeling::new(grid, LabelConfig::default()).unwrap());
         assert_eq!([program.merge(b"\xff", b"\xff"), program.merge(b"", SPOILT)], [SPOILT; 2]);
-        for tally in [SPOILT, b"\xff"] {
-            assert!(program.judge(3, b"", tally).ending.unwrap().starts_with(r#"{"event":"failed""#));
+        for partial_sums in [SPOILT, b"\xff"] {
+            assert!(program.decide(3, b"", partial_sums).ending.unwrap().starts_with(r#"{"event":"failed""#));
         }
     }
 }

@@ -88,8 +88,8 @@ impl seamline_model::Wrapper for Masked {
         Ok(step)
     }
 
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        self.program.tally(tile, &unmasked(record), inbox)
+    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        self.program.partial_sums(tile, &unmasked(record), inbox)
     }
 
     fn needs(&self) -> Needs {

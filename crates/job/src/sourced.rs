@@ -1,6 +1,6 @@
 //! The solver's program, with what it cannot know of where its model comes from.
 
-use seamline_model::{InputError, Needs, Program, Round, Step, Turn, Verdict};
+use seamline_model::{Decision, InputError, Needs, Program, Round, Step, Turn};
 use seamline_raster::cache::{self, Visit};
 use serde_json::Value;
 
@@ -18,7 +18,7 @@ pub(crate) struct Sourced {
 impl Sourced {
     /// Puts a report in the user's units, and names the engine. A result's provenance is taken from its report.
     fn complete(&self, report: String) -> String {
-        let mut event: Value = serde_json::from_str(&report).expect("the judge writes JSON");
+        let mut event: Value = serde_json::from_str(&report).expect("the controller writes JSON");
         if let Some(bits) = self.fraction_bits {
             let quantum = 1.0 / (1u64 << bits.min(63)) as f64;
             for key in ["bound", "score"] {
@@ -51,10 +51,10 @@ impl seamline_model::Wrapper for Sourced {
         cache::grant(bytes);
     }
 
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        let verdict = self.program.judge(round, memo, tally);
+    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
+        let decision = self.program.decide(round, controller_state, partial_sums);
         let complete = |report| self.complete(report);
-        Verdict { report: verdict.report.map(complete), ending: verdict.ending.map(complete), ..verdict }
+        Decision { report: decision.report.map(complete), ending: decision.ending.map(complete), ..decision }
     }
 
     fn needs(&self) -> Needs {

@@ -6,7 +6,7 @@
 //! | Module | What it holds |
 //! |---|---|
 //! | `evidence` | The objective, and what an annotation means for it. Start here |
-//! | `training` | The judge of any learning job: exact sums, the step under a lag, the reports. It knows no grids |
+//! | `training` | The controller of any learning job: exact sums, the step under a lag, the reports. It knows no grids |
 //! | `config`, `layout` | [`LearnConfig`]; where each weight is in the vector that training sees |
 //! | `classes` | The classes' weights: the classifier that they start from, their prior, gradient and curvature |
 //! | `features` | From an image's bands to features and kinds of edge |

@@ -7,7 +7,7 @@
 //! | `grid`, `dense`, `tiling` | The grid model, one that is held in memory, and its tiles |
 //! | [`graph`] | The region graph, and its pieces |
 //! | `image` | Features and annotations, to learn from |
-//! | [`codec`], [`report`] | The bytes of records, and the words that all judges share |
+//! | [`codec`], [`report`] | The bytes of records, and the words that all controllers share |
 //! | `isa`, [`math`] | Instruction sets, and an `exp` and `ln` that give the same bits on all |
 //!
 //! Nothing here knows of files, sockets, threads or time.
@@ -33,6 +33,6 @@ pub use grid::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, 
 pub use image::{Image, Pixels, Scene, UNLABELED};
 pub use isa::{Isa, Level};
 pub use lockstep::{Lockstep, inbox};
-pub use program::{Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+pub use program::{Decision, Needs, Program, Record, Round, Step, TileId, Turn};
 pub use tiling::{Side, Tiling};
 pub use wrapper::Wrapper;

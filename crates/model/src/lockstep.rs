@@ -2,15 +2,15 @@
 
 use bytes::Bytes;
 
-use crate::{InputError, Program, Record, Round, TileId, Turn, Verdict};
+use crate::{Decision, InputError, Program, Record, Round, TileId, Turn};
 
-/// Runs a [`Program`] in the simplest way there is. Any other way must give the same records and verdicts.
+/// Runs a [`Program`] in the simplest way there is. Any other way must give the same records and decisions.
 pub struct Lockstep<'a> {
     program: &'a dyn Program,
     records: Vec<Record>,
     states: Vec<Bytes>,
-    tallies: Vec<Bytes>,
-    verdicts: Vec<Verdict>,
+    partial_sums: Vec<Bytes>,
+    decisions: Vec<Decision>,
     best: Vec<Bytes>,
 }
 
@@ -23,8 +23,8 @@ impl<'a> Lockstep<'a> {
             program,
             records: vec![Record::default(); tiles],
             states: nothing.clone(),
-            tallies: nothing.clone(),
-            verdicts: Vec::new(),
+            partial_sums: nothing.clone(),
+            decisions: Vec::new(),
             best: nothing,
         }
     }
@@ -37,38 +37,43 @@ impl<'a> Lockstep<'a> {
     }
 
     /// Runs the next round.
-    pub fn step(&mut self) -> Result<&Verdict, InputError> {
-        let (program, round) = (self.program, self.verdicts.len() as Round);
+    pub fn step(&mut self) -> Result<&Decision, InputError> {
+        let (program, round) = (self.program, self.decisions.len() as Round);
         let tiles = || (0..program.tiles()).map(|tile| (tile as usize, TileId(tile)));
-        let directive = round.checked_sub(program.lag()).map_or(&[][..], |r| &self.verdicts[r as usize].directive);
+        let directive = round.checked_sub(program.lag()).map_or(&[][..], |r| &self.decisions[r as usize].directive);
 
         let (mut records, mut sums) = (self.records.clone(), Bytes::new());
         for (i, tile) in tiles() {
             let inbox = if round == 0 { Vec::new() } else { self.inbox(tile) };
-            let (record, state, tally) = (&self.records[i], &self.states[i], &self.tallies[i]);
-            if let Some(step) = program.advance(Turn { tile, round, directive, record, state, inbox: &inbox, tally })? {
+            let (record, state, partial_sums) = (&self.records[i], &self.states[i], &self.partial_sums[i]);
+            if let Some(step) =
+                program.advance(Turn { tile, round, directive, record, state, inbox: &inbox, partial_sums })?
+            {
                 (records[i], self.states[i]) = (step.record, step.state);
                 sums = if step.sums.is_empty() { sums } else { program.merge(&sums, &step.sums) };
             }
         }
         self.records = records;
 
-        self.tallies = tiles().map(|(i, tile)| program.tally(tile, &self.records[i], &self.inbox(tile))).collect();
-        let tallies = self.tallies.iter().fold(Bytes::new(), |sum, tally| program.merge(&sum, tally));
-        let total = program.merge(&tallies, &sums);
-        let recalled = &self.verdicts[program.needs().memos(round).start as usize..];
-        let memos: Vec<u8> = recalled.iter().flat_map(|verdict| &verdict.memo).copied().collect();
-        let verdict = program.judge(round, &memos, &total);
-        if verdict.best_round == round {
+        self.partial_sums =
+            tiles().map(|(i, tile)| program.partial_sums(tile, &self.records[i], &self.inbox(tile))).collect();
+        let partial_sums =
+            self.partial_sums.iter().fold(Bytes::new(), |sum, partial_sums| program.merge(&sum, partial_sums));
+        let total = program.merge(&partial_sums, &sums);
+        let recalled = &self.decisions[program.needs().controller_states(round).start as usize..];
+        let controller_states: Vec<u8> =
+            recalled.iter().flat_map(|decision| &decision.controller_state).copied().collect();
+        let decision = program.decide(round, &controller_states, &total);
+        if decision.best_round == round {
             self.best = self.records.iter().map(|record| record.output.clone()).collect();
         }
-        self.verdicts.push(verdict);
-        Ok(&self.verdicts[round as usize])
+        self.decisions.push(decision);
+        Ok(&self.decisions[round as usize])
     }
 
-    /// The verdict of every round so far, from round 0.
-    pub fn verdicts(&self) -> &[Verdict] {
-        &self.verdicts
+    /// The decision of every round so far, from round 0.
+    pub fn decisions(&self) -> &[Decision] {
+        &self.decisions
     }
 
     /// Each tile's record as of the last round.

@@ -3,9 +3,9 @@
 //! Round `r` has three steps, each a pure function of its arguments and the model:
 //!
 //! 1. Every tile [advances](Program::advance), from its own and its neighbours' records as of round `r - 1`.
-//! 2. Every tile is [tallied](Program::tally), from its own and its neighbours' records as of round `r`.
-//! 3. The tallies, and the [sums](Step::sums) of the tiles that were awake, are [merged](Program::merge) in any order,
-//!    and the total is [judged](Program::judge).
+//! 2. Every tile is [summed](Program::partial_sums), from its own and its neighbours' records as of round `r`.
+//! 3. The partial sums, and the [sums](Step::sums) of the tiles that were awake, are [merged](Program::merge) in any
+//!    order, and the total is [decided](Program::decide).
 //!
 //! A tile that sleeps through a round leaves no record, so its record "as of" a round is the last that it left. Round
 //! 0 has no records before it and is not reported. [`Lockstep`](crate::Lockstep) is this page as code.
@@ -29,7 +29,7 @@ pub type Round = u32;
 pub struct Record {
     /// What each neighbour reads, in the order of [`Program::neighbours`]. Only these cross a seam.
     pub borders: Vec<Bytes>,
-    /// A few partial sums, for the tile's own tally and next round.
+    /// A few numbers, for the tile's own partial sums and next round.
     pub note: Bytes,
     /// The tile's part of the answer, such as its labels.
     pub output: Bytes,
@@ -50,8 +50,8 @@ pub struct Turn<'a> {
     pub state: &'a [u8],
     /// Each neighbour's border towards this tile as of the round before; none in round 0.
     pub inbox: &'a [Bytes],
-    /// The tile's tally of the round before; empty in round 0.
-    pub tally: &'a [u8],
+    /// The tile's partial sums of the round before; empty in round 0.
+    pub partial_sums: &'a [u8],
 }
 
 /// The result of a round in which the tile was awake.
@@ -61,21 +61,21 @@ pub struct Step {
     pub record: Record,
     /// What the tile keeps for its next round: often nothing, at times large. Replay can rebuild it.
     pub state: Bytes,
-    /// What the tile adds to this round's total alone, such as a gradient: often nothing. Unlike a tally it may be
+    /// What the tile adds to this round's total alone, such as a gradient: often nothing. Unlike partial sums it may be
     /// large, since it is never saved, and is merged with those of the tiles nearby before it is sent.
     pub sums: Bytes,
 }
 
-/// What follows from a round's merged tally.
+/// What follows from a round's merged partial sums.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Verdict {
-    /// What the judge remembers for the next round.
-    pub memo: Bytes,
+pub struct Decision {
+    /// What the controller remembers for the next round.
+    pub controller_state: Bytes,
     /// What every tile is told in round `round + lag`.
     pub directive: Bytes,
     /// The `round` event for clients, as one line of JSON. Round 0 has none.
     pub report: Option<String>,
-    /// The round whose outputs are the best answer so far: this one, or that of the verdict before. 0 means none yet.
+    /// The round whose outputs are the best answer so far: this one, or that of the decision before. 0 means none yet.
     pub best_round: Round,
     /// The `done` event, as one line of JSON, if the job ends with this round.
     pub ending: Option<String>,
@@ -84,7 +84,7 @@ pub struct Verdict {
 /// What a program needs for the worst data. Admission and allocation both start from these figures.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Needs {
-    /// Memory that one call of [`Program::advance`] or [`Program::tally`] holds while it runs.
+    /// Memory that one call of [`Program::advance`] or [`Program::partial_sums`] holds while it runs.
     pub workspace_bytes: u64,
     /// Memory that a node could use, once, to keep input that it has decoded. The job runs without it, only slower, so
     /// admission does not count it. See [`Program::allow_cache`].
@@ -97,11 +97,12 @@ pub struct Needs {
     pub output_bytes: u64,
     /// The most bytes in any tiles' [sums](Step::sums) once merged. With 0, no step may have any.
     pub sums_bytes: u64,
-    /// The most bytes in a verdict's memo and directive together, or 0 for a few hundred. Every node is sent both in
-    /// every round. At most [`Needs::VERDICT_BYTES_MAX`].
-    pub verdict_bytes: u64,
-    /// How many memos the judge is given besides the last. A long history then costs each round only its own part.
-    pub older_memos: Round,
+    /// The most bytes in a decision's controller state and directive together, or 0 for a few hundred. Every node is
+    /// sent both in every round. At most [`Needs::DECISION_BYTES_MAX`].
+    pub decision_bytes: u64,
+    /// How many of its states the controller is given besides the last. A long history then costs each round only its
+    /// own part.
+    pub older_states: Round,
     /// Guesses at the mean state of a tile, and at its mean record, for ordinary data. 0 means as much as for the worst.
     pub usual_state_bytes: u64,
     /// See [`Needs::usual_state_bytes`].
@@ -111,12 +112,12 @@ pub struct Needs {
 }
 
 impl Needs {
-    /// A verdict is one value in the cluster's store.
-    pub const VERDICT_BYTES_MAX: u64 = 960 << 10;
+    /// A decision is one value in the cluster's store.
+    pub const DECISION_BYTES_MAX: u64 = 960 << 10;
 
-    /// The rounds whose memos the judge of a round is given.
-    pub fn memos(&self, round: Round) -> Range<Round> {
-        round.saturating_sub(self.older_memos).saturating_sub(1)..round
+    /// The rounds whose states the controller in a round is given.
+    pub fn controller_states(&self, round: Round) -> Range<Round> {
+        round.saturating_sub(self.older_states).saturating_sub(1)..round
     }
 }
 
@@ -128,7 +129,8 @@ pub trait Program: Send + Sync {
     /// The tiles that share a seam with this one. The relation is mutual.
     fn neighbours(&self, tile: TileId) -> Vec<TileId>;
 
-    /// How many rounds a directive takes to reach the tiles, at least 1. No tile can run further ahead of the judge.
+    /// How many rounds a directive takes to reach the tiles, at least 1. No tile can run further ahead of the
+    /// controller.
     fn lag(&self) -> Round;
 
     /// The limits that the program keeps to.
@@ -147,12 +149,13 @@ pub trait Program: Send + Sync {
 
     /// A tile's part of a round's sums, a few hundred bytes. It does not read the model, and it need not be made again
     /// while record and inbox stay the same.
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes;
+    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes;
 
-    /// Adds two tallies, sums or totals of both. Associative and commutative, with the empty string as zero.
+    /// Adds two partial sums, sums or totals of both. Associative and commutative, with the empty string as zero.
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes;
 
-    /// Judges a round from the total of its tallies and sums, and from the memo of the round before, which is empty for
-    /// round 0. Any [older memos](Needs::older_memos) that exist come before it, oldest first, all joined end to end.
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict;
+    /// Decides a round from the total of its partial sums and sums, and from the controller state of the round before,
+    /// which is empty for round 0. Any [older states](Needs::older_states) that exist come before it, oldest first, all
+    /// joined end to end.
+    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision;
 }

@@ -1,4 +1,4 @@
-//! The words that every judge's reports share.
+//! The words that every controller's reports share.
 
 use std::fmt;
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+use crate::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Turn};
 
 /// Whatever implements this is a [`Program`], with the tiles of its [inner](Wrapper::inner) one. It writes only the
 /// methods that it changes, and the others are passed on.
@@ -32,9 +32,9 @@ pub trait Wrapper: Send + Sync {
         self.inner().allow_cache(bytes);
     }
 
-    /// See [`Program::tally`].
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        self.inner().tally(tile, record, inbox)
+    /// See [`Program::partial_sums`].
+    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        self.inner().partial_sums(tile, record, inbox)
     }
 
     /// See [`Program::merge`].
@@ -42,9 +42,9 @@ pub trait Wrapper: Send + Sync {
         self.inner().merge(left, right)
     }
 
-    /// See [`Program::judge`].
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        self.inner().judge(round, memo, tally)
+    /// See [`Program::decide`].
+    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
+        self.inner().decide(round, controller_state, partial_sums)
     }
 }
 
@@ -78,15 +78,15 @@ impl<W: Wrapper> Program for W {
         Wrapper::allow_cache(self, bytes);
     }
 
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        Wrapper::tally(self, tile, record, inbox)
+    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        Wrapper::partial_sums(self, tile, record, inbox)
     }
 
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
         Wrapper::merge(self, left, right)
     }
 
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        Wrapper::judge(self, round, memo, tally)
+    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
+        Wrapper::decide(self, round, controller_state, partial_sums)
     }
 }

@@ -49,7 +49,7 @@ enum Request {
         record: Record,
         state: Bytes,
         inbox: Vec<Bytes>,
-        tally: Bytes,
+        partial_sums: Bytes,
     },
 }
 
@@ -129,7 +129,7 @@ impl seamline_model::Wrapper for Isolated {
             record: turn.record.clone(),
             state: Bytes::copy_from_slice(turn.state),
             inbox: turn.inbox.to_vec(),
-            tally: Bytes::copy_from_slice(turn.tally),
+            partial_sums: Bytes::copy_from_slice(turn.partial_sums),
         };
         match self.attempt_until_sure(&request) {
             Attempt::Answered(Ok(step)) => step,
@@ -247,7 +247,7 @@ pub fn serve_quarantine() {
             let opened = Spec::decode(&spec).and_then(|spec| spec.program(blobs));
             encode(&opened.map(|opened| _ = program.set(opened)))
         }
-        Request::Advance { tile, round, directive, record, state, inbox, tally } => {
+        Request::Advance { tile, round, directive, record, state, inbox, partial_sums } => {
             let turn = Turn {
                 tile,
                 round,
@@ -255,7 +255,7 @@ pub fn serve_quarantine() {
                 record: &record,
                 state: &state,
                 inbox: &inbox,
-                tally: &tally,
+                partial_sums: &partial_sums,
             };
             let program = program.get().expect("the job is opened first");
             let outcome: Outcome = catch_unwind(AssertUnwindSafe(|| program.advance(turn))).map_err(panic_message);

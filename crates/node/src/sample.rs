@@ -56,8 +56,16 @@ fn solve(program: &dyn Program, tile: TileId) -> Result<Sample, InputError> {
 
     let began = Instant::now();
     let Step { record, state, .. } = open(program, tile)?;
-    let tally = program.tally(tile, &record, &inbox);
-    let turn = Turn { tile, round: 1, directive: &[], record: &record, state: &state, inbox: &inbox, tally: &tally };
+    let partial_sums = program.partial_sums(tile, &record, &inbox);
+    let turn = Turn {
+        tile,
+        round: 1,
+        directive: &[],
+        record: &record,
+        state: &state,
+        inbox: &inbox,
+        partial_sums: &partial_sums,
+    };
     let solved = program.advance(turn)?.unwrap_or_default();
     let tile_micros = began.elapsed().as_micros() as u64;
 
@@ -70,7 +78,8 @@ fn solve(program: &dyn Program, tile: TileId) -> Result<Sample, InputError> {
 
 fn open(program: &dyn Program, tile: TileId) -> Result<Step, InputError> {
     let record = &Record::default();
-    let step = program.advance(Turn { tile, round: 0, directive: &[], record, state: &[], inbox: &[], tally: &[] })?;
+    let step =
+        program.advance(Turn { tile, round: 0, directive: &[], record, state: &[], inbox: &[], partial_sums: &[] })?;
     Ok(step.expect("no tile sleeps in round 0"))
 }
 

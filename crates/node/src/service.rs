@@ -190,7 +190,7 @@ impl Service {
 
     pub async fn best(&self, job: JobId) -> Result<BestView, Error> {
         let best = self.best_as_saved(job).await?;
-        let report = serde_json::from_str(&best.report).expect("the judge writes JSON");
+        let report = serde_json::from_str(&best.report).expect("the controller writes JSON");
         let spec = Spec::decode(&best.spec)?;
         Ok(BestView {
             round: best.round,

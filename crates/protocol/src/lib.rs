@@ -13,7 +13,7 @@
 //!
 //! Each shard has one *runner*, which advances it and tells its neighbours' runners its borders, and a few *replicas*,
 //! which keep its log, one *entry* a round. Replicas tell the *leader* how far their disks reach, with each entry's
-//! small *mark*. Once a majority of every shard's replicas have a round, the leader judges it and adds it to the job's
+//! small *mark*. Once a majority of every shard's replicas have a round, the leader decides it and adds it to the job's
 //! *ledger* in etcd, the only authority. Clients see a round once it is committed there.
 //! The first round that is not saved is the *frontier*; runners may be a window of rounds ahead of it.
 //!

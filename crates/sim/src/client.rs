@@ -60,7 +60,7 @@ impl Client {
         let mut wild = || dice.one_of(&[0, 1, 2, 1_000, u32::MAX - 1, u32::MAX]);
         let [workspace_bytes, state_bytes, border_bytes, output_bytes, tile_micros] =
             [(); 5].map(|()| u64::from(wild()) << (wild() % 33));
-        let (sums_bytes, verdict_bytes, older_memos) = (tile_micros, tile_micros >> 20, tile_micros as Round);
+        let (sums_bytes, decision_bytes, older_states) = (tile_micros, tile_micros >> 20, tile_micros as Round);
         let needs = Needs {
             cache_bytes: 0,
             workspace_bytes,
@@ -68,8 +68,8 @@ impl Client {
             border_bytes,
             output_bytes,
             sums_bytes,
-            verdict_bytes,
-            older_memos,
+            decision_bytes,
+            older_states,
             usual_state_bytes: border_bytes,
             usual_record_bytes: workspace_bytes,
             tile_micros,

@@ -43,13 +43,13 @@ impl Copies {
         hosts[host].disk.forget_originals();
     }
 
-    /// Once a node is back and the leader has let it in, what it lost no longer counts for rounds not judged yet.
+    /// Once a node is back and the leader has let it in, what it lost no longer counts for rounds not decided yet.
     pub fn end_excuses(&mut self, hosts: &[Host], host: usize, jobs: &[Job]) {
         if self.unconfessed.contains(&host) && hosts[host].is_admitted() {
             self.unconfessed.remove(&host);
             for (_, holding) in self.destroyed.iter_mut().filter(|(loser, _)| *loser == host) {
-                let judged = jobs.iter().find(|job| job.id() == holding.job).map_or(0, |job| job.source.judged());
-                holding.through = holding.through.min(judged);
+                let decided = jobs.iter().find(|job| job.id() == holding.job).map_or(0, |job| job.source.decided());
+                holding.through = holding.through.min(decided);
             }
         }
     }

@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
-use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+use seamline_model::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Turn};
 
 use crate::agenda::Micros;
 
-/// What a program may put in a verdict without saying so.
-const SMALL_VERDICT_BYTES: u64 = 1_000;
+/// What a program may put in a decision without saying so.
+const SMALL_DECISION_BYTES: u64 = 1_000;
 
 /// What a round of a waking tile costs on an ordinary machine.
 pub type Cost = Box<dyn Fn(TileId, Round) -> Micros + Send + Sync>;
@@ -28,7 +28,7 @@ pub struct Poison {
 pub enum Venom {
     PanicInAdvance,
     /// In any round.
-    PanicInTally,
+    PanicInPartialSums,
     /// It kills the process that runs it.
     Abort,
 }
@@ -42,8 +42,8 @@ pub struct Source {
     changed: AtomicBool,
     /// Rounds below this one now come out differently, and the program does not notice.
     altered_below: AtomicU32,
-    /// The latest round that any node has judged.
-    judged: AtomicU32,
+    /// The latest round that any node has decided.
+    decided: AtomicU32,
     /// The tiles that have run each round with a directive, and whether one such round has just got halfway.
     directed: Mutex<BTreeMap<Round, BTreeSet<TileId>>>,
     is_halfway: AtomicBool,
@@ -53,14 +53,14 @@ pub struct Source {
 impl Source {
     /// An input that has not changed yet.
     pub fn new(program: Arc<dyn Program>, cost: Cost) -> Arc<Source> {
-        let (changed, altered_below, judged, directed, is_halfway) = Default::default();
+        let (changed, altered_below, decided, directed, is_halfway) = Default::default();
         Arc::new(Source {
             needs: program.needs(),
             program,
             cost,
             changed,
             altered_below,
-            judged,
+            decided,
             directed,
             is_halfway,
             poison: OnceLock::new(),
@@ -98,9 +98,9 @@ impl Source {
         self.altered_below.store(0, Relaxed);
     }
 
-    /// The latest round that any node has judged.
-    pub fn judged(&self) -> Round {
-        self.judged.load(Relaxed)
+    /// The latest round that any node has decided.
+    pub fn decided(&self) -> Round {
+        self.decided.load(Relaxed)
     }
 
     /// Whether, since the last call, half of the tiles have come to use a round's directive while the others have not.
@@ -114,7 +114,7 @@ impl Source {
         assert!(state <= state_bytes && sums <= sums_bytes, "a state of {state} and sums of {sums}: {:?}", self.needs);
         let mut directed = self.directed.lock().expect("one thread runs a seed");
         let tiles = directed.entry(turn.round).or_default();
-        if self.needs.verdict_bytes > 0 && !turn.directive.is_empty() && tiles.insert(turn.tile) {
+        if self.needs.decision_bytes > 0 && !turn.directive.is_empty() && tiles.insert(turn.tile) {
             self.is_halfway.fetch_or(tiles.len() as u32 == self.program.tiles() / 2, Relaxed);
         }
     }
@@ -196,16 +196,17 @@ impl seamline_model::Wrapper for Opened {
         Ok(Some(step))
     }
 
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        assert!(!self.source.bites(Venom::PanicInTally, tile, Round::MAX), "planted poison");
-        self.source.program.tally(tile, record, inbox)
+    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        assert!(!self.source.bites(Venom::PanicInPartialSums, tile, Round::MAX), "planted poison");
+        self.source.program.partial_sums(tile, record, inbox)
     }
 
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        self.source.judged.fetch_max(round, Relaxed);
-        let verdict = self.source.program.judge(round, memo, tally);
-        let (bytes, most) = ((verdict.memo.len() + verdict.directive.len()) as u64, self.source.needs.verdict_bytes);
-        assert!(bytes <= most.max(SMALL_VERDICT_BYTES), "a verdict of {bytes} bytes, where {most} were announced");
-        verdict
+    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
+        self.source.decided.fetch_max(round, Relaxed);
+        let decision = self.source.program.decide(round, controller_state, partial_sums);
+        let (bytes, most) =
+            ((decision.controller_state.len() + decision.directive.len()) as u64, self.source.needs.decision_bytes);
+        assert!(bytes <= most.max(SMALL_DECISION_BYTES), "a decision of {bytes} bytes, where {most} were announced");
+        decision
     }
 }

@@ -162,7 +162,7 @@ impl World {
         require!(has_recovered, Contract, "n{host} stops, though the cluster was never recovered");
         for status in process.node.confirmed() {
             let job = self.scenario.jobs.iter().find(|job| job.id() == status.job);
-            let truth = job.and_then(|job| job.truth.verdict(status.saved_round));
+            let truth = job.and_then(|job| job.truth.decision(status.saved_round));
             require!(truth.is_some_and(|it| it.report == status.report), SameBits, "n{host} reports {status:?}");
         }
         self.cluster.tell(format_args!("n{host} is superseded"));

@@ -157,7 +157,7 @@ impl Referee<'_> {
 
     fn refusal(&self, request: &Request, refusal: &Refusal) -> Result<(), Violation> {
         let (job, before) = (self.job, self.before);
-        let best = |round| job.truth.verdict(round).map_or(0, |verdict| verdict.best_round);
+        let best = |round| job.truth.decision(round).map_or(0, |decision| decision.best_round);
         match (request, refusal) {
             (_, Refusal::Unavailable(reason)) => {
                 require!(!reason.is_empty(), Pause, "unavailable, without a reason");
@@ -187,13 +187,13 @@ impl Referee<'_> {
         let (job, round, state) = (self.job, status.saved_round, &status.state);
         require!(!job.too_large, Admission, "a job that is too large is {state:?}");
         require!(status.job == job.id(), Contract, "asked about {}, told about {}", job.id(), status.job);
-        let verdict = job.truth.verdict(round);
-        require!(verdict.is_some(), SameBits, "round {round} comes after the end");
-        require!(verdict.is_some_and(|v| v.report == status.report), SameBits, "round {round}: {:?}", status.report);
+        let decision = job.truth.decision(round);
+        require!(decision.is_some(), SameBits, "round {round} comes after the end");
+        require!(decision.is_some_and(|v| v.report == status.report), SameBits, "round {round}: {:?}", status.report);
 
         match state {
             JobState::Done(ending) => {
-                let truth = verdict.and_then(|verdict| verdict.ending.as_ref());
+                let truth = decision.and_then(|decision| decision.ending.as_ref());
                 require!(truth == Some(ending), SameBits, "round {round} ends with {ending}, not {truth:?}");
             }
             JobState::Cancelled => {
@@ -249,7 +249,7 @@ impl Referee<'_> {
             bound = bound.min(event["bound"].as_i64().unwrap_or(i64::MIN));
             score = score.max(event["score"].as_i64().unwrap_or(i64::MIN));
             require!(bound >= score, Order, "a bound of {bound} beside a score of {score}");
-            let truth = self.job.truth.verdict(round).and_then(|verdict| verdict.report.as_ref());
+            let truth = self.job.truth.decision(round).and_then(|decision| decision.report.as_ref());
             require!(truth == Some(report), SameBits, "{report}, not {truth:?}");
         }
         let status = &update.status;
@@ -264,9 +264,9 @@ impl Referee<'_> {
     fn best(&mut self, best: &Best) -> Result<(), Violation> {
         self.status(&best.status, true)?;
         let truth = &self.job.truth;
-        let round = truth.verdict(best.status.saved_round).map_or(0, |verdict| verdict.best_round);
+        let round = truth.decision(best.status.saved_round).map_or(0, |decision| decision.best_round);
         require!(best.round == round, SameBits, "the best round is {round}, not {}", best.round);
-        let report = truth.verdict(round).and_then(|verdict| verdict.report.as_ref());
+        let report = truth.decision(round).and_then(|decision| decision.report.as_ref());
         require!(report == Some(&best.report), SameBits, "the best round's report is not {}", best.report);
         require!(best.spec == self.job.submission.spec, SameBits, "the job's spec has changed");
         Ok(())

@@ -33,8 +33,8 @@ const LEARNING: Needs = Needs {
     border_bytes: 4 * 64 * 60,
     output_bytes: 40_000,
     sums_bytes: 80_000,
-    verdict_bytes: 120_000,
-    older_memos: 10,
+    decision_bytes: 120_000,
+    older_states: 10,
     usual_state_bytes: 0,
     usual_record_bytes: 0,
     tile_micros: 0,
@@ -159,7 +159,7 @@ impl Trial {
         let mount = Arc::<Mount>::default();
         let program = mount.open(&source).expect("the input is sound");
         let truth =
-            Lockstep::run(&*program).expect("the input is sound").verdicts().last().cloned().unwrap_or_default();
+            Lockstep::run(&*program).expect("the input is sound").decisions().last().cloned().unwrap_or_default();
         let work = mount.take_spent();
 
         let mut course = self.begin(source);

@@ -1,13 +1,13 @@
 //! A program that costs next to nothing and forgives nothing.
 //!
-//! Every byte that a tile puts out is a hash of all that went in, and every verdict a hash of all tallies so far. So one
-//! stale border, lost state, wrong directive or tally counted twice changes every report from then on. Within that, it
-//! takes each liberty that [`Program`] allows: tiles sleep and wake, borders stay the same or are empty, state comes
-//! and goes, directives change late, and the best round is seldom the last. Some jobs have the shape of learning, with
-//! large sums and verdicts, and some that of a region graph, with hubs.
+//! Every byte that a tile puts out is a hash of all that went in, and every decision a hash of all partial sums so far.
+//! So one stale border, lost state, wrong directive or partial sum counted twice changes every report from then on.
+//! Within that, it takes each liberty that [`Program`] allows: tiles sleep and wake, borders stay the same or are
+//! empty, state comes and goes, directives change late, and the best round is seldom the last. Some jobs have the shape
+//! of learning, with large sums and decisions, and some that of a region graph, with hubs.
 
 use bytes::Bytes;
-use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Tiling, Turn, Verdict};
+use seamline_model::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Tiling, Turn};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -34,16 +34,16 @@ pub struct Toy {
     output_bytes: u64,
     /// The most words in a step's sums.
     sums_words: u64,
-    /// The bytes that make each memo and each directive large.
+    /// The bytes that make each controller state and each directive large.
     ballast_bytes: u64,
-    older_memos: Round,
+    older_states: Round,
     /// What it claims to need, if more than it does.
     claims: Option<Needs>,
 }
 
-/// What the judge remembers.
+/// What the controller remembers.
 #[derive(Default, Serialize, Deserialize)]
-struct Memo {
+struct ControllerState {
     ballast: Bytes,
     history: u64,
     directive: u64,
@@ -84,7 +84,7 @@ impl Toy {
             output_bytes: dice.one_of(if heavy { &[200, 20_000] } else { &[16, 200] }),
             sums_words: 0,
             ballast_bytes: 0,
-            older_memos: 0,
+            older_states: 0,
             claims: None,
         }
     }
@@ -108,7 +108,7 @@ impl Toy {
             output_bytes: 16,
             sums_words: 0,
             ballast_bytes: 0,
-            older_memos: 0,
+            older_states: 0,
             claims: None,
         }
     }
@@ -142,8 +142,8 @@ impl Toy {
         Toy { claims: Some(Needs { tile_micros: dice.one_of(&[1_000, 60_000_000]), ..toy.needs() }), ..toy }
     }
 
-    /// A job in the shape of learning: a short lag, a new directive in every round, dense states, and sums and verdicts
-    /// that outweigh the records. A third are on a graph with hubs.
+    /// A job in the shape of learning: a short lag, a new directive in every round, dense states, and sums and
+    /// decisions that outweigh the records. A third are on a graph with hubs.
     pub fn draw_learning(dice: &mut Dice, heavy: bool) -> Toy {
         let toy = Toy::draw(dice, heavy);
         let (tiles, has_hubs) = (dice.scale(10..=if heavy { 24 } else { 300 }) as usize, dice.percent(33));
@@ -157,16 +157,16 @@ impl Toy {
             state_percent: dice.one_of(&[70, 100, 100]),
             sums_words: dice.one_of(if is_large { &[0, 20, 20, 200] } else { &[0, 20, 2_000, 2_000] }),
             ballast_bytes: dice.one_of(if heavy || is_large { &[1, 1, 2_000] } else { &[1, 2_000, 20_000] }),
-            older_memos: dice.one_of(&[0, 0, 3, 12]),
+            older_states: dice.one_of(&[0, 0, 3, 12]),
             ..toy
         }
     }
 
-    /// The same, with verdicts as large as it claims, and sums a hundredth the size.
+    /// The same, with decisions as large as it claims, and sums a hundredth the size.
     pub fn with_weights(self, lag: Round) -> Toy {
-        let Needs { sums_bytes, verdict_bytes, older_memos, .. } = self.needs();
-        let (sums_words, ballast_bytes) = (sums_bytes / 800, verdict_bytes / 2 - 32);
-        Toy { lag, new_directive_percent: 100, sums_words, ballast_bytes, older_memos, ..self.with_states() }
+        let Needs { sums_bytes, decision_bytes, older_states, .. } = self.needs();
+        let (sums_words, ballast_bytes) = (sums_bytes / 800, decision_bytes / 2 - 32);
+        Toy { lag, new_directive_percent: 100, sums_words, ballast_bytes, older_states, ..self.with_states() }
     }
 
     /// A job with the tiles and the claims of a real one, and records a hundredth the size. All tiles work until
@@ -188,7 +188,7 @@ impl Toy {
             output_bytes: 80,
             sums_words: 0,
             ballast_bytes: 0,
-            older_memos: 0,
+            older_states: 0,
             claims: Some(claims),
         }
     }
@@ -221,8 +221,8 @@ impl Program for Toy {
             border_bytes: seams_max * self.border_bytes,
             output_bytes: 8 + self.output_bytes,
             sums_bytes: 8 * self.sums_words,
-            verdict_bytes: if self.ballast_bytes > 0 { 2 * self.ballast_bytes + 64 } else { 0 },
-            older_memos: self.older_memos,
+            decision_bytes: if self.ballast_bytes > 0 { 2 * self.ballast_bytes + 64 } else { 0 },
+            older_states: self.older_states,
             usual_state_bytes: 0,
             usual_record_bytes: 0,
             tile_micros: 1_000,
@@ -231,7 +231,7 @@ impl Program for Toy {
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         // The round stays out of this hash, so that a sleeping tile sleeps on until something else changes.
-        let seen = absorb(self.salt, [turn.directive, turn.state, turn.tally]);
+        let seen = absorb(self.salt, [turn.directive, turn.state, turn.partial_sums]);
         let seen = fingerprint(seen, turn.tile, turn.record, turn.inbox);
         if turn.round >= self.bedtime && seen % 100 < self.sleep_percent {
             return Ok(None);
@@ -249,7 +249,7 @@ impl Program for Toy {
         Ok(Some(Step { record, state, sums }))
     }
 
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
         Bytes::copy_from_slice(&fingerprint(!self.salt, tile, record, inbox).to_le_bytes())
     }
 
@@ -262,34 +262,37 @@ impl Program for Toy {
         total.into()
     }
 
-    fn judge(&self, round: Round, memos: &[u8], tally: &[u8]) -> Verdict {
-        let (mut rest, mut memo, mut recalled) = (memos, Memo::default(), 0);
-        while let Ok((next, more)) = postcard::take_from_bytes::<Memo>(rest) {
-            recalled = absorb(recalled ^ memo.history, [&next.ballast[..]]) * u64::from(self.ballast_bytes > 0);
-            (memo, rest) = (next, more);
+    fn decide(&self, round: Round, controller_states: &[u8], partial_sums: &[u8]) -> Decision {
+        let (mut rest, mut controller_state, mut recalled) = (controller_states, ControllerState::default(), 0);
+        while let Ok((next, more)) = postcard::take_from_bytes::<ControllerState>(rest) {
+            recalled =
+                absorb(recalled ^ controller_state.history, [&next.ballast[..]]) * u64::from(self.ballast_bytes > 0);
+            (controller_state, rest) = (next, more);
         }
-        memo.history = absorb(memo.history ^ recalled ^ u64::from(round), [tally]);
+        controller_state.history = absorb(controller_state.history ^ recalled ^ u64::from(round), [partial_sums]);
         let ballast = |seed: u64| noise(&mut Dice::new(seed), self.ballast_bytes, self.ballast_bytes);
-        memo.ballast = ballast(memo.history);
+        controller_state.ballast = ballast(controller_state.history);
         let (score, bound) =
-            (memo.history % SCORE_LIMIT, SCORE_LIMIT + u64::from(self.last_round.saturating_sub(round)));
-        if round == 1 || (round > 1 && score > memo.best_score) {
-            (memo.best_score, memo.best_round) = (score, round);
+            (controller_state.history % SCORE_LIMIT, SCORE_LIMIT + u64::from(self.last_round.saturating_sub(round)));
+        if round == 1 || (round > 1 && score > controller_state.best_score) {
+            (controller_state.best_score, controller_state.best_round) = (score, round);
         }
-        if mix(memo.history) % 100 < self.new_directive_percent {
-            memo.directive = memo.history;
+        if mix(controller_state.history) % 100 < self.new_directive_percent {
+            controller_state.directive = controller_state.history;
         }
-        let digest = format!("{:016x}", memo.history);
+        let digest = format!("{:016x}", controller_state.history);
         let report = json!({"event": "round", "round": round, "bound": bound, "score": score, "digest": digest});
         let ending = json!({
-            "event": "done", "status": "round_limit", "round": round, "bound": bound, "score": memo.best_score,
+            "event": "done", "status": "round_limit", "round": round, "bound": bound, "score": controller_state.best_score,
             "digest": digest, "stats": {},
         });
-        Verdict {
-            memo: postcard::to_stdvec(&memo).expect("plain integers").into(),
-            directive: [&memo.directive.to_le_bytes()[..], &ballast(memo.directive)].concat().into(),
+        Decision {
+            controller_state: postcard::to_stdvec(&controller_state).expect("plain integers").into(),
+            directive: [&controller_state.directive.to_le_bytes()[..], &ballast(controller_state.directive)]
+                .concat()
+                .into(),
             report: (round > 0).then(|| report.to_string()),
-            best_round: memo.best_round,
+            best_round: controller_state.best_round,
             ending: (round >= self.last_round).then(|| ending.to_string()),
         }
     }

@@ -1,10 +1,10 @@
 //! What a job must produce, from running it in [`Lockstep`] with no cluster at all.
 
-use seamline_model::{Lockstep, Program, Record, Round, TileId, Verdict};
+use seamline_model::{Decision, Lockstep, Program, Record, Round, TileId};
 
-/// Every verdict and every record of a job.
+/// Every decision and every record of a job.
 pub struct Truth {
-    verdicts: Vec<Verdict>,
+    decisions: Vec<Decision>,
     /// `[round][tile]`, as of that round.
     records: Vec<Vec<Record>>,
 }
@@ -17,19 +17,19 @@ impl Truth {
             let ended = job.step().expect("simulated models can be read").ending.is_some();
             records.push(job.records().to_vec());
             if ended {
-                return Truth { verdicts: job.verdicts().to_vec(), records };
+                return Truth { decisions: job.decisions().to_vec(), records };
             }
         }
     }
 
     /// The round with which the job ends.
     pub fn last_round(&self) -> Round {
-        self.verdicts.len() as Round - 1
+        self.decisions.len() as Round - 1
     }
 
-    /// The verdict of a round, if the job has such a round.
-    pub fn verdict(&self, round: Round) -> Option<&Verdict> {
-        self.verdicts.get(round as usize)
+    /// The decision of a round, if the job has such a round.
+    pub fn decision(&self, round: Round) -> Option<&Decision> {
+        self.decisions.get(round as usize)
     }
 
     /// A tile's record as of a round, if the job has such a round.

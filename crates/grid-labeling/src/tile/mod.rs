@@ -35,7 +35,7 @@ pub(crate) trait Solver: Send + Sync {
     fn needs(&self) -> Needs;
     /// A tile that visits its pixels also writes its multipliers into `certificate`.
     fn advance(&self, turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError>;
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> PartialSums;
+    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> PartialSums;
 }
 
 /// A record's note. Energies are in the job's units, and are those of the last visit.
@@ -107,7 +107,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let opening = (turn.round == 1).then(|| self.open(turn)).transpose()?;
         let turn = opening.as_ref().map_or(turn, |(record, inbox)| Turn { record, inbox, ..turn });
         let note: Note = codec::decode(&turn.record.note);
-        let sums: PartialSums = codec::decode(turn.tally);
+        let sums: PartialSums = codec::decode(turn.partial_sums);
         let directive: Directive = codec::decode(turn.directive);
         let situation = self.situation(note.standing, sums.surroundings);
         let (row, column) = self.tiling.position(turn.tile);
@@ -132,7 +132,7 @@ impl<W: Word> Solver for TileSolver<W> {
         Ok(Some(step))
     }
 
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> PartialSums {
+    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> PartialSums {
         let note: Note = codec::decode(&record.note);
         if note.standing.visits == 0 {
             return PartialSums::default();

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_model::graph::Graph;
-use seamline_model::{InputError, Isa, Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+use seamline_model::{Decision, InputError, Isa, Needs, Program, Record, Round, Step, TileId, Turn};
 
 use crate::LearnConfig;
 use crate::evidence::{Evidence, needs_of_both};
@@ -95,7 +95,7 @@ impl Program for GraphLearning {
     }
 
     /// A tile's part of the loss is whole without its neighbours' records, so all of it is in its sums.
-    fn tally(&self, _: TileId, _: &Record, _: &[Bytes]) -> Bytes {
+    fn partial_sums(&self, _: TileId, _: &Record, _: &[Bytes]) -> Bytes {
         Bytes::new()
     }
 
@@ -103,7 +103,7 @@ impl Program for GraphLearning {
         Sums::merge(left, right)
     }
 
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        self.trainer.judge(round, memo, tally)
+    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
+        self.trainer.decide(round, controller_state, partial_sums)
     }
 }

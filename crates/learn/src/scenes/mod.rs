@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use seamline_grid_marginals::{Inference, Settings};
 use seamline_model::{
-    InputError, Isa, Needs, Program, Record, Round, Scene, Shape, Step, TileId, Tiling, Turn, Verdict,
+    Decision, InputError, Isa, Needs, Program, Record, Round, Scene, Shape, Step, TileId, Tiling, Turn,
 };
 
 use crate::LearnConfig;
@@ -139,7 +139,7 @@ impl Program for Learning {
     }
 
     /// A tile's part of the loss is whole without its neighbours' records, so all of it is in its sums.
-    fn tally(&self, _: TileId, _: &Record, _: &[Bytes]) -> Bytes {
+    fn partial_sums(&self, _: TileId, _: &Record, _: &[Bytes]) -> Bytes {
         Bytes::new()
     }
 
@@ -147,7 +147,7 @@ impl Program for Learning {
         Sums::merge(left, right)
     }
 
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        self.trainer.judge(round, memo, tally)
+    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
+        self.trainer.decide(round, controller_state, partial_sums)
     }
 }

@@ -61,7 +61,7 @@ fn learning(config: &LearnConfig, isa: Isa) -> (Learning, Plan) {
 }
 
 fn ending(job: &Lockstep) -> Value {
-    serde_json::from_str(job.verdicts().last().unwrap().ending.as_ref().unwrap()).unwrap()
+    serde_json::from_str(job.decisions().last().unwrap().ending.as_ref().unwrap()).unwrap()
 }
 
 /// The sums of all tiles after so many rounds at fixed weights.
@@ -202,7 +202,7 @@ fn blended_and_nested_training_reach_one_optimum_split_and_unsplit() {
 fn no_instruction_set_changes_a_bit() {
     let runs = Isa::available().into_iter().map(|isa| {
         let (program, plan) = learning(&LearnConfig { max_rounds: 12, windows: Some(3), ..config(16, 0.0001) }, isa);
-        (plan, Lockstep::run(&program).unwrap().verdicts().to_vec())
+        (plan, Lockstep::run(&program).unwrap().decisions().to_vec())
     });
     assert!(runs.collect::<Vec<_>>().windows(2).all(|pair| pair[0] == pair[1]));
 }
@@ -211,24 +211,25 @@ fn no_instruction_set_changes_a_bit() {
 fn a_job_keeps_to_its_needs() {
     let (program, _) = learning(&with_everything(config(16, 0.01)), Isa::best());
     let (needs, record) = (program.needs(), Record::default());
-    let turn = Turn { tile: TileId(0), round: 0, directive: &[], record: &record, state: &[], inbox: &[], tally: &[] };
+    let turn =
+        Turn { tile: TileId(0), round: 0, directive: &[], record: &record, state: &[], inbox: &[], partial_sums: &[] };
     let step = program.advance(turn).unwrap().unwrap();
-    let verdict = program.judge(0, &[], &step.sums);
+    let decision = program.decide(0, &[], &step.sums);
     assert!(step.state.len() as u64 <= needs.state_bytes && step.record.output.len() as u64 <= needs.output_bytes);
     assert_eq!(step.sums.len() as u64, needs.sums_bytes);
-    assert_eq!((verdict.memo.len() + verdict.directive.len()) as u64, needs.verdict_bytes);
+    assert_eq!((decision.controller_state.len() + decision.directive.len()) as u64, needs.decision_bytes);
 }
 
 #[test]
 fn a_loss_that_runs_away_fails_the_job_and_leaves_no_result() {
     let (program, _) = learning(&config(100, 0.01), Isa::best());
     let healthy = sums_at(&program, &program.trainer.start(), 1);
-    let memos = program.judge(1, &[], &healthy.encode()).memo;
+    let controller_states = program.decide(1, &[], &healthy.encode()).controller_state;
     for loss in [1e9, f64::NAN, f64::INFINITY] {
         let mut sums = healthy.clone();
         sums.loss.add(loss);
-        let verdict = program.judge(2, &memos, &sums.encode());
-        assert!(verdict.best_round == 0 && verdict.ending.unwrap().contains("training diverged in round 2"));
+        let decision = program.decide(2, &controller_states, &sums.encode());
+        assert!(decision.best_round == 0 && decision.ending.unwrap().contains("training diverged in round 2"));
     }
 }
 

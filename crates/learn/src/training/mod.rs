@@ -1,19 +1,19 @@
-//! The judge of any learning job. It knows a vector of weights, and nothing of what they mean.
+//! The controller of any learning job. It knows a vector of weights, and nothing of what they mean.
 //!
 //! ```text
 //! objective(w, messages) = (loss(w, messages) + sum_i ridge_i (w_i - centre_i)^2 / 2) / examples
 //! ```
 //!
-//! The loss is [the difference between two inferences](crate::evidence). Tiles improve their messages while the judge
-//! moves the weights, and neither waits for the other (Hazan, Schwing and Urtasun 2016).
+//! The loss is [the difference between two inferences](crate::evidence). Tiles improve their messages while the
+//! controller moves the weights, and neither waits for the other (Hazan, Schwing and Urtasun 2016).
 //!
-//! **The lag.** The judge of round `r` sees the gradient at the weights of round `r`, but those of the next `lag - 1`
-//! rounds are already on their way. Adding a step to the newest of them would take that step `lag` times over. So the
-//! step is taken from where the gradient was measured, which gives a *target*, and the newest weights move a part of the
-//! way to it. If a step would be stable without a lag, this is stable with any.
+//! **The lag.** The controller in round `r` sees the gradient at the weights of round `r`, but those of the next
+//! `lag - 1` rounds are already on their way. Adding a step to the newest of them would take that step `lag` times
+//! over. So the step is taken from where the gradient was measured, which gives a *target*, and the newest weights move
+//! a part of the way to it. If a step would be stable without a lag, this is stable with any.
 
-mod judge;
-mod memo;
+mod controller;
+mod controller_state;
 mod nested;
 mod scale;
 mod step;
@@ -24,14 +24,14 @@ pub mod testing;
 use bytes::Bytes;
 use seamline_model::{InputError, Needs, Round, TileId};
 
-pub use memo::{decode_weights, digest, encode_weights};
+pub use controller_state::{decode_weights, digest, encode_weights};
 pub use nested::Nested;
 pub use scale::Scale;
 pub use sums::Sums;
 
 /// The longest lag.
 const LAG_MAX: Round = 16;
-/// The rounds that the judge looks back over.
+/// The rounds that the controller looks back over.
 const WINDOW: Round = 60;
 
 /// When weights arrive, and when training ends.
@@ -45,7 +45,7 @@ pub struct Schedule {
     pub lag: Round,
 }
 
-/// All that the judge knows of one weight.
+/// All that the controller knows of one weight.
 #[derive(Clone, Copy, Debug)]
 pub struct Unknown {
     /// Its value in the first rounds, within its limits.
@@ -146,8 +146,8 @@ impl Trainer {
             workspace_bytes: tiles.workspace_bytes + 4 * sums_bytes,
             output_bytes: tiles.output_bytes + 4 * weights as u64,
             sums_bytes,
-            verdict_bytes: (memo::bytes(weights) + 4 * weights) as u64,
-            older_memos: WINDOW - 1,
+            decision_bytes: (controller_state::bytes(weights) + 4 * weights) as u64,
+            older_states: WINDOW - 1,
             ..tiles
         }
     }

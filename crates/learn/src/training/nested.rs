@@ -1,7 +1,7 @@
 //! The plain twin of blending: no step is taken until inference has converged.
 
 use bytes::Bytes;
-use seamline_model::{InputError, Needs, Program, Round, Step, Turn, Verdict, codec};
+use seamline_model::{Decision, InputError, Needs, Program, Round, Step, Turn, codec};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -16,7 +16,7 @@ pub struct Nested<'a> {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Memo {
+struct ControllerState {
     /// Those of the rounds in which a step was taken, as many as the program looks at.
     steps: Vec<Bytes>,
     taken: Round,
@@ -35,26 +35,29 @@ impl seamline_model::Wrapper for Nested<'_> {
         self.program.advance(if is_new == 1 && !self.keeps_messages { afresh } else { Turn { directive, ..turn } })
     }
 
-    fn judge(&self, _: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        let mut memo = if memo.is_empty() { Memo::default() } else { codec::decode(memo) };
-        let verdict = self.program.judge(memo.taken + 1, &memo.steps.concat(), tally);
-        let report: Value = serde_json::from_str(verdict.report.as_ref().expect("it is not round 0")).expect("JSON");
+    fn decide(&self, _: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
+        let mut controller_state =
+            if controller_state.is_empty() { ControllerState::default() } else { codec::decode(controller_state) };
+        let decision = self.program.decide(controller_state.taken + 1, &controller_state.steps.concat(), partial_sums);
+        let report: Value = serde_json::from_str(decision.report.as_ref().expect("it is not round 0")).expect("JSON");
         let has_converged = report["disagreement"].as_f64() <= Some(self.tolerance);
         if has_converged {
-            memo.steps.drain(..memo.steps.len().saturating_sub(self.program.needs().older_memos as usize));
-            memo.steps.push(verdict.memo);
-            (memo.taken, memo.weights) = (memo.taken + 1, verdict.directive);
+            controller_state
+                .steps
+                .drain(..controller_state.steps.len().saturating_sub(self.program.needs().older_states as usize));
+            controller_state.steps.push(decision.controller_state);
+            (controller_state.taken, controller_state.weights) = (controller_state.taken + 1, decision.directive);
         }
-        Verdict {
-            directive: [&memo.weights[..], &[has_converged.into()]].concat().into(),
-            memo: codec::encode(&memo),
-            report: verdict.report,
+        Decision {
+            directive: [&controller_state.weights[..], &[has_converged.into()]].concat().into(),
+            controller_state: codec::encode(&controller_state),
+            report: decision.report,
             best_round: 0,
-            ending: verdict.ending.filter(|_| has_converged),
+            ending: decision.ending.filter(|_| has_converged),
         }
     }
 
     fn needs(&self) -> Needs {
-        Needs { older_memos: 0, ..self.program.needs() }
+        Needs { older_states: 0, ..self.program.needs() }
     }
 }

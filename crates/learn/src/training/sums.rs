@@ -1,4 +1,4 @@
-//! What tiles add up for the judge: whole numbers, so that the order of adding changes no bit.
+//! What tiles add up for the controller: whole numbers, so that the order of adding changes no bit.
 
 use bytes::Bytes;
 

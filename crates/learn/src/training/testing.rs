@@ -1,4 +1,4 @@
-//! Rounds without a judge, for the tests of both learners.
+//! Rounds without a controller, for the tests of both learners.
 
 use bytes::Bytes;
 use seamline_model::{Program, Round, Step, TileId, Turn, inbox};
@@ -13,7 +13,7 @@ pub fn last_sums(job: &dyn Program, rounds: Round, weights: usize, advance: impl
             let inbox = if round == 0 { Vec::new() } else { inbox(job, tile, |other| &steps[other.0 as usize].record) };
             let Step { record, state, .. } = &steps[tile.0 as usize];
             let asleep = || Step { record: record.clone(), ..Step::default() };
-            advance(Turn { tile, round, directive: &[], record, state, inbox: &inbox, tally: &[] })
+            advance(Turn { tile, round, directive: &[], record, state, inbox: &inbox, partial_sums: &[] })
                 .unwrap_or_else(asleep)
         };
         steps = (0..job.tiles()).map(TileId).map(step).collect();

@@ -63,7 +63,7 @@ impl Narrator {
         let mut events = Vec::new();
         let waits = matches!(status.state, JobState::Paused(_) | JobState::Cancelled | JobState::Failed(_));
         if self.paused && (!waits || !reports.is_empty()) {
-            // A round that was judged just before a pause may be committed during it. The pause is then told again.
+            // A round that was decided just before a pause may be committed during it. The pause is then told again.
             if !matches!(status.state, JobState::Paused(_)) {
                 events.push(json!({"event": "resumed"}));
             }
@@ -139,10 +139,10 @@ pub(super) fn progress(status: &JobStatus) -> f64 {
 }
 
 pub(super) fn parse(report: &str) -> Value {
-    serde_json::from_str(report).expect("the judge writes JSON")
+    serde_json::from_str(report).expect("the controller writes JSON")
 }
 
-/// The judge's `done` event, with what only the runtime knows.
+/// The controller's `done` event, with what only the runtime knows.
 pub(super) fn done(status: &JobStatus) -> Option<Value> {
     let JobState::Done(ending) = &status.state else { return None };
     let mut event = parse(ending);

@@ -112,7 +112,7 @@ impl Config {
 pub enum Bug {
     /// A replica counts an entry as durable once it is written.
     AcknowledgeBeforeSync,
-    /// The leader shows a round to clients as soon as it is judged.
+    /// The leader shows a round to clients as soon as it is decided.
     ReportBeforeCommit,
     /// The leader goes on counting the copies that a node had in an earlier life.
     CountWipedReplica,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use seamline_model::{Lockstep, Program, Round, TileId, Verdict};
+use seamline_model::{Decision, Lockstep, Program, Round, TileId};
 
 use super::shard::{self, Books, Happened, Index, Layout, Tile};
 use crate::api::Outline;
@@ -28,7 +28,7 @@ pub fn check_replay(program: &dyn Program, shards: u32, replay_rounds: u32) -> u
         alone: false,
         is_long: false,
     };
-    let job = Job { program, verdicts: Lockstep::run(program).expect("a model").verdicts().to_vec() };
+    let job = Job { program, decisions: Lockstep::run(program).expect("a model").decisions().to_vec() };
     let layouts: Vec<Layout> = (0..plan.shards).map(|shard| Layout::new(program, plan, shard)).collect();
     let mut replays = 0;
     for (layout, log) in layouts.iter().zip(job.run(&layouts)) {
@@ -37,7 +37,7 @@ pub fn check_replay(program: &dyn Program, shards: u32, replay_rounds: u32) -> u
             folded.push(entry.clone());
             let end = if entry.head.kind == Kind::Snapshot {
                 job.check(layout, &folded, &log, round + 2);
-                let best = job.verdicts[round as usize].best_round;
+                let best = job.decisions[round as usize].best_round;
                 folded = vec![entry::fold(&folded, best).expect("an unbroken log")];
                 Round::MAX
             } else {
@@ -52,7 +52,7 @@ pub fn check_replay(program: &dyn Program, shards: u32, replay_rounds: u32) -> u
 
 struct Job<'a> {
     program: &'a dyn Program,
-    verdicts: Vec<Verdict>,
+    decisions: Vec<Decision>,
 }
 
 /// A shard between two rounds.
@@ -65,7 +65,7 @@ struct Running {
 impl Job<'_> {
     fn directive(&self, round: Round) -> Bytes {
         let source = round.checked_sub(self.program.lag());
-        source.map_or(Bytes::new(), |source| self.verdicts[source as usize].directive.clone())
+        source.map_or(Bytes::new(), |source| self.decisions[source as usize].directive.clone())
     }
 
     fn restore(&self, layout: &Layout, log: &[Sealed]) -> Running {
@@ -97,7 +97,7 @@ impl Job<'_> {
     fn run(&self, layouts: &[Layout]) -> Vec<Vec<Sealed>> {
         let mut shards: Vec<Running> = layouts.iter().map(|layout| self.restore(layout, &[])).collect();
         let mut logs = vec![Vec::new(); layouts.len()];
-        for round in 0..self.verdicts.len() as Round {
+        for round in 0..self.decisions.len() as Round {
             let mut told: Vec<Border> = Vec::new();
             let mut awake = Vec::new();
             for (layout, shard) in layouts.iter().zip(&mut shards) {

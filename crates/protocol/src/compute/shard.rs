@@ -1,7 +1,7 @@
 //! The mathematics of a shard: advancing tiles, sealing a round into an entry, and restoring from a log.
 //!
 //! All of it is pure, and runs in tasks. It is [`Lockstep`](seamline_model::Lockstep) for a range of tiles, except
-//! that a tile is only asked, or tallied, when something that it reads has changed.
+//! that a tile is only asked, or summed, when something that it reads has changed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,7 +28,7 @@ pub struct Tile {
     record: Record,
     state: Bytes,
     inbox: Vec<Bytes>,
-    tally: Bytes,
+    partial_sums: Bytes,
     /// Those of the round under way, until it is sealed.
     sums: Bytes,
     /// The borders that changed when the tile was last awake.
@@ -112,7 +112,8 @@ impl Layout {
 impl Tile {
     pub fn bytes(&self) -> u64 {
         let borders = self.record.borders.iter().chain(&self.inbox).map(|border| border.len() + size_of::<Bytes>());
-        let rest = [&self.record.note, &self.record.output, &self.state, &self.tally, &self.sums].map(Bytes::len);
+        let rest =
+            [&self.record.note, &self.record.output, &self.state, &self.partial_sums, &self.sums].map(Bytes::len);
         (borders.chain(rest).sum::<usize>() + size_of::<Tile>()) as u64
     }
 
@@ -132,7 +133,7 @@ impl Tile {
             record: &self.record,
             state: &self.state,
             inbox,
-            tally: &self.tally,
+            partial_sums: &self.partial_sums,
         })
     }
 
@@ -147,8 +148,8 @@ impl Tile {
         self.record = record;
     }
 
-    fn retally(&mut self, program: &dyn Program, tile: TileId) {
-        self.tally = program.tally(tile, &self.record, &self.inbox);
+    fn update_partial_sums(&mut self, program: &dyn Program, tile: TileId) {
+        self.partial_sums = program.partial_sums(tile, &self.record, &self.inbox);
     }
 }
 
@@ -197,7 +198,7 @@ pub struct Happened {
     pub heard: Vec<Border>,
 }
 
-/// Ends a round: delivers its borders, tallies the tiles that they reach, and gives the entry and the sums. If
+/// Ends a round: delivers its borders, sums the tiles that they reach, and gives the entry and the sums. If
 /// nothing happened and no states are to be saved, `tiles` is not touched.
 pub fn seal(
     program: &dyn Program,
@@ -210,7 +211,7 @@ pub fn seal(
     let mut stirred = layout.deliver(tiles, &awake, &heard);
     stirred.extend(&awake);
     for &index in &stirred {
-        tiles[index as usize].retally(program, layout.id(index));
+        tiles[index as usize].update_partial_sums(program, layout.id(index));
     }
     let written: Vec<Written> = awake.iter().map(|&index| layout.written(index, &tiles[index as usize])).collect();
     let sums = awake.iter().map(|&index| std::mem::take(&mut tiles[index as usize].sums));
@@ -223,7 +224,7 @@ pub fn seal(
     let heard = body.heard.iter().map(|border| border.hash().wrapping_neg());
     mark.balance = told.chain(heard).fold(mark.balance, u64::wrapping_add);
     if !stirred.is_empty() {
-        mark.tally = tiles.iter().fold(Bytes::new(), |sum, tile| program.merge(&sum, &tile.tally));
+        mark.partial_sums = tiles.iter().fold(Bytes::new(), |sum, tile| program.merge(&sum, &tile.partial_sums));
     }
 
     books.note_written(layout, &body.written);
@@ -290,7 +291,7 @@ pub fn restore(
     }
     books.restless = (0..layout.len()).collect();
     for (index, tile) in (0..).zip(&mut tiles).filter(|_| !log.is_empty()) {
-        tile.retally(program, layout.id(index));
+        tile.update_partial_sums(program, layout.id(index));
     }
     Ok(Restored { tiles, books, told })
 }
@@ -315,7 +316,7 @@ fn replay(
     directive: &[u8],
 ) -> Result<(), InputError> {
     if round > 0 {
-        tile.retally(program, step.tile);
+        tile.update_partial_sums(program, step.tile);
     }
     if let Some(again) = tile.step(program, step.tile, round, directive)?.filter(|again| again.record == step.record) {
         tile.take(Step { sums: Bytes::new(), ..again });

@@ -146,8 +146,8 @@ impl seamline_model::Wrapper for Watched<'_> {
         self.on(tile, || self.program.expect(tile, round));
     }
 
-    fn tally(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        self.on(tile, || self.program.tally(tile, record, inbox))
+    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        self.on(tile, || self.program.partial_sums(tile, record, inbox))
     }
 }
 

@@ -35,7 +35,7 @@ pub struct Succession {
 
 /// An operation that is out.
 enum Pending {
-    ReadSeat,
+    ReadLeaderKey,
     ReadIdentity,
     Claim(Box<Succession>),
     Halt,
@@ -78,7 +78,7 @@ impl Election {
             self.trouble.get_or_insert_with(|| "etcd does not answer".into());
         }
         if self.pending.is_none() && cx.since(self.last_look) >= pause {
-            self.send(cx, EtcdOp::Read(LEADER_KEY.into()), Pending::ReadSeat);
+            self.send(cx, EtcdOp::Read(LEADER_KEY.into()), Pending::ReadLeaderKey);
             self.last_look = cx.now;
         }
     }
@@ -118,7 +118,7 @@ impl Election {
         match (pending, outcome) {
             (_, Err(error)) => self.trouble = Some(error.clone()),
             (Pending::Claim(succession), Ok(EtcdReply::Swapped(true))) => return Some(Outcome::Won(succession)),
-            (Pending::ReadSeat, Ok(EtcdReply::Values(values))) => {
+            (Pending::ReadLeaderKey, Ok(EtcdReply::Values(values))) => {
                 return self.read_leadership(cx, value_of(values, LEADER_KEY), candidate);
             }
             (Pending::ReadIdentity, Ok(EtcdReply::Values(values))) => {

@@ -78,7 +78,7 @@ impl Front {
             let archived = world.ledger(watch.job).filter(|ledger| ledger.is_archived());
             let archived = archived.filter(|_| !situation.mirror_predates_recovery);
             if let Some(ledger) = archived.filter(|ledger| ledger.len().saturating_sub(1) > watch.cursor.round) {
-                let best = ledger.last_round().map_or(0, |last| last.verdict.best_round);
+                let best = ledger.last_round().map_or(0, |last| last.decision.best_round);
                 fetcher.ask(cx, watch.client, watch.job, best, Wanted::Reports(watch.cursor));
                 return false;
             }
@@ -181,7 +181,7 @@ fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> O
         return None;
     }
     let rounds = ledger.rounds.iter().take(last as usize + 1).skip(cursor.round as usize + 1);
-    let reports = rounds.filter_map(|round| round.verdict.report.clone()).collect();
+    let reports = rounds.filter_map(|round| round.decision.report.clone()).collect();
     let recomputed = &ledger.fate.recomputed[..ledger.fate.recomputed.len().min(shown.fate.recomputed as usize)];
     Some(update_with(recomputed, cursor, reports, status))
 }

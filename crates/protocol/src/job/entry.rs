@@ -19,8 +19,8 @@ pub struct Mark {
     /// The hashes of all borders told to other shards, less those of all heard from them. Over a whole job this sums
     /// to zero, unless a neighbour has used a record other than the one that was saved.
     pub balance: u64,
-    /// The sum of the tiles' tallies.
-    pub tally: Bytes,
+    /// The sum of the tiles' partial sums.
+    pub partial_sums: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

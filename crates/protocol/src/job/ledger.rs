@@ -1,17 +1,17 @@
-//! All that is agreed about a job: what was submitted, each saved round's verdict, and how it stopped.
+//! All that is agreed about a job: what was submitted, each saved round's decision, and how it stopped.
 //!
 //! A ledger only grows, and since rounds are deterministic two copies never disagree about one. So copies merge, and
 //! the same [`Part`]s serve as etcd's values, as news, and as each node's [mirror](crate::runtime::mirror).
 //!
-//! There is one exception. Where verdicts are large, old rounds *shed* their memos and directives, each copy in its
-//! own time. A run that needs them after all is [judged again](crate::control::leader).
+//! There is one exception. Where decisions are large, old rounds *shed* their controller states and directives, each
+//! copy in its own time. A run that needs them after all is [decided again](crate::control::leader).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_model::{InputError, Round, Verdict};
+use seamline_model::{Decision, InputError, Round};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{JobId, JobState, JobStatus, Publication, Recomputed, Submission};
@@ -27,8 +27,8 @@ pub struct Header {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SavedRound {
-    pub verdict: Verdict,
-    /// The verdict has lost its memo and its directive.
+    pub decision: Decision,
+    /// The decision has lost its controller state and its directive.
     pub is_shed: bool,
     /// The sum of the shards' digests.
     pub digest: u64,
@@ -38,8 +38,8 @@ pub struct SavedRound {
 
 impl SavedRound {
     pub fn shed(&self) -> Arc<SavedRound> {
-        let verdict = Verdict { memo: Bytes::new(), directive: Bytes::new(), ..self.verdict.clone() };
-        Arc::new(SavedRound { verdict, is_shed: true, ..*self })
+        let decision = Decision { controller_state: Bytes::new(), directive: Bytes::new(), ..self.decision.clone() };
+        Arc::new(SavedRound { decision, is_shed: true, ..*self })
     }
 }
 
@@ -269,7 +269,7 @@ impl Ledger {
     pub fn report_of_best(&self, best: Round) -> Option<String> {
         match &self.fate.summary {
             Some(summary) => summary.best_report.clone(),
-            None => self.round(best)?.verdict.report.clone(),
+            None => self.round(best)?.decision.report.clone(),
         }
     }
 
@@ -282,15 +282,15 @@ impl Ledger {
         self.is_archived() && !self.is_rewound()
     }
 
-    /// Whether old memos and directives may be gone, so that a rewound run has to be judged again.
-    pub fn drops_verdicts(&self) -> bool {
+    /// Whether old controller states and directives may be gone, so that a rewound run has to be decided again.
+    pub fn drops_decisions(&self) -> bool {
         self.is_archived() || self.header.as_ref().is_some_and(|header| header.plan.sheds())
     }
 
     /// Replaces an ended job's rounds by a summary.
     pub fn archive(&mut self) {
         let last = self.last_round();
-        let best_report = last.and_then(|last| self.report_of_best(last.verdict.best_round));
+        let best_report = last.and_then(|last| self.report_of_best(last.decision.best_round));
         let summary = Summary { rounds: self.len(), last: last.map(SavedRound::shed), best_report };
         self.fate.summary = Some(Arc::new(summary));
         self.rounds = Vec::new();
@@ -336,7 +336,7 @@ impl Ledger {
     /// that one counts as the best so far.
     pub fn best_at(&self, round: Round) -> Option<Round> {
         let saved = if self.is_archived() && round < self.len() { self.last_round() } else { self.round(round) };
-        saved.map(|saved| saved.verdict.best_round.min(round))
+        saved.map(|saved| saved.decision.best_round.min(round))
     }
 
     /// The parts that a ledger of some version lacks.
@@ -400,16 +400,16 @@ impl Ledger {
         }
     }
 
-    /// Whether it has shed verdicts that its next rounds need, as a copy that was far behind may have.
-    pub fn lacks_verdicts(&self) -> bool {
-        let kept = self.header.as_ref().map_or(0, |header| header.plan.verdicts_kept());
+    /// Whether it has shed decisions that its next rounds need, as a copy that was far behind may have.
+    pub fn lacks_decisions(&self) -> bool {
+        let kept = self.header.as_ref().map_or(0, |header| header.plan.decisions_kept());
         !self.has_ended() && self.rounds.iter().rev().take(kept as usize).any(|saved| saved.is_shed)
     }
 
     fn ending(&self, shown: &Version) -> Option<JobState> {
         let last = shown.rounds.min(self.len()).checked_sub(1).and_then(|last| self.round(last));
         // A failure after the end only means that lost results cannot be made again.
-        let done = last.and_then(|last| last.verdict.ending.clone()).map(JobState::Done);
+        let done = last.and_then(|last| last.decision.ending.clone()).map(JobState::Done);
         let cancelled = shown.fate.cancelled.then_some(JobState::Cancelled);
         done.or(cancelled).or_else(|| self.fate.failure.clone().filter(|_| shown.fate.failed).map(JobState::Failed))
     }
@@ -428,7 +428,7 @@ impl Ledger {
             progress: if ending.is_some() { 0.0 } else { progress },
             state: ending.unwrap_or(state),
             saved_round: rounds.saturating_sub(1),
-            report: last.and_then(|last| last.verdict.report.clone()),
+            report: last.and_then(|last| last.decision.report.clone()),
             confirmed: false,
             recovered_at: self.fate.recovered.map(|mark| mark.round),
             tiles: header.plan.outline.tiles,

@@ -142,22 +142,23 @@ impl Plan {
         self.outline.needs.sums_bytes > 0
     }
 
-    /// Whether verdicts are so large that ledgers shed those which are no longer needed.
+    /// Whether decisions are so large that ledgers shed those which are no longer needed.
     pub fn sheds(&self) -> bool {
-        self.has_sums() || self.outline.needs.verdict_bytes > 0
+        self.has_sums() || self.outline.needs.decision_bytes > 0
     }
 
-    /// For how many rounds a memo or a directive may be needed: by the judge, or by the longest replay.
-    pub fn verdicts_kept(&self) -> Round {
+    /// For how many rounds a controller state or a directive may be needed: by the controller, or by the longest
+    /// replay.
+    pub fn decisions_kept(&self) -> Round {
         let replayed = self.replay_rounds.saturating_add(self.replay_rounds / 4).saturating_add(self.outline.lag);
-        replayed.max(self.outline.needs.older_memos).saturating_add(1)
+        replayed.max(self.outline.needs.older_states).saturating_add(1)
     }
 
-    /// The memory, and the disk, that large verdicts take on every node. The leader's totals take no more.
+    /// The memory, and the disk, that large decisions take on every node. The leader's totals take no more.
     pub fn ledger_bytes(&self) -> u64 {
         let needs = self.outline.needs;
-        let verdicts = needs.verdict_bytes.saturating_mul(u64::from(self.verdicts_kept()) + u64::from(self.window));
-        verdicts.saturating_add(needs.sums_bytes.saturating_mul(self.window.into()))
+        let decisions = needs.decision_bytes.saturating_mul(u64::from(self.decisions_kept()) + u64::from(self.window));
+        decisions.saturating_add(needs.sums_bytes.saturating_mul(self.window.into()))
     }
 
     fn tiles_max(&self) -> u64 {

@@ -42,7 +42,7 @@ pub struct Standing {
     pub saved: Round,
     /// Logs may be folded up to the rounds before this one.
     pub foldable: Round,
-    /// Ledgers may shed the memos and directives of the rounds before this one.
+    /// Ledgers may shed the controller states and directives of the rounds before this one.
     pub sheddable: Round,
     /// The job ended a while ago, and its logs are to be folded into results.
     pub retired: bool,
@@ -97,14 +97,14 @@ pub enum Change {
         count: u32,
         slot: Slot,
     },
-    /// The directive of a round that was judged again. Those before `first` are no longer needed.
+    /// The directive of a round that was decided again. Those before `first` are no longer needed.
     Directive {
         run: RunId,
         round: Round,
         directive: Bytes,
         first: Round,
     },
-    /// The report of an archived job's next round that was judged again.
+    /// The report of an archived job's next round that was decided again.
     Report(RunId, String),
     Remove(JobId),
     /// A member that has long been down is dropped, and the last member takes its place.

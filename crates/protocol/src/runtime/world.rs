@@ -30,7 +30,7 @@ impl World {
     pub fn directive(&self, run: RunId, round: Round) -> Option<Bytes> {
         let Some(source) = round.checked_sub(self.plan(run.job)?.outline.lag) else { return Some(Bytes::new()) };
         let saved = self.ledger(run.job)?.rounds.get(source as usize).filter(|saved| !saved.is_shed);
-        saved.map(|saved| &saved.verdict.directive).or_else(|| self.view.run(run)?.directives.get(&source)).cloned()
+        saved.map(|saved| &saved.decision.directive).or_else(|| self.view.run(run)?.directives.get(&source)).cloned()
     }
 
     /// The report of every round of an ended job, if this node has them all. Round 0's is empty.
@@ -39,7 +39,7 @@ impl World {
         let reports = if ledger.is_archived() {
             self.view.run(run)?.reports.clone()
         } else {
-            ledger.rounds.iter().map(|round| round.verdict.report.clone().unwrap_or_default()).collect()
+            ledger.rounds.iter().map(|round| round.decision.report.clone().unwrap_or_default()).collect()
         };
         (reports.len() == ledger.len() as usize).then_some(reports)
     }

@@ -150,9 +150,9 @@ impl Worker {
 /// The directive for a round, if the round may begin.
 pub(super) fn directive_if_due(world: &World, run: &Run, round: Round, memory_is_short: bool) -> Option<Bytes> {
     let (plan, frontier) = (&run.header.plan, world.view.standing(run.id)?.frontier);
-    // Alone, once every shard has done the frontier round its verdict is a moment away, and may end the job.
-    let verdict_is_near = plan.alone && run.oldest_round() > Some(frontier);
-    let window = if memory_is_short || verdict_is_near { 1 } else { plan.window };
+    // Alone, once every shard has done the frontier round its decision is a moment away, and may end the job.
+    let decision_is_near = plan.alone && run.oldest_round() > Some(frontier);
+    let window = if memory_is_short || decision_is_near { 1 } else { plan.window };
     if round >= frontier.saturating_add(window) || world.end(run.id.job).is_some_and(|end| round >= end) {
         return None;
     }

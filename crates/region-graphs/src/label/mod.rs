@@ -1,6 +1,6 @@
 //! The labeling job as a [`Program`].
 
-mod judge;
+mod controller;
 mod limits;
 mod palette;
 mod record;
@@ -14,10 +14,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_model::graph::Graph;
-use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict, codec};
+use seamline_model::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Turn, codec};
 use serde::{Deserialize, Serialize};
 
-use self::judge::{Judge, Tally};
+use self::controller::{Controller, PartialSums};
 use self::limits::Limits;
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::scores::extra_bits;
@@ -35,7 +35,7 @@ pub struct LabelConfig {
     pub tolerance: f64,
     /// The round after which it must.
     pub max_rounds: u32,
-    /// The rounds without progress after which it has stalled, if not as many as the judge thinks right.
+    /// The rounds without progress after which it has stalled, if not as many as the controller thinks right.
     pub patience: Option<u32>,
     /// Whether to add regions over short frustrated cycles.
     pub tighten: bool,
@@ -50,7 +50,7 @@ impl Default for LabelConfig {
 /// A region graph and the config to label it with.
 pub struct Labeling {
     graph: Arc<dyn Graph>,
-    judge: Judge,
+    controller: Controller,
     limits: Limits,
     districts: Districts,
     surveys: RecentDistricts<Survey>,
@@ -78,7 +78,7 @@ impl Labeling {
         let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
         let ties = whole.map(|whole| Survey::new(whole, config).ties);
         let districts = Districts::new(header);
-        let judge = Judge {
+        let controller = Controller {
             config,
             variables: header.variables,
             fraction_bits: header.fraction_bits,
@@ -86,13 +86,13 @@ impl Labeling {
             lag: if header.tiles == 1 { 1 } else { LAG },
         };
         let limits = Limits::new(header, config.tighten, districts, ties.as_ref());
-        Ok(Labeling { graph, judge, limits, districts, surveys: RecentDistricts::default() })
+        Ok(Labeling { graph, controller, limits, districts, surveys: RecentDistricts::default() })
     }
 
     /// The same job in districts of at most so many tiles, so that a test's small graph can have several.
     pub fn in_districts_of(self, tiles: u32) -> Labeling {
         let districts = Districts::of_tiles(self.graph.header(), tiles);
-        let limits = Limits::new(self.graph.header(), self.judge.config.tighten, districts, None);
+        let limits = Limits::new(self.graph.header(), self.controller.config.tighten, districts, None);
         Labeling { districts, limits, ..self }
     }
 }
@@ -107,7 +107,7 @@ impl Program for Labeling {
         // Labels go to a district's searcher and back, and the sides of a cycle may lie in any two of its tiles.
         let district = self.districts.around(tile);
         let searcher = district.start;
-        let is_joined = |&other: &u32| self.judge.config.tighten || tile.0 == searcher || other == searcher;
+        let is_joined = |&other: &u32| self.controller.config.tighten || tile.0 == searcher || other == searcher;
         neighbours.extend(district.filter(|&other| other != tile.0).filter(is_joined).map(TileId));
         neighbours.sort_unstable();
         neighbours.dedup();
@@ -115,7 +115,7 @@ impl Program for Labeling {
     }
 
     fn lag(&self) -> Round {
-        self.judge.lag
+        self.controller.lag
     }
 
     fn needs(&self) -> Needs {
@@ -126,15 +126,15 @@ impl Program for Labeling {
         self.orders(turn).map(|orders| self.run(turn, orders)).transpose()
     }
 
-    fn tally(&self, _: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        codec::encode(&record::tally(record, inbox, self.judge.extra_bits))
+    fn partial_sums(&self, _: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        codec::encode(&record::partial_sums(record, inbox, self.controller.extra_bits))
     }
 
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        codec::encode(&codec::decode::<Tally>(left).merge(codec::decode(right)))
+        codec::encode(&codec::decode::<PartialSums>(left).merge(codec::decode(right)))
     }
 
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        self.judge.verdict(round, codec::decode(memo), codec::decode(tally))
+    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
+        self.controller.decision(round, codec::decode(controller_state), codec::decode(partial_sums))
     }
 }

@@ -1,4 +1,4 @@
-//! What a tile's round leaves behind, and the tally that follows from it and its neighbours' borders.
+//! What a tile's round leaves behind, and the partial sums that follow from it and its neighbours' borders.
 
 use bytes::Bytes;
 use seamline_model::graph::{Piece, Region, Score, Table, Variable};
@@ -6,7 +6,7 @@ use seamline_model::report::Digest;
 use seamline_model::{Record, TileId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::judge::Tally;
+use super::controller::PartialSums;
 use crate::frame::place;
 use crate::lanes::lane_of;
 use crate::projection::each_labeling;
@@ -50,8 +50,8 @@ impl Choice {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Note {
-    /// The tally, but for links and for regions with ghosts.
-    pub sums: Tally,
+    /// The partial sums, but for links and for regions with ghosts.
+    pub sums: PartialSums,
     pub pending: Vec<Pending>,
     pub rows: Vec<Vec<Score>>,
 }
@@ -75,10 +75,10 @@ struct Ghost {
 impl Note {
     /// Adds up what the tile owns, given the labels of its own variables.
     pub fn new(piece: &Piece, neighbours: &[TileId], own_labels: &[u32], output: &[u8]) -> Note {
-        let sums = Tally {
+        let sums = PartialSums {
             ceiling: piece.ceiling,
             digest: Digest::of(&piece.tile.0.to_le_bytes(), output),
-            ..Tally::default()
+            ..PartialSums::default()
         };
         let mut note = Note { sums, ..Note::default() };
         let mut labels = own_labels.to_vec();
@@ -125,14 +125,14 @@ impl Note {
 }
 
 /// Completes a tile's sums with its links, and with the regions that waited for its neighbours' labels.
-pub(super) fn tally(record: &Record, inbox: &[Bytes], extra_bits: u32) -> Tally {
-    let Note { sums: mut tally, pending, rows } = codec::decode(&record.note);
+pub(super) fn partial_sums(record: &Record, inbox: &[Bytes], extra_bits: u32) -> PartialSums {
+    let Note { sums: mut partial_sums, pending, rows } = codec::decode(&record.note);
     let [own, others]: [Vec<Border>; 2] = [&record.borders[..], inbox].map(|all| decode_borders(all, inbox.len()));
     for Pending { table, own_labels: mut labels, ghosts } in pending {
         labels.extend(ghosts.iter().map(|ghost| others[ghost.seam as usize].labels[ghost.place as usize]));
-        tally.count(table.entry(&rows, ghosts.iter().map(|ghost| ghost.labels), &labels));
+        partial_sums.count(table.entry(&rows, ghosts.iter().map(|ghost| ghost.labels), &labels));
     }
-    let mut slack = tally.bound - (tally.score << extra_bits);
+    let mut slack = partial_sums.bound - (partial_sums.score << extra_bits);
     for (own, other) in own.iter().zip(&others) {
         let seam = Seam { own: &own.offers, other: &other.offers };
         for (link, (here, there)) in own.choices.iter().zip(&other.choices).enumerate() {
@@ -142,13 +142,13 @@ pub(super) fn tally(record: &Record, inbox: &[Bytes], extra_bits: u32) -> Tally 
                 i128::from(values[lane_of(lanes, label)])
             };
             let term = seam.term(link);
-            tally.is_infeasible |= is_forbidden(term);
-            tally.bound += if here.is_home() { term.into() } else { 0 };
+            partial_sums.is_infeasible |= is_forbidden(term);
+            partial_sums.bound += if here.is_home() { term.into() } else { 0 };
             slack += offered(seam.own) + (i128::from(term) - offered(seam.own) - offered(seam.other)) / 2;
         }
     }
-    tally.is_searching = own.iter().chain(&others).any(|border| border.is_searching);
-    tally.slack = if tally.violations > 0 { f64::MAX } else { slack.max(0) as f64 };
-    tally.energy = ((tally.ceiling - tally.score).max(0) << extra_bits) as f64;
-    tally
+    partial_sums.is_searching = own.iter().chain(&others).any(|border| border.is_searching);
+    partial_sums.slack = if partial_sums.violations > 0 { f64::MAX } else { slack.max(0) as f64 };
+    partial_sums.energy = ((partial_sums.ceiling - partial_sums.score).max(0) << extra_bits) as f64;
+    partial_sums
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use seamline_model::graph::{Piece, encode_labels};
 use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn, codec};
 
-use super::judge::{Directive, Tally};
+use super::controller::{Directive, PartialSums};
 use super::record::{Border, Choice, Note};
 use super::rounding::Rounding;
 use super::searcher::{self, Infeasible, Searcher};
@@ -24,8 +24,8 @@ const FIRST_HARD_ROUND: Round = 2;
 #[derive(Clone, Copy)]
 pub(super) struct Orders {
     directive: Directive,
-    /// The tile's tally of the round before.
-    last: Tally,
+    /// The tile's partial sums of the round before.
+    last: PartialSums,
     /// Whether it is still above its share of the gap, or the job is being annealed.
     is_hard: bool,
 }
@@ -33,11 +33,12 @@ pub(super) struct Orders {
 impl Labeling {
     /// `None` if the tile sleeps: while its part of the gap is within the tolerance, and its district is not searched.
     pub(super) fn orders(&self, turn: Turn<'_>) -> Option<Orders> {
-        let (directive, last): (Directive, Tally) = (codec::decode(turn.directive), codec::decode(turn.tally));
+        let (directive, last): (Directive, PartialSums) =
+            (codec::decode(turn.directive), codec::decode(turn.partial_sums));
         if turn.round < FIRST_HARD_ROUND {
             return Some(Orders { directive, last, is_hard: false });
         }
-        let limit = 0.9 * self.judge.config.tolerance / f64::from(1 << directive.squeeze);
+        let limit = 0.9 * self.controller.config.tolerance / f64::from(1 << directive.squeeze);
         let is_hard = directive.temperature > 0.0 || last.temperature > 0.0 || last.slack > limit * last.energy;
         (is_hard || last.is_searching).then_some(Orders { directive, last, is_hard })
     }
@@ -53,7 +54,7 @@ impl Labeling {
         let (temperature, state_bytes) = (orders.directive.temperature, self.limits.needs.state_bytes);
         let effort = Effort { temperature, round: turn.round, is_alone: neighbours.is_empty(), state_bytes };
 
-        let mut frame = Frame::bare(&piece, &neighbours, self.judge.extra_bits);
+        let mut frame = Frame::bare(&piece, &neighbours, self.controller.extra_bits);
         frame.add_regions(&ties.joints, &neighbours, |_| false);
         let sweeps = kept.settle(&mut frame, &ties, &seams, effort);
         if orders.directive.tightens {
@@ -74,7 +75,7 @@ impl Labeling {
         let bound = self.offer(&frame, orders, &note.sums, &mut borders);
 
         let borders: Vec<Bytes> = borders.iter().map(codec::encode).collect();
-        note.sums = Tally {
+        note.sums = PartialSums {
             bound: bound.unwrap_or(0),
             is_infeasible: answer.is_err() || bound.is_none(),
             temperature,
@@ -145,14 +146,16 @@ impl Labeling {
     }
 
     fn survey(&self, piece: &Arc<Piece>) -> Result<Arc<Survey>, InputError> {
-        self.surveys
-            .get(&*self.graph, self.districts, piece, |district: District| Survey::new(district, self.judge.config))
+        self.surveys.get(&*self.graph, self.districts, piece, |district: District| {
+            Survey::new(district, self.controller.config)
+        })
     }
 
     /// The user's child regions, then the sides of cycles, which lie within the regions of one district.
     fn ties(&self, piece: &Arc<Piece>) -> Result<Ties, InputError> {
         let mut ties = Ties { joints: ties::children(piece), cycles: Vec::new() };
-        let added = if self.judge.config.tighten { self.survey(piece)?.ties.get(&piece.tile).cloned() } else { None };
+        let added =
+            if self.controller.config.tighten { self.survey(piece)?.ties.get(&piece.tile).cloned() } else { None };
         if let Some(Ties { joints, mut cycles }) = added {
             cycles.iter_mut().flat_map(|cycle| &mut cycle.sides).for_each(|side| side.0 += ties.joints.len());
             ties.joints.extend(joints);
@@ -162,11 +165,11 @@ impl Labeling {
     }
 
     /// Makes the offers, and gives the tile's part of the bound but for its links. `None` if nothing is allowed.
-    fn offer(&self, frame: &Frame<'_>, orders: Orders, sums: &Tally, borders: &mut [Border]) -> Option<i128> {
+    fn offer(&self, frame: &Frame<'_>, orders: Orders, sums: &PartialSums, borders: &mut [Border]) -> Option<i128> {
         // Offers are rounded by so little that all of them together cannot cost a tenth of the tolerance.
         let energy = ((sums.ceiling - sums.score) << frame.extra_bits) as f64;
         let links = frame.links.iter().map(Vec::len).sum::<usize>();
-        let mut grain = self.judge.config.tolerance.min(1e-3) * energy / (16 * (links + frame.piece.own)) as f64;
+        let mut grain = self.controller.config.tolerance.min(1e-3) * energy / (16 * (links + frame.piece.own)) as f64;
         if orders.directive.temperature > 0.0 {
             grain = grain.min(orders.directive.temperature / 4096.0);
         }

@@ -12,7 +12,7 @@
 //! clusters it is the tree-reweighted bound. A graph with counting numbers of its own gets [`relax`] instead.
 
 mod buckets;
-mod judge;
+mod controller;
 mod order;
 mod pace;
 mod packing;
@@ -23,10 +23,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use seamline_model::graph::{Graph, OUTPUT_BYTES_PER_VARIABLE, Piece, SCORE_MAX, Table, encode_marginals};
 use seamline_model::report::Digest;
-use seamline_model::{InputError, Needs, Program, Record, Round, Step, TileId, Turn, Verdict, codec};
+use seamline_model::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Turn, codec};
 use serde::{Deserialize, Serialize};
 
-use self::judge::Tally;
+use self::controller::PartialSums;
 use self::packing::{Cost, Plan};
 use self::tile::{Kept, Tile};
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
@@ -49,7 +49,7 @@ pub struct MarginalsConfig {
     pub tolerance: f64,
     /// The round after which it must.
     pub max_rounds: u32,
-    /// The rounds without progress after which it has stalled, if not as many as the judge thinks right.
+    /// The rounds without progress after which it has stalled, if not as many as the controller thinks right.
     pub patience: Option<u32>,
 }
 
@@ -132,13 +132,13 @@ impl Marginals {
         let visit = Visit { piece, neighbours, fraction_bits, temperature, sweeps: 4, state, borders, inbox };
         let relaxed = relax_finely(visit, self.scale.extra_bits);
         let extent = piece.extent();
-        let sums = Tally {
+        let sums = PartialSums {
             dual: relaxed.dual.map_or(0, |dual| (dual / temperature * self.scale.temperature).ceil() as i128),
             terms: extent.link_labels + piece.regions.len() as u64 * extent.table_max,
             is_infeasible: relaxed.dual.is_none(),
             disagreement: relaxed.worst_disagreement.into(),
             links: neighbours.len() as u64,
-            ..Tally::default()
+            ..PartialSums::default()
         };
         let record = Record {
             borders: relaxed.borders,
@@ -214,7 +214,7 @@ impl Program for Marginals {
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        let before: Tally = codec::decode(turn.tally);
+        let before: PartialSums = codec::decode(turn.partial_sums);
         if before.exact_tiles > 0 {
             return Ok(None);
         }
@@ -225,31 +225,37 @@ impl Program for Marginals {
             self.eliminate(turn, &piece, &neighbours)?
         };
         let record = &mut step.record;
-        let facts = Tally {
+        let facts = PartialSums {
             cut_regions: piece.own_regions().filter(|region| piece.is_cut(region)).count() as u64,
             border_bytes: before.border_bytes + record.borders.iter().map(|border| border.len() as u64).sum::<u64>(),
             digest: Digest::of(&turn.tile.0.to_le_bytes(), &record.output),
-            ..Tally::default()
+            ..PartialSums::default()
         };
         record.note = codec::encode(&(facts, &record.note));
         Ok(Some(step))
     }
 
-    fn tally(&self, _: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        let (facts, note): (Tally, Bytes) = codec::decode(&record.note);
+    fn partial_sums(&self, _: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
+        let (facts, note): (PartialSums, Bytes) = codec::decode(&record.note);
         let sums = if self.graph.header().has_counts {
             codec::decode(&note)
         } else {
-            tile::tally(&note, &record.borders, inbox, self.scale)
+            tile::partial_sums(&note, &record.borders, inbox, self.scale)
         };
         codec::encode(&facts.merge(sums))
     }
 
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        codec::encode(&codec::decode::<Tally>(left).merge(codec::decode(right)))
+        codec::encode(&codec::decode::<PartialSums>(left).merge(codec::decode(right)))
     }
 
-    fn judge(&self, round: Round, memo: &[u8], tally: &[u8]) -> Verdict {
-        judge::verdict(self.config, self.scale, round, codec::decode(memo), codec::decode(tally))
+    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
+        controller::decision(
+            self.config,
+            self.scale,
+            round,
+            codec::decode(controller_state),
+            codec::decode(partial_sums),
+        )
     }
 }

@@ -1,8 +1,8 @@
-//! A tile's round under the entropy of an elimination order, and the tally that follows from it.
+//! A tile's round under the entropy of an elimination order, and the partial sums that follow from it.
 //!
 //! Across a seam goes what belief propagation would send: a copy tells its home what its factors believe of it, and the
 //! home tells the copy all that it believes besides. That alone would bound nothing before it has converged, so a copy
-//! also sends its residual, and the home's tally puts the variable's term together from whichever records meet.
+//! also sends its residual, and the home's partial sums put the variable's term together from whichever records meet.
 
 use bytes::Bytes;
 use seamline_model::graph::{FORBIDDEN, Piece, Score, encode_marginals};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Scale;
 use super::buckets::Term;
-use super::judge::Tally;
+use super::controller::PartialSums;
 use super::pace::{Pace, damp};
 use super::packing::Packing;
 use crate::frame::{Frame, Link, Source};
@@ -33,8 +33,8 @@ struct Border {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Note {
-    /// The tally, but for links.
-    sums: Tally,
+    /// The partial sums, but for links.
+    sums: PartialSums,
     /// The linked nodes: what each believes, its residual, and how many of this tile's clusters eliminate it.
     beliefs: Vectors,
     residuals: Vectors,
@@ -278,8 +278,8 @@ fn accumulate(sums: &mut [Score], terms: &[Score]) {
 }
 
 /// Completes a tile's sums with the terms of its linked variables, and with what its neighbours dispute.
-pub(super) fn tally(note: &[u8], borders: &[Bytes], inbox: &[Bytes], scale: Scale) -> Tally {
-    let Note { sums: mut tally, beliefs, residuals, mut clusters, links } = codec::decode(note);
+pub(super) fn partial_sums(note: &[u8], borders: &[Bytes], inbox: &[Bytes], scale: Scale) -> PartialSums {
+    let Note { sums: mut partial_sums, beliefs, residuals, mut clusters, links } = codec::decode(note);
     let (heat, mut homes) = (Heat::new(scale.temperature), vec![None; clusters.len()]);
     for ((own, other), links) in borders.iter().zip(inbox).zip(links) {
         let [own, other]: [Border; 2] = [codec::decode(own), codec::decode(other)];
@@ -288,20 +288,20 @@ pub(super) fn tally(note: &[u8], borders: &[Bytes], inbox: &[Bytes], scale: Scal
             let mut next = own.beliefs.get(i).1.to_vec();
             accumulate(&mut next, other.beliefs.get(i).1);
             let now: Vec<f64> = heat.distribution(beliefs.get(place).1).collect();
-            tally.disagreement = tally.disagreement.max(distance(heat.distribution(&next), &now));
+            partial_sums.disagreement = partial_sums.disagreement.max(distance(heat.distribution(&next), &now));
             if is_home {
                 let residual = homes[place].get_or_insert_with(|| residuals.get(place).1.to_vec());
                 accumulate(residual, other.residuals.get(copies).1);
                 copies += 1;
                 clusters[place] += other.clusters[i];
-                tally.links += 1;
+                partial_sums.links += 1;
             }
         }
     }
     for (residual, clusters) in homes.into_iter().zip(clusters) {
         if let Some(residual) = residual {
-            tally.count(if clusters == 0 { heat } else { Heat::COLD }.soft_max(&residual));
+            partial_sums.count(if clusters == 0 { heat } else { Heat::COLD }.soft_max(&residual));
         }
     }
-    tally
+    partial_sums
 }

@@ -175,8 +175,8 @@ pub fn run(program: &dyn Program) -> Job {
     }
     let parse = |line: &String| serde_json::from_str(line).unwrap();
     Job {
-        reports: job.verdicts().iter().flat_map(|verdict| &verdict.report).map(parse).collect(),
-        done: job.verdicts().iter().flat_map(|verdict| &verdict.ending).map(parse).next().unwrap(),
+        reports: job.decisions().iter().flat_map(|decision| &decision.report).map(parse).collect(),
+        done: job.decisions().iter().flat_map(|decision| &decision.ending).map(parse).next().unwrap(),
         outputs: job.best_outputs().to_vec(),
     }
 }

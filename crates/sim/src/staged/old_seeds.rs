@@ -11,9 +11,9 @@ use crate::world::World;
 
 /// Seed 50768. The only replica of a shard has a round on disk that is not committed. A new leader gives it up for lost,
 /// and it returns among other nodes, a moment after the leader has last placed shards. It becomes the replica again
-/// only after its report was read, and has nothing more to report. The round was then never judged.
+/// only after its report was read, and has nothing more to report. The round was then never decided.
 #[test]
-fn a_round_is_judged_whose_replica_returns_with_it() -> Result<(), Violation> {
+fn a_round_is_decided_whose_replica_returns_with_it() -> Result<(), Violation> {
     for delay in (0..4 * MILLI).step_by(500) {
         let mut job = job("toy", Toy::in_a_row(1, 3), 20 * SECOND);
         job.submission.window = Some(1);

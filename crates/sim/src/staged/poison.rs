@@ -28,7 +28,7 @@ fn deaths_until_named(world: &mut World, tile: u32) -> Result<usize, Violation> 
 
 #[test]
 fn a_tile_that_panics_is_named_and_no_node_dies() -> Result<(), Violation> {
-    for (venom, round) in [(Venom::PanicInAdvance, 0), (Venom::PanicInAdvance, 9), (Venom::PanicInTally, 0)] {
+    for (venom, round) in [(Venom::PanicInAdvance, 0), (Venom::PanicInAdvance, 9), (Venom::PanicInPartialSums, 0)] {
         let mut world = poisoned(venom, 41, round);
         assert_eq!(deaths_until_named(&mut world, 41)?, 0);
         world.conclude()?;

@@ -31,7 +31,7 @@ impl Certificate {
 
     /// Proves the bound of a `done` event.
     pub fn finish(self, done: &Value) -> Result<Finished, Failure> {
-        let proof = certify(&self.labeling, done["bound_round"].as_u64().expect("the judge names it") as Round)?;
+        let proof = certify(&self.labeling, done["bound_round"].as_u64().expect("the controller names it") as Round)?;
         Ok(self.file.finish(proof.shift + self.fraction_bits, &proof.right, &proof.down)?)
     }
 }

@@ -4,7 +4,7 @@
 //! on it has no slots, no logs and no rounds, and the leader knows only which ranges of its shards each node holds.
 //! That is enough to tell clients' nodes where to read, and to have a lost copy made again from another.
 //!
-//! If every copy of some result is gone and a client asks for it, the job is rewound. The new run is judged again
+//! If every copy of some result is gone and a client asks for it, the job is rewound. The new run is decided again
 //! from round 0 and checked against the summary's digest. It takes the old run's place only once its own results are
 //! all stored, so a run that fails costs nothing that was left.
 

@@ -141,7 +141,7 @@ impl Committer {
                 };
                 let report = match &part {
                     Part::Round(round, saved) => {
-                        saved.verdict.report.clone().map(|it| (report_key(job, nonce, *round), it.into()))
+                        saved.decision.report.clone().map(|it| (report_key(job, nonce, *round), it.into()))
                     }
                     _ => None,
                 };

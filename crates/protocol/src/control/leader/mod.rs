@@ -232,7 +232,7 @@ impl Leader {
         self.broadcaster.announce(&mut self.nodes, delta.job);
     }
 
-    /// The judge is part of the program, so a leader that cannot open one makes way for a node that can.
+    /// The controller is part of the program, so a leader that cannot open one makes way for a node that can.
     fn resign_if_blind(&mut self, cx: &Context) {
         let runs = |id| self.jobs.get(id).is_some_and(|job| job.state == JobState::Running && !job.draft.has_ended());
         let is_blind = self.nodes.at(cx.address()).is_some_and(|me| me.input_errors.iter().any(|&(id, _)| runs(id)));

@@ -3,7 +3,7 @@
 //! 1. It waits for every survivor, and drafts whatever any of them has of jobs and users. Copies of a ledger merge.
 //! 2. It marks each unfinished job as recovered, with the last round that the ledger or the shards' replicas hold. The
 //!    old cluster may have confirmed later ones, so every status of the job carries that mark from then on.
-//! 3. Once all this is committed, it leads. It answers about a job when the replicas' rounds have been judged again.
+//! 3. Once all this is committed, it leads. It answers about a job when the replicas' rounds have been decided again.
 //!
 //! Each step can be repeated, so a leader that dies on the way is simply replaced.
 
@@ -89,7 +89,7 @@ fn mark_unfinished_jobs(cx: &mut Context, jobs: &mut Jobs) {
     }
 }
 
-/// Refuses to speak of a job, or with `None` of all jobs, while rounds that its replicas hold are judged again.
+/// Refuses to speak of a job, or with `None` of all jobs, while rounds that its replicas hold are decided again.
 pub fn check_rebuilt(jobs: &Jobs, concerned: Option<JobId>) -> Result<(), Refusal> {
     for (id, job) in jobs.iter().filter(|&(id, _)| concerned.is_none_or(|concerned| concerned == id)) {
         let ledger = &job.committed;

@@ -87,11 +87,11 @@ pub fn resume(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
     for id in jobs.ids(|_| true) {
         let folded = jobs.copies(jobs[id].draft.run()).map_or(0, |copies| copies.most_folded());
         let Some(job) = jobs.edit(id) else { continue };
-        // The memos of the rounds that were judged again have gone with the last leader.
-        let lacks_memos = job.draft.is_rewound() && job.draft.drops_verdicts();
+        // The controller states of the rounds that were decided again have gone with the last leader.
+        let lacks_states = job.draft.is_rewound() && job.draft.drops_decisions();
         // A survivor's ledger may be shorter than its logs are folded, and then nothing joins the two.
         let is_short = !job.draft.has_ended() && folded > job.draft.len();
-        if lacks_memos || is_short || job.draft.lacks_verdicts() {
+        if lacks_states || is_short || job.draft.lacks_decisions() {
             job.draft.fate.rewinds += 1;
         }
     }

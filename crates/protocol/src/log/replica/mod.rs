@@ -273,7 +273,7 @@ impl Replica {
 
     pub fn report(&self, world: &World, of: ShardId) -> CopyReport {
         let saved = match world.ledger(of.run.job) {
-            // Its rounds may have to be judged again.
+            // Its rounds may have to be decided again.
             Some(ledger) if ledger.is_rewound() => world.view.frontier(of.run),
             ledger => ledger.map_or(0, |ledger| ledger.len()),
         };

@@ -13,7 +13,7 @@ use crate::transport::message::{LogAnswer, LogRequest, Message, Role};
 impl Runner {
     /// The first round that is to be run rather than loaded. A log has neither sums nor directives.
     fn horizon(&self, world: &World) -> Round {
-        let ledger = world.ledger(self.id.run.job).filter(|ledger| !ledger.drops_verdicts());
+        let ledger = world.ledger(self.id.run.job).filter(|ledger| !ledger.drops_decisions());
         self.frontier(world).max(ledger.map_or(0, |ledger| ledger.len().saturating_add(self.plan.window)))
     }
 

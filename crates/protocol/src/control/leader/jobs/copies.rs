@@ -10,7 +10,7 @@ use crate::job::plan::Shard;
 use crate::job::view::Place;
 use crate::transport::message::CopyReport;
 
-/// Tallies are summed by blocks of so many shards, so that those asleep cost next to nothing.
+/// Partial sums are added by blocks of so many shards, so that those asleep cost next to nothing.
 const BLOCK: usize = 64;
 
 #[derive(Clone, Copy)]
@@ -59,9 +59,9 @@ pub struct Copies {
     shown: BTreeMap<Place, BTreeSet<Shard>>,
     /// The first round for which two replicas have shown different marks.
     dispute: Option<Round>,
-    /// The sum of each block's tallies, in the round that was last `tallied`.
+    /// The sum of each block's partial sums, in the round that was last `summed`.
     blocks: Vec<Bytes>,
-    tallied: Option<Round>,
+    summed: Option<Round>,
 }
 
 impl Copies {
@@ -147,14 +147,14 @@ impl Copies {
         marks.fold((0, 0), |sum, (_, mark)| (sum.0.wrapping_add(mark.digest), sum.1.wrapping_add(mark.balance)))
     }
 
-    /// The sum of a round's tallies. Marks that no later round needs are dropped.
-    pub fn tally(&mut self, program: &dyn Program, round: Round) -> Bytes {
-        let follows = self.tallied.replace(round).is_some_and(|tallied| tallied + 1 == round);
+    /// The sum of a round's partial sums. Marks that no later round needs are dropped.
+    pub fn partial_sums(&mut self, program: &dyn Program, round: Round) -> Bytes {
+        let follows = self.summed.replace(round).is_some_and(|summed| summed + 1 == round);
         self.blocks.resize(self.shards.len().div_ceil(BLOCK), Bytes::new());
         for (block, sum) in self.shards.chunks_mut(BLOCK).zip(&mut self.blocks) {
             if !follows || block.iter().any(|known| known.marks.iter().any(|(since, _)| *since == round)) {
                 let marks = block.iter().filter_map(|known| known.mark(round));
-                *sum = marks.fold(Bytes::new(), |sum, (_, mark)| program.merge(&sum, &mark.tally));
+                *sum = marks.fold(Bytes::new(), |sum, (_, mark)| program.merge(&sum, &mark.partial_sums));
                 for known in block {
                     let since = known.mark(round).map_or(0, |(since, _)| since);
                     known.marks.retain(|(at, _)| *at >= since);

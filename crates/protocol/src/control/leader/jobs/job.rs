@@ -35,13 +35,13 @@ pub struct Job {
     unreadable: Option<(String, (Round, u16))>,
     /// The first round of the present run that is not saved.
     pub frontier: Round,
-    /// The copies are known to hold what was committed. Nothing is judged until they are.
+    /// The copies are known to hold what was committed. Nothing is decided until they are.
     pub verified: bool,
     /// The shards before this one were ready for the next step when last looked at.
     cursor: Shard,
     pub totals: Totals,
-    /// In a rewound run, the memos of the last rounds that were judged again.
-    pub memos: BTreeMap<Round, Bytes>,
+    /// In a rewound run, the controller states of the last rounds that were decided again.
+    pub controller_states: BTreeMap<Round, Bytes>,
     /// Shards whose logs have been made again since the copies were last verified.
     pub remade: BTreeSet<Shard>,
     /// How far the lost shards had come in all, and since when.
@@ -75,7 +75,7 @@ impl Job {
             verified: false,
             cursor: 0,
             totals: Totals::default(),
-            memos: BTreeMap::new(),
+            controller_states: BTreeMap::new(),
             remade: BTreeSet::new(),
             stuck: None,
             pins: BTreeMap::new(),
@@ -119,7 +119,7 @@ impl Job {
         if ledger.run() != run {
             (self.frontier, self.verified, self.stuck, self.retired) = (0, false, None, false);
             self.unreadable = None;
-            (self.remade, self.totals, self.memos) = Default::default();
+            (self.remade, self.totals, self.controller_states) = Default::default();
         }
         if !ledger.is_rewound() && self.frontier != ledger.len() {
             (self.frontier, self.progress) = (ledger.len(), 0);
@@ -138,7 +138,7 @@ impl Job {
         self.stuck = None;
         self.hold = Hold::None;
         self.totals = Totals::default();
-        self.memos.clear();
+        self.controller_states.clear();
         self.remade.clear();
     }
 
@@ -220,7 +220,7 @@ impl Job {
     fn sheddable(&self) -> Round {
         match self.plan().filter(|plan| plan.sheds() && !self.committed.is_rewound()) {
             Some(_) if self.retired => self.committed.len(),
-            Some(plan) => self.committed.len().saturating_sub(plan.verdicts_kept()),
+            Some(plan) => self.committed.len().saturating_sub(plan.decisions_kept()),
             None => 0,
         }
     }

@@ -55,7 +55,7 @@ impl Job {
         (self.verified, self.retired, self.last_active) = (false, false, cx.now);
 
         let stuck_since = self.note_reach(cx, lost.iter().map(|&shard| u64::from(copies.reach(shard))).sum());
-        let is_beyond_repair = folded() > 0 || self.committed.drops_verdicts();
+        let is_beyond_repair = folded() > 0 || self.committed.drops_decisions();
         let has_waited = absence.has_lasted(cx, stuck_since);
         if has_waited && is_beyond_repair && self.draft.run() == self.committed.run() {
             cx.log(format!("job {}: the neighbours' logs are folded; rewinding to round 0", self.committed.job));

@@ -4,8 +4,8 @@
 //! So whoever changes a job need not know what follows from the change.
 
 mod copies;
+mod deciding;
 mod job;
-mod judging;
 mod loss;
 mod sums;
 
@@ -146,13 +146,13 @@ impl Jobs {
         let run = job.committed.run();
         let is_active = job.draft.run() == run && !board.view.slots(run).is_empty() && !job.draft.is_at_rest();
         if let Some(header) = job.draft.header.clone().filter(|_| is_active) {
-            let judges = job.state == JobState::Running && (!job.draft.has_ended() || job.draft.is_rewound());
-            let program = judges.then(|| programs.get(cx, id, &header)).flatten();
+            let decides = job.state == JobState::Running && (!job.draft.has_ended() || job.draft.is_rewound());
+            let program = decides.then(|| programs.get(cx, id, &header)).flatten();
             let copies = self.copies.entry(run).or_default();
             job.catch_up(cx, program.as_deref(), copies, board);
             job.verify(cx, copies, board.view.slots(run));
             if let Some(program) = program.filter(|_| job.verified) {
-                job.judge(cx, &*program, copies, &board.view);
+                job.decide(cx, &*program, copies, &board.view);
             }
             self.to_commit.insert(id);
         }

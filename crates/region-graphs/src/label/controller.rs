@@ -6,7 +6,7 @@
 
 use seamline_model::graph::Score;
 use seamline_model::report::{self, Digest, Status};
-use seamline_model::{Round, Verdict, codec};
+use seamline_model::{Decision, Round, codec};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -36,7 +36,7 @@ const LOOSE_HINT: &str = "the labeling may be optimal all the same; --tighten ma
 
 /// The sums of some tiles for one round.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Tally {
+pub(super) struct PartialSums {
     /// In the model's units. The score leaves out the forbidden entries, which are counted.
     pub ceiling: i128,
     pub score: i128,
@@ -52,7 +52,7 @@ pub(super) struct Tally {
     pub links: u64,
     pub cut_regions: u64,
     /// By these a tile decides whether to sleep: its part of the gap, with half of each of its links, and what its
-    /// labeling loses against the ceiling. The judge does not read them.
+    /// labeling loses against the ceiling. The controller does not read them.
     pub slack: f64,
     pub energy: f64,
     /// Whether one of the tile's seams says that its district is being searched, which keeps it awake too.
@@ -63,14 +63,14 @@ pub(super) struct Tally {
     pub digest: Digest,
 }
 
-impl Tally {
+impl PartialSums {
     /// Adds an entry of the labeling.
     pub fn count(&mut self, entry: Score) {
         if is_forbidden(entry) { self.violations += 1 } else { self.score += i128::from(entry) }
     }
 
-    pub fn merge(self, other: Tally) -> Tally {
-        Tally {
+    pub fn merge(self, other: PartialSums) -> PartialSums {
+        PartialSums {
             ceiling: self.ceiling + other.ceiling,
             score: self.score + other.score,
             violations: self.violations + other.violations,
@@ -108,10 +108,10 @@ pub(super) struct Directive {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Memo {
+pub(super) struct ControllerState {
     /// The best allowed labeling's round and sums; round 0 if there is none yet.
     best_round: Round,
-    best: Tally,
+    best: PartialSums,
     /// The least bound, in the solver's units, and the last round that had it.
     bound: i128,
     bound_round: Round,
@@ -126,7 +126,7 @@ pub(super) struct Memo {
     window: Option<Window>,
 }
 
-/// How things stood when the judge began to measure a smooth dual's fall.
+/// How things stood when the controller began to measure a smooth dual's fall.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Window {
     round: Round,
@@ -134,13 +134,13 @@ struct Window {
     cycles: u64,
 }
 
-impl Memo {
+impl ControllerState {
     fn score(&self) -> Option<i128> {
         (self.best_round > 0).then_some(self.best.score)
     }
 }
 
-pub(super) struct Judge {
+pub(super) struct Controller {
     pub config: LabelConfig,
     pub fraction_bits: u32,
     pub extra_bits: u32,
@@ -148,107 +148,119 @@ pub(super) struct Judge {
     pub variables: u64,
 }
 
-impl Judge {
-    pub fn verdict(&self, round: Round, mut memo: Memo, tally: Tally) -> Verdict {
+impl Controller {
+    pub fn decision(&self, round: Round, mut controller_state: ControllerState, partial_sums: PartialSums) -> Decision {
         if round == 0 {
-            return Verdict::default();
+            return Decision::default();
         }
-        if round == 1 || tally.bound <= memo.bound {
-            (memo.bound, memo.bound_round) = (tally.bound, round);
+        if round == 1 || partial_sums.bound <= controller_state.bound {
+            (controller_state.bound, controller_state.bound_round) = (partial_sums.bound, round);
         }
-        if tally.allowed_score().is_some() && tally.allowed_score() >= memo.score() {
-            (memo.best, memo.best_round) = (tally, round);
+        if partial_sums.allowed_score().is_some() && partial_sums.allowed_score() >= controller_state.score() {
+            (controller_state.best, controller_state.best_round) = (partial_sums, round);
         }
         assert!(
-            memo.score().is_none_or(|score| !tally.is_infeasible && score <= self.bound(&memo)),
+            controller_state
+                .score()
+                .is_none_or(|score| !partial_sums.is_infeasible && score <= self.bound(&controller_state)),
             "a bound is below a score"
         );
-        self.note_progress(round, &mut memo, &tally);
-        self.steer(round, &mut memo, &tally);
+        self.note_progress(round, &mut controller_state, &partial_sums);
+        self.steer(round, &mut controller_state, &partial_sums);
 
-        let is_within = self.gap(&memo, &tally, memo.score()).is_some_and(|gap| gap <= self.config.tolerance);
-        let patience = self.config.patience.unwrap_or(if memo.best_round == 0 { SEARCH_PATIENCE } else { PATIENCE });
-        let has_stalled =
-            memo.was_warmed && memo.directive.temperature == 0.0 && round - memo.progress_round >= patience;
-        let status = Status::of(is_within, has_stalled || tally.is_infeasible, round >= self.config.max_rounds);
-        Verdict {
-            report: Some(self.event(json!({"event": "round"}), round, &memo, &tally).to_string()),
-            ending: status.map(|status| self.ending(status, round, &memo, &tally).to_string()),
-            directive: codec::encode(&memo.directive),
-            best_round: memo.best_round,
-            memo: codec::encode(&memo),
+        let is_within = self
+            .gap(&controller_state, &partial_sums, controller_state.score())
+            .is_some_and(|gap| gap <= self.config.tolerance);
+        let patience =
+            self.config.patience.unwrap_or(if controller_state.best_round == 0 { SEARCH_PATIENCE } else { PATIENCE });
+        let has_stalled = controller_state.was_warmed
+            && controller_state.directive.temperature == 0.0
+            && round - controller_state.progress_round >= patience;
+        let status = Status::of(is_within, has_stalled || partial_sums.is_infeasible, round >= self.config.max_rounds);
+        Decision {
+            report: Some(self.event(json!({"event": "round"}), round, &controller_state, &partial_sums).to_string()),
+            ending: status.map(|status| self.ending(status, round, &controller_state, &partial_sums).to_string()),
+            directive: codec::encode(&controller_state.directive),
+            best_round: controller_state.best_round,
+            controller_state: codec::encode(&controller_state),
         }
     }
 
     /// The optimum is a whole number of the model's units, so a bound on it may be rounded down.
-    fn bound(&self, memo: &Memo) -> i128 {
-        memo.bound >> self.extra_bits
+    fn bound(&self, controller_state: &ControllerState) -> i128 {
+        controller_state.bound >> self.extra_bits
     }
 
-    fn gap(&self, memo: &Memo, tally: &Tally, score: Option<i128>) -> Option<f64> {
-        report::gap(self.bound(memo) - score?, tally.ceiling - self.bound(memo))
+    fn gap(&self, controller_state: &ControllerState, partial_sums: &PartialSums, score: Option<i128>) -> Option<f64> {
+        report::gap(self.bound(controller_state) - score?, partial_sums.ceiling - self.bound(controller_state))
     }
 
     /// How far the bound lies below the ceiling, in the solver's units.
-    fn depth(&self, memo: &Memo, tally: &Tally) -> i128 {
-        (tally.ceiling << self.extra_bits) - memo.bound
+    fn depth(&self, controller_state: &ControllerState, partial_sums: &PartialSums) -> i128 {
+        (partial_sums.ceiling << self.extra_bits) - controller_state.bound
     }
 
     /// What is left to close, in the solver's units. Without a labeling, a guess.
-    fn excess(&self, memo: &Memo, tally: &Tally) -> i128 {
-        let guess = (self.depth(memo, tally) / 10).max(1 << (self.fraction_bits + self.extra_bits));
-        memo.score().map_or(guess, |score| memo.bound - (score << self.extra_bits))
+    fn excess(&self, controller_state: &ControllerState, partial_sums: &PartialSums) -> i128 {
+        let guess = (self.depth(controller_state, partial_sums) / 10).max(1 << (self.fraction_bits + self.extra_bits));
+        controller_state.score().map_or(guess, |score| controller_state.bound - (score << self.extra_bits))
     }
 
     /// Progress is the first allowed labeling, or a bound and a score that have closed some of the gap between them.
-    fn note_progress(&self, round: Round, memo: &mut Memo, tally: &Tally) {
-        let closed = match (memo.progress_score, memo.score()) {
+    fn note_progress(&self, round: Round, controller_state: &mut ControllerState, partial_sums: &PartialSums) {
+        let closed = match (controller_state.progress_score, controller_state.score()) {
             (None, Some(_)) => i128::MAX,
             (before, now) => {
                 let gain = now.unwrap_or(0) - before.unwrap_or(0);
-                memo.progress_bound - memo.bound + (gain << self.extra_bits)
+                controller_state.progress_bound - controller_state.bound + (gain << self.extra_bits)
             }
         };
-        let share = if memo.was_warmed { 50 } else { 10 };
-        if round == 1 || closed > self.excess(memo, tally) / share {
-            (memo.progress_bound, memo.progress_score, memo.progress_round) = (memo.bound, memo.score(), round);
+        let share = if controller_state.was_warmed { 50 } else { 10 };
+        if round == 1 || closed > self.excess(controller_state, partial_sums) / share {
+            (controller_state.progress_bound, controller_state.progress_score, controller_state.progress_round) =
+                (controller_state.bound, controller_state.score(), round);
         }
     }
 
     /// Asks more of the tiles when progress stops: first a finer tolerance, then warmth.
-    fn steer(&self, round: Round, memo: &mut Memo, tally: &Tally) {
-        let waited = round - memo.progress_round;
+    fn steer(&self, round: Round, controller_state: &mut ControllerState, partial_sums: &PartialSums) {
+        let waited = round - controller_state.progress_round;
         if waited >= ROUNDS_BEFORE_SQUEEZE {
-            memo.directive.squeeze = (memo.directive.squeeze + 1).min(8);
+            controller_state.directive.squeeze = (controller_state.directive.squeeze + 1).min(8);
         }
-        let excess = self.excess(memo, tally) as f64;
-        if !memo.was_warmed && waited >= COLD_PATIENCE {
-            let temperature = (excess / (tally.factors as f64).max(1.0).sqrt()).max(1.0);
-            let depth = self.depth(memo, tally) as f64;
-            let temperature = temperature.min((depth + excess) / (tally.factors as f64).max(1.0));
-            memo.directive = Directive { temperature, tightens: self.config.tighten, ..memo.directive };
-            (memo.was_warmed, memo.level_round) = (true, round);
-        } else if memo.directive.temperature > 0.0 && tally.temperature == memo.directive.temperature {
-            self.cool(round, memo, tally, excess);
+        let excess = self.excess(controller_state, partial_sums) as f64;
+        if !controller_state.was_warmed && waited >= COLD_PATIENCE {
+            let temperature = (excess / (partial_sums.factors as f64).max(1.0).sqrt()).max(1.0);
+            let depth = self.depth(controller_state, partial_sums) as f64;
+            let temperature = temperature.min((depth + excess) / (partial_sums.factors as f64).max(1.0));
+            controller_state.directive =
+                Directive { temperature, tightens: self.config.tighten, ..controller_state.directive };
+            (controller_state.was_warmed, controller_state.level_round) = (true, round);
+        } else if controller_state.directive.temperature > 0.0
+            && partial_sums.temperature == controller_state.directive.temperature
+        {
+            self.cool(round, controller_state, partial_sums, excess);
         }
     }
 
     /// Lowers the temperature once the smooth dual falls by little against its height above the bound.
-    fn cool(&self, round: Round, memo: &mut Memo, tally: &Tally, excess: f64) {
-        let now = Window { round, warm_dual: tally.warm_dual, cycles: tally.cycles };
-        let start = *memo.window.get_or_insert(now);
+    fn cool(&self, round: Round, controller_state: &mut ControllerState, partial_sums: &PartialSums, excess: f64) {
+        let now = Window { round, warm_dual: partial_sums.warm_dual, cycles: partial_sums.cycles };
+        let start = *controller_state.window.get_or_insert(now);
         if round < start.round + WINDOW {
             return;
         }
-        let (fall, height) = ((start.warm_dual - now.warm_dual) as f64, (tally.warm_dual - tally.bound) as f64);
-        memo.window = Some(now);
+        let (fall, height) =
+            ((start.warm_dual - now.warm_dual) as f64, (partial_sums.warm_dual - partial_sums.bound) as f64);
+        controller_state.window = Some(now);
         let has_settled = fall.abs() < SETTLED * height && start.cycles == now.cycles;
-        if has_settled || round >= memo.level_round + LEVEL_ROUNDS_MAX {
-            let depth = self.depth(memo, tally) as f64;
-            let is_fine =
-                height < (self.config.tolerance.min(1e-3) * depth).max(FINE * excess) || tally.temperature < 16.0;
-            memo.directive.temperature = if is_fine { 0.0 } else { tally.temperature / 2.0 };
-            (memo.level_round, memo.window, memo.progress_round) = (round, None, round);
+        if has_settled || round >= controller_state.level_round + LEVEL_ROUNDS_MAX {
+            let depth = self.depth(controller_state, partial_sums) as f64;
+            let is_fine = height < (self.config.tolerance.min(1e-3) * depth).max(FINE * excess)
+                || partial_sums.temperature < 16.0;
+            controller_state.directive.temperature = if is_fine { 0.0 } else { partial_sums.temperature / 2.0 };
+            (controller_state.level_round, controller_state.window, controller_state.progress_round) =
+                (round, None, round);
         }
     }
 
@@ -260,36 +272,48 @@ impl Judge {
         }
     }
 
-    fn event(&self, mut event: Value, round: Round, memo: &Memo, labeling: &Tally) -> Value {
+    fn event(
+        &self,
+        mut event: Value,
+        round: Round,
+        controller_state: &ControllerState,
+        labeling: &PartialSums,
+    ) -> Value {
         let score = labeling.allowed_score();
         event["round"] = json!(round);
-        event["bound"] = if labeling.is_infeasible { Value::Null } else { self.number(self.bound(memo)) };
+        event["bound"] = if labeling.is_infeasible { Value::Null } else { self.number(self.bound(controller_state)) };
         event["score"] = score.map_or(Value::Null, |score| self.number(score));
-        event["gap"] = json!(self.gap(memo, labeling, score));
+        event["gap"] = json!(self.gap(controller_state, labeling, score));
         event["temperature"] = json!(labeling.temperature / (1u128 << (self.fraction_bits + self.extra_bits)) as f64);
         event["digest"] = json!(labeling.digest.to_string());
         event
     }
 
-    fn ending(&self, status: Status, round: Round, memo: &Memo, tally: &Tally) -> Value {
-        let labeling = if memo.best_round == 0 { tally } else { &memo.best };
-        let mut done = self.event(json!({"event": "done", "status": status}), round, memo, labeling);
-        if tally.is_infeasible {
+    fn ending(
+        &self,
+        status: Status,
+        round: Round,
+        controller_state: &ControllerState,
+        partial_sums: &PartialSums,
+    ) -> Value {
+        let labeling = if controller_state.best_round == 0 { partial_sums } else { &controller_state.best };
+        let mut done = self.event(json!({"event": "done", "status": status}), round, controller_state, labeling);
+        if partial_sums.is_infeasible {
             ending::fail_as_infeasible(&mut done);
-        } else if memo.best_round == 0 {
+        } else if controller_state.best_round == 0 {
             let reason = format!("no allowed labeling was found in {round} rounds, though there may be one");
             ending::fail(&mut done, "no_labeling", &reason);
         } else if status == Status::Stalled && !self.config.tighten {
             done["hint"] = json!(LOOSE_HINT);
         }
-        done["best_round"] = json!(memo.best_round);
-        done["bound_round"] = json!(memo.bound_round);
+        done["best_round"] = json!(controller_state.best_round);
+        done["bound_round"] = json!(controller_state.bound_round);
         done["stats"] = json!({
-            "cut_edges": tally.cut_regions,
-            "border_bytes": tally.border_bytes,
-            "links": tally.links,
-            "cycles": tally.cycles,
-            "sweeps": tally.variable_sweeps as f64 / self.variables as f64,
+            "cut_edges": partial_sums.cut_regions,
+            "border_bytes": partial_sums.border_bytes,
+            "links": partial_sums.links,
+            "cycles": partial_sums.cycles,
+            "sweeps": partial_sums.variable_sweeps as f64 / self.variables as f64,
         });
         done
     }

@@ -27,7 +27,7 @@ pub(crate) const BALANCE: Mode = 1;
 pub(crate) const READ: Mode = 2;
 
 /// Axis 0 runs along the rows, and axis 1 along the columns.
-pub(crate) struct Sheet<'a, D: Domain> {
+pub(crate) struct Subproblem<'a, D: Domain> {
     pub plan: &'a Plan,
     pub tile: Tile<'a>,
     /// The vectors in a row of weights.
@@ -43,14 +43,14 @@ pub(crate) struct Sheet<'a, D: Domain> {
     fresh: [Vec<D::Weights>; 2],
 }
 
-impl<'a, D: Domain> Sheet<'a, D> {
+impl<'a, D: Domain> Subproblem<'a, D> {
     #[inline(always)]
     pub fn new(plan: &'a Plan, tile: Tile<'a>, statistics: bool) -> Self {
         let (labels, one) = (plan.settings.labels, D::all(D::ONE));
         let vectors = labels.div_ceil(D::LANES);
         let mut live = vec![one; vectors];
         flat_mut(&mut live)[labels..].fill(Real::of(D::ZERO));
-        Sheet {
+        Subproblem {
             plan,
             tile,
             vectors,

@@ -5,7 +5,7 @@
 
 use seamline_model::graph::Score;
 use seamline_model::report::{Digest, Status};
-use seamline_model::{Round, Verdict, codec};
+use seamline_model::{Decision, Round, codec};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -24,7 +24,7 @@ const LOOSE_WARNING: &str = "the couplings are too strong for the relaxation, so
 const SEAMS_HINT: &str = "strong couplings agree only slowly across seams; a larger --tile is quicker and more exact";
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Tally {
+pub(super) struct PartialSums {
     /// In the solver's units.
     pub dual: i128,
     /// How many exponentials went into it.
@@ -42,14 +42,14 @@ pub(super) struct Tally {
     pub digest: Digest,
 }
 
-impl Tally {
+impl PartialSums {
     /// Adds a term of the dual.
     pub fn count(&mut self, term: Score) {
         if is_forbidden(term) { self.is_infeasible = true } else { self.dual += i128::from(term) }
     }
 
-    pub fn merge(self, other: Tally) -> Tally {
-        Tally {
+    pub fn merge(self, other: PartialSums) -> PartialSums {
+        PartialSums {
             dual: self.dual + other.dual,
             terms: self.terms + other.terms,
             is_infeasible: self.is_infeasible || other.is_infeasible,
@@ -65,7 +65,7 @@ impl Tally {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Memo {
+pub(super) struct ControllerState {
     /// The least bound so far.
     log_z_bound: Option<f64>,
     /// The last round's bound.
@@ -74,48 +74,56 @@ pub(super) struct Memo {
     mark: Option<(f64, Round)>,
 }
 
-pub(super) fn verdict(config: MarginalsConfig, scale: Scale, round: Round, mut memo: Memo, tally: Tally) -> Verdict {
-    let bound = tally.dual as f64 / scale.temperature;
-    let bound = bound + ERROR * (tally.terms as f64 + bound.abs());
-    let fall = std::mem::replace(&mut memo.last, bound) - bound;
+pub(super) fn decision(
+    config: MarginalsConfig,
+    scale: Scale,
+    round: Round,
+    mut controller_state: ControllerState,
+    partial_sums: PartialSums,
+) -> Decision {
+    let bound = partial_sums.dual as f64 / scale.temperature;
+    let bound = bound + ERROR * (partial_sums.terms as f64 + bound.abs());
+    let fall = std::mem::replace(&mut controller_state.last, bound) - bound;
     if round == 0 {
-        return Verdict { memo: codec::encode(&memo), ..Verdict::default() };
+        return Decision { controller_state: codec::encode(&controller_state), ..Decision::default() };
     }
-    memo.log_z_bound = Some(memo.log_z_bound.map_or(bound, |least| least.min(bound))).filter(|_| !tally.is_infeasible);
-    if memo.mark.is_none_or(|(mark, _)| tally.disagreement < 0.9 * mark) {
-        memo.mark = Some((tally.disagreement, round));
+    controller_state.log_z_bound = Some(controller_state.log_z_bound.map_or(bound, |least| least.min(bound)))
+        .filter(|_| !partial_sums.is_infeasible);
+    if controller_state.mark.is_none_or(|(mark, _)| partial_sums.disagreement < 0.9 * mark) {
+        controller_state.mark = Some((partial_sums.disagreement, round));
     }
     // Copies hear of their final weights in round 2.
-    let agrees = tally.disagreement <= config.tolerance && (round >= 2 || tally.links == 0);
+    let agrees = partial_sums.disagreement <= config.tolerance && (round >= 2 || partial_sums.links == 0);
     // Labels that nobody believes in can still hold the bound up.
     let agrees = agrees && fall <= config.tolerance * (1.0 + bound.abs() / 100.0);
-    let has_stalled = memo.mark.is_some_and(|(_, since)| round - since >= config.patience.unwrap_or(PATIENCE));
+    let has_stalled =
+        controller_state.mark.is_some_and(|(_, since)| round - since >= config.patience.unwrap_or(PATIENCE));
     let event = |mut event: Value| {
         event["round"] = json!(round);
-        event["log_z_bound"] = json!(memo.log_z_bound);
-        event["disagreement"] = json!(tally.disagreement);
-        event["digest"] = json!(tally.digest.to_string());
+        event["log_z_bound"] = json!(controller_state.log_z_bound);
+        event["disagreement"] = json!(partial_sums.disagreement);
+        event["digest"] = json!(partial_sums.digest.to_string());
         event
     };
-    let ending = Status::of(agrees, has_stalled || tally.is_infeasible, round >= config.max_rounds).map(|status| {
+    let ending = Status::of(agrees, has_stalled || partial_sums.is_infeasible, round >= config.max_rounds).map(|status| {
         let mut done = event(json!({"event": "done", "status": status}));
-        if tally.is_infeasible {
+        if partial_sums.is_infeasible {
             ending::fail_as_infeasible(&mut done);
-        } else if status != Status::Converged && tally.links > 0 {
+        } else if status != Status::Converged && partial_sums.links > 0 {
             done["hint"] = json!(SEAMS_HINT);
         }
-        done["looseness"] = json!(tally.looseness);
-        if tally.looseness > LOOSENESS_MAX {
+        done["looseness"] = json!(partial_sums.looseness);
+        if partial_sums.looseness > LOOSENESS_MAX {
             done["warning"] = json!(LOOSE_WARNING);
         }
         done["stats"] =
-            json!({"cut_edges": tally.cut_regions, "border_bytes": tally.border_bytes, "links": tally.links});
+            json!({"cut_edges": partial_sums.cut_regions, "border_bytes": partial_sums.border_bytes, "links": partial_sums.links});
         done.to_string()
     });
-    Verdict {
+    Decision {
         report: Some(event(json!({"event": "round"})).to_string()),
-        best_round: if tally.is_infeasible { 0 } else { round },
-        memo: codec::encode(&memo),
+        best_round: if partial_sums.is_infeasible { 0 } else { round },
+        controller_state: codec::encode(&controller_state),
         directive: Default::default(),
         ending,
     }

@@ -1,4 +1,5 @@
-//! What the judge remembers of each round. All memos of a job have one length, so a window of them needs no index.
+//! What the controller remembers of each round. All controller states of a job have one length, so a window of them
+//! needs no index.
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
@@ -7,7 +8,7 @@ use seamline_model::report::Digest;
 
 const HEAD_BYTES: usize = size_of::<Head>();
 
-/// The few numbers in a memo.
+/// The few numbers in a controller state.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
 pub struct Head {
@@ -43,12 +44,12 @@ pub fn bytes(weights: usize) -> usize {
     HEAD_BYTES + 8 * weights
 }
 
-/// A round's memo: its head, its gradient, and the weights that it sent out.
+/// A round's controller state: its head, its gradient, and the weights that it sent out.
 pub fn encode(head: Head, gradient: &[f64], sent: &[u8]) -> Bytes {
-    let mut memo = bytemuck::bytes_of(&head).to_vec();
-    memo.extend(gradient.iter().flat_map(|&entry| (entry as f32).to_le_bytes()));
-    memo.extend(sent);
-    memo.into()
+    let mut controller_state = bytemuck::bytes_of(&head).to_vec();
+    controller_state.extend(gradient.iter().flat_map(|&entry| (entry as f32).to_le_bytes()));
+    controller_state.extend(sent);
+    controller_state.into()
 }
 
 pub fn encode_weights(weights: &[f32]) -> Bytes {
@@ -60,27 +61,27 @@ pub fn decode_weights(bytes: &[u8]) -> Vec<f32> {
     bytes.as_chunks().0.iter().map(|&weight| f32::from_le_bytes(weight)).collect()
 }
 
-/// The memos of the rounds just before one.
+/// The controller states of the rounds just before one.
 pub struct Window<'a> {
-    pub memos: &'a [u8],
+    pub controller_states: &'a [u8],
     pub weights: usize,
 }
 
 impl Window<'_> {
     /// The head of so many rounds ago, from 1.
     pub fn head(&self, ago: Round) -> Option<Head> {
-        Some(bytemuck::pod_read_unaligned(&self.memo(ago)?[..HEAD_BYTES]))
+        Some(bytemuck::pod_read_unaligned(&self.controller_state(ago)?[..HEAD_BYTES]))
     }
 
     pub fn gradient(&self, ago: Round) -> Option<Vec<f32>> {
-        Some(decode_weights(&self.memo(ago)?[HEAD_BYTES..][..4 * self.weights]))
+        Some(decode_weights(&self.controller_state(ago)?[HEAD_BYTES..][..4 * self.weights]))
     }
 
     pub fn sent(&self, ago: Round) -> Option<Vec<f32>> {
-        Some(decode_weights(&self.memo(ago)?[HEAD_BYTES + 4 * self.weights..]))
+        Some(decode_weights(&self.controller_state(ago)?[HEAD_BYTES + 4 * self.weights..]))
     }
 
-    fn memo(&self, ago: Round) -> Option<&[u8]> {
-        self.memos.rchunks_exact(bytes(self.weights)).nth(ago as usize - 1)
+    fn controller_state(&self, ago: Round) -> Option<&[u8]> {
+        self.controller_states.rchunks_exact(bytes(self.weights)).nth(ago as usize - 1)
     }
 }

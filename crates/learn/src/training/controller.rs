@@ -1,12 +1,12 @@
-//! One round's verdict: the report, whether the job ends, and the weights for `lag` rounds later.
+//! One round's decision: the report, whether the job ends, and the weights for `lag` rounds later.
 
 use std::ops::Range;
 
 use seamline_model::report::{Digest, Status};
-use seamline_model::{Round, Verdict};
+use seamline_model::{Decision, Round};
 use serde_json::{Value, json};
 
-use super::memo::{self, Head, Standing, Window, encode_weights};
+use super::controller_state::{self, Head, Standing, Window, encode_weights};
 use super::step::{Secant, newton};
 use super::{Sums, Trainer, Unknown, WINDOW};
 use crate::matrix::dot;
@@ -42,9 +42,10 @@ impl Point {
 }
 
 impl Trainer {
-    /// For [`Program::judge`](seamline_model::Program::judge).
-    pub fn judge(&self, round: Round, memos: &[u8], total: &[u8]) -> Verdict {
-        let (window, sums) = (Window { memos, weights: self.unknowns.len() }, Sums::decode(total, self.unknowns.len()));
+    /// For [`Program::decide`](seamline_model::Program::decide).
+    pub fn decide(&self, round: Round, controller_states: &[u8], total: &[u8]) -> Decision {
+        let (window, sums) =
+            (Window { controller_states, weights: self.unknowns.len() }, Sums::decode(total, self.unknowns.len()));
         let point = self.point(window.sent(self.schedule.lag).unwrap_or_else(|| self.start()), &sums);
         let size = self.scale.size(&point.weights);
         let curvature: Vec<f64> = sums.curvature.iter().map(|sum| sum.get() / (size * size)).collect();
@@ -63,7 +64,9 @@ impl Trainer {
             objective: point.objective + disagreement,
             gradient: (dot(&slope, &solved) / self.examples).sqrt(),
             disagreement,
-            digest: memo::digest(&self.scale.apply(&point.weights, &self.unknowns)).0.map(u128::to_le_bytes),
+            digest: controller_state::digest(&self.scale.apply(&point.weights, &self.unknowns))
+                .0
+                .map(u128::to_le_bytes),
         };
         let (head, status) = self.review(&window, now, point.objective, sums.border_bytes);
 
@@ -80,8 +83,8 @@ impl Trainer {
         let directive = encode_weights(if has_diverged { &point.weights } else { &next });
         let ending =
             if has_diverged { Some(failure(now, head)) } else { status.map(|status| self.done(status, round, head)) };
-        Verdict {
-            memo: memo::encode(head, &point.gradient, &directive),
+        Decision {
+            controller_state: controller_state::encode(head, &point.gradient, &directive),
             directive,
             report: (round > 0).then(|| event(json!({"event": "round"}), round, now).to_string()),
             best_round: if has_diverged { 0 } else { head.best.round },
@@ -106,7 +109,7 @@ impl Trainer {
         Point { weights, objective: objective / self.examples, gradient, free }
     }
 
-    /// The head of this round's memo, and the status with which the job ends now, if it does.
+    /// The head of this round's controller state, and the status with which the job ends now, if it does.
     fn review(&self, window: &Window, now: Standing, objective: f64, border_bytes: u64) -> (Head, Option<Status>) {
         let (schedule, last) = (self.schedule, window.head(1).unwrap_or(Head { trust: 1.0, ..Head::default() }));
         let best = if now.round <= 1 || now.objective < last.best.objective { now } else { last.best };

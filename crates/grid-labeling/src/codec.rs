@@ -1,6 +1,7 @@
 //! The bytes of records. They come from this crate and travel under checksums, so one that does not decode is a bug.
 
 use std::cell::RefCell;
+use std::marker::PhantomData;
 
 use bytes::Bytes;
 pub(crate) use seamline_model::codec::{decode, encode};
@@ -54,19 +55,37 @@ pub(crate) fn decode_front<T: DeserializeOwned + Default>(bytes: &[u8]) -> (T, &
     postcard::take_from_bytes(bytes).expect("a state of this version")
 }
 
-/// Many words, which are copied as they are instead of being coded one by one.
+/// A value that stays compressed until it is needed, so that a round can pass it on without decoding it.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Packed<T>(Bytes, PhantomData<T>);
+
+impl<T: Serialize + DeserializeOwned> Packed<T> {
+    pub fn new(value: &T) -> Self {
+        Packed(compress(&encode_front(value, &[])), PhantomData)
+    }
+
+    pub fn unpack(&self) -> T {
+        postcard::from_bytes(&decompress(&self.0)).expect("a state of this version")
+    }
+}
+
+/// Many words, which are coded as all their low bytes and then all their high ones, since those compress better apart.
 pub(crate) struct Words(pub Vec<u16>);
 
 impl Serialize for Words {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        const { assert!(cfg!(target_endian = "little"), "a state must be the same bytes on every processor") };
-        serializer.serialize_bytes(bytemuck::cast_slice(&self.0))
+        let mut bytes: Vec<u8> = Vec::with_capacity(2 * self.0.len());
+        bytes.extend(self.0.iter().map(|&word| word as u8));
+        bytes.extend(self.0.iter().map(|&word| (word >> 8) as u8));
+        serializer.serialize_bytes(&bytes)
     }
 }
 
 impl<'de> Deserialize<'de> for Words {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Words, D::Error> {
         let bytes = <&[u8]>::deserialize(deserializer)?;
-        Ok(Words(bytes.as_chunks().0.iter().map(|&word| u16::from_le_bytes(word)).collect()))
+        let (lows, highs) = bytes.split_at(bytes.len() / 2);
+        Ok(Words(lows.iter().zip(highs).map(|(&low, &high)| u16::from_le_bytes([low, high])).collect()))
     }
 }

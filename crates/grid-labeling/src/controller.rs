@@ -172,7 +172,7 @@ impl Controller {
             Some(patience) => round - state.progress_round >= patience,
             None => round >= state.busy_round + IDLE_ROUNDS,
         };
-        let is_last = round >= self.config.max_rounds;
+        let is_last = round >= self.config.max_rounds || (crate::tun("STOP", 0.) > 0. && !sums.is_attempt_owed);
         let is_sure = excess == 0 || !sums.is_attempt_owed;
         let status = Status::of(is_within && (is_sure || has_stalled || is_last), has_stalled, is_last);
 

@@ -37,7 +37,7 @@ impl<W: Word> Limits<'_, W> {
 
         let cell = CELLS[CELLS.len() - 1];
         let (rows, columns) = (height.div_ceil(cell), width.div_ceil(cell));
-        let pyramid = Pyramid::bytes_max(rect, lanes);
+        let pyramid = CELLS.iter().map(|&cell| Pyramid::level_bytes_max(rect, cell, lanes)).sum::<usize>();
         let solution = Flows::bytes_max(rows, columns, lanes) + rows * columns + 2 * (rows + columns) * lanes * 5;
         let messages = edges * sparse::bytes_max::<W>(lanes) + blocks * overhead_bytes::<W>(lanes);
         let kept = messages.min(kept_bytes(pixels));

@@ -25,19 +25,9 @@ pub(crate) fn bytes_max(pixels: usize) -> usize {
 
 /// The record that a tile leaves in `round`.
 pub(crate) fn record(round: Round, borders: Vec<Bytes>, note: Bytes, gap: f32, labels: &[Label]) -> Record {
-    seal(round, borders, note, gap, &codec::compress(labels))
-}
-
-/// The same, with the labels of an earlier output.
-pub(crate) fn renew(round: Round, borders: Vec<Bytes>, note: Bytes, output: &[u8]) -> Record {
-    let (receipt, labels) = postcard::take_from_bytes::<Receipt>(output).expect("an output of this version");
-    seal(round, borders, note, receipt.gap, labels)
-}
-
-fn seal(round: Round, borders: Vec<Bytes>, note: Bytes, gap: f32, labels: &[u8]) -> Record {
     let hash = blake3::hash(&codec::encode(&(&note, &borders)));
     let receipt = Receipt { round, hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"), gap };
-    Record { borders, note, output: [&codec::encode(&receipt), labels].concat().into() }
+    Record { borders, note, output: [codec::encode(&receipt), codec::compress(labels)].concat().into() }
 }
 
 /// The round that made an output.

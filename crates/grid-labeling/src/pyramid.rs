@@ -6,22 +6,30 @@
 
 use std::ops::Range;
 
-use seamline_model::{Grid, InputError, Isa, Label, Patch, Rect, Shape, Side};
+use bytes::Bytes;
+use seamline_model::{Grid, InputError, Isa, Patch, Rect, Shape, Side};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Words;
+use crate::codec::{Packed, Words};
 use crate::flats::Flats;
 use crate::penalty;
 use crate::simd::{LANES, Lanes, Word, vectorised};
 use crate::subproblem::{EDGE, Palette, Subproblem};
 use crate::units::Units;
 
-/// The sides of the cells, in pixels, coarsest first. Each divides a block's.
+/// The sides of the cells, in pixels, coarsest first. Each is half of the one before, and divides a block's.
 pub(crate) const CELLS: [usize; 3] = [16, 8, 4];
 const FINEST: usize = CELLS[CELLS.len() - 1];
 
-/// Every level is scaled so that its strongest edge can charge about this much. That leaves costs sixteen times the room.
+/// Every level is scaled so that its strongest edge can charge about this much. 
 const CAP: u32 = 1 << 12;
+
+/// A label that costs a cell more than its four faces can charge is beaten anyway. Such costs are made equal, to compress.
+const COST_MAX: u32 = 4 * CAP + CAP / 4;
+
+/// A rest lane costs the least of its labels at each pixel, and so over a cell far less than any one of them. Away
+/// from flat areas it is made this many times dearer, or every coarse block would need a lane for every label.
+const REST_FACTOR: u64 = 8;
 
 /// Two labels of a pixel are tied if they differ by no more than this part of what the strongest edge can charge.
 const TIE_PART: u32 = 4;
@@ -78,61 +86,122 @@ impl Scale {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Pyramid {
     pub flats: Flats,
-    /// In pixels.
-    height: usize,
-    width: usize,
-    /// For each block of pixels, its palette and the costs of its finest cells, `[cell][lane]`.
-    blocks: Vec<(Vec<Label>, Words)>,
-    /// For each of [`CELLS`], the strengths across and down, laid out as in a [`Patch`].
-    strengths: Vec<[Words; 2]>,
+    /// One for each of [`CELLS`]. A round unpacks only the one that it works on.
+    levels: Vec<Packed<Cells>>,
+}
+
+/// The numbers of one level.
+#[derive(Serialize, Deserialize)]
+struct Cells {
+    rows: usize,
+    columns: usize,
+    /// For each block of pixels, row by row: the single labels of its palette.
+    palettes: Vec<Bytes>,
+    /// `[block][cell][lane]`.
+    costs: Words,
+    /// The strengths of the faces, laid out as in a [`Patch`].
+    across: Words,
+    down: Words,
 }
 
 impl Pyramid {
-    /// The most bytes in one, encoded.
-    pub fn bytes_max(Rect { height, width, .. }: Rect, lanes: usize) -> usize {
+    /// The most bytes in one level of a tile's pyramid, unpacked.
+    pub fn level_bytes_max(Rect { height, width, .. }: Rect, cell: usize, lanes: usize) -> usize {
         let blocks = height.div_ceil(EDGE) * width.div_ceil(EDGE);
-        let cells = (height.div_ceil(FINEST) + 1) * (width.div_ceil(FINEST) + 1);
-        blocks * (lanes + 9) + cells * 2 * (lanes + 2 * CELLS.len()) + 64
+        let (rows, columns) = (height.div_ceil(cell), width.div_ceil(cell));
+        let words = rows * columns * lanes + 2 * (rows + 1) * (columns + 1);
+        blocks * (lanes + 3) + 2 * words + 64
     }
 
     pub fn new<W: Word>(subproblem: &Subproblem<'_, W>, flats: Flats, scale: &Scale) -> Pyramid {
         let (Rect { height, width, .. }, units) = (subproblem.rect, subproblem.units);
-        let blocks = subproblem.merged_costs(FINEST, scale.factor / FINEST as f64, &flats.is_near);
-        // A block holds its strengths in words, and with the penalty's common factor.
-        let factor = scale.factor / f64::from(units.penalty.step.max(1) << units.shift);
-        let mut lines = [Lines::new(height, width), Lines::new(width, height)];
+        let mut rows = Lines::new(height, width);
+        let mut columns = Lines::new(width, height);
+        let mut costs = CELLS.map(|_| Vec::new());
         let tie = ((units.cap_max >> units.shift) / TIE_PART).min(u16::MAX.into()) as u16;
-        vectorised!(units.isa, _S => for block in &subproblem.blocks {
+        vectorised!(units.isa, _S => for (block, &is_near_flat) in subproblem.blocks.iter().zip(&flats.is_near) {
             for pixel in block.pixels() {
                 let (y, x) = (block.top + pixel.0, block.left + pixel.1);
                 let is_tied = block.costs(pixel).as_flattened().iter().map(|&cost| u16::from(cost <= tie)).sum::<u16>() > 1;
                 let strength = |side| block.strength(pixel, side).get();
-                lines[0].set((y, x), [strength(Side::Left), strength(Side::Right)], is_tied);
-                lines[1].set((x, y), [strength(Side::Top), strength(Side::Bottom)], is_tied);
+                rows.set((y, x), [strength(Side::Left), strength(Side::Right)], is_tied);
+                columns.set((x, y), [strength(Side::Top), strength(Side::Bottom)], is_tied);
+            }
+            let lanes = block.vectors() * LANES;
+            let mut sums = merge(block.costs.as_flattened(), (block.height, block.width), lanes, FINEST);
+            for (&cell, costs) in CELLS.iter().zip(&mut costs).rev() {
+                if cell > FINEST {
+                    sums = merge(&sums, (block.height.div_ceil(cell / 2), block.width.div_ceil(cell / 2)), lanes, 2);
+                }
+                append_costs(costs, &sums, &block.palette, scale.factor / cell as f64, is_near_flat);
             }
         });
-        let level = |cell: usize| {
-            let (rows, columns) = (height.div_ceil(cell), width.div_ceil(cell));
+
+        // A block holds its strengths in words, and with the penalty's common factor.
+        let factor = scale.factor / f64::from(units.penalty.step.max(1) << units.shift);
+        let level = |(cell, costs): (usize, Vec<u16>)| {
             let word = |sum: u64| (sum as f64 * factor / cell as f64).round() as u16;
-            let across = places(rows, columns + 1).map(|(row, face)| word(lines[0].face(row, face, cell)));
-            let down = places(rows + 1, columns).map(|(face, column)| word(lines[1].face(column, face, cell)));
-            [Words(across.collect()), Words(down.collect())]
+            let (height, width) = (height.div_ceil(cell), width.div_ceil(cell));
+            let across = places(height, width + 1).map(|(row, face)| word(rows.face(row, face, cell)));
+            let down = places(height + 1, width).map(|(face, column)| word(columns.face(column, face, cell)));
+            Packed::new(&Cells {
+                rows: height,
+                columns: width,
+                palettes: subproblem.blocks.iter().map(|block| block.palette.singles().to_vec().into()).collect(),
+                costs: Words(costs),
+                across: Words(across.collect()),
+                down: Words(down.collect()),
+            })
         };
-        Pyramid { flats, height, width, blocks, strengths: CELLS.map(level).into() }
+        Pyramid { flats, levels: CELLS.into_iter().zip(costs).map(level).collect() }
     }
 
-    /// The level with one of [`CELLS`].
-    pub fn level<'a>(&'a self, cell: usize, scale: &'a Scale) -> Level<'a> {
-        let index = CELLS.iter().position(|&size| size == cell).expect("a size of cell");
-        let (height, width) = (self.height.div_ceil(cell) as u64, self.width.div_ceil(cell) as u64);
-        let shape = Shape { height, width, labels: scale.units.labels };
-        Level {
-            resolution: scale.resolution(cell),
-            pyramid: self,
-            shape,
-            strengths: &self.strengths[index],
-            isa: scale.units.isa,
+    /// The level with this index into [`CELLS`].
+    pub fn level(&self, index: usize, scale: &Scale) -> Level {
+        let cells = self.levels[index].unpack();
+        let in_block = EDGE / CELLS[index];
+        let mut blocks = Vec::new();
+        let mut start = 0;
+        let corners = places(cells.rows.div_ceil(in_block), cells.columns.div_ceil(in_block));
+        for ((row, column), singles) in corners.zip(&cells.palettes) {
+            let (top, left) = (row * in_block, column * in_block);
+            let (height, width) = (in_block.min(cells.rows - top), in_block.min(cells.columns - left));
+            let palette = Palette::new(singles.to_vec(), scale.units.labels);
+            let end = start + height * width * palette.vectors();
+            blocks.push(LevelBlock { palette, width, start });
+            start = end;
         }
+        let shape = Shape { height: cells.rows as u64, width: cells.columns as u64, labels: scale.units.labels };
+        Level { resolution: scale.resolution(CELLS[index]), shape, cells, blocks, isa: scale.units.isa }
+    }
+}
+
+/// Adds up `[row][column][lane]` over squares of `side` x `side`.
+#[inline(always)]
+fn merge<T: Copy + Into<u32>>(words: &[T], (height, width): (usize, usize), lanes: usize, side: usize) -> Vec<u32> {
+    let columns = width.div_ceil(side);
+    let mut merged = vec![0; height.div_ceil(side) * columns * lanes];
+    for ((y, x), words) in places(height, width).zip(words.chunks_exact(lanes)) {
+        let sums = &mut merged[(y / side * columns + x / side) * lanes..][..lanes];
+        for (sum, &word) in sums.iter_mut().zip(words) {
+            *sum += word.into();
+        }
+    }
+    merged
+}
+
+/// Turns the `sums` of a block's cells into a level's costs, whose least is 0 in each cell.
+#[inline(always)]
+fn append_costs(costs: &mut Vec<u16>, sums: &[u32], palette: &Palette, factor: f64, is_near_flat: bool) {
+    let weight = (factor * f64::from(1 << Resolution::WEIGHT_BITS)) as u64;
+    let clip = crate::tun("CLIP", COST_MAX as f64) as u64;
+    let word = |cost: u64| ((cost * weight) >> Resolution::WEIGHT_BITS).min(clip) as u16;
+    for sums in sums.chunks_exact(palette.vectors() * LANES) {
+        let lowest = sums[..palette.singles().len()].iter().copied().min().unwrap_or(0);
+        let (&last, others) = sums.split_last().expect("a palette has lanes");
+        costs.extend(others.iter().map(|sum| word(sum.abs_diff(lowest).into())));
+        let last_factor = if is_near_flat || palette.is_whole() { 1 } else { REST_FACTOR };
+        costs.push(word(last_factor * u64::from(last.abs_diff(lowest))));
     }
 }
 
@@ -187,68 +256,56 @@ pub(crate) fn places(rows: usize, columns: usize) -> impl Iterator<Item = (usize
 }
 
 /// One level of a pyramid. Its penalty and its largest strength are in [`Scale::units`].
-pub(crate) struct Level<'a> {
+pub(crate) struct Level {
     pub resolution: Resolution,
-    pyramid: &'a Pyramid,
     shape: Shape,
-    strengths: &'a [Words; 2],
+    cells: Cells,
+    blocks: Vec<LevelBlock>,
     isa: Isa,
 }
 
-impl Level<'_> {
+/// The cells of one block of pixels.
+struct LevelBlock {
+    palette: Palette,
+    /// In cells.
+    width: usize,
+    /// Its first vector in [`Cells::costs`].
+    start: usize,
+}
+
+impl Level {
     /// The strengths of the faces on a seam.
     pub fn seam_strengths(&self, side: Side, units: &Units<u32>) -> Vec<u32> {
-        let Rect { height, width, .. } = self.shape.rect();
-        let [Words(across), Words(down)] = self.strengths;
+        let Cells { rows, columns, across: Words(across), down: Words(down), .. } = &self.cells;
         let strength = |i: usize| match side {
-            Side::Left => across[i * (width + 1)],
+            Side::Left => across[i * (columns + 1)],
             Side::Top => down[i],
-            Side::Right => across[i * (width + 1) + width],
-            Side::Bottom => down[height * width + i],
+            Side::Right => across[i * (columns + 1) + columns],
+            Side::Bottom => down[rows * columns + i],
         };
-        (0..if side.is_upright() { height } else { width }).map(|i| units.strength(strength(i).into())).collect()
+        (0..if side.is_upright() { *rows } else { *columns }).map(|i| units.strength(strength(i).into())).collect()
     }
 
     #[inline(always)]
     fn read_scores(&self, rect: Rect, scores: &mut [i16]) {
-        let (Pyramid { height, width, blocks, .. }, labels) = (self.pyramid, self.shape.labels);
-        let (in_block, merged) = (EDGE / self.resolution.cell, self.resolution.cell / FINEST);
-        let (top, left) = (rect.top as usize, rect.left as usize);
-        let (mut sums, mut costs) = (Vec::new(), Vec::<Lanes<u16>>::new());
+        let labels = self.shape.labels;
+        let in_block = EDGE / self.resolution.cell;
+        let costs: &[Lanes<u16>] = self.cells.costs.0.as_chunks().0;
         let mut all = vec![[0; LANES]; labels.div_ceil(LANES)];
-        for row in top / in_block..(top + rect.height).div_ceil(in_block) {
-            for column in left / in_block..(left + rect.width).div_ceil(in_block) {
-                let (singles, Words(finest)) = &blocks[row * width.div_ceil(EDGE) + column];
-                let palette = Palette::new(singles.clone(), labels);
-                let [rows, columns] =
-                    [height - row * EDGE, width - column * EDGE].map(|pixels| pixels.min(EDGE).div_ceil(FINEST));
-                let lanes = finest.len() / (rows * columns);
-                costs.resize(lanes / LANES, [0; LANES]);
-                for (y, x) in places(rows.div_ceil(merged), columns.div_ceil(merged)) {
-                    sums.clear();
-                    sums.resize(lanes, 0u32);
-                    for part_y in y * merged..rows.min((y + 1) * merged) {
-                        for part_x in x * merged..columns.min((x + 1) * merged) {
-                            let part = &finest[(part_y * columns + part_x) * lanes..][..lanes];
-                            sums.iter_mut().zip(part).for_each(|(sum, &cost)| *sum += u32::from(cost));
-                        }
-                    }
-                    let lowest = sums.iter().copied().min().unwrap_or(0);
-                    for (cost, sum) in costs.as_flattened_mut().iter_mut().zip(&sums) {
-                        *cost = ((sum - lowest) >> merged.ilog2()).min(u16::MAX.into()) as u16;
-                    }
-                    palette.expand(&costs, labels, u16::MAX, &mut all);
-                    let cell = (row * in_block + y - top) * rect.width + column * in_block + x - left;
-                    for (score, &cost) in scores[cell * labels..][..labels].iter_mut().zip(all.as_flattened()) {
-                        *score = i16::MAX.wrapping_sub_unsigned(cost);
-                    }
-                }
+        for ((y, x), scores) in places(rect.height, rect.width).zip(scores.chunks_exact_mut(labels)) {
+            let (y, x) = (rect.top as usize + y, rect.left as usize + x);
+            let LevelBlock { palette, width, start } =
+                &self.blocks[y / in_block * self.cells.columns.div_ceil(in_block) + x / in_block];
+            let cell = y % in_block * width + x % in_block;
+            palette.expand(&costs[start + cell * palette.vectors()..][..palette.vectors()], labels, u16::MAX, &mut all);
+            for (score, &cost) in scores.iter_mut().zip(all.as_flattened()) {
+                *score = i16::MAX.wrapping_sub_unsigned(cost);
             }
         }
     }
 }
 
-impl Grid for Level<'_> {
+impl Grid for Level {
     fn name(&self) -> &str {
         "a coarse level"
     }
@@ -269,12 +326,11 @@ impl Grid for Level<'_> {
         false
     }
 
-    /// `rect` is made of whole blocks of cells.
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
         patch.resize(rect, self.shape.labels);
         vectorised!(self.isa, _S => self.read_scores(rect, &mut patch.scores));
         let (top, left, width) = (rect.top as usize, rect.left as usize, self.shape.width as usize);
-        let [Words(across), Words(down)] = self.strengths;
+        let Cells { across: Words(across), down: Words(down), .. } = &self.cells;
         for (strength, (y, x)) in patch.across.iter_mut().zip(places(rect.height, rect.width + 1)) {
             *strength = across[(top + y) * (width + 1) + left + x].into();
         }

@@ -2,7 +2,7 @@
 
 use seamline_model::{InputError, Label, Round, Side};
 
-use crate::LabelConfig;
+use crate::{LabelConfig, tun};
 use crate::penalty::Way;
 use crate::pyramid::CELLS;
 use crate::seam::Trust;
@@ -105,20 +105,20 @@ impl Schedule {
             is_tight,
             seam_weight: if is_tight { 3 } else { 1 },
             lift: Effort {
-                aim: 0.5,
-                opening_sweeps: 6,
-                sweeps: 12,
+                aim: tun("LA", 0.5),
+                opening_sweeps: tun("LO", 6.) as u32,
+                sweeps: tun("LS", 12.) as u32,
                 is_thorough: true,
                 line_passes: 0,
                 expands: true,
                 band_rows: None,
             },
             later_visit: Effort {
-                aim: 0.6,
-                opening_sweeps: 4,
-                sweeps: 16,
+                aim: tun("VA", 0.6),
+                opening_sweeps: tun("VO", 4.) as u32,
+                sweeps: tun("VS", 16.) as u32,
                 is_thorough: false,
-                line_passes: 1,
+                line_passes: tun("VL", 1.) as u32,
                 expands: false,
                 band_rows: None,
             },
@@ -130,15 +130,15 @@ impl Schedule {
             wide_blocks: 16,
             flat_edges: 32,
             levels: [
-                Level { rounds: 8, sweeps: 8, momentum: 0.85, trust: Trust::FULL },
-                Level { rounds: 4, sweeps: 10, momentum: 0.7, trust: Trust::eighths(7) },
-                Level { rounds: 3, sweeps: 8, momentum: 0.5, trust: Trust::eighths(6) },
+                Level { rounds: tun("R0", 8.) as u32, sweeps: tun("S0", 8.) as u32, momentum: tun("M0", 0.85), trust: Trust::eighths(tun("T0", 8.) as u32) },
+                Level { rounds: tun("R1", 4.) as u32, sweeps: tun("S1", 10.) as u32, momentum: tun("M1", 0.7), trust: Trust::eighths(tun("T1", 7.) as u32) },
+                Level { rounds: tun("R2", 3.) as u32, sweeps: tun("S2", 8.) as u32, momentum: tun("M2", 0.5), trust: Trust::eighths(tun("T2", 6.) as u32) },
             ],
-            coarse_progress: 0.3,
-            coarse_patience: 4,
-            coarse_leeway: 8.0,
-            free_rounds: 4,
-            lifted_trust: Trust::eighths(6),
+            coarse_progress: tun("CP", 0.3),
+            coarse_patience: tun("CPAT", 4.) as u32,
+            coarse_leeway: tun("CL", 8.),
+            free_rounds: tun("FREE", 4.) as u32,
+            lifted_trust: Trust::eighths(tun("LT", 6.) as u32),
             held_visits: 3,
         }
     }
@@ -238,6 +238,7 @@ pub(crate) fn solve<'a, W: Word>(
         let has_stalled = history.iter().rev().nth(STALLED_EVALUATIONS).is_some_and(|&before| 8 * gap > 7 * before);
         if has_stalled || pixel_sweeps >= budget {
             if effort.expands || subproblem.awake().len() <= subproblem.blocks.len() / 8 {
+                if effort.expands && tun("XALL", 0.) > 0. { subproblem.blocks.iter_mut().for_each(|b| b.is_awake |= b.input.is_blank && b.unread.is_none()); }
                 subproblem.expand(&mut labels, &proposal);
                 subproblem.measure(&labels, &mut local_gap);
             }
@@ -286,7 +287,11 @@ fn sweep_and_round<W: Word>(
         for _ in 0..effort.line_passes {
             subproblem.relabel_lines(&mut proposal);
         }
-        subproblem.improve(labels, &mut proposal);
+        if effort.is_thorough && tun("CUT", 1.) > 0. {
+            subproblem.improve_by_cut(labels, &mut proposal);
+        } else {
+            subproblem.improve(labels, &mut proposal);
+        }
     }
     (proposal, regrets)
 }

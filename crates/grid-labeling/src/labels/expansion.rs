@@ -16,6 +16,7 @@ use std::cmp::Reverse;
 use seamline_model::{LABELS_MAX, Label};
 
 use super::cut::Cut;
+use super::differences;
 use crate::simd::Word;
 use crate::subproblem::Subproblem;
 
@@ -51,7 +52,8 @@ impl<W: Word> Subproblem<'_, W> {
                     }
                 }
             }
-            self.expand_label(labels, label as Label, &area, &mut cut);
+            let pixels = (0..area.len()).filter(|&index| area[index]).flat_map(|index| self.pixels_of(index));
+            self.move_to(labels, |_| label as Label, pixels, &mut cut);
         }
     }
 
@@ -76,26 +78,40 @@ impl<W: Word> Subproblem<'_, W> {
         votes
     }
 
-    fn expand_label(&self, labels: &mut [Label], label: Label, area: &[bool], cut: &mut Cut) {
-        let width = self.rect.width;
+    /// Takes into `labels` the best part of `proposal`, which may be any set of the pixels at which they differ.
+    pub fn fuse_by_cut(&self, labels: &mut [Label], proposal: &[Label]) {
+        let pixels = differences(labels, proposal).into_iter().map(|pixel| self.place(pixel));
+        self.move_to(labels, |pixel| proposal[pixel], pixels, &mut Cut::new(proposal.len()));
+    }
+
+    /// Lets each of some `pixels` keep its label or take the `proposed` one, whichever is best for all together.
+    fn move_to(
+        &self,
+        labels: &mut [Label],
+        proposed: impl Fn(usize) -> Label,
+        pixels: impl Iterator<Item = (usize, usize)>,
+        cut: &mut Cut,
+    ) {
         cut.clear();
-        for (y, x) in (0..area.len()).filter(|&index| area[index]).flat_map(|index| self.pixels_of(index)) {
-            let old = labels[y * width + x];
-            if old != label
-                && let (Some(keep), Some(take)) = (self.steered_cost((y, x), old), self.steered_cost((y, x), label))
+        for place in pixels {
+            let pixel = place.0 * self.rect.width + place.1;
+            let (old, new) = (labels[pixel], proposed(pixel));
+            if old != new
+                && let (Some(keep), Some(take)) = (self.steered_cost(place, old), self.steered_cost(place, new))
             {
-                cut.add_node(y * width + x, take - keep);
+                cut.add_node(pixel, take - keep);
             }
         }
         for node in 0..cut.nodes() {
             let pixel = cut.pixel(node);
             for (side, arm) in self.arms(self.place(pixel)).into_iter().enumerate() {
-                let (own, theirs) = (labels[pixel], labels[arm.other]);
-                let (a, c) = (self.charge(arm, own, theirs), self.charge(arm, label, theirs));
+                let (own, theirs, new) = (labels[pixel], labels[arm.other], proposed(pixel));
+                let (a, c) = (self.charge(arm, own, theirs), self.charge(arm, new, theirs));
                 match cut.node(arm.other).filter(|_| arm.other != pixel) {
                     None => cut.add_cost(node, c - a),
                     Some(other) if arm.is_first => {
-                        let (b, d) = (self.charge(arm, own, label), self.charge(arm, label, label));
+                        let their_new = proposed(arm.other);
+                        let (b, d) = (self.charge(arm, own, their_new), self.charge(arm, new, their_new));
                         let both = (b + c - a - d).max(0);
                         cut.add_cost(node, c - a - both / 2);
                         cut.add_cost(other, d - c + both / 2);
@@ -110,7 +126,7 @@ impl<W: Word> Subproblem<'_, W> {
             return;
         }
         let mut proposal = labels.to_vec();
-        takers.for_each(|pixel| proposal[pixel] = label);
+        takers.for_each(|pixel| proposal[pixel] = proposed(pixel));
         self.fuse(labels, &proposal);
     }
 }

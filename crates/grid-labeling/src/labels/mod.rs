@@ -81,6 +81,12 @@ impl<W: Word> Subproblem<'_, W> {
         self.fuse(labels, proposal);
     }
 
+    /// The same, but it can also take a part of a connected area. That costs a minimum cut.
+    pub fn improve_by_cut(&self, labels: &mut [Label], proposal: &mut [Label]) {
+        self.icm(proposal, differences(labels, proposal));
+        self.fuse_by_cut(labels, proposal);
+    }
+
     /// Iterated conditional modes (Besag 1986): lets each pixel that is awake take a neighbour's label, from the
     /// `waiting` ones on, until none gains by it.
     fn icm(&self, labels: &mut [Label], mut waiting: Vec<usize>) {

@@ -1,26 +1,24 @@
-//! Between the levels of a pyramid: costs go up, and multipliers come down.
+//! Between the levels of a pyramid: multipliers come down.
 //!
 //! For each label, the dual of a grid model is a flow along the edges, and a pixel's term of the bound is the least of
 //! its costs plus the net flows into it. A coarse flow is *lifted* by spreading it evenly over a face, and interpolating
 //! linearly between a cell's opposite faces. Every pixel of the cell then gets an equal share of the cell's net flow.
 //! Any messages are a valid start for TRW-S, so a poor lift costs sweeps and never the bound's truth.
 
+use bytes::Bytes;
 use seamline_model::{Label, Rect, Side};
 use serde::{Deserialize, Serialize};
 
 use super::block::Block;
 use super::palette::{Palette, Translation};
 use super::{EDGE, Seams, Subproblem};
-use crate::codec::Words;
 use crate::penalty::level;
 use crate::pyramid::{Resolution, places};
 use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
 
-/// A rest lane costs the least of its labels at each pixel, and so over a cell far less than any one of them. Away
-/// from flat areas it is made this many times dearer, or every coarse block would need a lane for every label.
-const REST_FACTOR: u64 = 8;
-
-/// The flows on all the edges of a coarse level, in 16 bits. Each is known only up to a constant.
+/// The flows on all the edges of a coarse level, in a byte each. Each is known only up to a constant.
+///
+/// Rounding moves a little cost between neighbouring cells, which is the kind of error that a few sweeps remove.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Flows {
     pub resolution: Resolution,
@@ -34,7 +32,7 @@ struct BlockFlows {
     singles: Vec<Label>,
     shape: (usize, usize),
     /// `[edge][lane]`, in the order of [`edges`].
-    flows: Words,
+    flows: Bytes,
 }
 
 /// Each edge that touches a block, once: those to the right of its pixels and below, then those on its other sides.
@@ -46,7 +44,7 @@ fn edges((height, width): (usize, usize)) -> impl Iterator<Item = ((usize, usize
 impl BlockFlows {
     /// The flow on one side of a cell.
     #[inline(always)]
-    fn at(&self, (y, x): (usize, usize), side: Side, vectors: usize) -> &[Lanes<u16>] {
+    fn at(&self, (y, x): (usize, usize), side: Side, vectors: usize) -> &[Lanes<u8>] {
         let (height, width) = self.shape;
         let edge = match side {
             Side::Right => 2 * (y * width + x),
@@ -56,7 +54,7 @@ impl BlockFlows {
             Side::Left => 2 * height * width + y,
             Side::Top => 2 * height * width + height + x,
         };
-        &self.flows.0.as_chunks().0[edge * vectors..][..vectors]
+        &self.flows.as_chunks().0[edge * vectors..][..vectors]
     }
 }
 
@@ -64,7 +62,7 @@ impl Flows {
     /// The most bytes in those of a level with so many cells, encoded.
     pub fn bytes_max(height: usize, width: usize, lanes: usize) -> usize {
         let (rows, columns) = (height.div_ceil(EDGE), width.div_ceil(EDGE));
-        (2 * height * width + height * columns + width * rows) * 2 * lanes + rows * columns * (lanes + 8) + 64
+        (2 * height * width + height * columns + width * rows) * lanes + rows * columns * (lanes + 8) + 64
     }
 }
 
@@ -76,7 +74,7 @@ impl Subproblem<'_, u32> {
         let forward: Vec<_> = self.blocks.iter().map(|block| block.held(true)).collect();
         self.pass_backward();
         // A flow lies between 0 and its edge's cap.
-        let dropped = (u32::BITS - self.units.cap_max.leading_zeros()).saturating_sub(u16::BITS);
+        let dropped = self.units.cap_max.next_power_of_two().ilog2().saturating_sub(crate::tun("FB", 8.) as u32);
         let mut blocks = Vec::new();
         vectorised!(self.units.isa, _S => for (block, forward) in self.blocks.iter().zip(forward) {
             let (shape, lanes) = ((block.height, block.width), block.vectors() * LANES);
@@ -86,10 +84,10 @@ impl Subproblem<'_, u32> {
                 let cap = self.units.penalty.cap(block.strength(pixel, side));
                 let messages = forward[edge * lanes..].iter().zip(&backward[edge * lanes..]);
                 for (flow, (forward, backward)) in flows[edge * lanes..][..lanes].iter_mut().zip(messages) {
-                    *flow = ((backward + cap - forward) >> (dropped + 1)) as u16;
+                    *flow = ((backward + cap - forward + (1 << dropped)) >> (dropped + 1)).min(u8::MAX.into()) as u8;
                 }
             }
-            blocks.push(BlockFlows { singles: block.palette.singles().to_vec(), shape, flows: Words(flows) });
+            blocks.push(BlockFlows { singles: block.palette.singles().to_vec(), shape, flows: flows.into() });
         });
         let resolution = Resolution { unit: resolution.unit / f64::from(1 << dropped), ..resolution };
         Flows { resolution, columns: self.columns(), blocks }
@@ -116,36 +114,6 @@ impl Block<u32> {
 }
 
 impl<W: Word> Subproblem<'_, W> {
-    /// For each block, its palette and `[cell][lane]`: the sums of its costs over square cells, times a factor.
-    pub fn merged_costs(&self, cell: usize, factor: f64, is_near_flat: &[bool]) -> Vec<(Vec<Label>, Words)> {
-        let weight = (factor * f64::from(1 << Resolution::WEIGHT_BITS)) as u64;
-        let word = |cost: u64| ((cost * weight) >> Resolution::WEIGHT_BITS).min(u16::MAX.into()) as u16;
-        let mut merged = Vec::new();
-        vectorised!(self.units.isa, _S => for (block, &is_near_flat) in self.blocks.iter().zip(is_near_flat) {
-            let (lanes, columns) = (block.vectors() * LANES, block.width.div_ceil(cell));
-            let mut sums = vec![0u32; block.height.div_ceil(cell) * columns * lanes];
-            for (y, x) in block.pixels() {
-                let sums = &mut sums[(y / cell * columns + x / cell) * lanes..][..lanes];
-                for (sum, &cost) in sums.iter_mut().zip(block.costs((y, x)).as_flattened()) {
-                    *sum += u32::from(cost);
-                }
-            }
-            let singles = block.palette.singles();
-            let mut costs = vec![0; sums.len()];
-            for (costs, sums) in costs.chunks_exact_mut(lanes).zip(sums.chunks_exact(lanes)) {
-                let lowest = sums[..singles.len()].iter().copied().min().unwrap_or(0);
-                for (cost, sum) in costs.iter_mut().zip(sums) {
-                    *cost = word(sum.abs_diff(lowest).into());
-                }
-                if !is_near_flat && !block.palette.is_whole() {
-                    costs[lanes - 1] = word(REST_FACTOR * u64::from(sums[lanes - 1].abs_diff(lowest)));
-                }
-            }
-            merged.push((singles.to_vec(), Words(costs)));
-        });
-        merged
-    }
-
     /// Starts the messages of the `wanted` blocks from the flows of this level or a coarser one.
     pub fn lift(&mut self, flows: &Flows, resolution: Resolution, tile: Rect, wanted: impl Fn(usize) -> bool) {
         let units = self.units;
@@ -176,14 +144,19 @@ impl<W: Word> Lift<'_, W> {
         let (ratio, n) = (from.cell / to.cell, block.vectors());
         let translation = Translation::<u16>::new(&self.palette, &block.palette);
         let [mut behind, mut ahead] = [(); 2].map(|()| vec![[0; LANES]; n]);
+        let mut face = vec![[0; LANES]; self.palette.vectors()];
         let mut flow = vec![[0u32; LANES]; n];
         for (y, x) in places(block.height.div_ceil(ratio), block.width.div_ceil(ratio)) {
             let (row, column) = (block.top / ratio + y, block.left / ratio + x);
             let (rows, columns) = (ratio.min(block.height - y * ratio), ratio.min(block.width - x * ratio));
             for side in [Side::Right, Side::Bottom] {
-                let face = |side| self.coarse.at((row % EDGE, column % EDGE), side, self.palette.vectors());
-                translation.apply::<S>(face(side), u16::MAX, &mut ahead);
-                translation.apply::<S>(face(side.opposite()), u16::MAX, &mut behind);
+                for (side, flow) in [(side, &mut ahead), (side.opposite(), &mut behind)] {
+                    let bytes = self.coarse.at((row % EDGE, column % EDGE), side, face.len());
+                    for (word, &byte) in face.as_flattened_mut().iter_mut().zip(bytes.as_flattened()) {
+                        *word = byte.into();
+                    }
+                    translation.apply::<S>(&face, u8::MAX.into(), flow);
+                }
                 let (cell, pixels, faces, steps) = match side.is_upright() {
                     true => (row, self.tile.height, rows, columns),
                     false => (column, self.tile.width, columns, rows),

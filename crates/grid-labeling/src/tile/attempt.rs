@@ -8,25 +8,26 @@
 //! on. A tile whose gap on the coarsest level is still closing starts its countdown over, and its neighbours adopt the
 //! highest that they hear. So an area stays there for as long as news is crossing it, and then descends as one.
 
-use seamline_model::{Grid, InputError, Label, Rect, Step};
+use seamline_model::{Grid, InputError, Label, Record, Rect, Step};
 use serde::{Deserialize, Serialize};
 
 use super::{Neighbour, Task, labels_along};
-use crate::pyramid::{CELLS, Level, Pyramid, Resolution, places};
+use crate::codec::Packed;
+use crate::pyramid::{Level, Pyramid, Resolution, places};
 use crate::schedule::{Effort, Solved, share, solve};
 use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust, Unpacked, extrapolate};
 use crate::seam_messages::{Detail, EXACT_BITS};
 use crate::simd::Word;
 use crate::subproblem::{Beyond, Flows, Loader, LocalGaps, Seams, Subproblem};
 use crate::units::Units;
-use crate::{codec, output};
+use crate::codec;
 
 /// The front of a tile's state. The messages of its pixels, if it keeps any, follow it.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Coarse {
     pub pyramid: Option<Pyramid>,
     /// Kept until the pixels have messages of their own to keep.
-    pub solution: Option<Solution>,
+    pub solution: Option<Packed<Solution>>,
 }
 
 /// What the last round on cells found.
@@ -55,11 +56,11 @@ impl<W: Word> Task<'_, W> {
         let (Coarse { pyramid, solution }, _) = codec::decode_front(self.turn.state);
         let pyramid = pyramid.expect("only a tile with a pyramid joins an attempt");
         let index = schedule.level(countdown);
-        let level = pyramid.level(CELLS[index], scale);
+        let level = pyramid.level(index, scale);
         let resolution = level.resolution;
 
         // A solution on smaller cells is of no use on larger ones.
-        let mut last = solution.filter(|last| last.flows.resolution.cell >= resolution.cell);
+        let mut last = solution.map(|packed| packed.unpack()).filter(|last| last.flows.resolution.cell >= resolution.cell);
         let mut multipliers = match &mut last {
             Some(last) if last.flows.resolution.cell == resolution.cell => std::mem::take(&mut last.multipliers),
             _ => Default::default(),
@@ -84,12 +85,13 @@ impl<W: Word> Task<'_, W> {
         };
         let solved = match labels {
             // Neighbours that changed their labels in the same round could swap them for ever.
-            Some(labels) if !self.is_its_turn => sweep_only(&mut subproblem, labels, sweeps),
+            Some(labels) if !self.is_its_turn && !(crate::tun("EVERY", 0.) > 0. && countdown + schedule.free_rounds >= schedule.attempt_rounds()) => sweep_only(&mut subproblem, labels, sweeps),
             labels => solve(&mut subproblem, &mut loader, labels.unwrap_or_default(), 0.0, effort)?,
         };
         let flows = subproblem.sweep_to_flows(resolution);
 
-        if index == 0 && self.is_worth_more(resolution, seam_gap + solved.local_gap.total()) {
+        if crate::tun("LOG", 0.0) > 0.0 { eprintln!("C {} {} {} cell {} countdown {} gap {:.0} seam {:.0} lanes {:.0}", self.turn.round, self.rect.top / self.rect.height as u64, self.rect.left / self.rect.width as u64, resolution.cell, countdown, solved.local_gap.total() as f64 / resolution.unit, seam_gap as f64 / resolution.unit, subproblem.blocks.iter().map(|b| b.vectors() * 16).sum::<usize>() as f64 / subproblem.blocks.len() as f64); }
+        if index == 0 && crate::tun("FIX", 0.) == 0. && self.is_worth_more(resolution, seam_gap + solved.local_gap.total()) {
             countdown = schedule.attempt_rounds();
         }
         self.note.standing.countdown = Some(countdown);
@@ -101,7 +103,7 @@ impl<W: Word> Task<'_, W> {
             let mut coarse = CoarseBorder { countdown: if own.is_flat { countdown } else { 0 }, cells: None };
             if other.coarse.is_some() {
                 let strengths = level.seam_strengths(side, &scale.units);
-                let detail = Detail { bits: EXACT_BITS, lows: &[] };
+                let detail = Detail { bits: crate::tun("CB", 32.) as u32, lows: &[] };
                 let messages = self.solver.pack(&scale.units, subproblem.seam_messages(side), &strengths, detail);
                 let labels = labels_along(&subproblem, &solved.labels, side);
                 let end = End { strengths, messages, labels, ..End::default() }.encode();
@@ -110,8 +112,9 @@ impl<W: Word> Task<'_, W> {
             }
             borders.push(codec::encode(&Border { coarse: Some(coarse), ..own }));
         }
-        let record = output::renew(self.turn.round, borders, codec::encode(&self.note), &self.turn.record.output);
-        let solution = Solution { flows, labels: solved.labels, multipliers };
+        let record = Record { borders, note: codec::encode(&self.note), output: self.turn.record.output.clone() };
+        let solution = Packed::new(&Solution { flows, labels: solved.labels, multipliers });
+        if crate::tun("LOG", 0.0) > 1.0 { eprintln!("B {} {} {} {}", self.rect.left / 2048, resolution.cell, codec::encode(&pyramid).len(), codec::encode(&solution).len()); }
         let state = codec::encode_front(&Coarse { pyramid: Some(pyramid), solution: Some(solution) }, &[]);
         Ok(Step { record, state, ..Step::default() })
     }
@@ -119,7 +122,7 @@ impl<W: Word> Task<'_, W> {
     /// The seams' multipliers for a round on a level, and the gap on those that it shares with other tiles on cells.
     fn update_seams(
         &self,
-        level: &Level<'_>,
+        level: &Level,
         countdown: u32,
         last_multipliers: &mut [Vec<u32>; 4],
     ) -> ([Option<Beyond<u32>>; 4], i64) {

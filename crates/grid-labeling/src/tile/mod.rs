@@ -157,6 +157,7 @@ impl<W: Word> Solver for TileSolver<W> {
             is_lifted |= other.is_lifted;
         }
         let own = note.inside + seams.part(2);
+        if crate::tun("LOG", 0.0) > 0.0 { let (r, c) = self.tiling.position(tile); eprintln!("S {r} {c} own {} seams {} energy {}", own.gap >> self.units.shift, seams.gap >> self.units.shift, own.energy >> self.units.shift); }
         // A tile closes its own gap first, which would leave the last errors lined up along the seams.
         let seams = Balance { gap: seams.gap * self.schedule.seam_weight, ..seams };
         let shared = if inbox.is_empty() { own } else { (note.inside + neighbours + seams).part(2) };

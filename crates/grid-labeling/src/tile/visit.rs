@@ -4,7 +4,8 @@ use bytes::Bytes;
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Label, Side, Step};
 
-use super::attempt::Coarse;
+use super::attempt::{Coarse, Solution};
+use crate::codec::Packed;
 use super::{Neighbour, Note, Task, labels_along, length};
 use crate::certificate::Certificate;
 use crate::flats::Flats;
@@ -42,7 +43,8 @@ impl<W: Word> Task<'_, W> {
             beyond[neighbour.side as usize] = Some(self.update_seam(neighbour, self.trust(visit, neighbour.side)));
         }
         let flat_edges = if visit == Visit::First { self.flat_edges() } else { Vec::new() };
-        let labels = self.starting_labels(visit, &coarse);
+        let solution = coarse.solution.as_ref().map(Packed::unpack);
+        let labels = self.starting_labels(visit, &coarse, solution.as_ref());
         // A kept block sleeps on the labels that it was kept with. Without those, every block starts afresh.
         let kept = if labels.is_some() { kept } else { &[] };
 
@@ -56,7 +58,7 @@ impl<W: Word> Task<'_, W> {
             Some(pyramid) => pyramid.flats.clone(),
             None => Flats::find(&subproblem, &flat_edges),
         };
-        if let Some(solution) = &coarse.solution {
+        if let Some(solution) = solution {
             subproblem.lift(&solution.flows, Resolution::of_pixels(&solver.units), rect, |block| flats.is_near[block]);
         }
         let is_wide = flats.is_wide(solver.schedule.wide_blocks);
@@ -104,6 +106,7 @@ impl<W: Word> Task<'_, W> {
             pixel_sweeps: before.pixel_sweeps + solved.pixel_sweeps,
             digest: Digest::of(&codec::encode(&rect), &solved.labels),
         };
+        if crate::tun("LOG", 0.0) > 0.0 { eprintln!("V {} {} {} visit{} gap {} energy {} bound {} sweeps {:.1} lanes {:.0} flat {}", self.turn.round, rect.top / rect.height as u64, rect.left / rect.width as u64, visit as u8, solved.local_gap.total() >> solver.units.shift, inside.energy >> solver.units.shift, subproblem.bound() >> solver.units.shift, solved.pixel_sweeps as f64 / rect.area() as f64, subproblem.blocks.iter().map(|b| b.vectors() * 16).sum::<usize>() as f64 / subproblem.blocks.len() as f64, flats.is_near.iter().filter(|&&n| n).count()); }
         let gap = solved.local_gap.total() as f32 / (inside.energy - solved.local_gap.total()).max(1) as f32;
         let record = output::record(self.turn.round, borders, codec::encode(&note), gap, &solved.labels);
 
@@ -191,9 +194,9 @@ impl<W: Word> Task<'_, W> {
     }
 
     /// The last visit's labels, if there was one. A lift replaces those of the flat areas by the cells'.
-    fn starting_labels(&self, visit: Visit, coarse: &Coarse) -> Option<Vec<Label>> {
+    fn starting_labels(&self, visit: Visit, coarse: &Coarse, solution: Option<&Solution>) -> Option<Vec<Label>> {
         let mut labels = decode_labels(&self.turn.record.output, self.rect)?;
-        if let (Visit::Lift, Some(pyramid), Some(solution)) = (visit, &coarse.pyramid, &coarse.solution) {
+        if let (Visit::Lift, Some(pyramid), Some(solution)) = (visit, &coarse.pyramid, solution) {
             let lifted = labels.iter_mut().zip(solution.labels(self.rect, 1));
             for (pixel, (label, lifted)) in places(self.rect.height, self.rect.width).zip(lifted) {
                 if pyramid.flats.covers(pixel) {

@@ -5,7 +5,9 @@ A `Clerk` keeps asking every node for its jobs, and holds each confirmed answer 
 import contextlib
 import http.client
 import json
+import os
 import shutil
+import subprocess
 import threading
 import time
 
@@ -414,3 +416,44 @@ def test_no_cluster_comes_into_being_until_it_is_created_and_then_only_once(fold
         cluster.start("n1")
         assert clerk.vouches_for_all("n1")
     assert len(identities) == 1 and cluster.identities() == identities
+
+
+class OnFullDisks(network.Relayed):
+    """Each node has a file system of its own with the order to create a cluster, and a file that leaves little room."""
+
+    PRIVATE = ["unshare", "--user", "--map-root-user", "--mount"]
+    room = 0
+
+    def launch(self, name, options):
+        self.disk(name).mkdir(parents=True, exist_ok=True)
+        script = f"""
+            mount -t tmpfs -o size=512m none "$0"
+            "$1" cluster create --data "$0"
+            fallocate -l $(($(df -B1 --output=avail "$0" | tail -1) - {self.room})) "$0/filler"
+            exec "$@"
+        """
+        super().launch(name, options, [*self.PRIVATE, "sh", "-ec", script, self.disk(name)])
+
+    def make_room(self, *names):
+        for name in names:
+            os.unlink(f"/proc/{self.pids[name]}/root{self.disk(name)}/filler")
+
+
+@pytest.mark.parametrize("room", [0, 8 << 20], ids=["no room at all", "no room for etcd"])
+def test_a_creation_that_failed_on_full_disks_is_soon_repeated_by_another_machine(folders, room):
+    if not shutil.which("unshare") or subprocess.run([*OnFullDisks.PRIVATE, "true"]).returncode:
+        pytest.skip("this needs a mount namespace")
+    cluster = folders(OnFullDisks)
+    cluster.room = room
+    cluster.launch_all("abcde")
+    rig.until(lambda: len(cluster.having("up")) == 5, "the nodes to answer")
+    with Clerk(cluster) as clerk:
+        clerk.is_refused(cluster.pids, "seamline cluster create")
+        cluster.make_room("n2", "n3", "n4", "n5")
+        freed = time.monotonic()
+        rig.until(lambda: cluster.having("voter"), "a cluster to be created")
+        assert time.monotonic() - freed < 13
+        clerk.finish("n2", "precious")
+        cluster.make_room("n1")
+        assert len(cluster.ready().identities()) == 1
+        assert clerk.vouches_for_all("n1")

@@ -92,7 +92,7 @@ impl Data {
 /// A member that runs.
 #[derive(Clone, Debug, Default)]
 pub struct Running {
-    leads: bool,
+    pub leads: bool,
     /// When it last heard a leader.
     heard: Option<Micros>,
     /// While it leads, since when each member's node has not answered.
@@ -106,6 +106,8 @@ pub struct Registry {
     hosts: Vec<usize>,
     /// The last entry that each identity's etcd has committed.
     committed: BTreeMap<u64, Entry>,
+    /// The only hosts that hear at once of a change of voters, if a scenario says which. Otherwise chance decides.
+    pub first_to_hear: Option<Vec<usize>>,
 }
 
 /// Something that the members have done.
@@ -345,7 +347,10 @@ impl Etcd<'_> {
             membership.former = before;
             membership.changes = [(*term, *index), membership.changes[0]];
         }
-        self.send(leader, &self.followers(leader), 40);
+        match self.registry.first_to_hear.clone() {
+            Some(followers) => self.send(leader, &followers, 100),
+            None => self.send(leader, &self.followers(leader), 40),
+        }
     }
 
     fn add_learner(&mut self, leader: usize, joiner: usize) {

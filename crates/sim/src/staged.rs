@@ -9,6 +9,7 @@ mod old_seeds;
 mod poison;
 mod replay;
 mod results;
+mod voters;
 
 use std::sync::Arc;
 
@@ -19,15 +20,19 @@ use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::Detail;
 use crate::cluster::Cluster;
 use crate::dice::Dice;
+use crate::etcd::Registry;
 use crate::host::{Hardware, Host};
 use crate::input::Source;
 use crate::referee::Violation;
 use crate::scenario::{EtcdKind, Job, Scenario};
 use crate::truth::Truth;
-use crate::world::World;
+use crate::world::{Alarm, World};
 
 /// No step of a scenario waits longer than this.
 const PATIENCE: Micros = 600 * SECOND;
+
+/// How long a node stays down that only the calm brings back.
+const FOR_GOOD: Micros = 10_000 * SECOND;
 
 const HARDWARE: Hardware = Hardware {
     slowness_percent: 100,
@@ -95,6 +100,10 @@ fn keeps_to_its_memory(seconds: u64, scenario: impl Fn() -> World) -> Result<(),
 impl World {
     /// So many like hosts with these jobs, and no faults or visitors. Set `STORY` to have the run printed.
     fn staged(config: Config, hosts: usize, jobs: Vec<Job>) -> World {
+        World::staged_with(EtcdKind::Reliable, config, hosts, jobs)
+    }
+
+    fn staged_with(etcd: EtcdKind, config: Config, hosts: usize, jobs: Vec<Job>) -> World {
         let scenario = Scenario {
             config,
             hosts,
@@ -103,13 +112,17 @@ impl World {
             gap: 0,
             faults: Vec::new(),
             halfway_percent: 0,
-            etcd: EtcdKind::Reliable,
+            etcd,
             has_drift: false,
         };
         let detail = if std::env::var_os("STORY").is_some() { Detail::Story } else { Detail::Silent };
         let mut world = World::of(scenario, Cluster::new(Dice::new(0), detail), Dice::new(1));
         for _ in 0..hosts {
             world.add_host();
+        }
+        if etcd == EtcdKind::Ours {
+            world.cluster.store.members = Some(Registry::default());
+            world.cluster.alarm(0, Alarm::Greetings);
         }
         world.cluster.create();
         world
@@ -139,6 +152,10 @@ impl World {
     fn conclude(&mut self) -> Result<(), Violation> {
         self.settle()?;
         self.clean_up()
+    }
+
+    fn has_reached(&self, what: &str) -> bool {
+        self.cluster.chronicle.reached.contains(what)
     }
 
     fn leader(&self) -> usize {

@@ -51,6 +51,11 @@ impl Folder {
         Ok(Folder(std::path::absolute(data)?))
     }
 
+    /// The room that is left on its file system.
+    pub fn free_bytes(&self) -> u64 {
+        crate::machine::free_disk_bytes(&self.0).unwrap_or(u64::MAX)
+    }
+
     pub fn identity(&self) -> Option<ClusterIdentity> {
         load(&self.0.join("identity"))
     }

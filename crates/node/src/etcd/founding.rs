@@ -38,17 +38,24 @@ pub struct Bootstrap {
 }
 
 /// Creates a cluster once the operator has ordered it, unless this node finds one to join first.
+///
+/// Several seeds may have the order. Each says that it is creating before it asks the others, and gives up if another
+/// says so too, so at most one goes on. All try again after a pause of random length.
 pub async fn create_when_ordered(etcd: &Etcd) {
     let mut last_reason = String::new();
     while etcd.peers.identity().is_none() {
-        if etcd.peers.folder.has_order()
-            && let Err(reason) = create(etcd).await
-            && reason != last_reason
-        {
-            tracing::info!("the cluster is not created yet: {reason}");
-            last_reason = reason;
+        if etcd.peers.folder.has_order() {
+            etcd.peers.set_creating(true);
+            let outcome = create(etcd).await;
+            etcd.peers.set_creating(false);
+            if let Err(reason) = outcome
+                && reason != last_reason
+            {
+                tracing::info!("the cluster is not created yet: {reason}");
+                last_reason = reason;
+            }
         }
-        sleep(RETRY_AFTER).await;
+        sleep(RETRY_AFTER * (10 + random() % 20) as u32 / 10).await;
     }
 }
 
@@ -70,8 +77,8 @@ async fn create(etcd: &Etcd) -> Result<(), String> {
         if answer.identity.is_some() {
             return Ok(());
         }
-        if answer.has_order && answer.address < peers.address {
-            return Err(format!("{seed} has the same order, and comes first"));
+        if answer.is_creating && answer.address != peers.address {
+            return Err(format!("{seed} has the same order"));
         }
         nodes.push(answer);
     }
@@ -158,12 +165,12 @@ async fn found(
     etcd: &Etcd,
     identity: &ClusterIdentity,
     nodes: &[Greeting],
-    replaces: Option<Bytes>,
+    mut replaces: Option<Bytes>,
 ) -> Result<(), String> {
     let peers = &etcd.peers;
     let order = Bootstrap { identity: identity.clone(), directory: first_voters(nodes) };
     if order.directory.members.is_empty() && !etcd.is_foreign() {
-        return Err("none of the nodes that answer can run etcd".into());
+        return Err("none of the nodes that answer can run etcd, for want of the program or of disk".into());
     }
     bootstrap(peers, &order).await?;
     let others: BTreeSet<String> =
@@ -175,14 +182,27 @@ async fn found(
     };
     stream::iter(others).for_each_concurrent(CALLS_AT_ONCE, tell).await;
 
-    // A comparison that fails means that an earlier try has worked.
     let started = Instant::now();
     loop {
-        match etcd.transact(&identity.founding(replaces.clone())).await {
+        match write_identity(etcd, identity, &mut replaces).await {
             Err(_) if started.elapsed() < FOUNDING_LIMIT => sleep(RETRY_AFTER).await,
-            outcome => return outcome.map(drop),
+            outcome => return outcome,
         }
     }
+}
+
+/// Tries once to write the identity into etcd, in place of the value of the leader's key that was last seen.
+async fn write_identity(etcd: &Etcd, identity: &ClusterIdentity, replaces: &mut Option<Bytes>) -> Result<(), String> {
+    if etcd.transact(&identity.founding(replaces.clone())).await? == EtcdReply::Swapped(true) {
+        return Ok(());
+    }
+    // Either an earlier try has worked, or a survivor has meanwhile halted the old identity in the user's etcd.
+    let value = etcd.leader_value().await?;
+    if identity.is_unfounded(value.as_deref()) {
+        *replaces = value;
+        return Err("etcd changed while it was being given the new identity".into());
+    }
+    Ok(())
 }
 
 /// One node on each machine that can run etcd, up to the greatest number of voters.

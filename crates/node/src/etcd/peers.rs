@@ -42,8 +42,8 @@ pub struct Greeting {
     /// It could start a member now.
     pub is_able: bool,
     pub is_leaving: bool,
-    /// It has the order to create a cluster.
-    pub has_order: bool,
+    /// It is trying to create a cluster just now.
+    pub is_creating: bool,
     /// How many nodes have greeted it. The more there are, the less often each should.
     pub callers: usize,
     /// Why the data of its old member could not be read for the last recovery.
@@ -82,6 +82,7 @@ struct Known {
     /// The nodes of this identity that have been heard, by address.
     heard: BTreeMap<String, Heard>,
     is_leaving: bool,
+    is_creating: bool,
 }
 
 struct Heard {
@@ -130,6 +131,10 @@ impl Peers {
     /// Asks to be relieved of this node's member.
     pub fn begin_to_leave(&self) {
         self.known.lock().unwrap().is_leaving = true;
+    }
+
+    pub fn set_creating(&self, is_creating: bool) {
+        self.known.lock().unwrap().is_creating = is_creating;
     }
 
     /// Every address that this node knows, its own included.
@@ -191,7 +196,7 @@ impl Peers {
         Greeting {
             address: self.address.clone(),
             machine: self.machine.clone(),
-            has_order: identity.is_none() && self.folder.has_order(),
+            is_creating: known.is_creating,
             identity,
             directory: known.directory.clone(),
             member: self.supervisor.state(),

@@ -31,6 +31,9 @@ const HANG: Duration = Duration::from_secs(30);
 /// After its member has failed, a node runs no other for so long. A healthier machine may then take its place.
 const REST: Duration = Duration::from_secs(3);
 
+/// The disk that a new member takes at once. Most of it is the first file of its write-ahead log.
+const MEMBER_BYTES: u64 = 70_000_000;
+
 /// What a node says of its member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberState {
@@ -120,7 +123,8 @@ impl Supervisor {
 
     /// Whether this node could start a member now.
     pub fn is_able(&self) -> bool {
-        self.program.is_some() && Instant::now() >= *self.rest_until.lock().unwrap()
+        let has_room = self.state() != MemberState::Absent || self.folder.free_bytes() >= MEMBER_BYTES;
+        self.program.is_some() && has_room && Instant::now() >= *self.rest_until.lock().unwrap()
     }
 
     /// Reads the log of this node's member, which may be running.

@@ -146,6 +146,10 @@ impl Election {
             && cx.identity.as_ref().is_some_and(|own| !leadership.cluster.succeeds(own))
         {
             self.trouble = Some(format!("etcd has gone backwards: {evidence}. {ADVICE}"));
+            // Nodes with empty disks cannot tell that it is from before a recovery, and would carry on with it.
+            if leadership.halted.is_none() {
+                self.swap(cx, value, &Leadership { halted: Some(evidence), ..leadership }, Pending::Halt);
+            }
             return None;
         }
         if cx.identity.as_ref().is_none_or(|own| own.nonce != leadership.cluster.nonce) {

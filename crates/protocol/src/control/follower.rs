@@ -36,6 +36,8 @@ struct Session {
     number: u64,
     acknowledged: bool,
     view: Option<u64>,
+    /// The serial of the leader's last transaction, as its latest news gave it.
+    serial: Option<u64>,
     /// What the reports since the last acknowledged one have carried: copies with how far they reached, and ledgers.
     copies: BTreeMap<ShardId, Round>,
     ledgers: BTreeSet<JobId>,
@@ -55,6 +57,8 @@ pub struct Follower {
     session: Option<Session>,
     last_heard: Duration,
     last_sent: Option<Duration>,
+    /// When a leader that takes jobs was last seen to commit. To be heard is not enough: it may have lost etcd long ago.
+    pub last_commit: Duration,
     /// Whether the view is one that the present leader sent.
     pub is_current: bool,
     /// Whether a node has come or gone, for whoever wants to take note.
@@ -82,6 +86,11 @@ impl Follower {
             self.end_session();
             cx.log(format!("the leader is {}", leadership.address));
         }
+    }
+
+    pub fn forget_leader(&mut self) {
+        self.leader = None;
+        self.end_session();
     }
 
     pub fn end_session(&mut self) {
@@ -179,6 +188,10 @@ impl Follower {
     ) -> Option<BTreeSet<JobId>> {
         let session = self.session.as_mut().filter(|session| session.ticket == news.ticket)?;
         self.last_heard = cx.now;
+        if self.is_current && session.serial.is_some_and(|serial| serial < news.serial) {
+            self.last_commit = cx.now;
+        }
+        session.serial = session.serial.max(Some(news.serial));
         if session.waiting && news.report == session.number {
             (session.waiting, session.acknowledged) = (false, true);
             session.ledgers.clear();

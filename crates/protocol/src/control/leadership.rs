@@ -67,6 +67,11 @@ impl EtcdHealth {
 }
 
 impl ClusterIdentity {
+    /// Whether an etcd with this value of [`LEADER_KEY`] is still to be given this identity.
+    pub fn is_unfounded(&self, value: Option<&[u8]>) -> bool {
+        value.and_then(decode::<Leadership>).is_none_or(|leadership| self.succeeds(&leadership.cluster))
+    }
+
     /// The transaction that gives an etcd this identity. `replaces` is the present value of [`LEADER_KEY`], if it has one.
     ///
     /// Only `cluster create` and `cluster recover` apply it. No node ever writes to an empty etcd of its own accord.

@@ -166,7 +166,7 @@ impl Gathering {
             let gathered = std::mem::take(&mut self.gathered);
             return Ok(match self.wanted {
                 Wanted::Outputs(_) => Some(Reply::Outputs(gathered)),
-                Wanted::Reports(cursor) => archived_update(ledger, cursor, &gathered).map(Reply::Update),
+                Wanted::Reports(cursor) => archived_update(ledger, situation, cursor, &gathered).map(Reply::Update),
             });
         }
         if let Some(leader) = situation.leader.filter(|_| ledger.is_archived()) {

@@ -187,12 +187,13 @@ fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> O
 }
 
 /// The update for a watcher of an archived job, given the reports that follow its cursor.
-pub fn archived_update(ledger: &Ledger, cursor: Cursor, reports: &[Bytes]) -> Option<Update> {
+pub fn archived_update(ledger: &Ledger, situation: &Situation, cursor: Cursor, reports: &[Bytes]) -> Option<Update> {
     let reports: Vec<String> = reports.iter().map(|report| String::from_utf8_lossy(report).into_owned()).collect();
     let last = cursor.round + reports.len() as Round;
     let mut status = ledger.status(&ledger.version(), JobState::Running, 0.0)?;
     if last < status.saved_round {
-        status = JobStatus { state: JobState::Running, saved_round: last, report: reports.last().cloned(), ..status };
+        let state = situation.stranded.clone().map_or(JobState::Running, JobState::Paused);
+        status = JobStatus { state, saved_round: last, report: reports.last().cloned(), ..status };
     }
     Some(update_with(&ledger.fate.recomputed, cursor, reports, status))
 }

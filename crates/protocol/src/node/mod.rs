@@ -46,8 +46,6 @@ pub struct Node {
     /// Whether anything has happened since the consequences were last drawn.
     stirred: bool,
     last_tick: Duration,
-    /// When the node last had a leader that took jobs.
-    last_led: Duration,
     reported_disk_error: bool,
 }
 
@@ -74,7 +72,6 @@ impl Node {
             leaving: false,
             stirred: false,
             last_tick: Duration::ZERO,
-            last_led: Duration::ZERO,
             reported_disk_error: false,
         }
     }
@@ -204,7 +201,7 @@ impl Node {
         self.cx.links.cluster = identity.nonce;
         self.cx.identity = Some(identity);
         self.election = Election::default();
-        self.follower = Follower::default();
+        self.follower.forget_leader();
         self.follower.start(&self.cx);
     }
 
@@ -275,10 +272,6 @@ impl Node {
             self.report();
         }
         self.lead();
-        let cx = &mut self.cx;
-        if self.follower.is_current && self.follower.silence(cx) < 2 * cx.config.heartbeat {
-            self.last_led = cx.now;
-        }
         let stranded = self.stranded();
         let cx = &mut self.cx;
         let situation = Situation {
@@ -349,7 +342,7 @@ impl Node {
     /// Why nothing can be saved, if the node has long been without a leader. It cannot know who else is up.
     fn stranded(&self) -> Option<String> {
         let (config, replicas) = (&self.cx.config, self.cx.config.replicas());
-        (self.cx.since(self.last_led) > 3 * config.failure_timeout && !config.is_alone()).then(|| {
+        (self.cx.since(self.follower.last_commit) > 3 * config.failure_timeout && !config.is_alone()).then(|| {
             let disk = self.disk_error().map(|error| format!("; this node's disk fails: {error}")).unwrap_or_default();
             match &self.election.trouble {
                 Some(trouble) => format!("there is no leader: {trouble}{disk}"),

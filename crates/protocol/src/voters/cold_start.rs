@@ -25,6 +25,9 @@
 //! All that is a precaution against logs that cannot be seen. If every voter reports, and only the newest logs could win
 //! an election whoever starts, then all may. One of them may then have lost its data, since that is the one that forgot.
 //!
+//! The rule is safe whichever reports arrive, so any report may also be left unheard. That matters for a learner, whose
+//! log can end in an entry that no voter has. It cannot be elected to commit that entry, so nobody waits for it.
+//!
 //! `tests/cold_start.rs` checks this very function against a model of Raft.
 
 use std::cmp::Reverse;
@@ -99,6 +102,13 @@ pub fn needed_for_cold_start(voters: usize) -> usize {
 
 /// Decides whether the stopped member with the log `own` may start on it.
 pub fn cold_start(own: &Log, others: &[Report]) -> Result<(), Wait> {
+    let is_learner = |log: &Log| log.voters == own.voters && !log.voters.contains(&log.member);
+    let of_voters: Vec<Report> =
+        others.iter().filter(|report| !report.log().is_some_and(is_learner)).cloned().collect();
+    decide(own, others).or_else(|wait| decide(own, &of_voters).map_err(|_| wait))
+}
+
+fn decide(own: &Log, others: &[Report]) -> Result<(), Wait> {
     let survey = Survey::new(own, others);
     let newest = survey.newest;
     if !newest.counts_on(own.member) {

@@ -65,6 +65,12 @@ pub enum Change {
 
 /// The next change, if one is due. The `candidates` are nodes that are up, the most welcome first.
 pub fn next_change(members: &[Member], candidates: &[Candidate]) -> Option<Change> {
+    // A silent voter is soon either back or gone. If it missed two changes meanwhile, it could not help in a cold start.
+    let is_in_doubt = |member: &Member| matches!(member.health, Health::Silent(_)) && !member.is_gone();
+    if members.iter().any(|member| !member.is_learner && is_in_doubt(member)) {
+        return None;
+    }
+
     let voters = members.iter().filter(|member| !member.is_learner).count();
     let is_taken = |node: &Candidate| {
         let shares_machine = |member: &Member| member.node.machine == node.machine && !member.is_gone();

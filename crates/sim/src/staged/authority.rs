@@ -1,8 +1,8 @@
 //! An etcd that has forgotten, and what a recovery makes of it.
 
-use seamline_protocol::{EtcdHealth, MemoryEtcd, Request};
+use seamline_protocol::{Cursor, EtcdHealth, MemoryEtcd, Request};
 
-use super::{config, job};
+use super::{FOR_GOOD, config, job};
 use crate::agenda::{Micros, SECOND};
 use crate::client::{Client, Role};
 use crate::faults::{Fault, Remedy};
@@ -10,8 +10,6 @@ use crate::referee::Violation;
 use crate::store::Health;
 use crate::toy::Toy;
 use crate::world::World;
-
-const FOR_GOOD: Micros = 10_000 * SECOND;
 
 /// Three nodes, and a job of slow rounds of which clients have seen two.
 fn under_way() -> Result<World, Violation> {
@@ -43,10 +41,6 @@ impl World {
             self.run_a_second()?;
         }
         Ok(())
-    }
-
-    fn has_reached(&self, what: &str) -> bool {
-        self.cluster.chronicle.reached.contains(what)
     }
 }
 
@@ -123,5 +117,44 @@ fn a_survivor_whose_old_disk_holds_what_the_recovery_lost_stops() -> Result<(), 
     world.run_for(10)?;
     assert!(world.has_reached("a node of an old identity stops"));
     assert_eq!(world.cluster.etcd_health(), EtcdHealth::Serving);
+    world.conclude()
+}
+
+/// Seed 646386. The user's etcd is put back to before a recovery. The survivors refused it, but left it as it was, and
+/// nodes with empty disks ran the old identity's jobs on it.
+#[test]
+fn an_etcd_from_before_a_recovery_is_halted_for_new_nodes_too() -> Result<(), Violation> {
+    let mut world = under_way()?;
+    let backup = world.cluster.store.content.clone();
+    world.put_in_etcd(MemoryEtcd::default());
+    world.run_for(2)?;
+    assert!(world.recover());
+    world.run_until(|world| world.cluster.etcd_health() == EtcdHealth::Serving)?;
+    world.put_in_etcd(backup);
+    world.run_for(5)?;
+    for _ in 0..3 {
+        world.add_host();
+    }
+    for _ in 0..35 {
+        world.pester(1)?;
+        assert!(!world.cluster.hosts.iter().any(|host| host.leads()));
+    }
+    world.conclude()
+}
+
+/// Seeds 4000604009 and 4000606079. A client follows an archived job from its start while etcd is halted. Where etcd
+/// had only the first reports, they came with the word that the job was running.
+#[test]
+fn the_first_reports_of_an_archived_job_do_not_hide_a_pause() -> Result<(), Violation> {
+    let mut world = under_way()?;
+    let backup = world.cluster.store.content.clone();
+    world.run_until(|world| world.has_reached("a job is archived"))?;
+    world.run_for(2)?;
+    world.put_in_etcd(backup);
+    world.run_for(32)?;
+    for _ in 0..10 {
+        let request = Request::Watch(world.scenario.jobs[0].id(), Cursor::default());
+        world.employ(0, Client { job: 0, request, role: Role::Owner });
+    }
     world.conclude()
 }

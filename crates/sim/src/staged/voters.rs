@@ -1,0 +1,119 @@
+//! The cluster's own etcd, when faults strike in the middle of a change of voters.
+
+use seamline_protocol::voters::Log;
+
+use super::{FOR_GOOD, config, job};
+use crate::agenda::SECOND;
+use crate::etcd::{Data, Registry};
+use crate::faults::{Fault, Remedy};
+use crate::referee::Violation;
+use crate::scenario::EtcdKind;
+use crate::toy::Toy;
+use crate::world::World;
+
+/// So many voters, and a job of slow rounds that is under way.
+fn with_voters(count: usize) -> Result<World, Violation> {
+    let job = job("toy", Toy::in_a_row(3, 30), SECOND);
+    let mut world = World::staged_with(EtcdKind::Ours, config(3), count, vec![job]);
+    world.run_until(|world| world.known[0].round >= 1)?;
+    Ok(world)
+}
+
+impl World {
+    fn log_of(&self, host: usize) -> Option<Log> {
+        self.cluster.hosts[host].disk.member.as_ref().map(Data::log)
+    }
+
+    fn members(&mut self) -> &mut Registry {
+        self.cluster.store.members.as_mut().expect("the cluster has its own etcd")
+    }
+
+    /// The host of etcd's leader, and those of the other members.
+    fn etcd_roles(&self) -> (usize, Vec<usize>) {
+        let hosts = &self.cluster.hosts;
+        let leads =
+            |host: &usize| hosts[*host].process.as_ref().and_then(|it| it.member.as_ref()).is_some_and(|it| it.leads);
+        let (leaders, others): (Vec<usize>, Vec<usize>) = (0..hosts.len()).partition(leads);
+        (leaders[0], others)
+    }
+
+    /// Lets the members take turns, while no time passes.
+    fn tend_until(&mut self, has_happened: impl Fn(&World) -> bool) {
+        for _ in 0..100 {
+            if has_happened(self) {
+                return;
+            }
+            self.cluster.tend_etcd();
+        }
+        panic!("the scenario waits in vain");
+    }
+
+    /// Ends the scenario, which must need no recovery.
+    fn conclude_unaided(&mut self) -> Result<(), Violation> {
+        self.conclude()?;
+        assert!(!self.has_reached("the cluster is recovered"));
+        Ok(())
+    }
+}
+
+/// Seeds 612687, 8000600520, 8000603838 and 8000606743. The power fails when only etcd's leader and a learner know of a
+/// change of voters, and the leader loses its disk. The learner's log was taken for the newest, and everybody waited for
+/// a membership that had never been in force.
+#[test]
+fn a_change_that_only_a_learner_has_heard_of_holds_up_no_cold_start() -> Result<(), Violation> {
+    for (voters, loss) in [(3, Fault::Wipe), (4, Fault::Wipe), (4, Fault::Scrap)] {
+        let mut world = with_voters(voters)?;
+        let (leader, _) = world.etcd_roles();
+        let learner = voters;
+        world.members().first_to_hear = Some(vec![learner]);
+        world.add_host();
+        world.tend_until(|world| world.log_of(learner).is_some_and(|log| !log.pending.is_empty()));
+        world.members().first_to_hear = None;
+        world.black_out(0, SECOND)?;
+        assert!(world.damage(loss, leader, SECOND)?);
+        world.conclude_unaided()?;
+    }
+    Ok(())
+}
+
+/// Seeds 614578 and 2000601632. While one voter is briefly silent, another is promoted and removed again. Then the power
+/// fails and a third loses its disk. The first had missed two changes, so it could not start, and it was needed.
+#[test]
+fn a_voter_that_is_briefly_silent_misses_no_two_changes() -> Result<(), Violation> {
+    let mut world = with_voters(4)?;
+    let (leader, followers) = world.etcd_roles();
+    let (silent, wiped, newcomer) = (followers[0], followers[1], 4);
+    world.members().first_to_hear = Some(vec![newcomer]);
+    world.add_host();
+    world.tend_until(|world| world.log_of(leader).is_some_and(|log| !log.pending.is_empty()));
+    world.members().first_to_hear = None;
+    world.kill(silent, FOR_GOOD)?;
+    world.tend_until(|world| world.log_of(leader).is_some_and(|log| log.voters.len() == 5));
+
+    world.kill(newcomer, FOR_GOOD)?;
+    world.apply(Remedy::Start(newcomer));
+    world.cluster.hosts[newcomer].leaving = true;
+    world.run_for(2)?;
+    world.cluster.hosts[newcomer].leaving = false;
+    world.black_out(0, SECOND)?;
+    assert!(world.damage(Fault::Wipe, wiped, SECOND)?);
+    world.conclude_unaided()
+}
+
+/// Seed 2000600135. The leader is frozen while etcd loses its quorum. When it wakes the nodes join it again, and they
+/// took that for a sign that all was well, although it could commit nothing.
+#[test]
+fn a_leader_that_wakes_to_find_etcd_gone_does_not_put_off_the_pause() -> Result<(), Violation> {
+    for frozen_seconds in [5, 10, 15, 25] {
+        let job = job("toy", Toy::in_a_row(3, 30), 5 * SECOND);
+        let mut world = World::staged_with(EtcdKind::Ours, config(3), 7, vec![job]);
+        world.run_until(|world| world.known[0].round >= 1)?;
+        let leader = world.leader();
+        world.cluster.freeze(leader, frozen_seconds * SECOND);
+        for voter in (0..5).filter(|&host| host != leader).take(3) {
+            world.kill(voter, FOR_GOOD)?;
+        }
+        world.run_for(60)?;
+    }
+    Ok(())
+}

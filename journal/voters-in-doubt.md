@@ -1,0 +1,36 @@
+# Voters in doubt, and pauses that came late
+
+**The problem.** Ten of [the hundred thousand seeds](a-hundred-thousand-seeds.md) were ours. In six, etcd stayed down although the
+checks said that it should start by itself. In four, a client was told that a job was running when it could not be. We replayed them at
+f850ce2 and found five causes. Each is now a staged scenario that fails without its mending. No check was changed.
+
+| Seeds | Cause | Mending |
+|---|---|---|
+| 612687, 8000600520, 8000603838, 8000606743 | Only etcd's leader and a learner had heard of a change of voters, and then the leader lost its disk. The learner's log was the newest, so all waited for a membership that had never been in force | The rule is also tried without the learners' reports |
+| 614578, 2000601632 | One voter was silent for under 3 s. Meanwhile another was promoted and removed again, so the first had missed two changes and could not start | No change is made while a voter is silent and not yet given up |
+| 2000600135 | The leader was frozen while etcd lost its quorum. It woke, nodes joined it, and their 12 s of patience began anew | Patience runs from the last commit that a node saw happen, and not from the last word of a leader |
+| 4000604009, 4000606079 | The first reports of an archived job came with the state `running`, even from a node without a leader | They say `paused`, as those of any other job do |
+| 646386 | The user's etcd was put back to before a recovery. The survivors refused it in silence, and three nodes with empty disks ran the old jobs on it | A survivor writes `halted` there, as for any other etcd that has gone backwards |
+
+**A wrong guess.** The four seeds of "too few machines" all had enough machines. The check gives one message for both reasons to pause, and
+in every one it was etcd that was missing.
+
+## Why the rule is still safe
+The model checker lets a member start on *any subset* of the reports, since any may be lost. To try the rule on one more subset therefore
+reaches no new state, and the larger models, which take half an hour, still hold. We leave out only a learner that knows the same voters as we do. One that knows
+others is evidence that our own log is old.
+
+For the voter that had missed two changes we weighed three ways.
+
+| Option | Why not, or why |
+|---|---|
+| Report every membership in between, and check each | The write-ahead log is cut at each snapshot, so the history is not always there |
+| Let it start if all voters report and a stopped one is behind it | It seems safe on paper, but the model that could show it has five members and two changes, and is too large to check |
+| **Do not let it miss two** | Built. It has no bearing on safety, and delays a replacement by 3 s at most |
+
+A window remains. If two voters stop at once they are removed one after the other, some 30 ms apart. A power cut just then, together with a lost disk, can still need `recover`.
+
+## Creating a cluster on full disks
+The test that we restored showed two faults. A seed with a full disk kept the others from creating the cluster, because its address came first. And a disk with room for
+the identity but not for etcd's log got an identity that no etcd could serve. Now a node without 70 MB offers no member. A seed no longer says that it *has* the order, but
+that it is *carrying it out*, and two that see each other both retry after a random pause. That also closes a race in which two orders could make two clusters.

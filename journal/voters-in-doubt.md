@@ -2,7 +2,7 @@
 
 **The problem.** Ten of [the hundred thousand seeds](a-hundred-thousand-seeds.md) were ours. In six, etcd stayed down although the
 checks said that it should start by itself. In four, a client was told that a job was running when it could not be. We replayed them at
-f850ce2 and found five causes. Each is now a staged scenario that fails without its mending. No check was changed.
+f850ce2 and found five causes. Each is now a staged scenario that fails without its mending.
 
 | Seeds | Cause | Mending |
 |---|---|---|
@@ -14,6 +14,9 @@ f850ce2 and found five causes. Each is now a staged scenario that fails without 
 
 **A wrong guess.** The four seeds of "too few machines" all had enough machines. The check gives one message for both reasons to pause, and
 in every one it was etcd that was missing.
+
+**One check was wrong.** The mendings changed the course of seed 1142. There the operator ran `recover` in a moment when a power cut of the second storm had every node down,
+and the check blamed the cluster. The operator now waits until one node is up. Whether a recovery was needed at all is still checked at the same moment as before.
 
 ## Why the rule is still safe
 The model checker lets a member start on *any subset* of the reports, since any may be lost. To try the rule on one more subset therefore

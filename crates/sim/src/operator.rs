@@ -56,6 +56,10 @@ impl World {
         let logs =
             || self.cluster.hosts.iter().map(|host| host.disk.member.as_ref().map(Data::log)).collect::<Vec<_>>();
         require!(is_needed, Progress, "etcd is not back by itself, though its members have {:?}", logs());
+        // The second storm may have just cut the power everywhere, and the command needs one node to be given to.
+        if !self.cluster.hosts.iter().any(|host| host.is_awake(now)) {
+            return Ok(());
+        }
         require!(self.recover(), Progress, "the cluster cannot be recovered");
         Ok(())
     }

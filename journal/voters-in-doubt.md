@@ -37,3 +37,7 @@ A window remains. If two voters stop at once they are removed one after the othe
 The test that we restored showed two faults. A seed with a full disk kept the others from creating the cluster, because its address came first. And a disk with room for
 the identity but not for etcd's log got an identity that no etcd could serve. Now a node without 70 MB offers no member. A seed no longer says that it *has* the order, but
 that it is *carrying it out*, and two that see each other both retry after a random pause. That also closes a race in which two orders could make two clusters.
+
+## A planted bug that had become hard to catch
+With the new timing, thousands of seeds went by without catching the leader that trusts a stale read. It needs a takeover in the few seconds in which etcd is flaky. Half of
+those spells now cut the leader's power as well, and seed 708 catches it.

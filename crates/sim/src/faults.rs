@@ -397,6 +397,11 @@ impl World {
             self.cluster.store.health = health;
             self.cluster.store.stale = self.cluster.committed().cloned().filter(|_| health == Health::Flaky);
             self.cluster.tell(format_args!("etcd is {health:?}"));
+            // A stale read does most harm to a new leader, and by chance alone the two would seldom meet.
+            if health == Health::Flaky && self.dice.percent(50) {
+                let leader = self.cluster.hosts.iter().position(Host::leads);
+                leader.inspect(|&leader| self.cluster.alarm(length / 4, Alarm::Ambush(leader)));
+            }
             return self.mend_after(length, Remedy::MendEtcd);
         }
         if self.scenario.etcd != EtcdKind::Fallible || self.cluster.identity.is_none() {

@@ -33,6 +33,6 @@ pub use grid::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, 
 pub use image::{Image, Pixels, Scene, UNLABELED};
 pub use isa::{Isa, Level};
 pub use lockstep::{Lockstep, inbox};
-pub use program::{Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+pub use program::{Needs, OwnedTurn, Program, Record, Round, Step, TileId, Turn, Verdict};
 pub use tiling::{Side, Tiling};
 pub use wrapper::Wrapper;

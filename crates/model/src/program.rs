@@ -54,6 +54,40 @@ pub struct Turn<'a> {
     pub tally: &'a [u8],
 }
 
+/// A [`Turn`] that can be kept, or sent to another process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OwnedTurn {
+    tile: TileId,
+    round: Round,
+    directive: Bytes,
+    record: Record,
+    state: Bytes,
+    inbox: Vec<Bytes>,
+    tally: Bytes,
+}
+
+impl From<Turn<'_>> for OwnedTurn {
+    fn from(turn: Turn<'_>) -> OwnedTurn {
+        OwnedTurn {
+            tile: turn.tile,
+            round: turn.round,
+            directive: Bytes::copy_from_slice(turn.directive),
+            record: turn.record.clone(),
+            state: Bytes::copy_from_slice(turn.state),
+            inbox: turn.inbox.to_vec(),
+            tally: Bytes::copy_from_slice(turn.tally),
+        }
+    }
+}
+
+impl OwnedTurn {
+    /// The turn that this was made from.
+    pub fn as_turn(&self) -> Turn<'_> {
+        let OwnedTurn { tile, round, directive, record, state, inbox, tally } = self;
+        Turn { tile: *tile, round: *round, directive, record, state, inbox, tally }
+    }
+}
+
 /// The result of a round in which the tile was awake.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {

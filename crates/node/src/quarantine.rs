@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_io::access::{self, Fence};
 use seamline_job::{Blobs, Spec};
-use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn};
+use seamline_model::{InputError, OwnedTurn, Program, Step, Turn};
 use seamline_protocol::{JobId, Suspect, panic_message};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -41,16 +41,8 @@ pub fn allow_quarantine(launcher: fn() -> io::Result<Command>) {
 enum Request {
     /// Answered by `Result<(), InputError>`.
     Open { spec: Bytes, fence: Option<Fence>, threads: usize },
-    /// A [`Turn`]. Answered by an [`Outcome`].
-    Advance {
-        tile: TileId,
-        round: Round,
-        directive: Bytes,
-        record: Record,
-        state: Bytes,
-        inbox: Vec<Bytes>,
-        tally: Bytes,
-    },
+    /// Answered by an [`Outcome`].
+    Advance(OwnedTurn),
 }
 
 /// The outer error is the message of a panic.
@@ -122,16 +114,7 @@ impl seamline_model::Wrapper for Isolated {
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        let request = Request::Advance {
-            tile: turn.tile,
-            round: turn.round,
-            directive: Bytes::copy_from_slice(turn.directive),
-            record: turn.record.clone(),
-            state: Bytes::copy_from_slice(turn.state),
-            inbox: turn.inbox.to_vec(),
-            tally: Bytes::copy_from_slice(turn.tally),
-        };
-        match self.attempt_until_sure(&request) {
+        match self.attempt_until_sure(&Request::Advance(turn.into())) {
             Attempt::Answered(Ok(step)) => step,
             Attempt::Answered(Err(panic)) => resume_unwind(Box::new(panic)),
             Attempt::Died(status) => {
@@ -247,18 +230,10 @@ pub fn serve_quarantine() {
             let opened = Spec::decode(&spec).and_then(|spec| spec.program(blobs));
             encode(&opened.map(|opened| _ = program.set(opened)))
         }
-        Request::Advance { tile, round, directive, record, state, inbox, tally } => {
-            let turn = Turn {
-                tile,
-                round,
-                directive: &directive,
-                record: &record,
-                state: &state,
-                inbox: &inbox,
-                tally: &tally,
-            };
+        Request::Advance(turn) => {
             let program = program.get().expect("the job is opened first");
-            let outcome: Outcome = catch_unwind(AssertUnwindSafe(|| program.advance(turn))).map_err(panic_message);
+            let outcome: Outcome =
+                catch_unwind(AssertUnwindSafe(|| program.advance(turn.as_turn()))).map_err(panic_message);
             encode(&outcome)
         }
     });

@@ -48,6 +48,8 @@ pub struct Source {
     directed: Mutex<BTreeMap<Round, BTreeSet<TileId>>>,
     is_halfway: AtomicBool,
     poison: OnceLock<Poison>,
+    /// The tiles whose input no machine can read, although the program opens.
+    lost_tiles: Mutex<BTreeSet<TileId>>,
 }
 
 impl Source {
@@ -64,6 +66,7 @@ impl Source {
             directed,
             is_halfway,
             poison: OnceLock::new(),
+            lost_tiles: Mutex::default(),
         })
     }
 
@@ -75,6 +78,12 @@ impl Source {
     /// Changes the input in a way that shows only when a round up to `saved` is computed again.
     pub fn alter_history(&self, saved: Round) {
         self.altered_below.store(saved + 1, Relaxed);
+    }
+
+    /// Makes the input of just these tiles unreadable.
+    #[cfg(test)]
+    pub fn lose_tiles(&self, tiles: impl IntoIterator<Item = u32>) {
+        *self.lost_tiles.lock().expect("one thread runs a seed") = tiles.into_iter().map(TileId).collect();
     }
 
     /// Makes a tile misbehave.
@@ -188,6 +197,9 @@ impl seamline_model::Wrapper for Opened {
         }
         let Some(mut step) = self.source.program.advance(turn)? else { return Ok(None) };
         self.read()?;
+        if self.source.lost_tiles.lock().expect("one thread runs a seed").contains(&turn.tile) {
+            return Err(InputError::Unreadable(format!("the chunk of tile {} is missing", turn.tile.0)));
+        }
         self.source.note(turn, &step);
         self.mount.spent.fetch_add((self.source.cost)(turn.tile, turn.round), Relaxed);
         if turn.round < self.source.altered_below.load(Relaxed) {

@@ -3,10 +3,10 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
-use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn};
+use seamline_model::{InputError, OwnedTurn, Program, Record, Round, Step, TileId, Turn};
 
 use super::loan::{Loan, Repayment};
 use super::shard::{self, Books, Happened, Index, Layout, Restored, Tile};
@@ -36,9 +36,13 @@ pub struct Suspect {
 pub struct Finished {
     pub(crate) id: u64,
     pub(crate) outcome: Result<Outcome, InputError>,
+    /// The turn in which the input could not be read, if that is what went wrong.
+    pub(crate) failed_turn: Option<OwnedTurn>,
 }
 
 pub enum Work {
+    /// Repeats a turn of a shard, only to see whether its input can be read by now.
+    Retry(Shard, OwnedTurn),
     Restore {
         plan: Plan,
         shard: Shard,
@@ -65,6 +69,7 @@ pub enum Work {
 }
 
 pub enum Outcome {
+    Retried,
     Restored(Arc<Layout>, Restored),
     /// What the tiles that were asked gave, and the others.
     Advanced(Repayment, Vec<Index>),
@@ -77,7 +82,7 @@ impl Task {
     pub fn tiles(&self) -> usize {
         match &self.work {
             Work::Advance { loan, awake_max, .. } => loan.tiles.len().min(*awake_max),
-            Work::Restore { .. } | Work::Seal { .. } => 0,
+            Work::Retry(..) | Work::Restore { .. } | Work::Seal { .. } => 0,
         }
     }
 
@@ -94,7 +99,7 @@ impl Task {
     /// A panic fails the job. The work is a pure function, so it would end any other node in the same way.
     pub fn run(self) -> Finished {
         self.program.allow_cache(self.cache_bytes);
-        let program = Watched { program: &*self.program, tile: Mutex::new(None) };
+        let program = Watched { program: &*self.program, tile: Mutex::new(None), failed_turn: OnceLock::new() };
         let shard = self.work.shard();
         let outcome = catch_unwind(AssertUnwindSafe(|| self.work.run(&program))).unwrap_or_else(|panic| {
             let culprit = program.tile().map_or(format!("shard {shard}"), |tile| format!("tile {}", tile.0));
@@ -104,7 +109,7 @@ impl Task {
                 panic_message(panic)
             )))
         });
-        Finished { id: self.id, outcome }
+        Finished { id: self.id, outcome, failed_turn: program.failed_turn.into_inner() }
     }
 }
 
@@ -114,10 +119,11 @@ pub fn panic_message(panic: Box<dyn Any + Send>) -> String {
     text.unwrap_or("it panicked").into()
 }
 
-/// A program that knows which tile it was working on, if a call never returned.
+/// A program that knows which tile it was working on, if a call never returned or could not read the input.
 struct Watched<'a> {
     program: &'a dyn Program,
     tile: Mutex<Option<TileId>>,
+    failed_turn: OnceLock<OwnedTurn>,
 }
 
 impl Watched<'_> {
@@ -139,7 +145,11 @@ impl seamline_model::Wrapper for Watched<'_> {
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        self.on(turn.tile, || self.program.advance(turn))
+        let step = self.on(turn.tile, || self.program.advance(turn));
+        if let Err(InputError::Unreadable(_)) = step {
+            self.failed_turn.get_or_init(|| turn.into());
+        }
+        step
     }
 
     fn expect(&self, tile: TileId, round: Round) {
@@ -154,7 +164,7 @@ impl seamline_model::Wrapper for Watched<'_> {
 impl Work {
     fn shard(&self) -> Shard {
         match self {
-            Work::Restore { shard, .. } => *shard,
+            Work::Retry(shard, _) | Work::Restore { shard, .. } => *shard,
             Work::Advance { loan, .. } => loan.of.shard,
             Work::Seal { layout, .. } => layout.shard,
         }
@@ -162,6 +172,7 @@ impl Work {
 
     fn run(self, program: &dyn Program) -> Result<Outcome, InputError> {
         match self {
+            Work::Retry(_, turn) => program.advance(turn.as_turn()).map(|_| Outcome::Retried),
             Work::Restore { plan, shard, log, directives, stale } => {
                 let layout = Arc::new(Layout::new(program, plan, shard));
                 let restored = shard::restore(program, &layout, &log, &directives, stale)?;

@@ -32,8 +32,6 @@ pub struct Standing {
     pub run: RunId,
     /// Queued, running or paused. An ended job runs only to make lost results again.
     pub state: JobState,
-    /// Why the job last had to pause for its input, if it has got no further since. Its runners are only trying again.
-    pub unreadable: Option<String>,
     /// The first round of this run that is not saved.
     pub frontier: Round,
     /// The copies are known to hold what was committed.
@@ -56,11 +54,6 @@ const OPENING_SHARE: f32 = 0.1;
 impl Standing {
     pub fn is_running(&self) -> bool {
         self.state == JobState::Running
-    }
-
-    /// The state that clients are told. A job that tries its input again and again has not resumed.
-    pub fn state_to_report(&self) -> JobState {
-        self.unreadable.clone().map_or_else(|| self.state.clone(), JobState::Paused)
     }
 
     /// How near the next report is, from 0 to 1.

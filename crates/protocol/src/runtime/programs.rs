@@ -1,13 +1,18 @@
 //! The programs of the jobs that a node works on, opened by the driver when first needed.
+//!
+//! A node that cannot read a job's input says so, and gets none of its work. It takes that back only when the very
+//! thing that failed has succeeded. Opening a program reads little more than headers, so if it was a tile's turn that
+//! failed, the node opens the program afresh and then repeats that turn.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_model::{InputError, Program};
+use seamline_model::{InputError, OwnedTurn, Program};
 
 use crate::api::{JobId, Outline};
 use crate::job::ledger::Header;
+use crate::job::plan::ShardId;
 use crate::runtime::context::Context;
 use crate::runtime::driver::Output;
 use crate::runtime::world::World;
@@ -15,8 +20,13 @@ use crate::runtime::world::World;
 struct Opened {
     outline: Outline,
     program: Option<Arc<dyn Program>>,
-    /// What went wrong, and when. It stands until the program opens again.
+    /// What went wrong, and when it last did.
     error: Option<(InputError, Duration)>,
+    /// The turn in which it did.
+    failed_turn: Option<(ShardId, OwnedTurn)>,
+    /// The program that has been opened since, and has yet to pass that turn.
+    untried: Option<Arc<dyn Program>>,
+    /// It is being opened or tried.
     opening: bool,
 }
 
@@ -35,6 +45,8 @@ impl Programs {
                 outline: Outline { sample: None, ..header.plan.outline },
                 program: None,
                 error: None,
+                failed_turn: None,
+                untried: None,
                 opening: true,
             }
         });
@@ -45,21 +57,53 @@ impl Programs {
         let Some(opened) = self.jobs.get_mut(&job) else { return };
         opened.opening = false;
         match outcome {
-            Ok(program) if Outline::of(&*program) == opened.outline => {
+            Ok(program) if Outline::of(&*program) != opened.outline => {
+                self.fail(cx, job, InputError::Changed("the input no longer has the size that it had".into()), None);
+            }
+            Ok(program) if opened.failed_turn.is_some() => {
+                opened.untried = Some(program);
+                opened.opening = true;
+            }
+            Ok(program) => {
                 self.changed |= opened.error.take().is_some();
                 opened.program = Some(program);
             }
-            Ok(_) => self.fail(cx, job, InputError::Changed("the input no longer has the size that it had".into())),
-            Err(error) => self.fail(cx, job, error),
+            Err(error) => self.fail(cx, job, error, None),
         }
     }
 
-    pub fn fail(&mut self, cx: &mut Context, job: JobId, error: InputError) {
+    /// The jobs that have a turn to repeat.
+    pub fn untried(&self) -> impl Iterator<Item = JobId> {
+        self.jobs.iter().filter(|(_, opened)| opened.untried.is_some()).map(|(&job, _)| job)
+    }
+
+    /// Takes a job's turn to repeat, with the program to do it. [`Programs::retried`] must be told how that went.
+    pub fn take_untried(&mut self, job: JobId) -> Option<(Arc<dyn Program>, (ShardId, OwnedTurn))> {
+        let opened = self.jobs.get_mut(&job)?;
+        opened.untried.take().zip(opened.failed_turn.clone())
+    }
+
+    pub fn retried(&mut self, cx: &mut Context, job: JobId, outcome: Result<Arc<dyn Program>, InputError>) {
+        if let Some(opened) = self.jobs.get_mut(&job).filter(|_| outcome.is_ok()) {
+            opened.failed_turn = None;
+        }
+        self.opened(cx, job, outcome);
+    }
+
+    pub fn fail(&mut self, cx: &mut Context, job: JobId, error: InputError, turn: Option<(ShardId, OwnedTurn)>) {
         let Some(opened) = self.jobs.get_mut(&job) else { return };
-        if opened.error.as_ref().is_none_or(|(known, _)| matches!(known, InputError::Unreadable(_))) {
+        let known = opened.error.as_ref().map(|(known, _)| known);
+        if known.is_some_and(|known| !matches!(known, InputError::Unreadable(_))) {
+            return;
+        }
+        if known != Some(&error) {
             cx.log(format!("job {job}: {error}"));
-            (opened.program, opened.error) = (None, Some((error, cx.now)));
             self.changed = true;
+        }
+        opened.program = None;
+        opened.error = Some((error, cx.now));
+        if turn.is_some() {
+            opened.failed_turn = turn;
         }
     }
 

@@ -14,7 +14,10 @@ mod timesheet;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
+
+use seamline_model::Program;
 
 use crate::compute::task::Finished;
 use crate::compute::task::Outcome;
@@ -27,7 +30,7 @@ use turns::Turns;
 
 use crate::api::{Address, JobId};
 use crate::job::entry::Border;
-use crate::job::ledger::Ledger;
+use crate::job::ledger::{Header, Ledger};
 use crate::job::plan::{RunId, Shard, ShardId};
 use crate::runtime::context::Context;
 use crate::runtime::programs::Programs;
@@ -42,10 +45,21 @@ struct Out {
     is_replay: bool,
 }
 
+impl Out {
+    fn retried_job(&self) -> Option<&Arc<Header>> {
+        match &self.owner {
+            Owner::Retry(header, _) => Some(header),
+            Owner::Runner(_) | Owner::Lender(_) => None,
+        }
+    }
+}
+
 enum Owner {
     /// One of our runners, in this life.
     Runner(u64),
     Lender(Address),
+    /// Nobody wants the result. The task shows whether this program can read a job's input.
+    Retry(Arc<Header>, Arc<dyn Program>),
 }
 
 #[derive(Default)]
@@ -160,11 +174,13 @@ impl Worker {
     pub fn finished(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, finished: Finished) {
         let Some(Out { of, owner, started, .. }) = self.tasks.remove(&finished.id) else { return };
         let took = cx.since(started);
+        let failed_turn = finished.failed_turn.map(|turn| (of, turn));
         let (life, outcome) = match (owner, finished.outcome) {
+            (Owner::Retry(_, program), outcome) => return programs.retried(cx, of.run.job, outcome.map(|_| program)),
             (Owner::Lender(lender), Ok(Outcome::Advanced(paid, _))) => {
                 return cx.send(&lender, Message::Repayment(paid));
             }
-            (Owner::Lender(_), Err(error)) => return programs.fail(cx, of.run.job, error),
+            (Owner::Lender(_), Err(error)) => return programs.fail(cx, of.run.job, error, failed_turn),
             (Owner::Lender(_), Ok(_)) => return,
             (Owner::Runner(life), outcome) => (life, outcome),
         };
@@ -178,7 +194,7 @@ impl Worker {
             _ if run.runner(of.shard).is_none_or(|runner| runner.life != life) => {}
             Ok(outcome) => run.with(of.shard, |runner| runner.finish(cx, world, outcome, took)).unwrap_or_default(),
             Err(error) => {
-                programs.fail(cx, of.run.job, error);
+                programs.fail(cx, of.run.job, error, failed_turn);
                 run.start(cx, world, of.shard);
             }
         }

@@ -38,7 +38,9 @@ impl Worker {
     pub(super) fn budget(&self, cx: &Context) -> Budget {
         let Profile { memory, disk, threads, .. } = cx.config.profile;
         let borrowed = || self.helper.lender.iter().map(|lender| &lender.header);
-        let plans = || self.runs.values().map(|run| &run.header).chain(borrowed()).map(|header| &header.plan);
+        let retried = || self.tasks.values().filter_map(Out::retried_job);
+        let headers = || self.runs.values().map(|run| &run.header).chain(borrowed()).chain(retried());
+        let plans = || headers().map(|header| &header.plan);
         let most = |need: fn(&Plan) -> u64| plans().map(need).max().unwrap_or(0);
 
         let memory = job_memory(memory).saturating_sub(most(Plan::node_memory));
@@ -65,6 +67,7 @@ impl Worker {
     /// Starts as many tasks as there are threads and memory for: for frontier rounds, then for other nodes' frontier
     /// rounds, then ahead. Jobs go in the order of their [turns](super::turns).
     pub fn schedule(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, disk_left: u64) {
+        self.retry_failed_turn(cx, world, programs);
         let budget = self.budget(cx);
         self.cache_bytes = budget.cache;
         self.flood_bytes = budget.room + queue_bytes(cx.config.profile.memory);
@@ -90,6 +93,20 @@ impl Worker {
             while has_lane(self) && self.work_off_loan(cx, programs).is_some() {}
         }
         self.keep_helping(cx, world, programs);
+    }
+
+    /// Repeats a turn that could not read its input, if there is a lane and memory for it as for a loan.
+    fn retry_failed_turn(&mut self, cx: &mut Context, world: &World, programs: &mut Programs) -> Option<()> {
+        let free = job_memory(cx.config.profile.memory).saturating_sub(self.bytes());
+        let mut headers = programs.untried().filter_map(|job| Some((job, world.ledger(job)?.header.clone()?)));
+        let (job, header) = headers.find(|(_, header)| header.plan.task_memory() <= free)?;
+        drop(headers);
+        if self.tasks.len() + self.moving.len() >= self.budget(cx).lanes {
+            return None;
+        }
+        let (program, (of, turn)) = programs.take_untried(job)?;
+        self.start(cx, of, Owner::Retry(header, program.clone()), program, Work::Retry(of.shard, turn));
+        Some(())
     }
 
     /// Takes one step towards a job's most urgent wish, if that may be granted.
@@ -139,10 +156,12 @@ impl Worker {
     pub(super) fn start(&mut self, cx: &mut Context, of: ShardId, owner: Owner, program: Arc<dyn Program>, work: Work) {
         let id = cx.new_id();
         let is_replay = matches!(&work, Work::Restore { log, .. } if !log.is_empty());
-        self.tasks.insert(id, Out { of, owner, started: cx.now, is_replay });
+        let task = Out { of, owner, started: cx.now, is_replay };
         let is_suspect = |run: &&Run| run.id == of.run && run.runner(of.shard).is_some_and(Runner::is_suspect);
-        let suspect = self.runs.get(&of.run.job).filter(is_suspect);
-        let suspect = suspect.map(|run| Suspect { job: of.run.job, spec: run.header.submission.spec.clone() });
+        // Every node may come to repeat the same turn, so a poison tile must not get at them in this way.
+        let suspect = task.retried_job().or(self.runs.get(&of.run.job).filter(is_suspect).map(|run| &run.header));
+        let suspect = suspect.map(|header| Suspect { job: of.run.job, spec: header.submission.spec.clone() });
+        self.tasks.insert(id, task);
         cx.outputs.push_back(Output::Run(Task { id, program, work, suspect, cache_bytes: self.cache_bytes }));
     }
 }

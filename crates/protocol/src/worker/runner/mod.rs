@@ -347,6 +347,7 @@ impl Runner {
     pub fn finish(&mut self, cx: &mut Context, world: &World, outcome: Outcome, took: Duration) {
         self.tasks -= 1;
         match outcome {
+            Outcome::Retried => {}
             Outcome::Restored(layout, restored) => {
                 self.seams.open(layout.seams());
                 for (round, borders) in restored.told {

@@ -31,8 +31,6 @@ pub struct Job {
     pub committed: Ledger,
 
     pub state: JobState,
-    /// Why it last paused for its input, and its frontier and progress at the time.
-    unreadable: Option<(String, (Round, u16))>,
     /// The first round of the present run that is not saved.
     pub frontier: Round,
     /// The copies are known to hold what was committed. Nothing is judged until they are.
@@ -70,7 +68,6 @@ impl Job {
             draft: Ledger::new(job, nonce),
             committed: Ledger::new(job, nonce),
             state: JobState::Running,
-            unreadable: None,
             frontier: 0,
             verified: false,
             cursor: 0,
@@ -118,7 +115,6 @@ impl Job {
         let ledger = &self.committed;
         if ledger.run() != run {
             (self.frontier, self.verified, self.stuck, self.retired) = (0, false, None, false);
-            self.unreadable = None;
             (self.remade, self.totals, self.memos) = Default::default();
         }
         if !ledger.is_rewound() && self.frontier != ledger.len() {
@@ -133,7 +129,7 @@ impl Job {
 
     /// Drops what only a job with logs needs.
     pub fn put_to_rest(&mut self) {
-        self.set_state(JobState::Running, false);
+        self.state = JobState::Running;
         self.retired = true;
         self.stuck = None;
         self.hold = Hold::None;
@@ -244,26 +240,6 @@ impl Job {
         delta
     }
 
-    /// Sets its state. `lacks_input` says whether some node cannot read its input.
-    pub fn set_state(&mut self, state: JobState, lacks_input: bool) {
-        // What was committed or reported during a pause was done before it, and is no sign that the input is back.
-        if let (JobState::Paused(_), Some((_, then))) = (&self.state, &mut self.unreadable) {
-            *then = (self.frontier, self.progress);
-        }
-        match &state {
-            JobState::Paused(_) if !lacks_input => self.unreadable = None,
-            JobState::Paused(reason) if self.still_unreadable().is_none() => {
-                self.unreadable = Some((reason.clone(), (self.frontier, self.progress)));
-            }
-            _ => {}
-        }
-        self.state = state;
-    }
-
-    fn still_unreadable(&self) -> Option<&String> {
-        self.unreadable.as_ref().filter(|(_, then)| (self.frontier, self.progress) <= *then).map(|(reason, _)| reason)
-    }
-
     /// Brings what the view says of the job up to date.
     pub fn publish(&self, board: &mut Board) {
         let id = self.committed.job;
@@ -288,7 +264,6 @@ impl Job {
         Standing {
             run: self.committed.run(),
             state: self.state.clone(),
-            unreadable: self.still_unreadable().cloned(),
             frontier: self.frontier,
             verified: self.verified,
             saved: self.committed.len(),

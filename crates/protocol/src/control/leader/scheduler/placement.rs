@@ -74,7 +74,7 @@ pub fn place_job(
         cx.log(format!("job {id} is {state:?}"));
     }
     job.yielded_to.take_if(|_| state == JobState::Running);
-    job.set_state(state, is_tried && nodes.up.values().any(|peer| peer.input_error(id).is_some()));
+    job.state = state;
     job.publish(&mut nodes.board);
     nodes.board.post_slots(id, &old, &slots);
     lacks_room

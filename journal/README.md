@@ -83,6 +83,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The simulator](the-simulator.md) | How to meet rare faults, and replay them |
 | [Six seeds](six-seeds.md) | Where a node held memory that nobody counted |
 | [A hundred thousand seeds](a-hundred-thousand-seeds.md) | What the rebuilt engine still gets wrong, once in 4,000 runs |
+| [A pause for lost input](a-pause-for-lost-input.md) | When a job that could not read its input has really resumed |
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
 | [The small side](the-small-side.md) | What a new store may not take back: the roster's majorities, old disks, and rulings |
 | [The independent check of one authority](the-independent-check-of-one-authority.md) | What an hour of faults on separate machines showed, and whether the replaced fault tests are as strict |

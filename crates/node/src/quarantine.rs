@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_io::access::{self, Fence};
 use seamline_job::{Blobs, Spec};
-use seamline_model::{InputError, OwnedTurn, Program, Step, Turn};
+use seamline_model::{InputError, OwnedTurn, Program, Round, Step, TileId, Turn};
 use seamline_protocol::{JobId, Suspect, panic_message};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

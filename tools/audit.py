@@ -1,12 +1,15 @@
 #!/usr/bin/env python3
 """Checks samples of a finished job that is too large for check.py, sharing no code with the engine.
 
-    audit.py JOB --cluster DIR_OR_URL [--tiles 20] [--windows 20] [--seed S]
+    audit.py JOB --cluster DIR_OR_URL [--tiles 20] [--windows 20] [--seed S] [--at ROW,COLUMN ...]
 
 Tiles: `seamline audit` gives a tile's multipliers and the sums that were committed for it, and `seamline fetch` its
 labels. From those and the model, its part of the score and of the bound are worked out again. A tile answers for its
 pixels and for the edges to the right of them and below, so the parts of all tiles add up to the job's figures.
 Multipliers move score between tiles, so one tile's part of the bound may well be below its part of the score.
+
+The model is a mosaic, a folder of arrays, or byte probabilities in a Zarr array with a guide in another, as survey.py
+writes them. For those, repeat the job's `--smoothing` and `--guide`.
 
 Windows, for a mosaic: labels around the corners of tiles, half of them where shards meet, are held against the truth.
 A seam must have no more wrong pixels beside it than any other line, and no more borders that are not in the truth.
@@ -34,6 +37,8 @@ EDGE_MIN = 16
 
 
 class Mosaic:
+    options, fraction_bits = (), 0
+
     def __init__(self, name):
         size, *options = name.removeprefix("mosaic:").split(",")
         options = {key: int(value) for key, value in (option.split("=") for option in options)}
@@ -49,6 +54,8 @@ class Mosaic:
 
 
 class Folder:
+    options, fraction_bits = (), 0
+
     def __init__(self, name):
         self.folder, self.shape = Path(name), np.load(Path(name, "scores.npy"), mmap_mode="r").shape[:2]
 
@@ -61,6 +68,42 @@ class Folder:
         return check.Grid(scratch)
 
 
+class Probabilities:
+    """Byte probabilities and their guide, made into a model by the formulas in docs/rasters.md."""
+
+    # The model is in steps of 1/256 nat.
+    fraction_bits = 8
+
+    def __init__(self, name, smoothing, guide):
+        import zarr
+
+        require(guide and smoothing and smoothing <= 7, "give the job's --guide, and its --smoothing, of at most 7")
+        self.probabilities, self.guide = zarr.open_array(name, mode="r"), zarr.open_array(guide, mode="r")
+        self.shape, self.strength = self.probabilities.shape[1:], round(smoothing * 2**self.fraction_bits)
+        self.options = "--scores", "probabilities", "--smoothing", smoothing, "--guide", guide
+        # The guide's contrast is measured in the middle of each of 8 x 8 cells.
+        rows, columns = (self.middles(length) for length in self.shape)
+        squares = [square for y in rows for x in columns for square in self.squared_differences((y, x))]
+        self.sharpness = sum(square.size for square in squares) / (4 * sum(square.sum() for square in squares))
+
+    @staticmethod
+    def middles(length):
+        cell = max(-(-length // 8), 64)
+        starts = [start + max(min(cell, length - start) - 64, 0) // 2 for start in range(0, length, cell)]
+        return [slice(start, start + 64) for start in starts]
+
+    def squared_differences(self, part):
+        image = self.guide[(slice(None), *part)].astype(np.float64)
+        return [(np.diff(image, axis=axis) ** 2).sum(0) for axis in (2, 1)]
+
+    def grid(self, window, scratch):
+        scores = np.rint(np.log(np.maximum(np.arange(256), 0.25)) * 2**self.fraction_bits).astype(np.int16)
+        np.save(scratch / "scores.npy", scores[self.probabilities[(slice(None), *slices(window))].transpose(1, 2, 0)])
+        for name, squares in zip(("right", "down"), self.squared_differences(slices(window))):
+            np.save(scratch / f"{name}.npy", np.int16(self.strength / (1 + squares * self.sharpness) ** 2 + 0.5))
+        return check.Grid(scratch)
+
+
 def slices(window):
     top, left, height, width = window
     return np.s_[top : top + height, left : left + width]
@@ -69,11 +112,15 @@ def slices(window):
 class Job:
     """A finished job, as its cluster shows it to any client. A window is (top, left, height, width)."""
 
-    def __init__(self, name, cluster, scratch):
+    def __init__(self, name, cluster, scratch, smoothing=None, guide=None):
         self.name, self.cluster, self.scratch = name, cluster, Path(scratch)
         self.status = self.ask("status")
         require(self.status["state"] == "done", f"the job is {self.status['state']}, not done")
-        self.model = (Mosaic if self.status["model"].startswith("mosaic:") else Folder)(self.status["model"])
+        model = self.status["model"]
+        if model.endswith(".zarr"):
+            self.model = Probabilities(model, smoothing, guide)
+        else:
+            self.model = Mosaic(model) if model.startswith("mosaic:") else Folder(model)
         self.edge = self.status["done"]["tile"]
         self.rows, self.columns = (-(-length // self.edge) for length in self.model.shape)
 
@@ -88,10 +135,14 @@ class Job:
 
     def evidence(self, row, column):
         """What was committed for a tile, and the model, labels and multipliers of it and a pixel more all round."""
-        claim = self.ask("audit", "--at", f"{row * self.edge},{column * self.edge}", "-o", self.scratch / "tile.npz")
+        at = f"{row * self.edge},{column * self.edge}"
+        claim = self.ask("audit", "--at", at, "-o", self.scratch / "tile.npz", *self.model.options)
         window = tuple(claim["window"][key] for key in ("top", "left", "height", "width"))
-        with np.load(self.scratch / "tile.npz") as multipliers:
-            return claim, self.model.grid(window, self.scratch), self.labels(window), dict(multipliers)
+        with np.load(self.scratch / "tile.npz") as file:
+            multipliers = dict(file)
+        # From here on, a unit is one of the model's steps.
+        claim["shift"] = multipliers["shift"] = claim["shift"] - self.model.fraction_bits
+        return claim, self.model.grid(window, self.scratch), self.labels(window), multipliers
 
     def shard(self, row, column):
         """Tiles are numbered by halving the longer side again and again, and shards are even ranges of the numbers."""
@@ -143,14 +194,17 @@ def check_tile(claim, grid, labels, multipliers):
     return score, claim["bound"], proved
 
 
-def check_tiles(job, count, rng):
+def check_tiles(job, count, rng, pixels=()):
+    """Checks so many random tiles, and those under the given pixels."""
     sums, done, tiles = [], job.status["done"], job.rows * job.columns
-    for tile in rng.sample(range(tiles), min(count, tiles)):
+    chosen = {row // job.edge * job.columns + column // job.edge for row, column in pixels}
+    for tile in sorted(chosen.union(rng.sample(range(tiles), min(count, tiles)))):
         evidence = job.evidence(*divmod(tile, job.columns))
         sums.append(check_tile(*evidence))
     shift, (score, bound, proved) = evidence[0]["shift"], map(sum, zip(*sums))
     # Committed parts differ from proved ones only by what the code of the borders rounds away.
     print(f"{len(sums)} of {tiles} tiles hold: score {score >> shift} as committed, bound {bound >> shift} committed and {proved >> shift} proved")
+    done = done | {key: round(done[key] * 2**job.model.fraction_bits) for key in ("score", "bound")}
     if len(sums) == tiles:
         require(score >> shift == done["score"], f"the tiles' scores add up to {score >> shift}, not to {done['score']}")
     if done["bound_round"] != done["best_round"]:
@@ -190,12 +244,12 @@ def rates_by_line(job, windows):
     return {"wrong pixels": (wrong[:-1] + wrong[1:]) / 2, "false borders": false_borders}
 
 
-def audit(name, cluster, tiles, windows, seed):
+def audit(name, cluster, tiles, windows, seed, pixels=(), smoothing=None, guide=None):
     with tempfile.TemporaryDirectory(prefix="seamline-") as scratch:
-        job, rng = Job(name, cluster, scratch), random.Random(seed)
+        job, rng = Job(name, cluster, scratch, smoothing, guide), random.Random(seed)
         print(f"job {name}: {job.status['model']}, digest {job.status['done']['digest']}; sampling with --seed {seed}")
-        if tiles:
-            check_tiles(job, tiles, rng)
+        if tiles or pixels:
+            check_tiles(job, tiles, rng, pixels)
         if windows and isinstance(job.model, Mosaic) and job.edge >= EDGE_MIN:
             check_seams(job, windows, rng)
 
@@ -207,8 +261,11 @@ if __name__ == "__main__":
     cli.add_argument("--tiles", type=int, default=20)
     cli.add_argument("--windows", type=int, default=20)
     cli.add_argument("--seed", type=int, default=random.SystemRandom().randrange(10**6), help="of the sample; a fresh one by default")
+    cli.add_argument("--at", action="append", default=[], metavar="ROW,COLUMN", help="a pixel whose tile is checked too")
+    cli.add_argument("--smoothing", type=float)
+    cli.add_argument("--guide")
     a = cli.parse_args()
     try:
-        audit(a.job, a.cluster, a.tiles, a.windows, a.seed)
+        audit(a.job, a.cluster, a.tiles, a.windows, a.seed, [map(int, at.split(",")) for at in a.at], a.smoothing, a.guide)
     except check.Broken as broken:
         raise SystemExit(f"broken: {broken}")

@@ -3,6 +3,7 @@ import random
 
 import numpy as np
 import pytest
+import zarr
 
 import audit
 import check
@@ -43,6 +44,20 @@ def test_so_do_those_of_a_table_whose_tiles_never_sleep(calm, tmp_path, rounds):
     audit.check_tiles(job, 36, random.Random(1))
 
 
+def test_so_do_those_of_byte_probabilities_with_a_guide_and_a_cloud(calm, tmp_path, capsys):
+    rng = np.random.default_rng(8)
+    arrays = {"p.zarr": rng.integers(0, 256, (5, 150, 140)) * (rng.random((5, 150, 140)) < 0.7), "g.zarr": rng.integers(0, 256, (3, 150, 140))}
+    arrays["p.zarr"][:, 30:120, 30:120] = 50
+    for name, values in arrays.items():
+        zarr.create_array(tmp_path / name, shape=values.shape, dtype="u1", chunks=(len(values), 64, 64))[:] = values
+    options = "--scores", "probabilities", "--smoothing", 2, "--guide", tmp_path / "g.zarr", "--tile", 64, "--max-rounds", 12
+    name = calm.ask("label", tmp_path / "p.zarr", *options, "-o", tmp_path / "whole.npy")[0]["job"]
+    audit.audit(name, calm.folder, tiles=9, windows=0, seed=1, smoothing=2, guide=tmp_path / "g.zarr")
+    assert "9 of 9 tiles hold" in capsys.readouterr().out
+    with pytest.raises(check.Broken):
+        audit.audit(name, calm.folder, tiles=0, windows=0, seed=1, pixels=[(0, 0)], smoothing=2, guide=tmp_path / "p.zarr")
+
+
 def test_doctored_figures_are_caught(job):
     claim, grid, labels, multipliers = job.evidence(1, 1)
     proved = audit.check_tile(claim, grid, labels, multipliers)[2]
@@ -53,7 +68,7 @@ def test_doctored_figures_are_caught(job):
     for pixel in ((1, 1), (30, 64), (65, 30)):
         other = labels.copy()
         other[pixel] = labels[pixel[0] - 1, pixel[1]] + (labels[pixel] == labels[pixel[0] - 1, pixel[1]])
-        with pytest.raises(check.Broken, match="committed the score"):
+        with pytest.raises(check.Broken):
             audit.check_tile(claim, grid, other, multipliers)
     for name in ("right", "down"):
         with pytest.raises(check.Broken, match="prove only"):

@@ -86,6 +86,21 @@ def test_overlapping_files_of_bytes_show_through_each_others_holes(tmp_path):
     assert same(found[0], expected) and same(found[1], expected)
 
 
+def test_a_dry_run_says_how_many_bytes_will_be_read(tmp_path):
+    def input_bytes(model, *options):
+        [estimate] = jobs.events_of(jobs.run("label", model, *options, "--dry-run", "--json").stdout)
+        return estimate["input_bytes"]
+
+    values = np.float32(rasters.speckled(5, 128, 128, classes=4)[1])
+    zarr.create_array(tmp_path / "a.zarr", shape=values.shape, dtype="f4", chunks=(4, 32, 32))[:] = values
+    stored = sum(file.stat().st_size for file in (tmp_path / "a.zarr").rglob("*") if file.is_file())
+    assert input_bytes(tmp_path / "a.zarr", *LOGITS) == stored
+    assert input_bytes(tmp_path / "a.zarr", *LOGITS, "--window", "0,0,64x64") == stored // 4
+    tiff = rasters.write(tmp_path / "a.tif", values)
+    assert input_bytes(rasters.build_vrt(tmp_path / "a.vrt", [tiff]), *LOGITS) == tiff.stat().st_size
+    assert input_bytes("mosaic:64x64") == 0
+
+
 @pytest.mark.skipif(sys.platform != "linux", reason="it counts bytes in /proc")
 def test_each_block_is_read_once_with_no_scratch_space(tmp_path):
     values = np.uint8(np.rint(255 * rasters.softmax(3 * rasters.speckled(4, 2048, 2048, classes=20)[1])))

@@ -69,12 +69,16 @@ impl Service {
     pub async fn estimate(&self, request: JobRequest) -> Result<EstimateView, Error> {
         let submission = self.prepare(request).await?;
         let tiles = submission.outline.tiles;
+        let input_bytes = match Spec::decode(&submission.spec)?.source {
+            Source::Shared(model) => tokio::task::spawn_blocking(move || model.stored_bytes()).await.ok(),
+            Source::Uploaded(_) => None,
+        };
         let dry_run = async |submission| ask!(self, Request::DryRun(submission), Reply::Estimate(estimate) => estimate);
         let mut estimate = dry_run(submission.clone()).await?;
         if !estimate.refusal.as_ref().is_some_and(|why| why.contains("of memory")) {
             estimate = dry_run(self.sampled(submission).await?).await?;
         }
-        Ok(EstimateView::new(tiles, estimate))
+        Ok(EstimateView::new(tiles, input_bytes, estimate))
     }
 
     /// Adds what a sample of a large job's tiles takes. They run in quarantine, since no leader has seen them yet.

@@ -62,6 +62,14 @@ impl ImageFile {
         }
     }
 
+    /// The size of its files.
+    pub fn stored_bytes(&self) -> u64 {
+        match self {
+            ImageFile::Array(array) => array.file.size,
+            ImageFile::Raster(raster) => raster.stored_bytes,
+        }
+    }
+
     /// The raster, if it is one.
     pub fn raster(&self) -> Option<&Raster> {
         if let ImageFile::Raster(raster) = self { Some(raster) } else { None }

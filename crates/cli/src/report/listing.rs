@@ -141,6 +141,9 @@ pub fn of_estimate(estimate: &EstimateView) -> String {
         ),
         format!("  time    about {time}, for an ordinary scene"),
     ];
+    if let Some(bytes) = estimate.input_bytes.filter(|&bytes| bytes > 0) {
+        lines.push(format!("  input   {} to read, and hard areas again in later rounds", Size(bytes)));
+    }
     if let Some(nodes) = estimate.fewest_nodes.filter(|&nodes| nodes > 1) {
         lines.push(format!("  nodes   at least {nodes}, if they are like the smallest here"));
     }

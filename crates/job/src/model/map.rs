@@ -185,6 +185,17 @@ impl MapModel {
         own.into_iter().chain(self.pins.iter().map(|pins| pins.0.name().into())).collect()
     }
 
+    /// A window is taken to have its share of them.
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        let own = match &self.base {
+            Base::Scores(scored) => scored.rasters().map(|raster| raster.stored_bytes).fold(0, u64::saturating_add),
+            Base::Other(model) => model.stored_bytes(),
+        };
+        let all = own.saturating_add(self.pins.as_ref().map_or(0, |pins| pins.0.stored_bytes));
+        let pixels = |about: About| about.shape().map_or(1.0, |shape| shape.height as f64 * shape.width as f64);
+        (all as f64 * (pixels(self.about()) / pixels(self.base.about()))) as u64
+    }
+
     pub(crate) fn reading_bytes(&self) -> u64 {
         let own = match &self.base {
             Base::Scores(scored) => scored.reading_bytes(),

@@ -10,7 +10,7 @@ mod window;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use seamline_io::{Directory, Fingerprint, Folder, Mosaic};
+use seamline_io::{Directory, Fingerprint, Folder, Mosaic, access};
 use seamline_model::graph::{Graph, Header};
 use seamline_model::{Grid, InputError, Scene, Shape};
 use serde::{Deserialize, Serialize};
@@ -163,6 +163,19 @@ impl Model {
             Model::Graph(graph) => graph.source.files(),
             Model::Weighted(weighted) => weighted.files(),
             Model::Scenes(scenes) => scenes.source.files(),
+        }
+    }
+
+    /// About how many bytes one pass over the model reads from its files.
+    pub fn stored_bytes(&self) -> u64 {
+        match self {
+            Model::Map(map) => map.stored_bytes(),
+            Model::Weighted(weighted) => weighted.stored_bytes(),
+            Model::Scenes(scenes) => scenes.source.stored_bytes(),
+            Model::Mosaic(_) | Model::Folder(_) | Model::Graph(_) => {
+                let size = |path: &PathBuf| Some(access::open(path).ok()?.metadata().ok()?.len());
+                self.files().iter().filter_map(size).sum()
+            }
         }
     }
 

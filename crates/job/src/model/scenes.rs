@@ -116,6 +116,10 @@ impl SceneSource {
         self.images().map(|image| image.name().into()).collect()
     }
 
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        self.images().map(ImageFile::stored_bytes).fold(0, u64::saturating_add)
+    }
+
     /// The memory that reading them takes on each thread.
     pub(crate) fn reading_bytes(&self) -> u64 {
         self.images().filter_map(ImageFile::raster).map(|raster| raster.reading_bytes).max().unwrap_or(0)

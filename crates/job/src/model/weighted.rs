@@ -96,6 +96,13 @@ impl Weighted {
         }
     }
 
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        match &self.image {
+            ImageSource::Files(files) => files.files().map(ImageFile::stored_bytes).fold(0, u64::saturating_add),
+            ImageSource::Scene(set, _) => set.stored_bytes(),
+        }
+    }
+
     pub(crate) fn reading_bytes(&self) -> u64 {
         let files = match &self.image {
             ImageSource::Files(files) => files.files().filter_map(ImageFile::raster).map(|it| it.reading_bytes).sum(),

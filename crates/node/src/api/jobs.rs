@@ -263,6 +263,8 @@ pub struct EstimateView {
     pub disk_available_bytes: u64,
     /// The most disk that any data could take.
     pub disk_worst_bytes: u64,
+    /// About how many bytes one pass over the input reads, unless the input is uploaded.
+    pub input_bytes: Option<u64>,
     /// How many nodes like the smallest of these it would take, if any number would do.
     pub fewest_nodes: Option<u32>,
     /// A guess at an ordinary job's time.
@@ -272,7 +274,7 @@ pub struct EstimateView {
 }
 
 impl EstimateView {
-    pub(crate) fn new(tiles: u32, estimate: Estimate) -> EstimateView {
+    pub(crate) fn new(tiles: u32, input_bytes: Option<u64>, estimate: Estimate) -> EstimateView {
         EstimateView {
             tiles,
             shards: estimate.shards,
@@ -281,6 +283,7 @@ impl EstimateView {
             disk_needed_bytes: estimate.disk_needed,
             disk_available_bytes: estimate.disk_available,
             disk_worst_bytes: estimate.disk_worst,
+            input_bytes,
             fewest_nodes: estimate.fewest_nodes,
             seconds: estimate.time.as_secs_f64(),
             refusal: estimate.refusal,

@@ -36,11 +36,12 @@ const GDAL_PREFIXES: [(&str, &str); 4] =
 /// Nanoseconds since 1970, by the clock of whoever keeps the file.
 pub(crate) type Moment = i64;
 
-/// When the last of some files was written, and the length of the longest.
+/// When the last of some files was written, the length of the longest, and that of all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Listing {
     pub newest: Moment,
     pub longest: u64,
+    pub total: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -258,10 +259,8 @@ impl Place {
         fn walk(folder: &Path) -> io::Result<Option<Listing>> {
             fs::read_dir(folder)?.try_fold(None, |listing, entry| {
                 let entry = entry?;
-                let of_file = |file: fs::Metadata| Listing {
-                    newest: moment(file.mtime(), file.mtime_nsec()),
-                    longest: file.len(),
-                };
+                let of_file =
+                    |file: fs::Metadata| Listing::of_file(moment(file.mtime(), file.mtime_nsec()), file.len());
                 let own = if entry.file_type()?.is_dir() {
                     walk(&entry.path())?
                 } else {
@@ -342,9 +341,16 @@ impl StagedFile {
 }
 
 impl Listing {
+    pub fn of_file(written: Moment, bytes: u64) -> Listing {
+        Listing { newest: written, longest: bytes, total: bytes }
+    }
+
     pub fn join(one: Option<Listing>, other: Option<Listing>) -> Option<Listing> {
-        let both =
-            |a: Listing, b: Listing| Listing { newest: a.newest.max(b.newest), longest: a.longest.max(b.longest) };
+        let both = |a: Listing, b: Listing| Listing {
+            newest: a.newest.max(b.newest),
+            longest: a.longest.max(b.longest),
+            total: a.total.saturating_add(b.total),
+        };
         one.into_iter().chain(other).reduce(both)
     }
 }

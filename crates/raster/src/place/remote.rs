@@ -138,7 +138,7 @@ impl Remote {
             return Ok(None);
         }
         let join = |listing, file: ObjectMeta| {
-            ready(Ok(Listing::join(listing, Some(Listing { newest: modified(&file), longest: file.size }))))
+            ready(Ok(Listing::join(listing, Some(Listing::of_file(modified(&file), file.size)))))
         };
         self.run(|it| it.store.list(Some(&it.key)).try_fold(None, join))
     }

@@ -56,6 +56,7 @@ pub(super) fn open(
         scales: notes.scales,
         version,
         reading_bytes,
+        stored_bytes: object.size(),
         block_pixels: image.block_pixels(),
         values: Box::new(Masked { image, has_alpha, mask, nodata }),
     })

@@ -85,6 +85,7 @@ pub(super) fn open(place: &Place, known: Option<&Version>) -> Result<Source, Inp
         scales: vec![[1.0, 0.0]; bands],
         version,
         reading_bytes: 0,
+        stored_bytes: 0,
         block_pixels: 0,
         values: Box::new(array),
     })

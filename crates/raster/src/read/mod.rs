@@ -58,6 +58,8 @@ pub struct Raster {
     version: Version,
     /// The memory that each reading thread needs, besides the pixels that it asks for.
     pub reading_bytes: u64,
+    /// The size of its files, or of its values if the files cannot be listed.
+    pub stored_bytes: u64,
     /// The most pixels that are decoded together, or 0 if any can be read alone.
     pub(crate) block_pixels: u64,
 }
@@ -79,6 +81,7 @@ struct Source {
     scales: Vec<[f32; 2]>,
     version: Version,
     reading_bytes: u64,
+    stored_bytes: u64,
     block_pixels: u64,
     values: Box<dyn Values>,
 }
@@ -125,8 +128,9 @@ impl Raster {
     /// Checks the raster at a path or a URL. For a mosaic this opens every file, so do it once a job.
     pub fn describe(name: &str) -> Result<Raster, InputError> {
         let place = without_links(Place::parse(name).map_err(InputError::Invalid)?);
-        let Source { header, version, reading_bytes, block_pixels, .. } = Source::open(&place, None, Corner::new())?;
-        Ok(Raster { place, header, version, reading_bytes, block_pixels })
+        let Source { header, version, reading_bytes, stored_bytes, block_pixels, .. } =
+            Source::open(&place, None, Corner::new())?;
+        Ok(Raster { place, header, version, reading_bytes, stored_bytes, block_pixels })
     }
 
     /// Where it is.

@@ -65,7 +65,7 @@ pub(super) fn plan(list: &Place, corner: &Corner) -> Result<(Plan, Needs), Input
         plan.header.width = plan.header.width.max(rect.right());
         let bands = (0..plan.header.bands).map(|band| (band, band)).collect();
         plan.push(Piece { place, stamp: Some(stamp), rect, shift: [-top, -left], nodata: Nodata::Unset, bands }, list)?;
-        needs = needs.max(own_needs);
+        needs = needs.join(own_needs);
     }
     plan.header.check(list)?;
     Ok((plan, needs))

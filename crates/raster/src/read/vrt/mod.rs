@@ -36,10 +36,11 @@ struct Mosaic {
     open: Mutex<VecDeque<(usize, Arc<Source>)>>,
 }
 
-/// What it takes to read the most demanding of some files. See [`Source`].
+/// What it takes to read some files, one after the other. See [`Source`].
 #[derive(Clone, Copy, Default)]
 struct Needs {
     reading_bytes: u64,
+    stored_bytes: u64,
     block_pixels: u64,
 }
 
@@ -69,8 +70,8 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
             header.georef.keys = first.keys.clone();
         }
     }
-    let Needs { reading_bytes, block_pixels } = needs;
-    Ok(Source { header, scales, version, reading_bytes, block_pixels, values: Box::new(mosaic) })
+    let Needs { reading_bytes, stored_bytes, block_pixels } = needs;
+    Ok(Source { header, scales, version, reading_bytes, stored_bytes, block_pixels, values: Box::new(mosaic) })
 }
 
 fn plan_of_vrt(place: &Place, corner: &Corner) -> Result<(Plan, Needs), InputError> {
@@ -86,7 +87,7 @@ fn plan_of_vrt(place: &Place, corner: &Corner) -> Result<(Plan, Needs), InputErr
     let mut needs = Needs::default();
     for (piece, (stamp, own_needs)) in plan.pieces.iter_mut().zip(checked) {
         piece.stamp = Some(stamp);
-        needs = needs.max(own_needs);
+        needs = needs.join(own_needs);
     }
     Ok((plan, needs))
 }
@@ -136,12 +137,17 @@ impl Needs {
     fn of(file: &Source, filled: usize, bands: usize) -> Needs {
         let stripe = file.header.pixels_bytes(STRIPE_BYTES / bands);
         let decoding = file.reading_bytes.saturating_mul(bands.div_ceil(filled.max(1)) as u64);
-        Needs { reading_bytes: decoding.saturating_add(stripe), block_pixels: file.block_pixels }
+        Needs {
+            reading_bytes: decoding.saturating_add(stripe),
+            stored_bytes: file.stored_bytes,
+            block_pixels: file.block_pixels,
+        }
     }
 
-    fn max(self, other: Needs) -> Needs {
+    fn join(self, other: Needs) -> Needs {
         Needs {
             reading_bytes: self.reading_bytes.max(other.reading_bytes),
+            stored_bytes: self.stored_bytes.saturating_add(other.stored_bytes),
             block_pixels: self.block_pixels.max(other.block_pixels),
         }
     }

@@ -71,6 +71,8 @@ pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Re
             .unwrap_or_default(),
     };
     let scales = variables.iter().map(Variable::scale).cycle().take(bands).collect();
+    let value_bytes = header.height.saturating_mul(header.width).saturating_mul((bands * element.size()) as u64);
+    let stored_bytes = version.chunks.map_or(value_bytes, |listing| listing.total);
     let blocks = Blocks { place, corner, decoder: decoder.into() };
     let block_pixels = blocks.block_pixels();
     Ok(Source {
@@ -78,6 +80,7 @@ pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Re
         scales,
         version,
         reading_bytes,
+        stored_bytes,
         block_pixels,
         values: Box::new(Masked::by_value(blocks, nodata)),
     })

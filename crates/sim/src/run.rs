@@ -2,6 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use seamline_model::Round;
 use seamline_protocol::{Cursor, JobState, Mode, Request};
 
 use crate::agenda::{Micros, SECOND};
@@ -181,9 +182,9 @@ impl World {
         }
     }
 
-    /// Every shard of every result is on as many machines as there are replicas.
+    /// Every shard of every result is on as many machines as there are replicas, and etcd has the job's reports.
     fn check_repaired(&mut self) -> Result<(), Violation> {
-        for (job, known) in self.scenario.jobs.iter().zip(&self.known) {
+        for (number, (job, known)) in self.scenario.jobs.iter().zip(&self.known).enumerate() {
             let Known { shards: Some(shards), ending: Some(JobState::Done(_)), round, .. } = *known else { continue };
             if self.scenario.config.mode == Mode::Scratch || job.source.has_changed() || known.forgetting {
                 continue;
@@ -192,8 +193,19 @@ impl World {
                 let enough = machines.len() >= self.scenario.config.replicas();
                 require!(enough, Repair, "shard {shard} of {} stays on {machines:?} alone", job.id());
             }
+            if matches!(self.scenario.config.mode, Mode::Cluster { .. }) {
+                let reports = self.reports_in_etcd(number);
+                require!(reports >= round, Repair, "etcd has {reports} of the {round} reports of {}", job.id());
+            }
         }
         Ok(())
+    }
+
+    /// How many of a job's reports etcd has.
+    pub(crate) fn reports_in_etcd(&self, number: usize) -> Round {
+        let prefix = format!("reports/{}/", self.scenario.jobs[number].id());
+        let pairs = self.cluster.committed().map(pairs).unwrap_or_default();
+        pairs.iter().filter(|(key, _)| key.starts_with(&prefix)).count() as Round
     }
 
     /// Nothing is left of the forgotten jobs. Blobs may stay for an hour.

@@ -92,6 +92,19 @@ pub struct Job {
     pub heavy: bool,
 }
 
+/// A node with one thread, ample memory and disk, and no name yet.
+pub fn ample_profile() -> Profile {
+    Profile {
+        name: String::new(),
+        machine: String::new(),
+        address: "".into(),
+        engine: String::new(),
+        threads: 1,
+        memory: 1 << 30,
+        disk: 8 << 30,
+    }
+}
+
 impl Scenario {
     /// Draws the scenario of a seed.
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
@@ -105,15 +118,11 @@ impl Scenario {
         };
         let is_crowded = (CROWDED_SEEDS..VOTER_SEEDS).contains(&seed);
         let cramped = dice.percent(10) || is_crowded;
-        let profile = Profile {
-            name: String::new(),
-            machine: String::new(),
-            address: "".into(),
-            engine: String::new(),
-            threads: 1,
-            memory: if cramped { dice.scale(1 << 20..=CRAMPED_BYTES) } else { 1 << 30 },
-            disk: if cramped { dice.scale(4 << 20..=64 << 20) } else { 8 << 30 },
-        };
+        let mut profile = ample_profile();
+        if cramped {
+            profile.memory = dice.scale(1 << 20..=CRAMPED_BYTES);
+            profile.disk = dice.scale(4 << 20..=64 << 20);
+        }
         let config = Config {
             shards_per_thread: dice.one_of(&[1, 2, 4]),
             replay_rounds: dice.one_of(&[1, 3, 8, 32]),

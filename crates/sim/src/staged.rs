@@ -8,6 +8,7 @@ mod authority;
 mod old_seeds;
 mod poison;
 mod replay;
+mod reports;
 mod results;
 
 use std::sync::Arc;
@@ -19,12 +20,13 @@ use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::Detail;
 use crate::cluster::Cluster;
 use crate::dice::Dice;
+use crate::etcd::Registry;
 use crate::host::{Hardware, Host};
 use crate::input::Source;
 use crate::referee::Violation;
-use crate::scenario::{EtcdKind, Job, Scenario};
+use crate::scenario::{EtcdKind, Job, Scenario, ample_profile};
 use crate::truth::Truth;
-use crate::world::World;
+use crate::world::{Alarm, World};
 
 /// No step of a scenario waits longer than this.
 const PATIENCE: Micros = 600 * SECOND;
@@ -40,16 +42,7 @@ const HARDWARE: Hardware = Hardware {
 
 /// The settings of nodes with one thread, and ample memory and disk.
 fn config(replicas: u32) -> Config {
-    let profile = Profile {
-        name: String::new(),
-        machine: String::new(),
-        address: "".into(),
-        engine: String::new(),
-        threads: 1,
-        memory: 1 << 30,
-        disk: 8 << 30,
-    };
-    Config::new(profile, Mode::Cluster { replicas }, 0)
+    Config::new(ample_profile(), Mode::Cluster { replicas }, 0)
 }
 
 /// A job that is submitted at once, and in which a round of a tile takes `cost`.
@@ -95,6 +88,10 @@ fn keeps_to_its_memory(seconds: u64, scenario: impl Fn() -> World) -> Result<(),
 impl World {
     /// So many like hosts with these jobs, and no faults or visitors. Set `STORY` to have the run printed.
     fn staged(config: Config, hosts: usize, jobs: Vec<Job>) -> World {
+        World::staged_with(EtcdKind::Reliable, config, hosts, jobs)
+    }
+
+    fn staged_with(etcd: EtcdKind, config: Config, hosts: usize, jobs: Vec<Job>) -> World {
         let scenario = Scenario {
             config,
             hosts,
@@ -103,13 +100,17 @@ impl World {
             gap: 0,
             faults: Vec::new(),
             halfway_percent: 0,
-            etcd: EtcdKind::Reliable,
+            etcd,
             has_drift: false,
         };
         let detail = if std::env::var_os("STORY").is_some() { Detail::Story } else { Detail::Silent };
         let mut world = World::of(scenario, Cluster::new(Dice::new(0), detail), Dice::new(1));
         for _ in 0..hosts {
             world.add_host();
+        }
+        if etcd == EtcdKind::Ours {
+            world.cluster.store.members = Some(Registry::default());
+            world.cluster.alarm(0, Alarm::Greetings);
         }
         world.cluster.create();
         world

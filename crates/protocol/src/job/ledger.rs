@@ -273,6 +273,12 @@ impl Ledger {
         }
     }
 
+    /// The report of every round, unless the job is archived. Round 0's is empty.
+    pub fn reports(&self) -> Option<Vec<String>> {
+        let reports = self.rounds.iter().map(|round| round.verdict.report.clone().unwrap_or_default());
+        (!self.is_archived()).then(|| reports.collect())
+    }
+
     pub fn is_archived(&self) -> bool {
         self.fate.summary.is_some()
     }

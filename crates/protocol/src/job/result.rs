@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::JobId;
 use crate::codec::{decode, decode_prefix, encode, hash64};
-use crate::job::entry::{Head, Kind, Sealed};
-use crate::job::plan::{Shard, ShardId};
+use crate::job::entry::{Head, Kind, Mark, Sealed};
+use crate::job::ledger::Ledger;
+use crate::job::plan::{RunId, SHARDS_MAX, Shard, ShardId};
 
 /// The shards whose results also have the job's reports, so that those outlast the loss of etcd. They are spread over
 /// the job, since neighbouring shards share their replicas.
@@ -22,7 +23,7 @@ pub fn shards_with_reports(shards: u32) -> impl Iterator<Item = Shard> {
     (0..shards).step_by(shards.div_ceil(16).max(1) as usize)
 }
 
-/// etcd keeps a job's reports too, so that they outlast the loss of those shards. No leader ever reads them.
+/// etcd keeps a job's reports too, so that they outlast the loss of those shards. No leader loads them.
 pub fn reports_prefix(job: JobId) -> String {
     format!("reports/{job}/")
 }
@@ -30,6 +31,26 @@ pub fn reports_prefix(job: JobId) -> String {
 pub fn report_key(job: JobId, nonce: u32, round: Round) -> String {
     format!("{}{nonce:08x}/{round:010}", reports_prefix(job))
 }
+
+/// The report of every round of a job, from round 0, if these keys and values of etcd have them all.
+pub fn reports_in(etcd: &BTreeMap<String, Bytes>, ledger: &Ledger) -> Option<Vec<String>> {
+    let mut reports = vec![String::new()];
+    for round in 1..ledger.len() {
+        let report = etcd.get(&report_key(ledger.job, ledger.nonce, round))?;
+        reports.push(String::from_utf8_lossy(report).into_owned());
+    }
+    Some(reports)
+}
+
+/// The name of a result with no outputs, in which a survivor of a recovery keeps an ended job's reports until the new
+/// etcd has them. It has found them in its member of the old etcd, or in a mirror that had not heard of the archiving.
+///
+/// No job has that shard, and the run comes before the job's first, so no later run replaces it.
+pub fn rescued_reports(ledger: &Ledger) -> ShardId {
+    RunId { job: ledger.job, attempt: ledger.nonce.wrapping_sub(1) }.shard(RESCUED_SHARD)
+}
+
+pub const RESCUED_SHARD: Shard = SHARDS_MAX;
 
 #[derive(Serialize, Deserialize)]
 pub struct ShardResult {
@@ -41,6 +62,12 @@ pub struct ShardResult {
 }
 
 impl ShardResult {
+    /// Encodes [rescued reports](rescued_reports).
+    pub fn seal_reports(of: ShardId, reports: Vec<String>) -> Sealed {
+        let head = Head { round: 0, kind: Kind::Results, parent: 0, mark: Mark::default() };
+        ShardResult { best_round: 0, outputs: BTreeMap::new(), reports }.seal(of, head)
+    }
+
     /// Encodes it as the entry that takes the place of a whole log, whose last entry had this head.
     pub fn seal(&self, of: ShardId, last: Head) -> Sealed {
         let content = encode(self);
@@ -128,8 +155,6 @@ mod tests {
 
     use super::*;
     use crate::codec::mix;
-    use crate::job::entry::Mark;
-    use crate::job::plan::RunId;
 
     #[test]
     fn a_set_of_ranges_behaves_like_a_plain_set_and_stays_short() {

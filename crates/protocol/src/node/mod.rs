@@ -4,6 +4,8 @@ mod routing;
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use crate::api::{ClusterIdentity, Config, JobState, JobStatus, Membership, Users};
 use crate::control::election::Election;
 use crate::control::follower::{CROWD, Follower};
@@ -12,6 +14,7 @@ use crate::control::leadership::Leadership;
 use crate::gateway::fetch::Fetcher;
 use crate::gateway::front::{Front, Situation};
 use crate::job::ledger::Part;
+use crate::job::result::reports_in;
 use crate::log::blobs::Blobs;
 use crate::log::replica::Replica;
 use crate::runtime::context::Context;
@@ -41,7 +44,7 @@ pub struct Node {
     /// Whether the disk has been read. Until then the node takes no part.
     started: bool,
     /// What was salvaged before that.
-    salvaged: Vec<Snapshot>,
+    salvaged: Vec<Vec<(String, Bytes)>>,
     leaving: bool,
     /// Whether anything has happened since the consequences were last drawn.
     stirred: bool,
@@ -104,7 +107,7 @@ impl Node {
             Input::Disk(id, outcome) => self.disk_done(id, &outcome),
             Input::Etcd(id, outcome) => self.etcd_done(id, &outcome),
             Input::Identity(identity) => self.adopt(identity),
-            Input::Salvaged(values) => self.remember(&Snapshot::decode(&values)),
+            Input::Salvaged(values) => self.salvage(values),
             Input::DiskBytes(bytes) => {
                 cx.config.profile.disk = bytes;
                 // Only a session's first report carries the profile.
@@ -206,13 +209,37 @@ impl Node {
         self.election = Election::default();
         self.follower = Follower::default();
         self.follower.start(&self.cx);
+        self.rescue_mirrored_reports();
+    }
+
+    /// Keeps all that this node's member of the old etcd has held, for a recovery.
+    fn salvage(&mut self, values: Vec<(String, Bytes)>) {
+        if !self.started {
+            return self.salvaged.push(values);
+        }
+        self.remember(&Snapshot::decode(&values));
+        let values = values.into_iter().collect();
+        for ledger in self.world.mirror.ledgers.values() {
+            if let Some(reports) = reports_in(&values, ledger) {
+                self.replica.results.rescue_reports(&mut self.storage, ledger, reports);
+            }
+        }
+    }
+
+    /// A recovery may find that a job was archived, and the mirror would then drop what could be its last reports.
+    fn rescue_mirrored_reports(&mut self) {
+        if self.world.mirror.recoveries >= self.cx.recoveries() {
+            return;
+        }
+        for ledger in self.world.mirror.ledgers.values() {
+            if let Some(reports) = ledger.reports() {
+                self.replica.results.rescue_reports(&mut self.storage, ledger, reports);
+            }
+        }
     }
 
     /// Adds what etcd has held to the mirror.
     fn remember(&mut self, snapshot: &Snapshot) {
-        if !self.started {
-            return self.salvaged.push(snapshot.clone());
-        }
         self.world.mirror.merge_users(&mut self.storage, snapshot.users.clone());
         for ledger in &snapshot.ledgers {
             if ledger.version().adds_to(&self.world.mirror.version(ledger.job)) {
@@ -226,10 +253,11 @@ impl Node {
     fn start(&mut self) {
         self.started = true;
         self.world.mirror.start(&mut self.storage);
-        for snapshot in std::mem::take(&mut self.salvaged) {
-            self.remember(&snapshot);
+        for values in std::mem::take(&mut self.salvaged) {
+            self.salvage(values);
         }
         self.replica.start(&self.world, &mut self.storage);
+        self.rescue_mirrored_reports();
         // What was removed may have been found again, and of a forgotten job no news will come.
         for job in self.world.mirror.ledgers.keys().copied().collect::<Vec<_>>() {
             self.reconcile(job);

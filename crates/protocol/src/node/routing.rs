@@ -66,7 +66,12 @@ impl Node {
             }
             (Message::Log(answer), _) => worker.take_log(cx, world, from, answer),
             (Message::WantOutputs(request), _) => replica.want_outputs(cx, world, storage, from, request),
-            (Message::Outputs(id, shard, outputs), _) => self.fetcher.take(cx, id, shard, outputs),
+            (Message::Outputs(id, shard, outputs), leader) => {
+                if let (Some(leader), Ok(reports)) = (leader, &outputs) {
+                    leader.take_reports(id, reports);
+                }
+                self.fetcher.take(cx, id, shard, outputs);
+            }
 
             (Message::Located(id, replicas), _) => self.fetcher.located(id, replicas),
             (Message::WantReports(request), _) => replica.want_reports(cx, storage, from, request),

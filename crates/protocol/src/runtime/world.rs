@@ -36,11 +36,7 @@ impl World {
     /// The report of every round of an ended job, if this node has them all. Round 0's is empty.
     pub fn all_reports(&self, run: RunId) -> Option<Vec<String>> {
         let ledger = self.ledger(run.job)?;
-        let reports = if ledger.is_archived() {
-            self.view.run(run)?.reports.clone()
-        } else {
-            ledger.rounds.iter().map(|round| round.verdict.report.clone().unwrap_or_default()).collect()
-        };
+        let reports = ledger.reports().or_else(|| Some(self.view.run(run)?.reports.clone()))?;
         (reports.len() == ledger.len() as usize).then_some(reports)
     }
 

@@ -23,7 +23,7 @@ fn under_way() -> Result<World, Violation> {
 }
 
 impl World {
-    fn put_in_etcd(&mut self, content: MemoryEtcd) {
+    pub(super) fn put_in_etcd(&mut self, content: MemoryEtcd) {
         self.cluster.store.content = content;
         self.operator.etcd_was_harmed = true;
     }

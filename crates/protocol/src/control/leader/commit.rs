@@ -115,8 +115,14 @@ impl Committer {
         self.step.is_some() && !cx.config.is_alone() && cx.since(self.began.0) > 2 * cx.config.failure_timeout
     }
 
-    /// Starts a transaction with the users, if they have changed, and as many of these parts as fit.
-    pub fn commit(&mut self, cx: &mut Context, users: Option<Users>, deltas: impl Iterator<Item = Delta>) {
+    /// Starts a transaction with the users, if they have changed, any restored reports, and as many parts as fit.
+    pub fn commit(
+        &mut self,
+        cx: &mut Context,
+        users: Option<Users>,
+        reports: Vec<(String, Bytes)>,
+        deltas: impl Iterator<Item = Delta>,
+    ) {
         self.leadership.serial += 1;
         self.began = (cx.now, cx.wall);
         if cx.config.is_alone() {
@@ -127,6 +133,8 @@ impl Committer {
         let mut put = vec![(LEADER_KEY.to_owned(), leadership.clone())];
         put.extend(users.as_ref().map(|users| (USERS_KEY.to_owned(), encode(users))));
         let mut bytes = users.as_ref().map_or(0, |users| users.table.len());
+        bytes += reports.iter().map(|(_, report)| report.len()).sum::<usize>();
+        put.extend(reports);
         let changes = Changes { deltas: Vec::new(), users };
         let mut transaction = Transaction { leadership, put, delete: Vec::new(), changes };
         'fill: for Delta { job, nonce, parts } in deltas {

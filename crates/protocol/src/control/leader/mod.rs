@@ -12,6 +12,7 @@
 //! | [`sessions`] | Lets nodes join, takes in their reports, and notices when they fall silent |
 //! | [`Scheduler`], [`Balancer`] | Give each shard a runner and replicas, and even out the work |
 //! | [`Reviewer`], [`Archivist`] | Retire ended jobs, and keep their results on enough machines |
+//! | [`ReportRestorer`] | After a recovery, puts the reports of archived jobs back into etcd |
 //! | [`Requests`] | Acts on what clients ask, and answers once that is committed |
 //! | [`Committer`] | Writes the drafts to etcd |
 //! | [`Broadcaster`] | Tells each node what it does not know yet |
@@ -22,6 +23,7 @@ mod commit;
 mod jobs;
 mod nodes;
 mod recovery;
+mod reports;
 mod requests;
 mod review;
 mod scheduler;
@@ -34,11 +36,13 @@ use std::time::Duration;
 
 use archive::Archivist;
 use broadcaster::Broadcaster;
+use bytes::Bytes;
 pub use commit::Snapshot;
 use commit::{Changes, Committer, Event};
 use jobs::{Job, Jobs};
 use nodes::Nodes;
 use recovery::Surplus;
+use reports::ReportRestorer;
 use requests::Requests;
 use review::Reviewer;
 use scheduler::{Balancer, Scheduler};
@@ -74,6 +78,7 @@ pub struct Leader {
     balancer: Balancer,
     reviewer: Reviewer,
     archivist: Archivist,
+    restorer: ReportRestorer,
     requests: Requests,
     committer: Committer,
     broadcaster: Broadcaster,
@@ -102,6 +107,7 @@ impl Leader {
             balancer: Balancer::default(),
             reviewer: Reviewer::default(),
             archivist: Archivist::default(),
+            restorer: ReportRestorer::default(),
             requests: Requests::default(),
             committer: Committer::new(cx, leadership),
             broadcaster: Broadcaster::new(cx),
@@ -130,6 +136,7 @@ impl Leader {
             self.advance(cx, programs);
             self.scheduler.run(cx, &mut self.nodes, &mut self.jobs);
             self.advance(cx, programs);
+            self.restorer.run(cx, &mut self.nodes, &self.jobs);
             self.requests.serve(cx, &self.committer, &self.nodes, &mut self.jobs);
         }
         self.commit(cx);
@@ -191,6 +198,9 @@ impl Leader {
             self.scheduler.notice(&self.jobs, id);
             self.archivist.notice(cx, &self.jobs, id);
             let job = &self.jobs[id];
+            if job.committed.is_archived() {
+                self.restorer.notice(cx, id);
+            }
             if cx.has_bug(Bug::ReportBeforeCommit) && job.draft.len() > job.committed.len() {
                 self.note_commit(&job.draft.since(&job.committed.version()));
             }
@@ -203,8 +213,8 @@ impl Leader {
             return;
         }
         let beat_is_due = !cx.config.is_alone() && self.committer.age(cx) >= 2 * cx.config.heartbeat;
-        if self.jobs.is_committed() && !beat_is_due && !self.requests.await_more_than(self.committer.leadership.serial)
-        {
+        let has_changes = !self.jobs.is_committed() || self.restorer.has_reports_to_commit();
+        if !has_changes && !beat_is_due && !self.requests.await_more_than(self.committer.leadership.serial) {
             return;
         }
         if self.phase == Phase::Leading {
@@ -214,10 +224,13 @@ impl Leader {
         if self.phase == Phase::Leading || cx.since(self.takeover.began) >= 2 * cx.config.heartbeat {
             self.committer.leadership.weak = !self.nodes.most_are_up() || self.nodes.machines() < cx.config.replicas();
         }
-        self.committer.commit(cx, self.jobs.uncommitted_users(), self.jobs.uncommitted().map(Job::uncommitted));
+        let reports = self.restorer.begin_commit(&self.jobs);
+        let deltas = self.jobs.uncommitted().map(Job::uncommitted);
+        self.committer.commit(cx, self.jobs.uncommitted_users(), reports, deltas);
     }
 
     fn apply(&mut self, Changes { deltas, users }: Changes) {
+        self.restorer.finish_commit();
         for delta in &deltas {
             self.note_commit(delta);
         }
@@ -278,6 +291,7 @@ impl Leader {
         }
         for (run, _) in &report.results {
             self.archivist.check_soon(cx, run.job);
+            self.restorer.notice(cx, run.job);
         }
         sessions::take_in(cx, &mut self.nodes, &mut self.jobs, place, report);
         self.broadcaster.answer(place);
@@ -305,12 +319,18 @@ impl Leader {
         cx.send(asker, Message::Located(id, archive::locate(&self.nodes, run, shards)));
     }
 
+    /// Takes what a replica has read from a result, which may be reports that this leader has asked for.
+    pub fn take_reports(&mut self, id: u64, reports: &[Bytes]) {
+        self.restorer.take(id, reports);
+    }
+
     /// The program of a job has been opened.
     pub fn opened(&mut self, id: JobId) {
         self.jobs.enqueue(id);
     }
 
     pub fn etcd_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<EtcdReply, String>) {
+        self.restorer.etcd_done(&self.jobs, id, outcome);
         match self.committer.etcd_done(cx, id, outcome) {
             Some(Event::Loaded(snapshot)) => self.load(cx, snapshot),
             Some(Event::Committed(changes)) => self.apply(changes),
@@ -344,7 +364,7 @@ impl Leader {
             self.resignation = Some("it is leaving".into());
         } else if let Some(heir) = self.heir(cx) {
             self.committer.leadership.heir = Some(heir.clone());
-            self.committer.commit(cx, None, std::iter::empty());
+            self.committer.commit(cx, None, Vec::new(), std::iter::empty());
         }
     }
 

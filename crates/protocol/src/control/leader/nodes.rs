@@ -126,6 +126,10 @@ impl Peer {
         self.input_errors.iter().find(|(of, _)| *of == job).map(|(_, error)| error)
     }
 
+    pub fn holds_result(&self, of: ShardId) -> bool {
+        self.results.get(&of.run).is_some_and(|shards| shards.contains(of.shard))
+    }
+
     pub fn known(&self, job: JobId) -> Version {
         self.ledgers.get(&job).copied().unwrap_or_default()
     }

@@ -4,6 +4,7 @@
 //! 2. It marks each unfinished job as recovered, with the last round that the ledger or the shards' replicas hold. The
 //!    old cluster may have confirmed later ones, so every status of the job carries that mark from then on.
 //! 3. Once all this is committed, it leads. It answers about a job when the replicas' rounds have been judged again.
+//! 4. While it leads, it [puts back](super::reports) the reports of archived jobs, which no ledger has.
 //!
 //! Each step can be repeated, so a leader that dies on the way is simply replaced.
 

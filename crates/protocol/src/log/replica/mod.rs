@@ -18,6 +18,7 @@ use crate::api::{Address, JobId};
 use crate::job::entry::{self, Head, Kind, Sealed};
 use crate::job::ledger::Ledger;
 use crate::job::plan::{RunId, Shard, ShardId};
+use crate::job::result::RESCUED_SHARD;
 use crate::runtime::context::{Context, Retry};
 use crate::runtime::storage::{Form, Key, Storage};
 use crate::runtime::world::World;
@@ -201,6 +202,9 @@ impl Replica {
         let is_result = head.kind == Kind::Results && !ledger.is_some_and(|ledger| ledger.has_replaced(of.run));
         if is_result {
             self.results.note_durable(of);
+            if of.shard == RESCUED_SHARD {
+                return;
+            }
         }
         if ledger.is_none_or(|ledger| needs_log(ledger, of.run)) && (is_result || head.kind != Kind::Results) {
             self.add_to_copy(storage, of, head, bytes);
@@ -239,6 +243,7 @@ impl Replica {
             }
         }
         self.fold_next(cx, world, storage);
+        self.results.save_rescued(storage);
         self.results.ask(cx, storage);
     }
 

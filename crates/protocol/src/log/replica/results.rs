@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use crate::api::{Address, JobId};
 use crate::job::entry::Sealed;
+use crate::job::ledger::Ledger;
 use crate::job::plan::{RunId, ShardId, queue_bytes};
-use crate::job::result::{ShardResult, ShardSet};
+use crate::job::result::{ShardResult, ShardSet, rescued_reports};
 use crate::runtime::context::Context;
 use crate::runtime::storage::{Key, Storage};
 use crate::transport::message::Message;
@@ -26,11 +29,13 @@ pub struct Results {
     asked: BTreeMap<ShardId, Duration>,
     /// The length of the last one that came, as a guess at the next.
     last_bytes: Option<u64>,
+    /// Rescued reports that are not on disk yet. Nobody can be asked for them again, so they outlast a failed write.
+    unsaved: BTreeMap<ShardId, Bytes>,
 }
 
 impl Results {
     pub fn is_empty(&self) -> bool {
-        self.held.is_empty()
+        self.held.is_empty() && self.unsaved.is_empty()
     }
 
     pub fn holds(&self, of: ShardId) -> bool {
@@ -46,7 +51,24 @@ impl Results {
         self.changed = self.held.keys().copied().collect();
     }
 
+    /// Keeps an ended job's reports until the leader says that etcd has them.
+    pub fn rescue_reports(&mut self, storage: &mut Storage, ledger: &Ledger, reports: Vec<String>) {
+        let of = rescued_reports(ledger);
+        if ledger.has_ended() && ledger.len() > 1 && !storage.is_known(&Key::Result(of)) {
+            let entry = ShardResult::seal_reports(of, reports).bytes;
+            storage.put(Key::Result(of), entry.clone());
+            self.unsaved.insert(of, entry);
+        }
+    }
+
+    pub fn save_rescued(&self, storage: &mut Storage) {
+        for (&of, entry) in &self.unsaved {
+            storage.put(Key::Result(of), entry.clone());
+        }
+    }
+
     pub fn note_durable(&mut self, of: ShardId) {
+        self.unsaved.remove(&of);
         self.held.entry(of.run).or_default().insert(of.shard);
         self.changed.insert(of.run);
     }
@@ -71,6 +93,7 @@ impl Results {
 
     /// Removes all results of those runs of a job that pass a test.
     pub fn remove_runs(&mut self, storage: &mut Storage, job: JobId, is_unwanted: impl Fn(RunId) -> bool) {
+        self.unsaved.retain(|of, _| of.run.job != job || !is_unwanted(of.run));
         let unwanted = self.held.extract_if(RunId::all_of(job), |&run, _| is_unwanted(run));
         for (run, shards) in unwanted {
             for shard in shards.iter() {

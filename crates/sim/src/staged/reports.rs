@@ -1,0 +1,81 @@
+//! The reports of an archived job, which no ledger holds, when etcd is lost.
+
+use seamline_protocol::{MemoryEtcd, audit};
+
+use super::{config, job};
+use crate::agenda::{MILLI, SECOND};
+use crate::faults::Fault;
+use crate::referee::Violation;
+use crate::scenario::EtcdKind;
+use crate::toy::Toy;
+use crate::world::World;
+
+/// More than one transaction takes.
+const ROUNDS: u32 = 150;
+
+/// Five nodes, and a job of one shard that has just ended.
+fn just_ended(etcd: EtcdKind) -> Result<World, Violation> {
+    let mut world = World::staged_with(etcd, config(3), 5, vec![job("toy", Toy::in_a_row(1, ROUNDS), MILLI)]);
+    world.run_until(|world| !world.has_clients())?;
+    Ok(world)
+}
+
+impl World {
+    /// The hosts that have a copy of the job's shard, and the others.
+    fn replicas_and_others(&self) -> (Vec<usize>, Vec<usize>) {
+        let has_a_copy = |&host: &usize| audit(self.cluster.hosts[host].disk.durable()).iter().any(|it| it.shard == 0);
+        (0..self.cluster.hosts.len()).partition(has_a_copy)
+    }
+
+    /// Wipes every copy of the result, and changes the input so that nothing can be recomputed.
+    fn lose_the_result(&mut self) -> Result<(), Violation> {
+        self.scenario.jobs[0].source.change();
+        for host in self.replicas_and_others().0 {
+            assert!(self.damage(Fault::Wipe, host, SECOND)?);
+        }
+        self.run_for(2)
+    }
+
+    /// The watcher of `conclude` then has every report checked.
+    fn conclude_with_every_report(&mut self) -> Result<(), Violation> {
+        self.run_for(30)?;
+        assert_eq!(self.reports_in_etcd(0), self.known[0].round);
+        assert_eq!(self.known[0].round, ROUNDS);
+        self.conclude()
+    }
+}
+
+#[test]
+fn a_recovery_restores_the_reports_from_a_result() -> Result<(), Violation> {
+    let mut world = just_ended(EtcdKind::Reliable)?;
+    world.run_for(40)?;
+    world.put_in_etcd(MemoryEtcd::default());
+    assert!(world.recover());
+    world.run_for(20)?;
+    world.lose_the_result()?;
+    world.conclude_with_every_report()
+}
+
+#[test]
+fn a_recovery_restores_the_reports_from_a_member_of_the_old_etcd() -> Result<(), Violation> {
+    let mut world = just_ended(EtcdKind::Ours)?;
+    world.run_for(40)?;
+    world.lose_the_result()?;
+    assert!(world.recover());
+    world.conclude_with_every_report()
+}
+
+/// The survivor is slow, so the leader has the archived ledger from another before it is offered any rounds.
+#[test]
+fn a_recovery_restores_the_reports_from_a_mirror_that_missed_the_archiving() -> Result<(), Violation> {
+    let mut world = just_ended(EtcdKind::Reliable)?;
+    world.run_for(1)?;
+    let absentee = world.replicas_and_others().1[0];
+    world.kill(absentee, 41 * SECOND)?;
+    world.run_for(40)?;
+    world.put_in_etcd(MemoryEtcd::default());
+    world.lose_the_result()?;
+    assert!(world.recover());
+    world.cluster.freeze(absentee, 10 * SECOND);
+    world.conclude_with_every_report()
+}

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use seamline_model::{Decision, Lockstep, Program, Round, TileId};
 
-use super::shard::{self, Books, Happened, Index, Layout, Tile};
+use super::shard::{self, Activity, Index, Layout, LogState, Tile};
 use crate::api::Outline;
-use crate::job::entry::{self, Border, Kind, Sealed};
+use crate::job::entry::{self, Border, Entry, Kind};
 use crate::job::plan::Plan;
 
 /// Runs a program in so many shards. Then it restores each shard from every snapshot and every round after one, and
@@ -32,7 +32,7 @@ pub fn check_replay(program: &dyn Program, shards: u32, replay_rounds: u32) -> u
     let layouts: Vec<Layout> = (0..plan.shards).map(|shard| Layout::new(program, plan, shard)).collect();
     let mut replays = 0;
     for (layout, log) in layouts.iter().zip(job.run(&layouts)) {
-        let mut folded: Vec<Sealed> = Vec::new();
+        let mut folded: Vec<Entry> = Vec::new();
         for (round, entry) in (0..).zip(&log) {
             folded.push(entry.clone());
             let end = if entry.head.kind == Kind::Snapshot {
@@ -58,7 +58,7 @@ struct Job<'a> {
 /// A shard between two rounds.
 struct Running {
     tiles: Vec<Tile>,
-    books: Books,
+    log_state: LogState,
     directive: Bytes,
 }
 
@@ -68,18 +68,18 @@ impl Job<'_> {
         source.map_or(Bytes::new(), |source| self.decisions[source as usize].directive.clone())
     }
 
-    fn restore(&self, layout: &Layout, log: &[Sealed]) -> Running {
+    fn restore(&self, layout: &Layout, log: &[Entry]) -> Running {
         let rounds = log.iter().map(|entry| entry.head.round);
         let directives: BTreeMap<Round, Bytes> = rounds.map(|round| (round, self.directive(round))).collect();
         let restored = shard::restore(self.program, layout, log, &directives, false).expect("replay is exact");
-        Running { tiles: restored.tiles, books: restored.books, directive: Bytes::new() }
+        Running { tiles: restored.tiles, log_state: restored.log_state, directive: Bytes::new() }
     }
 
     /// Asks the tiles that a runner would ask, and gives those that were awake.
     fn advance(&self, layout: &Layout, shard: &mut Running, round: Round) -> Vec<Index> {
         let directive = self.directive(round);
         let asked =
-            if directive == shard.directive { shard.books.restless.clone() } else { (0..layout.len()).collect() };
+            if directive == shard.directive { shard.log_state.active.clone() } else { (0..layout.len()).collect() };
         let first = layout.plan.tiles(layout.shard).start;
         let mut awake = Vec::new();
         for index in asked {
@@ -94,7 +94,7 @@ impl Job<'_> {
     }
 
     /// Each shard's log, from a run that nothing disturbs.
-    fn run(&self, layouts: &[Layout]) -> Vec<Vec<Sealed>> {
+    fn run(&self, layouts: &[Layout]) -> Vec<Vec<Entry>> {
         let mut shards: Vec<Running> = layouts.iter().map(|layout| self.restore(layout, &[])).collect();
         let mut logs = vec![Vec::new(); layouts.len()];
         for round in 0..self.decisions.len() as Round {
@@ -109,8 +109,8 @@ impl Job<'_> {
             }
             for ((layout, shard), awake) in layouts.iter().zip(&mut shards).zip(awake) {
                 let heard = told.iter().filter(|border| layout.plan.shard_of(border.to) == layout.shard);
-                let happened = Happened { round, awake, heard: heard.cloned().collect() };
-                let (entry, _) = shard::seal(self.program, layout, &mut shard.tiles, &mut shard.books, happened);
+                let activity = Activity { round, awake, heard: heard.cloned().collect() };
+                let (entry, _) = shard::seal(self.program, layout, &mut shard.tiles, &mut shard.log_state, activity);
                 logs[layout.shard as usize].push(entry);
             }
         }
@@ -118,14 +118,14 @@ impl Job<'_> {
     }
 
     /// Restores a shard from the `start` of its log, and holds its rounds before `end` against the `whole` log.
-    fn check(&self, layout: &Layout, start: &[Sealed], whole: &[Sealed], end: Round) {
+    fn check(&self, layout: &Layout, start: &[Entry], whole: &[Entry], end: Round) {
         let mut shard = self.restore(layout, start);
         let restored = start.last().expect("a log").head.round;
         for logged in whole.iter().take(end as usize).skip(restored as usize + 1) {
             let round = logged.head.round;
             let awake = self.advance(layout, &mut shard, round);
-            let happened = Happened { round, awake, heard: logged.body().expect("an entry").heard };
-            let (again, _) = shard::seal(self.program, layout, &mut shard.tiles, &mut shard.books, happened);
+            let activity = Activity { round, awake, heard: logged.body().expect("an entry").heard };
+            let (again, _) = shard::seal(self.program, layout, &mut shard.tiles, &mut shard.log_state, activity);
             let shard = layout.shard;
             assert!(
                 again.bytes == logged.bytes,

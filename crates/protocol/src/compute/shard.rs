@@ -9,7 +9,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn};
 use serde::{Deserialize, Serialize};
 
-use crate::job::entry::{Body, Border, Head, Kind, Mark, Sealed, Written, chain_digest};
+use crate::job::entry::{Body, Border, Entry, Head, Kind, Mark, TileUpdate, chain_digest};
 use crate::job::plan::{Plan, STAGGER, Shard};
 
 /// A tile's place in its shard.
@@ -35,12 +35,12 @@ pub struct Tile {
     changed: Vec<u32>,
 }
 
-/// What a shard remembers between rounds, besides its tiles. All but `restless` follows from its log.
+/// What a shard remembers between rounds, besides its tiles. All but `active` follows from its log.
 #[derive(Clone, Default)]
-pub struct Books {
+pub struct LogState {
     pub mark: Mark,
     /// The tiles that must be asked in the next round, even if the directive stays the same.
-    pub restless: Vec<Index>,
+    pub active: Vec<Index>,
     /// The tiles with a state that the log does not have.
     unsaved: BTreeSet<Index>,
     /// The entries since the last snapshot, and their length.
@@ -85,9 +85,9 @@ impl Layout {
     }
 
     /// What the log is to have of a tile that was awake.
-    pub fn written(&self, index: Index, tile: &Tile) -> Written {
+    pub fn written(&self, index: Index, tile: &Tile) -> TileUpdate {
         let told = self.changed(index, tile).filter(|&(_, to)| self.index(to).is_none()).collect();
-        Written { tile: self.id(index), record: tile.record.clone(), has_state: !tile.state.is_empty(), told }
+        TileUpdate { tile: self.id(index), record: tile.record.clone(), has_state: !tile.state.is_empty(), told }
     }
 
     /// Puts the round's changed borders in the inboxes, and gives the tiles that got one.
@@ -153,7 +153,7 @@ impl Tile {
     }
 }
 
-impl Books {
+impl LogState {
     /// Whether an entry is to carry the states. A log that has them all anyway gets a snapshot for nothing.
     fn is_snapshot(&self, layout: &Layout, round: Round) -> bool {
         let plan = &layout.plan;
@@ -168,7 +168,7 @@ impl Books {
         !self.unsaved.is_empty() && self.is_snapshot(layout, round)
     }
 
-    fn note_written(&mut self, layout: &Layout, written: &[Written]) {
+    fn note_written(&mut self, layout: &Layout, written: &[TileUpdate]) {
         for (index, has_state) in written.iter().filter_map(|step| Some((layout.index(step.tile)?, step.has_state))) {
             if has_state && layout.plan.resumable {
                 self.unsaved.insert(index);
@@ -178,7 +178,7 @@ impl Books {
         }
     }
 
-    fn note_entry(&mut self, entry: &Sealed) {
+    fn note_entry(&mut self, entry: &Entry) {
         self.mark = entry.head.mark.clone();
         if entry.head.kind == Kind::Plain {
             self.plain_entries += 1;
@@ -191,7 +191,7 @@ impl Books {
 }
 
 /// What a shard's round consisted of.
-pub struct Happened {
+pub struct Activity {
     pub round: Round,
     /// In order.
     pub awake: Vec<Index>,
@@ -204,43 +204,43 @@ pub fn seal(
     program: &dyn Program,
     layout: &Layout,
     tiles: &mut [Tile],
-    books: &mut Books,
-    happened: Happened,
-) -> (Sealed, Bytes) {
-    let Happened { round, awake, heard } = happened;
-    let mut stirred = layout.deliver(tiles, &awake, &heard);
-    stirred.extend(&awake);
-    for &index in &stirred {
+    log_state: &mut LogState,
+    activity: Activity,
+) -> (Entry, Bytes) {
+    let Activity { round, awake, heard } = activity;
+    let mut touched = layout.deliver(tiles, &awake, &heard);
+    touched.extend(&awake);
+    for &index in &touched {
         tiles[index as usize].update_partial_sums(program, layout.id(index));
     }
-    let written: Vec<Written> = awake.iter().map(|&index| layout.written(index, &tiles[index as usize])).collect();
+    let written: Vec<TileUpdate> = awake.iter().map(|&index| layout.written(index, &tiles[index as usize])).collect();
     let sums = awake.iter().map(|&index| std::mem::take(&mut tiles[index as usize].sums));
     let sums = sums.filter(|sums| !sums.is_empty()).reduce(|total, sums| program.merge(&total, &sums));
     let mut body = Body { written, heard, ..Body::default() };
 
-    let mut mark = books.mark.clone();
+    let mut mark = log_state.mark.clone();
     mark.digest = chain_digest(mark.digest, round, &body);
-    let told = body.written.iter().flat_map(Written::told).map(|border| border.hash());
+    let told = body.written.iter().flat_map(TileUpdate::told).map(|border| border.hash());
     let heard = body.heard.iter().map(|border| border.hash().wrapping_neg());
     mark.balance = told.chain(heard).fold(mark.balance, u64::wrapping_add);
-    if !stirred.is_empty() {
+    if !touched.is_empty() {
         mark.partial_sums = tiles.iter().fold(Bytes::new(), |sum, tile| program.merge(&sum, &tile.partial_sums));
     }
 
-    books.note_written(layout, &body.written);
-    let kind = if books.is_snapshot(layout, round) { Kind::Snapshot } else { Kind::Plain };
+    log_state.note_written(layout, &body.written);
+    let kind = if log_state.is_snapshot(layout, round) { Kind::Snapshot } else { Kind::Plain };
     if kind == Kind::Snapshot {
-        body.states = books.unsaved.iter().map(|&at| (layout.id(at), tiles[at as usize].state.clone())).collect();
+        body.states = log_state.unsaved.iter().map(|&at| (layout.id(at), tiles[at as usize].state.clone())).collect();
     }
-    let entry = Sealed::new(Head { round, kind, parent: books.mark.digest, mark }, &body);
-    books.note_entry(&entry);
-    books.restless = stirred.into_iter().collect();
+    let entry = Entry::new(Head { round, kind, parent: log_state.mark.digest, mark }, &body);
+    log_state.note_entry(&entry);
+    log_state.active = touched.into_iter().collect();
     (entry, sums.unwrap_or_default())
 }
 
 pub struct Restored {
     pub tiles: Vec<Tile>,
-    pub books: Books,
+    pub log_state: LogState,
     /// What the shard told others in each round that is not folded.
     pub told: Vec<(Round, Vec<Border>)>,
 }
@@ -250,26 +250,26 @@ pub struct Restored {
 pub fn restore(
     program: &dyn Program,
     layout: &Layout,
-    log: &[Sealed],
+    log: &[Entry],
     directives: &BTreeMap<Round, Bytes>,
     stale: bool,
 ) -> Result<Restored, InputError> {
     let unreadable = || InputError::Unreadable(format!("the log of shard {} cannot restore it", layout.shard));
-    let bodies: Vec<Body> = log.iter().map(Sealed::body).collect::<Option<_>>().ok_or_else(unreadable)?;
+    let bodies: Vec<Body> = log.iter().map(Entry::body).collect::<Option<_>>().ok_or_else(unreadable)?;
     let replay_from = replay_starts(layout, &bodies).ok_or_else(unreadable)?;
 
     let empty = |neighbours: &Vec<TileId>| Tile { inbox: vec![Bytes::new(); neighbours.len()], ..Tile::default() };
     let mut tiles: Vec<Tile> = layout.neighbours.iter().map(empty).collect();
-    let (mut books, mut told) = (Books::default(), Vec::new());
+    let (mut log_state, mut told) = (LogState::default(), Vec::new());
     for (at, (entry, body)) in log.iter().zip(bodies).enumerate() {
         let (round, mut awake) = (entry.head.round, Vec::new());
-        if !entry.head.kind.is_folded() && entry.head.parent != books.mark.digest {
+        if !entry.head.kind.is_folded() && entry.head.parent != log_state.mark.digest {
             return Err(InputError::Changed(format!("the input has changed: two runs differ before round {round}")));
         }
-        books.note_written(layout, &body.written);
-        books.note_entry(entry);
+        log_state.note_written(layout, &body.written);
+        log_state.note_entry(entry);
         if !entry.head.kind.is_folded() {
-            told.push((round, body.written.iter().flat_map(Written::told).collect()));
+            told.push((round, body.written.iter().flat_map(TileUpdate::told).collect()));
         }
         for step in body.written {
             let index = layout.index(step.tile).ok_or_else(unreadable)?;
@@ -289,11 +289,11 @@ pub fn restore(
         }
         layout.deliver(&mut tiles, &awake, if stale && at > 0 && at + 1 == log.len() { &[] } else { &body.heard });
     }
-    books.restless = (0..layout.len()).collect();
+    log_state.active = (0..layout.len()).collect();
     for (index, tile) in (0..).zip(&mut tiles).filter(|_| !log.is_empty()) {
         tile.update_partial_sums(program, layout.id(index));
     }
-    Ok(Restored { tiles, books, told })
+    Ok(Restored { tiles, log_state, told })
 }
 
 /// For each tile, the place in a log after the last entry that gives its state.
@@ -311,7 +311,7 @@ fn replay_starts(layout: &Layout, bodies: &[Body]) -> Option<Vec<usize>> {
 fn replay(
     program: &dyn Program,
     tile: &mut Tile,
-    step: &Written,
+    step: &TileUpdate,
     round: Round,
     directive: &[u8],
 ) -> Result<(), InputError> {

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn};
 
 use super::loan::{Loan, Repayment};
-use super::shard::{self, Books, Happened, Index, Layout, Restored, Tile};
+use super::shard::{self, Activity, Index, Layout, LogState, Restored, Tile};
 use crate::api::JobId;
-use crate::job::entry::Sealed;
+use crate::job::entry::Entry;
 use crate::job::plan::{Plan, Shard};
 
 /// Some computing, usually a few hundredths of a second of it.
@@ -42,7 +42,7 @@ pub enum Work {
     Restore {
         plan: Plan,
         shard: Shard,
-        log: Vec<Sealed>,
+        log: Vec<Entry>,
         /// For the rounds since the last snapshot.
         directives: BTreeMap<Round, Bytes>,
         stale: bool,
@@ -59,8 +59,8 @@ pub enum Work {
     Seal {
         layout: Arc<Layout>,
         tiles: Vec<Tile>,
-        books: Books,
-        happened: Happened,
+        log_state: LogState,
+        activity: Activity,
     },
 }
 
@@ -69,7 +69,7 @@ pub enum Outcome {
     /// What the tiles that were asked gave, and the others.
     Advanced(Repayment, Vec<Index>),
     /// With the entry, the round's sums.
-    Sealed(Vec<Tile>, Books, (Sealed, Bytes)),
+    Sealed(Vec<Tile>, LogState, (Entry, Bytes)),
 }
 
 impl Task {
@@ -181,9 +181,9 @@ impl Work {
                 }
                 Ok(Outcome::Advanced(Repayment { of, round, steps }, rest.map(|(index, _)| index).collect()))
             }
-            Work::Seal { layout, mut tiles, mut books, happened } => {
-                let sealed = shard::seal(program, &layout, &mut tiles, &mut books, happened);
-                Ok(Outcome::Sealed(tiles, books, sealed))
+            Work::Seal { layout, mut tiles, mut log_state, activity } => {
+                let sealed = shard::seal(program, &layout, &mut tiles, &mut log_state, activity);
+                Ok(Outcome::Sealed(tiles, log_state, sealed))
             }
         }
     }

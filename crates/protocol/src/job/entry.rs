@@ -66,7 +66,7 @@ impl Border {
 
 /// The round of a tile that was awake.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Written {
+pub struct TileUpdate {
     pub tile: TileId,
     pub record: Record,
     pub has_state: bool,
@@ -74,7 +74,7 @@ pub struct Written {
     pub told: Vec<(u32, TileId)>,
 }
 
-impl Written {
+impl TileUpdate {
     pub fn told(&self) -> impl Iterator<Item = Border> {
         self.told.iter().filter_map(|&(side, to)| {
             Some(Border { from: self.tile, to, bytes: self.record.borders.get(side as usize)?.clone() })
@@ -84,7 +84,7 @@ impl Written {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Body {
-    pub written: Vec<Written>,
+    pub written: Vec<TileUpdate>,
     /// The borders from other shards that changed.
     pub heard: Vec<Border>,
     /// In a snapshot, the states that have changed since the last one and are not empty.
@@ -97,16 +97,16 @@ pub struct Body {
 /// An encoded entry, as it is sent and stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(into = "Bytes", try_from = "Bytes")]
-pub struct Sealed {
+pub struct Entry {
     pub head: Head,
     pub bytes: Bytes,
 }
 
-impl Sealed {
-    pub fn new(head: Head, body: &impl Serialize) -> Sealed {
+impl Entry {
+    pub fn new(head: Head, body: &impl Serialize) -> Entry {
         let mut bytes = Vec::with_capacity(encoded_len(&(&head, body)));
         append(&(&head, body), &mut bytes);
-        Sealed { head, bytes: bytes.into() }
+        Entry { head, bytes: bytes.into() }
     }
 
     pub fn body(&self) -> Option<Body> {
@@ -115,17 +115,17 @@ impl Sealed {
     }
 }
 
-impl From<Sealed> for Bytes {
-    fn from(sealed: Sealed) -> Bytes {
+impl From<Entry> for Bytes {
+    fn from(sealed: Entry) -> Bytes {
         sealed.bytes
     }
 }
 
-impl TryFrom<Bytes> for Sealed {
+impl TryFrom<Bytes> for Entry {
     type Error = &'static str;
 
-    fn try_from(bytes: Bytes) -> Result<Sealed, Self::Error> {
-        Ok(Sealed { head: decode_prefix(&bytes).ok_or("not an entry")?.0, bytes })
+    fn try_from(bytes: Bytes) -> Result<Entry, Self::Error> {
+        Ok(Entry { head: decode_prefix(&bytes).ok_or("not an entry")?.0, bytes })
     }
 }
 
@@ -143,7 +143,7 @@ pub fn follows(head: &Head, next: Round) -> bool {
 }
 
 /// Each tile's output as of `round`, from an unbroken log that reaches it. `None` if it has been folded away.
-pub fn outputs(log: &[Sealed], round: Round) -> Option<BTreeMap<TileId, Bytes>> {
+pub fn outputs(log: &[Entry], round: Round) -> Option<BTreeMap<TileId, Bytes>> {
     let mut outputs = BTreeMap::new();
     for entry in log.iter().filter(|entry| entry.head.round <= round || entry.head.kind.is_folded()) {
         let body = entry.body()?;
@@ -159,14 +159,14 @@ pub fn outputs(log: &[Sealed], round: Round) -> Option<BTreeMap<TileId, Bytes>> 
 }
 
 /// One base that stands for an unbroken log. `best` is the best round as of its last.
-pub fn fold(log: &[Sealed], best: Round) -> Option<Sealed> {
+pub fn fold(log: &[Entry], best: Round) -> Option<Entry> {
     let mut best_outputs = outputs(log, best)?;
     let (mut written, mut heard, mut states) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     for entry in log {
         let body = entry.body()?;
         for step in body.written {
             states.remove(&step.tile);
-            written.insert(step.tile, Written { told: Vec::new(), ..step });
+            written.insert(step.tile, TileUpdate { told: Vec::new(), ..step });
         }
         heard.extend(body.heard.into_iter().map(|border| ((border.from, border.to), border)));
         states.extend(body.states);
@@ -179,7 +179,7 @@ pub fn fold(log: &[Sealed], best: Round) -> Option<Sealed> {
         best_round: best,
         best_outputs: best_outputs.into_iter().collect(),
     };
-    Some(Sealed::new(Head { kind: Kind::Base, ..log.last()?.head.clone() }, &body))
+    Some(Entry::new(Head { kind: Kind::Base, ..log.last()?.head.clone() }, &body))
 }
 
 #[cfg(test)]
@@ -187,19 +187,19 @@ mod tests {
     use super::*;
 
     /// A log of two tiles. Each round lists those that were awake; output and state name the round.
-    fn log(rounds: &[&[u32]]) -> Vec<Sealed> {
+    fn log(rounds: &[&[u32]]) -> Vec<Entry> {
         let entry = |(round, awake): (Round, &&[u32])| {
             let name = Bytes::from(vec![round as u8]);
             let record = Record { output: name.clone(), ..Record::default() };
-            let step = |&tile| Written { tile: TileId(tile), record: record.clone(), has_state: true, told: vec![] };
+            let step = |&tile| TileUpdate { tile: TileId(tile), record: record.clone(), has_state: true, told: vec![] };
             let states = awake.iter().map(|&tile| (TileId(tile), name.clone())).collect();
             let body = Body { written: awake.iter().map(step).collect(), states, ..Body::default() };
-            Sealed::new(Head { round, kind: Kind::Snapshot, parent: 0, mark: Mark::default() }, &body)
+            Entry::new(Head { round, kind: Kind::Snapshot, parent: 0, mark: Mark::default() }, &body)
         };
         (0..).zip(rounds).map(entry).collect()
     }
 
-    fn answer(log: &[Sealed], round: Round) -> Option<Vec<u8>> {
+    fn answer(log: &[Entry], round: Round) -> Option<Vec<u8>> {
         Some(outputs(log, round)?.values().map(|output| output[0]).collect())
     }
 

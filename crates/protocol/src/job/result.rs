@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::JobId;
 use crate::codec::{decode, decode_prefix, encode, hash64};
-use crate::job::entry::{Head, Kind, Sealed};
+use crate::job::entry::{Entry, Head, Kind};
 use crate::job::plan::{Shard, ShardId};
 
 /// The shards whose results also have the job's reports, so that those outlast the loss of etcd. They are spread over
@@ -42,13 +42,13 @@ pub struct ShardResult {
 
 impl ShardResult {
     /// Encodes it as the entry that takes the place of a whole log, whose last entry had this head.
-    pub fn seal(&self, of: ShardId, last: Head) -> Sealed {
+    pub fn seal(&self, of: ShardId, last: Head) -> Entry {
         let content = encode(self);
-        Sealed::new(Head { kind: Kind::Results, ..last }, &(checksum(of, &content), content))
+        Entry::new(Head { kind: Kind::Results, ..last }, &(checksum(of, &content), content))
     }
 
     /// `None` unless the entry is this very shard's result, as it was sealed.
-    pub fn open(of: ShardId, entry: &Sealed) -> Option<ShardResult> {
+    pub fn open(of: ShardId, entry: &Entry) -> Option<ShardResult> {
         let (_, body) = decode_prefix::<Head>(&entry.bytes).filter(|(head, _)| head.kind == Kind::Results)?;
         let (sum, content): (u64, &[u8]) = postcard::from_bytes(body).ok()?;
         if sum == checksum(of, content) { decode(content) } else { None }
@@ -160,7 +160,7 @@ mod tests {
         for at in encode(&entry.head).len()..entry.bytes.len() {
             let mut bytes = entry.bytes.to_vec();
             bytes[at] ^= 1;
-            assert!(ShardResult::open(run.shard(0), &Sealed { bytes: bytes.into(), ..entry.clone() }).is_none());
+            assert!(ShardResult::open(run.shard(0), &Entry { bytes: bytes.into(), ..entry.clone() }).is_none());
         }
     }
 }

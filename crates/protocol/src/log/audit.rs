@@ -7,7 +7,7 @@ use seamline_model::Round;
 
 use crate::api::{JobId, JobState, JobStatus};
 use crate::codec::decode;
-use crate::job::entry::Sealed;
+use crate::job::entry::Entry;
 use crate::job::ledger::{Delta, Ledger, Part};
 use crate::log::replica::LogCopy;
 use crate::runtime::storage::{Key, frame, segment_of};
@@ -28,7 +28,7 @@ pub fn audit<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<Ho
     let mut copies = BTreeMap::new();
     for (_, content) in files.into_iter().filter(|(name, _)| segment_of(name).is_some()) {
         for frame in frame::all(&Bytes::copy_from_slice(content)) {
-            if let (Key::Entry { of, .. } | Key::Result(of), Ok(entry)) = (frame.key, Sealed::try_from(frame.value)) {
+            if let (Key::Entry { of, .. } | Key::Result(of), Ok(entry)) = (frame.key, Entry::try_from(frame.value)) {
                 copies.entry(of).or_insert_with(LogCopy::default).insert(of, entry.head, 0);
             }
         }

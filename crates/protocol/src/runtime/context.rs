@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::api::{Address, Bug, ClusterIdentity, Config, JobId, Refusal, Reply};
-use crate::job::entry::Sealed;
+use crate::job::entry::Entry;
 use crate::runtime::driver::{DiskOp, EtcdOp, Output};
 use crate::transport::link::Links;
 use crate::transport::message::{Lane, LogAnswer, LogRequest, Message, Role, Subject};
@@ -117,7 +117,7 @@ impl Context {
     /// Sends the entries up to the first that is on its way already.
     pub fn send_log(&mut self, to: &Address, mut answer: LogAnswer) {
         let is_repeat =
-            |entry: &Sealed| self.is_sending_log(to, LogRequest { from: entry.head.round, ..answer.request });
+            |entry: &Entry| self.is_sending_log(to, LogRequest { from: entry.head.round, ..answer.request });
         if let Some(repeat) = answer.entries.iter().position(is_repeat) {
             answer.entries.truncate(repeat);
             answer.more = false;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Users};
 use crate::compute::loan::{Loan, Repayment};
-use crate::job::entry::{Border, Mark, Sealed};
+use crate::job::entry::{Border, Entry, Mark};
 use crate::job::ledger::{Delta, Version};
 use crate::job::plan::{RunId, Shard, ShardId};
 use crate::job::result::ShardSet;
@@ -53,7 +53,7 @@ pub enum Message {
     /// Asks for those of this round and later ones.
     WantBorders(SeamRound),
     /// A new entry, from its runner to a replica.
-    Entry(ShardId, Sealed),
+    Entry(ShardId, Entry),
     WantLog(LogRequest),
     Log(LogAnswer),
     /// What a replica has asked for is in a queue already, so it need not ask anybody else.
@@ -69,7 +69,7 @@ pub enum Message {
     /// The leader to a node: get these results from these nodes, and keep them.
     CopyResults(RunId, Vec<(Address, ShardSet)>),
     WantResult(ShardId),
-    Result(ShardId, Sealed),
+    Result(ShardId, Entry),
 
     Sums(Sums),
     WantSums(SumsRequest),
@@ -117,7 +117,7 @@ pub struct LogRequest {
 pub struct LogAnswer {
     pub request: LogRequest,
     /// The start of what was asked for. The first is a folded entry if the round itself has been folded.
-    pub entries: Vec<Sealed>,
+    pub entries: Vec<Entry>,
     /// Whether the sender has further ones.
     pub more: bool,
 }

@@ -4,7 +4,7 @@ use seamline_model::Round;
 
 use super::helper::Helper;
 use super::run::Run;
-use super::runner::{Runner, Wish};
+use super::runner::{NextStep, Runner};
 use super::schedule::directive_if_due;
 use super::{Owner, Worker};
 use crate::api::Address;
@@ -30,13 +30,13 @@ impl Worker {
     fn make_loan(&mut self, cx: &mut Context, world: &World, id: RunId) -> Option<Loan> {
         let round = world.view.standing(id).filter(|standing| standing.is_running())?.frontier;
         let run = self.run(id)?;
-        let (wish, shard) = shard_to_lend(run, round)?;
+        let (next_step, shard) = shard_to_lend(run, round)?;
         let directive = directive_if_due(world, run, round, false)?;
         // The helper has one loan to finish first, and may be half as fast.
         let tiles = LOAN_TASKS * run.limits(round).asked;
         let due = cx.now + run.ask_time(round).mul_f64(4.0 * tiles as f64) + cx.config.heartbeat / 2;
         run.with(shard, |runner| {
-            if wish == Wish::Begin {
+            if next_step == NextStep::Begin {
                 runner.begin(cx, world, directive);
             }
             runner.lend(cx, LOAN_SHARE, tiles, Some(due))
@@ -104,11 +104,11 @@ impl Worker {
 }
 
 /// The shard that we would get to last. One that helpers have begun is finished first, so that few are half done.
-fn shard_to_lend(run: &Run, round: Round) -> Option<(Wish, Shard)> {
-    let wishes = run.wishes.range((round, Wish::Continue, 0)..=(round, Wish::Begin, Shard::MAX)).rev();
-    let may_lend = |&(_, shard): &(Wish, Shard)| run.runner(shard).is_some_and(Runner::may_lend);
-    let mut last_first = wishes.map(|&(_, wish, shard)| (wish, shard)).filter(may_lend);
+fn shard_to_lend(run: &Run, round: Round) -> Option<(NextStep, Shard)> {
+    let ready = run.ready.range((round, NextStep::Continue, 0)..=(round, NextStep::Begin, Shard::MAX)).rev();
+    let may_lend = |&(_, shard): &(NextStep, Shard)| run.runner(shard).is_some_and(Runner::may_lend);
+    let mut last_first = ready.map(|&(_, next_step, shard)| (next_step, shard)).filter(may_lend);
     // The first of the begun shards is the one that our own threads are on.
-    let mut begun = last_first.clone().filter(|&(wish, _)| wish == Wish::Continue);
+    let mut begun = last_first.clone().filter(|&(next_step, _)| next_step == NextStep::Continue);
     begun.next().filter(|_| begun.next().is_some()).or_else(|| last_first.next())
 }

@@ -1,6 +1,5 @@
 //! The shards that a node runs.
 
-mod cargo;
 mod helper;
 mod lending;
 mod progress;
@@ -10,6 +9,7 @@ mod schedule;
 mod seams;
 mod spilling;
 mod sums;
+mod tiles;
 mod timesheet;
 mod turns;
 
@@ -18,11 +18,11 @@ use std::time::Duration;
 
 use crate::compute::task::Finished;
 use crate::compute::task::Outcome;
-pub use cargo::SPILL_PREFIX;
 use helper::Helper;
 use run::Run;
 use runner::Runner;
 use spilling::{Move, Spilled};
+pub use tiles::SPILL_PREFIX;
 use turns::Turns;
 
 use crate::api::{Address, JobId};
@@ -98,7 +98,7 @@ impl Worker {
 
     /// The bytes of tiles, borders and entries that are in memory and not out in tasks.
     pub fn bytes(&self) -> u64 {
-        self.runs.values().map(|run| run.cargo_bytes + run.kept_bytes).sum()
+        self.runs.values().map(|run| run.tile_bytes + run.kept_bytes).sum()
     }
 
     /// Follows a change in a job's slots, frontier or ledger.
@@ -198,7 +198,7 @@ impl Worker {
     }
 
     pub fn loads(&self, cx: &Context, world: &World) -> Vec<(RunId, Load)> {
-        let threads = self.budget(cx).lanes as u32;
+        let threads = self.budget(cx).threads_max as u32;
         let ages = self.tasks.values().filter(|task| !task.is_replay).map(|task| cx.since(task.started));
         let task_age = ages.max().unwrap_or_default();
         let load = |run: &Run| {

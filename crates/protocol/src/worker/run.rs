@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use seamline_model::{Round, TileId};
 
-use super::runner::{Runner, Wish};
+use super::runner::{NextStep, Runner};
 use super::seams::Crossing;
 use crate::api::Address;
 use crate::compute::loan::Repayment;
@@ -24,16 +24,16 @@ const SPARE_SHARDS: usize = 8;
 #[derive(Default)]
 struct Account {
     next: Round,
-    wish: Option<Wish>,
+    next_step: Option<NextStep>,
     is_loading: bool,
-    cargo_bytes: u64,
+    tile_bytes: u64,
     kept_bytes: u64,
 }
 
 impl Account {
     /// A restore goes first however far its log reaches: until it is done, no neighbour gets the frontier's borders.
-    fn place_in_line(&self, shard: Shard) -> Option<(Round, Wish, Shard)> {
-        self.wish.map(|wish| (if wish == Wish::Restore { 0 } else { self.next }, wish, shard))
+    fn place_in_line(&self, shard: Shard) -> Option<(Round, NextStep, Shard)> {
+        self.next_step.map(|next_step| (if next_step == NextStep::Restore { 0 } else { self.next }, next_step, shard))
     }
 }
 
@@ -57,7 +57,7 @@ pub struct Run {
     pub header: Arc<Header>,
     runners: BTreeMap<Shard, (Runner, Account)>,
     /// Oldest round first, so that work done ahead never holds up the frontier.
-    pub wishes: BTreeSet<(Round, Wish, Shard)>,
+    pub ready: BTreeSet<(Round, NextStep, Shard)>,
     /// Every shard, by the round that it is on.
     rounds: BTreeSet<(Round, Shard)>,
     /// The shards whose tiles are in memory.
@@ -67,7 +67,7 @@ pub struct Run {
     loading: u64,
     /// Spilled borders that a node wants to be told again, until the worker takes note.
     pub owed_borders: Vec<(Shard, Address, Crossing)>,
-    pub cargo_bytes: u64,
+    pub tile_bytes: u64,
     pub kept_bytes: u64,
     /// The sums of the rounds before this one have been sent to the leader.
     pub offered: Round,
@@ -79,18 +79,18 @@ pub struct Run {
 
 impl Run {
     pub fn new(id: RunId, header: Arc<Header>) -> Run {
-        let (runners, wishes, rounds, resident, served, speeds) = Default::default();
+        let (runners, ready, rounds, resident, served, speeds) = Default::default();
         Run {
             id,
             header,
             runners,
-            wishes,
+            ready,
             rounds,
             resident,
             waiting: BTreeSet::new(),
             loading: 0,
             owed_borders: Vec::new(),
-            cargo_bytes: 0,
+            tile_bytes: 0,
             kept_bytes: 0,
             offered: 0,
             served,
@@ -113,7 +113,8 @@ impl Run {
 
     /// The first tile of the shard that is the next to begin a round.
     pub fn next_to_begin(&self, round: Round) -> Option<TileId> {
-        let &(.., shard) = self.wishes.range((round, Wish::Begin, 0)..=(round, Wish::Begin, Shard::MAX)).next()?;
+        let &(.., shard) =
+            self.ready.range((round, NextStep::Begin, 0)..=(round, NextStep::Begin, Shard::MAX)).next()?;
         Some(TileId(self.header.plan.tiles(shard).start))
     }
 
@@ -128,30 +129,30 @@ impl Run {
     /// Does something to a runner, and keeps the indices true.
     pub fn with<T>(&mut self, shard: Shard, action: impl FnOnce(&mut Runner) -> T) -> Option<T> {
         let (runner, old) = self.runners.get_mut(&shard)?;
-        let before = (runner.tasks, runner.cargo.tiles.len(), runner.cargo.changes);
+        let before = (runner.tasks, runner.tiles.in_memory.len(), runner.tiles.changes);
         let result = action(runner);
         self.owed_borders.extend(runner.seams.owed.drain(..).map(|(asker, crossing)| (shard, asker, crossing)));
         // Weighing the tiles takes time, so it is done only when a task, a borrower or the disk has had them.
-        let same_cargo = before == (runner.tasks, runner.cargo.tiles.len(), runner.cargo.changes);
-        let cargo_bytes = if same_cargo { old.cargo_bytes } else { runner.cargo.bytes() };
+        let same_tiles = before == (runner.tasks, runner.tiles.in_memory.len(), runner.tiles.changes);
+        let tile_bytes = if same_tiles { old.tile_bytes } else { runner.tiles.bytes() };
         let new = Account {
             next: runner.next,
-            wish: runner.wish(),
+            next_step: runner.next_step(),
             is_loading: runner.is_loading(),
-            cargo_bytes,
+            tile_bytes,
             kept_bytes: runner.kept_bytes(),
         };
         let is_waiting = runner.is_waiting();
         let old = std::mem::take(old);
         self.strike(shard, &old);
-        self.wishes.extend(new.place_in_line(shard));
+        self.ready.extend(new.place_in_line(shard));
         self.rounds.insert((new.next, shard));
-        self.resident.extend((new.cargo_bytes > 0).then_some((new.next, shard)));
+        self.resident.extend((new.tile_bytes > 0).then_some((new.next, shard)));
         if is_waiting {
             self.waiting.insert(shard);
         }
         self.loading += u64::from(new.is_loading);
-        self.cargo_bytes += new.cargo_bytes;
+        self.tile_bytes += new.tile_bytes;
         self.kept_bytes += new.kept_bytes;
         self.runners.get_mut(&shard)?.1 = new;
         Some(result)
@@ -159,13 +160,13 @@ impl Run {
 
     fn strike(&mut self, shard: Shard, account: &Account) {
         if let Some(place) = account.place_in_line(shard) {
-            self.wishes.remove(&place);
+            self.ready.remove(&place);
         }
         self.rounds.remove(&(account.next, shard));
         self.resident.remove(&(account.next, shard));
         self.waiting.remove(&shard);
         self.loading -= u64::from(account.is_loading);
-        self.cargo_bytes -= account.cargo_bytes;
+        self.tile_bytes -= account.tile_bytes;
         self.kept_bytes -= account.kept_bytes;
     }
 
@@ -220,7 +221,7 @@ impl Run {
 
     /// Whether it has tiles of the frontier round, or an earlier one, that could be worked on now.
     pub fn is_behind(&self, frontier: Round) -> bool {
-        self.wishes.iter().take_while(|wish| wish.0 <= frontier).any(|wish| wish.1 != Wish::Seal)
+        self.ready.iter().take_while(|next_step| next_step.0 <= frontier).any(|next_step| next_step.1 != NextStep::Seal)
     }
 
     pub fn load(&self, cx: &Context, frontier: Round, threads: u32) -> Load {
@@ -232,10 +233,11 @@ impl Run {
         for (&shard, (runner, account)) in &self.runners {
             let (left, all) = runner.tiles_left(frontier);
             load.tiles_done += all - left;
-            let can_lend = matches!(runner.wish(), Some(Wish::Begin | Wish::Continue)) && runner.next == frontier;
+            let can_lend =
+                matches!(runner.next_step(), Some(NextStep::Begin | NextStep::Continue)) && runner.next == frontier;
             // Dense states take longer to send there and back than to advance.
             let bytes_max = (self.ask_time(frontier) * all).as_secs_f64() * cx.config.loan_bytes_per_second as f64;
-            if can_lend && runner.may_lend() && account.cargo_bytes as f64 <= bytes_max {
+            if can_lend && runner.may_lend() && account.tile_bytes as f64 <= bytes_max {
                 load.backlog += self.ask_time(frontier) * left / threads;
             }
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use seamline_model::{Program, Round};
 
 use super::run::Run;
-use super::runner::{Runner, Wish};
+use super::runner::{NextStep, Runner};
 use super::spilling::Move;
 use super::{Out, Owner, Worker};
 use crate::api::{JobId, Profile};
@@ -21,13 +21,13 @@ use crate::runtime::world::World;
 const ROUNDS_FEW: Round = 2;
 
 /// Of the memory that a node does not need for one task, one part in so many keeps decoded input before
-/// there are more lanes. Of what the lanes then leave, it may have two thirds.
+/// there are more threads. Of what the threads then leave, it may have two thirds.
 const CACHE_PART: u64 = 3;
 
 /// How a node's memory is divided.
 pub(super) struct Budget {
     /// How many tasks may run at once.
-    pub lanes: usize,
+    pub threads_max: usize,
     /// What is left for tiles and for what is kept until it is saved.
     room: u64,
     /// What programs may keep of the input that they have decoded.
@@ -45,18 +45,18 @@ impl Worker {
         let shards: u64 = self.runs.values().map(|run| run.shard_count() * run.header.plan.shard_memory()).sum();
         let spare = memory.saturating_sub(shards).saturating_sub(most(Plan::task_memory));
         let wanted = most(|plan| plan.outline.needs.cache_bytes);
-        let for_more_lanes = spare - wanted.min(spare / CACHE_PART);
-        let lanes = (1 + for_more_lanes / most(Plan::task_memory).max(1)).min(threads.max(1).into());
-        let beside_lanes = spare - (lanes - 1) * most(Plan::task_memory);
-        let cache = wanted.min((spare / CACHE_PART).max(beside_lanes / 3 * 2));
+        let for_more_threads = spare - wanted.min(spare / CACHE_PART);
+        let threads_max = (1 + for_more_threads / most(Plan::task_memory).max(1)).min(threads.max(1).into());
+        let beside_threads = spare - (threads_max - 1) * most(Plan::task_memory);
+        let cache = wanted.min((spare / CACHE_PART).max(beside_threads / 3 * 2));
         let memory = memory - cache;
-        let room = memory.saturating_sub(lanes * most(|plan| plan.outline.needs.workspace_bytes));
+        let room = memory.saturating_sub(threads_max * most(|plan| plan.outline.needs.workspace_bytes));
 
         let worst = plans().map(|plan| plan.for_worst_data());
         let all_spilled = worst.map(|plan| (plan.copy_disk() + plan.spill_disk()).saturating_mul(plan.shards.into()));
         let may_spill_all = all_spilled.fold(0, u64::saturating_add) <= disk;
         Budget {
-            lanes: lanes as usize,
+            threads_max: threads_max as usize,
             cache,
             room: if may_spill_all { room.min(cx.config.resident_bytes) } else { room },
         }
@@ -69,7 +69,7 @@ impl Worker {
         self.cache_bytes = budget.cache;
         self.flood_bytes = budget.room + queue_bytes(cx.config.profile.memory);
         self.serve_next(cx);
-        if self.bytes() > budget.room && self.spill(cx, budget.lanes, disk_left) {
+        if self.bytes() > budget.room && self.spill(cx, budget.threads_max, disk_left) {
             return;
         }
         let share = budget.room.saturating_sub(self.bytes()) / self.runs.len().max(1) as u64;
@@ -79,20 +79,20 @@ impl Worker {
         let place = |(&job, run): (&JobId, &Run)| (self.turns.place(run.contender(cx.config.profile.threads)), job);
         let mut jobs: Vec<_> = self.runs.iter().map(place).collect();
         jobs.sort_unstable();
-        let has_lane = |worker: &Worker| worker.tasks.len() + worker.moving.len() < budget.lanes;
+        let has_thread = |worker: &Worker| worker.tasks.len() + worker.moving.len() < budget.threads_max;
         for ahead in [false, true] {
             for (place, &(_, job)) in jobs.iter().enumerate() {
                 // A job of many short rounds would otherwise lose its turn whenever it waited for a round to be saved.
                 let standing = world.view.jobs.get(&job).map(|view| &view.standing);
                 let ahead = ahead || (place + 1 < jobs.len() && standing.is_some_and(|it| it.frontier > ROUNDS_FEW));
-                while has_lane(self) && self.grant(cx, world, programs, job, &budget, ahead).is_some() {}
+                while has_thread(self) && self.grant(cx, world, programs, job, &budget, ahead).is_some() {}
             }
-            while has_lane(self) && self.work_off_loan(cx, programs).is_some() {}
+            while has_thread(self) && self.work_off_loan(cx, programs).is_some() {}
         }
         self.keep_helping(cx, world, programs);
     }
 
-    /// Takes one step towards a job's most urgent wish, if that may be granted.
+    /// Takes one step towards a job's most urgent step, if that may be granted.
     fn grant(
         &mut self,
         cx: &mut Context,
@@ -108,17 +108,17 @@ impl Worker {
         let program = programs.get(cx, job, &run.header).filter(|_| standing.is_running())?;
         let recalled =
             |shard| self.moving.values().any(|(of, way)| *of == run.id.shard(shard) && matches!(way, Move::Recall(_)));
-        let &(round, wish, shard) = run
-            .wishes
+        let &(round, next_step, shard) = run
+            .ready
             .iter()
             .find(|&&(.., shard)| !recalled(shard))
-            .filter(|wish| ahead || wish.0 <= standing.frontier)?;
+            .filter(|next_step| ahead || next_step.0 <= standing.frontier)?;
         let of = run.id.shard(shard);
-        if wish == Wish::Begin {
+        if next_step == NextStep::Begin {
             let directive = directive_if_due(world, run, round, kept_bytes > budget.room / 2)?;
             return run.with(shard, |runner| runner.begin(cx, world, directive));
         }
-        if wish == Wish::Seal && run.with(shard, |runner| runner.seal_if_quiet(cx, world, &*program))? {
+        if next_step == NextStep::Seal && run.with(shard, |runner| runner.seal_if_quiet(cx, world, &*program))? {
             return Some(());
         }
         if !self.recall(cx, of)? {
@@ -126,12 +126,12 @@ impl Worker {
         }
         let run = self.runs.get_mut(&job)?;
         // Threads share a shard only when there are too few shards of this round to go round.
-        let rivals = run.wishes.iter().take(budget.lanes).take_while(|wish| wish.0 == round).count();
-        let (share, limits) = ((budget.lanes - self.tasks.len()).div_ceil(rivals.max(1)), run.limits(round));
+        let rivals = run.ready.iter().take(budget.threads_max).take_while(|next_step| next_step.0 == round).count();
+        let (share, limits) = ((budget.threads_max - self.tasks.len()).div_ceil(rivals.max(1)), run.limits(round));
         let beyond = run.next_to_begin(round);
         let (work, life) =
             run.with(shard, |runner| Some((runner.work(cx, world, share, limits, beyond)?, runner.life)))??;
-        self.turns.grant(run.contender(cx.config.profile.threads), budget.lanes as u32);
+        self.turns.grant(run.contender(cx.config.profile.threads), budget.threads_max as u32);
         self.start(cx, of, Owner::Runner(life), program, work);
         Some(())
     }

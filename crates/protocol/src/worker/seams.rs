@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use seamline_model::Round;
 
-use super::cargo::SpillFile;
+use super::tiles::SpillFile;
 use crate::api::Address;
 use crate::codec::{decode, encode};
 use crate::job::entry::Border;
@@ -32,9 +32,9 @@ pub struct Crossing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Direction {
     /// Kept until the round is sealed.
-    Heard,
+    Received,
     /// Kept until the round is saved, in case the neighbour asks again.
-    Told,
+    Sent,
 }
 
 enum Borders {
@@ -54,7 +54,7 @@ pub struct Seams {
 
 impl Crossing {
     fn heard(round: Round, neighbour: Shard) -> Crossing {
-        Crossing { round, direction: Direction::Heard, neighbour }
+        Crossing { round, direction: Direction::Received, neighbour }
     }
 }
 
@@ -94,7 +94,7 @@ impl Seams {
             if let Some((peer, _)) = &seam.peer {
                 cx.send(peer, Message::Borders(SeamRound { of: me, to, round }, borders.clone()));
             }
-            told.push((Crossing { round, direction: Direction::Told, neighbour: to }, Borders::Here(borders)));
+            told.push((Crossing { round, direction: Direction::Sent, neighbour: to }, Borders::Here(borders)));
             seam.retry.rest(cx);
         }
         for (crossing, borders) in told {
@@ -106,7 +106,7 @@ impl Seams {
     pub fn repeat(&mut self, cx: &mut Context, peer: &Address, me: ShardId, to: Shard, from: Round) {
         for (&crossing, borders) in self.crossings.range(Crossing::heard(from, 0)..) {
             match borders {
-                _ if (crossing.direction, crossing.neighbour) != (Direction::Told, to) => {}
+                _ if (crossing.direction, crossing.neighbour) != (Direction::Sent, to) => {}
                 Borders::Here(borders) => {
                     cx.send(peer, Message::Borders(SeamRound { of: me, to, round: crossing.round }, borders.clone()));
                 }
@@ -191,7 +191,7 @@ impl Seams {
 
     /// The borders that take the most memory, and how much. Those heard in the round `needed` do not count.
     pub fn largest(&self, needed: Option<Round>) -> Option<(u64, Crossing)> {
-        let is_needed = |it: &Crossing| it.direction == Direction::Heard && Some(it.round) == needed;
+        let is_needed = |it: &Crossing| it.direction == Direction::Received && Some(it.round) == needed;
         self.crossings.iter().filter(|(it, _)| !is_needed(it)).map(|(&it, borders)| (borders.bytes(), it)).max()
     }
 

@@ -1,6 +1,6 @@
 //! Moving things to the disk when memory is short, and reading them back.
 //!
-//! Whatever grows with a job's data can be spilled: shards' [tiles](super::cargo), the entries that wait for their round
+//! Whatever grows with a job's data can be spilled: shards' [tiles](super::tiles), the entries that wait for their round
 //! to be saved, and the borders that wait at a seam. That is why admission need not count their worst sizes.
 
 use std::cmp::Reverse;
@@ -44,16 +44,16 @@ impl Worker {
     }
 
     /// Moves something to the disk, from whichever takes more memory: tiles, or what is kept for others. Says whether
-    /// memory is worth waiting for. What the next tasks of so many `lanes` will need stays.
-    pub(super) fn spill(&mut self, cx: &mut Context, lanes: usize, disk_left: u64) -> bool {
+    /// memory is worth waiting for. What the next tasks of so many `threads_max` will need stays.
+    pub(super) fn spill(&mut self, cx: &mut Context, threads_max: usize, disk_left: u64) -> bool {
         if self.spill_error.is_some() || self.is_spilling() {
             return true;
         }
         let kept_bytes: u64 = self.runs.values().map(|run| run.kept_bytes).sum();
         let choice = if 2 * kept_bytes > self.bytes() {
-            self.largest_kept(lanes).or_else(|| self.last_needed_tiles(lanes))
+            self.largest_kept(threads_max).or_else(|| self.last_needed_tiles(threads_max))
         } else {
-            self.last_needed_tiles(lanes).or_else(|| self.largest_kept(lanes))
+            self.last_needed_tiles(threads_max).or_else(|| self.largest_kept(threads_max))
         };
         let Some((bytes, of, what)) = choice else { return false };
         if bytes > disk_left {
@@ -63,7 +63,7 @@ impl Worker {
             return true;
         }
         let op = self.with(of, |runner| match what {
-            Spilled::Tiles => Some(runner.cargo.spill(cx)),
+            Spilled::Tiles => Some(runner.tiles.spill(cx)),
             Spilled::Entry(round) => runner.spill_entry(cx, round),
             Spilled::Borders(crossing) => runner.seams.spill(cx, crossing),
         });
@@ -73,23 +73,23 @@ impl Worker {
     }
 
     /// The tiles of the shard that will be needed last, in the job that has the most in memory.
-    fn last_needed_tiles(&self, lanes: usize) -> Option<(u64, ShardId, Spilled)> {
+    fn last_needed_tiles(&self, threads_max: usize) -> Option<(u64, ShardId, Spilled)> {
         let mut largest_first: Vec<&Run> = self.runs.values().collect();
-        largest_first.sort_by_key(|run| Reverse(run.cargo_bytes));
+        largest_first.sort_by_key(|run| Reverse(run.tile_bytes));
         largest_first.into_iter().find_map(|run| {
-            let soon = needed_soon(run, lanes);
+            let soon = needed_soon(run, threads_max);
             let resident = run.resident.iter().rev().filter(|(_, shard)| !soon.contains(shard));
             let mut runners = resident.filter_map(|&(_, shard)| Some((shard, run.runner(shard)?)));
             let (shard, runner) = runners.find(|(_, runner)| !runner.is_busy())?;
-            Some((runner.cargo.bytes(), run.id.shard(shard), Spilled::Tiles))
+            Some((runner.tiles.bytes(), run.id.shard(shard), Spilled::Tiles))
         })
     }
 
     /// The largest entries or borders. Entries and told borders have been sent already, and are seldom read again.
-    fn largest_kept(&self, lanes: usize) -> Option<(u64, ShardId, Spilled)> {
+    fn largest_kept(&self, threads_max: usize) -> Option<(u64, ShardId, Spilled)> {
         let mut largest = None;
         for run in self.runs.values() {
-            let soon = needed_soon(run, lanes);
+            let soon = needed_soon(run, threads_max);
             for (shard, runner) in run.runners() {
                 let of = run.id.shard(shard);
                 let entry = runner.entry_to_spill().map(|(bytes, round)| (bytes, of, Spilled::Entry(round)));
@@ -104,8 +104,8 @@ impl Worker {
     pub(super) fn recall(&mut self, cx: &mut Context, of: ShardId) -> Option<bool> {
         let (op, what) = self.with(of, |runner| match runner.borders_to_recall() {
             Some(crossing) => (runner.seams.read(crossing).map(|read| cx.disk(read)), Some(Spilled::Borders(crossing))),
-            None if runner.cargo.is_here() => (None, None),
-            None => (runner.cargo.recall(cx), Some(Spilled::Tiles)),
+            None if runner.tiles.is_here() => (None, None),
+            None => (runner.tiles.recall(cx), Some(Spilled::Tiles)),
         })?;
         let Some(what) = what else { return Some(true) };
         self.moving.insert(op?, (of, Move::Recall(what)));
@@ -148,7 +148,7 @@ impl Worker {
         }
         let reply = outcome.as_ref().ok();
         let is_whole = self.with(of, |runner| match way {
-            Move::Spill(Spilled::Tiles) | Move::Recall(Spilled::Tiles) => runner.cargo.disk_done(cx, op, reply),
+            Move::Spill(Spilled::Tiles) | Move::Recall(Spilled::Tiles) => runner.tiles.disk_done(cx, op, reply),
             Move::Spill(Spilled::Entry(round)) => {
                 runner.entry_written(cx, round, reply.is_some());
                 true
@@ -165,8 +165,8 @@ impl Worker {
     }
 }
 
-fn needed_soon(run: &Run, lanes: usize) -> Vec<Shard> {
-    run.wishes.iter().take(lanes).map(|&(.., shard)| shard).collect()
+fn needed_soon(run: &Run, threads_max: usize) -> Vec<Shard> {
+    run.ready.iter().take(threads_max).map(|&(.., shard)| shard).collect()
 }
 
 /// Says whether the runner still has all that it should.

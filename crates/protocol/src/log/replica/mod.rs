@@ -15,7 +15,7 @@ use seamline_model::Round;
 use serve::Purpose;
 
 use crate::api::{Address, JobId};
-use crate::job::entry::{self, Head, Kind, Sealed};
+use crate::job::entry::{self, Entry, Head, Kind};
 use crate::job::ledger::Ledger;
 use crate::job::plan::{RunId, Shard, ShardId};
 use crate::runtime::context::{Context, Retry};
@@ -135,7 +135,7 @@ impl Replica {
         storage: &mut Storage,
         from: &Address,
         of: ShardId,
-        entries: Vec<Sealed>,
+        entries: Vec<Entry>,
     ) -> bool {
         if !self.duties.contains_key(&of) || (from != cx.address() && storage.is_congested(cx)) {
             return false;
@@ -175,7 +175,7 @@ impl Replica {
 
     /// Takes an entry that was on the disk at the start, before the ledgers are known.
     pub fn found(&mut self, storage: &mut Storage, of: ShardId, value: Bytes) {
-        let Ok(Sealed { head, bytes }) = Sealed::try_from(value) else { return };
+        let Ok(Entry { head, bytes }) = Entry::try_from(value) else { return };
         match head.kind {
             Kind::Results => self.found.push((of, head, bytes.len() as u64)),
             _ => self.add_to_copy(storage, of, head, bytes.len() as u64),
@@ -191,7 +191,7 @@ impl Replica {
 
     /// Takes an entry that has been written.
     pub fn durable(&mut self, world: &World, storage: &mut Storage, of: ShardId, value: Bytes) {
-        if let Ok(Sealed { head, bytes }) = Sealed::try_from(value) {
+        if let Ok(Entry { head, bytes }) = Entry::try_from(value) {
             self.add(world, storage, of, head, bytes.len() as u64);
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::api::{Address, JobId};
-use crate::job::entry::Sealed;
+use crate::job::entry::Entry;
 use crate::job::plan::{RunId, ShardId, queue_bytes};
 use crate::job::result::{ShardResult, ShardSet};
 use crate::runtime::context::Context;
@@ -112,7 +112,7 @@ impl Results {
     }
 
     /// Takes a result that was asked for. On a slow link it may come long after that was given up.
-    pub fn take(&mut self, cx: &Context, storage: &mut Storage, of: ShardId, entry: Sealed) {
+    pub fn take(&mut self, cx: &Context, storage: &mut Storage, of: ShardId, entry: Entry) {
         self.asked.remove(&of);
         self.last_bytes = Some(entry.bytes.len() as u64);
         let has_room = !storage.is_known(&Key::Result(of)) && !storage.is_congested(cx);

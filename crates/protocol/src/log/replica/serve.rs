@@ -7,7 +7,7 @@ use seamline_model::{Round, TileId};
 
 use super::{LogCopy, Replica, key};
 use crate::api::{Address, Update};
-use crate::job::entry::{self, Kind, Sealed};
+use crate::job::entry::{self, Entry, Kind};
 use crate::job::plan::ShardId;
 use crate::job::result::{ShardResult, shards_with_reports};
 use crate::runtime::context::Context;
@@ -101,8 +101,8 @@ impl Replica {
         id: u64,
         values: Option<Vec<Bytes>>,
     ) {
-        let log: Option<Vec<Sealed>> =
-            values.and_then(|values| values.into_iter().map(|value| Sealed::try_from(value).ok()).collect());
+        let log: Option<Vec<Entry>> =
+            values.and_then(|values| values.into_iter().map(|value| Entry::try_from(value).ok()).collect());
         let (Some(purpose), Some(log)) = (self.reads.remove(&id), log) else { return };
         match purpose {
             Purpose::Log(to, request, more) => cx.send_log(&to, LogAnswer { request, entries: log, more }),
@@ -153,7 +153,7 @@ impl Replica {
         cx: &mut Context,
         storage: &mut Storage,
         of: ShardId,
-        entry: &Sealed,
+        entry: &Entry,
     ) -> Option<ShardResult> {
         let result = ShardResult::open(of, entry);
         if result.is_none() {
@@ -170,7 +170,7 @@ fn send_outputs(cx: &mut Context, to: &Address, request: &OutputsRequest, all: O
     cx.send(to, Message::Outputs(request.id, request.of.shard, outputs.ok_or(Absent::Folded)));
 }
 
-fn make_result(world: &World, of: ShardId, log: &[Sealed], best_round: Round) -> Option<Sealed> {
+fn make_result(world: &World, of: ShardId, log: &[Entry], best_round: Round) -> Option<Entry> {
     let has_reports = shards_with_reports(world.plan(of.run.job)?.shards).any(|shard| shard == of.shard);
     let reports = if has_reports { world.all_reports(of.run)? } else { Vec::new() };
     let result = ShardResult { best_round, outputs: entry::outputs(log, best_round)?, reports };

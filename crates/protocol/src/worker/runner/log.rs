@@ -5,7 +5,7 @@ use seamline_model::Round;
 use super::{Runner, Stage};
 use crate::api::{Address, Bug};
 use crate::compute::task::Work;
-use crate::job::entry::{self, Kind, Sealed};
+use crate::job::entry::{self, Entry, Kind};
 use crate::runtime::context::Context;
 use crate::runtime::world::World;
 use crate::transport::message::{LogAnswer, LogRequest, Message, Role};
@@ -38,7 +38,7 @@ impl Runner {
         if request.from != self.next {
             return;
         }
-        let is_of_use = |entry: &Sealed| match entry.head.kind {
+        let is_of_use = |entry: &Entry| match entry.head.kind {
             Kind::Plain | Kind::Snapshot => entry.head.round < horizon,
             Kind::Base => true,
             // A result has no records to go on from. Its job has ended, though this node may not have heard yet.

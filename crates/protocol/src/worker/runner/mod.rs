@@ -19,15 +19,15 @@ use bytes::Bytes;
 use seamline_model::{Program, Round, TileId};
 
 use self::unsaved::SpilledEntries;
-use super::cargo::Cargo;
 use super::run::TaskLimits;
 use super::seams::{Crossing, Direction, Seams};
+use super::tiles::SpillableTiles;
 use super::timesheet::Timesheet;
 use crate::api::Address;
 use crate::compute::loan::{Loan, Repayment};
-use crate::compute::shard::{self, Books, Happened, Index, Layout};
+use crate::compute::shard::{self, Activity, Index, Layout, LogState};
 use crate::compute::task::{Outcome, Work};
-use crate::job::entry::Sealed;
+use crate::job::entry::Entry;
 use crate::job::plan::{Plan, ShardId};
 use crate::runtime::context::{Context, Retry};
 use crate::runtime::world::World;
@@ -54,7 +54,7 @@ enum Stage {
 
 /// What a runner wants a thread for. Within a round, the earlier goes first: it holds up more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Wish {
+pub enum NextStep {
     Seal,
     Restore,
     Continue,
@@ -77,13 +77,13 @@ pub struct Runner {
     defaulted: Option<Round>,
 
     layout: Option<Arc<Layout>>,
-    pub cargo: Cargo,
-    books: Books,
+    pub tiles: SpillableTiles,
+    log_state: LogState,
     directive: Bytes,
     awake: Vec<Index>,
     pub seams: Seams,
     /// The log while it is being loaded, and then the entries that replicas may still need from us.
-    kept: BTreeMap<Round, Sealed>,
+    kept: BTreeMap<Round, Entry>,
     spilled: SpilledEntries,
     /// The digest and the sums of each round that is sealed and not saved.
     pub sums: BTreeMap<Round, (u64, Bytes)>,
@@ -103,8 +103,8 @@ impl Runner {
             suspect_until: world.view.slot(id).map_or(0, |slot| slot.suspect_until),
             defaulted: None,
             layout: None,
-            cargo: Cargo::default(),
-            books: Books::default(),
+            tiles: SpillableTiles::default(),
+            log_state: LogState::default(),
             directive: Bytes::new(),
             awake: Vec::new(),
             seams: Seams::default(),
@@ -148,7 +148,7 @@ impl Runner {
     }
 
     pub fn may_lend(&self) -> bool {
-        self.cargo.is_here() && !self.is_suspect() && self.defaulted != Some(self.next)
+        self.tiles.is_here() && !self.is_suspect() && self.defaulted != Some(self.next)
     }
 
     /// Follows a change in the job's slots or frontier.
@@ -159,10 +159,10 @@ impl Runner {
         }
         let frontier = self.frontier(world);
         self.sums = self.sums.split_off(&frontier);
-        self.seams.forget_before(cx, Direction::Heard, self.next);
+        self.seams.forget_before(cx, Direction::Received, self.next);
         self.timesheet.forget_before(frontier.min(self.next).saturating_sub(1));
         if !self.is_lost(world) {
-            self.seams.forget_before(cx, Direction::Told, frontier);
+            self.seams.forget_before(cx, Direction::Sent, frontier);
             self.forget_entries(cx, frontier);
         }
         self.seams.follow(cx, world, self.id, self.next);
@@ -183,32 +183,32 @@ impl Runner {
             Stage::Listening => self.seams.ask(cx, world, self.id, self.next, false),
             _ => {}
         }
-        let is_loaded = self.layout.is_some() || self.wish() == Some(Wish::Restore);
+        let is_loaded = self.layout.is_some() || self.next_step() == Some(NextStep::Restore);
         let overtaken = is_loaded && self.next < self.frontier(world) && !self.is_lost(world);
         !overtaken || cx.since(self.born) < cx.config.heartbeat
     }
 
-    pub fn wish(&self) -> Option<Wish> {
+    pub fn next_step(&self) -> Option<NextStep> {
         match &self.stage {
-            Stage::Restoring if self.tasks == 0 => Some(Wish::Restore),
-            Stage::Resting => Some(Wish::Begin),
-            Stage::Advancing { queue, .. } if !queue.is_empty() => Some(Wish::Continue),
-            Stage::Listening if self.seams.has_heard(self.next) => Some(Wish::Seal),
+            Stage::Restoring if self.tasks == 0 => Some(NextStep::Restore),
+            Stage::Resting => Some(NextStep::Begin),
+            Stage::Advancing { queue, .. } if !queue.is_empty() => Some(NextStep::Continue),
+            Stage::Listening if self.seams.has_heard(self.next) => Some(NextStep::Seal),
             _ => None,
         }
     }
 
     /// Spilled borders that it needs in order to seal its round.
     pub fn borders_to_recall(&self) -> Option<Crossing> {
-        self.seams.to_recall(self.next).filter(|_| self.wish() == Some(Wish::Seal))
+        self.seams.to_recall(self.next).filter(|_| self.next_step() == Some(NextStep::Seal))
     }
 
     /// Removes all its files.
     pub fn discard(&mut self, cx: &mut Context) {
-        self.cargo.discard_file(cx);
+        self.tiles.discard_file(cx);
         self.forget_entries(cx, Round::MAX);
-        self.seams.forget_before(cx, Direction::Heard, Round::MAX);
-        self.seams.forget_before(cx, Direction::Told, Round::MAX);
+        self.seams.forget_before(cx, Direction::Received, Round::MAX);
+        self.seams.forget_before(cx, Direction::Sent, Round::MAX);
     }
 
     pub fn kept_bytes(&self) -> u64 {
@@ -222,7 +222,7 @@ impl Runner {
         let all = self.plan.tiles(self.id.shard).len() as u32;
         match &self.stage {
             _ if self.next > round => (0, all),
-            Stage::Resting if self.next == round => (self.books.restless.len() as u32, all),
+            Stage::Resting if self.next == round => (self.log_state.active.len() as u32, all),
             Stage::Advancing { queue, out } if self.next == round => ((queue.len() + out.len()) as u32, all),
             Stage::Listening | Stage::Sealing if self.next == round => (0, all),
             _ => (all, all),
@@ -241,8 +241,8 @@ impl Runner {
     /// Begins the next round. If no tile has to be asked, that is all there is to it.
     pub fn begin(&mut self, cx: &mut Context, world: &World, directive: Bytes) {
         let all = self.plan.tiles(self.id.shard).len() as u32;
-        let restless = std::mem::take(&mut self.books.restless);
-        let queue = if directive == self.directive { restless.into() } else { (0..all).collect() };
+        let active = std::mem::take(&mut self.log_state.active);
+        let queue = if directive == self.directive { active.into() } else { (0..all).collect() };
         self.stage = Stage::Advancing { queue, out: BTreeMap::new() };
         self.directive = directive;
         self.tell_if_advanced(cx, world);
@@ -252,21 +252,21 @@ impl Runner {
     pub fn seal_if_quiet(&mut self, cx: &mut Context, world: &World, program: &dyn Program) -> bool {
         let Some(layout) = self.layout.clone() else { return false };
         let quiet = self.awake.is_empty() && self.seams.is_quiet(self.next);
-        if !quiet || self.books.saves_states(&layout, self.next) {
+        if !quiet || self.log_state.saves_states(&layout, self.next) {
             return false;
         }
-        let happened = self.happened();
-        let sealed = shard::seal(program, &layout, &mut [], &mut self.books, happened);
+        let activity = self.activity();
+        let sealed = shard::seal(program, &layout, &mut [], &mut self.log_state, activity);
         self.sealed(cx, world, sealed);
         true
     }
 
-    fn happened(&mut self) -> Happened {
+    fn activity(&mut self) -> Activity {
         let (awake, heard) = (std::mem::take(&mut self.awake), self.seams.take(self.next));
-        Happened { round: self.next, awake, heard }
+        Activity { round: self.next, awake, heard }
     }
 
-    /// The work for its wish. Advancing takes a `share`th of the tiles still to be asked, within the `limits`.
+    /// The work for its next step. Advancing takes a `share`th of the tiles still to be asked, within the `limits`.
     /// Once this shard has none left, the node will go on with the tile `beyond`.
     pub fn work(
         &mut self,
@@ -278,7 +278,7 @@ impl Runner {
     ) -> Option<Work> {
         let Some(layout) = self.layout.clone() else { return self.restore(cx, world) };
         self.tasks += 1;
-        self.cargo.discard_file(cx);
+        self.tiles.discard_file(cx);
         if let Some(loan) = self.lend(cx, share, limits.asked, None) {
             let first = self.plan.tiles(self.id.shard).start;
             let queued = if let Stage::Advancing { queue, .. } = &self.stage { queue.front() } else { None };
@@ -286,21 +286,21 @@ impl Runner {
             return Some(Work::Advance { first, loan, awake_max: limits.awake, upcoming });
         }
         self.stage = Stage::Sealing;
-        let (tiles, books) = (std::mem::take(&mut self.cargo.tiles), std::mem::take(&mut self.books));
-        Some(Work::Seal { layout, tiles, books, happened: self.happened() })
+        let (tiles, log_state) = (std::mem::take(&mut self.tiles.in_memory), std::mem::take(&mut self.log_state));
+        Some(Work::Seal { layout, tiles, log_state, activity: self.activity() })
     }
 
     /// Copies of some tiles that are still to be asked: for a task here, or for a helper until they are `due`.
     pub fn lend(&mut self, cx: &mut Context, share: usize, most: usize, due: Option<Duration>) -> Option<Loan> {
         let Stage::Advancing { queue, out } = &mut self.stage else { return None };
         let (mut tiles, mut bytes, most) = (Vec::new(), 0, most.min(queue.len().div_ceil(share)));
-        while self.cargo.is_here()
+        while self.tiles.is_here()
             && tiles.len() < most
             && (due.is_none() || bytes < LOAN_BYTES_MAX)
             && let Some(index) = queue.pop_front()
         {
-            self.cargo.discard_file(cx);
-            let tile = self.cargo.tiles[index as usize].clone();
+            self.tiles.discard_file(cx);
+            let tile = self.tiles.in_memory[index as usize].clone();
             bytes += tile.bytes();
             out.insert(index, due);
             tiles.push((index, tile));
@@ -321,17 +321,17 @@ impl Runner {
     /// Takes the results of tiles that have none yet, whoever computed them. `time` is what each would take here.
     pub fn repay(&mut self, cx: &mut Context, world: &World, paid: Repayment, time: Duration) {
         let Stage::Advancing { queue, out } = &mut self.stage else { return };
-        if paid.round != self.next || !self.cargo.is_here() {
+        if paid.round != self.next || !self.tiles.is_here() {
             return;
         }
-        self.cargo.discard_file(cx);
+        self.tiles.discard_file(cx);
         for (index, step) in paid.steps {
             let mut unqueue = || queue.remove(queue.iter().position(|&queued| queued == index)?);
             if out.remove(&index).is_some() || unqueue().is_some() {
                 self.timesheet.spend(time);
                 if let Some(step) = step {
-                    self.cargo.tiles[index as usize].take(step);
-                    self.cargo.changes += 1;
+                    self.tiles.in_memory[index as usize].take(step);
+                    self.tiles.changes += 1;
                     self.awake.push(index);
                 }
             }
@@ -352,7 +352,8 @@ impl Runner {
                 for (round, borders) in restored.told {
                     self.seams.tell(cx, self.id, &self.plan, round, borders);
                 }
-                (self.layout, self.cargo.tiles, self.books) = (Some(layout), restored.tiles, restored.books);
+                (self.layout, self.tiles.in_memory, self.log_state) =
+                    (Some(layout), restored.tiles, restored.log_state);
                 (self.stage, self.born) = (Stage::Resting, cx.now);
                 self.timesheet.restored(self.next.saturating_sub(1), took);
                 self.reconcile(cx, world);
@@ -364,8 +365,8 @@ impl Runner {
                 let each = took / paid.steps.len().max(1) as u32;
                 self.repay(cx, world, paid, each);
             }
-            Outcome::Sealed(tiles, books, sealed) => {
-                (self.cargo.tiles, self.books) = (tiles, books);
+            Outcome::Sealed(tiles, log_state, sealed) => {
+                (self.tiles.in_memory, self.log_state) = (tiles, log_state);
                 self.timesheet.spend(took);
                 self.sealed(cx, world, sealed);
             }
@@ -378,7 +379,7 @@ impl Runner {
             return;
         }
         self.awake.sort_unstable();
-        let written = self.awake.iter().map(|&index| layout.written(index, &self.cargo.tiles[index as usize]));
+        let written = self.awake.iter().map(|&index| layout.written(index, &self.tiles.in_memory[index as usize]));
         let borders = written.flat_map(|written| written.told().collect::<Vec<_>>()).collect();
         self.seams.tell(cx, self.id, &self.plan, self.next, borders);
         self.stage = Stage::Listening;
@@ -387,7 +388,7 @@ impl Runner {
         }
     }
 
-    fn sealed(&mut self, cx: &mut Context, world: &World, (entry, sums): (Sealed, Bytes)) {
+    fn sealed(&mut self, cx: &mut Context, world: &World, (entry, sums): (Entry, Bytes)) {
         for replica in world.view.replicas(self.id, cx.address()) {
             cx.send(replica, Message::Entry(self.id, entry.clone()));
         }

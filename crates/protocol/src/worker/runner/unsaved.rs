@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use seamline_model::Round;
 
 use super::Runner;
-use crate::job::entry::Sealed;
+use crate::job::entry::Entry;
 use crate::runtime::context::Context;
 use crate::runtime::driver::{DiskOp, DiskReply};
-use crate::worker::cargo::SpillFile;
+use crate::worker::tiles::SpillFile;
 
 /// By round. They are older than all the entries that are in memory.
 pub type SpilledEntries = BTreeMap<Round, SpillFile>;
@@ -45,8 +45,8 @@ impl Runner {
     }
 
     /// The entry that a read has given, unless it is damaged.
-    pub fn entry_read(&self, round: Round, reply: Option<&DiskReply>) -> Option<Sealed> {
-        Sealed::try_from(self.spilled.get(&round)?.check(reply)?.clone()).ok()
+    pub fn entry_read(&self, round: Round, reply: Option<&DiskReply>) -> Option<Entry> {
+        Entry::try_from(self.spilled.get(&round)?.check(reply)?.clone()).ok()
     }
 
     /// Drops the entries of the rounds before one.

@@ -10,8 +10,8 @@ use crate::runtime::driver::{DiskOp, DiskReply};
 pub const SPILL_PREFIX: &str = "spill-";
 
 #[derive(Default)]
-pub struct Cargo {
-    pub tiles: Vec<Tile>,
+pub struct SpillableTiles {
+    pub in_memory: Vec<Tile>,
     spill: Option<Spill>,
     /// Goes up whenever a tile has changed.
     pub changes: u64,
@@ -64,19 +64,19 @@ enum Stage {
     Reading(u64),
 }
 
-impl Cargo {
+impl SpillableTiles {
     pub fn is_here(&self) -> bool {
         self.spill.as_ref().is_none_or(|spill| matches!(spill.stage, Stage::Writing(_)))
     }
 
     pub fn bytes(&self) -> u64 {
-        self.tiles.iter().map(Tile::bytes).sum()
+        self.in_memory.iter().map(Tile::bytes).sum()
     }
 
     /// Starts to write the tiles out, and gives the disk operation.
     pub fn spill(&mut self, cx: &mut Context) -> u64 {
         self.discard_file(cx);
-        let (op, file) = SpillFile::write(cx, encode(&self.tiles));
+        let (op, file) = SpillFile::write(cx, encode(&self.in_memory));
         self.spill = Some(Spill { file, stage: Stage::Writing(op) });
         op
     }
@@ -100,13 +100,15 @@ impl Cargo {
     pub fn disk_done(&mut self, cx: &mut Context, op: u64, reply: Option<&DiskReply>) -> bool {
         let Some(spill) = &mut self.spill else { return true };
         match (spill.stage, reply) {
-            (Stage::Writing(write), Some(_)) if write == op => (self.tiles, spill.stage) = (Vec::new(), Stage::Away),
+            (Stage::Writing(write), Some(_)) if write == op => {
+                (self.in_memory, spill.stage) = (Vec::new(), Stage::Away)
+            }
             (Stage::Writing(write), None) if write == op => self.discard_file(cx),
             (Stage::Reading(read), _) if read == op => {
                 let tiles = spill.file.check(reply).and_then(|data| decode(data));
                 self.discard_file(cx);
                 let Some(tiles) = tiles else { return false };
-                self.tiles = tiles;
+                self.in_memory = tiles;
             }
             _ => {}
         }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::JobId;
 use crate::codec::{decode, decode_prefix, encode, hash64};
-use crate::job::entry::{Head, Kind, Mark, Entry};
+use crate::job::entry::{Entry, Head, Kind, Mark};
 use crate::job::ledger::Ledger;
 use crate::job::plan::{RunId, SHARDS_MAX, Shard, ShardId};
 

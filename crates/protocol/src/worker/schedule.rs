@@ -95,13 +95,13 @@ impl Worker {
         self.keep_helping(cx, world, programs);
     }
 
-    /// Repeats a turn that could not read its input, if there is a lane and memory for it as for a loan.
+    /// Repeats a turn that could not read its input, if there is a thread and memory for it as for a loan.
     fn retry_failed_turn(&mut self, cx: &mut Context, world: &World, programs: &mut Programs) -> Option<()> {
         let free = job_memory(cx.config.profile.memory).saturating_sub(self.bytes());
         let mut headers = programs.untried().filter_map(|job| Some((job, world.ledger(job)?.header.clone()?)));
         let (job, header) = headers.find(|(_, header)| header.plan.task_memory() <= free)?;
         drop(headers);
-        if self.tasks.len() + self.moving.len() >= self.budget(cx).lanes {
+        if self.tasks.len() + self.moving.len() >= self.budget(cx).threads_max {
             return None;
         }
         let (program, (of, turn)) = programs.take_untried(job)?;

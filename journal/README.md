@@ -92,6 +92,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The baseline](baseline.md), [the full job](the-full-job.md) | What real machines showed |
 | [The figures of 0.1.0](the-first-figures.md) | What was measured before the solver and the control plane were rebuilt |
 | [A newcomer's hour](a-newcomers-hour.md) | Which real image to show, and what following our own guides turned up |
+| [Fencing a late writer](fencing-a-late-writer.md) | Why a result is moved into place from a folder that its successor can empty |
 | [The nightly run and the first screen](the-nightly-run-and-the-first-screen.md) | How a night publishes, where a warm start fails, and what the README may claim |
 | [Watching a running job](watching-a-running-job.md) | Where progress comes from, what Ctrl-C means, and how the page may cancel |
 | [The time of the build](the-time-of-the-build.md) | Why a newcomer waited five minutes |

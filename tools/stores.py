@@ -66,7 +66,15 @@ class S3:
 
 @contextlib.contextmanager
 def s3(bucket):
-    with serving(make_server("127.0.0.1", 0, create_backend_app("s3"), threaded=True)) as port:
+    moto = create_backend_app("s3")
+
+    def app(request, respond):
+        # Google's XML API is that of S3, but for the name of this header.
+        if source := request.get("HTTP_X_GOOG_COPY_SOURCE"):
+            request["HTTP_X_AMZ_COPY_SOURCE"] = source
+        return moto(request, respond)
+
+    with serving(make_server("127.0.0.1", 0, app, threaded=True)) as port:
         yield S3(port, bucket)
 
 
@@ -158,13 +166,23 @@ def plain_web(folder):
 
 
 class Proxy(http.server.ThreadingHTTPServer):
-    """Passes requests on, unless `mischief(method, path)` says "throttle", "hang", "cut" (half way) or "deny"."""
+    """Passes requests on, unless `mischief(method, path)` says "throttle", "hang", "cut" (half way) or "deny".
+
+    It may also give an event. The request is then passed on once that is set, even if its sender is gone by then.
+    """
 
     request_queue_size = 128
 
     def __init__(self, port, mischief):
         super().__init__(("127.0.0.1", 0), Relay)
         self.port, self.mischief, self.done, self.lock = port, mischief, collections.Counter(), threading.Lock()
+        self.passed = collections.Counter()
+
+    def release(self, event):
+        """Lets the requests that wait for an event go on, and returns when the store has answered them all."""
+        event.set()
+        while self.passed[event] < self.done[event]:
+            time.sleep(0.01)
 
     def handle_error(self, request, client_address):
         """Clients hang up, and are killed."""
@@ -178,6 +196,8 @@ class Relay(http.server.BaseHTTPRequestHandler):
             self.server.done[mischief] += 1
         if mischief == "hang":
             return self.rfile.read(1)
+        if isinstance(mischief, threading.Event):
+            mischief.wait()
         if mischief in ("throttle", "deny"):
             status, code = (503, "SlowDown") if mischief == "throttle" else (403, "InvalidAccessKeyId")
             content = f"<Error><Code>{code}</Code><AWSAccessKeyId>{KEY}</AWSAccessKeyId></Error>".encode()
@@ -187,6 +207,8 @@ class Relay(http.server.BaseHTTPRequestHandler):
                 connection.request(self.command, self.path, body, dict(self.headers))
                 response = connection.getresponse()
                 status, headers, content = response.status, response.getheaders(), response.read()
+            with self.server.lock:
+                self.server.passed[mischief] += 1
         self.send_response_only(status)
         for header in headers:
             self.send_header(*header)

@@ -67,6 +67,9 @@ class Store:
     def heal(self):
         self.victims = lambda path: False
 
+    def content(self):
+        return {key: self.s3.client.get_object(Bucket=self.s3.bucket, Key=key)["Body"].read() for key in self.s3.keys()}
+
     def outputs(self, ending):
         return "-o", f"{self.s3.url}/map{ending}", "--confidence", f"{self.s3.url}/sure{ending}"
 
@@ -75,7 +78,8 @@ class Store:
 def store(monkeypatch):
     with stores.s3(uuid.uuid4().hex) as s3, contextlib.ExitStack() as stack:
         store = Store(s3)
-        port = stack.enter_context(stores.serving(stores.Proxy(s3.port, store.judge)))
+        store.proxy = stores.Proxy(s3.port, store.judge)
+        port = stack.enter_context(stores.serving(store.proxy))
         for name, value in (s3.env(port) | {"SEAMLINE_STORE_TIMEOUT": "2"}).items():
             monkeypatch.setenv(name, value)
         yield store
@@ -168,6 +172,30 @@ def test_the_next_leader_publishes(cluster, store, expected, tmp_path, fault, ou
     assert len(store.s3.keys()) == files
 
 
+@pytest.mark.parametrize(
+    "out, moment",
+    [(".zarr", ("/0.15", "/0/15")), (".zarr", LAST_PIECE), (".zarr", ("map.zarr/.zmetadata",)), (".vrt", ("/map.vrt",))],
+    ids=["zarr-piece", "zarr-chunk", "zarr-commit", "vrt-commit"],
+)
+def test_a_leader_that_wakes_after_a_later_job_leaves_its_map_alone(cluster, store, expected, tmp_path, out, moment):
+    """The leader's request reaches the store only when its own job and two later ones have published."""
+    store.strike(*moment, mischief=(late := threading.Event()))
+    job = detach(cluster, EARLIER, *store.outputs(out))
+    assert store.struck.wait(rig.HANG_SECONDS)
+    leader = cluster.leader()
+    cluster.freeze(leader)
+    store.heal()
+    assert ending(cluster, job)["state"] == "done"
+    for _ in range(2):
+        assert ending(cluster, detach(cluster, MODEL, *store.outputs(out)))["state"] == "done"
+    published = store.content()
+    store.proxy.release(late)
+    cluster.thaw(leader)
+    rig.until(lambda: "has stopped publishing" in (cluster.folder / f"logs/{leader}.log").read_text(), "the old leader to stop")
+    assert_published(store.s3.download(tmp_path / "later"), expected, out)
+    assert published.items() >= store.content().items()
+
+
 @pytest.mark.parametrize("ending_of_both", [".zarr", ".vrt", ".tif"])
 def test_every_node_is_killed_while_it_writes_to_a_path(folders, tmp_path, ending_of_both):
     (out := tmp_path / "out").mkdir()
@@ -189,15 +217,14 @@ def test_every_node_is_killed_while_it_writes_to_a_path(folders, tmp_path, endin
 @pytest.mark.parametrize("out, victims", [(".zarr", LAST_PIECE), (".vrt", LAST_PIECE), (".zarr", ("sure.zarr/.zmetadata",))])
 def test_a_store_that_fails_fails_the_job_and_keeps_the_earlier_map(cluster, store, expected, tmp_path, out, victims):
     rasters.run("label", EARLIER, *store.outputs(out))
-    content = lambda: {key: store.s3.client.get_object(Bucket=store.s3.bucket, Key=key)["Body"].read() for key in store.s3.keys()}
-    before = content()
+    before = store.content()
     store.strike(*victims, mischief="deny")
     job = detach(cluster, MODEL, *store.outputs(out))
     watched = jobs.run("watch", job, "--cluster", cluster.folder)
     status = cluster.status(job)
     assert watched.returncode == 1 and status["state"] == "failed" and not status["output"]["published"]
     assert all("InvalidAccessKeyId" in text and stores.KEY not in text for text in (watched.stderr, json.dumps(status)))
-    assert content() == before
+    assert store.content() == before
     assert (cluster.fetch(job) == values_of(expected / "map.tif")).all()
 
 

@@ -39,7 +39,7 @@ pub use model::{
     About, Form, GraphModel, GraphSurvey, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey, Weighted,
     Window, read_graph_weights, read_weights,
 };
-pub use output::{Block, Canvas, Destination, Draft, Painter, Piece, PieceWriter, Prepared, Sink};
+pub use output::{Block, Canvas, Destination, Draft, Owner, Painter, Piece, PieceWriter, Prepared, Sink};
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
 pub use task::{Goal, Settings, Task};

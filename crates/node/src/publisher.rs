@@ -1,8 +1,7 @@
 //! Writes the outputs of the jobs that own theirs. The leader's node does it, as an ordinary client of its own cluster.
 //!
-//! Nothing of the work is remembered: a new leader starts each output again. That is safe because all publishers of one
-//! job write as the same [writer](Destination::claim_as), and because none removes anything until the job's record
-//! says that the output is [no longer wanted](Publication::Abandoning).
+//! Nothing of the work is remembered: a new leader starts each output again, and the draft that it begins fences off
+//! those of its predecessors.
 
 use std::collections::BTreeMap;
 use std::error::Error as AnyError;
@@ -11,7 +10,7 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use seamline_job::Destination;
+use seamline_job::{Destination, Owner};
 use seamline_protocol::{JobId, JobStatus, Node, Publication};
 use tokio::runtime::Handle;
 
@@ -30,7 +29,7 @@ const REPORT_PERCENT: u8 = 5;
 
 const JOBS_AT_ONCE: usize = 8;
 
-/// Each request to a store is repeated too. These tries are for when a predecessor has woken and got in the way.
+/// Each request to a store is repeated too. These tries are for when another writer has got in the way.
 const TRIES: usize = 3;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -43,6 +42,7 @@ struct Running {
     thread: thread::JoinHandle<()>,
 }
 
+#[derive(Clone)]
 struct Publisher {
     service: Service,
     runtime: Handle,
@@ -182,17 +182,22 @@ impl Publisher {
             Client::connect(&urls.join(","), Some(self.token.clone()))?.patient().heeding(self.interrupt.clone());
 
         let claim = |best: &BestView| {
-            Ok::<_, Box<dyn AnyError>>(self.to.claim_as(Some(self.writer()), &best.task, &best.model)?)
+            let publisher = self.clone();
+            let owner = Owner { writer: self.writer(), is_in_charge: Box::new(move || publisher.is_in_charge()) };
+            Ok::<_, Box<dyn AnyError>>(self.to.claim_as(Some(owner), &best.task, &best.model)?)
         };
         let (_, draft) = client.write(self.job, claim, |done| self.percent.store((done * 99.0) as u8, Relaxed))?;
-        let prepared = draft.prepare(done)?;
-        if !matches!(self.record(Publication::default())?, Publication::Pending(_)) || !self.leads() {
-            self.interrupt.raise();
-        }
-        self.interrupt.check()?;
-        let files = prepared.commit()?;
+        let files = draft.prepare(done)?.commit()?;
         tracing::info!(job = %self.job, files, "published");
         Ok(files)
+    }
+
+    /// Whether etcd says that the output is still wanted, and this node still leads. If not, the work is interrupted.
+    fn is_in_charge(&self) -> bool {
+        if !matches!(self.record(Publication::default()), Ok(Publication::Pending(_))) || !self.leads() {
+            self.interrupt.raise();
+        }
+        self.interrupt.check().is_ok()
     }
 
     fn writer(&self) -> u32 {

@@ -13,10 +13,10 @@ fn write(path: &Path, label: u8) {
     let (georef, legend) = Default::default();
     let product = Product { height: 3, width: 1500, content: Content::Labels(9), has_holes: false, georef, legend };
     let mut output = Output::join(path.to_str().unwrap(), product, Attempt::new(None)).unwrap();
-    output.begin().unwrap();
+    output.announce().unwrap();
     for piece in output.product.pieces() {
         let mut writer = output.piece_writer(piece).unwrap();
-        for block in output.encoder(piece).unwrap().add(ALL, (0, 0), &vec![label; ALL.area()]).unwrap() {
+        for block in output.encoder(piece).add(ALL, (0, 0), &vec![label; ALL.area()]).unwrap() {
             writer.add(block).unwrap();
         }
         writer.finish().unwrap();

@@ -1,14 +1,15 @@
 //! Hidden files and folders beside an output, which are on their way to its name.
 //!
 //! A writer that is killed cannot remove them. So their names say which output they are for, and the next writer of
-//! that output does it.
+//! that output does it. That also fences off a writer that is only frozen, since it has nothing left to rename.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
+use super::staged::sync_folder_of;
 use crate::access::{to_read, to_write};
 
 const HIDDEN: &str = ".seamline-";
@@ -30,34 +31,51 @@ pub fn hidden_beside(output: &Path, tag: &str) -> PathBuf {
     output.with_file_name(hidden_prefix(output) + tag)
 }
 
-/// Removes those hidden neighbours of an output whose tags begin with `tag`.
-pub fn clear(output: &Path, tag: &str) -> io::Result<()> {
-    let output = std::path::absolute(output)?;
-    let aside = hidden_beside(&output, ASIDE);
-    if aside.exists() && !output.exists() {
-        fs::rename(&*to_write(aside)?, &*to_write(&output)?)?;
+/// The hidden files and folders that were there at some moment.
+pub struct Leftovers(Vec<PathBuf>);
+
+impl Leftovers {
+    /// Those hidden neighbours of an output whose tags begin with `tag`.
+    pub fn find(output: &Path, tag: &str) -> io::Result<Leftovers> {
+        let output = std::path::absolute(output)?;
+        let aside = hidden_beside(&output, ASIDE);
+        if aside.exists() && !output.exists() {
+            fs::rename(&*to_write(aside)?, &*to_write(&output)?)?;
+        }
+        Leftovers::named(output.parent().unwrap_or(&output), &(hidden_prefix(&output) + tag))
     }
-    remove_named(output.parent().unwrap_or(&output), &(hidden_prefix(&output) + tag))
+
+    fn named(folder: &Path, prefix: &str) -> io::Result<Leftovers> {
+        let mut paths = Vec::new();
+        for entry in fs::read_dir(to_read(folder)?)? {
+            let name = entry?.file_name();
+            if name.as_encoded_bytes().starts_with(prefix.as_bytes()) {
+                paths.push(folder.join(name));
+            }
+        }
+        Ok(Leftovers(paths))
+    }
+
+    /// Removes those that are still there.
+    pub fn remove(self) -> io::Result<()> {
+        for path in self.0 {
+            // Its writer may be alive. Once it is renamed, that writer cannot publish it half removed.
+            let mut doomed = path.clone().into_os_string();
+            doomed.push("~");
+            let doomed = to_write(doomed)?;
+            match fs::rename(&*to_write(path)?, &*doomed) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(error) => return Err(error),
+                Ok(()) => remove(&doomed),
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Removes what is hidden in a folder that is ours alone, whichever output it was for.
 pub fn clear_folder(folder: &Path) -> io::Result<()> {
-    remove_named(folder, HIDDEN)
-}
-
-fn remove_named(folder: &Path, prefix: &str) -> io::Result<()> {
-    let entries = fs::read_dir(to_read(folder)?)?.collect::<io::Result<Vec<_>>>()?;
-    for entry in entries {
-        let Some(name) = entry.file_name().into_string().ok().filter(|name| name.starts_with(prefix)) else { continue };
-        // Its writer may be alive. Once it is renamed, that writer cannot publish it half removed.
-        let doomed = to_write(folder.join(format!("{name}~")))?;
-        match fs::rename(&*to_write(folder.join(name))?, &*doomed) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => return Err(error),
-            Ok(()) => remove(&doomed),
-        }
-    }
-    Ok(())
+    Leftovers::named(folder, HIDDEN)?.remove()
 }
 
 /// What cannot be removed costs only room.
@@ -69,10 +87,18 @@ fn remove(path: &Path) {
     }
 }
 
+/// Puts a file in the place of an output, in one step and durably. A symbolic link is written through.
+pub fn replace_file(file: &Path, output: &Path) -> io::Result<()> {
+    let output = to_write(output.canonicalize().as_deref().unwrap_or(output))?;
+    fs::rename(&*to_write(file)?, &*output)?;
+    sync_folder_of(&output);
+    Ok(())
+}
+
 /// Puts a [hidden](hidden_beside) folder in the place of an output, and removes what was there.
 ///
 /// That is one step where the file system can exchange two names. Elsewhere it is two, and if the writer is killed
-/// between them, [`clear`] puts the old folder back.
+/// between them, [`Leftovers::find`] puts the old folder back.
 pub fn replace_folder(hidden: &Path, output: &Path) -> io::Result<()> {
     let new = to_write(hidden)?;
     let aside = to_write(hidden_beside(output, ASIDE))?;
@@ -87,7 +113,7 @@ pub fn replace_folder(hidden: &Path, output: &Path) -> io::Result<()> {
             return Err(error);
         }
     }
-    let _ = File::open(old.parent().unwrap_or(&old)).and_then(|folder| folder.sync_all());
+    sync_folder_of(&old);
     remove(&new);
     remove(&aside);
     Ok(())
@@ -109,7 +135,7 @@ mod tests {
         let output = folder_with(top.path().join("a.zarr"), "published");
         let stale = folder_with(hidden_beside(&output, "1"), "stale");
         let unrelated = folder_with(hidden_beside(&top.path().join("b.zarr"), "1"), "unrelated");
-        clear(&output, "").unwrap();
+        Leftovers::find(&output, "").unwrap().remove().unwrap();
         assert!(replace_folder(&stale, &output).is_err());
         assert_eq!(fs::read(output.join("file")).unwrap(), b"published");
 
@@ -124,7 +150,7 @@ mod tests {
         let output = top.path().join("a.zarr");
         folder_with(hidden_beside(&output, ASIDE), "published");
         folder_with(hidden_beside(&output, "1"), "unpublished");
-        clear(&output, "").unwrap();
+        Leftovers::find(&output, "").unwrap().remove().unwrap();
         assert_eq!(fs::read(output.join("file")).unwrap(), b"published");
         assert_eq!(top.path().read_dir().unwrap().count(), 1);
     }

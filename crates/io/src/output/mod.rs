@@ -16,7 +16,7 @@ pub use export::export;
 pub use graph::{GraphLabelFile, GraphMarginalFile};
 pub use labels::LabelFile;
 pub use picture::colour;
-pub use staged::{Finished, Staged};
+pub use staged::{Finished, Hidden, Staged};
 
 use crate::Size;
 

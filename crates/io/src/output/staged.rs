@@ -64,32 +64,61 @@ impl Staged {
 #[must_use = "dropping it discards the file"]
 pub struct Finished(Staged);
 
+/// A complete file under a [hidden name](super::leftovers). A later writer of the same output removes it, so it cannot
+/// take the place of that writer's result.
+#[must_use = "dropping it discards the file"]
+pub struct Hidden {
+    name: TempPath,
+    path: PathBuf,
+    target: Pinned,
+}
+
 impl Finished {
     /// Gives the file its name, unless another file has that already. The error is then `AlreadyExists`.
     pub fn publish_new(self) -> io::Result<()> {
-        let Finished(Staged { file, path, target }) = self;
-        let folder = folder_of(&target);
-        let prefix = hidden_prefix(&path);
-        let named = nameless::link(&file, folder, &prefix).or_else(|_| copy(&file, folder, &prefix))?;
-        named.persist_noclobber(&*target)?;
-        let _ = File::open(folder).and_then(|folder| folder.sync_all());
+        let Hidden { name, target, .. } = self.hide().map_err(io::Error::other)?;
+        name.persist_noclobber(&*target)?;
+        sync_folder_of(&target);
         Ok(())
     }
 
     /// Puts the file in its place, in one step and durably.
     pub fn publish(self) -> Result<(), OutputError> {
+        self.hide()?.publish()
+    }
+
+    /// Does the first half of publishing. A link cannot replace a file, so the rename needs a name to start from.
+    pub fn hide(self) -> Result<Hidden, OutputError> {
         let Finished(staged) = self;
         let folder = folder_of(&staged.target);
         let prefix = hidden_prefix(&staged.path);
-        staged.write(|file| {
-            // A link cannot replace a file, so the rename needs a name to start from.
-            let named = nameless::link(file, folder, &prefix).or_else(|_| copy(file, folder, &prefix))?;
-            named.persist(&*staged.target)?;
-            // The result is in place. Not every folder can be opened or synced, and that is no reason to call it lost.
-            let _ = File::open(folder).and_then(|folder| folder.sync_all());
-            Ok(())
-        })
+        let name =
+            staged.write(|file| nameless::link(file, folder, &prefix).or_else(|_| copy(file, folder, &prefix)))?;
+        Ok(Hidden { name, path: staged.path, target: staged.target })
     }
+}
+
+impl Hidden {
+    /// Puts the file in its place, in one step and durably.
+    pub fn publish(self) -> Result<(), OutputError> {
+        let Hidden { name, path, target } = self;
+        let cause = match name.persist(&*target).map_err(io::Error::from) {
+            Ok(()) => {
+                sync_folder_of(&target);
+                return Ok(());
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                io::Error::other("its unfinished file is gone; is something else writing there too?")
+            }
+            Err(error) => error,
+        };
+        Err(OutputError::Failed { path: path.display().to_string(), cause })
+    }
+}
+
+/// Makes a rename durable. Not every folder can be opened or synced, and that is no reason to call a result lost.
+pub(super) fn sync_folder_of(file: &Path) {
+    let _ = File::open(folder_of(file)).and_then(|folder| folder.sync_all());
 }
 
 /// The file that publishing will replace or create. A symbolic link is written through.

@@ -1,8 +1,10 @@
 //! All the files of a result, from when they are claimed until they are published or abandoned.
 
+use std::io;
 use std::path::PathBuf;
 
-use seamline_io::{Finished, OutputError, leftovers};
+use seamline_io::leftovers::Leftovers;
+use seamline_io::{Finished, Hidden, OutputError};
 use seamline_raster::{Attempt, Output, PieceWriter, Provenance};
 use serde_json::{Value, json};
 
@@ -21,7 +23,15 @@ pub struct Draft {
     pub stored_elsewhere: usize,
     /// Whether it has left anything that nobody will come back for.
     abandons_when_dropped: bool,
-    can_be_taken_over: bool,
+    owner: Option<Owner>,
+}
+
+/// A job that has its result written by one process after another, of which the earlier may only be frozen.
+pub struct Owner {
+    /// The same in all those processes.
+    pub writer: u32,
+    /// Asks the cluster whether this process should still be writing.
+    pub is_in_charge: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// A result whose files are complete, and lack only their names.
@@ -29,7 +39,7 @@ pub struct Draft {
 pub struct Prepared {
     draft: Draft,
     rasters: Vec<seamline_raster::Prepared>,
-    file: Option<Finished>,
+    file: Option<Hidden>,
     names: Vec<String>,
 }
 
@@ -39,11 +49,10 @@ impl Destination {
         self.claim_as(None, task, model)
     }
 
-    /// The same for a `writer` that outlives its processes: one may take over from another at any point, since all
-    /// write the same bytes. Such a draft must be [abandoned](Destination::abandon) on purpose.
-    pub fn claim_as(&self, writer: Option<u32>, task: &Task, model: &About) -> Result<Draft, OutputError> {
+    /// The same for a job that owns its output. Such a draft must be [abandoned](Destination::abandon) on purpose.
+    pub fn claim_as(&self, owner: Option<Owner>, task: &Task, model: &About) -> Result<Draft, OutputError> {
         let sink = self.sink(task, model)?;
-        let rasters = self.rasters(writer, task, model)?;
+        let rasters = self.rasters(owner.as_ref().map(|owner| owner.writer), task, model)?;
         for (_, output) in rasters.iter().rev() {
             output.check()?;
         }
@@ -53,16 +62,7 @@ impl Destination {
         provenance.extend(model.map.reading.clone());
         provenance.insert("config".into(), json!(task));
         let local_paths = self.paths().filter(|path| !is_url(path)).map(PathBuf::from).collect();
-        let can_be_taken_over = writer.is_some();
-        Ok(Draft {
-            sink,
-            rasters,
-            local_paths,
-            provenance,
-            stored_elsewhere: 0,
-            abandons_when_dropped: false,
-            can_be_taken_over,
-        })
+        Ok(Draft { sink, rasters, local_paths, provenance, stored_elsewhere: 0, abandons_when_dropped: false, owner })
     }
 
     /// Removes all that the processes of a writer have left unpublished here.
@@ -85,14 +85,31 @@ impl Destination {
 }
 
 impl Draft {
-    /// Removes what earlier writers have left, and makes room for the pieces. It must come before any writing.
+    /// Makes room for the pieces, stops all earlier writers, and removes what they have left. It must come before any
+    /// writing.
     pub fn begin(&mut self) -> Result<(), OutputError> {
-        self.abandons_when_dropped = !self.can_be_taken_over;
-        for path in &self.local_paths {
-            // What cannot be removed, such as another user's, costs only room.
-            let _ = leftovers::clear(path, "");
+        self.abandons_when_dropped = self.owner.is_none();
+        // What cannot be found or removed, such as another user's, costs only room.
+        let leftovers: Vec<_> = self.local_paths.iter().filter_map(|path| Leftovers::find(path, "").ok()).collect();
+        for (_, output) in &mut self.rasters {
+            output.announce()?;
         }
-        self.rasters.iter_mut().try_for_each(|(_, output)| output.begin())
+        // All that was noted above is older than this answer, so a process that wakes late never stops a later one.
+        self.confirm()?;
+        for found in leftovers {
+            let _ = found.remove();
+        }
+        self.rasters.iter().try_for_each(|(_, output)| output.revoke_earlier())
+    }
+
+    fn confirm(&self) -> Result<(), OutputError> {
+        if self.owner.as_ref().is_none_or(|owner| (owner.is_in_charge)()) {
+            return Ok(());
+        }
+        Err(OutputError::Failed {
+            path: "the output".into(),
+            cause: io::Error::other("this node is no longer in charge"),
+        })
     }
 
     /// The file that this process must fill by itself, if there is one.
@@ -128,6 +145,7 @@ impl Draft {
         let (file, name) = self.sink.take().map(|sink| sink.finish(report)).transpose()?.unzip();
         let rasters = self.rasters.iter().map(|(_, output)| output.prepare(&self.provenance));
         let rasters = rasters.collect::<Result<_, _>>()?;
+        let file = file.map(Finished::hide).transpose()?;
         let names = name.into_iter().chain(self.rasters.iter().rev().map(|(_, output)| output.name())).collect();
         Ok(Prepared { draft: self, rasters, file, names })
     }
@@ -147,8 +165,9 @@ impl Drop for Draft {
 impl Prepared {
     /// Puts the files in place, and gives their names. OUT comes last, so whoever sees it will find the confidence.
     pub fn commit(mut self) -> Result<String, OutputError> {
+        self.draft.confirm()?;
         self.rasters.into_iter().try_for_each(seamline_raster::Prepared::commit)?;
-        self.file.map(Finished::publish).transpose()?;
+        self.file.map(Hidden::publish).transpose()?;
         self.draft.abandons_when_dropped = false;
         let names = self.names.join(" and ");
         Ok(match self.draft.stored_elsewhere {

@@ -137,7 +137,7 @@ impl Painter {
             painter: self,
             _reader: cache::Reader::new(self.reading_bytes),
             layer: &piece.layer,
-            encoder: output.encoder(piece.rect)?,
+            encoder: output.encoder(piece.rect),
             output,
             origin: (window.top, window.left),
             squares,

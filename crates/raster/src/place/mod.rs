@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use object::{Object, ReadAt, Stamp};
 pub use once::WriteOnceFolder;
+pub(crate) use remote::Listed;
 use remote::{Remote, Whole};
 
 /// A file that is held whole, such as a legend or a Zarr's metadata.
@@ -287,9 +288,17 @@ impl Place {
             Place::Path(path) => {
                 let file = seamline_io::Staged::create(path, 0).map_err(io::Error::other)?;
                 let written = file.write(|mut file: &File| io::copy(content, &mut file));
-                written.and_then(|_| file.finish()).map(StagedFile::Local).map_err(io::Error::other)
+                written.and_then(|_| file.finish()?.hide()).map(StagedFile::Local).map_err(io::Error::other)
             }
             Place::Url(url) => Remote::to_write(url)?.upload(content).map(StagedFile::Remote),
+        }
+    }
+
+    /// Gives a file another name in the same storage, in one step that fails if the file is gone. A store makes a copy.
+    pub fn move_to(&self, target: &Place) -> io::Result<()> {
+        match (self, target) {
+            (Place::Path(source), Place::Path(target)) => seamline_io::leftovers::replace_file(source, target),
+            _ => Remote::to_write(&self.to_string())?.copy_to(Remote::to_write(&target.to_string())?),
         }
     }
 
@@ -310,24 +319,29 @@ impl Place {
     pub fn remove_all(&self) -> io::Result<()> {
         match self {
             Place::Path(path) => absent_is_fine(access::to_write(path).and_then(|path| fs::remove_dir_all(&*path))),
-            Place::Url(_) => self.remove_files(&self.files()?),
+            Place::Url(url) => Remote::to_write(url)?.remove_all(),
         }
     }
 
-    /// The relative paths of all objects under a folder of a store.
-    pub fn files(&self) -> io::Result<Vec<String>> {
+    /// All objects under a folder of a store.
+    pub fn files(&self) -> io::Result<Vec<Listed>> {
         Remote::to_read(&self.to_string())?.files()
     }
 
-    /// Removes some of the [files](Place::files) under a folder of a store.
-    pub fn remove_files(&self, files: &[String]) -> io::Result<()> {
-        Remote::to_write(&self.to_string())?.remove_files(files)
+    /// Removes some of a folder's [files](Place::files). S3 keeps those that have changed since they were listed.
+    pub fn remove_unless_changed(&self, files: Vec<Listed>) -> io::Result<()> {
+        Remote::to_write(&self.to_string())?.remove_unless_changed(files)
+    }
+
+    /// Has a store copy files from this folder to another. Each is given by its old and its new relative path.
+    pub fn copy_files(&self, target: &Place, files: &[[String; 2]]) -> io::Result<()> {
+        Remote::to_write(&self.to_string())?.copy_files(Remote::to_write(&target.to_string())?, files)
     }
 }
 
-/// A file that is written and has no name yet. To drop it is to discard it.
+/// A file that is written and does not have its name yet. To drop it is to discard it.
 pub(crate) enum StagedFile {
-    Local(seamline_io::Finished),
+    Local(seamline_io::Hidden),
     Remote(remote::Upload),
 }
 

@@ -1,24 +1,28 @@
 //! Requests to a store, as plain blocking calls. `object_store` signs them, and retries them on time-outs and throttling.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::future::ready;
 use std::io::{self, ErrorKind, Read, Write};
 use std::ops::Range;
-use std::sync::{Arc, LazyLock, mpsc};
+use std::sync::{Arc, LazyLock, Mutex, mpsc};
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path as Key;
 use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt};
 use seamline_io::access;
 use tokio::runtime::{Builder, Runtime};
 
-use super::store::{Use, connect, root_cause};
+use super::store::{IF_MATCH, Use, connect, root_cause};
 use super::{Listing, Moment, moment};
 
 /// The requests that one call has under way at a time.
 const REQUESTS_MAX: usize = 8;
+
+/// The same for copies and deletions, which carry no data.
+const SMALL_REQUESTS_MAX: usize = 64;
 
 /// The first parts of an upload. S3 takes 10,000 parts, so later ones are larger.
 const PART_BYTES: u64 = 8 << 20;
@@ -33,6 +37,14 @@ pub(super) struct Remote {
     store: Arc<dyn ObjectStore>,
     key: Key,
     can_list: bool,
+    site: String,
+}
+
+/// An object as a listing has shown it.
+pub(crate) struct Listed {
+    /// Its path within the folder that was listed.
+    pub name: String,
+    version: Option<String>,
 }
 
 impl Remote {
@@ -52,11 +64,13 @@ impl Remote {
                 return Err(io::Error::other("that is not the name of a bucket"));
             }
             let key = Key::parse(key).map_err(io::Error::other)?;
-            return Ok(Remote { store: connect(&format!("{scheme}://{bucket}"), wanted)?, key, can_list: true });
+            let site = format!("{scheme}://{bucket}");
+            return Ok(Remote { store: connect(&site, wanted)?, key, can_list: true, site });
         }
         let url = url::Url::parse(url).map_err(io::Error::other)?;
         let key = Key::from_url_path(url.path()).map_err(io::Error::other)?;
-        Ok(Remote { store: connect(&url.origin().ascii_serialization(), wanted)?, key, can_list: false })
+        let site = url.origin().ascii_serialization();
+        Ok(Remote { store: connect(&site, wanted)?, key, can_list: false, site })
     }
 
     /// Runs requests on threads of their own, so that the caller may be any thread, even one of another runtime.
@@ -183,17 +197,70 @@ impl Remote {
         self.run(|it| async move { it.store.delete(&it.key).await })
     }
 
-    /// The relative paths of all objects under this folder.
-    pub fn files(&self) -> io::Result<Vec<String>> {
-        let folder = format!("{}/", self.key);
-        let keys: Vec<Key> = self.run(|it| it.store.list(Some(&it.key)).map_ok(|file| file.location).try_collect())?;
-        Ok(keys.iter().filter_map(|key| key.as_ref().strip_prefix(&folder)).map(str::to_owned).collect())
+    pub fn copy_to(&self, target: Remote) -> io::Result<()> {
+        self.run(|it| async move { it.store.copy(&it.key, &target.key).await })
     }
 
-    /// Removes some of this folder's [files](Remote::files).
-    pub fn remove_files(&self, files: &[String]) -> io::Result<()> {
-        let keys: Vec<_> = files.iter().map(|file| Ok(Key::parse(format!("{}/{file}", self.key))?)).collect();
-        self.run(|it| it.store.delete_stream(stream::iter(keys).boxed()).try_for_each(|_| async { Ok(()) }))
+    pub fn files(&self) -> io::Result<Vec<Listed>> {
+        let folder = format!("{}/", self.key);
+        let files: Vec<ObjectMeta> = self.run(|it| it.store.list(Some(&it.key)).try_collect())?;
+        let listed = |file: ObjectMeta| {
+            Some(Listed { name: file.location.as_ref().strip_prefix(&folder)?.to_owned(), version: file.e_tag })
+        };
+        Ok(files.into_iter().filter_map(listed).collect())
+    }
+
+    pub fn remove_all(&self) -> io::Result<()> {
+        let keys: Vec<_> = self.files()?.iter().map(|file| self.child(&file.name)).collect();
+        let deleted = |outcome| ready(unless_gone(outcome));
+        self.run(|it| it.store.delete_stream(stream::iter(keys).boxed()).then(deleted).try_collect())
+    }
+
+    pub fn remove_unless_changed(&self, files: Vec<Listed>) -> io::Result<()> {
+        let store = connect(&self.site, Use::DeleteSingly)?;
+        // `object_store` has no conditional deletion. Only S3 lets us add the header to a request that is signed.
+        let is_s3 = self.site.starts_with("s3:");
+        self.run_all(files.into_iter().map(|Listed { name, version }| {
+            let (store, key) = (store.clone(), self.child(&name));
+            IF_MATCH.scope(version.filter(|_| is_s3), async move { unless_gone(store.delete(&key?).await) })
+        }))
+    }
+
+    pub fn copy_files(&self, target: Remote, files: &[[String; 2]]) -> io::Result<()> {
+        self.run_all(files.iter().map(|[old, new]| {
+            let (store, old, new) = (self.store.clone(), self.child(old), target.child(new));
+            async move { store.copy(&old?, &new?).await }
+        }))
+    }
+
+    fn child(&self, name: &str) -> object_store::Result<Key> {
+        Ok(Key::parse(format!("{}/{name}", self.key))?)
+    }
+
+    /// Makes many small requests side by side. After a failure it begins no more, but lets those under way end, so that
+    /// none lands after the caller has cleared up.
+    fn run_all<F>(&self, requests: impl Iterator<Item = F>) -> io::Result<()>
+    where
+        F: Future<Output = object_store::Result<()>> + Send + 'static,
+    {
+        let waiting = Arc::new(Mutex::new(requests.collect::<VecDeque<F>>()));
+        let take_turns = |waiting: Arc<Mutex<VecDeque<F>>>| async move {
+            let next = || waiting.lock().unwrap().pop_front();
+            while let Some(request) = next() {
+                request.await.inspect_err(|_| waiting.lock().unwrap().clear())?;
+            }
+            Ok(())
+        };
+        let lanes = join_all((0..SMALL_REQUESTS_MAX).map(|_| take_turns(waiting.clone())));
+        self.run(|_| async { lanes.await.into_iter().collect() })
+    }
+}
+
+/// A deletion has done its work if the object, or the version that was meant, is not there.
+fn unless_gone<T>(outcome: object_store::Result<T>) -> object_store::Result<()> {
+    match outcome {
+        Ok(_) | Err(object_store::Error::NotFound { .. } | object_store::Error::Precondition { .. }) => Ok(()),
+        Err(error) => Err(error),
     }
 }
 

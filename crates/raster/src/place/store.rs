@@ -17,7 +17,8 @@ use object_store::client::{
 use object_store::gcp::{GcpCredential, GoogleCloudStorageBuilder};
 use object_store::http::HttpBuilder;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider};
-use reqwest::header::CONTENT_LENGTH;
+use reqwest::StatusCode;
+use reqwest::header::{self, CONTENT_LENGTH};
 use reqwest::redirect::Policy;
 use seamline_io::access;
 
@@ -32,6 +33,13 @@ const REDIRECTS_MAX: usize = 5;
 pub(super) enum Use {
     Read,
     Write,
+    /// With a request for each object, so that each can have a [condition](IF_MATCH).
+    DeleteSingly,
+}
+
+tokio::task_local! {
+    /// The ETag that an object must have if the requests of this task are to touch it.
+    pub(super) static IF_MATCH: Option<String>;
 }
 
 /// The client for `s3://BUCKET`, `gs://BUCKET`, `az://CONTAINER` or `https://HOST`. It is kept, and with it its connections.
@@ -48,7 +56,11 @@ pub(super) fn connect(site: &str, wanted: Use) -> io::Result<Arc<dyn ObjectStore
         Some(("az", container)) => {
             Arc::new(azure(container).with_retry(retries()).with_http_connector(connector).build()?)
         }
-        Some(("s3", bucket)) => Arc::new(s3(bucket).with_retry(retries()).with_http_connector(connector).build()?),
+        Some(("s3", bucket)) => {
+            let builder =
+                if wanted == Use::DeleteSingly { s3(bucket).with_disable_bulk_delete(true) } else { s3(bucket) };
+            Arc::new(builder.with_retry(retries()).with_http_connector(connector).build()?)
+        }
         _ => Arc::new(HttpBuilder::new().with_url(site).with_retry(retries()).with_http_connector(connector).build()?),
     };
     Ok(stores.entry(key).or_insert(store).clone())
@@ -144,7 +156,7 @@ fn client(wanted: Use) -> io::Result<reqwest::Client> {
     let chosen = variable("SEAMLINE_STORE_TIMEOUT").and_then(|seconds| seconds.parse().ok());
     let seconds = chosen.filter(|seconds| (0.001..1e6).contains(seconds)).unwrap_or(SILENCE_SECONDS);
     // The wait for an answer includes the time to send the request.
-    let silence = Duration::from_secs_f64(seconds) * if wanted == Use::Write { 3 } else { 1 };
+    let silence = Duration::from_secs_f64(seconds) * if wanted == Use::Read { 1 } else { 3 };
     let bundle = variable("AWS_CA_BUNDLE").map(std::fs::read).transpose()?.unwrap_or_default();
     let roots = reqwest::Certificate::from_pem_bundle(&bundle).map_err(io::Error::other)?;
     let builder = || {
@@ -164,6 +176,22 @@ fn client(wanted: Use) -> io::Result<reqwest::Client> {
 #[derive(Clone, Debug)]
 struct Connector(reqwest::Client);
 
+impl Connector {
+    /// Adds the task's condition, unless the server says that it knows no such thing.
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let version = IF_MATCH.try_with(Clone::clone).ok().flatten().filter(|_| request.method() == "DELETE");
+        if let Some(version) = version.and_then(|version| version.parse().ok()) {
+            let mut conditional = request.clone();
+            conditional.headers_mut().insert(header::IF_MATCH, version);
+            let answer = self.0.call(conditional).await?;
+            if answer.status() != StatusCode::NOT_IMPLEMENTED {
+                return Ok(answer);
+            }
+        }
+        self.0.call(request).await
+    }
+}
+
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
         Ok(HttpClient::new(self.clone()))
@@ -175,7 +203,7 @@ impl HttpConnector for Connector {
 #[async_trait::async_trait]
 impl HttpService for Connector {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let answer = self.0.call(request).await.map_err(final_if_distrusted)?;
+        let answer = self.send(request).await.map_err(final_if_distrusted)?;
         let bytes = answer.headers().get(CONTENT_LENGTH).and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
         if bytes.is_some_and(|bytes| bytes > SHORT_BYTES_MAX) {
             return Ok(answer);

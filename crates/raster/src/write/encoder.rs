@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pyramid::{self, Pyramid};
 use super::quilt::Quilt;
-use super::{Output, zarr};
+use super::{Attempt, Content, Output, zarr};
 use crate::{Format, rects};
 
 /// A part of a result, ready to be stored.
@@ -28,17 +28,17 @@ pub struct Encoder {
     piece: Rect,
     /// Where the first pixel of the file that the blocks are for lies in the result.
     file_origin: (u64, u64),
-    pixel_bytes: usize,
+    content: Content,
     layout: Layout,
 }
 
 enum Layout {
     Cog(Pyramid),
-    Zarr(Quilt, Box<zarr::ChunkCodec>),
+    Zarr(Quilt, Attempt),
 }
 
 impl Encoder {
-    pub(super) fn new(output: &Output, piece: Rect) -> io::Result<Encoder> {
+    pub(super) fn new(output: &Output, piece: Rect) -> Encoder {
         let product = &output.product;
         let mut file_origin = (0, 0);
         let layout = match output.format {
@@ -48,25 +48,23 @@ impl Encoder {
                 let own = product.window(piece);
                 Layout::Cog(Pyramid::new(&own, own.extent(), 0..pyramid::extents(&own).len()))
             }
-            Format::Zarr => {
-                let quilt = Quilt::new(piece, product.chunk_side(), product.content);
-                Layout::Zarr(quilt, zarr::ChunkCodec::new(product)?.into())
-            }
+            Format::Zarr => Layout::Zarr(Quilt::new(piece, product.chunk_side(), product.content), output.attempt),
         };
-        Ok(Encoder { piece, file_origin, pixel_bytes: product.content.pixel_bytes(), layout })
+        Encoder { piece, file_origin, content: product.content, layout }
     }
 
     /// Takes the pixels of `rect`, and gives the blocks that they complete. What lies outside the piece is left out.
     /// `rect` is in the coordinates of a larger image, in which the result begins at `origin`.
     pub fn add<T: bytemuck::Pod>(&mut self, rect: Rect, origin: (u64, u64), values: &[T]) -> io::Result<Vec<Block>> {
+        let pixel_bytes = self.content.pixel_bytes();
         let mut values: &[u8] = bytemuck::cast_slice(values);
-        assert_eq!(values.len(), rect.area() * self.pixel_bytes, "values for each pixel");
+        assert_eq!(values.len(), rect.area() * pixel_bytes, "values for each pixel");
         let piece = Rect { top: origin.0 + self.piece.top, left: origin.1 + self.piece.left, ..self.piece };
         let Some(part) = rect.intersection(piece) else { return Ok(Vec::new()) };
         let mut cut = Vec::new();
         if part != rect {
-            cut.resize(part.area() * self.pixel_bytes, 0);
-            rects::copy((values, rect), (&mut cut, part), self.pixel_bytes);
+            cut.resize(part.area() * pixel_bytes, 0);
+            rects::copy((values, rect), (&mut cut, part), pixel_bytes);
             values = &cut;
         }
         let top = part.top - origin.0 - self.file_origin.0;
@@ -74,10 +72,11 @@ impl Encoder {
         let part = Rect { top, left, ..part };
         match &mut self.layout {
             Layout::Cog(pyramid) => pyramid.add(part, values),
-            Layout::Zarr(quilt, codec) => {
+            Layout::Zarr(quilt, attempt) => {
                 let mut blocks = Vec::new();
                 quilt.add(part, values, |Rect { top, left, .. }, chunk| {
-                    blocks.push(Block(BlockKind::Compressed { level: 0, top, left, bytes: codec.encode(&chunk)? }));
+                    let bytes = zarr::encode_chunk(&chunk, self.content, *attempt).into();
+                    blocks.push(Block(BlockKind::Compressed { level: 0, top, left, bytes }));
                     Ok(())
                 })?;
                 Ok(blocks)

@@ -4,17 +4,19 @@
 //! pixels of a piece --Encoder--> blocks --PieceWriter--> storage --Output::prepare--> Prepared::commit--> OUT
 //! ```
 //!
-//! A result is cut into pieces, which can be written in any order and more than once, always with the same bytes. Any
+//! A result is cut into pieces, which can be written in any order and more than once, always with the same pixels. Any
 //! machine can encode a piece. Its blocks are stored by that machine if it sees the storage, and else by the one that
-//! publishes. Nothing can be reached through OUT until the commit.
+//! publishes. Nothing can be reached through OUT until the commit, and a writer that has been replaced
+//! [cannot commit](attempt).
 //!
 //! | OUT | Where the blocks wait | The commit |
 //! |---|---|---|
 //! | `.tif` | In a nameless file of the publisher's | A rename, or the request that completes an upload |
-//! | `.vrt` | In a COG for each piece, under `OUT.pieces` | Writes the index |
+//! | `.vrt` | In a COG for each piece, under `OUT.pieces` | Moves the index |
 //! | `.zarr` at a path | In a hidden folder beside OUT | A rename |
-//! | `.zarr` in a store | In OUT, beside the chunks of the old result | Writes the metadata |
+//! | `.zarr` in a store | In a folder in OUT, and then beside the chunks of the old result | Moves the metadata |
 
+mod attempt;
 mod cog;
 mod encoder;
 mod product;
@@ -26,28 +28,24 @@ mod zarr;
 mod zarr_at_path;
 mod zarr_in_store;
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use seamline_io::{OutputError, Staged};
 use seamline_model::Rect;
-use serde::{Deserialize, Serialize};
 
 use crate::Format;
 use crate::place::Place;
+pub use attempt::Attempt;
 use cog::Cog;
 use encoder::BlockKind;
 pub use encoder::{Block, Encoder};
 pub use product::{Content, NO_CLASS, Product, Provenance, z_order};
 
-/// One try at writing a result.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attempt {
-    /// Attempts with the same writer write the same bytes, so one may carry on where another broke off.
-    writer: u32,
-    /// What [`Output::begin`] has chosen for a Zarr store: its hidden folder, or how its chunks are named.
-    variant: u32,
-}
+/// How long the machines that were in the middle of a request to a store are given to end it, once their marker is gone.
+/// What lands later is removed by the next writer.
+const LATE_WRITES: Duration = Duration::from_millis(500);
 
 /// A result on its way to OUT.
 #[derive(Clone)]
@@ -58,6 +56,8 @@ pub struct Output {
     pub product: Product,
     /// What other machines must know to [join](Output::join) in.
     pub attempt: Attempt,
+    /// The other attempts that were there when it [announced](Output::announce) itself.
+    earlier: Vec<Attempt>,
     /// The blocks of a `.tif`, on the machine that publishes it.
     cog: Option<Arc<Cog>>,
 }
@@ -81,17 +81,6 @@ pub struct Prepared {
 
 type Commit = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
-impl Attempt {
-    /// An attempt of this writer's, or of one that has made no other.
-    pub fn new(writer: Option<u32>) -> Attempt {
-        Attempt { writer: writer.unwrap_or_else(random), variant: 0 }
-    }
-}
-
-fn random() -> u32 {
-    getrandom::u32().expect("the system has randomness")
-}
-
 impl Output {
     /// The result that another machine has claimed, so that this one can write pieces of it.
     pub fn join(name: &str, product: Product, attempt: Attempt) -> Result<Output, OutputError> {
@@ -102,7 +91,7 @@ impl Output {
             ))
         };
         let format = Format::of(&place.file_name()).ok_or_else(unknown)?;
-        Ok(Output { format, place, product, attempt, cog: None })
+        Ok(Output { format, place, product, attempt, earlier: Vec::new(), cog: None })
     }
 
     /// Makes sure, before any work, that the product can be written there.
@@ -140,30 +129,29 @@ impl Output {
         self.place.to_string()
     }
 
-    /// Where the pieces go, unless OUT is a single file.
+    /// The attempt's folder. A `.tif` has none.
     fn folder(&self) -> Place {
         match (self.format, &self.place) {
-            (Format::Zarr, Place::Url(_)) => self.place.clone(),
             (Format::Zarr, Place::Path(path)) => Place::Path(zarr_at_path::folder(path, self.attempt)),
-            _ => self.place.parent().join(&vrt::folder(&self.place, self.attempt)),
+            (Format::Zarr, store) => zarr_in_store::folder(store, self.attempt),
+            (_, index) => vrt::folder(index, self.attempt),
         }
     }
 
-    /// A file that is there from [`Output::begin`] to the end. Whoever sees it sees the same storage as the publisher,
-    /// and knows that the attempt has been neither given up nor replaced.
-    fn marker(&self) -> Place {
-        self.folder().join(&marker_name(self.attempt))
+    /// All attempts at OUT, but for those that are among its [hidden neighbours](seamline_io::leftovers).
+    fn attempts(&self) -> io::Result<Vec<Attempt>> {
+        match (self.format, &self.place) {
+            (Format::Vrt, index) => vrt::attempts(index),
+            (Format::Zarr, store @ Place::Url(_)) => zarr_in_store::attempts(store),
+            _ => Ok(Vec::new()),
+        }
     }
 
-    fn put_marker(&self) -> io::Result<()> {
-        self.marker().make_folders()?;
-        self.marker().put(&mut io::empty())
-    }
-
-    fn check_marker(&self) -> io::Result<()> {
-        match self.marker().text().map_err(io::Error::other)? {
-            Some(_) => Ok(()),
-            None => Err(io::Error::other("its unfinished pieces are gone; is something else writing there too?")),
+    /// Makes sure that one of the [attempts](Output::attempts) publishes nothing from now on.
+    fn revoke(&self, attempt: Attempt) -> io::Result<()> {
+        match self.format {
+            Format::Vrt => vrt::revoke(&self.place, attempt),
+            _ => zarr_in_store::revoke(&self.place, attempt),
         }
     }
 
@@ -172,20 +160,33 @@ impl Output {
         OutputError::Failed { path: self.name(), cause }
     }
 
-    /// Must come before any piece. It settles the [attempt](Output::attempt).
-    pub fn begin(&mut self) -> Result<(), OutputError> {
-        let begun = match (self.format, &self.place) {
+    /// Makes room for the pieces, and notes the earlier attempts. It disturbs none of them.
+    pub fn announce(&mut self) -> Result<(), OutputError> {
+        let announced = match (self.format, &self.place) {
             (Format::Tiff, place) => Cog::new(&self.product, place).map(|cog| self.cog = Some(cog.into())),
-            (Format::Vrt, _) => self.put_marker(),
-            (Format::Zarr, Place::Path(_)) => zarr_at_path::begin(self),
-            (Format::Zarr, Place::Url(_)) => zarr_in_store::begin(self),
+            (Format::Zarr, Place::Path(_)) => zarr_at_path::announce(self),
+            _ => attempt::put_marker(&self.folder()),
         };
-        begun.map_err(|cause| self.failed(cause))
+        self.earlier = announced.and_then(|()| self.attempts()).map_err(|cause| self.failed(cause))?;
+        self.earlier.retain(|&attempt| attempt != self.attempt);
+        Ok(())
+    }
+
+    /// Stops the attempts that were there before this one, and removes what they have not published.
+    pub fn revoke_earlier(&self) -> Result<(), OutputError> {
+        for &attempt in &self.earlier {
+            match self.revoke(attempt) {
+                // Some users may write but not delete. The pieces of a VRT then stay, so any late index is whole.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied && self.format == Format::Vrt => {}
+                revoked => revoked.map_err(|cause| self.failed(cause))?,
+            }
+        }
+        Ok(())
     }
 
     /// Starts to encode one of the [pieces](Product::pieces).
-    pub fn encoder(&self, piece: Rect) -> Result<Encoder, OutputError> {
-        Encoder::new(self, piece).map_err(|cause| self.failed(cause))
+    pub fn encoder(&self, piece: Rect) -> Encoder {
+        Encoder::new(self, piece)
     }
 
     /// Whether a machine that has joined could store blocks, if it saw the storage.
@@ -195,10 +196,11 @@ impl Output {
 
     /// Starts to store one of the pieces.
     pub fn piece_writer(&self, piece: Rect) -> Result<PieceWriter, OutputError> {
+        let check_marker = || attempt::check_marker(&self.folder());
         let cog = match self.format {
             Format::Tiff => self.cog.clone().map(Some).ok_or(io::Error::other("only its publisher can write a .tif")),
-            Format::Vrt => self.check_marker().and_then(|()| vrt::spool(self, piece)).map(|cog| Some(cog.into())),
-            Format::Zarr => self.check_marker().map(|()| None),
+            Format::Vrt => check_marker().and_then(|()| vrt::spool(self, piece)).map(|cog| Some(cog.into())),
+            Format::Zarr => check_marker().map(|()| None),
         };
         Ok(PieceWriter { output: self.clone(), piece, cog: cog.map_err(|cause| self.failed(cause))?, overview: None })
     }
@@ -218,25 +220,23 @@ impl Output {
     pub fn abandon(&self) -> Result<(), OutputError> {
         let abandoned = match (self.format, &self.place) {
             (Format::Tiff, _) => Ok(()),
-            (Format::Vrt, _) => vrt::abandon(self),
+            (Format::Vrt, index) => self.revoke_own().map(|()| vrt::tidy(index)),
             (Format::Zarr, Place::Path(path)) => zarr_at_path::abandon(path, self.attempt),
-            (Format::Zarr, Place::Url(_)) => zarr_in_store::abandon(self),
+            (Format::Zarr, store) => self.revoke_own().and_then(|()| zarr_in_store::tidy(store, self.attempt.writer)),
         };
         abandoned.map_err(|cause| self.failed(cause))
     }
 
-    /// Gives the machines that were in the middle of a request to a store the time to end it, once the marker is gone.
-    fn await_late_writes(&self) {
-        if let Place::Url(_) = self.place {
-            std::thread::sleep(std::time::Duration::from_millis(500));
+    fn revoke_own(&self) -> io::Result<()> {
+        let mut own = self.attempts()?;
+        own.retain(|attempt| attempt.writer == self.attempt.writer);
+        own.iter().try_for_each(|&attempt| self.revoke(attempt))?;
+        if matches!(self.place, Place::Url(_)) && !own.is_empty() {
+            std::thread::sleep(LATE_WRITES);
+            own.iter().try_for_each(|&attempt| self.revoke(attempt))?;
         }
+        Ok(())
     }
-}
-
-const MARKER_PREFIX: &str = "unfinished-";
-
-fn marker_name(Attempt { writer, variant }: Attempt) -> String {
-    format!("{MARKER_PREFIX}{writer:08x}-{variant:x}")
 }
 
 impl PieceWriter {
@@ -248,11 +248,10 @@ impl PieceWriter {
                 Ok(())
             }
             (BlockKind::Compressed { level, top, left, bytes }, Some(cog)) => cog.store(level, top, left, &bytes),
-            // A machine that was frozen meanwhile must not write into a later result.
-            (BlockKind::Compressed { top, left, bytes, .. }, None) => self
-                .output
-                .check_marker()
-                .and_then(|()| self.output.folder().join(&zarr::chunk_path(&self.output, top, left)).put(&mut &*bytes)),
+            (BlockKind::Compressed { top, left, bytes, .. }, None) => {
+                let path = zarr::chunk_path(&self.output.product, (top, left), zarr::Separator::Dot);
+                self.output.folder().join(&path).put(&mut &*bytes)
+            }
         };
         stored.map_err(|cause| self.output.failed(cause))
     }

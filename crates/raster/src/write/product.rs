@@ -96,6 +96,10 @@ impl Product {
         self.side_for(CHUNKS_ALONG).clamp(self.content.block(), self.content.block_max())
     }
 
+    pub(super) fn chunks(&self) -> impl Iterator<Item = Rect> {
+        rects::parts(self.extent(), self.chunk_side(), self.chunk_side())
+    }
+
     pub(super) fn piece_side(&self) -> usize {
         self.side_for(PIECES_ALONG).clamp(*PIECE_SIDES.start(), *PIECE_SIDES.end())
     }

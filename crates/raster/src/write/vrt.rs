@@ -1,19 +1,26 @@
-//! The index of a result in COG pieces. Each writer has a folder of its own under `OUT.pieces`, so the result that is
-//! there stays whole until the index is replaced.
+//! The index of a result in COG pieces. An [attempt's folder](super::attempt) lies under `OUT.pieces`. Only the index is
+//! moved out of it, and the pieces stay there for as long as the index at OUT names them.
 
-use std::io;
+use std::io::{self, ErrorKind};
 
 use seamline_io::{access, leftovers};
 use seamline_model::Rect;
 
+use super::attempt::{self, MARKER};
 use super::cog::Cog;
 use super::xml::{self, escape};
 use super::{Attempt, Commit, Content, Output, Provenance};
 use crate::place::Place;
 
-/// As seen from the index.
-pub(super) fn folder(index: &Place, attempt: Attempt) -> String {
-    format!("{}.pieces/{:08x}", index.file_name(), attempt.writer)
+/// The name of the index while it is in the attempt's folder.
+const STAGED_INDEX: &str = "unfinished-index";
+
+pub(super) fn folder(index: &Place, attempt: Attempt) -> Place {
+    index.parent().join(&relative_folder(index, attempt))
+}
+
+fn relative_folder(index: &Place, attempt: Attempt) -> String {
+    format!("{}.pieces/{attempt}", index.file_name())
 }
 
 fn piece_name(piece: Rect) -> String {
@@ -26,54 +33,52 @@ pub(super) fn spool(output: &Output, piece: Rect) -> io::Result<Cog> {
 }
 
 pub(super) fn put_piece(output: &Output, piece: Rect, cog: &Cog) -> io::Result<()> {
-    output.check_marker()?;
+    attempt::check_marker(&output.folder())?;
     output.folder().join(&piece_name(piece)).put(&mut cog.assemble(&Provenance::new())?)
 }
 
 pub(super) fn prepare(output: &Output, provenance: &Provenance) -> io::Result<Commit> {
-    let index = output.place.stage(&mut index(output, provenance).as_bytes())?;
+    let staged = output.folder().join(STAGED_INDEX);
+    attempt::check_marker(&output.folder())?;
+    staged.put(&mut index(output, provenance).as_bytes())?;
     let output = output.clone();
     Ok(Box::new(move || {
-        output.check_marker()?;
-        index.commit()?;
-        // The result is in place, and what is left of others costs only room.
-        let _ = remove_other_writers(&output);
+        attempt::check_marker(&output.folder())?;
+        staged.move_to(&output.place).map_err(attempt::explain)?;
+        // The result is in place, and all else costs only room.
+        for &attempt in output.earlier.iter().chain([&output.attempt]) {
+            let _ = revoke(&output.place, attempt);
+        }
         if let Place::Path(own) = output.folder() {
             let _ = leftovers::clear_folder(&own);
         }
-        let _ = output.marker().remove();
         Ok(())
     }))
 }
 
-fn remove_other_writers(output: &Output) -> io::Result<()> {
-    for name in output.folder().parent().folders()? {
-        let writer = u32::from_str_radix(&name, 16).ok().filter(|_| name.len() == 8);
-        if writer.is_some_and(|writer| writer != output.attempt.writer) {
-            let other = Output { attempt: Attempt::new(writer), ..output.clone() };
-            other.marker().remove()?;
-            remove_unless_published(&other)?;
-        }
+/// The attempts that have a folder, the published one included.
+pub(super) fn attempts(index: &Place) -> io::Result<Vec<Attempt>> {
+    match index.with_suffix(".pieces").folders() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        names => Ok(names?.iter().filter_map(|name| Attempt::parse(name)).collect()),
     }
-    Ok(())
 }
 
-fn remove_unless_published(output: &Output) -> io::Result<()> {
-    let index = output.place.text().map_err(io::Error::other)?;
-    let own = escape(&folder(&output.place, output.attempt));
-    let is_published = index.is_some_and(|index| String::from_utf8_lossy(&index.bytes).contains(&own));
-    if is_published { Ok(()) } else { output.folder().remove_all() }
+/// Once its index is gone, an attempt that is not published never will be, and its pieces can go too.
+pub(super) fn revoke(index: &Place, attempt: Attempt) -> io::Result<()> {
+    let folder = folder(index, attempt);
+    folder.join(MARKER).remove()?;
+    folder.join(STAGED_INDEX).remove()?;
+    let text = index.text().map_err(io::Error::other)?;
+    let is_published = text.is_some_and(|text| text.as_str().contains(&escape(&relative_folder(index, attempt))));
+    if is_published { Ok(()) } else { folder.remove_all() }
 }
 
-pub(super) fn abandon(output: &Output) -> io::Result<()> {
-    output.marker().remove()?;
-    output.await_late_writes();
-    remove_unless_published(output)?;
-    if let Place::Path(all) = output.folder().parent() {
-        // This fails unless it is empty.
-        let _ = access::to_write(all).and_then(|all| std::fs::remove_dir(&*all));
+/// Removes `OUT.pieces` if it is empty.
+pub(super) fn tidy(index: &Place) {
+    if let Place::Path(pieces) = index.with_suffix(".pieces") {
+        let _ = access::to_write(pieces).and_then(|pieces| std::fs::remove_dir(&*pieces));
     }
-    Ok(())
 }
 
 fn index(output: &Output, provenance: &Provenance) -> String {
@@ -110,7 +115,7 @@ fn band(output: &Output, number: usize) -> String {
         );
         text += "</ColorTable>\n";
     }
-    let folder = escape(&folder(&output.place, output.attempt));
+    let folder = escape(&relative_folder(&output.place, output.attempt));
     for piece @ Rect { top, left, height, width } in product.pieces() {
         let name = piece_name(piece);
         text += &format!(

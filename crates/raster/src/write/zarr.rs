@@ -1,36 +1,54 @@
 //! A result as a Zarr group that xarray, rioxarray and GDAL all open. That takes version 2.
+//!
+//! Every file is signed with its attempt, where no reader looks: a chunk in gzip's comment, and JSON in the white space
+//! at its end. So the files of two attempts differ even where the maps agree, and a store can tell them apart.
 
 use std::io;
-use std::sync::Arc;
 
-use bytes::Bytes;
+use libdeflater::{CompressionLvl, Compressor};
 use serde_json::{Map, Value, json};
-use zarrs::array::{Array, ArrayBytes, CodecOptions};
-use zarrs::storage::ReadableStorageTraits;
-use zarrs::storage::store::MemoryStore;
 
-use super::{Content, Output, Product, Provenance, zarr_in_store};
+use super::{Attempt, Content, Output, Product, Provenance, zarr_in_store};
 use crate::place::Place;
 use crate::rects::interleave;
 
-/// The attribute of the group that says what made it.
+/// The attributes of the group that say what made it, and which attempt published it.
 const PROVENANCE: &str = "seamline";
+pub(super) const ATTEMPT: &str = "seamline_attempt";
 
 /// The names that the result's array may have.
 pub(super) const VARIABLES: [&str; 3] = ["labels", "marginals", "confidence"];
 
-/// Compresses the chunks of the result's array.
-pub(super) struct ChunkCodec {
-    array: Array<MemoryStore>,
-    content: Content,
+const GZIP_LEVEL: i32 = 3;
+
+/// What stands between the indices in a chunk's name.
+#[derive(Clone, Copy)]
+pub(super) enum Separator {
+    Dot,
+    Slash,
 }
 
 /// All of a group but the chunks of the result's array.
 pub(super) struct Metadata {
-    /// The JSON files, by path, in the order in which to write them.
-    pub files: Map<String, Value>,
-    /// The one chunk of each coordinate, by path.
-    coordinates: Vec<(String, Bytes)>,
+    /// What the JSON files hold, by path.
+    pub json: Map<String, Value>,
+    /// All files, with the one chunk of each coordinate. First comes `.zattrs`, by which the rest is known to be ours,
+    /// and last `.zmetadata`, which readers go by.
+    files: Vec<(String, Vec<u8>)>,
+}
+
+impl Separator {
+    /// That of the array with this `.zarray`.
+    pub fn of(array: &Value) -> Separator {
+        if array["dimension_separator"] == "/" { Separator::Slash } else { Separator::Dot }
+    }
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Separator::Dot => ".",
+            Separator::Slash => "/",
+        }
+    }
 }
 
 pub(super) fn variable(content: Content) -> &'static str {
@@ -43,7 +61,7 @@ pub(super) fn variable(content: Content) -> &'static str {
 
 fn array(shape: &[usize], chunks: &[usize], kind: &str, fill: Value) -> Value {
     json!({"zarr_format": 2, "shape": shape, "chunks": chunks, "dtype": kind, "fill_value": fill, "order": "C",
-        "compressor": {"id": "zlib", "level": 3}, "filters": null})
+        "compressor": {"id": "gzip", "level": GZIP_LEVEL}, "filters": null})
 }
 
 /// xarray takes the fill value for nodata.
@@ -59,86 +77,93 @@ fn result_array(product: &Product) -> Value {
     }
 }
 
-fn open(metadata: &Value) -> io::Result<Array<MemoryStore>> {
-    Array::new_with_metadata(Arc::new(MemoryStore::new()), "/", serde_json::from_str(&metadata.to_string())?)
-        .map_err(io::Error::other)
+/// Takes a chunk of the result's array pixel by pixel.
+pub(super) fn encode_chunk(values: &[u8], content: Content, attempt: Attempt) -> Vec<u8> {
+    let Content::Marginals(classes) = content else { return gzip(values, attempt) };
+    let pixels = values.len() / content.pixel_bytes();
+    gzip(&interleave(values, size_of::<f32>(), [classes, pixels, 1], [1, classes, 0]), attempt)
 }
 
-/// A chunk's bytes do not depend on its place, so each is stored as the first of an array in memory.
-fn encode(array: &Array<MemoryStore>, values: &[u8]) -> io::Result<Bytes> {
-    let memory = Arc::new(MemoryStore::new());
-    let first = vec![0; array.dimensionality()];
-    let options = CodecOptions::default().with_concurrent_target(1).with_store_empty_chunks(true);
-    let stored = array.with_storage(memory.clone()).store_chunk_opt(&first, ArrayBytes::new_flen(values), &options);
-    stored.map_err(io::Error::other)?;
-    Ok(memory.get(&array.chunk_key(&first)).map_err(io::Error::other)?.expect("it was just stored"))
+/// The header is that of RFC 1952, section 2.3.
+fn gzip(values: &[u8], attempt: Attempt) -> Vec<u8> {
+    const FLAGS_AT: usize = 3;
+    const HAS_COMMENT: u8 = 0x10;
+    const COMMENT_AT: usize = 10;
+    let mut compressor = Compressor::new(CompressionLvl::new(GZIP_LEVEL).expect("it is a level"));
+    let mut bytes = vec![0; compressor.gzip_compress_bound(values.len())];
+    let length = compressor.gzip_compress(values, &mut bytes).expect("there is room");
+    bytes[FLAGS_AT] |= HAS_COMMENT;
+    [&bytes[..COMMENT_AT], format!("{attempt}\0").as_bytes(), &bytes[COMMENT_AT..length]].concat()
 }
 
-impl ChunkCodec {
-    pub fn new(product: &Product) -> io::Result<ChunkCodec> {
-        Ok(ChunkCodec { array: open(&result_array(product))?, content: product.content })
-    }
-
-    /// Takes a chunk pixel by pixel.
-    pub fn encode(&self, values: &[u8]) -> io::Result<Bytes> {
-        let Content::Marginals(classes) = self.content else { return encode(&self.array, values) };
-        let pixels = values.len() / self.content.pixel_bytes();
-        encode(&self.array, &interleave(values, size_of::<f32>(), [classes, pixels, 1], [1, classes, 0]))
-    }
+/// The last line has a space or a tab for each bit of the attempt's name.
+pub(super) fn encode_json(content: &Value, attempt: Attempt) -> Vec<u8> {
+    let name = attempt.number();
+    let signature: String = (0..u64::BITS).map(|bit| if name >> bit & 1 == 0 { ' ' } else { '\t' }).collect();
+    format!("{content:#}\n{signature}\n").into()
 }
 
-/// The path within the group of the chunk that begins at this pixel.
-pub(super) fn chunk_path(output: &Output, top: u64, left: u64) -> String {
-    let side = output.product.chunk_side() as u64;
+pub(super) fn read_json(file: &Place) -> io::Result<Option<Value>> {
+    Ok(file.text().map_err(io::Error::other)?.and_then(|text| serde_json::from_slice(&text.bytes).ok()))
+}
+
+/// The path within the group of the chunk that begins at this row and column.
+pub(super) fn chunk_path(product: &Product, (top, left): (u64, u64), separator: Separator) -> String {
+    let side = product.chunk_side() as u64;
     let indices = [0, top / side, left / side].map(|index| index.to_string());
-    let first = if let Content::Marginals(_) = output.product.content { 0 } else { 1 };
-    format!("{}/{}", variable(output.product.content), indices[first..].join(zarr_in_store::separator(output)))
+    let first = if let Content::Marginals(_) = product.content { 0 } else { 1 };
+    format!("{}/{}", variable(product.content), indices[first..].join(separator.as_str()))
 }
 
 /// To replace a store is to remove a whole folder, so it must be one of our own results, or what is left of one.
 pub(super) fn check_replaceable(place: &Place) -> Result<(), String> {
-    let attributes = place.join(".zattrs").text().map_err(|error| error.to_string())?;
-    let attributes = attributes.and_then(|text| serde_json::from_slice::<Value>(&text.bytes).ok());
+    let attributes = read_json(&place.join(".zattrs")).map_err(|error| error.to_string())?;
     let is_replaceable = match place {
         _ if attributes.is_some_and(|attributes| attributes.get(PROVENANCE).is_some()) => true,
         Place::Path(path) => path.read_dir().map_or(!path.exists(), |mut entries| entries.next().is_none()),
-        Place::Url(_) => zarr_in_store::are_leftovers(&place.files().map_err(|error| error.to_string())?),
+        Place::Url(_) => {
+            let files = place.files().map_err(|error| error.to_string())?;
+            files.iter().all(|file| zarr_in_store::is_leftover(&file.name))
+        }
     };
     if is_replaceable { Ok(()) } else { Err("it is there already, and is no result of ours; remove it first".into()) }
 }
 
 impl Metadata {
-    pub fn new(output: &Output, provenance: &Provenance) -> io::Result<Metadata> {
-        let product = &output.product;
-        let mut group_attributes = json!({PROVENANCE: provenance});
-        if let Place::Url(_) = output.place {
-            group_attributes[zarr_in_store::ATTEMPT] = json!(output.attempt);
-        }
-        let mut files = Map::from_iter([(".zattrs".into(), group_attributes)]);
+    pub fn new(output: &Output, provenance: &Provenance, separator: Separator) -> Metadata {
+        let &Output { ref product, attempt, .. } = output;
+        let mut json = Map::new();
+        json.insert(".zattrs".into(), json!({PROVENANCE: provenance, ATTEMPT: attempt.to_string()}));
         let mut chunks = Vec::new();
         for (name, values, attributes) in coordinates(product) {
             let shape = if name == "spatial_ref" { vec![] } else { vec![values.len()] };
-            let metadata = array(&shape, &shape, "<f8", json!("NaN"));
-            chunks.push((format!("{name}/0"), encode(&open(&metadata)?, bytemuck::cast_slice(&values))?));
-            files.extend([(format!("{name}/.zattrs"), attributes), (format!("{name}/.zarray"), metadata)]);
+            chunks.push((format!("{name}/0"), gzip(bytemuck::cast_slice(&values), attempt)));
+            json.insert(format!("{name}/.zattrs"), attributes);
+            json.insert(format!("{name}/.zarray"), array(&shape, &shape, "<f8", json!("NaN")));
         }
         let name = variable(product.content);
         let mut result = result_array(product);
-        result["dimension_separator"] = zarr_in_store::separator(output).into();
-        files.extend([(format!("{name}/.zattrs"), attributes(product)), (format!("{name}/.zarray"), result)]);
-        files.insert(".zgroup".into(), json!({"zarr_format": 2}));
-        files.insert(".zmetadata".into(), json!({"zarr_consolidated_format": 1, "metadata": files}));
-        Ok(Metadata { files, coordinates: chunks })
+        result["dimension_separator"] = separator.as_str().into();
+        json.insert(format!("{name}/.zattrs"), attributes(product));
+        json.insert(format!("{name}/.zarray"), result);
+        json.insert(".zgroup".into(), json!({"zarr_format": 2}));
+        json.insert(".zmetadata".into(), json!({"zarr_consolidated_format": 1, "metadata": json}));
+
+        let mut files: Vec<_> = json.iter().map(|(path, it)| (path.clone(), encode_json(it, attempt))).collect();
+        files.splice(1..1, chunks);
+        Metadata { json, files }
     }
 
-    /// First comes `.zattrs`, by which the rest is known to be ours, and last `.zmetadata`, which readers go by.
+    /// In the order in which to put them in place.
+    pub fn paths(&self) -> impl Iterator<Item = &str> {
+        self.files.iter().map(|(path, _)| path.as_str())
+    }
+
     pub fn write(&self, group: &Place) -> io::Result<()> {
-        let mut files = self.files.iter().map(|(name, content)| (name.clone(), format!("{content:#}").into()));
-        let attributes = files.next();
-        for (name, content) in attributes.into_iter().chain(self.coordinates.iter().cloned()).chain(files) {
-            let file = group.join(&name);
+        for (path, bytes) in &self.files {
+            let file = group.join(path);
             file.make_folders()?;
-            file.put(&mut &*content)?;
+            file.put(&mut &bytes[..])?;
         }
         Ok(())
     }

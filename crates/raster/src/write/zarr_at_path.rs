@@ -1,41 +1,43 @@
-//! Replaces a Zarr result at a path. Each attempt has a hidden folder of its own, which is renamed when it is whole.
+//! Replaces a Zarr result at a path. An attempt's folder is hidden beside OUT, and is moved as a whole.
+//!
+//! Earlier attempts are revoked along with all other [hidden neighbours](leftovers) of OUT.
 
 use std::io;
 use std::path::{Path, PathBuf};
 
-use seamline_io::leftovers;
+use seamline_io::leftovers::{self, Leftovers};
 
-use super::zarr::{Metadata, check_replaceable, variable};
-use super::{Attempt, Commit, Output, Provenance, random};
+use super::attempt::{self, MARKER};
+use super::zarr::{self, Separator, check_replaceable, variable};
+use super::{Attempt, Commit, Output, Provenance};
 
-pub(super) fn folder(store: &Path, Attempt { writer, variant }: Attempt) -> PathBuf {
-    leftovers::hidden_beside(store, &format!("{writer:08x}-{variant:08x}"))
+pub(super) fn folder(store: &Path, attempt: Attempt) -> PathBuf {
+    leftovers::hidden_beside(store, &attempt.to_string())
 }
 
 /// Chunks make no folders, so one that comes late cannot bring back a folder that was removed.
-pub(super) fn begin(output: &mut Output) -> io::Result<()> {
-    output.attempt.variant = random();
+pub(super) fn announce(output: &Output) -> io::Result<()> {
     output.folder().join(variable(output.product.content)).join(".zarray").make_folders()?;
-    output.put_marker()
+    attempt::put_marker(&output.folder())
 }
 
 pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) -> io::Result<Commit> {
     let hidden = folder(store, output.attempt);
-    output.check_marker()?;
+    attempt::check_marker(&output.folder())?;
     // A node that was killed may have left a chunk on its way to its name.
     leftovers::clear_folder(&hidden.join(variable(output.product.content)))?;
-    Metadata::new(output, provenance)?.write(&output.folder())?;
+    zarr::Metadata::new(output, provenance, Separator::Dot).write(&output.folder())?;
     let output = output.clone();
     let store = store.to_owned();
     Ok(Box::new(move || {
         // If the folder was taken away meanwhile, the metadata has made a new one, which has no marker.
-        output.check_marker()?;
+        attempt::check_marker(&output.folder())?;
         check_replaceable(&output.place).map_err(io::Error::other)?;
-        output.marker().remove()?;
-        leftovers::replace_folder(&hidden, &store)
+        output.folder().join(MARKER).remove()?;
+        leftovers::replace_folder(&hidden, &store).map_err(attempt::explain)
     }))
 }
 
 pub(super) fn abandon(store: &Path, attempt: Attempt) -> io::Result<()> {
-    leftovers::clear(store, &format!("{:08x}-", attempt.writer))
+    Leftovers::find(store, &format!("{:08x}", attempt.writer))?.remove()
 }

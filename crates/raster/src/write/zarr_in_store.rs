@@ -1,150 +1,171 @@
-//! Replaces a Zarr result in a store, which cannot rename a folder.
+//! Replaces a Zarr result in an object store, which cannot rename a folder.
 //!
 //! Zarr has two ways to name a chunk, `1.2` and `1/2`. A new result takes the one that the result in its place does not,
 //! so the two lie side by side, and the metadata says which of them counts. Until that is written the old one is whole.
 //!
-//! All attempts of one writer take the same way, write the same bytes, and remove only what the published metadata does
-//! not name. So a publisher that was frozen may wake at any point, and repeat a step that its successor has taken.
+//! Every file is copied to its name from the [attempt's folder](super::attempt), so no late write can land. But the old
+//! result must be deleted, and a later one takes its names again. So each file is deleted only in the version in which
+//! it was listed, and no two attempts [write the same bytes](super::zarr), since a version in S3 is a digest of those.
 
 use std::io;
 
-use serde_json::{Map, Value, json};
+use serde_json::{Map, Value};
 
-use super::zarr::{Metadata, check_replaceable, variable};
-use super::{Attempt, Commit, MARKER_PREFIX, Output, Provenance, marker_name};
-use crate::place::Place;
+use super::attempt::{self, MARKER};
+use super::zarr::{self, Metadata, Separator, VARIABLES, check_replaceable, variable};
+use super::{Attempt, Commit, Output, Provenance};
+use crate::place::{Listed, Place};
 
-/// The attribute of the group that names the attempt which published it.
-pub(super) const ATTEMPT: &str = "seamline_attempt";
+const FOLDER_PREFIX: &str = "unfinished-";
 
-/// By an attempt's variant.
-const SEPARATORS: [&str; 2] = [".", "/"];
+/// The files of a group's metadata, by path, as its `.zmetadata` has them.
+type Consolidated = Map<String, Value>;
 
-pub(super) fn separator(output: &Output) -> &'static str {
-    match output.place {
-        Place::Url(_) => SEPARATORS[output.attempt.variant as usize % 2],
-        Place::Path(_) => SEPARATORS[0],
-    }
+pub(super) fn folder(store: &Place, attempt: Attempt) -> Place {
+    store.join(&format!("{FOLDER_PREFIX}{attempt}"))
 }
 
-/// The metadata of the result that is there, by file.
-fn published(store: &Place) -> io::Result<Option<Map<String, Value>>> {
-    Ok(read_json(&store.join(".zmetadata"))?.and_then(|all| all.get("metadata")?.as_object().cloned()))
+/// The attempt in whose folder a file lies.
+fn attempt_of(file: &str) -> Option<Attempt> {
+    Attempt::parse(file.strip_prefix(FOLDER_PREFIX)?.split('/').next()?)
 }
 
-fn read_json(file: &Place) -> io::Result<Option<Value>> {
-    Ok(file.text().map_err(io::Error::other)?.and_then(|text| serde_json::from_slice(&text.bytes).ok()))
+pub(super) fn attempts(store: &Place) -> io::Result<Vec<Attempt>> {
+    Ok(store.folders()?.iter().filter_map(|name| attempt_of(name)).collect())
 }
 
-fn own_attempts(output: &Output) -> [Attempt; 2] {
-    [0, 1].map(|variant| Attempt { variant, ..output.attempt })
+pub(super) fn revoke(store: &Place, attempt: Attempt) -> io::Result<()> {
+    let folder = folder(store, attempt);
+    folder.join(MARKER).remove()?;
+    folder.remove_all()
 }
 
-/// Chooses the names of the chunks, and stops any other writer by taking its marker.
-pub(super) fn begin(output: &mut Output) -> io::Result<()> {
-    let store = output.place.clone();
-    check_replaceable(&store).map_err(io::Error::other)?;
-    let mut markers = store.files()?;
-    markers.retain(|file| file.starts_with(MARKER_PREFIX));
-    let old = published(&store)?;
-    let old_entry = |file: &str, key: &str| old.as_ref().and_then(|old| old.get(file)?.get(key));
-
-    let was_begun = |attempt: &Attempt| {
-        markers.contains(&marker_name(*attempt)) || old_entry(".zattrs", ATTEMPT) == Some(&json!(attempt))
-    };
-    let old_separator = old_entry(&format!("{}/.zarray", variable(output.product.content)), "dimension_separator");
-    let unused = own_attempts(output)[usize::from(old_separator.is_some_and(|it| it == SEPARATORS[0]))];
-    output.attempt = own_attempts(output).into_iter().find(was_begun).unwrap_or(unused);
-
-    markers.retain(|marker| *marker != marker_name(output.attempt));
-    store.remove_files(&markers)?;
-    output.put_marker()
+/// The metadata of the result that is there. It is empty if there is none.
+fn published(store: &Place) -> io::Result<Consolidated> {
+    let index = zarr::read_json(&store.join(".zmetadata"))?;
+    Ok(index.and_then(|index| index.get("metadata")?.as_object().cloned()).unwrap_or_default())
 }
 
+/// Copies the chunks to the names that the published result does not use. The commit copies the metadata.
 pub(super) fn prepare(output: &Output, provenance: &Provenance) -> io::Result<Commit> {
-    let metadata = Metadata::new(output, provenance)?;
-    let output = output.clone();
+    let (store, folder) = (output.place.clone(), output.folder());
+    let old = published(&store)?;
+    let separator = match old.get(&format!("{}/.zarray", variable(output.product.content))).map(Separator::of) {
+        Some(Separator::Dot) => Separator::Slash,
+        Some(Separator::Slash) | None => Separator::Dot,
+    };
+    let metadata = Metadata::new(output, provenance, separator);
+    metadata.write(&folder)?;
+    // Coordinates have only one name. Where they change, the old result must cease to be one first.
+    let grid = ["spatial_ref/.zattrs", "x/.zarray", "y/.zarray"];
+    let mut in_the_way = Vec::new();
+    if !old.is_empty() && grid.iter().any(|&file| old.get(file) != metadata.json.get(file)) {
+        in_the_way = store.files()?;
+        in_the_way.retain(|file| file.name == ".zmetadata" || old.contains_key(&file.name) && file.name != ".zattrs");
+        in_the_way.sort_by_key(|file| file.name != ".zmetadata");
+    }
+    attempt::check_marker(&folder)?;
+
+    let names = |chunk| [Separator::Dot, separator].map(|it| zarr::chunk_path(&output.product, chunk, it));
+    let chunks: Vec<_> = output.product.chunks().map(|chunk| names((chunk.top, chunk.left))).collect();
+    folder.copy_files(&store, &chunks).map_err(attempt::explain)?;
+    let attempt = output.attempt;
     Ok(Box::new(move || {
-        let store = &output.place;
-        output.check_marker()?;
-        // Coordinates have only one name. Where they change, the old result must cease to be one first.
-        let is_moved = |old: &Map<String, Value>| {
-            let files = ["spatial_ref/.zattrs", "x/.zarray", "y/.zarray"];
-            files.iter().any(|name| old.get(*name) != metadata.files.get(*name))
-        };
-        if let Some(old) = published(store)?.filter(is_moved) {
-            let arrays = old.keys().map(String::as_str).filter(|name| name.ends_with("/.zarray"));
-            [".zmetadata", ".zgroup"].into_iter().chain(arrays).try_for_each(|name| store.join(name).remove())?;
+        attempt::check_marker(&folder)?;
+        for file in in_the_way {
+            store.remove_unless_changed(vec![file])?;
         }
-        metadata.write(store)?;
-        // The result is in place, and what is left of the old one costs only room.
-        let _ = sweep(&output);
-        let _ = output.marker().remove();
+        for file in metadata.paths() {
+            folder.join(file).move_to(&store.join(file)).map_err(attempt::explain)?;
+        }
+        // The result is in place, and all else costs only room.
+        let _ = revoke(&store, attempt).and_then(|()| sweep(&store));
         Ok(())
     }))
 }
 
-pub(super) fn abandon(output: &Output) -> io::Result<()> {
-    let store = &output.place;
+/// Brings the store back to its published result, once the writer's attempts have been revoked.
+pub(super) fn tidy(store: &Place, writer: u32) -> io::Result<()> {
     if check_replaceable(store).is_err() {
         return Ok(());
     }
-    store.remove_files(&own_attempts(output).map(marker_name))?;
-    output.await_late_writes();
-    let old = published(store)?.unwrap_or_default();
-    // A commit that broke off has replaced some of the files of which `.zmetadata` has a copy.
-    for (name, content) in &old {
-        if read_json(&store.join(name))?.as_ref() != Some(content) && !has_other_writer(output, &store.files()?) {
-            store.join(name).put(&mut format!("{content:#}").as_bytes())?;
+    if !torn_files(store)?.is_empty() {
+        let attempt = Attempt::new(Some(writer));
+        let restored = restore(store, attempt);
+        revoke(store, attempt).and(restored)?;
+    }
+    sweep(store)
+}
+
+/// The files that a broken commit has replaced, with the bytes that they should have by `.zmetadata`.
+fn torn_files(store: &Place) -> io::Result<Vec<(String, Vec<u8>)>> {
+    let metadata = published(store)?;
+    let author = metadata.get(".zattrs").and_then(|attributes| Attempt::parse(attributes[zarr::ATTEMPT].as_str()?));
+    let Some(author) = author else { return Ok(Vec::new()) };
+    let mut torn = Vec::new();
+    for (file, content) in metadata {
+        let expected = zarr::encode_json(&content, author);
+        if store.join(&file).text().map_err(io::Error::other)?.is_none_or(|text| text.bytes != expected) {
+            torn.push((file, expected));
         }
     }
-    sweep(output)
+    Ok(torn)
 }
 
-fn has_other_writer(output: &Output, files: &[String]) -> bool {
-    files.iter().any(|file| file.starts_with(MARKER_PREFIX) && *file != marker_name(output.attempt))
-}
-
-/// Removes all that is no part of the published result. If another writer has begun, that is left to it.
-fn sweep(output: &Output) -> io::Result<()> {
-    let mut files = output.place.files()?;
-    if has_other_writer(output, &files) {
+/// Mends the torn files, unless another attempt is under way, which will replace them.
+fn restore(store: &Place, attempt: Attempt) -> io::Result<()> {
+    let folder = folder(store, attempt);
+    attempt::put_marker(&folder)?;
+    if store.files()?.iter().any(|file| attempt_of(&file.name).is_some_and(|other| other != attempt)) {
         return Ok(());
     }
-    let metadata = &published(&output.place)?.unwrap_or_default();
-    let is_kept = |file: &str| {
-        let is_index = file == ".zmetadata" && !metadata.is_empty();
-        is_index || file.starts_with(MARKER_PREFIX) || metadata.contains_key(file) || is_chunk(metadata, file)
-    };
-    files.retain(|file| !is_kept(file));
+    for (file, bytes) in torn_files(store)? {
+        folder.join(&file).put(&mut &bytes[..])?;
+        attempt::check_marker(&folder)?;
+        folder.join(&file).move_to(&store.join(&file))?;
+    }
+    Ok(())
+}
+
+/// Removes all that is no part of the published result. If an attempt is under way, that is left to it.
+fn sweep(store: &Place) -> io::Result<()> {
+    // The order matters. A chunk that is listed was written before the markers are, and those are listed before the
+    // metadata is read. So its attempt is seen to be under way, or to be published, or else it never will be.
+    let mut files = store.files()?;
+    for attempt in attempts(store)? {
+        if attempt::has_marker(&folder(store, attempt))? {
+            return Ok(());
+        }
+        revoke(store, attempt)?;
+    }
+    let metadata = published(store)?;
+    files.retain(|Listed { name, .. }| {
+        let is_index = name == ".zmetadata" && !metadata.is_empty();
+        !(is_index || attempt_of(name).is_some() || metadata.contains_key(name) || is_chunk(&metadata, name))
+    });
     // By `.zattrs` the next writer knows the rest as ours, so it goes last.
-    let (attributes, rest): (Vec<_>, Vec<_>) = files.into_iter().partition(|file| file == ".zattrs");
-    output.place.remove_files(&rest)?;
-    output.place.remove_files(&attributes)
+    let (attributes, rest) = files.into_iter().partition(|file| file.name == ".zattrs");
+    store.remove_unless_changed(rest)?;
+    store.remove_unless_changed(attributes)
 }
 
 /// Whether a file is a chunk of one of the arrays that the metadata describes.
-fn is_chunk(metadata: &Map<String, Value>, file: &str) -> bool {
-    let check = || {
-        let (name, key) = file.split_once('/')?;
-        let array = metadata.get(&format!("{name}/.zarray"))?;
-        let indices: Vec<&str> = key.split(array["dimension_separator"].as_str().unwrap_or(SEPARATORS[0])).collect();
-        // An array without dimensions has the one chunk `0`.
-        let chunks_along = |axis: usize| Some(array["shape"][axis].as_u64()?.div_ceil(array["chunks"][axis].as_u64()?));
-        let is_inside = |(axis, index): (usize, &&str)| {
-            index.parse::<u64>().is_ok_and(|index| index < chunks_along(axis).unwrap_or(1))
-        };
-        Some(indices.len() == array["shape"].as_array()?.len().max(1) && indices.iter().enumerate().all(is_inside))
-    };
-    check().unwrap_or(false)
+fn is_chunk(metadata: &Consolidated, file: &str) -> bool {
+    let Some((name, key)) = file.split_once('/') else { return false };
+    let Some(array) = metadata.get(&format!("{name}/.zarray")) else { return false };
+    let indices: Vec<&str> = key.split(Separator::of(array).as_str()).collect();
+    // An array without dimensions has the one chunk `0`.
+    let dimensions = array["shape"].as_array().map_or(0, Vec::len).max(1);
+    let chunks_along = |axis: usize| Some(array["shape"][axis].as_u64()?.div_ceil(array["chunks"][axis].as_u64()?));
+    let is_inside =
+        |(axis, index): (usize, &&str)| index.parse::<u64>().is_ok_and(|index| index < chunks_along(axis).unwrap_or(1));
+    indices.len() == dimensions && indices.iter().enumerate().all(is_inside)
 }
 
-/// Whether these files are only what a writer of ours leaves before it has written any metadata.
-pub(super) fn are_leftovers(files: &[String]) -> bool {
-    let is_bare_chunk = |file: &str| {
-        file.split_once('/').is_some_and(|(name, key)| {
-            super::zarr::VARIABLES.contains(&name) && key.split(['.', '/']).all(|index| index.parse::<u64>().is_ok())
-        })
-    };
-    files.iter().all(|file| file.starts_with(MARKER_PREFIX) || is_bare_chunk(file))
+/// Whether a writer of ours leaves such a file before it has put any metadata in place.
+pub(super) fn is_leftover(file: &str) -> bool {
+    let is_bare_chunk = file.split_once('/').is_some_and(|(name, key)| {
+        VARIABLES.contains(&name) && key.split(['.', '/']).all(|index| index.parse::<u64>().is_ok())
+    });
+    is_bare_chunk || file.starts_with(FOLDER_PREFIX)
 }

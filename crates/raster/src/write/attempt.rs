@@ -1,0 +1,80 @@
+//! Fences off a writer that has been replaced, however late it wakes.
+//!
+//! A writer may freeze between any check and the request that follows, so a check alone protects nothing. Instead each
+//! attempt writes only into a folder of its own, whose name is never used again. It changes what readers see only by
+//! *moving* files out of that folder: with a rename on a disk, and with a server-side copy in an object store.
+//! To *revoke* an attempt is to empty its folder. Its late moves then fail in the storage itself, for want of a source.
+//!
+//! 1. An attempt puts a marker into its folder, and then lists the others. Of any two, the later sees the earlier.
+//! 2. Its owner confirms that it is still wanted, and it revokes those that it has listed.
+//! 3. It writes all its files, checks its marker, and moves them.
+//!
+//! Revoking removes the marker first. So either the check in step 3 fails, or the files were written before the
+//! revocation, which removes them too.
+
+use std::fmt;
+use std::io::{self, ErrorKind};
+
+use serde::{Deserialize, Serialize};
+
+use crate::place::Place;
+
+/// A file that is in an attempt's folder from its beginning to its end. A machine that sees it also knows that it sees
+/// the same storage as the publisher.
+pub(super) const MARKER: &str = "unfinished";
+
+/// One try at writing a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The same for all attempts of one job, so that one process can clear up after another.
+    pub(super) writer: u32,
+    nonce: u32,
+}
+
+impl Attempt {
+    /// A new attempt of this writer's, or of one that makes no other.
+    pub fn new(writer: Option<u32>) -> Attempt {
+        let random = || getrandom::u32().expect("the system has randomness");
+        Attempt { writer: writer.unwrap_or_else(random), nonce: random() }
+    }
+
+    pub(super) fn number(self) -> u64 {
+        u64::from(self.writer) << 32 | u64::from(self.nonce)
+    }
+
+    /// The attempt that is displayed like this.
+    pub(super) fn parse(name: &str) -> Option<Attempt> {
+        let number = u64::from_str_radix(name, 16).ok()?;
+        let attempt = Attempt { writer: (number >> 32) as u32, nonce: number as u32 };
+        (attempt.to_string() == name).then_some(attempt)
+    }
+}
+
+impl fmt::Display for Attempt {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:016x}", self.number())
+    }
+}
+
+pub(super) fn put_marker(folder: &Place) -> io::Result<()> {
+    let marker = folder.join(MARKER);
+    marker.make_folders()?;
+    marker.put(&mut io::empty())
+}
+
+pub(super) fn has_marker(folder: &Place) -> io::Result<bool> {
+    Ok(folder.join(MARKER).text().map_err(io::Error::other)?.is_some())
+}
+
+pub(super) fn check_marker(folder: &Place) -> io::Result<()> {
+    if has_marker(folder)? { Ok(()) } else { Err(revoked()) }
+}
+
+/// Says what it means that a move has found no source.
+pub(super) fn explain(error: io::Error) -> io::Error {
+    if error.kind() == ErrorKind::NotFound { revoked() } else { error }
+}
+
+fn revoked() -> io::Error {
+    io::Error::other("its unfinished pieces are gone; is something else writing there too?")
+}

@@ -104,7 +104,12 @@ pub(super) fn encode_json(content: &Value, attempt: Attempt) -> Vec<u8> {
 }
 
 pub(super) fn read_json(file: &Place) -> io::Result<Option<Value>> {
-    Ok(file.text().map_err(io::Error::other)?.and_then(|text| serde_json::from_slice(&text.bytes).ok()))
+    let text = match file.text() {
+        // Another writer has replaced it meanwhile.
+        Err(error) if error == file.changed() => file.text(),
+        text => text,
+    };
+    Ok(text.map_err(io::Error::other)?.and_then(|text| serde_json::from_slice(&text.bytes).ok()))
 }
 
 /// The path within the group of the chunk that begins at this row and column.

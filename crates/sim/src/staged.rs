@@ -5,9 +5,11 @@
 
 mod admission;
 mod authority;
+mod lost_input;
 mod old_seeds;
 mod poison;
 mod replay;
+mod reports;
 mod results;
 mod voters;
 
@@ -24,7 +26,7 @@ use crate::etcd::Registry;
 use crate::host::{Hardware, Host};
 use crate::input::Source;
 use crate::referee::Violation;
-use crate::scenario::{EtcdKind, Job, Scenario};
+use crate::scenario::{EtcdKind, Job, Scenario, ample_profile};
 use crate::truth::Truth;
 use crate::world::{Alarm, World};
 
@@ -45,16 +47,7 @@ const HARDWARE: Hardware = Hardware {
 
 /// The settings of nodes with one thread, and ample memory and disk.
 fn config(replicas: u32) -> Config {
-    let profile = Profile {
-        name: String::new(),
-        machine: String::new(),
-        address: "".into(),
-        engine: String::new(),
-        threads: 1,
-        memory: 1 << 30,
-        disk: 8 << 30,
-    };
-    Config::new(profile, Mode::Cluster { replicas }, 0)
+    Config::new(ample_profile(), Mode::Cluster { replicas }, 0)
 }
 
 /// A job that is submitted at once, and in which a round of a tile takes `cost`.

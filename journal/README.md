@@ -83,6 +83,8 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The simulator](the-simulator.md) | How to meet rare faults, and replay them |
 | [Six seeds](six-seeds.md) | Where a node held memory that nobody counted |
 | [A hundred thousand seeds](a-hundred-thousand-seeds.md) | What the rebuilt engine still gets wrong, once in 4,000 runs |
+| [Voters in doubt](voters-in-doubt.md) | Why etcd stayed down in six seeds, and a pause came late in four |
+| [A pause for lost input](a-pause-for-lost-input.md) | When a job that could not read its input has really resumed |
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
 | [The small side](the-small-side.md) | What a new store may not take back: the roster's majorities, old disks, and rulings |
 | [The independent check of one authority](the-independent-check-of-one-authority.md) | What an hour of faults on separate machines showed, and whether the replaced fault tests are as strict |
@@ -92,6 +94,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The baseline](baseline.md), [the full job](the-full-job.md) | What real machines showed |
 | [The figures of 0.1.0](the-first-figures.md) | What was measured before the solver and the control plane were rebuilt |
 | [A newcomer's hour](a-newcomers-hour.md) | Which real image to show, and what following our own guides turned up |
+| [Fencing a late writer](fencing-a-late-writer.md) | Why a result is moved into place from a folder that its successor can empty |
 | [The nightly run and the first screen](the-nightly-run-and-the-first-screen.md) | How a night publishes, where a warm start fails, and what the README may claim |
 | [Watching a running job](watching-a-running-job.md) | Where progress comes from, what Ctrl-C means, and how the page may cancel |
 | [The time of the build](the-time-of-the-build.md) | Why a newcomer waited five minutes |

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn, inbox};
 
-use crate::{Certificate, Labeling, output};
+use crate::directive::Directive;
+use crate::{Certificate, Labeling, codec, output};
 
 /// A tile's terms of a saved round's sums: its pixels, and the edges to the right of them and below.
 pub struct Audit {
@@ -28,9 +29,6 @@ pub enum AuditError {
     /// The model could not be read.
     #[error(transparent)]
     Input(#[from] InputError),
-    /// A job that needs more than its tiles do by themselves is directed by the controller, who hears from all of them.
-    #[error("its record of round {0} does not replay, and by then a tile may have depended on the whole grid")]
-    TooLate(Round),
     /// The job did not commit what this model and this version give.
     #[error("the saved record of tile {} is not the one that a replay gives", .0.0)]
     Differs(TileId),
@@ -38,18 +36,19 @@ pub enum AuditError {
 
 /// Replays a tile. `saved` holds its output and those of its neighbours, all as of one round.
 pub fn audit(labeling: &Labeling, tile: TileId, saved: &[(TileId, Bytes)]) -> Result<Audit, AuditError> {
-    let mut cone = Cone { labeling, last_rounds: BTreeMap::new(), steps: BTreeMap::new() };
+    let mut cone = Cone { labeling, last_rounds: BTreeMap::new(), steps: BTreeMap::new(), directive: Directive::default() };
     for (tile, output) in saved {
-        let round = output::round(output).ok_or(AuditError::Differs(*tile))?;
+        let (round, directive) = output::origin(output).ok_or(AuditError::Differs(*tile))?;
+        if cone.last_rounds.values().all(|&last| last < round) {
+            cone.directive = directive;
+        }
         cone.include(*tile, round);
     }
     let (tiling, shift) = (labeling.tiling(), labeling.solver.shift());
     let mut certificate = Certificate::new(labeling, tiling.rect(tile).grown(1, tiling.shape().rect()));
     cone.replay(&mut certificate)?;
     if let Some((tile, _)) = saved.iter().find(|(tile, output)| cone.record(*tile).output != output) {
-        // Round 0's decision has no directive.
-        let last = cone.last_rounds.values().copied().max().unwrap_or(0);
-        return Err(if last > labeling.lag() { AuditError::TooLate(last) } else { AuditError::Differs(*tile) });
+        return Err(AuditError::Differs(*tile));
     }
     let sums = labeling.solver.partial_sums(tile, cone.record(tile), &cone.inbox(tile));
     let ceiling = sums.ceiling << shift;
@@ -61,6 +60,8 @@ struct Cone<'a> {
     /// The round through which each tile is needed.
     last_rounds: BTreeMap<TileId, Round>,
     steps: BTreeMap<TileId, Step>,
+    /// That of the last round. The bound holds under any directive, so it need not be trusted.
+    directive: Directive,
 }
 
 impl Cone<'_> {
@@ -77,12 +78,13 @@ impl Cone<'_> {
     fn replay(&mut self, certificate: &mut Certificate) -> Result<(), InputError> {
         let nothing = Step::default();
         for round in 0..=self.last_rounds.values().copied().max().unwrap_or(0) {
+            let directive = &codec::encode(&self.directive.as_of(round));
             let mut steps = Vec::new();
             for (&tile, _) in self.last_rounds.iter().filter(|&(_, &last)| last >= round) {
                 let Step { record, state, .. } = self.steps.get(&tile).unwrap_or(&nothing);
                 let inbox = &if round == 0 { Vec::new() } else { self.inbox(tile) };
                 let sums = &if round == 0 { Bytes::new() } else { self.labeling.partial_sums(tile, record, inbox) };
-                let turn = Turn { tile, round, directive: &[], record, state, inbox, partial_sums: sums };
+                let turn = Turn { tile, round, directive, record, state, inbox, partial_sums: sums };
                 steps.extend(self.labeling.solver.advance(turn, Some(certificate))?.map(|step| (tile, step)));
             }
             self.steps.extend(steps);
@@ -124,9 +126,9 @@ mod tests {
             let Record { borders, note, .. } = job.records()[other.0 as usize].clone();
             let labels = crate::decode_labels(output, labeling.tiling().rect(*other)).unwrap();
             let mut doctored = saved.clone();
-            let round = output::round(output).unwrap();
+            let (round, directive) = output::origin(output).unwrap();
             doctored[i].1 =
-                output::record(round, borders, note.slice(1..), crate::decode_gap(output).unwrap(), &labels).output;
+                output::record(round, &directive, borders, note.slice(1..), crate::decode_gap(output).unwrap(), &labels).output;
             assert!(matches!(audit(&labeling, tile, &doctored), Err(AuditError::Differs(found)) if found == *other));
         }
     }

@@ -8,20 +8,15 @@ use seamline_model::{Decision, Round, TileId, Tiling};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::directive::{Directive, LAG};
 use crate::wake::Surroundings;
 use crate::{LabelConfig, codec};
-
-/// Rounds from a decision to the tiles, and so the furthest that any can run ahead.
-pub(crate) const LAG: Round = 16;
 
 /// Tiles work by turns, so none has work left once this many rounds have passed without any.
 const IDLE_ROUNDS: Round = 2;
 
-/// Flat areas that are released start with 2 to the power of this times the tolerance, and lose half of it each round.
-const LEEWAY_MAX: u8 = 4;
-
 /// The tolerance of the tiles is halved at most this many times.
-const HALVINGS_MAX: u8 = 3;
+const HALVINGS_MAX: usize = 3;
 
 /// The sums of some tiles for one round. Energies are in the job's units.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -33,9 +28,11 @@ pub(crate) struct PartialSums {
     pub bound: i128,
     /// The part of the gap in tiles that have stopped making progress.
     pub retired_gap: i128,
-    /// Whether a flat area is still owed its attempt from coarse to fine, and whether any has had it.
+    /// Whether a flat area is still owed its attempt from coarse to fine.
     pub is_attempt_owed: bool,
-    pub is_any_lifted: bool,
+    /// The pixels of the tiles with a flat area, and the allowance that is left unused away from those.
+    pub flat_pixels: u64,
+    pub surplus: i128,
     /// The worst tile. In one tile's sums, that tile.
     pub worst: TileGap,
     /// Sums over all rounds so far.
@@ -70,7 +67,8 @@ impl PartialSums {
             bound: self.bound + other.bound,
             retired_gap: self.retired_gap + other.retired_gap,
             is_attempt_owed: self.is_attempt_owed || other.is_attempt_owed,
-            is_any_lifted: self.is_any_lifted || other.is_any_lifted,
+            flat_pixels: self.flat_pixels + other.flat_pixels,
+            surplus: self.surplus + other.surplus,
             steps: self.steps + other.steps,
             worst: if rank(self.worst) < rank(other.worst) { other.worst } else { self.worst },
             border_bytes: self.border_bytes + other.border_bytes,
@@ -78,28 +76,6 @@ impl PartialSums {
             digest: self.digest.merge(other.digest),
             surroundings: Surroundings::default(),
         }
-    }
-}
-
-/// What the tiles are told. Most jobs end without it: it only ever asks for more than the tiles would do by themselves.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Directive {
-    /// How often the tolerance is halved, to make up for the tiles that have retired in debt.
-    halvings: u8,
-    /// A flat area has little energy, so it is often still in debt after its attempt, and the land makes up for that.
-    /// It rests until it is released, and then has 2 to the power of this times the tolerance, so the worst go first.
-    leeway: Option<u8>,
-}
-
-impl Directive {
-    pub fn tighten(self, tolerance: f64) -> f64 {
-        tolerance / f64::from(1 << self.halvings)
-    }
-
-    /// The gap above which a tile wakes, unless it is to rest.
-    pub fn limit(self, tolerance: f64, is_lifted: bool) -> Option<f64> {
-        let leeway = if is_lifted { self.leeway? } else { 0 };
-        Some(self.tighten(tolerance) * f64::from(1 << leeway))
     }
 }
 
@@ -121,18 +97,15 @@ pub(crate) struct ControllerState {
 }
 
 impl ControllerState {
-    /// Asks the tiles for more, if what they do by themselves has not met the gap.
+    /// Shares out round 1's surplus, and asks the tiles for more if what they do by themselves has not met the gap.
     fn direct(&mut self, round: Round, sums: &PartialSums, tolerance: f64) {
-        let before = self.directive;
-        if sums.is_any_lifted && !sums.is_attempt_owed {
-            self.directive.leeway = Some(before.leeway.map_or(LEEWAY_MAX, |leeway| leeway.saturating_sub(1)));
+        if round == 1 && sums.flat_pixels > 0 {
+            self.directive.gap_for_flat_pixel = crate::tun("SUR", 1.) * sums.surplus.max(0) as f64 / sums.flat_pixels as f64;
         }
-        let is_idle = self.directive == before && round >= self.busy_round + IDLE_ROUNDS;
+        let is_idle = round >= self.busy_round + IDLE_ROUNDS;
         let can_make_up = (sums.retired_gap as f64) < tolerance * sums.bound as f64;
-        if is_idle && can_make_up && before.halvings < HALVINGS_MAX {
-            self.directive.halvings += 1;
-        }
-        if self.directive != before {
+        if is_idle && can_make_up && self.directive.halvings.len() < HALVINGS_MAX {
+            self.directive.halvings.push(round);
             self.busy_round = round + LAG;
         }
     }

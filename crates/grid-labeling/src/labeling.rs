@@ -8,9 +8,9 @@ use seamline_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::controller::{self, Controller, PartialSums};
+use crate::controller::{Controller, PartialSums};
 use crate::tile::{Solver, TileSolver};
-use crate::{codec, decode_labels, opening, units};
+use crate::{codec, decode_labels, directive, opening, units};
 
 /// The most pixels in one tile.
 const TILE_PIXELS_MAX: u64 = 1 << 31;
@@ -95,7 +95,7 @@ impl Program for Labeling {
     }
 
     fn lag(&self) -> Round {
-        controller::LAG
+        directive::LAG
     }
 
     fn needs(&self) -> Needs {

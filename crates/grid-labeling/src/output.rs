@@ -8,10 +8,13 @@ use seamline_model::{Label, Record, Rect, Round};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
+use crate::directive::Directive;
 
 #[derive(Serialize, Deserialize)]
 struct Receipt {
+    /// The round of the visit that made the labels, and what it was told.
     round: Round,
+    directive: Directive,
     /// Of the note and the borders.
     hash: [u8; 16],
     /// The gap inside the tile, for people to see.
@@ -24,15 +27,15 @@ pub(crate) fn bytes_max(pixels: usize) -> usize {
 }
 
 /// The record that a tile leaves in `round`.
-pub(crate) fn record(round: Round, borders: Vec<Bytes>, note: Bytes, gap: f32, labels: &[Label]) -> Record {
+pub(crate) fn record(round: Round, directive: &Directive, borders: Vec<Bytes>, note: Bytes, gap: f32, labels: &[Label]) -> Record {
     let hash = blake3::hash(&codec::encode(&(&note, &borders)));
-    let receipt = Receipt { round, hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"), gap };
+    let receipt = Receipt { round, directive: directive.clone(), hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"), gap };
     Record { borders, note, output: [codec::encode(&receipt), codec::compress(labels)].concat().into() }
 }
 
-/// The round that made an output.
-pub(crate) fn round(output: &[u8]) -> Option<Round> {
-    postcard::take_from_bytes::<Receipt>(output).ok().map(|(receipt, _)| receipt.round)
+/// The round that made an output, and its directive.
+pub(crate) fn origin(output: &[u8]) -> Option<(Round, Directive)> {
+    postcard::take_from_bytes::<Receipt>(output).ok().map(|(receipt, _)| (receipt.round, receipt.directive))
 }
 
 /// The gap inside a tile, without its seams, from the output of its record.

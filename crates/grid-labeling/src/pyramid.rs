@@ -194,8 +194,7 @@ fn merge<T: Copy + Into<u32>>(words: &[T], (height, width): (usize, usize), lane
 #[inline(always)]
 fn append_costs(costs: &mut Vec<u16>, sums: &[u32], palette: &Palette, factor: f64, is_near_flat: bool) {
     let weight = (factor * f64::from(1 << Resolution::WEIGHT_BITS)) as u64;
-    let clip = crate::tun("CLIP", COST_MAX as f64) as u64;
-    let word = |cost: u64| ((cost * weight) >> Resolution::WEIGHT_BITS).min(clip) as u16;
+    let word = |cost: u64| ((cost * weight) >> Resolution::WEIGHT_BITS).min(COST_MAX.into()) as u16;
     for sums in sums.chunks_exact(palette.vectors() * LANES) {
         let lowest = sums[..palette.singles().len()].iter().copied().min().unwrap_or(0);
         let (&last, others) = sums.split_last().expect("a palette has lanes");

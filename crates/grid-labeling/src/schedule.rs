@@ -43,15 +43,16 @@ pub(crate) struct Schedule {
     pub flat_edges: usize,
     /// For each of [`CELLS`].
     pub levels: [Level; CELLS.len()],
-    /// The coarsest level starts over while its gap is closing by this part, within this many rounds.
+    /// The bits of a message that crosses a seam between cells.
+    pub cell_bits: u32,
+    /// A tile on the coarsest level has news if its gap has fallen by this part, or has doubled.
     pub coarse_progress: f64,
-    pub coarse_patience: u32,
-    /// It does not for a gap within this many times the tolerance: cells are too coarse for that to say much.
+    /// It has none if its gap is within this many times the tolerance: cells are too coarse for that to say much.
     pub coarse_leeway: f64,
-    /// For so many rounds after each start, labels follow the messages. From then on they hold together.
-    pub free_rounds: u32,
-    /// They hold together by this much in the lift, and for so many visits after it.
-    pub lifted_trust: Trust,
+    /// After news it stays on that level for so many rounds, and so do the tiles that hear of it in time.
+    pub news_rounds: u32,
+    /// On the finer levels, in the lift and for `held_visits` after it, labels hold together with this trust.
+    pub held_trust: Trust,
     pub held_visits: u32,
 }
 
@@ -83,7 +84,6 @@ pub(crate) struct Level {
     pub sweeps: u32,
     /// The part of its last move that a seam's multiplier makes again.
     pub momentum: f64,
-    pub trust: Trust,
 }
 
 impl Schedule {
@@ -130,22 +130,27 @@ impl Schedule {
             wide_blocks: 16,
             flat_edges: 32,
             levels: [
-                Level { rounds: tun("R0", 8.) as u32, sweeps: tun("S0", 8.) as u32, momentum: tun("M0", 0.85), trust: Trust::eighths(tun("T0", 8.) as u32) },
-                Level { rounds: tun("R1", 4.) as u32, sweeps: tun("S1", 10.) as u32, momentum: tun("M1", 0.7), trust: Trust::eighths(tun("T1", 7.) as u32) },
-                Level { rounds: tun("R2", 3.) as u32, sweeps: tun("S2", 8.) as u32, momentum: tun("M2", 0.5), trust: Trust::eighths(tun("T2", 6.) as u32) },
+                Level { rounds: tun("R0", 11.) as u32, sweeps: tun("S0", 24.) as u32, momentum: tun("M0", 0.85) },
+                Level { rounds: tun("R1", 3.) as u32, sweeps: tun("S1", 16.) as u32, momentum: tun("M1", 0.7) },
+                Level { rounds: tun("R2", 2.) as u32, sweeps: tun("S2", 10.) as u32, momentum: tun("M2", 0.5) },
             ],
-            coarse_progress: tun("CP", 0.3),
-            coarse_patience: tun("CPAT", 4.) as u32,
+            cell_bits: tun("CB", 10.) as u32,
+            coarse_progress: tun("CP", 0.5),
             coarse_leeway: tun("CL", 8.),
-            free_rounds: tun("FREE", 4.) as u32,
-            lifted_trust: Trust::eighths(tun("LT", 6.) as u32),
+            news_rounds: tun("NR", 5.) as u32,
+            held_trust: Trust::eighths(tun("LT", 7.) as u32),
             held_visits: 3,
         }
     }
 
-    /// The rounds on cells in an attempt that never starts over.
+    /// The rounds on cells in an attempt that has no news.
     pub fn attempt_rounds(&self) -> u32 {
         self.levels.iter().map(|level| level.rounds).sum()
+    }
+
+    /// The countdown of a tile that has had news.
+    pub fn countdown_after_news(&self) -> u32 {
+        self.attempt_rounds() - self.levels[0].rounds + self.news_rounds
     }
 
     /// The level of a round after which `countdown` are left, as an index into [`CELLS`].
@@ -238,7 +243,6 @@ pub(crate) fn solve<'a, W: Word>(
         let has_stalled = history.iter().rev().nth(STALLED_EVALUATIONS).is_some_and(|&before| 8 * gap > 7 * before);
         if has_stalled || pixel_sweeps >= budget {
             if effort.expands || subproblem.awake().len() <= subproblem.blocks.len() / 8 {
-                if effort.expands && tun("XALL", 0.) > 0. { subproblem.blocks.iter_mut().for_each(|b| b.is_awake |= b.input.is_blank && b.unread.is_none()); }
                 subproblem.expand(&mut labels, &proposal);
                 subproblem.measure(&labels, &mut local_gap);
             }
@@ -287,7 +291,7 @@ fn sweep_and_round<W: Word>(
         for _ in 0..effort.line_passes {
             subproblem.relabel_lines(&mut proposal);
         }
-        if effort.is_thorough && tun("CUT", 1.) > 0. {
+        if effort.expands {
             subproblem.improve_by_cut(labels, &mut proposal);
         } else {
             subproblem.improve(labels, &mut proposal);

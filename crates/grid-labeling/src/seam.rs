@@ -24,8 +24,6 @@ pub(crate) struct Border {
     pub progress_round: Round,
     /// Whether a flat area of the tile reaches this seam.
     pub is_flat: bool,
-    /// Whether the tile has finished an attempt.
-    pub is_lifted: bool,
     /// Present while the tile is in an attempt.
     pub coarse: Option<CoarseBorder>,
 }

@@ -11,28 +11,46 @@ use std::ops::Add;
 use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
-use crate::controller::Directive;
 use crate::schedule::{Schedule, share};
 
-/// A part of the gap, and the energy of the same area.
+/// An area's part of the gap, and what decides how much of that it may keep.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Balance {
     pub gap: i64,
     pub energy: i64,
+    /// The pixels of its tiles that have a flat area.
+    pub flat_pixels: i64,
+}
+
+/// How much gap an area may keep.
+#[derive(Clone, Copy)]
+pub(crate) struct Allowance {
+    /// As a part of its bound.
+    pub tolerance: f64,
+    /// Besides that. See [`Directive`](crate::directive::Directive).
+    pub for_flat_pixel: f64,
+}
+
+impl Allowance {
+    pub fn plain(tolerance: f64) -> Allowance {
+        Allowance { tolerance, for_flat_pixel: 0.0 }
+    }
 }
 
 impl Balance {
-    pub fn is_in_debt(self, tolerance: f64) -> bool {
-        self.debt(tolerance) > 0
-    }
-
-    fn debt(self, tolerance: f64) -> i64 {
-        self.gap - share(tolerance, self.energy - self.gap)
+    /// The gap beyond what is allowed. Below 0, it is a surplus.
+    pub fn debt(self, allowance: Allowance) -> i64 {
+        let bound = self.energy - self.gap;
+        self.gap - share(allowance.tolerance, bound) - share(allowance.for_flat_pixel, self.flat_pixels)
     }
 
     /// One of so many equal parts. The gap is rounded up, so that no debt is lost.
     pub fn part(self, parts: i64) -> Balance {
-        Balance { gap: (self.gap + parts - 1).div_euclid(parts), energy: self.energy / parts }
+        Balance {
+            gap: (self.gap + parts - 1).div_euclid(parts),
+            energy: self.energy / parts,
+            flat_pixels: self.flat_pixels / parts,
+        }
     }
 }
 
@@ -40,7 +58,11 @@ impl Add for Balance {
     type Output = Balance;
 
     fn add(self, other: Balance) -> Balance {
-        Balance { gap: self.gap + other.gap, energy: self.energy + other.energy }
+        Balance {
+            gap: self.gap + other.gap,
+            energy: self.energy + other.energy,
+            flat_pixels: self.flat_pixels + other.flat_pixels,
+        }
     }
 }
 
@@ -101,8 +123,6 @@ pub(crate) struct Surroundings {
     pub progress_round: Round,
     /// The highest countdown that a neighbour has told, if any is in an attempt.
     pub countdown: Option<u32>,
-    /// Whether it or a neighbour has finished an attempt.
-    pub is_lifted: bool,
 }
 
 pub(crate) enum Action {
@@ -130,13 +150,13 @@ impl Situation<'_> {
     /// by a little changes the energy by that little, however many pixels it covers.
     pub fn is_owed_attempt(&self) -> bool {
         let Standing { is_wide, countdown, lifted_at, .. } = self.standing;
-        lifted_at.is_none() && (countdown.is_some() || (is_wide && self.surroundings.own.is_in_debt(self.tolerance)))
+        lifted_at.is_none() && (countdown.is_some() || (is_wide && self.surroundings.own.debt(Allowance::plain(self.tolerance)) > 0))
     }
 
     /// The progress that a visit would begin with. Close to its aim, a small gain is a large part of what is left.
     pub fn progress(&self) -> Progress {
-        let debt = self.surroundings.shared.debt(self.schedule.later_visit.aim * self.tolerance).max(0);
-        let Balance { gap, energy } = self.surroundings.shared;
+        let debt = self.surroundings.shared.debt(Allowance::plain(self.schedule.later_visit.aim * self.tolerance)).max(0);
+        let Balance { gap, energy, .. } = self.surroundings.shared;
         let [least, most] = self.schedule.progress;
         self.standing.progress.observe(debt, (10.0 * gap as f64 / energy.max(1) as f64).clamp(least, most))
     }
@@ -155,7 +175,7 @@ impl Situation<'_> {
         last.saturating_sub(self.progress_round(last)) >= self.schedule.patience
     }
 
-    pub fn action(&self, directive: Directive, is_its_turn: bool) -> Action {
+    pub fn action(&self, allowance: Allowance, is_its_turn: bool) -> Action {
         let Situation { schedule, standing, surroundings, .. } = self;
         if standing.visits == 0 {
             return Action::Visit;
@@ -174,8 +194,7 @@ impl Situation<'_> {
 
         // A neighbour that is in an attempt is about to replace all that it has told.
         let is_waiting = surroundings.countdown.is_some();
-        let limit = directive.limit(self.tolerance, surroundings.is_lifted);
-        let is_in_debt = limit.is_some_and(|limit| surroundings.shared.is_in_debt(limit));
+        let is_in_debt = surroundings.shared.debt(allowance) > 0;
         if is_waiting || !is_in_debt || self.has_retired() {
             Action::Sleep
         } else if is_its_turn {

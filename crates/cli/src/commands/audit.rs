@@ -68,7 +68,6 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
 
     let Audit { ceiling, score, bound, certificate } = audit(&labeling, tile, &saved).map_err(|why| match why {
         AuditError::Input(error) => error.into(),
-        AuditError::TooLate(..) => Failure::BadInput(format!("{why}; choose another tile, or label --certificate")),
         AuditError::Differs(_) => Failure::Failed(format!("{why}; is {name} the job's model, and this its version?")),
     })?;
     let Certificate { shift, right, down, window, .. } = certificate;

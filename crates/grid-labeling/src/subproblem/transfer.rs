@@ -16,6 +16,9 @@ use crate::penalty::level;
 use crate::pyramid::{Resolution, places};
 use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
 
+/// The bits of a flow along the strongest edge.
+const FLOW_BITS: u32 = 7;
+
 /// The flows on all the edges of a coarse level, in a byte each. Each is known only up to a constant.
 ///
 /// Rounding moves a little cost between neighbouring cells, which is the kind of error that a few sweeps remove.
@@ -74,7 +77,7 @@ impl Subproblem<'_, u32> {
         let forward: Vec<_> = self.blocks.iter().map(|block| block.held(true)).collect();
         self.pass_backward();
         // A flow lies between 0 and its edge's cap.
-        let dropped = self.units.cap_max.next_power_of_two().ilog2().saturating_sub(crate::tun("FB", 8.) as u32);
+        let dropped = self.units.cap_max.next_power_of_two().ilog2().saturating_sub(FLOW_BITS);
         let mut blocks = Vec::new();
         vectorised!(self.units.isa, _S => for (block, forward) in self.blocks.iter().zip(forward) {
             let (shape, lanes) = ((block.height, block.width), block.vectors() * LANES);
@@ -84,7 +87,7 @@ impl Subproblem<'_, u32> {
                 let cap = self.units.penalty.cap(block.strength(pixel, side));
                 let messages = forward[edge * lanes..].iter().zip(&backward[edge * lanes..]);
                 for (flow, (forward, backward)) in flows[edge * lanes..][..lanes].iter_mut().zip(messages) {
-                    *flow = ((backward + cap - forward + (1 << dropped)) >> (dropped + 1)).min(u8::MAX.into()) as u8;
+                    *flow = ((backward + cap - forward + (1 << dropped)) >> (dropped + 1)) as u8;
                 }
             }
             blocks.push(BlockFlows { singles: block.palette.singles().to_vec(), shape, flows: flows.into() });

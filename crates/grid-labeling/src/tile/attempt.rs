@@ -16,7 +16,7 @@ use crate::codec::Packed;
 use crate::pyramid::{Level, Pyramid, Resolution, places};
 use crate::schedule::{Effort, Solved, share, solve};
 use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust, Unpacked, extrapolate};
-use crate::seam_messages::{Detail, EXACT_BITS};
+use crate::seam_messages::Detail;
 use crate::simd::Word;
 use crate::subproblem::{Beyond, Flows, Loader, LocalGaps, Seams, Subproblem};
 use crate::units::Units;
@@ -85,14 +85,14 @@ impl<W: Word> Task<'_, W> {
         };
         let solved = match labels {
             // Neighbours that changed their labels in the same round could swap them for ever.
-            Some(labels) if !self.is_its_turn && !(crate::tun("EVERY", 0.) > 0. && countdown + schedule.free_rounds >= schedule.attempt_rounds()) => sweep_only(&mut subproblem, labels, sweeps),
+            Some(labels) if !self.is_its_turn && index > 0 => sweep_only(&mut subproblem, labels, sweeps),
             labels => solve(&mut subproblem, &mut loader, labels.unwrap_or_default(), 0.0, effort)?,
         };
         let flows = subproblem.sweep_to_flows(resolution);
 
         if crate::tun("LOG", 0.0) > 0.0 { eprintln!("C {} {} {} cell {} countdown {} gap {:.0} seam {:.0} lanes {:.0}", self.turn.round, self.rect.top / self.rect.height as u64, self.rect.left / self.rect.width as u64, resolution.cell, countdown, solved.local_gap.total() as f64 / resolution.unit, seam_gap as f64 / resolution.unit, subproblem.blocks.iter().map(|b| b.vectors() * 16).sum::<usize>() as f64 / subproblem.blocks.len() as f64); }
-        if index == 0 && crate::tun("FIX", 0.) == 0. && self.is_worth_more(resolution, seam_gap + solved.local_gap.total()) {
-            countdown = schedule.attempt_rounds();
+        if index == 0 && self.has_news(resolution, seam_gap + solved.local_gap.total()) {
+            countdown = countdown.max(schedule.countdown_after_news());
         }
         self.note.standing.countdown = Some(countdown);
         self.note.standing.coarse_rounds += 1;
@@ -103,7 +103,7 @@ impl<W: Word> Task<'_, W> {
             let mut coarse = CoarseBorder { countdown: if own.is_flat { countdown } else { 0 }, cells: None };
             if other.coarse.is_some() {
                 let strengths = level.seam_strengths(side, &scale.units);
-                let detail = Detail { bits: crate::tun("CB", 32.) as u32, lows: &[] };
+                let detail = Detail { bits: schedule.cell_bits, lows: &[] };
                 let messages = self.solver.pack(&scale.units, subproblem.seam_messages(side), &strengths, detail);
                 let labels = labels_along(&subproblem, &solved.labels, side);
                 let end = End { strengths, messages, labels, ..End::default() }.encode();
@@ -127,8 +127,7 @@ impl<W: Word> Task<'_, W> {
         last_multipliers: &mut [Vec<u32>; 4],
     ) -> ([Option<Beyond<u32>>; 4], i64) {
         let (schedule, units) = (&self.solver.schedule, &self.solver.scale.units);
-        let parameters = schedule.levels[schedule.level(countdown)];
-        let is_free = countdown + schedule.free_rounds >= schedule.attempt_rounds();
+        let index = schedule.level(countdown);
         let mut beyond: [Option<Beyond<u32>>; 4] = Default::default();
         let mut gap = 0;
         for neighbour @ &Neighbour { side, .. } in &self.neighbours {
@@ -142,15 +141,15 @@ impl<W: Word> Task<'_, W> {
             if is_mutual {
                 gap += seam.sums().local_gap;
             }
-            let trust = match (is_free, side.is_first()) {
+            let trust = match (index == 0, side.is_first()) {
                 (true, true) => Trust::NONE,
                 (true, false) => Trust::FULL,
-                (false, _) => parameters.trust,
+                (false, _) => schedule.held_trust,
             };
             let mut outside = seam.update(Share::Half, trust, 1);
             if is_mutual {
                 let last = &mut last_multipliers[side as usize];
-                extrapolate(units, &strengths, &mut outside.multipliers, last, parameters.momentum);
+                extrapolate(units, &strengths, &mut outside.multipliers, last, schedule.levels[index].momentum);
             }
             beyond[side as usize] = Some(outside);
         }
@@ -158,7 +157,7 @@ impl<W: Word> Task<'_, W> {
     }
 
     /// Notes the `gap` of a round on the coarsest level, and tells whether that both matters and is closing.
-    fn is_worth_more(&mut self, resolution: Resolution, gap: i64) -> bool {
+    fn has_news(&mut self, resolution: Resolution, gap: i64) -> bool {
         let (schedule, units) = (&self.solver.schedule, &self.solver.units);
         let gap = share(Resolution::of_pixels(units).unit / resolution.unit, gap);
         let progress = &mut self.note.standing.coarse_progress;
@@ -166,7 +165,7 @@ impl<W: Word> Task<'_, W> {
         // A tile that is all flat may have no energy at all, so it is allowed half an edge as well.
         let tolerance = schedule.coarse_leeway * self.situation.tolerance;
         let allowed = share(tolerance, self.note.inside.energy) + i64::from(units.cap_max / 2);
-        gap > allowed && progress.idle <= schedule.coarse_patience
+        gap > allowed && progress.idle <= crate::tun("CPAT", 0.) as u32
     }
 
     /// One end of a seam at some resolution, from the one at which its tile last worked.

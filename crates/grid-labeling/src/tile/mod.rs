@@ -16,7 +16,8 @@ use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Side, St
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::Certificate;
-use crate::controller::{Directive, PartialSums, TileGap};
+use crate::controller::{PartialSums, TileGap};
+use crate::directive::Directive;
 use crate::guesses::Guesses;
 use crate::limits::Limits;
 use crate::pyramid::Scale;
@@ -26,7 +27,7 @@ use crate::seam_messages::{Detail, SeamMessages};
 use crate::simd::{LANES, Lanes, Word};
 use crate::subproblem::Subproblem;
 use crate::units::Units;
-use crate::wake::{Action, Balance, Situation, Standing, Surroundings};
+use crate::wake::{Action, Allowance, Balance, Situation, Standing, Surroundings};
 use crate::{LabelConfig, codec, opening};
 
 /// [`TileSolver`] without its choice of word.
@@ -121,13 +122,13 @@ impl<W: Word> Solver for TileSolver<W> {
             neighbours: self.neighbours(turn.tile, turn.record, turn.inbox),
             is_its_turn,
         };
-        let step = match situation.action(directive, is_its_turn) {
+        let step = match situation.action(directive.allowance(self.config.tolerance), is_its_turn) {
             Action::Sleep => return Ok(None),
             Action::Wait => {
                 Step { record: turn.record.clone(), state: Bytes::copy_from_slice(turn.state), ..Step::default() }
             }
             Action::SolveCells { countdown } => task().solve_cells(countdown)?,
-            Action::Visit => task().visit(directive.tighten(self.config.tolerance), certificate)?,
+            Action::Visit => task().visit(&directive, certificate)?,
         };
         Ok(Some(step))
     }
@@ -143,25 +144,23 @@ impl<W: Word> Solver for TileSolver<W> {
         let mut neighbours = Balance::default();
         let mut progress_round = 0;
         let mut countdown = None;
-        let mut is_lifted = note.standing.lifted_at.is_some();
         for Neighbour { side, own, other } in self.neighbours(tile, record, inbox) {
             let sums = Seam::new(&self.units, side, &End::decode(&own.pixels), &End::decode(&other.pixels)).sums();
             if side.is_first() {
                 energy += sums.energy;
                 bound += sums.bound;
             }
-            seams = seams + Balance { gap: sums.local_gap, energy: sums.energy };
+            seams = seams + Balance { gap: sums.local_gap, energy: sums.energy, flat_pixels: 0 };
             neighbours = neighbours + other.balance;
             progress_round = progress_round.max(other.progress_round);
             countdown = countdown.max(other.coarse.map(|coarse| coarse.countdown));
-            is_lifted |= other.is_lifted;
         }
         let own = note.inside + seams.part(2);
         if crate::tun("LOG", 0.0) > 0.0 { let (r, c) = self.tiling.position(tile); eprintln!("S {r} {c} own {} seams {} energy {}", own.gap >> self.units.shift, seams.gap >> self.units.shift, own.energy >> self.units.shift); }
         // A tile closes its own gap first, which would leave the last errors lined up along the seams.
         let seams = Balance { gap: seams.gap * self.schedule.seam_weight, ..seams };
         let shared = if inbox.is_empty() { own } else { (note.inside + neighbours + seams).part(2) };
-        let surroundings = Surroundings { own, shared, progress_round, countdown, is_lifted };
+        let surroundings = Surroundings { own, shared, progress_round, countdown };
         let situation = self.situation(note.standing, surroundings);
         PartialSums {
             ceiling: note.ceiling.into(),
@@ -169,7 +168,8 @@ impl<W: Word> Solver for TileSolver<W> {
             bound: bound.into(),
             retired_gap: if situation.has_retired() { own.gap.into() } else { 0 },
             is_attempt_owed: situation.is_owed_attempt(),
-            is_any_lifted: is_lifted,
+            flat_pixels: note.inside.flat_pixels as u64,
+            surplus: if shared.flat_pixels > 0 { 0 } else { (-shared.debt(Allowance::plain(self.config.tolerance))).into() },
             worst: TileGap { tile, local_gap: own.gap, bound: own.energy - own.gap },
             steps: u64::from(note.standing.visits + note.standing.coarse_rounds),
             border_bytes: note.border_bytes,

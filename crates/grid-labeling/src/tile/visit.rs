@@ -8,6 +8,7 @@ use super::attempt::{Coarse, Solution};
 use crate::codec::Packed;
 use super::{Neighbour, Note, Task, labels_along, length};
 use crate::certificate::Certificate;
+use crate::directive::Directive;
 use crate::flats::Flats;
 use crate::pyramid::{Pyramid, Resolution, places};
 use crate::schedule::{Effort, Solved, share, solve};
@@ -30,8 +31,9 @@ enum Visit {
 }
 
 impl<W: Word> Task<'_, W> {
-    pub(super) fn visit(self, tolerance: f64, certificate: Option<&mut Certificate>) -> Result<Step, InputError> {
+    pub(super) fn visit(self, directive: &Directive, certificate: Option<&mut Certificate>) -> Result<Step, InputError> {
         let Task { solver, rect, note: before, .. } = self;
+        let tolerance = directive.allowance(solver.config.tolerance).tolerance;
         let visit = match before.standing {
             Standing { visits: 0, .. } => Visit::First,
             Standing { countdown: Some(_), .. } => Visit::Lift,
@@ -108,7 +110,7 @@ impl<W: Word> Task<'_, W> {
         };
         if crate::tun("LOG", 0.0) > 0.0 { eprintln!("V {} {} {} visit{} gap {} energy {} bound {} sweeps {:.1} lanes {:.0} flat {}", self.turn.round, rect.top / rect.height as u64, rect.left / rect.width as u64, visit as u8, solved.local_gap.total() >> solver.units.shift, inside.energy >> solver.units.shift, subproblem.bound() >> solver.units.shift, solved.pixel_sweeps as f64 / rect.area() as f64, subproblem.blocks.iter().map(|b| b.vectors() * 16).sum::<usize>() as f64 / subproblem.blocks.len() as f64, flats.is_near.iter().filter(|&&n| n).count()); }
         let gap = solved.local_gap.total() as f32 / (inside.energy - solved.local_gap.total()).max(1) as f32;
-        let record = output::record(self.turn.round, borders, codec::encode(&note), gap, &solved.labels);
+        let record = output::record(self.turn.round, directive, borders, codec::encode(&note), gap, &solved.labels);
 
         if has_pyramid && coarse.pyramid.is_none() {
             coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &solver.scale));
@@ -149,7 +151,7 @@ impl<W: Word> Task<'_, W> {
         let schedule = &self.solver.schedule;
         let Standing { visits, lifted_at, .. } = self.note.standing;
         if visit == Visit::Lift || lifted_at.is_some_and(|lift| visits < lift + schedule.held_visits) {
-            schedule.lifted_trust
+            schedule.held_trust
         } else if self.is_ending() {
             // It is about to retire, and should leave the best labels that fit its neighbours'.
             Trust::FULL
@@ -218,7 +220,7 @@ impl<W: Word> Task<'_, W> {
     ) -> (Vec<Bytes>, Balance) {
         let units = &self.solver.units;
         let mut inside =
-            Balance { gap: solved.local_gap.energy() - subproblem.bound(), energy: solved.local_gap.energy() };
+            Balance { gap: solved.local_gap.energy() - subproblem.bound(), energy: solved.local_gap.energy(), flat_pixels: if standing.has_pyramid { self.rect.area() as i64 } else { 0 } };
         let mut ends = Vec::new();
         for &Neighbour { side, .. } in &self.neighbours {
             let strengths = subproblem.strengths(subproblem.along(side), side);
@@ -247,7 +249,6 @@ impl<W: Word> Task<'_, W> {
                 balance: inside.part(ends.len() as i64),
                 progress_round: standing.progress_round,
                 is_flat,
-                is_lifted: standing.lifted_at.is_some(),
                 coarse: standing.countdown.map(told),
             })
         };

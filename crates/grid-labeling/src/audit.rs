@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn, inbox};
 
-use crate::{Certificate, Labeling, output};
+use crate::policy::PartialSums;
+use crate::{Certificate, Labeling, codec, output};
 
 /// A tile's terms of a saved round's sums: its pixels, and the edges to the right of them and below.
 pub struct Audit {
@@ -51,7 +52,7 @@ pub fn audit(labeling: &Labeling, tile: TileId, saved: &[(TileId, Bytes)]) -> Re
         let last = cone.last_rounds.values().copied().max().unwrap_or(0);
         return Err(if last > labeling.lag() { AuditError::TooLate(last) } else { AuditError::Differs(*tile) });
     }
-    let sums = labeling.solver.partial_sums(tile, cone.record(tile), &cone.inbox(tile));
+    let sums: PartialSums = codec::decode(&labeling.partial_sums(tile, cone.record(tile), &cone.inbox(tile)));
     let ceiling = sums.ceiling << shift;
     Ok(Audit { ceiling, score: ceiling - sums.energy, bound: ceiling - sums.bound, certificate })
 }
@@ -83,7 +84,7 @@ impl Cone<'_> {
                 let inbox = &if round == 0 { Vec::new() } else { self.inbox(tile) };
                 let sums = &if round == 0 { Bytes::new() } else { self.labeling.partial_sums(tile, record, inbox) };
                 let turn = Turn { tile, round, directive: &[], record, state, inbox, partial_sums: sums };
-                steps.extend(self.labeling.solver.advance(turn, Some(certificate))?.map(|step| (tile, step)));
+                steps.extend(certificate.record(self.labeling, turn)?.map(|step| (tile, step)));
             }
             self.steps.extend(steps);
         }
@@ -121,12 +122,13 @@ mod tests {
         assert!(audit(&labeling, tile, &saved).is_ok());
 
         for (i, (other, output)) in saved.iter().enumerate() {
-            let Record { borders, note, .. } = job.records()[other.0 as usize].clone();
+            let Record { borders, note, .. } = &job.records()[other.0 as usize];
+            let borders: Vec<crate::seam::Border> = borders.iter().map(|border| codec::decode(border)).collect();
+            let note = &note[1..];
             let labels = crate::decode_labels(output, labeling.tiling().rect(*other)).unwrap();
             let mut doctored = saved.clone();
             let round = output::round(output).unwrap();
-            doctored[i].1 =
-                output::record(round, borders, note.slice(1..), crate::decode_gap(output).unwrap(), &labels).output;
+            doctored[i].1 = output::record(round, borders, note, crate::decode_gap(output).unwrap(), &labels).output;
             assert!(matches!(audit(&labeling, tile, &doctored), Err(AuditError::Differs(found)) if found == *other));
         }
     }

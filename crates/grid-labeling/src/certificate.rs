@@ -4,12 +4,12 @@
 //! gives its first pixel the last backward message, and its second the complement of that. A cut edge gives each end
 //! that end's seam message, so that each tile's terms of the bound are those that it committed.
 
-use seamline_model::{InputError, Lockstep, Program, Rect, Round, Side, Step, Turn};
+use seamline_model::{InputError, Lockstep, Program, Rect, Round, Side, Step, Turn, Wrapped};
 
-use crate::Labeling;
 use crate::penalty::Way;
 use crate::simd::{Word, vectorised};
 use crate::subproblem::Subproblem;
+use crate::{Labeling, tile};
 
 /// Score that is moved from each edge to its first and its second pixel, in units of `2^-shift`.
 pub struct Certificate {
@@ -27,12 +27,12 @@ pub struct Certificate {
 /// Runs the job again in this thread, up to the `bound_round` of its `done` event.
 pub fn certify(labeling: &Labeling, bound_round: Round) -> Result<Certificate, InputError> {
     let certificate = Certificate::new(labeling, labeling.tiling().shape().rect());
-    let recorder = Recorder { labeling, certificate: certificate.into() };
+    let recorder = Wrapped(Recorder { labeling, certificate: certificate.into() });
     let mut job = Lockstep::new(&recorder);
     for _ in 0..=bound_round {
         job.step()?;
     }
-    Ok(recorder.certificate.into_inner().expect("no round panicked"))
+    Ok(recorder.0.certificate.into_inner().expect("no round panicked"))
 }
 
 struct Recorder<'a> {
@@ -46,7 +46,7 @@ impl seamline_model::Wrapper for Recorder<'_> {
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        self.labeling.solver.advance(turn, Some(&mut self.certificate.lock().expect("no round panicked")))
+        self.certificate.lock().expect("no round panicked").record(self.labeling, turn)
     }
 }
 
@@ -56,6 +56,11 @@ impl Certificate {
         let (Rect { height, width, .. }, labels) = (window, labeling.tiling().shape().labels);
         let [right, down] = [height * (width - 1), (height - 1) * width].map(|edges| vec![0; edges * 2 * labels]);
         Certificate { shift: labeling.solver.shift(), right, down, window, labels }
+    }
+
+    /// Runs a round of a tile, and takes in the multipliers that it finds.
+    pub(crate) fn record(&mut self, labeling: &Labeling, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        Ok(labeling.solver.advance(tile::Turn::decode(turn), Some(self))?.map(tile::Step::encode))
     }
 
     /// Writes the multipliers of those of a subproblem's pixels that lie in the window.

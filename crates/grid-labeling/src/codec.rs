@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-pub(crate) use seamline_model::codec::{decode, encode};
+pub(crate) use seamline_model::codec::{decode, encode, size};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zstd::bulk::{Compressor, Decompressor};
@@ -39,9 +39,8 @@ pub(crate) fn inflate(bytes: &[u8], size_max: usize) -> Option<Vec<u8>> {
 
 /// A large value followed by some bytes, with one allocation.
 pub(crate) fn encode_front(value: &impl Serialize, rest: &[u8]) -> Bytes {
-    let size =
-        postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("plain data encodes");
-    let mut bytes = postcard::to_extend(value, Vec::with_capacity(size + rest.len())).expect("plain data encodes");
+    let room = Vec::with_capacity(size(value) as usize + rest.len());
+    let mut bytes = postcard::to_extend(value, room).expect("plain data encodes");
     bytes.extend_from_slice(rest);
     bytes.into()
 }

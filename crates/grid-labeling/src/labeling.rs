@@ -1,16 +1,18 @@
-//! The labeling job as a [`Program`].
+//! The labeling job as an [`Algorithm`].
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_model::{
-    Decision, Grid, InputError, Isa, Label, Needs, Program, Record, Rect, Round, Step, TileId, Tiling, Turn,
-};
+use seamline_model::algorithm::{Algorithm, Step, Turn};
+use seamline_model::codec::Packed;
+use seamline_model::controller::check_limits;
+use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Round, TileId, Tiling};
 use serde::{Deserialize, Serialize};
 
-use crate::controller::{self, Controller, PartialSums};
-use crate::tile::{Solver, TileSolver};
-use crate::{codec, decode_labels, opening, units};
+use crate::policy::{LabelPolicy, PartialSums};
+use crate::seam::Border;
+use crate::tile::{Note, Solver, TileSolver};
+use crate::{decode_labels, opening, units};
 
 /// The most pixels in one tile.
 const TILE_PIXELS_MAX: u64 = 1 << 31;
@@ -40,33 +42,30 @@ impl Default for LabelConfig {
 /// A grid and the config to label it with.
 pub struct Labeling {
     grid: Arc<dyn Grid>,
-    controller: Controller,
+    policy: LabelPolicy,
     pub(crate) solver: Box<dyn Solver>,
 }
 
 impl Labeling {
     /// Checks the config against the model, without reading any scores.
     pub fn new(grid: Arc<dyn Grid>, config: LabelConfig) -> Result<Labeling, InputError> {
-        let invalid = |why: String| Err(InputError::Invalid(why));
-        if !(config.tolerance >= 0.0 && config.tolerance.is_finite()) {
-            return invalid(format!("the tolerance is {}; give a number from 0 up, such as 0.001", config.tolerance));
-        }
-        if config.max_rounds == 0 || config.tile == 0 {
-            return invalid("the round limit and the tile size must each be at least 1".into());
+        check_limits(config.tolerance, config.max_rounds)?;
+        if config.tile == 0 {
+            return Err(InputError::Invalid("the tile size must be at least 1".into()));
         }
         let tiling = Tiling::of(&*grid, config.tile)?;
         let solver = solver(&grid, tiling, config, Isa::best());
-        Ok(Labeling { controller: Controller { config, tiling, shift: solver.shift() }, grid, solver })
+        Ok(Labeling { policy: LabelPolicy { config, tiling, shift: solver.shift() }, grid, solver })
     }
 
     /// The same job on other instructions.
     pub fn with_isa(self, isa: Isa) -> Labeling {
-        Labeling { solver: solver(&self.grid, self.controller.tiling, self.controller.config, isa), ..self }
+        Labeling { solver: solver(&self.grid, self.policy.tiling, self.policy.config, isa), ..self }
     }
 
     /// Its tiles.
     pub fn tiling(&self) -> Tiling {
-        self.controller.tiling
+        self.policy.tiling
     }
 
     /// All labels, row by row, from every tile's output. For grids that fit in memory.
@@ -85,7 +84,16 @@ fn solver(grid: &Arc<dyn Grid>, tiling: Tiling, config: LabelConfig, isa: Isa) -
     }
 }
 
-impl Program for Labeling {
+impl Algorithm for Labeling {
+    type Border = Border;
+    type Note = Note;
+    type State = Packed;
+    type Policy = LabelPolicy;
+
+    fn policy(&self) -> &LabelPolicy {
+        &self.policy
+    }
+
     fn tiles(&self) -> u32 {
         self.tiling().tiles()
     }
@@ -94,15 +102,11 @@ impl Program for Labeling {
         self.tiling().neighbours(tile).map(|(_, other)| other).collect()
     }
 
-    fn lag(&self) -> Round {
-        controller::LAG
-    }
-
     fn needs(&self) -> Needs {
         self.solver.needs()
     }
 
-    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+    fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
         let pixels = self.tiling().rect(turn.tile).area() as u64;
         if pixels > TILE_PIXELS_MAX {
             return Err(InputError::Invalid(format!("a tile of {pixels} pixels is too large; choose smaller tiles")));
@@ -122,15 +126,7 @@ impl Program for Labeling {
         }
     }
 
-    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        codec::encode(&self.solver.partial_sums(tile, record, inbox))
-    }
-
-    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        codec::encode(&codec::decode::<PartialSums>(left).merge(codec::decode(right)))
-    }
-
-    fn decide(&self, round: Round, state: &[u8], sums: &[u8]) -> Decision {
-        self.controller.decision(round, codec::decode(state), codec::decode(sums))
+    fn partial_sums(&self, tile: TileId, record: Record<Border, Note>, inbox: Vec<Border>) -> PartialSums {
+        self.solver.partial_sums(tile, &record, &inbox)
     }
 }

@@ -43,7 +43,7 @@
 //!
 //! | Module | What it decides |
 //! |---|---|
-//! | `labeling`, `controller` | The job: its limits, its reports and when it ends |
+//! | `labeling`, `policy` | The job: its limits, its reports and when it ends |
 //! | `schedule`, `wake` | Every parameter, the loop that works on a subproblem, and whether a tile sleeps |
 //! | `tile`, `limits` | A tile's round, the record that it leaves, and the most that it may hold, keep and send |
 //! | `opening`, `guesses` | The first guess at a seam, which its two tiles share |
@@ -74,7 +74,6 @@
 mod audit;
 mod certificate;
 mod codec;
-mod controller;
 mod flats;
 mod guesses;
 mod labeling;
@@ -83,6 +82,7 @@ mod limits;
 mod opening;
 mod output;
 mod penalty;
+mod policy;
 mod pyramid;
 mod schedule;
 mod seam;

@@ -3,7 +3,6 @@
 //! Outputs are all that a client can fetch. The receipt lets it [replay](crate::audit) a tile and know that it got the
 //! very note and borders from which the job's sums were made.
 
-use bytes::Bytes;
 use seamline_model::{Label, Record, Rect, Round};
 use serde::{Deserialize, Serialize};
 
@@ -24,17 +23,23 @@ pub(crate) fn bytes_max(pixels: usize) -> usize {
 }
 
 /// The record that a tile leaves in `round`.
-pub(crate) fn record(round: Round, borders: Vec<Bytes>, note: Bytes, gap: f32, labels: &[Label]) -> Record {
+pub(crate) fn record<B: Serialize, N: Serialize>(
+    round: Round,
+    borders: Vec<B>,
+    note: N,
+    gap: f32,
+    labels: &[Label],
+) -> Record<B, N> {
     seal(round, borders, note, gap, &codec::compress(labels))
 }
 
 /// The same, with the labels of an earlier output.
-pub(crate) fn renew(round: Round, borders: Vec<Bytes>, note: Bytes, output: &[u8]) -> Record {
+pub(crate) fn renew<B: Serialize, N: Serialize>(round: Round, borders: Vec<B>, note: N, output: &[u8]) -> Record<B, N> {
     let (receipt, labels) = postcard::take_from_bytes::<Receipt>(output).expect("an output of this version");
     seal(round, borders, note, receipt.gap, labels)
 }
 
-fn seal(round: Round, borders: Vec<Bytes>, note: Bytes, gap: f32, labels: &[u8]) -> Record {
+fn seal<B: Serialize, N: Serialize>(round: Round, borders: Vec<B>, note: N, gap: f32, labels: &[u8]) -> Record<B, N> {
     let hash = blake3::hash(&codec::encode(&(&note, &borders)));
     let receipt = Receipt { round, hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"), gap };
     Record { borders, note, output: [&codec::encode(&receipt), labels].concat().into() }

@@ -15,7 +15,7 @@ use crate::wake::Balance;
 
 /// All that a tile tells one neighbour.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Border {
+pub struct Border {
     /// A compressed [`End`]. Only this counts towards the score and the bound.
     pub pixels: Bytes,
     /// This seam's share of the gap and the energy inside the tile.
@@ -37,7 +37,7 @@ impl Border {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct CoarseBorder {
+pub struct CoarseBorder {
     /// The rounds until the tile returns to its pixels, or 0 if its flat area does not reach this seam.
     pub countdown: u32,
     /// The size of its cells and a compressed [`End`], for a neighbour that works on cells too.

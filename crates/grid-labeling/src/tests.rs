@@ -10,9 +10,9 @@ use seamline_model::{
     inbox,
 };
 
-use crate::controller::PartialSums;
 use crate::flats::Flats;
 use crate::penalty::Way;
+use crate::policy::PartialSums;
 use crate::seam::{Border, End, Seam, Share, Trust};
 use crate::seam_messages::{Detail, EXACT_BITS, SeamMessages};
 use crate::simd::{LANES, Word};

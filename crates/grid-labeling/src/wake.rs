@@ -11,12 +11,12 @@ use std::ops::Add;
 use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
-use crate::controller::Directive;
+use crate::policy::Directive;
 use crate::schedule::{Schedule, share};
 
 /// A part of the gap, and the energy of the same area.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Balance {
+pub struct Balance {
     pub gap: i64,
     pub energy: i64,
 }
@@ -92,7 +92,7 @@ pub(crate) struct Standing {
 
 /// What follows from a tile's record and its neighbours' borders.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Surroundings {
+pub struct Surroundings {
     /// The tile's own, with half of each seam.
     pub own: Balance,
     /// The part of the job's sums that it answers for.

@@ -1,5 +1,6 @@
 //! What a user may say about a marginals job.
 
+use seamline_model::controller::check_limits;
 use seamline_model::{InputError, Shape};
 use serde::{Deserialize, Serialize};
 
@@ -40,26 +41,21 @@ impl MarginalsConfig {
 
     /// The same config for a model whose scores have been multiplied by `2^fraction_bits`.
     pub fn in_units(self, fraction_bits: Option<u32>) -> Result<MarginalsConfig, InputError> {
-        self.check().map_err(InputError::Invalid)?;
+        self.check()?;
         let factor = (1u64 << fraction_bits.unwrap_or(0).min(63)) as f64;
         Ok(MarginalsConfig { temperature: self.temperature * factor, ..self })
     }
 
-    pub(crate) fn check(&self) -> Result<(), String> {
+    pub(crate) fn check(&self) -> Result<(), InputError> {
         let MarginalsConfig { temperature, tolerance, max_rounds, row_share, .. } = *self;
-        if !(1e-100..=1e100).contains(&temperature) {
-            return Err(format!("the temperature is {temperature:?}; give a number above 0, from 1e-100 to 1e100"));
-        }
-        if !(tolerance >= 0.0 && tolerance.is_finite()) {
-            return Err(format!("the tolerance is {tolerance}; give a number from 0 up, such as 0.001"));
-        }
-        if max_rounds == 0 {
-            return Err("the round limit must be at least 1".into());
-        }
-        match row_share.filter(|share| !(0.01..=0.99).contains(share)) {
-            Some(share) => Err(format!("the rows' share is {share}; give a number from 0.01 to 0.99, such as 0.5")),
-            None => Ok(()),
-        }
+        let why = if !(1e-100..=1e100).contains(&temperature) {
+            format!("the temperature is {temperature:?}; give a number above 0, from 1e-100 to 1e100")
+        } else if let Some(share) = row_share.filter(|share| !(0.01..=0.99).contains(share)) {
+            format!("the rows' share is {share}; give a number from 0.01 to 0.99, such as 0.5")
+        } else {
+            return check_limits(tolerance, max_rounds);
+        };
+        Err(InputError::Invalid(why))
     }
 }
 

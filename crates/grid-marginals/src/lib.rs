@@ -13,7 +13,7 @@
 //!
 //! | Module | What it holds |
 //! |---|---|
-//! | `marginals`, `config`, `controller`, `output` | The [`Marginals`] job: when tiles sleep, when it ends, what it gives |
+//! | `marginals`, `config`, `policy`, `output` | The [`Marginals`] job: when tiles sleep, when it ends, what it gives |
 //! | `inference` | [`Inference`]: one round of one tile, from scores to beliefs, borders and its part of the bound |
 //! | `plan` | What follows from the settings: kind of number, precision, memory |
 //! | `subproblem`, `edge`, `reading` | The passes over a tile's pixels; the messages across one edge; what the last pass finds |
@@ -26,13 +26,13 @@
 
 mod border;
 mod config;
-mod controller;
 mod domain;
 mod edge;
 mod inference;
 mod marginals;
 mod output;
 mod plan;
+mod policy;
 mod reading;
 mod seam;
 mod state;

@@ -1,18 +1,17 @@
-//! The marginals job as a [`Program`].
+//! The marginals job as an [`Algorithm`].
 
 use std::sync::Arc;
 
 use bytemuck::cast_slice;
-use bytes::Bytes;
-use seamline_model::{
-    Decision, Grid, InputError, Isa, Needs, Patch, Program, Record, Rect, Round, Step, TileId, Tiling, Turn, codec,
-};
+use seamline_model::algorithm::{Algorithm, Step, Turn};
+use seamline_model::codec::Packed;
+use seamline_model::{Grid, InputError, Isa, Needs, Patch, Record, Rect, Round, TileId, Tiling};
 use twox_hash::XxHash3_64;
 
 use crate::config::{MarginalsConfig, is_chain};
-use crate::controller::{Controller, LAG, PartialSums};
+use crate::inference::{Inference, Outcome, Settings, Tile, Visit};
 use crate::output::{self, Planes};
-use crate::{Inference, Outcome, Settings, Tile, Visit};
+use crate::policy::{LAG, MarginalsPolicy, PartialSums};
 
 /// The passes that a tile makes between two looks at its neighbours.
 const PASSES: u32 = 6;
@@ -26,13 +25,13 @@ pub struct Marginals {
     grid: Arc<dyn Grid>,
     penalty: Option<Vec<f32>>,
     inference: Inference,
-    controller: Controller,
+    policy: MarginalsPolicy,
 }
 
 impl Marginals {
     /// Checks the config against the model, without reading any scores.
     pub fn new(grid: Arc<dyn Grid>, config: MarginalsConfig, isa: Isa) -> Result<Marginals, InputError> {
-        config.check().map_err(InputError::Invalid)?;
+        config.check()?;
         let (shape, tiling) = (grid.shape(), Tiling::of(&*grid, config.fitted(grid.shape()).tile)?);
         // Every product of a strength and a penalty is far below 2^24, and so exact in an `f32`.
         let penalty = grid.penalty().map(|table| table.iter().map(|&penalty| penalty as f32).collect());
@@ -50,12 +49,12 @@ impl Marginals {
                 _ => config.row_share.unwrap_or(0.5),
             },
         };
-        let controller = Controller { config, tiling, is_exact: is_chain(shape), temperature };
-        Ok(Marginals { inference: Inference::new(settings, isa).with_momentum(), grid, penalty, controller })
+        let policy = MarginalsPolicy { config, tiling, is_exact: is_chain(shape), temperature };
+        Ok(Marginals { inference: Inference::new(settings, isa).with_momentum(), grid, penalty, policy })
     }
 
     pub(crate) fn tiling(&self) -> Tiling {
-        self.controller.tiling
+        self.policy.tiling
     }
 
     /// Reads a tile's part of the model, and gives its hash, which must be that of the round before, if any.
@@ -89,33 +88,38 @@ impl Marginals {
     /// None, once its beliefs agree well, and for as long as they still agree. The multipliers of labels that are out
     /// of play would go on drifting, and keep the seams slack and the neighbours awake.
     fn passes(&self, round: Round, last: &PartialSums) -> u32 {
-        let enough = self.controller.config.tolerance * if last.is_balancing { 1.0 / 16.0 } else { 0.75 };
+        let enough = self.policy.config.tolerance * if last.is_balancing { 1.0 / 16.0 } else { 0.75 };
         match () {
-            _ if self.controller.is_exact => 1,
+            _ if self.policy.is_exact => 1,
             _ if round > 0 && last.disagreement <= enough => 0,
             _ => PASSES,
         }
     }
 
     /// Whether another round would change nothing.
-    fn is_at_rest(&self, turn: &Turn<'_>, passes: u32) -> bool {
-        let is_quiet = turn.inbox.iter().chain(&turn.record.borders).all(Bytes::is_empty);
+    fn is_at_rest(&self, turn: &Turn<'_, Self>, passes: u32) -> bool {
+        let is_quiet = turn.inbox.iter().chain(&turn.record.borders).all(|border| border.0.is_empty());
         // Before the first directive nothing could wake a tile for a last round.
-        turn.round > LAG && is_quiet && (passes == 0 || self.controller.is_exact)
+        turn.round > LAG && is_quiet && (passes == 0 || self.policy.is_exact)
     }
 }
 
-impl Program for Marginals {
+impl Algorithm for Marginals {
+    type Border = Packed;
+    type Note = PartialSums;
+    type State = Packed;
+    type Policy = MarginalsPolicy;
+
+    fn policy(&self) -> &MarginalsPolicy {
+        &self.policy
+    }
+
     fn tiles(&self) -> u32 {
         self.tiling().tiles()
     }
 
     fn neighbours(&self, tile: TileId) -> Vec<TileId> {
         self.tiling().neighbours(tile).map(|(_, other)| other).collect()
-    }
-
-    fn lag(&self) -> Round {
-        LAG
     }
 
     fn needs(&self) -> Needs {
@@ -132,9 +136,9 @@ impl Program for Marginals {
         }
     }
 
-    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        let last: PartialSums = codec::decode(&turn.record.note);
-        let is_wanted = self.controller.wants_beliefs(turn.round, turn.directive);
+    fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
+        let last = turn.record.note;
+        let is_wanted = turn.round > 0 && [turn.directive, self.policy.config.max_rounds].contains(&turn.round);
         let passes = self.passes(turn.round, &last);
         if self.is_at_rest(&turn, passes) && !(is_wanted && turn.record.output.is_empty()) {
             return Ok(None);
@@ -142,20 +146,20 @@ impl Program for Marginals {
         let (rect, mut inbox) = (self.tiling().rect(turn.tile), [None; 4]);
         let sides = || self.tiling().neighbours(turn.tile).map(|(side, _)| side as usize);
         for (place, side) in sides().enumerate() {
-            inbox[side] = Some(turn.inbox.get(place).map_or(&[][..], |border| border));
+            inbox[side] = Some(turn.inbox.get(place).map_or(&[][..], |border| &border.0));
         }
         let (patch, input) = self.read(rect, (turn.round > 0).then_some(last.input))?;
-        let visit = Visit { state: turn.state, inbox, passes, statistics: false };
+        let visit = Visit { state: turn.packed_state, inbox, passes, statistics: false };
         let mut planes = is_wanted.then(|| Planes::new(patch.scores.len()));
         let outcome = self.infer(rect, &patch, visit, &mut planes);
 
         let is_sending = outcome.borders.iter().any(|border| !border.is_empty());
         // Nobody would read those of the last round.
-        let borders = if turn.round < self.controller.config.max_rounds { outcome.borders } else { Default::default() };
-        let borders: Vec<Bytes> = sides().map(|side| borders[side].clone()).collect();
-        let border_bytes = borders.iter().map(|border| border.len() as u64).sum::<u64>();
+        let borders = if turn.round < self.policy.config.max_rounds { outcome.borders } else { Default::default() };
+        let borders: Vec<Packed> = sides().map(|side| Packed(borders[side].clone())).collect();
+        let border_bytes = borders.iter().map(|border| border.0.len() as u64).sum::<u64>();
         let (output, digest) = planes.map(|planes| planes.finish(turn.tile)).unwrap_or_default();
-        let note = codec::encode(&PartialSums {
+        let note = PartialSums {
             bound: PartialSums::bound_of(outcome.dual, outcome.slack),
             disagreement: outcome.disagreement,
             is_balancing: passes > 0,
@@ -165,8 +169,12 @@ impl Program for Marginals {
             pixel_passes: last.pixel_passes + rect.area() as u64 * u64::from(passes + 2),
             digest,
             input,
-        });
-        Ok(Some(Step { record: Record { borders, note, output }, state: outcome.state, ..Step::default() }))
+        };
+        Ok(Some(Step::<Self> {
+            record: Record { borders, note, output },
+            state: Packed(outcome.state),
+            transient_sums: Default::default(),
+        }))
     }
 
     /// Until the first directive no tile rests.
@@ -176,15 +184,7 @@ impl Program for Marginals {
         }
     }
 
-    fn partial_sums(&self, _: TileId, record: &Record, _: &[Bytes]) -> Bytes {
-        record.note.clone()
-    }
-
-    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        codec::encode(&codec::decode::<PartialSums>(left).merge(codec::decode(right)))
-    }
-
-    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
-        self.controller.decision(round, codec::decode(controller_state), codec::decode(partial_sums))
+    fn partial_sums(&self, _: TileId, record: Record<Packed, PartialSums>, _: Vec<Packed>) -> PartialSums {
+        record.note
     }
 }

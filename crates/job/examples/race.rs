@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use seamline_job::SceneSource;
 use seamline_learn::{LearnConfig, Learning, Nested, Plan};
-use seamline_model::{Isa, Lockstep};
+use seamline_model::{Isa, Lockstep, Wrapped};
 use serde_json::Value;
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -22,7 +22,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let plan = Plan::survey(&scenes, &config, &[], None, Isa::best())?;
     let program = Learning::new(scenes, &plan, &config, Isa::best())?;
     let tolerance = if is_blended { 0.0 } else { setting.parse()? };
-    let nested = Nested { program: &program, tolerance, keeps_messages: method == "nested-warm" };
+    let nested = Wrapped(Nested { program: &program, tolerance, keeps_messages: method == "nested-warm" });
 
     let (mut job, start) = (Lockstep::new(if is_blended { &program } else { &nested }), Instant::now());
     while start.elapsed().as_secs_f64() < seconds.parse()? {

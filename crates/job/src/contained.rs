@@ -7,11 +7,11 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
+use seamline_model::report::{Event, Failure};
 use seamline_model::{Decision, Program, Round, TileId};
-use serde_json::json;
 
 /// Stands for a sum that could not be made, and for any that it is part of.
-const SPOILT: &[u8] = b"\xff\xffa spoilt partial_sums";
+const SPOILT: &[u8] = b"\xff\xffa spoilt sum";
 
 pub(crate) struct Contained<P>(pub P);
 
@@ -42,14 +42,14 @@ impl<P: Program> seamline_model::Wrapper for Contained<P> {
         is_sound.then(|| attempt(|| self.0.merge(left, right)).ok()).flatten().unwrap_or(SPOILT.into())
     }
 
-    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
-        let decision = match partial_sums {
+    fn decide(&self, round: Round, states: &[u8], total: &[u8]) -> Decision {
+        let decision = match total {
             SPOILT => Err(reason("a round could not be added up")),
-            _ => attempt(|| self.0.decide(round, controller_state, partial_sums)),
+            _ => attempt(|| self.0.decide(round, states, total)),
         };
         decision.unwrap_or_else(|reason| Decision {
-            report: (round > 0).then(|| json!({"event": "round", "round": round}).to_string()),
-            ending: Some(json!({"event": "failed", "status": "broken", "round": round, "reason": reason}).to_string()),
+            report: (round > 0).then(|| Event::Round { round, fields: () }.to_json()),
+            ending: Some(Event::Failed { failure: Failure { status: "broken", reason }, round, fields: () }.to_json()),
             ..Decision::default()
         })
     }
@@ -64,10 +64,10 @@ mod tests {
     #[test]
     fn nonsense_fails_the_job_when_it_is_added_up_or_decided() {
         let grid = "mosaic:9x9".parse::<seamline_io::Mosaic>().unwrap().open().unwrap();
-        let program = Contained(Labeling::new(grid, LabelConfig::default()).unwrap());
+        let program = seamline_model::Wrapped(Contained(Labeling::new(grid, LabelConfig::default()).unwrap()));
         assert_eq!([program.merge(b"\xff", b"\xff"), program.merge(b"", SPOILT)], [SPOILT; 2]);
-        for partial_sums in [SPOILT, b"\xff"] {
-            assert!(program.decide(3, b"", partial_sums).ending.unwrap().starts_with(r#"{"event":"failed""#));
+        for total in [SPOILT, b"\xff"] {
+            assert!(program.decide(3, b"", total).ending.unwrap().starts_with(r#"{"event":"failed""#));
         }
     }
 }

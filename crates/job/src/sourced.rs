@@ -51,8 +51,8 @@ impl seamline_model::Wrapper for Sourced {
         cache::grant(bytes);
     }
 
-    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
-        let decision = self.program.decide(round, controller_state, partial_sums);
+    fn decide(&self, round: Round, states: &[u8], total: &[u8]) -> Decision {
+        let decision = self.program.decide(round, states, total);
         let complete = |report| self.complete(report);
         Decision { report: decision.report.map(complete), ending: decision.ending.map(complete), ..decision }
     }

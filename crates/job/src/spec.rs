@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_model::{InputError, Program};
+use seamline_model::{InputError, Program, Wrapped};
 use serde::{Deserialize, Serialize};
 
 use crate::contained::{Contained, attempt};
@@ -106,8 +106,9 @@ impl Spec {
         let holed = opened.grid().cloned().filter(|_| about.map.has_holes);
         let mut program = self.task.program(opened, &about)?;
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {
-            program = Box::new(Masked { program, grid, tiling });
+            program = Box::new(Wrapped(Masked { program, grid, tiling }));
         }
-        Ok(Arc::new(Contained(Sourced { program, fraction_bits: about.fraction_bits, reading_bytes, cache_bytes })))
+        let program = Wrapped(Sourced { program, fraction_bits: about.fraction_bits, reading_bytes, cache_bytes });
+        Ok(Arc::new(Wrapped(Contained(program))))
     }
 }

@@ -18,7 +18,6 @@
 //! Each inference keeps its messages and gets one sweep for each step in the weights. A difference of two upper bounds
 //! bounds nothing, so `G` is only an estimate.
 
-use bytes::Bytes;
 use seamline_model::{Label, Needs};
 
 use crate::{LearnConfig, Objective};
@@ -132,26 +131,12 @@ impl Evidence {
     }
 }
 
-/// The border or the state of a tile, from those of its two inferences.
-pub fn join(free: &Bytes, informed: &Bytes) -> Bytes {
-    if free.is_empty() && informed.is_empty() {
-        return Bytes::new();
-    }
-    [&(free.len() as u32).to_le_bytes()[..], free, informed].concat().into()
-}
-
-/// Undoes [`join`].
-pub fn split(joined: &[u8]) -> [&[u8]; 2] {
-    let Some((length, both)) = joined.split_first_chunk() else { return [&[], &[]] };
-    both.split_at(u32::from_le_bytes(*length) as usize).into()
-}
-
 /// What two inferences need that run one after the other, and have at most so many neighbours.
 pub fn needs_of_both(one: Needs, neighbours: u64) -> Needs {
     let state_bytes = 2 * one.state_bytes + 4;
     Needs {
         workspace_bytes: one.workspace_bytes + 2 * state_bytes,
-        border_bytes: 2 * one.border_bytes + 4 * neighbours,
+        border_bytes: 2 * one.border_bytes + 8 * neighbours,
         tile_micros: 2 * one.tile_micros,
         state_bytes,
         ..one

@@ -3,18 +3,21 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `program`, `wrapper` | What the runtime runs, and how one program is made of another |
+//! | [`algorithm`], [`controller`] | The typed layer that solvers implement, and what ends and reports their jobs |
 //! | `lockstep` | The plainest way to run one |
 //! | `grid`, `dense`, `tiling` | The grid model, one that is held in memory, and its tiles |
 //! | [`graph`] | The region graph, and its pieces |
 //! | `image` | Features and annotations, to learn from |
-//! | [`codec`], [`report`] | The bytes of records, and the words that all controllers share |
+//! | [`codec`], [`report`] | The bytes of records, and the events that clients see |
 //! | `isa`, [`math`] | Instruction sets, and an `exp` and `ln` that give the same bits on all |
 //!
 //! Nothing here knows of files, sockets, threads or time.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+pub mod algorithm;
 pub mod codec;
+pub mod controller;
 pub mod graph;
 pub mod report;
 
@@ -35,4 +38,4 @@ pub use isa::{Isa, Level};
 pub use lockstep::{Lockstep, inbox};
 pub use program::{Decision, Needs, Program, Record, Round, Step, TileId, Turn};
 pub use tiling::{Side, Tiling};
-pub use wrapper::Wrapper;
+pub use wrapper::{Wrapped, Wrapper};

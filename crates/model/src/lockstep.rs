@@ -50,7 +50,7 @@ impl<'a> Lockstep<'a> {
                 program.advance(Turn { tile, round, directive, record, state, inbox: &inbox, partial_sums })?
             {
                 (records[i], self.states[i]) = (step.record, step.state);
-                sums = if step.sums.is_empty() { sums } else { program.merge(&sums, &step.sums) };
+                sums = if step.transient_sums.is_empty() { sums } else { program.merge(&sums, &step.transient_sums) };
             }
         }
         self.records = records;

@@ -3,12 +3,15 @@
 //! Round `r` has three steps, each a pure function of its arguments and the model:
 //!
 //! 1. Every tile [advances](Program::advance), from its own and its neighbours' records as of round `r - 1`.
-//! 2. Every tile is [summed](Program::partial_sums), from its own and its neighbours' records as of round `r`.
-//! 3. The partial sums, and the [sums](Step::sums) of the tiles that were awake, are [merged](Program::merge) in any
+//! 2. Every tile finds its [partial sums](Program::partial_sums), from its own and its neighbours' records as of `r`.
+//! 3. The partial sums, and the [transient sums](Step::transient_sums) of the tiles that were awake, are [merged](Program::merge) in any
 //!    order, and the total is [decided](Program::decide).
 //!
 //! A tile that sleeps through a round leaves no record, so its record "as of" a round is the last that it left. Round
 //! 0 has no records before it and is not reported. [`Lockstep`](crate::Lockstep) is this page as code.
+//!
+//! All here is bytes, which is what the runtime needs. A solver implements the typed
+//! [`Algorithm`](crate::algorithm::Algorithm) instead.
 
 use std::ops::Range;
 
@@ -26,11 +29,11 @@ pub type Round = u32;
 
 /// What one round of one tile produced. It never changes, and making it again gives the same bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
+pub struct Record<Border = Bytes, Note = Bytes> {
     /// What each neighbour reads, in the order of [`Program::neighbours`]. Only these cross a seam.
-    pub borders: Vec<Bytes>,
+    pub borders: Vec<Border>,
     /// A few numbers, for the tile's own partial sums and next round.
-    pub note: Bytes,
+    pub note: Note,
     /// The tile's part of the answer, such as its labels.
     pub output: Bytes,
 }
@@ -56,14 +59,14 @@ pub struct Turn<'a> {
 
 /// The result of a round in which the tile was awake.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Step {
+pub struct Step<Saved = Record, State = Bytes, Sums = Bytes> {
     /// What must be saved.
-    pub record: Record,
+    pub record: Saved,
     /// What the tile keeps for its next round: often nothing, at times large. Replay can rebuild it.
-    pub state: Bytes,
+    pub state: State,
     /// What the tile adds to this round's total alone, such as a gradient: often nothing. Unlike partial sums it may be
     /// large, since it is never saved, and is merged with those of the tiles nearby before it is sent.
-    pub sums: Bytes,
+    pub transient_sums: Sums,
 }
 
 /// What follows from a round's merged partial sums.
@@ -95,7 +98,7 @@ pub struct Needs {
     pub border_bytes: u64,
     /// The most bytes in the note and the output of one record.
     pub output_bytes: u64,
-    /// The most bytes in any tiles' [sums](Step::sums) once merged. With 0, no step may have any.
+    /// The most bytes in any tiles' [transient sums](Step::transient_sums) once merged. With 0, no step may have any.
     pub sums_bytes: u64,
     /// The most bytes in a decision's controller state and directive together, or 0 for a few hundred. Every node is
     /// sent both in every round. At most [`Needs::DECISION_BYTES_MAX`].
@@ -112,7 +115,7 @@ pub struct Needs {
 }
 
 impl Needs {
-    /// A decision is one value in the cluster's store.
+    /// A decision is one value in etcd.
     pub const DECISION_BYTES_MAX: u64 = 960 << 10;
 
     /// The rounds whose states the controller in a round is given.
@@ -151,11 +154,11 @@ pub trait Program: Send + Sync {
     /// while record and inbox stay the same.
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes;
 
-    /// Adds two partial sums, sums or totals of both. Associative and commutative, with the empty string as zero.
+    /// Adds two sums, partial or transient. Associative and commutative, with the empty string as zero.
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes;
 
-    /// Decides a round from the total of its partial sums and sums, and from the controller state of the round before,
+    /// Decides a round from the total of its sums, and from the controller state of the round before,
     /// which is empty for round 0. Any [older states](Needs::older_states) that exist come before it, oldest first, all
     /// joined end to end.
-    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision;
+    fn decide(&self, round: Round, states: &[u8], total: &[u8]) -> Decision;
 }

@@ -1,8 +1,59 @@
-//! The words that every controller's reports share.
+//! The events that a job reports, and the words that all of them share.
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::Round;
+
+/// An event of CONTRACT.md, with the `fields` that depend on the job's goal.
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+#[expect(missing_docs)]
+pub enum Event<F> {
+    Round {
+        round: Round,
+        #[serde(flatten)]
+        fields: F,
+    },
+    Done {
+        status: Status,
+        round: Round,
+        #[serde(flatten)]
+        fields: F,
+    },
+    Failed {
+        #[serde(flatten)]
+        failure: Failure,
+        round: Round,
+        #[serde(flatten)]
+        fields: F,
+    },
+}
+
+impl<F: Serialize> Event<F> {
+    /// On one line.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("the fields are a struct of plain data")
+    }
+}
+
+/// Why a job has no answer.
+#[derive(Serialize)]
+pub struct Failure {
+    /// One word for programs, such as `infeasible`.
+    pub status: &'static str,
+    /// A sentence for people.
+    pub reason: String,
+}
+
+impl Failure {
+    /// The model allows no labeling at all.
+    pub fn infeasible() -> Failure {
+        let reason = "no labeling is allowed: the forbidden entries and the evidence contradict each other";
+        Failure { status: "infeasible", reason: reason.into() }
+    }
+}
 
 /// The contract's gap, from `bound - score` and `ceiling - bound`.
 pub fn gap(excess: i128, depth: i128) -> Option<f64> {
@@ -21,17 +72,8 @@ pub enum Status {
     RoundLimit,
 }
 
-impl Status {
-    /// The first of the three that applies, if the job ends at all.
-    pub fn of(has_converged: bool, has_stalled: bool, is_last: bool) -> Option<Status> {
-        let reasons =
-            [(has_converged, Status::Converged), (has_stalled, Status::Stalled), (is_last, Status::RoundLimit)];
-        reasons.into_iter().find_map(|(applies, status)| applies.then_some(status))
-    }
-}
-
 /// The sum of the hashes of some tiles' answers, which no order of addition changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Digest(pub [u128; 2]);
 
 impl Digest {
@@ -51,5 +93,12 @@ impl Digest {
 impl fmt::Display for Digest {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{:032x}{:032x}", self.0[0], self.0[1])
+    }
+}
+
+/// A report has the digest in hexadecimal, and a record as two numbers.
+impl Serialize for Digest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() { serializer.collect_str(self) } else { self.0.serialize(serializer) }
     }
 }

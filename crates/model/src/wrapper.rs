@@ -4,10 +4,8 @@ use bytes::Bytes;
 
 use crate::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Turn};
 
-/// Whatever implements this is a [`Program`], with the tiles of its [inner](Wrapper::inner) one. It writes only the
-/// methods that it changes, and the others are passed on.
-///
-/// Name the trait by its path, as `impl seamline_model::Wrapper`: with both in scope, a call would be ambiguous.
+/// Whatever implements this becomes a [`Program`] in a [`Wrapped`], with the tiles of its [inner](Wrapper::inner) one. It
+/// writes only the methods that it changes, and the others are passed on.
 pub trait Wrapper: Send + Sync {
     /// The program that is wrapped.
     fn inner(&self) -> &dyn Program;
@@ -43,50 +41,53 @@ pub trait Wrapper: Send + Sync {
     }
 
     /// See [`Program::decide`].
-    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
-        self.inner().decide(round, controller_state, partial_sums)
+    fn decide(&self, round: Round, states: &[u8], total: &[u8]) -> Decision {
+        self.inner().decide(round, states, total)
     }
 }
 
+/// A [`Wrapper`] as a [`Program`].
+pub struct Wrapped<W>(pub W);
+
 #[deny(clippy::missing_trait_methods, reason = "a default of `Program` would hide the inner program's own method")]
-impl<W: Wrapper> Program for W {
+impl<W: Wrapper> Program for Wrapped<W> {
     fn tiles(&self) -> u32 {
-        self.inner().tiles()
+        self.0.inner().tiles()
     }
 
     fn neighbours(&self, tile: TileId) -> Vec<TileId> {
-        self.inner().neighbours(tile)
+        self.0.inner().neighbours(tile)
     }
 
     fn lag(&self) -> Round {
-        self.inner().lag()
+        self.0.inner().lag()
     }
 
     fn needs(&self) -> Needs {
-        Wrapper::needs(self)
+        self.0.needs()
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        Wrapper::advance(self, turn)
+        self.0.advance(turn)
     }
 
     fn expect(&self, tile: TileId, round: Round) {
-        Wrapper::expect(self, tile, round);
+        self.0.expect(tile, round);
     }
 
     fn allow_cache(&self, bytes: u64) {
-        Wrapper::allow_cache(self, bytes);
+        self.0.allow_cache(bytes);
     }
 
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        Wrapper::partial_sums(self, tile, record, inbox)
+        self.0.partial_sums(tile, record, inbox)
     }
 
     fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        Wrapper::merge(self, left, right)
+        self.0.merge(left, right)
     }
 
-    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
-        Wrapper::decide(self, round, controller_state, partial_sums)
+    fn decide(&self, round: Round, states: &[u8], total: &[u8]) -> Decision {
+        self.0.decide(round, states, total)
     }
 }

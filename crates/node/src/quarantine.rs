@@ -90,7 +90,7 @@ impl Quarantine {
             return program;
         }
         let ward = self.jobs.lock().unwrap().entry(suspect.job).or_default().clone();
-        Arc::new(Isolated { program, spec: suspect.spec, blobs: self.blobs.clone(), ward })
+        Arc::new(seamline_model::Wrapped(Isolated { program, spec: suspect.spec, blobs: self.blobs.clone(), ward }))
     }
 
     /// Ends the children that have not been called since the last time.

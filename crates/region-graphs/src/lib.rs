@@ -7,7 +7,6 @@
 //! |---|---|
 //! | `label` | Labeling: a tile's round, the labels in play, annealing, reports and endings |
 //! | `marginals` | Marginals: the entropy that bounds log Z, and a tile's round |
-//! | `ending` | When both may end, and how they fail |
 //! | `relaxation` | Beliefs and the dual under given counting numbers |
 //! | `search` | From a rounded labeling to an allowed one, and on to a better one |
 //! | `seam`, `vectors` | What crosses a seam, and the multipliers that follow from it |
@@ -38,7 +37,6 @@
 
 mod cycles;
 mod district;
-mod ending;
 mod frame;
 mod label;
 mod lanes;
@@ -57,4 +55,4 @@ mod vectors;
 pub use district::is_read_at_once;
 pub use label::{LabelConfig, Labeling};
 pub use marginals::{Marginals, MarginalsConfig};
-pub use relaxation::{RegionBelief, Relaxed, Visit, relax, relax_needs};
+pub use relaxation::{Border, RegionBelief, Relaxed, Visit, relax, relax_needs};

@@ -10,16 +10,15 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use seamline_model::graph::{Header, Piece, Region, Score, Table};
-use seamline_model::{Needs, TileId, codec};
+use seamline_model::{Needs, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{Frame, Link};
 use crate::net::{Factor, Kernel, Net, Scratch};
 use crate::projection::{each_labeling, entries};
 use crate::scores::{Heat, distance, extra_bits};
-use crate::seam::{Seam, decode_borders};
+use crate::seam::Seam;
 use crate::ties::{self, Joint};
 use crate::vectors::{LANE_BYTES, Vectors};
 
@@ -44,20 +43,20 @@ pub struct Visit<'a> {
     /// Passes there and back. With 0 the tile's messages stay as they are.
     pub sweeps: u32,
     /// What the last round gave; empty in round 0.
-    pub state: &'a [u8],
+    pub messages: &'a [Score],
     /// The same.
-    pub borders: &'a [Bytes],
+    pub borders: &'a [Border],
     /// The neighbours' borders of the last round; none in round 0.
-    pub inbox: &'a [Bytes],
+    pub inbox: &'a [Border],
 }
 
 /// What a round gives. The beliefs are the derivatives of the dual by the scores, converged or not.
 #[derive(Clone, Debug)]
 pub struct Relaxed {
-    /// The messages, for the next round.
-    pub state: Bytes,
+    /// For the next round.
+    pub messages: Vec<Score>,
     /// One for each neighbour.
-    pub borders: Vec<Bytes>,
+    pub borders: Vec<Border>,
     /// The tile's part of the dual, in the model's own units. `None` if no labeling is allowed.
     pub dual: Option<f64>,
     /// The belief in each label of each own variable, end to end.
@@ -84,8 +83,9 @@ pub enum RegionBelief {
     },
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Border {
+/// What a tile tells one neighbour.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Border {
     offers: Vectors,
     /// The counting number of each copy on the other side.
     counts: Vec<f64>,
@@ -117,19 +117,20 @@ pub fn relax(visit: Visit<'_>) -> Relaxed {
 
 /// The same, with messages that have so many more bits than the scores.
 pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
-    let Visit { piece, neighbours, .. } = visit;
-    let [own, others]: [Vec<Border>; 2] = [visit.borders, visit.inbox].map(|all| decode_borders(all, neighbours.len()));
-    let seams: Vec<_> =
-        own.iter().zip(&others).map(|(own, other)| Seam { own: &own.offers, other: &other.offers }).collect();
+    let Visit { piece, neighbours, borders: own, inbox: others, .. } = visit;
+    let nothing = Border::default();
+    let seam =
+        |i| Seam { own: &own.get(i).unwrap_or(&nothing).offers, other: &others.get(i).unwrap_or(&nothing).offers };
+    let seams: Vec<_> = (0..neighbours.len()).map(seam).collect();
     let (mut frame, joints) = (Frame::bare(piece, neighbours, extra_bits), ties::children(piece));
     let is_small = |region: &Region| {
         matches!(region.table, Table::Robust { .. }) && entries(piece.sizes(region)) <= ROBUST_ENTRIES_MAX
     };
     let firsts = frame.add_regions(&joints, neighbours, is_small);
     frame.net.connect();
-    let counts = share_counts(&mut frame, &firsts, &joints, &others);
+    let counts = share_counts(&mut frame, &firsts, &joints, others);
     frame.lay(frame.all_lanes(), &seams);
-    frame.net.resume(codec::decode(visit.state));
+    frame.net.resume(visit.messages.to_vec());
 
     let unit = (1u128 << (visit.fraction_bits + frame.extra_bits)) as f64;
     let temperature = visit.temperature * unit;
@@ -154,13 +155,13 @@ pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
     }
     let believe = |(region, first): (&Region, u32)| region_belief(&frame, region, first as usize, temperature);
     Relaxed {
-        borders: borders.iter().map(codec::encode).collect(),
+        borders,
         dual: frame.net.dual(temperature, |node| !frame.is_idle(node)).map(|dual| dual as f64 / unit),
         regions: piece.own_regions().zip(firsts).map(believe).collect(),
-        state: codec::encode(&frame.net.messages),
         variables: beliefs[..piece.own].iter().flatten().map(|&belief| belief as f32).collect(),
         worst_disagreement: disagreement.iter().copied().fold(0.0, f32::max),
         disagreement: disagreement[..piece.own].to_vec(),
+        messages: frame.net.messages,
     }
 }
 
@@ -199,9 +200,10 @@ fn share_counts(frame: &mut Frame<'_>, firsts: &[u32], joints: &[Joint], others:
         if link.is_home { node.count / f64::from(2 * node.links) } else { 0.0 }
     };
     let counts: Vec<Vec<f64>> = frame.links.iter().map(|links| links.iter().map(given).collect()).collect();
-    for (links, other) in frame.links.iter().zip(others) {
+    for (seam, links) in frame.links.iter().enumerate() {
+        let heard = others.get(seam).map_or(&[][..], |other| &other.counts);
         for (i, link) in links.iter().enumerate().filter(|(_, link)| !link.is_home) {
-            net.nodes[link.node as usize].count = other.counts.get(i).copied().unwrap_or(1.0);
+            net.nodes[link.node as usize].count = heard.get(i).copied().unwrap_or(1.0);
         }
     }
     for (links, counts) in frame.links.iter().zip(&counts) {

@@ -10,10 +10,7 @@
 //! begins with each end taking back half of what the link holds, which is the multiplier `(b - a) / 2` for the first,
 //! and ends with each leaving its node's residual with the link. Neither step raises the dual.
 
-use bytes::Bytes;
-use seamline_model::codec;
 use seamline_model::graph::{FORBIDDEN, Score};
-use serde::de::DeserializeOwned;
 
 use crate::frame::{Frame, Link};
 use crate::lanes::align;
@@ -21,11 +18,6 @@ use crate::momentum::Momentum;
 use crate::ragged::Ragged;
 use crate::scores::{Heat, add, is_forbidden, max};
 use crate::vectors::Vectors;
-
-/// The borders of a tile with so many neighbours. In round 0 there are no bytes yet, and each border is empty.
-pub(crate) fn decode_borders<B: DeserializeOwned + Default>(bytes: &[Bytes], count: usize) -> Vec<B> {
-    (0..count).map(|i| bytes.get(i).map(|bytes| codec::decode(bytes)).unwrap_or_default()).collect()
-}
 
 /// The last offers of both sides of a seam. In round 0 there are none.
 #[derive(Clone, Copy)]

@@ -18,7 +18,7 @@ pub(crate) const LANE_BYTES: u64 = 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Coded", into = "Coded")]
-pub(crate) struct Vectors {
+pub struct Vectors {
     /// Values are multiples of 2^this.
     grain_bits: u32,
     lanes: Ragged<u32>,

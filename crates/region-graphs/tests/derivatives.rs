@@ -2,7 +2,6 @@
 
 mod graphs;
 
-use bytes::Bytes;
 use graphs::Recipe;
 use proptest::prelude::*;
 use seamline_model::TileId;
@@ -25,9 +24,9 @@ proptest! {
                 let place = graph.neighbours(*other).binary_search(&piece.tile).unwrap();
                 Some(last.get(other.0 as usize)?.borders[place].clone())
             };
-            let inbox: Vec<Bytes> = neighbours.iter().filter_map(border).collect();
-            let (state, borders) = own.map_or((&[][..], &[][..]), |own| (&own.state[..], &own.borders[..]));
-            relax(Visit { piece, neighbours, fraction_bits: 32, temperature: 2.0, sweeps, state, borders, inbox: &inbox })
+            let inbox: Vec<_> = neighbours.iter().filter_map(border).collect();
+            let (messages, borders) = own.map_or((&[][..], &[][..]), |own| (&own.messages[..], &own.borders[..]));
+            relax(Visit { piece, neighbours, fraction_bits: 32, temperature: 2.0, sweeps, messages, borders, inbox: &inbox })
         };
         let mut last = Vec::new();
         for _ in 0..2 {

@@ -110,7 +110,7 @@ impl Source {
 
     fn note(&self, turn: Turn<'_>, step: &Step) {
         let Needs { state_bytes, sums_bytes, .. } = self.needs;
-        let (state, sums) = (step.state.len() as u64, step.sums.len() as u64);
+        let (state, sums) = (step.state.len() as u64, step.transient_sums.len() as u64);
         assert!(state <= state_bytes && sums <= sums_bytes, "a state of {state} and sums of {sums}: {:?}", self.needs);
         let mut directed = self.directed.lock().expect("one thread runs a seed");
         let tiles = directed.entry(turn.round).or_default();
@@ -153,7 +153,7 @@ impl Mount {
     pub fn open(self: &Arc<Self>, source: &Arc<Source>) -> Result<Arc<dyn Program>, InputError> {
         let opened = Opened { mount: self.clone(), source: source.clone() };
         opened.read()?;
-        Ok(Arc::new(opened))
+        Ok(Arc::new(seamline_model::Wrapped(opened)))
     }
 }
 

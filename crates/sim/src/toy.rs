@@ -43,7 +43,7 @@ pub struct Toy {
 
 /// What the controller remembers.
 #[derive(Default, Serialize, Deserialize)]
-struct ControllerState {
+struct State {
     ballast: Bytes,
     history: u64,
     directive: u64,
@@ -246,7 +246,7 @@ impl Program for Toy {
         let state = if dice.percent(self.state_percent) { noise(&mut dice, 0, self.state_bytes) } else { Bytes::new() };
         let sums_bytes = if dice.percent(10) { 0 } else { 8 * self.sums_words };
         let sums = noise(&mut dice, sums_bytes, sums_bytes);
-        Ok(Some(Step { record, state, sums }))
+        Ok(Some(Step { record, state, transient_sums: sums }))
     }
 
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
@@ -262,37 +262,34 @@ impl Program for Toy {
         total.into()
     }
 
-    fn decide(&self, round: Round, controller_states: &[u8], partial_sums: &[u8]) -> Decision {
-        let (mut rest, mut controller_state, mut recalled) = (controller_states, ControllerState::default(), 0);
-        while let Ok((next, more)) = postcard::take_from_bytes::<ControllerState>(rest) {
-            recalled =
-                absorb(recalled ^ controller_state.history, [&next.ballast[..]]) * u64::from(self.ballast_bytes > 0);
-            (controller_state, rest) = (next, more);
+    fn decide(&self, round: Round, states: &[u8], partial_sums: &[u8]) -> Decision {
+        let (mut rest, mut state, mut recalled) = (states, State::default(), 0);
+        while let Ok((next, more)) = postcard::take_from_bytes::<State>(rest) {
+            recalled = absorb(recalled ^ state.history, [&next.ballast[..]]) * u64::from(self.ballast_bytes > 0);
+            (state, rest) = (next, more);
         }
-        controller_state.history = absorb(controller_state.history ^ recalled ^ u64::from(round), [partial_sums]);
+        state.history = absorb(state.history ^ recalled ^ u64::from(round), [partial_sums]);
         let ballast = |seed: u64| noise(&mut Dice::new(seed), self.ballast_bytes, self.ballast_bytes);
-        controller_state.ballast = ballast(controller_state.history);
+        state.ballast = ballast(state.history);
         let (score, bound) =
-            (controller_state.history % SCORE_LIMIT, SCORE_LIMIT + u64::from(self.last_round.saturating_sub(round)));
-        if round == 1 || (round > 1 && score > controller_state.best_score) {
-            (controller_state.best_score, controller_state.best_round) = (score, round);
+            (state.history % SCORE_LIMIT, SCORE_LIMIT + u64::from(self.last_round.saturating_sub(round)));
+        if round == 1 || (round > 1 && score > state.best_score) {
+            (state.best_score, state.best_round) = (score, round);
         }
-        if mix(controller_state.history) % 100 < self.new_directive_percent {
-            controller_state.directive = controller_state.history;
+        if mix(state.history) % 100 < self.new_directive_percent {
+            state.directive = state.history;
         }
-        let digest = format!("{:016x}", controller_state.history);
+        let digest = format!("{:016x}", state.history);
         let report = json!({"event": "round", "round": round, "bound": bound, "score": score, "digest": digest});
         let ending = json!({
-            "event": "done", "status": "round_limit", "round": round, "bound": bound, "score": controller_state.best_score,
+            "event": "done", "status": "round_limit", "round": round, "bound": bound, "score": state.best_score,
             "digest": digest, "stats": {},
         });
         Decision {
-            controller_state: postcard::to_stdvec(&controller_state).expect("plain integers").into(),
-            directive: [&controller_state.directive.to_le_bytes()[..], &ballast(controller_state.directive)]
-                .concat()
-                .into(),
+            controller_state: postcard::to_stdvec(&state).expect("plain integers").into(),
+            directive: [&state.directive.to_le_bytes()[..], &ballast(state.directive)].concat().into(),
             report: (round > 0).then(|| report.to_string()),
-            best_round: controller_state.best_round,
+            best_round: state.best_round,
             ending: (round >= self.last_round).then(|| ending.to_string()),
         }
     }

@@ -8,10 +8,11 @@
 //! on. A tile whose gap on the coarsest level is still closing starts its countdown over, and its neighbours adopt the
 //! highest that they hear. So an area stays there for as long as news is crossing it, and then descends as one.
 
-use seamline_model::{Grid, InputError, Label, Rect, Step};
+use seamline_model::codec::Packed;
+use seamline_model::{Grid, InputError, Label, Rect};
 use serde::{Deserialize, Serialize};
 
-use super::{Neighbour, Task, labels_along};
+use super::{Neighbour, Step, Task, labels_along};
 use crate::pyramid::{CELLS, Level, Pyramid, Resolution, places};
 use crate::schedule::{Effort, Solved, share, solve};
 use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust, Unpacked, extrapolate};
@@ -52,7 +53,7 @@ impl<W: Word> Task<'_, W> {
     /// A round on one level, after which `countdown` are left.
     pub(super) fn solve_cells(mut self, mut countdown: u32) -> Result<Step, InputError> {
         let (schedule, scale) = (&self.solver.schedule, &self.solver.scale);
-        let (Coarse { pyramid, solution }, _) = codec::decode_front(self.turn.state);
+        let (Coarse { pyramid, solution }, _) = codec::decode_front(self.turn.packed_state);
         let pyramid = pyramid.expect("only a tile with a pyramid joins an attempt");
         let index = schedule.level(countdown);
         let level = pyramid.level(CELLS[index], scale);
@@ -108,12 +109,12 @@ impl<W: Word> Task<'_, W> {
                 self.note.border_bytes += end.len() as u64;
                 coarse.cells = Some((resolution.cell, end));
             }
-            borders.push(codec::encode(&Border { coarse: Some(coarse), ..own }));
+            borders.push(Border { coarse: Some(coarse), ..own });
         }
-        let record = output::renew(self.turn.round, borders, codec::encode(&self.note), &self.turn.record.output);
+        let record = output::renew(self.turn.round, borders, self.note, &self.turn.record.output);
         let solution = Solution { flows, labels: solved.labels, multipliers };
         let state = codec::encode_front(&Coarse { pyramid: Some(pyramid), solution: Some(solution) }, &[]);
-        Ok(Step { record, state, ..Step::default() })
+        Ok(Step { record, state: Packed(state), ..Step::default() })
     }
 
     /// The seams' multipliers for a round on a level, and the gap on those that it shares with other tiles on cells.

@@ -12,13 +12,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_model::report::Digest;
-use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Side, Step, TileId, Tiling, Turn};
+use seamline_model::{Grid, InputError, Isa, Label, Needs, Rect, Side, TileId, Tiling, algorithm};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::Certificate;
-use crate::controller::{Directive, PartialSums, TileGap};
 use crate::guesses::Guesses;
 use crate::limits::Limits;
+use crate::policy::{PartialSums, TileGap};
 use crate::pyramid::Scale;
 use crate::schedule::Schedule;
 use crate::seam::{Border, End, Seam};
@@ -27,7 +27,11 @@ use crate::simd::{LANES, Lanes, Word};
 use crate::subproblem::Subproblem;
 use crate::units::Units;
 use crate::wake::{Action, Balance, Situation, Standing, Surroundings};
-use crate::{LabelConfig, codec, opening};
+use crate::{LabelConfig, Labeling, opening};
+
+pub(crate) type Turn<'a> = algorithm::Turn<'a, Labeling>;
+pub(crate) type Record = algorithm::RecordOf<Labeling>;
+pub(crate) type Step = algorithm::Step<Labeling>;
 
 /// [`TileSolver`] without its choice of word.
 pub(crate) trait Solver: Send + Sync {
@@ -35,12 +39,12 @@ pub(crate) trait Solver: Send + Sync {
     fn needs(&self) -> Needs;
     /// A tile that visits its pixels also writes its multipliers into `certificate`.
     fn advance(&self, turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError>;
-    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> PartialSums;
+    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Border]) -> PartialSums;
 }
 
 /// A record's note. Energies are in the job's units, and are those of the last visit.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Note {
+pub struct Note {
     standing: Standing,
     input_hash: u64,
     ceiling: i64,
@@ -80,7 +84,7 @@ pub(crate) struct TileSolver<W> {
 /// All that a tile's round starts from.
 struct Task<'a, W> {
     solver: &'a TileSolver<W>,
-    turn: Turn<'a>,
+    turn: &'a Turn<'a>,
     rect: Rect,
     note: Note,
     situation: Situation<'a>,
@@ -98,42 +102,38 @@ impl<W: Word> Solver for TileSolver<W> {
         Limits { units: &self.units, tiling: self.tiling }.needs()
     }
 
-    fn advance(&self, turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError> {
+    fn advance(&self, mut turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError> {
         if turn.round == 0 {
-            let borders = self.tiling.neighbours(turn.tile).map(|_| Bytes::new()).collect();
-            let record = Record { borders, note: codec::encode(&Note::default()), output: Bytes::new() };
-            return Ok(Some(Step { record, ..Step::default() }));
+            let borders = self.tiling.neighbours(turn.tile).map(|_| Border::default()).collect();
+            return Ok(Some(Step { record: Record { borders, ..Record::default() }, ..Step::default() }));
         }
-        let opening = (turn.round == 1).then(|| self.open(turn)).transpose()?;
-        let turn = opening.as_ref().map_or(turn, |(record, inbox)| Turn { record, inbox, ..turn });
-        let note: Note = codec::decode(&turn.record.note);
-        let sums: PartialSums = codec::decode(turn.partial_sums);
-        let directive: Directive = codec::decode(turn.directive);
-        let situation = self.situation(note.standing, sums.surroundings);
+        if turn.round == 1 {
+            self.open(&mut turn)?;
+        }
+        let (note, directive) = (turn.record.note, turn.directive);
+        let situation = self.situation(note.standing, turn.partial_sums.surroundings);
         let (row, column) = self.tiling.position(turn.tile);
         let is_its_turn = (row + column + u64::from(turn.round)).is_multiple_of(2) || self.tiling.tiles() == 1;
         let task = || Task {
             solver: self,
-            turn,
+            turn: &turn,
             rect: self.tiling.rect(turn.tile),
             note,
             situation,
-            neighbours: self.neighbours(turn.tile, turn.record, turn.inbox),
+            neighbours: self.neighbours(turn.tile, &turn.record, &turn.inbox),
             is_its_turn,
         };
         let step = match situation.action(directive, is_its_turn) {
             Action::Sleep => return Ok(None),
-            Action::Wait => {
-                Step { record: turn.record.clone(), state: Bytes::copy_from_slice(turn.state), ..Step::default() }
-            }
+            Action::Wait => Step { record: turn.record.clone(), state: turn.state(), ..Step::default() },
             Action::SolveCells { countdown } => task().solve_cells(countdown)?,
             Action::Visit => task().visit(directive.tighten(self.config.tolerance), certificate)?,
         };
         Ok(Some(step))
     }
 
-    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> PartialSums {
-        let note: Note = codec::decode(&record.note);
+    fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Border]) -> PartialSums {
+        let note = record.note;
         if note.standing.visits == 0 {
             return PartialSums::default();
         }
@@ -190,36 +190,35 @@ impl<W: Word> TileSolver<W> {
         Situation { schedule: &self.schedule, tolerance: self.config.tolerance, standing, surroundings }
     }
 
-    fn neighbours(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Vec<Neighbour> {
+    fn neighbours(&self, tile: TileId, record: &Record, inbox: &[Border]) -> Vec<Neighbour> {
         let mut neighbours = Vec::new();
         for ((side, _), (own, other)) in self.tiling.neighbours(tile).zip(record.borders.iter().zip(inbox)) {
-            neighbours.push(Neighbour { side, own: codec::decode(own), other: codec::decode(other) });
+            neighbours.push(Neighbour { side, own: own.clone(), other: other.clone() });
         }
         neighbours
     }
 
-    /// The record and the inbox that round 1 starts from: each seam's guess, as if its first tile had sent it.
-    fn open(&self, turn: Turn<'_>) -> Result<(Record, Vec<Bytes>), InputError> {
-        let (mut record, mut inbox) = (turn.record.clone(), turn.inbox.to_vec());
+    /// Makes the borders that round 1 starts from: each seam's guess, as if its first tile had sent it.
+    fn open(&self, turn: &mut Turn<'_>) -> Result<(), InputError> {
         let seams: Vec<_> = self.tiling.neighbours(turn.tile).enumerate().collect();
         // Right and below come first, since another thread may be making the others just now.
         for (i, (side, other)) in seams.into_iter().rev() {
             let (first, side, border) = match side.is_first() {
-                true => (turn.tile, side, &mut record.borders[i]),
-                false => (other, side.opposite(), &mut inbox[i]),
+                true => (turn.tile, side, &mut turn.record.borders[i]),
+                false => (other, side.opposite(), &mut turn.inbox[i]),
             };
-            *border = self.guesses.take(first, side, || self.guess(first, side))?;
+            border.pixels = self.guesses.take(first, side, || self.guess(first, side))?;
         }
-        Ok((record, inbox))
+        Ok(())
     }
 
-    /// The first guess at a border, for the seam to the right of a tile or below it.
+    /// The first guess at an end, for the seam to the right of a tile or below it.
     fn guess(&self, tile: TileId, side: Side) -> Result<Bytes, InputError> {
         let (mut end, [highs, lows]) =
             opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side, self.schedule.guess_sweeps)?;
         end.messages =
             self.pack(&self.units, highs, &end.strengths, Detail { bits: self.schedule.guess_bits, lows: &lows });
-        Ok(codec::encode(&Border { pixels: end.encode(), ..Border::default() }))
+        Ok(end.encode())
     }
 
     fn pack<V: Word>(
@@ -238,8 +237,4 @@ impl<W: Word> TileSolver<W> {
 
 fn labels_along<V: Word>(subproblem: &Subproblem<'_, V>, labels: &[Label], side: Side) -> Vec<Label> {
     subproblem.along(side).map(|(y, x)| labels[y * subproblem.rect.width + x]).collect()
-}
-
-fn length(borders: &[Bytes]) -> u64 {
-    borders.iter().map(|border| border.len() as u64).sum()
 }

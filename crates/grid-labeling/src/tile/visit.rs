@@ -1,11 +1,12 @@
 //! A round on a tile's pixels: take the multipliers, solve, and leave a record with new messages for the seams.
 
 use bytes::Bytes;
+use seamline_model::codec::Packed;
 use seamline_model::report::Digest;
-use seamline_model::{InputError, Label, Side, Step};
+use seamline_model::{InputError, Label, Side};
 
 use super::attempt::Coarse;
-use super::{Neighbour, Note, Task, labels_along, length};
+use super::{Neighbour, Note, Step, Task, labels_along};
 use crate::certificate::Certificate;
 use crate::flats::Flats;
 use crate::pyramid::{Pyramid, Resolution, places};
@@ -36,7 +37,7 @@ impl<W: Word> Task<'_, W> {
             Standing { countdown: Some(_), .. } => Visit::Lift,
             _ => Visit::Later,
         };
-        let (mut coarse, kept): (Coarse, _) = codec::decode_front(self.turn.state);
+        let (mut coarse, kept): (Coarse, _) = codec::decode_front(self.turn.packed_state);
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
         for neighbour in &self.neighbours {
             beyond[neighbour.side as usize] = Some(self.update_seam(neighbour, self.trust(visit, neighbour.side)));
@@ -100,19 +101,19 @@ impl<W: Word> Task<'_, W> {
             ceiling: subproblem.ceiling(),
             bound: subproblem.bound(),
             inside,
-            border_bytes: before.border_bytes + length(&borders),
+            border_bytes: before.border_bytes + borders.iter().map(codec::size).sum::<u64>(),
             pixel_sweeps: before.pixel_sweeps + solved.pixel_sweeps,
             digest: Digest::of(&codec::encode(&rect), &solved.labels),
         };
         let gap = solved.local_gap.total() as f32 / (inside.energy - solved.local_gap.total()).max(1) as f32;
-        let record = output::record(self.turn.round, borders, codec::encode(&note), gap, &solved.labels);
+        let record = output::record(self.turn.round, borders, note, gap, &solved.labels);
 
         if has_pyramid && coarse.pyramid.is_none() {
             coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &solver.scale));
         }
         drop(subproblem);
         let state = if has_pyramid || keeps { codec::encode_front(&coarse, &kept.join()) } else { Bytes::new() };
-        Ok(Step { record, state, ..Step::default() })
+        Ok(Step { record, state: Packed(state), ..Step::default() })
     }
 
     fn effort(&self, visit: Visit, is_wide: bool) -> Effort {
@@ -212,7 +213,7 @@ impl<W: Word> Task<'_, W> {
         flats: &Flats,
         standing: Standing,
         is_exact: bool,
-    ) -> (Vec<Bytes>, Balance) {
+    ) -> (Vec<Border>, Balance) {
         let units = &self.solver.units;
         let mut inside =
             Balance { gap: solved.local_gap.energy() - subproblem.bound(), energy: solved.local_gap.energy() };
@@ -239,14 +240,14 @@ impl<W: Word> Task<'_, W> {
         let border = |end: &End| {
             let is_flat = !end.is_flat.is_empty();
             let told = |countdown| CoarseBorder { countdown: if is_flat { countdown } else { 0 }, cells: None };
-            codec::encode(&Border {
+            Border {
                 pixels: end.encode(),
                 balance: inside.part(ends.len() as i64),
                 progress_round: standing.progress_round,
                 is_flat,
                 is_lifted: standing.lifted_at.is_some(),
                 coarse: standing.countdown.map(told),
-            })
+            }
         };
         (ends.iter().map(border).collect(), inside)
     }

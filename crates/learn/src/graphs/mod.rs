@@ -1,4 +1,4 @@
-//! Learning from an annotated region graph, as a [`Program`]. Several scenes are one graph in several parts.
+//! Learning from an annotated region graph, as an [`Algorithm`]. Several scenes are one graph in several parts.
 //!
 //! ```text
 //! score(x) = sum over variables of  given[x_v] + class[x_v] . features_v  +  sum over regions of  strength_r * table_r(x_r)
@@ -16,13 +16,14 @@ mod weights;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use seamline_model::graph::Graph;
-use seamline_model::{Decision, InputError, Isa, Needs, Program, Record, Round, Step, TileId, Turn};
+use seamline_model::algorithm::{Algorithm, Step, Turn};
+use seamline_model::graph::{Graph, Score};
+use seamline_model::{InputError, Isa, Needs, TileId};
+use seamline_region_graphs::Border;
 
 use crate::LearnConfig;
 use crate::evidence::{Evidence, needs_of_both};
-use crate::training::{Scale, Sums, Trainer};
+use crate::training::{Scale, Trainer};
 pub use plan::GraphPlan;
 pub use weights::{GraphWeights, Kind, Ramp, Term};
 
@@ -73,7 +74,17 @@ impl GraphLearning {
     }
 }
 
-impl Program for GraphLearning {
+impl Algorithm for GraphLearning {
+    /// Those of the free and the informed inference.
+    type Border = [Border; 2];
+    type State = [Vec<Score>; 2];
+    type Note = ();
+    type Policy = Trainer;
+
+    fn policy(&self) -> &Trainer {
+        &self.trainer
+    }
+
     fn tiles(&self) -> u32 {
         self.graph.header().tiles
     }
@@ -82,28 +93,11 @@ impl Program for GraphLearning {
         self.graph.neighbours(tile)
     }
 
-    fn lag(&self) -> Round {
-        self.trainer.schedule.lag
-    }
-
     fn needs(&self) -> Needs {
         self.needs
     }
 
-    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+    fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
         tile::advance(self, turn, self.sweeps).map(Some)
-    }
-
-    /// A tile's part of the loss is whole without its neighbours' records, so all of it is in its sums.
-    fn partial_sums(&self, _: TileId, _: &Record, _: &[Bytes]) -> Bytes {
-        Bytes::new()
-    }
-
-    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        Sums::merge(left, right)
-    }
-
-    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
-        self.trainer.decide(round, controller_state, partial_sums)
     }
 }

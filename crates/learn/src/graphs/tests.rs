@@ -7,6 +7,7 @@ use seamline_model::math::exp;
 use super::weighted::NAT;
 use super::*;
 use crate::Objective;
+use crate::training::Sums;
 use crate::training::testing::last_sums;
 
 const SIZES: [u32; 7] = [3, 3, 2, 3, 3, 3, 3];
@@ -43,10 +44,9 @@ fn learning(whole: &Piece, tile: usize, objective: Objective) -> GraphLearning {
 }
 
 /// The sums of a round at these weights, with the messages that `rounds` rounds at the first weights left.
-fn sums_after(job: &GraphLearning, rounds: Round, weights: &[f32]) -> Sums {
-    let directive = Trainer::output(TileId(0), weights);
-    last_sums(job, rounds + 1, weights.len(), |turn| {
-        let (directive, sweeps) = if turn.round == rounds { (&directive[..], 0) } else { (&[][..], 1) };
+fn sums_after(job: &GraphLearning, rounds: u32, weights: &[f32]) -> Sums {
+    last_sums(job, rounds + 1, |turn| {
+        let (directive, sweeps) = if turn.round == rounds { (weights.to_vec(), 0) } else { (Vec::new(), 1) };
         Some(tile::advance(job, Turn { directive, ..turn }, sweeps).unwrap())
     })
 }

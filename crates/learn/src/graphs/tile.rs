@@ -1,14 +1,14 @@
 //! One round of one tile: scores from the weights, a sweep of each inference, and the tile's part of the loss and gradient.
 
-use bytes::Bytes;
+use seamline_model::algorithm::{Step, Turn};
 use seamline_model::graph::{FORBIDDEN, Piece, Region, Score, Table, UNLABELED};
-use seamline_model::{InputError, Record, Step, Turn};
-use seamline_region_graphs::{RegionBelief, Relaxed, Visit, relax};
+use seamline_model::{InputError, Record, codec};
+use seamline_region_graphs::{Border, RegionBelief, Relaxed, Visit, relax};
 
 use super::weighted::{FRACTION_BITS, NAT};
 use super::{GraphLearning, GraphWeights};
 use crate::classes::Errors;
-use crate::evidence::{Evidence, Place, join, split};
+use crate::evidence::{Evidence, Place};
 use crate::matrix::Strided;
 use crate::training::{Sums, Trainer};
 
@@ -16,8 +16,12 @@ use crate::training::{Sums, Trainer};
 /// regions, and the strengths grow to their limit to make up for that. See journal/learning-on-region-graphs.md.
 const REGION_COUNT: f32 = 0.1;
 
-pub fn advance(job: &GraphLearning, turn: Turn<'_>, sweeps: u32) -> Result<Step, InputError> {
-    let (header, vector) = (job.graph.header(), job.trainer.weights(turn.directive));
+pub fn advance(
+    job: &GraphLearning,
+    turn: Turn<'_, GraphLearning>,
+    sweeps: u32,
+) -> Result<Step<GraphLearning>, InputError> {
+    let (header, vector) = (job.graph.header(), job.trainer.weights(&turn.directive));
     let weights = job.form.with_vector(&vector);
     let given = job.graph.read(turn.tile)?;
     let forbidden = || {
@@ -33,17 +37,18 @@ pub fn advance(job: &GraphLearning, turn: Turn<'_>, sweeps: u32) -> Result<Step,
     piece.regions.iter_mut().for_each(|region| region.count = region.count.or(Some(REGION_COUNT)));
 
     let neighbours = job.graph.neighbours(turn.tile);
+    let messages = turn.state();
     let infer = |piece: &Piece, which: usize| {
-        let halves = |all: &[Bytes]| all.iter().map(|both| both.slice_ref(split(both)[which])).collect::<Vec<_>>();
+        let halves = |all: &[[Border; 2]]| all.iter().map(|both| both[which].clone()).collect::<Vec<_>>();
         relax(Visit {
             piece,
             neighbours: &neighbours,
             fraction_bits: FRACTION_BITS,
             temperature: 1.0,
             sweeps,
-            state: split(turn.state)[which],
+            messages: &messages[which],
             borders: &halves(&turn.record.borders),
-            inbox: &halves(turn.inbox),
+            inbox: &halves(&turn.inbox),
         })
     };
     let free = infer(&piece, 0);
@@ -55,10 +60,10 @@ pub fn advance(job: &GraphLearning, turn: Turn<'_>, sweeps: u32) -> Result<Step,
     sums.disagreement.add(free.disagreement.iter().chain(&informed.disagreement).map(|&it| f64::from(it) / 2.0).sum());
     sums.variables = given.own as u64;
     add_terms(job, &weights, &given, &free, &informed, &mut sums);
-    let borders: Vec<Bytes> = free.borders.iter().zip(&informed.borders).map(|(a, b)| join(a, b)).collect();
-    sums.border_bytes = borders.iter().map(|border| border.len() as u64).sum();
-    let record = Record { borders, note: Bytes::new(), output: Trainer::output(turn.tile, &vector) };
-    Ok(Step { record, state: join(&free.state, &informed.state), sums: sums.encode() })
+    let borders: Vec<[Border; 2]> = free.borders.into_iter().zip(informed.borders).map(Into::into).collect();
+    sums.border_bytes = borders.iter().map(codec::size).sum();
+    let record = Record { borders, note: (), output: Trainer::output(turn.tile, &vector) };
+    Ok(Step::<GraphLearning> { record, state: [free.messages, informed.messages], transient_sums: sums })
 }
 
 /// Whether an annotated variable's score, or the table of a region that is annotated throughout, rules them out.

@@ -1,4 +1,4 @@
-//! Learning from annotated scenes, as a [`Program`]. Each scene is cut into tiles, exactly as for labeling.
+//! Learning from annotated scenes, as an [`Algorithm`]. Each scene is cut into tiles, exactly as for labeling.
 
 mod annotations;
 mod plan;
@@ -11,15 +11,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_grid_marginals::{Inference, Settings};
-use seamline_model::{
-    Decision, InputError, Isa, Needs, Program, Record, Round, Scene, Shape, Step, TileId, Tiling, Turn,
-};
+use seamline_model::algorithm::{Algorithm, Step, Turn};
+use seamline_model::codec::Packed;
+use seamline_model::{InputError, Isa, Needs, Scene, Shape, TileId, Tiling};
 
 use crate::LearnConfig;
 use crate::evidence::{Evidence, needs_of_both};
 use crate::features::Recipe;
 use crate::layout::Layout;
-use crate::training::{Sums, Trainer};
+use crate::training::Trainer;
 use crate::weights::EDGE_NATS_MAX;
 pub use plan::Plan;
 pub(crate) use sample::{Sample, Window};
@@ -104,7 +104,17 @@ impl Learning {
     }
 }
 
-impl Program for Learning {
+impl Algorithm for Learning {
+    /// Those of the free and the informed inference.
+    type Border = [Bytes; 2];
+    type State = Packed;
+    type Note = ();
+    type Policy = Trainer;
+
+    fn policy(&self) -> &Trainer {
+        &self.trainer
+    }
+
     fn tiles(&self) -> u32 {
         self.parts.last().map_or(0, |last| last.first + last.tiling.tiles())
     }
@@ -112,10 +122,6 @@ impl Program for Learning {
     fn neighbours(&self, tile: TileId) -> Vec<TileId> {
         let (part, tile) = self.locate(tile);
         part.tiling.neighbours(tile).map(|(_, other)| TileId(part.first + other.0)).collect()
-    }
-
-    fn lag(&self) -> Round {
-        self.trainer.schedule.lag
     }
 
     fn needs(&self) -> Needs {
@@ -134,20 +140,7 @@ impl Program for Learning {
         })
     }
 
-    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+    fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
         tile::advance(self, turn, 2 * self.sweeps)
-    }
-
-    /// A tile's part of the loss is whole without its neighbours' records, so all of it is in its sums.
-    fn partial_sums(&self, _: TileId, _: &Record, _: &[Bytes]) -> Bytes {
-        Bytes::new()
-    }
-
-    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        Sums::merge(left, right)
-    }
-
-    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
-        self.trainer.decide(round, controller_state, partial_sums)
     }
 }

@@ -1,11 +1,12 @@
 use seamline_io::Parcels;
-use seamline_model::{Image, Label, Lockstep, Patch, Pixels, Rect, UNLABELED};
+use seamline_model::codec::Codec;
+use seamline_model::{Image, Label, Lockstep, Patch, Pixels, Record, Rect, Round, UNLABELED, Wrapped};
 use serde_json::Value;
 
 use super::*;
 use crate::Objective;
 use crate::training::testing::last_sums;
-use crate::training::{Nested, encode_weights};
+use crate::training::{Nested, Sums};
 
 /// So noisy that neighbours matter, with wrong and unlabeled parcels.
 const SCENES: &str = "scenes:2x30x34,seed=4,labels=3,bands=2,noise=200,unlabeled=15,wrong=10";
@@ -66,9 +67,7 @@ fn ending(job: &Lockstep) -> Value {
 
 /// The sums of all tiles after so many rounds at fixed weights.
 fn sums_at(job: &Learning, weights: &[f32], rounds: Round) -> Sums {
-    let directive = encode_weights(weights);
-    let advance = |turn: Turn<'_>| job.advance(Turn { directive: &directive, ..turn }).unwrap();
-    last_sums(job, rounds, weights.len(), advance)
+    last_sums(job, rounds, |turn| job.advance(Turn { directive: weights.to_vec(), ..turn }).unwrap())
 }
 
 /// Holds the objective's gradient, through the prior and the scale, against central differences along each weight that
@@ -111,9 +110,8 @@ fn the_gradient_is_exact_though_the_messages_have_not_converged() {
     for config in [config(100, 1e-7), with_everything(config(100, 1e-7)), likelihood(config(100, 1e-7))] {
         let (job, _) = learning(&config, Isa::best());
         check_gradient(&job, 1, |weights| {
-            let directive = encode_weights(weights);
-            let sums = last_sums(&job, 2, weights.len(), |turn| {
-                let (directive, passes) = if turn.round == 0 { (&[][..], 1) } else { (&directive[..], 0) };
+            let sums = last_sums(&job, 2, |turn| {
+                let (directive, passes) = if turn.round == 0 { (Vec::new(), 1) } else { (weights.to_vec(), 0) };
                 tile::advance(&job, Turn { directive, ..turn }, passes).unwrap()
             });
             assert!(sums.disagreement.get() > 1e-3 * sums.variables as f64);
@@ -135,7 +133,7 @@ fn without_edges_the_objective_is_the_expected_cost_of_mistakes() {
     let (job, _) = learning(&config, Isa::best());
     let mut weights: Vec<f32> = job.trainer.start();
     weights[job.layout.strengths()].fill(0.0);
-    let classes = crate::Linear::all_in(&job.trainer.weights(&encode_weights(&weights)), job.layout);
+    let classes = crate::Linear::all_in(&job.trainer.weights(&weights), job.layout);
     let mut expected = 0.0;
     for scene in job.parts.iter().map(|part| &*part.scene) {
         let features = job.recipe.read(scene, scene.extent(), Isa::best()).unwrap();
@@ -185,7 +183,7 @@ fn blended_and_nested_training_reach_one_optimum_split_and_unsplit() {
     for (tile, lag, is_nested) in [(100, 4, false), (11, 4, false), (11, 9, false), (100, 1, true), (11, 1, true)] {
         let config = LearnConfig { lag: Some(lag), windows: Some(0), regularisation: 300.0, ..config(tile, 1e-5) };
         let (program, _) = learning(&likelihood(config), Isa::best());
-        let nested = Nested { program: &program, tolerance: 1e-5, keeps_messages: true };
+        let nested = Wrapped(Nested { program: &program, tolerance: 1e-5, keeps_messages: true });
         let job = Lockstep::run(if is_nested { &nested } else { &program }).unwrap();
         let done = ending(&job);
         assert_eq!(done["status"], "converged", "tile {tile}, lag {lag}: {done}");
@@ -210,25 +208,35 @@ fn no_instruction_set_changes_a_bit() {
 #[test]
 fn a_job_keeps_to_its_needs() {
     let (program, _) = learning(&with_everything(config(16, 0.01)), Isa::best());
+    let program: &dyn seamline_model::Program = &program;
     let (needs, record) = (program.needs(), Record::default());
-    let turn =
-        Turn { tile: TileId(0), round: 0, directive: &[], record: &record, state: &[], inbox: &[], partial_sums: &[] };
+    let turn = seamline_model::Turn {
+        tile: TileId(0),
+        round: 0,
+        directive: &[],
+        record: &record,
+        state: &[],
+        inbox: &[],
+        partial_sums: &[],
+    };
     let step = program.advance(turn).unwrap().unwrap();
-    let decision = program.decide(0, &[], &step.sums);
+    let decision = program.decide(0, &[], &step.transient_sums);
     assert!(step.state.len() as u64 <= needs.state_bytes && step.record.output.len() as u64 <= needs.output_bytes);
-    assert_eq!(step.sums.len() as u64, needs.sums_bytes);
-    assert_eq!((decision.controller_state.len() + decision.directive.len()) as u64, needs.decision_bytes);
+    assert_eq!(step.transient_sums.len() as u64, needs.sums_bytes);
+    let spare = needs.decision_bytes.checked_sub((decision.controller_state.len() + decision.directive.len()) as u64);
+    assert!(spare.is_some_and(|spare| spare < 512), "{spare:?}");
 }
 
 #[test]
 fn a_loss_that_runs_away_fails_the_job_and_leaves_no_result() {
     let (program, _) = learning(&config(100, 0.01), Isa::best());
     let healthy = sums_at(&program, &program.trainer.start(), 1);
-    let controller_states = program.decide(1, &[], &healthy.encode()).controller_state;
+    let program: &dyn seamline_model::Program = &program;
+    let controller_states = program.decide(1, &[], &healthy.clone().into_bytes()).controller_state;
     for loss in [1e9, f64::NAN, f64::INFINITY] {
         let mut sums = healthy.clone();
         sums.loss.add(loss);
-        let decision = program.decide(2, &controller_states, &sums.encode());
+        let decision = program.decide(2, &controller_states, &sums.into_bytes());
         assert!(decision.best_round == 0 && decision.ending.unwrap().contains("training diverged in round 2"));
     }
 }

@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use seamline_grid_marginals::{Outcome, Tile, Visit};
-use seamline_model::{InputError, Record, Rect, Scene, Side, Step, Turn};
+use seamline_model::algorithm::{Step, Turn};
+use seamline_model::codec::{self, Packed};
+use seamline_model::{InputError, Record, Rect, Scene, Side};
 
 use super::Learning;
 use super::annotations::Annotations;
 use crate::classes::Errors;
-use crate::evidence::{join, split};
 use crate::features::{Features, NO_EDGE};
 use crate::matrix::{multiply, padded};
 use crate::training::{Sums, Trainer};
@@ -16,32 +17,43 @@ use crate::training::{Sums, Trainer};
 const SCORE_MAX: f32 = 1e9;
 
 /// A tile that is far from all annotations keeps nothing, and sleeps.
-pub fn advance(job: &Learning, turn: Turn<'_>, passes: u32) -> Result<Option<Step>, InputError> {
-    if turn.round > 0 && turn.state.is_empty() && turn.tile.0 > 0 {
+pub fn advance(job: &Learning, turn: Turn<'_, Learning>, passes: u32) -> Result<Option<Step<Learning>>, InputError> {
+    if turn.round > 0 && turn.packed_state.is_empty() && turn.tile.0 > 0 {
         return Ok(None);
     }
     let (part, tile) = job.locate(turn.tile);
-    let weights = job.trainer.weights(turn.directive);
+    let weights = job.trainer.weights(&turn.directive);
     let sides: Vec<Side> = part.tiling.neighbours(tile).map(|(side, _)| side).collect();
     let output = Trainer::output(turn.tile, &weights);
     let Some(example) = Example::read(job, &*part.scene, part.tiling.rect(tile))? else {
-        let record = Record { borders: vec![Bytes::new(); sides.len()], note: Bytes::new(), output };
-        return Ok(Some(Step { record, ..Step::default() }));
+        let record = Record { borders: vec![Default::default(); sides.len()], note: (), output };
+        return Ok(Some(Step::<Learning> { record, ..Default::default() }));
     };
 
     let visits = [0, 1].map(|which| {
         let mut inbox = [None; 4];
         for (i, &side) in sides.iter().enumerate().filter(|(_, side)| example.is_joined(**side)) {
-            inbox[side as usize] = Some(turn.inbox.get(i).map_or(&[][..], |border| split(border)[which]));
+            inbox[side as usize] = Some(turn.inbox.get(i).map_or(&[][..], |both| &both[which]));
         }
-        Visit { state: split(turn.state)[which], inbox, passes, statistics: true }
+        Visit { state: split(turn.packed_state)[which], inbox, passes, statistics: true }
     });
     let ([free, informed], mut sums) = example.visit(&weights, visits);
-    let border = |&side: &Side| join(&free.borders[side as usize], &informed.borders[side as usize]);
-    let borders: Vec<Bytes> = sides.iter().map(border).collect();
-    sums.border_bytes = borders.iter().map(|border| border.len() as u64).sum();
-    let record = Record { borders, note: Bytes::new(), output };
-    Ok(Some(Step { record, state: join(&free.state, &informed.state), sums: sums.encode() }))
+    let border = |&side: &Side| [&free, &informed].map(|outcome| outcome.borders[side as usize].clone());
+    let borders: Vec<[Bytes; 2]> = sides.iter().map(border).collect();
+    sums.border_bytes = borders.iter().map(codec::size).sum();
+    let record = Record { borders, note: (), output };
+    Ok(Some(Step::<Learning> { record, state: join(&free.state, &informed.state), transient_sums: sums }))
+}
+
+/// A tile's state, from those of its two inferences.
+fn join(free: &[u8], informed: &[u8]) -> Packed {
+    Packed([&(free.len() as u32).to_le_bytes()[..], free, informed].concat().into())
+}
+
+/// Undoes [`join`], without a copy.
+fn split(joined: &[u8]) -> [&[u8]; 2] {
+    let Some((length, both)) = joined.split_first_chunk() else { return [&[], &[]] };
+    both.split_at(u32::from_le_bytes(*length) as usize).into()
 }
 
 /// A tile's features and annotations.

@@ -1,4 +1,4 @@
-//! The controller of any learning job. It knows a vector of weights, and nothing of what they mean.
+//! The policy of any learning job. It knows a vector of weights, and nothing of what they mean.
 //!
 //! ```text
 //! objective(w, messages) = (loss(w, messages) + sum_i ridge_i (w_i - centre_i)^2 / 2) / examples
@@ -12,9 +12,8 @@
 //! over. So the step is taken from where the gradient was measured, which gives a *target*, and the newest weights move
 //! a part of the way to it. If a step would be stable without a lag, this is stable with any.
 
-mod controller;
-mod controller_state;
 mod nested;
+mod policy;
 mod scale;
 mod step;
 mod sums;
@@ -22,9 +21,10 @@ mod sums;
 pub mod testing;
 
 use bytes::Bytes;
+use seamline_model::controller::check_limits;
+use seamline_model::report::Digest;
 use seamline_model::{InputError, Needs, Round, TileId};
 
-pub use controller_state::{decode_weights, digest, encode_weights};
 pub use nested::Nested;
 pub use scale::Scale;
 pub use sums::Sums;
@@ -114,23 +114,17 @@ pub struct Trainer {
 impl Schedule {
     /// Refuses what makes no sense.
     pub fn check(self) -> Result<(), InputError> {
-        let why = if !(0.0..f64::INFINITY).contains(&self.tolerance) {
-            format!("the tolerance is {}; give a number from 0 up, such as 0.01", self.tolerance)
-        } else if !(1..=LAG_MAX).contains(&self.lag) {
-            format!("the lag is {}; give 1 to {LAG_MAX} rounds", self.lag)
-        } else if self.max_rounds == 0 {
-            "the round limit must be at least 1".into()
-        } else {
-            return Ok(());
-        };
-        Err(InputError::Invalid(why))
+        if !(1..=LAG_MAX).contains(&self.lag) {
+            return Err(InputError::Invalid(format!("the lag is {}; give 1 to {LAG_MAX} rounds", self.lag)));
+        }
+        check_limits(self.tolerance, self.max_rounds)
     }
 }
 
 impl Trainer {
     /// The weights that a tile is to use, given its directive.
-    pub fn weights(&self, directive: &[u8]) -> Vec<f32> {
-        let weights = if directive.is_empty() { self.start() } else { decode_weights(directive) };
+    pub fn weights(&self, directive: &[f32]) -> Vec<f32> {
+        let weights = if directive.is_empty() { self.start() } else { directive.to_vec() };
         self.scale.apply(&weights, &self.unknowns)
     }
 
@@ -146,7 +140,7 @@ impl Trainer {
             workspace_bytes: tiles.workspace_bytes + 4 * sums_bytes,
             output_bytes: tiles.output_bytes + 4 * weights as u64,
             sums_bytes,
-            decision_bytes: (controller_state::bytes(weights) + 4 * weights) as u64,
+            decision_bytes: policy::decision_bytes(weights),
             older_states: WINDOW - 1,
             ..tiles
         }
@@ -156,4 +150,18 @@ impl Trainer {
     pub fn start(&self) -> Vec<f32> {
         self.unknowns.iter().map(|unknown| unknown.start).collect()
     }
+}
+
+/// The name of some weights, bit for bit.
+pub fn digest(weights: &[f32]) -> Digest {
+    Digest::of(b"weights", &encode_weights(weights))
+}
+
+fn encode_weights(weights: &[f32]) -> Bytes {
+    weights.iter().flat_map(|weight| weight.to_le_bytes()).collect::<Vec<_>>().into()
+}
+
+/// Reads the weights in the output that holds a job's result.
+pub fn decode_weights(bytes: &[u8]) -> Vec<f32> {
+    bytes.as_chunks().0.iter().map(|&weight| f32::from_le_bytes(weight)).collect()
 }

@@ -16,7 +16,7 @@ pub struct Nested<'a> {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct ControllerState {
+struct State {
     /// Those of the rounds in which a step was taken, as many as the program looks at.
     steps: Vec<Bytes>,
     taken: Round,
@@ -35,22 +35,19 @@ impl seamline_model::Wrapper for Nested<'_> {
         self.program.advance(if is_new == 1 && !self.keeps_messages { afresh } else { Turn { directive, ..turn } })
     }
 
-    fn decide(&self, _: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
-        let mut controller_state =
-            if controller_state.is_empty() { ControllerState::default() } else { codec::decode(controller_state) };
-        let decision = self.program.decide(controller_state.taken + 1, &controller_state.steps.concat(), partial_sums);
+    fn decide(&self, _: Round, state: &[u8], total: &[u8]) -> Decision {
+        let mut state: State = codec::decode(state);
+        let decision = self.program.decide(state.taken + 1, &state.steps.concat(), total);
         let report: Value = serde_json::from_str(decision.report.as_ref().expect("it is not round 0")).expect("JSON");
         let has_converged = report["disagreement"].as_f64() <= Some(self.tolerance);
         if has_converged {
-            controller_state
-                .steps
-                .drain(..controller_state.steps.len().saturating_sub(self.program.needs().older_states as usize));
-            controller_state.steps.push(decision.controller_state);
-            (controller_state.taken, controller_state.weights) = (controller_state.taken + 1, decision.directive);
+            state.steps.drain(..state.steps.len().saturating_sub(self.program.needs().older_states as usize));
+            state.steps.push(decision.controller_state);
+            (state.taken, state.weights) = (state.taken + 1, decision.directive);
         }
         Decision {
-            directive: [&controller_state.weights[..], &[has_converged.into()]].concat().into(),
-            controller_state: codec::encode(&controller_state),
+            directive: [&state.weights[..], &[has_converged.into()]].concat().into(),
+            controller_state: codec::encode(&state),
             report: decision.report,
             best_round: 0,
             ending: decision.ending.filter(|_| has_converged),

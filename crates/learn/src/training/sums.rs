@@ -1,10 +1,12 @@
 //! What tiles add up for the controller: whole numbers, so that the order of adding changes no bit.
 
 use bytes::Bytes;
+use seamline_model::codec::Codec;
+use seamline_model::controller::Sum;
 
 /// Each number is a whole multiple of the inverse of this. Totals up to 8e12 fit, whatever the sums on the way.
 const STEPS: f64 = (1u64 << 20) as f64;
-const HEAD: usize = 4;
+const HEAD: usize = 5;
 
 /// A number in fixed point. Adding these is exact.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,29 +54,40 @@ impl Sums {
     pub fn bytes(weights: usize, curvatures: usize) -> u64 {
         8 * (HEAD + weights + curvatures) as u64
     }
+}
 
-    /// For [`Step::sums`](seamline_model::Step::sums).
-    pub fn encode(&self) -> Bytes {
-        let head: [i64; HEAD] = [self.loss.0, self.disagreement.0, self.variables as i64, self.border_bytes as i64];
-        let rest = self.gradient.iter().chain(&self.curvature).map(|sum| sum.0);
-        head.into_iter().chain(rest).map(i64::to_le_bytes).collect::<Vec<_>>().into_flattened().into()
-    }
-
-    /// For [`Program::merge`](seamline_model::Program::merge).
-    pub fn merge(left: &[u8], right: &[u8]) -> Bytes {
-        let (short, long) = if left.len() < right.len() { (left, right) } else { (right, left) };
-        let mut total = long.to_vec();
-        for (sum, part) in total.as_chunks_mut().0.iter_mut().zip(short.as_chunks().0) {
-            *sum = i64::from_le_bytes(*sum).wrapping_add(i64::from_le_bytes(*part)).to_le_bytes();
+impl Sum for Sums {
+    fn merge(mut self, mut other: Sums) -> Sums {
+        if self.gradient.is_empty() {
+            std::mem::swap(&mut self, &mut other);
         }
-        total.into()
+        let plus = |sum: &mut Exact, part: Exact| sum.0 = sum.0.wrapping_add(part.0);
+        plus(&mut self.loss, other.loss);
+        plus(&mut self.disagreement, other.disagreement);
+        self.variables += other.variables;
+        self.border_bytes += other.border_bytes;
+        self.gradient.iter_mut().zip(other.gradient).for_each(|(sum, part)| plus(sum, part));
+        self.curvature.iter_mut().zip(other.curvature).for_each(|(sum, part)| plus(sum, part));
+        self
+    }
+}
+
+/// Sums are merged often, so each number is simply its eight bytes.
+impl Codec for Sums {
+    fn into_bytes(self) -> Bytes {
+        if self == Sums::default() {
+            return Bytes::new();
+        }
+        let counts = [self.variables, self.border_bytes, self.gradient.len() as u64].map(|count| Exact(count as i64));
+        let numbers = [&[self.loss, self.disagreement][..], &counts, &self.gradient, &self.curvature].concat();
+        numbers.into_iter().map(|number| number.0.to_le_bytes()).collect::<Vec<_>>().into_flattened().into()
     }
 
-    /// Reads a total for so many weights.
-    pub fn decode(total: &[u8], weights: usize) -> Sums {
-        let mut numbers = total.as_chunks().0.iter().map(|&bytes| Exact(i64::from_le_bytes(bytes)));
-        let [loss, disagreement, variables, border_bytes] = [(); HEAD].map(|()| numbers.next().unwrap_or_default());
-        let gradient = numbers.by_ref().take(weights).collect();
+    fn from_bytes(bytes: &[u8]) -> Sums {
+        let mut numbers = bytes.as_chunks().0.iter().map(|&bytes| Exact(i64::from_le_bytes(bytes)));
+        let [loss, disagreement, variables, border_bytes, weights] =
+            [(); HEAD].map(|()| numbers.next().unwrap_or_default());
+        let gradient = numbers.by_ref().take(weights.0 as usize).collect();
         let (variables, border_bytes) = (variables.0 as u64, border_bytes.0 as u64);
         Sums { loss, disagreement, variables, border_bytes, gradient, curvature: numbers.collect() }
     }

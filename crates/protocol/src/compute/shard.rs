@@ -139,7 +139,7 @@ impl Tile {
 
     pub fn take(&mut self, step: Step) {
         self.replace(step.record);
-        (self.state, self.sums) = (step.state, step.sums);
+        (self.state, self.sums) = (step.state, step.transient_sums);
     }
 
     fn replace(&mut self, record: Record) {
@@ -319,7 +319,7 @@ fn replay(
         tile.update_partial_sums(program, step.tile);
     }
     if let Some(again) = tile.step(program, step.tile, round, directive)?.filter(|again| again.record == step.record) {
-        tile.take(Step { sums: Bytes::new(), ..again });
+        tile.take(Step { transient_sums: Bytes::new(), ..again });
         return Ok(());
     }
     let tile = step.tile.0;

@@ -94,10 +94,10 @@ impl Task {
     /// A panic fails the job. The work is a pure function, so it would end any other node in the same way.
     pub fn run(self) -> Finished {
         self.program.allow_cache(self.cache_bytes);
-        let program = Watched { program: &*self.program, tile: Mutex::new(None) };
+        let program = seamline_model::Wrapped(Watched { program: &*self.program, tile: Mutex::new(None) });
         let shard = self.work.shard();
         let outcome = catch_unwind(AssertUnwindSafe(|| self.work.run(&program))).unwrap_or_else(|panic| {
-            let culprit = program.tile().map_or(format!("shard {shard}"), |tile| format!("tile {}", tile.0));
+            let culprit = program.0.tile().map_or(format!("shard {shard}"), |tile| format!("tile {}", tile.0));
             Err(InputError::Invalid(format!(
                 "the solver could not go on with {culprit} of this job ({:.200}); unless the job's description was \
                  written by hand, that is a bug in Seamline: please report it",

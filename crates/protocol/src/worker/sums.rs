@@ -1,4 +1,4 @@
-//! The way of a round's [sums](seamline_model::Step::sums) to the leader.
+//! The way of a round's [sums](seamline_model::Step::transient_sums) to the leader.
 //!
 //! They may be far larger than records, so they are never logged, and a node sends one total for all its shards. A
 //! runner keeps its own until the round is saved, since the leader may ask for any set of shards again. A new runner

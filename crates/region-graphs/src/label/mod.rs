@@ -1,8 +1,8 @@
-//! The labeling job as a [`Program`].
+//! The labeling job as an [`Algorithm`].
 
-mod controller;
 mod limits;
 mod palette;
+mod policy;
 mod record;
 mod rounding;
 mod searcher;
@@ -12,17 +12,20 @@ mod tile;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use seamline_model::algorithm::{Algorithm, Step, Turn};
+use seamline_model::controller::check_limits;
 use seamline_model::graph::Graph;
-use seamline_model::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Turn, codec};
+use seamline_model::{InputError, Needs, Record, Round, TileId};
 use serde::{Deserialize, Serialize};
 
-use self::controller::{Controller, PartialSums};
 use self::limits::Limits;
+use self::policy::{LabelPolicy, PartialSums};
+use self::record::{Border, Note};
+use self::settle::Kept;
+use crate::cycles;
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::scores::extra_bits;
 use crate::ties::Ties;
-use crate::{cycles, ending};
 
 /// The rounds that a change of temperature takes to reach the tiles.
 const LAG: Round = 4;
@@ -35,7 +38,7 @@ pub struct LabelConfig {
     pub tolerance: f64,
     /// The round after which it must.
     pub max_rounds: u32,
-    /// The rounds without progress after which it has stalled, if not as many as the controller thinks right.
+    /// The rounds without progress after which it has stalled, if not as many as usual.
     pub patience: Option<u32>,
     /// Whether to add regions over short frustrated cycles.
     pub tighten: bool,
@@ -50,7 +53,7 @@ impl Default for LabelConfig {
 /// A region graph and the config to label it with.
 pub struct Labeling {
     graph: Arc<dyn Graph>,
-    controller: Controller,
+    policy: LabelPolicy,
     limits: Limits,
     districts: Districts,
     surveys: RecentDistricts<Survey>,
@@ -73,12 +76,12 @@ impl Survey {
 impl Labeling {
     /// Checks the config.
     pub fn new(graph: Arc<dyn Graph>, config: LabelConfig) -> Result<Labeling, InputError> {
-        ending::check(config.tolerance, config.max_rounds)?;
+        check_limits(config.tolerance, config.max_rounds)?;
         let header = graph.header();
         let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
         let ties = whole.map(|whole| Survey::new(whole, config).ties);
         let districts = Districts::new(header);
-        let controller = Controller {
+        let policy = LabelPolicy {
             config,
             variables: header.variables,
             fraction_bits: header.fraction_bits,
@@ -86,18 +89,27 @@ impl Labeling {
             lag: if header.tiles == 1 { 1 } else { LAG },
         };
         let limits = Limits::new(header, config.tighten, districts, ties.as_ref());
-        Ok(Labeling { graph, controller, limits, districts, surveys: RecentDistricts::default() })
+        Ok(Labeling { graph, policy, limits, districts, surveys: RecentDistricts::default() })
     }
 
     /// The same job in districts of at most so many tiles, so that a test's small graph can have several.
     pub fn in_districts_of(self, tiles: u32) -> Labeling {
         let districts = Districts::of_tiles(self.graph.header(), tiles);
-        let limits = Limits::new(self.graph.header(), self.controller.config.tighten, districts, None);
+        let limits = Limits::new(self.graph.header(), self.policy.config.tighten, districts, None);
         Labeling { districts, limits, ..self }
     }
 }
 
-impl Program for Labeling {
+impl Algorithm for Labeling {
+    type Border = Border;
+    type Note = Note;
+    type State = Kept;
+    type Policy = LabelPolicy;
+
+    fn policy(&self) -> &LabelPolicy {
+        &self.policy
+    }
+
     fn tiles(&self) -> u32 {
         self.graph.header().tiles
     }
@@ -107,34 +119,24 @@ impl Program for Labeling {
         // Labels go to a district's searcher and back, and the sides of a cycle may lie in any two of its tiles.
         let district = self.districts.around(tile);
         let searcher = district.start;
-        let is_joined = |&other: &u32| self.controller.config.tighten || tile.0 == searcher || other == searcher;
+        let is_joined = |&other: &u32| self.policy.config.tighten || tile.0 == searcher || other == searcher;
         neighbours.extend(district.filter(|&other| other != tile.0).filter(is_joined).map(TileId));
         neighbours.sort_unstable();
         neighbours.dedup();
         neighbours
     }
 
-    fn lag(&self) -> Round {
-        self.controller.lag
-    }
-
     fn needs(&self) -> Needs {
         self.limits.needs
     }
 
-    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        self.orders(turn).map(|orders| self.run(turn, orders)).transpose()
+    fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
+        let is_hard = self.is_hard(&turn);
+        let is_awake = turn.round < tile::FIRST_HARD_ROUND || is_hard || turn.partial_sums.is_searching;
+        is_awake.then(|| self.run(turn, is_hard)).transpose()
     }
 
-    fn partial_sums(&self, _: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        codec::encode(&record::partial_sums(record, inbox, self.controller.extra_bits))
-    }
-
-    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        codec::encode(&codec::decode::<PartialSums>(left).merge(codec::decode(right)))
-    }
-
-    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
-        self.controller.decision(round, codec::decode(controller_state), codec::decode(partial_sums))
+    fn partial_sums(&self, _: TileId, record: Record<Border, Note>, inbox: Vec<Border>) -> PartialSums {
+        record.note.complete(&record.borders, &inbox, self.policy.extra_bits)
     }
 }

@@ -1,23 +1,22 @@
 //! What a tile's round leaves behind, and the partial sums that follow from it and its neighbours' borders.
 
-use bytes::Bytes;
+use seamline_model::TileId;
 use seamline_model::graph::{Piece, Region, Score, Table, Variable};
 use seamline_model::report::Digest;
-use seamline_model::{Record, TileId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::controller::PartialSums;
+use super::policy::PartialSums;
 use crate::frame::place;
 use crate::lanes::lane_of;
 use crate::projection::each_labeling;
 use crate::scores::is_forbidden;
-use crate::seam::{Seam, decode_borders};
+use crate::seam::Seam;
 use crate::search::entry;
 use crate::vectors::Vectors;
 
 /// One tile's side of a seam.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Border {
+pub struct Border {
     pub offers: Vectors,
     /// For each link, the label that this side gave its node.
     pub choices: Vec<Choice>,
@@ -32,7 +31,7 @@ pub(super) struct Border {
 
 /// A label or the rest, and whether the node is at home, in one small number.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Choice(u64);
+pub struct Choice(u64);
 
 impl Choice {
     pub fn new(label: u32, is_home: bool) -> Choice {
@@ -49,7 +48,7 @@ impl Choice {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Note {
+pub struct Note {
     /// The partial sums, but for links and for regions with ghosts.
     pub sums: PartialSums,
     pub pending: Vec<Pending>,
@@ -58,7 +57,7 @@ pub(super) struct Note {
 
 /// An owned region with ghosts, whose entry waits for their labels. A dense table is cut down to the own labels' row.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Pending {
+pub struct Pending {
     table: Table,
     own_labels: Vec<u32>,
     ghosts: Vec<Ghost>,
@@ -122,33 +121,32 @@ impl Note {
         }
         self.pending.push(pending);
     }
-}
 
-/// Completes a tile's sums with its links, and with the regions that waited for its neighbours' labels.
-pub(super) fn partial_sums(record: &Record, inbox: &[Bytes], extra_bits: u32) -> PartialSums {
-    let Note { sums: mut partial_sums, pending, rows } = codec::decode(&record.note);
-    let [own, others]: [Vec<Border>; 2] = [&record.borders[..], inbox].map(|all| decode_borders(all, inbox.len()));
-    for Pending { table, own_labels: mut labels, ghosts } in pending {
-        labels.extend(ghosts.iter().map(|ghost| others[ghost.seam as usize].labels[ghost.place as usize]));
-        partial_sums.count(table.entry(&rows, ghosts.iter().map(|ghost| ghost.labels), &labels));
-    }
-    let mut slack = partial_sums.bound - (partial_sums.score << extra_bits);
-    for (own, other) in own.iter().zip(&others) {
-        let seam = Seam { own: &own.offers, other: &other.offers };
-        for (link, (here, there)) in own.choices.iter().zip(&other.choices).enumerate() {
-            let label = if here.is_home() { here } else { there }.label();
-            let offered = |offers: &Vectors| {
-                let (lanes, values) = offers.get(link);
-                i128::from(values[lane_of(lanes, label)])
-            };
-            let term = seam.term(link);
-            partial_sums.is_infeasible |= is_forbidden(term);
-            partial_sums.bound += if here.is_home() { term.into() } else { 0 };
-            slack += offered(seam.own) + (i128::from(term) - offered(seam.own) - offered(seam.other)) / 2;
+    /// Completes a tile's sums with its links, and with the regions that waited for its neighbours' labels.
+    pub fn complete(self, own: &[Border], others: &[Border], extra_bits: u32) -> PartialSums {
+        let Note { mut sums, pending, rows } = self;
+        for Pending { table, own_labels: mut labels, ghosts } in pending {
+            labels.extend(ghosts.iter().map(|ghost| others[ghost.seam as usize].labels[ghost.place as usize]));
+            sums.count(table.entry(&rows, ghosts.iter().map(|ghost| ghost.labels), &labels));
         }
+        let mut slack = sums.bound - (sums.score << extra_bits);
+        for (own, other) in own.iter().zip(others) {
+            let seam = Seam { own: &own.offers, other: &other.offers };
+            for (link, (here, there)) in own.choices.iter().zip(&other.choices).enumerate() {
+                let label = if here.is_home() { here } else { there }.label();
+                let offered = |offers: &Vectors| {
+                    let (lanes, values) = offers.get(link);
+                    i128::from(values[lane_of(lanes, label)])
+                };
+                let term = seam.term(link);
+                sums.is_infeasible |= is_forbidden(term);
+                sums.bound += if here.is_home() { term.into() } else { 0 };
+                slack += offered(seam.own) + (i128::from(term) - offered(seam.own) - offered(seam.other)) / 2;
+            }
+        }
+        sums.is_searching = own.iter().chain(others).any(|border| border.is_searching);
+        sums.slack = if sums.violations > 0 { f64::MAX } else { slack.max(0) as f64 };
+        sums.energy = ((sums.ceiling - sums.score).max(0) << extra_bits) as f64;
+        sums
     }
-    partial_sums.is_searching = own.iter().chain(&others).any(|border| border.is_searching);
-    partial_sums.slack = if partial_sums.violations > 0 { f64::MAX } else { slack.max(0) as f64 };
-    partial_sums.energy = ((partial_sums.ceiling - partial_sums.score).max(0) << extra_bits) as f64;
-    partial_sums
 }

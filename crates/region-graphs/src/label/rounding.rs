@@ -8,10 +8,11 @@
 use std::ops::Range;
 
 use fastrand::Rng;
+use seamline_model::algorithm::Turn;
 use seamline_model::graph::{Header, Piece, Score, decode_labels};
-use seamline_model::{Round, TileId, Turn};
+use seamline_model::{Round, TileId};
 
-use super::record::Border;
+use super::Labeling;
 use crate::frame::{Frame, Source, place};
 use crate::lanes::{REST, lane_of};
 use crate::scores::{add, argmax, max};
@@ -29,9 +30,8 @@ const FINDING: u64 = 1 << 22;
 const OBEDIENCE: Score = 1 << 52;
 
 pub(super) struct Rounding<'a> {
-    pub turn: Turn<'a>,
+    pub turn: &'a Turn<'a, Labeling>,
     pub neighbours: &'a [TileId],
-    pub others: &'a [Border],
     /// The tiles of the district. Its searcher settles their disputes, so none of them leads another.
     pub district: Range<u32>,
 }
@@ -62,7 +62,7 @@ impl Rounding<'_> {
                     && self.neighbours[side] < self.turn.tile
                     && !std::mem::replace(&mut follows[node], true)
                 {
-                    heard[lane_of(&net.lanes[node], self.others[side].choices[i].label())] += OBEDIENCE;
+                    heard[lane_of(&net.lanes[node], self.turn.inbox[side].choices[i].label())] += OBEDIENCE;
                 }
             }
         }
@@ -78,7 +78,7 @@ impl Rounding<'_> {
     /// A label for each variable of the piece: those `chosen` for its own, and for ghosts what their tiles will have.
     pub fn proposal(&self, piece: &Piece, chosen: &[u32]) -> Vec<u32> {
         let mut labels = chosen[..piece.own].to_vec();
-        let mut heard: Vec<_> = self.others.iter().map(|other| other.labels.iter()).collect();
+        let mut heard: Vec<_> = self.turn.inbox.iter().map(|other| other.labels.iter()).collect();
         for (ghost, &chosen) in piece.variables.iter().zip(chosen).skip(piece.own) {
             let last = match self.turn.round {
                 0 => 0,
@@ -92,7 +92,7 @@ impl Rounding<'_> {
 
     /// The best own labels that a quick look makes of a proposal and the last ones.
     pub fn polish(&self, piece: &Piece, proposal: &[u32], header: &Header) -> Vec<u32> {
-        let Turn { tile, round, record, .. } = self.turn;
+        let Turn { tile, round, ref record, .. } = *self.turn;
         if round == 0 {
             return proposal[..piece.own].to_vec();
         }

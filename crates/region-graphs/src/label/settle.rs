@@ -1,6 +1,5 @@
 //! How long a tile passes messages in a round, and what it keeps of them for the next.
 
-use bytes::Bytes;
 use seamline_model::graph::Score;
 use seamline_model::{Round, codec};
 use serde::{Deserialize, Serialize};
@@ -29,7 +28,7 @@ pub(super) struct Effort {
 
 /// What a tile keeps, if it fits.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Kept {
+pub struct Kept {
     lanes: Ragged<u32>,
     messages: Vec<Score>,
     /// While it is warm: the point at which its last round began, and for how many rounds it has gathered momentum.
@@ -43,7 +42,7 @@ pub(super) struct Kept {
 
 impl Kept {
     /// Completes a frame that has its regions, and passes messages on it. Says for how many sweeps over all of it.
-    pub fn settle(&mut self, frame: &mut Frame<'_>, ties: &Ties, seams: &[Seam<'_>], effort: Effort) -> u32 {
+    pub(super) fn settle(&mut self, frame: &mut Frame<'_>, ties: &Ties, seams: &[Seam<'_>], effort: Effort) -> u32 {
         let Effort { temperature, round, is_alone, state_bytes } = effort;
         self.cycles.iter().for_each(|&cycle| frame.add_cycle(&ties.cycles[cycle as usize]));
         frame.net.connect();
@@ -89,7 +88,7 @@ impl Kept {
     }
 
     /// Notes the candidates whose sides disagree by more than the temperature explains.
-    pub fn add_frustrated(&mut self, frame: &Frame<'_>, ties: &Ties, temperature: f64) {
+    pub(super) fn add_frustrated(&mut self, frame: &Frame<'_>, ties: &Ties, temperature: f64) {
         let beliefs: Vec<_> =
             (frame.first_joint..frame.net.nodes.len()).map(|joint| frame.net.total_belief(joint, 0.0)).collect();
         let mut is_added = vec![false; ties.cycles.len()];
@@ -100,10 +99,10 @@ impl Kept {
     }
 
     /// The state, or nothing if it would take more than `bytes_max`.
-    pub fn into_state(self, frame: Frame<'_>, bytes_max: u64) -> Bytes {
-        let (fits, Frame { net, .. }) = (can_keep(&frame, bytes_max), frame);
-        let state = fits.then(|| codec::encode(&Kept { lanes: net.lanes, messages: net.messages, ..self }));
-        state.filter(|state| state.len() as u64 <= bytes_max).unwrap_or_default()
+    pub(super) fn into_state(self, frame: Frame<'_>, bytes_max: u64) -> Kept {
+        let fits = can_keep(&frame, bytes_max);
+        let state = Kept { lanes: frame.net.lanes, messages: frame.net.messages, ..self };
+        if fits && codec::size(&state) <= bytes_max { state } else { Kept::default() }
     }
 }
 

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::graph::{Piece, encode_labels};
-use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn, codec};
+use seamline_model::{InputError, Record, Round, TileId, codec};
 
-use super::controller::{Directive, PartialSums};
+use super::policy::PartialSums;
 use super::record::{Border, Choice, Note};
 use super::rounding::Rounding;
 use super::searcher::{self, Infeasible, Searcher};
@@ -14,67 +14,54 @@ use super::settle::{Effort, Kept};
 use super::{Labeling, Survey};
 use crate::district::District;
 use crate::frame::{Frame, place};
-use crate::seam::{Seam, decode_borders};
+use crate::seam::Seam;
 use crate::ties::{self, Ties};
 
 /// Most tiles never wake after round 1. Only one that does keeps its messages, and has its district searched.
-const FIRST_HARD_ROUND: Round = 2;
-
-/// What a round asks of a tile.
-#[derive(Clone, Copy)]
-pub(super) struct Orders {
-    directive: Directive,
-    /// The tile's partial sums of the round before.
-    last: PartialSums,
-    /// Whether it is still above its share of the gap, or the job is being annealed.
-    is_hard: bool,
-}
+pub(super) const FIRST_HARD_ROUND: Round = 2;
 
 impl Labeling {
-    /// `None` if the tile sleeps: while its part of the gap is within the tolerance, and its district is not searched.
-    pub(super) fn orders(&self, turn: Turn<'_>) -> Option<Orders> {
-        let (directive, last): (Directive, PartialSums) =
-            (codec::decode(turn.directive), codec::decode(turn.partial_sums));
-        if turn.round < FIRST_HARD_ROUND {
-            return Some(Orders { directive, last, is_hard: false });
-        }
-        let limit = 0.9 * self.controller.config.tolerance / f64::from(1 << directive.squeeze);
-        let is_hard = directive.temperature > 0.0 || last.temperature > 0.0 || last.slack > limit * last.energy;
-        (is_hard || last.is_searching).then_some(Orders { directive, last, is_hard })
+    /// Whether the tile is still above its share of the gap, or the job is being annealed.
+    pub(super) fn is_hard(&self, turn: &Turn<'_, Self>) -> bool {
+        let (directive, last) = (turn.directive, turn.partial_sums);
+        let limit = 0.9 * self.policy.config.tolerance / f64::from(1 << directive.squeeze);
+        let is_warm = directive.temperature > 0.0 || last.temperature > 0.0;
+        turn.round >= FIRST_HARD_ROUND && (is_warm || last.slack > limit * last.energy)
     }
 
-    pub(super) fn run(&self, turn: Turn<'_>, orders: Orders) -> Result<Step, InputError> {
-        let (piece, neighbours) = (self.graph.read(turn.tile)?, self.neighbours(turn.tile));
-        let [own, others]: [Vec<Border>; 2] =
-            [&turn.record.borders[..], turn.inbox].map(|all| decode_borders(all, neighbours.len()));
+    pub(super) fn run(&self, mut turn: Turn<'_, Self>, is_hard: bool) -> Result<Step<Self>, InputError> {
+        let piece = self.graph.read(turn.tile)?;
+        let neighbours = self.neighbours(turn.tile);
+        // In round 0 there are no borders yet.
+        turn.record.borders.resize_with(neighbours.len(), Border::default);
+        turn.inbox.resize_with(neighbours.len(), Border::default);
+        let (own, others) = (&turn.record.borders, &turn.inbox);
         let seams: Vec<_> =
-            own.iter().zip(&others).map(|(own, other)| Seam { own: &own.offers, other: &other.offers }).collect();
-        let mut kept: Kept = codec::decode(turn.state);
+            own.iter().zip(others).map(|(own, other)| Seam { own: &own.offers, other: &other.offers }).collect();
+        let mut kept = turn.state();
         let ties = self.ties(&piece)?;
-        let (temperature, state_bytes) = (orders.directive.temperature, self.limits.needs.state_bytes);
+        let (temperature, state_bytes) = (turn.directive.temperature, self.limits.needs.state_bytes);
         let effort = Effort { temperature, round: turn.round, is_alone: neighbours.is_empty(), state_bytes };
 
-        let mut frame = Frame::bare(&piece, &neighbours, self.controller.extra_bits);
+        let mut frame = Frame::bare(&piece, &neighbours, self.policy.extra_bits);
         frame.add_regions(&ties.joints, &neighbours, |_| false);
         let sweeps = kept.settle(&mut frame, &ties, &seams, effort);
-        if orders.directive.tightens {
+        if turn.directive.tightens {
             kept.add_frustrated(&frame, &ties, temperature);
         }
 
-        let rounding =
-            Rounding { turn, neighbours: &neighbours, others: &others, district: self.districts.around(turn.tile) };
+        let rounding = Rounding { turn: &turn, neighbours: &neighbours, district: self.districts.around(turn.tile) };
         let mut chosen = rounding.round(&mut frame, &seams);
         let mut borders: Vec<Border> = neighbours.iter().map(|_| Border::default()).collect();
-        let answer = self.choose_labels(&piece, &rounding, &chosen, orders, &mut kept.best, &mut borders)?;
+        let answer = self.choose_labels(&piece, &rounding, &chosen, is_hard, &mut kept.best, &mut borders)?;
         if let Ok(answer) = &answer {
             chosen[..piece.own].copy_from_slice(answer);
         }
         announce(&frame, &neighbours, &chosen, &mut borders);
         let output = encode_labels(&piece, &chosen[..piece.own]);
         let mut note = Note::new(&piece, &neighbours, &chosen[..piece.own], &output);
-        let bound = self.offer(&frame, orders, &note.sums, &mut borders);
+        let bound = self.offer(&frame, temperature, &note.sums, &mut borders);
 
-        let borders: Vec<Bytes> = borders.iter().map(codec::encode).collect();
         note.sums = PartialSums {
             bound: bound.unwrap_or(0),
             is_infeasible: answer.is_err() || bound.is_none(),
@@ -84,13 +71,13 @@ impl Labeling {
             cycles: kept.cycles.len() as u64,
             links: frame.links.iter().flatten().filter(|link| link.is_home).count() as u64,
             cut_regions: note.pending.len() as u64,
-            border_bytes: orders.last.border_bytes + borders.iter().map(|border| border.len() as u64).sum::<u64>(),
-            variable_sweeps: orders.last.variable_sweeps + u64::from(sweeps) * piece.own as u64,
+            border_bytes: turn.partial_sums.border_bytes + borders.iter().map(codec::size).sum::<u64>(),
+            variable_sweeps: turn.partial_sums.variable_sweeps + u64::from(sweeps) * piece.own as u64,
             ..note.sums
         };
-        let record = Record { borders, note: codec::encode(&note), output };
-        let state = if turn.round < FIRST_HARD_ROUND { Bytes::new() } else { kept.into_state(frame, state_bytes) };
-        Ok(Step { record, state, ..Step::default() })
+        let record = Record { borders, note, output };
+        let state = if turn.round < FIRST_HARD_ROUND { Kept::default() } else { kept.into_state(frame, state_bytes) };
+        Ok(Step::<Self> { record, state, transient_sums: Default::default() })
     }
 
     /// The labels of the tile's own variables, given those `chosen` by rounding. Fills in its part in the search.
@@ -99,7 +86,7 @@ impl Labeling {
         piece: &Arc<Piece>,
         rounding: &Rounding<'_>,
         chosen: &[u32],
-        orders: Orders,
+        is_hard: bool,
         best: &mut Vec<u32>,
         borders: &mut [Border],
     ) -> Result<Result<Vec<u32>, Infeasible>, InputError> {
@@ -110,13 +97,13 @@ impl Labeling {
         if piece.tile.0 != searcher {
             let side = side_of(searcher);
             borders[side].search_labels.clone_from(&proposal);
-            borders[side].is_searching = orders.is_hard;
-            let advice = &rounding.others[side].search_labels;
+            borders[side].is_searching = is_hard;
+            let advice = &rounding.turn.inbox[side].search_labels;
             return Ok(Ok(if advice.is_empty() { polished() } else { advice.clone() }));
         }
 
         let sides: Vec<usize> = rounding.district.clone().skip(1).map(side_of).collect();
-        let is_searching = orders.is_hard || sides.iter().any(|&side| rounding.others[side].is_searching);
+        let is_searching = is_hard || sides.iter().any(|&side| rounding.turn.inbox[side].is_searching);
         if !is_searching && best.is_empty() {
             return Ok(Ok(polished()));
         }
@@ -127,7 +114,7 @@ impl Labeling {
         let mut labels = best.clone();
         if is_searching {
             let mut proposals = vec![&proposal[..]];
-            proposals.extend(sides.iter().map(|&side| &rounding.others[side].search_labels[..]));
+            proposals.extend(sides.iter().map(|&side| &rounding.turn.inbox[side].search_labels[..]));
             let search = Searcher::new(district, rounding.turn.round, &proposals);
             match search.improve(best) {
                 Ok(improved) => *best = improved,
@@ -146,16 +133,14 @@ impl Labeling {
     }
 
     fn survey(&self, piece: &Arc<Piece>) -> Result<Arc<Survey>, InputError> {
-        self.surveys.get(&*self.graph, self.districts, piece, |district: District| {
-            Survey::new(district, self.controller.config)
-        })
+        self.surveys
+            .get(&*self.graph, self.districts, piece, |district: District| Survey::new(district, self.policy.config))
     }
 
     /// The user's child regions, then the sides of cycles, which lie within the regions of one district.
     fn ties(&self, piece: &Arc<Piece>) -> Result<Ties, InputError> {
         let mut ties = Ties { joints: ties::children(piece), cycles: Vec::new() };
-        let added =
-            if self.controller.config.tighten { self.survey(piece)?.ties.get(&piece.tile).cloned() } else { None };
+        let added = if self.policy.config.tighten { self.survey(piece)?.ties.get(&piece.tile).cloned() } else { None };
         if let Some(Ties { joints, mut cycles }) = added {
             cycles.iter_mut().flat_map(|cycle| &mut cycle.sides).for_each(|side| side.0 += ties.joints.len());
             ties.joints.extend(joints);
@@ -165,13 +150,13 @@ impl Labeling {
     }
 
     /// Makes the offers, and gives the tile's part of the bound but for its links. `None` if nothing is allowed.
-    fn offer(&self, frame: &Frame<'_>, orders: Orders, sums: &PartialSums, borders: &mut [Border]) -> Option<i128> {
+    fn offer(&self, frame: &Frame<'_>, temperature: f64, sums: &PartialSums, borders: &mut [Border]) -> Option<i128> {
         // Offers are rounded by so little that all of them together cannot cost a tenth of the tolerance.
         let energy = ((sums.ceiling - sums.score) << frame.extra_bits) as f64;
         let links = frame.links.iter().map(Vec::len).sum::<usize>();
-        let mut grain = self.controller.config.tolerance.min(1e-3) * energy / (16 * (links + frame.piece.own)) as f64;
-        if orders.directive.temperature > 0.0 {
-            grain = grain.min(orders.directive.temperature / 4096.0);
+        let mut grain = self.policy.config.tolerance.min(1e-3) * energy / (16 * (links + frame.piece.own)) as f64;
+        if temperature > 0.0 {
+            grain = grain.min(temperature / 4096.0);
         }
         let lanes_max = self.limits.offered_lanes.map_or(usize::MAX, |lanes| (lanes as usize / links.max(1)).max(2));
         let (offers, linked) = frame.offers(grain, lanes_max);

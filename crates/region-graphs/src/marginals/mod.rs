@@ -1,4 +1,4 @@
-//! Marginals, and a bound on log Z, as a [`Program`].
+//! Marginals, and a bound on log Z, as an [`Algorithm`].
 //!
 //! Put the variables in any order. Conditioning on less never lowers an entropy, so for weights that add up to 1 over
 //! the clusters that eliminate each variable `v`,
@@ -12,25 +12,25 @@
 //! clusters it is the tree-reweighted bound. A graph with counting numbers of its own gets [`relax`] instead.
 
 mod buckets;
-mod controller;
 mod order;
 mod pace;
 mod packing;
+mod policy;
 mod tile;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use seamline_model::algorithm::{Algorithm, Step, Turn};
+use seamline_model::controller::check_limits;
 use seamline_model::graph::{Graph, OUTPUT_BYTES_PER_VARIABLE, Piece, SCORE_MAX, Table, encode_marginals};
 use seamline_model::report::Digest;
-use seamline_model::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Turn, codec};
+use seamline_model::{InputError, Needs, Record, TileId, codec};
 use serde::{Deserialize, Serialize};
 
-use self::controller::PartialSums;
 use self::packing::{Cost, Plan};
-use self::tile::{Kept, Tile};
+use self::policy::{MarginalsPolicy, PartialSums};
+use self::tile::{Border, Kept, Note, Tile};
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
-use crate::ending;
 use crate::relaxation::{Visit, relax_finely, relax_needs};
 use crate::scores::{extra_bits, is_forbidden};
 use crate::vectors::LANE_BYTES;
@@ -49,7 +49,7 @@ pub struct MarginalsConfig {
     pub tolerance: f64,
     /// The round after which it must.
     pub max_rounds: u32,
-    /// The rounds without progress after which it has stalled, if not as many as the controller thinks right.
+    /// The rounds without progress after which it has stalled, if not as many as usual.
     pub patience: Option<u32>,
 }
 
@@ -84,7 +84,7 @@ impl Scale {
 /// A region graph and the config for its marginals.
 pub struct Marginals {
     graph: Arc<dyn Graph>,
-    config: MarginalsConfig,
+    policy: MarginalsPolicy,
     scale: Scale,
     districts: Districts,
     plans: RecentDistricts<Plan>,
@@ -95,7 +95,7 @@ pub struct Marginals {
 impl Marginals {
     /// Checks the config.
     pub fn new(graph: Arc<dyn Graph>, config: MarginalsConfig) -> Result<Marginals, InputError> {
-        ending::check(config.tolerance, config.max_rounds)?;
+        check_limits(config.tolerance, config.max_rounds)?;
         let header = graph.header();
         let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
         let scale = Scale::new(config.temperature, header.fraction_bits, whole.as_ref().map(|whole| &*whole.joined))?;
@@ -103,8 +103,8 @@ impl Marginals {
         Ok(Marginals {
             districts: Districts::new(header),
             plans: RecentDistricts::default(),
+            policy: MarginalsPolicy { config, temperature: scale.temperature, tiles: header.tiles },
             graph,
-            config,
             scale,
             cost,
         })
@@ -116,9 +116,14 @@ impl Marginals {
     }
 
     /// A round under the entropy of an elimination order.
-    fn eliminate(&self, turn: Turn<'_>, piece: &Arc<Piece>, neighbours: &[TileId]) -> Result<Step, InputError> {
-        let mut kept: Kept = codec::decode(turn.state);
-        if turn.state.is_empty() {
+    fn eliminate(
+        &self,
+        turn: Turn<'_, Self>,
+        piece: &Arc<Piece>,
+        neighbours: &[TileId],
+    ) -> Result<Step<Self>, InputError> {
+        let mut kept = turn.state();
+        if turn.packed_state.is_empty() {
             let plan = |district| Plan::best(self.graph.header(), &district);
             kept.packing = self.plans.get(&*self.graph, self.districts, piece, plan)?.packing(piece).clone();
         }
@@ -126,13 +131,16 @@ impl Marginals {
     }
 
     /// A round under the graph's own counting numbers.
-    fn relax(&self, turn: Turn<'_>, piece: &Piece, neighbours: &[TileId]) -> Step {
-        let (fraction_bits, temperature) = (self.graph.header().fraction_bits, self.config.temperature);
-        let (state, borders, inbox) = (turn.state, &turn.record.borders[..], turn.inbox);
-        let visit = Visit { piece, neighbours, fraction_bits, temperature, sweeps: 4, state, borders, inbox };
+    fn relax(&self, turn: Turn<'_, Self>, piece: &Piece, neighbours: &[TileId]) -> Step<Self> {
+        let (fraction_bits, temperature) = (self.graph.header().fraction_bits, self.policy.config.temperature);
+        let messages = &turn.state().messages;
+        let [borders, inbox]: &[Vec<_>; 2] =
+            &[turn.record.borders, turn.inbox].map(|all| all.into_iter().map(|border| border.counted).collect());
+        let visit = Visit { piece, neighbours, fraction_bits, temperature, sweeps: 4, messages, borders, inbox };
         let relaxed = relax_finely(visit, self.scale.extra_bits);
         let extent = piece.extent();
-        let sums = PartialSums {
+        let mut note = Note::default();
+        note.sums = PartialSums {
             dual: relaxed.dual.map_or(0, |dual| (dual / temperature * self.scale.temperature).ceil() as i128),
             terms: extent.link_labels + piece.regions.len() as u64 * extent.table_max,
             is_infeasible: relaxed.dual.is_none(),
@@ -141,11 +149,15 @@ impl Marginals {
             ..PartialSums::default()
         };
         let record = Record {
-            borders: relaxed.borders,
-            note: codec::encode(&sums),
+            borders: relaxed.borders.into_iter().map(Border::from).collect(),
+            note,
             output: encode_marginals(piece, &relaxed.variables),
         };
-        Step { record, state: relaxed.state, ..Step::default() }
+        Step::<Self> {
+            record,
+            state: Kept { messages: relaxed.messages, ..Kept::default() },
+            transient_sums: Default::default(),
+        }
     }
 }
 
@@ -162,18 +174,22 @@ fn spare_bits(piece: &Piece) -> u32 {
     (SCORE_MAX / largest).max(1).ilog2()
 }
 
-impl Program for Marginals {
+impl Algorithm for Marginals {
+    type Border = Border;
+    type Note = Note;
+    type State = Kept;
+    type Policy = MarginalsPolicy;
+
+    fn policy(&self) -> &MarginalsPolicy {
+        &self.policy
+    }
+
     fn tiles(&self) -> u32 {
         self.graph.header().tiles
     }
 
     fn neighbours(&self, tile: TileId) -> Vec<TileId> {
         self.graph.neighbours(tile)
-    }
-
-    /// Nothing is ever directed, so this only limits how far tiles run ahead.
-    fn lag(&self) -> Round {
-        if self.tiles() == 1 { 1 } else { 8 }
     }
 
     fn needs(&self) -> Needs {
@@ -213,8 +229,8 @@ impl Program for Marginals {
         }
     }
 
-    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        let before: PartialSums = codec::decode(turn.partial_sums);
+    fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
+        let before = turn.partial_sums;
         if before.exact_tiles > 0 {
             return Ok(None);
         }
@@ -224,38 +240,14 @@ impl Program for Marginals {
         } else {
             self.eliminate(turn, &piece, &neighbours)?
         };
-        let record = &mut step.record;
-        let facts = PartialSums {
-            cut_regions: piece.own_regions().filter(|region| piece.is_cut(region)).count() as u64,
-            border_bytes: before.border_bytes + record.borders.iter().map(|border| border.len() as u64).sum::<u64>(),
-            digest: Digest::of(&turn.tile.0.to_le_bytes(), &record.output),
-            ..PartialSums::default()
-        };
-        record.note = codec::encode(&(facts, &record.note));
+        let Record { borders, note, output } = &mut step.record;
+        note.sums.cut_regions = piece.own_regions().filter(|region| piece.is_cut(region)).count() as u64;
+        note.sums.border_bytes = before.border_bytes + borders.iter().map(codec::size).sum::<u64>();
+        note.sums.digest = Digest::of(&piece.tile.0.to_le_bytes(), output);
         Ok(Some(step))
     }
 
-    fn partial_sums(&self, _: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        let (facts, note): (PartialSums, Bytes) = codec::decode(&record.note);
-        let sums = if self.graph.header().has_counts {
-            codec::decode(&note)
-        } else {
-            tile::partial_sums(&note, &record.borders, inbox, self.scale)
-        };
-        codec::encode(&facts.merge(sums))
-    }
-
-    fn merge(&self, left: &[u8], right: &[u8]) -> Bytes {
-        codec::encode(&codec::decode::<PartialSums>(left).merge(codec::decode(right)))
-    }
-
-    fn decide(&self, round: Round, controller_state: &[u8], partial_sums: &[u8]) -> Decision {
-        controller::decision(
-            self.config,
-            self.scale,
-            round,
-            codec::decode(controller_state),
-            codec::decode(partial_sums),
-        )
+    fn partial_sums(&self, _: TileId, record: Record<Border, Note>, inbox: Vec<Border>) -> PartialSums {
+        tile::partial_sums(record.note, &record.borders, &inbox, self.scale)
     }
 }

@@ -4,37 +4,39 @@
 //! home tells the copy all that it believes besides. That alone would bound nothing before it has converged, so a copy
 //! also sends its residual, and the home's partial sums put the variable's term together from whichever records meet.
 
-use bytes::Bytes;
+use seamline_model::algorithm::{Step, Turn};
 use seamline_model::graph::{FORBIDDEN, Piece, Score, encode_marginals};
 use seamline_model::math::ln;
-use seamline_model::{Record, Step, TileId, Turn, codec};
+use seamline_model::{Record, TileId};
 use serde::{Deserialize, Serialize};
 
-use super::Scale;
 use super::buckets::Term;
-use super::controller::PartialSums;
 use super::pace::{Pace, damp};
 use super::packing::Packing;
+use super::policy::PartialSums;
+use super::{Marginals, Scale};
 use crate::frame::{Frame, Link, Source};
 use crate::net::Scratch;
-use crate::relaxation::GRAIN;
+use crate::relaxation::{self, GRAIN};
 use crate::scores::{Heat, add, distance, is_forbidden, max};
 use crate::vectors::Vectors;
 
 #[derive(Default, Serialize, Deserialize)]
-struct Border {
+pub struct Border {
     /// For each link: what this side believes besides what it was told; and the clusters that eliminate the variable,
     /// in this tile if it has the copy, else in all tiles.
     beliefs: Vectors,
     clusters: Vec<u32>,
     /// The residuals of the copies.
     residuals: Vectors,
+    /// In place of all those, if the graph has counting numbers of its own.
+    pub counted: relaxation::Border,
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Note {
+pub struct Note {
     /// The partial sums, but for links.
-    sums: PartialSums,
+    pub sums: PartialSums,
     /// The linked nodes: what each believes, its residual, and how many of this tile's clusters eliminate it.
     beliefs: Vectors,
     residuals: Vectors,
@@ -45,11 +47,17 @@ struct Note {
 
 /// What a tile keeps between rounds.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Kept {
-    pub packing: Packing,
+pub struct Kept {
+    pub(super) packing: Packing,
     /// The messages after the round before the last, if momentum needs them, and after the last.
-    earlier: Vec<Score>,
-    messages: Vec<Score>,
+    pub earlier: Vec<Score>,
+    pub messages: Vec<Score>,
+}
+
+impl From<relaxation::Border> for Border {
+    fn from(counted: relaxation::Border) -> Border {
+        Border { counted, ..Border::default() }
+    }
 }
 
 /// How many clusters eliminate a node: in this tile, and in all tiles as far as this one has heard.
@@ -76,15 +84,20 @@ pub(super) struct Tile<'a> {
 }
 
 impl<'a> Tile<'a> {
-    pub fn new(turn: Turn<'_>, piece: &'a Piece, neighbours: &[TileId], kept: Kept, scale: Scale) -> Tile<'a> {
+    pub fn new(
+        turn: Turn<'_, Marginals>,
+        piece: &'a Piece,
+        neighbours: &[TileId],
+        kept: Kept,
+        scale: Scale,
+    ) -> Tile<'a> {
         let Kept { packing, earlier, messages } = kept;
         let pace = Pace::of(turn.round, neighbours.is_empty(), packing.has_loops);
         let mut frame = Frame::bare(piece, neighbours, scale.extra_bits);
         let (terms, mut order) = packing.buckets(piece).build(&mut frame);
         frame.net.connect();
         order.retain(|&node| !frame.is_idle(node));
-        let [own, others] =
-            [&turn.record.borders[..], turn.inbox].map(|all| all.iter().map(|bytes| codec::decode(bytes)).collect());
+        let (own, others) = (turn.record.borders, turn.inbox);
         let (messages, last) = pace.start(&earlier, messages);
         let clusters = vec![Clusters::default(); frame.net.nodes.len()];
         let mut tile = Tile { frame, terms, order, own, others, scale, pace, packing, last, clusters };
@@ -136,7 +149,7 @@ impl<'a> Tile<'a> {
         node >= self.frame.piece.variables.len() && matches!(self.frame.sources[node], Source::Nothing)
     }
 
-    pub fn run(mut self) -> Step {
+    pub fn run(mut self) -> Step<Marginals> {
         let temperature = self.scale.temperature;
         let is_alone = self.frame.links.is_empty();
         // Without loops or neighbours this is the junction tree algorithm, and one sweep is exact.
@@ -177,16 +190,18 @@ impl<'a> Tile<'a> {
         }
         let place = |link: &Link| (places[link.node as usize], link.is_home);
         note.links = frame.links.iter().map(|links| links.iter().map(place).collect()).collect();
-        let borders: Vec<Bytes> =
-            (0..frame.links.len()).map(|seam| codec::encode(&self.border(seam, &beliefs, &mut residuals))).collect();
+        let borders = (0..frame.links.len()).map(|seam| self.border(seam, &beliefs, &mut residuals)).collect();
         let entries: usize = net.tables.iter().map(|table| table.len()).sum();
         note.sums.terms = (entries + 2 * net.messages.len() + net.scores.len()) as u64;
         note.sums.exact_tiles = is_exact.into();
         note.sums.looseness = self.looseness(&beliefs);
-        let record =
-            Record { borders, note: codec::encode(&note), output: encode_marginals(frame.piece, &probabilities) };
+        let record = Record { borders, note, output: encode_marginals(frame.piece, &probabilities) };
         let kept = Kept { packing: self.packing, earlier: self.last, messages: self.frame.net.messages };
-        Step { record, state: if is_exact { Bytes::new() } else { codec::encode(&kept) }, ..Step::default() }
+        Step::<Marginals> {
+            record,
+            state: if is_exact { Kept::default() } else { kept },
+            transient_sums: Default::default(),
+        }
     }
 
     /// An estimate of how far the bound lies above log Z, in nats for each variable that is in a region.
@@ -249,7 +264,7 @@ impl<'a> Tile<'a> {
 
     fn border(&self, seam: usize, beliefs: &[Vec<Score>], residuals: &mut [Score]) -> Border {
         let net = &self.frame.net;
-        let mut border = Border { beliefs: self.vectors(), clusters: Vec::new(), residuals: self.vectors() };
+        let mut border = Border { beliefs: self.vectors(), residuals: self.vectors(), ..Border::default() };
         for (i, link) in self.frame.links[seam].iter().enumerate() {
             let (node, mut belief) = (link.node as usize, beliefs[link.node as usize].clone());
             if let Some(other) = self.others.get(seam) {
@@ -278,30 +293,29 @@ fn accumulate(sums: &mut [Score], terms: &[Score]) {
 }
 
 /// Completes a tile's sums with the terms of its linked variables, and with what its neighbours dispute.
-pub(super) fn partial_sums(note: &[u8], borders: &[Bytes], inbox: &[Bytes], scale: Scale) -> PartialSums {
-    let Note { sums: mut partial_sums, beliefs, residuals, mut clusters, links } = codec::decode(note);
+pub(super) fn partial_sums(note: Note, borders: &[Border], inbox: &[Border], scale: Scale) -> PartialSums {
+    let Note { mut sums, beliefs, residuals, mut clusters, links } = note;
     let (heat, mut homes) = (Heat::new(scale.temperature), vec![None; clusters.len()]);
     for ((own, other), links) in borders.iter().zip(inbox).zip(links) {
-        let [own, other]: [Border; 2] = [codec::decode(own), codec::decode(other)];
         let mut copies = 0;
         for (i, (place, is_home)) in links.into_iter().map(|(place, is_home)| (place as usize, is_home)).enumerate() {
             let mut next = own.beliefs.get(i).1.to_vec();
             accumulate(&mut next, other.beliefs.get(i).1);
             let now: Vec<f64> = heat.distribution(beliefs.get(place).1).collect();
-            partial_sums.disagreement = partial_sums.disagreement.max(distance(heat.distribution(&next), &now));
+            sums.disagreement = sums.disagreement.max(distance(heat.distribution(&next), &now));
             if is_home {
                 let residual = homes[place].get_or_insert_with(|| residuals.get(place).1.to_vec());
                 accumulate(residual, other.residuals.get(copies).1);
                 copies += 1;
                 clusters[place] += other.clusters[i];
-                partial_sums.links += 1;
+                sums.links += 1;
             }
         }
     }
     for (residual, clusters) in homes.into_iter().zip(clusters) {
         if let Some(residual) = residual {
-            partial_sums.count(if clusters == 0 { heat } else { Heat::COLD }.soft_max(&residual));
+            sums.count(if clusters == 0 { heat } else { Heat::COLD }.soft_max(&residual));
         }
     }
-    partial_sums
+    sums
 }

@@ -53,5 +53,5 @@ fn a_program_that_remembers_anything_is_caught() {
         }
     }
 
-    check_replay(&Counting(Toy::in_a_row(4, 8), AtomicU32::new(0)), 2, 1);
+    check_replay(&seamline_model::Wrapped(Counting(Toy::in_a_row(4, 8), AtomicU32::new(0))), 2, 1);
 }

@@ -1,15 +1,15 @@
-//! Adds up a round, reports it, and decides whether the job ends.
+//! What a round adds up to, what is reported of it, and what the tiles are told next.
 //!
 //! A job has *converged* when its gap is within the tolerance and no flat area is still owed its attempt from coarse to
 //! fine. It has *stalled* when no tile has any work left to do.
 
+use seamline_model::controller::{Assessment, Policy, Standing, Sum};
 use seamline_model::report::{self, Digest, Status};
-use seamline_model::{Decision, Round, TileId, Tiling};
+use seamline_model::{Rect, Round, TileId, Tiling};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 
+use crate::LabelConfig;
 use crate::wake::Surroundings;
-use crate::{LabelConfig, codec};
 
 /// Rounds from a decision to the tiles, and so the furthest that any can run ahead.
 pub(crate) const LAG: Round = 16;
@@ -25,7 +25,7 @@ const HALVINGS_MAX: u8 = 3;
 
 /// The sums of some tiles for one round. Energies are in the job's units.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct PartialSums {
+pub struct PartialSums {
     /// In the model's units.
     pub ceiling: i128,
     pub energy: i128,
@@ -49,7 +49,7 @@ pub(crate) struct PartialSums {
 
 /// A tile's part of the gap and of the bound, with half of each of its seams.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TileGap {
+pub struct TileGap {
     pub tile: TileId,
     pub local_gap: i64,
     pub bound: i64,
@@ -61,8 +61,8 @@ impl TileGap {
     }
 }
 
-impl PartialSums {
-    pub fn merge(self, other: PartialSums) -> PartialSums {
+impl Sum for PartialSums {
+    fn merge(self, other: PartialSums) -> PartialSums {
         let rank = |worst: TileGap| (worst.ratio(), worst.tile, worst.local_gap, worst.bound.abs());
         PartialSums {
             ceiling: self.ceiling + other.ceiling,
@@ -83,7 +83,7 @@ impl PartialSums {
 
 /// What the tiles are told. Most jobs end without it: it only ever asks for more than the tiles would do by themselves.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Directive {
+pub struct Directive {
     /// How often the tolerance is halved, to make up for the tiles that have retired in debt.
     halvings: u8,
     /// A flat area has little energy, so it is often still in debt after its attempt, and the land makes up for that.
@@ -103,8 +103,8 @@ impl Directive {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct ControllerState {
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct State {
     /// The best labeling's round and sums.
     best_round: Round,
     best: PartialSums,
@@ -120,7 +120,7 @@ pub(crate) struct ControllerState {
     directive: Directive,
 }
 
-impl ControllerState {
+impl State {
     /// Asks the tiles for more, if what they do by themselves has not met the gap.
     fn direct(&mut self, round: Round, sums: &PartialSums, tolerance: f64) {
         let before = self.directive;
@@ -138,16 +138,30 @@ impl ControllerState {
     }
 }
 
-pub(crate) struct Controller {
+pub struct LabelPolicy {
     pub config: LabelConfig,
     pub tiling: Tiling,
     pub shift: u32,
 }
 
-impl Controller {
-    pub fn decision(&self, round: Round, mut state: ControllerState, sums: PartialSums) -> Decision {
+impl Policy for LabelPolicy {
+    type Sums = PartialSums;
+    type State = State;
+    type Directive = Directive;
+    type Report = Report;
+    type Summary = Summary;
+
+    fn lag(&self) -> Round {
+        LAG
+    }
+
+    fn max_rounds(&self) -> Round {
+        self.config.max_rounds
+    }
+
+    fn assess(&self, round: Round, sums: &PartialSums, state: &mut State, _: &[State]) -> Assessment {
         if round == 0 {
-            return Decision::default();
+            return Assessment::default();
         }
         // The optimum is a whole number, so a bound on it may be rounded up.
         let bound = -(-sums.bound >> self.shift);
@@ -155,11 +169,11 @@ impl Controller {
             (state.bound, state.bound_round) = (bound, round);
         }
         if round == 1 || sums.energy <= state.best.energy {
-            (state.best, state.best_round) = (sums, round);
+            (state.best, state.best_round) = (*sums, round);
         }
         let excess = (state.best.energy >> self.shift) - state.bound;
         assert!(excess >= 0, "a bound is below a score");
-        let is_within = self.gap(&state, &state.best).is_some_and(|gap| gap <= self.config.tolerance);
+        let is_within = self.gap(state).is_some_and(|gap| gap <= self.config.tolerance);
 
         if std::mem::replace(&mut state.steps, sums.steps) != sums.steps {
             state.busy_round = state.busy_round.max(round);
@@ -167,54 +181,83 @@ impl Controller {
         if round == 1 || 25 * excess <= 24 * state.gap_mark {
             (state.gap_mark, state.progress_round) = (excess, round);
         }
-        state.direct(round, &sums, self.config.tolerance);
-        let has_stalled = match self.config.patience {
-            Some(patience) => round - state.progress_round >= patience,
-            None => round >= state.busy_round + IDLE_ROUNDS,
+        state.direct(round, sums, self.config.tolerance);
+        let stalls_at = match self.config.patience {
+            Some(patience) => state.progress_round.saturating_add(patience),
+            None => state.busy_round + IDLE_ROUNDS,
         };
-        let is_last = round >= self.config.max_rounds;
-        let is_sure = excess == 0 || !sums.is_attempt_owed;
-        let status = Status::of(is_within && (is_sure || has_stalled || is_last), has_stalled, is_last);
+        let standing = match is_within {
+            true if excess > 0 && sums.is_attempt_owed => Standing::Provisional,
+            true => Standing::Converged,
+            false => Standing::Open,
+        };
+        Assessment { standing, stalls_at: Some(stalls_at), best_round: state.best_round, lacks_outputs: false }
+    }
 
-        let ending = status.map(|status| {
-            let mut done = self.event(json!({"event": "done", "status": status}), round, &state, &state.best);
-            done["best_round"] = json!(state.best_round);
-            done["bound_round"] = json!(state.bound_round);
-            done["tile"] = json!(self.tiling.edge());
-            done["stats"] = json!({
-                "cut_edges": self.tiling.cut_edges(),
-                "border_bytes": sums.border_bytes,
-                "sweeps": sums.pixel_sweeps as f64 / self.tiling.shape().pixels() as f64,
-            });
-            done.to_string()
-        });
-        Decision {
-            report: Some(self.event(json!({"event": "round"}), round, &state, &state.best).to_string()),
-            directive: if state.directive == Directive::default() {
-                Default::default()
-            } else {
-                codec::encode(&state.directive)
-            },
-            best_round: state.best_round,
-            controller_state: codec::encode(&state),
-            ending,
+    fn direct(&self, _: Round, state: &mut State, _: bool) -> Directive {
+        state.directive
+    }
+
+    fn report(&self, _: &PartialSums, state: &State) -> Report {
+        let (best, worst) = (&state.best, state.best.worst);
+        let Rect { top, left, .. } = self.tiling.rect(worst.tile);
+        Report {
+            bound: (best.ceiling - state.bound) as i64,
+            score: (best.ceiling - (best.energy >> self.shift)) as i64,
+            gap: self.gap(state),
+            worst_tile: WorstTile { top, left, gap: (worst.local_gap == 0 || worst.bound > 0).then(|| worst.ratio()) },
+            digest: best.digest,
         }
     }
 
-    /// `(bound - score) / (ceiling - bound)` for a labeling against the best bound.
-    fn gap(&self, state: &ControllerState, labeling: &PartialSums) -> Option<f64> {
-        report::gap((labeling.energy >> self.shift) - state.bound, state.bound)
+    fn summarise(&self, _: Option<Status>, sums: &PartialSums, state: &State) -> Summary {
+        let sweeps = sums.pixel_sweeps as f64 / self.tiling.shape().pixels() as f64;
+        Summary {
+            report: self.report(sums, state),
+            best_round: state.best_round,
+            bound_round: state.bound_round,
+            tile: self.tiling.edge(),
+            stats: Stats { cut_edges: self.tiling.cut_edges(), border_bytes: sums.border_bytes, sweeps },
+        }
     }
+}
 
-    fn event(&self, mut event: Value, round: Round, state: &ControllerState, labeling: &PartialSums) -> Value {
-        let (worst, rect) = (labeling.worst, self.tiling.rect(labeling.worst.tile));
-        let worst_gap = (worst.local_gap == 0 || worst.bound > 0).then(|| worst.ratio());
-        event["round"] = json!(round);
-        event["bound"] = json!((labeling.ceiling - state.bound) as i64);
-        event["score"] = json!((labeling.ceiling - (labeling.energy >> self.shift)) as i64);
-        event["gap"] = json!(self.gap(state, labeling));
-        event["worst_tile"] = json!({"top": rect.top, "left": rect.left, "gap": worst_gap});
-        event["digest"] = json!(labeling.digest.to_string());
-        event
+impl LabelPolicy {
+    /// `(bound - score) / (ceiling - bound)` for the best labeling against the best bound.
+    fn gap(&self, state: &State) -> Option<f64> {
+        report::gap((state.best.energy >> self.shift) - state.bound, state.bound)
     }
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    bound: i64,
+    score: i64,
+    gap: Option<f64>,
+    worst_tile: WorstTile,
+    digest: Digest,
+}
+
+#[derive(Serialize)]
+struct WorstTile {
+    top: u64,
+    left: u64,
+    gap: Option<f64>,
+}
+
+#[derive(Serialize)]
+pub struct Summary {
+    #[serde(flatten)]
+    report: Report,
+    best_round: Round,
+    bound_round: Round,
+    tile: u64,
+    stats: Stats,
+}
+
+#[derive(Serialize)]
+struct Stats {
+    cut_edges: u64,
+    border_bytes: u64,
+    sweeps: f64,
 }

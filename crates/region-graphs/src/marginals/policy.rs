@@ -1,0 +1,173 @@
+//! What a round of marginals adds up to, and what is reported of it.
+//!
+//! A job has converged when no two neighbouring beliefs differ by more than the tolerance in any label, and the bound
+//! has come to rest.
+
+use seamline_model::Round;
+use seamline_model::controller::{Assessment, Policy, Standing, Sum};
+use seamline_model::graph::Score;
+use seamline_model::report::{Digest, Failure, Status};
+use serde::{Deserialize, Serialize};
+
+use super::MarginalsConfig;
+use crate::scores::{ERROR, is_forbidden};
+
+/// A job has stalled when the disagreement has not fallen by a tenth in so many rounds.
+const PATIENCE: Round = 200;
+
+/// Beyond so many nats a variable, beliefs may agree with each other and still be far from the true marginals.
+const LOOSENESS_MAX: f64 = 0.02;
+const LOOSE_WARNING: &str = "the couplings are too strong for the relaxation, so these marginals may be far from the \
+                             true ones; the bound on log Z still holds";
+
+const SEAMS_HINT: &str = "strong couplings agree only slowly across seams; a larger --tile is quicker and more exact";
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PartialSums {
+    /// In the solver's units.
+    pub dual: i128,
+    /// How many exponentials went into it.
+    pub terms: u64,
+    pub is_infeasible: bool,
+    pub disagreement: f64,
+    /// The worst tile's [looseness](super::tile::Tile::looseness).
+    pub looseness: f64,
+    /// The tiles that have their exact answer, and sleep.
+    pub exact_tiles: u64,
+    pub links: u64,
+    pub cut_regions: u64,
+    /// Over all rounds so far.
+    pub border_bytes: u64,
+    pub digest: Digest,
+}
+
+impl PartialSums {
+    /// Adds a term of the dual.
+    pub fn count(&mut self, term: Score) {
+        if is_forbidden(term) { self.is_infeasible = true } else { self.dual += i128::from(term) }
+    }
+}
+
+impl Sum for PartialSums {
+    fn merge(self, other: PartialSums) -> PartialSums {
+        PartialSums {
+            dual: self.dual + other.dual,
+            terms: self.terms + other.terms,
+            is_infeasible: self.is_infeasible || other.is_infeasible,
+            disagreement: self.disagreement.max(other.disagreement),
+            looseness: self.looseness.max(other.looseness),
+            exact_tiles: self.exact_tiles + other.exact_tiles,
+            links: self.links + other.links,
+            cut_regions: self.cut_regions + other.cut_regions,
+            border_bytes: self.border_bytes + other.border_bytes,
+            digest: self.digest.merge(other.digest),
+        }
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct State {
+    /// The least bound so far.
+    log_z_bound: Option<f64>,
+    /// The last round's bound.
+    last: f64,
+    /// The disagreement when it last made progress, and that round.
+    disagreement_mark: f64,
+    progress_round: Round,
+}
+
+pub struct MarginalsPolicy {
+    pub config: MarginalsConfig,
+    /// In the solver's units.
+    pub temperature: f64,
+    pub tiles: u32,
+}
+
+impl Policy for MarginalsPolicy {
+    type Sums = PartialSums;
+    type State = State;
+    type Directive = ();
+    type Report = Report;
+    type Summary = Summary;
+
+    /// Nothing is ever directed, so this only limits how far tiles run ahead.
+    fn lag(&self) -> Round {
+        if self.tiles == 1 { 1 } else { 8 }
+    }
+
+    fn max_rounds(&self) -> Round {
+        self.config.max_rounds
+    }
+
+    fn assess(&self, round: Round, sums: &PartialSums, state: &mut State, _: &[State]) -> Assessment {
+        let dual = sums.dual as f64 / self.temperature;
+        let bound = dual + ERROR * (sums.terms as f64 + dual.abs());
+        let fall = state.last - bound;
+        state.last = bound;
+        if round == 0 {
+            return Assessment::default();
+        }
+        if sums.is_infeasible {
+            state.log_z_bound = None;
+            return Assessment { standing: Standing::Failed(Failure::infeasible()), ..Assessment::default() };
+        }
+        state.log_z_bound = Some(state.log_z_bound.map_or(bound, |least| least.min(bound)));
+        if round == 1 || sums.disagreement < 0.9 * state.disagreement_mark {
+            state.disagreement_mark = sums.disagreement;
+            state.progress_round = round;
+        }
+        // Copies hear of their final weights in round 2.
+        let agrees = sums.disagreement <= self.config.tolerance && (round >= 2 || sums.links == 0);
+        // Labels that nobody believes in can still hold the bound up.
+        let is_at_rest = fall <= self.config.tolerance * (1.0 + bound.abs() / 100.0);
+        Assessment {
+            standing: if agrees && is_at_rest { Standing::Converged } else { Standing::Open },
+            stalls_at: Some(state.progress_round.saturating_add(self.config.patience.unwrap_or(PATIENCE))),
+            best_round: round,
+            lacks_outputs: false,
+        }
+    }
+
+    fn direct(&self, _: Round, _: &mut State, _: bool) {}
+
+    fn report(&self, sums: &PartialSums, state: &State) -> Report {
+        Report { log_z_bound: state.log_z_bound, disagreement: sums.disagreement, digest: sums.digest }
+    }
+
+    fn summarise(&self, status: Option<Status>, sums: &PartialSums, state: &State) -> Summary {
+        let is_slow = status.is_some_and(|status| status != Status::Converged);
+        Summary {
+            report: self.report(sums, state),
+            hint: (is_slow && sums.links > 0).then_some(SEAMS_HINT),
+            looseness: sums.looseness,
+            warning: (sums.looseness > LOOSENESS_MAX).then_some(LOOSE_WARNING),
+            stats: Stats { cut_edges: sums.cut_regions, border_bytes: sums.border_bytes, links: sums.links },
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    log_z_bound: Option<f64>,
+    disagreement: f64,
+    digest: Digest,
+}
+
+#[derive(Serialize)]
+pub struct Summary {
+    #[serde(flatten)]
+    report: Report,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hint: Option<&'static str>,
+    looseness: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    warning: Option<&'static str>,
+    stats: Stats,
+}
+
+#[derive(Serialize)]
+struct Stats {
+    cut_edges: u64,
+    border_bytes: u64,
+    links: u64,
+}

@@ -144,7 +144,7 @@ fn status(world: &World, situation: &Situation, job: JobId) -> Option<JobStatus>
         Some(reason) => JobState::Paused(reason.clone()),
         // It has no standing, and its ending takes the place of this.
         None if ledger.is_archived() => JobState::Running,
-        None => standing?.state_to_report(),
+        None => standing?.state.clone(),
     };
     let shown = shown(world, situation, job);
     let in_step = standing.filter(|standing| standing.saved == shown.rounds);
@@ -187,12 +187,13 @@ fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> O
 }
 
 /// The update for a watcher of an archived job, given the reports that follow its cursor.
-pub fn archived_update(ledger: &Ledger, cursor: Cursor, reports: &[Bytes]) -> Option<Update> {
+pub fn archived_update(ledger: &Ledger, situation: &Situation, cursor: Cursor, reports: &[Bytes]) -> Option<Update> {
     let reports: Vec<String> = reports.iter().map(|report| String::from_utf8_lossy(report).into_owned()).collect();
     let last = cursor.round + reports.len() as Round;
     let mut status = ledger.status(&ledger.version(), JobState::Running, 0.0)?;
     if last < status.saved_round {
-        status = JobStatus { state: JobState::Running, saved_round: last, report: reports.last().cloned(), ..status };
+        let state = situation.stranded.clone().map_or(JobState::Running, JobState::Paused);
+        status = JobStatus { state, saved_round: last, report: reports.last().cloned(), ..status };
     }
     Some(update_with(&ledger.fate.recomputed, cursor, reports, status))
 }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::marker::PhantomData;
 
 use bytes::Bytes;
-pub(crate) use seamline_model::codec::{decode, encode};
+pub(crate) use seamline_model::codec::{decode, encode, size};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zstd::bulk::{Compressor, Decompressor};
@@ -40,9 +40,8 @@ pub(crate) fn inflate(bytes: &[u8], size_max: usize) -> Option<Vec<u8>> {
 
 /// A large value followed by some bytes, with one allocation.
 pub(crate) fn encode_front(value: &impl Serialize, rest: &[u8]) -> Bytes {
-    let size =
-        postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("plain data encodes");
-    let mut bytes = postcard::to_extend(value, Vec::with_capacity(size + rest.len())).expect("plain data encodes");
+    let room = Vec::with_capacity(size(value) as usize + rest.len());
+    let mut bytes = postcard::to_extend(value, room).expect("plain data encodes");
     bytes.extend_from_slice(rest);
     bytes.into()
 }
@@ -58,14 +57,14 @@ pub(crate) fn decode_front<T: DeserializeOwned + Default>(bytes: &[u8]) -> (T, &
 /// A value that stays compressed until it is needed, so that a round can pass it on without decoding it.
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
-pub(crate) struct Packed<T>(Bytes, PhantomData<T>);
+pub(crate) struct Compressed<T>(Bytes, PhantomData<T>);
 
-impl<T: Serialize + DeserializeOwned> Packed<T> {
+impl<T: Serialize + DeserializeOwned> Compressed<T> {
     pub fn new(value: &T) -> Self {
-        Packed(compress(&encode_front(value, &[])), PhantomData)
+        Compressed(compress(&encode_front(value, &[])), PhantomData)
     }
 
-    pub fn unpack(&self) -> T {
+    pub fn decompress(&self) -> T {
         postcard::from_bytes(&decompress(&self.0)).expect("a state of this version")
     }
 }

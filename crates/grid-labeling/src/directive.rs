@@ -10,7 +10,7 @@ pub(crate) const LAG: Round = 16;
 
 /// A directive holds its own history, so an audit can tell from a late one what every earlier round was told.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Directive {
+pub struct Directive {
     /// A flat area has little energy, and so is allowed little gap, while its gap is the dearest to close. So what the
     /// other tiles leave unused in round 1 is shared out over the pixels of the flat ones. The news of that arrives
     /// about when their attempts end.
@@ -20,7 +20,7 @@ pub(crate) struct Directive {
 }
 
 impl Directive {
-    pub fn allowance(&self, tolerance: f64) -> Allowance {
+    pub(crate) fn allowance(&self, tolerance: f64) -> Allowance {
         let part = 1.0 / f64::from(1 << self.halvings.len());
         Allowance { tolerance: part * tolerance, for_flat_pixel: part * self.gap_for_flat_pixel }
     }

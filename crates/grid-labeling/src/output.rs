@@ -3,7 +3,6 @@
 //! Outputs are all that a client can fetch. The receipt lets it [replay](crate::audit) a tile and know that it got the
 //! very note and borders from which the job's sums were made.
 
-use bytes::Bytes;
 use seamline_model::{Label, Record, Rect, Round};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +26,14 @@ pub(crate) fn bytes_max(pixels: usize) -> usize {
 }
 
 /// The record that a tile leaves in `round`.
-pub(crate) fn record(round: Round, directive: &Directive, borders: Vec<Bytes>, note: Bytes, gap: f32, labels: &[Label]) -> Record {
+pub(crate) fn record<B: Serialize, N: Serialize>(
+    round: Round,
+    directive: &Directive,
+    borders: Vec<B>,
+    note: N,
+    gap: f32,
+    labels: &[Label],
+) -> Record<B, N> {
     let hash = blake3::hash(&codec::encode(&(&note, &borders)));
     let receipt = Receipt { round, directive: directive.clone(), hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"), gap };
     Record { borders, note, output: [codec::encode(&receipt), codec::compress(labels)].concat().into() }

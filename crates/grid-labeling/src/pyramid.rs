@@ -10,7 +10,7 @@ use bytes::Bytes;
 use seamline_model::{Grid, InputError, Isa, Patch, Rect, Shape, Side};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{Packed, Words};
+use crate::codec::{Compressed, Words};
 use crate::flats::Flats;
 use crate::penalty;
 use crate::simd::{LANES, Lanes, Word, vectorised};
@@ -86,8 +86,8 @@ impl Scale {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Pyramid {
     pub flats: Flats,
-    /// One for each of [`CELLS`]. A round unpacks only the one that it works on.
-    levels: Vec<Packed<Cells>>,
+    /// One for each of [`CELLS`]. A round decompresses only the one that it works on.
+    levels: Vec<Compressed<Cells>>,
 }
 
 /// The numbers of one level.
@@ -105,7 +105,7 @@ struct Cells {
 }
 
 impl Pyramid {
-    /// The most bytes in one level of a tile's pyramid, unpacked.
+    /// The most bytes in one level of a tile's pyramid, before it is compressed.
     pub fn level_bytes_max(Rect { height, width, .. }: Rect, cell: usize, lanes: usize) -> usize {
         let blocks = height.div_ceil(EDGE) * width.div_ceil(EDGE);
         let (rows, columns) = (height.div_ceil(cell), width.div_ceil(cell));
@@ -144,7 +144,7 @@ impl Pyramid {
             let (height, width) = (height.div_ceil(cell), width.div_ceil(cell));
             let across = places(height, width + 1).map(|(row, face)| word(rows.face(row, face, cell)));
             let down = places(height + 1, width).map(|(face, column)| word(columns.face(column, face, cell)));
-            Packed::new(&Cells {
+            Compressed::new(&Cells {
                 rows: height,
                 columns: width,
                 palettes: subproblem.blocks.iter().map(|block| block.palette.singles().to_vec().into()).collect(),
@@ -158,7 +158,7 @@ impl Pyramid {
 
     /// The level with this index into [`CELLS`].
     pub fn level(&self, index: usize, scale: &Scale) -> Level {
-        let cells = self.levels[index].unpack();
+        let cells = self.levels[index].decompress();
         let in_block = EDGE / CELLS[index];
         let mut blocks = Vec::new();
         let mut start = 0;

@@ -43,8 +43,6 @@ pub(crate) struct Schedule {
     pub flat_edges: usize,
     /// For each of [`CELLS`].
     pub levels: [Level; CELLS.len()],
-    /// The bits of a message that crosses a seam between cells.
-    pub cell_bits: u32,
     /// A tile on the coarsest level has news if its gap has fallen by this part, or has doubled.
     pub coarse_progress: f64,
     /// It has none if its gap is within this many times the tolerance: cells are too coarse for that to say much.
@@ -134,7 +132,6 @@ impl Schedule {
                 Level { rounds: tun("R1", 3.) as u32, sweeps: tun("S1", 16.) as u32, momentum: tun("M1", 0.7) },
                 Level { rounds: tun("R2", 2.) as u32, sweeps: tun("S2", 10.) as u32, momentum: tun("M2", 0.5) },
             ],
-            cell_bits: tun("CB", 10.) as u32,
             coarse_progress: tun("CP", 0.5),
             coarse_leeway: tun("CL", 8.),
             news_rounds: tun("NR", 5.) as u32,

@@ -15,7 +15,7 @@ use crate::schedule::{Schedule, share};
 
 /// An area's part of the gap, and what decides how much of that it may keep.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Balance {
+pub struct Balance {
     pub gap: i64,
     pub energy: i64,
     /// The pixels of its tiles that have a flat area.
@@ -39,7 +39,7 @@ impl Allowance {
 
 impl Balance {
     /// The gap beyond what is allowed. Below 0, it is a surplus.
-    pub fn debt(self, allowance: Allowance) -> i64 {
+    pub(crate) fn debt(self, allowance: Allowance) -> i64 {
         let bound = self.energy - self.gap;
         self.gap - share(allowance.tolerance, bound) - share(allowance.for_flat_pixel, self.flat_pixels)
     }
@@ -114,7 +114,7 @@ pub(crate) struct Standing {
 
 /// What follows from a tile's record and its neighbours' borders.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Surroundings {
+pub struct Surroundings {
     /// The tile's own, with half of each seam.
     pub own: Balance,
     /// The part of the job's sums that it answers for.

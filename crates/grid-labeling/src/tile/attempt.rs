@@ -8,26 +8,26 @@
 //! on. A tile whose gap on the coarsest level is still closing starts its countdown over, and its neighbours adopt the
 //! highest that they hear. So an area stays there for as long as news is crossing it, and then descends as one.
 
-use seamline_model::{Grid, InputError, Label, Record, Rect, Step};
+use seamline_model::codec::Packed;
+use seamline_model::{Grid, InputError, Label, Rect};
 use serde::{Deserialize, Serialize};
 
-use super::{Neighbour, Task, labels_along};
-use crate::codec::Packed;
+use super::{Neighbour, Record, Step, Task, labels_along};
 use crate::pyramid::{Level, Pyramid, Resolution, places};
 use crate::schedule::{Effort, Solved, share, solve};
 use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust, Unpacked, extrapolate};
-use crate::seam_messages::Detail;
+use crate::seam_messages::{Detail, EXACT_BITS};
 use crate::simd::Word;
 use crate::subproblem::{Beyond, Flows, Loader, LocalGaps, Seams, Subproblem};
 use crate::units::Units;
-use crate::codec;
+use crate::codec::{self, Compressed};
 
 /// The front of a tile's state. The messages of its pixels, if it keeps any, follow it.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Coarse {
     pub pyramid: Option<Pyramid>,
     /// Kept until the pixels have messages of their own to keep.
-    pub solution: Option<Packed<Solution>>,
+    pub solution: Option<Compressed<Solution>>,
 }
 
 /// What the last round on cells found.
@@ -53,14 +53,14 @@ impl<W: Word> Task<'_, W> {
     /// A round on one level, after which `countdown` are left.
     pub(super) fn solve_cells(mut self, mut countdown: u32) -> Result<Step, InputError> {
         let (schedule, scale) = (&self.solver.schedule, &self.solver.scale);
-        let (Coarse { pyramid, solution }, _) = codec::decode_front(self.turn.state);
+        let (Coarse { pyramid, solution }, _) = codec::decode_front(self.turn.packed_state);
         let pyramid = pyramid.expect("only a tile with a pyramid joins an attempt");
         let index = schedule.level(countdown);
         let level = pyramid.level(index, scale);
         let resolution = level.resolution;
 
         // A solution on smaller cells is of no use on larger ones.
-        let mut last = solution.map(|packed| packed.unpack()).filter(|last| last.flows.resolution.cell >= resolution.cell);
+        let mut last = solution.map(|last| last.decompress()).filter(|last| last.flows.resolution.cell >= resolution.cell);
         let mut multipliers = match &mut last {
             Some(last) if last.flows.resolution.cell == resolution.cell => std::mem::take(&mut last.multipliers),
             _ => Default::default(),
@@ -103,20 +103,20 @@ impl<W: Word> Task<'_, W> {
             let mut coarse = CoarseBorder { countdown: if own.is_flat { countdown } else { 0 }, cells: None };
             if other.coarse.is_some() {
                 let strengths = level.seam_strengths(side, &scale.units);
-                let detail = Detail { bits: schedule.cell_bits, lows: &[] };
+                // Momentum adds up any rounding, which then chokes the flow through a long bay.
+                let detail = Detail { bits: EXACT_BITS, lows: &[] };
                 let messages = self.solver.pack(&scale.units, subproblem.seam_messages(side), &strengths, detail);
                 let labels = labels_along(&subproblem, &solved.labels, side);
                 let end = End { strengths, messages, labels, ..End::default() }.encode();
                 self.note.border_bytes += end.len() as u64;
                 coarse.cells = Some((resolution.cell, end));
             }
-            borders.push(codec::encode(&Border { coarse: Some(coarse), ..own }));
+            borders.push(Border { coarse: Some(coarse), ..own });
         }
-        let record = Record { borders, note: codec::encode(&self.note), output: self.turn.record.output.clone() };
-        let solution = Packed::new(&Solution { flows, labels: solved.labels, multipliers });
-        if crate::tun("LOG", 0.0) > 1.0 { eprintln!("B {} {} {} {}", self.rect.left / 2048, resolution.cell, codec::encode(&pyramid).len(), codec::encode(&solution).len()); }
+        let record = Record { borders, note: self.note, output: self.turn.record.output.clone() };
+        let solution = Compressed::new(&Solution { flows, labels: solved.labels, multipliers });
         let state = codec::encode_front(&Coarse { pyramid: Some(pyramid), solution: Some(solution) }, &[]);
-        Ok(Step { record, state, ..Step::default() })
+        Ok(Step { record, state: Packed(state), ..Step::default() })
     }
 
     /// The seams' multipliers for a round on a level, and the gap on those that it shares with other tiles on cells.

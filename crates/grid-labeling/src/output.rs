@@ -20,9 +20,12 @@ struct Receipt {
     gap: f32,
 }
 
+/// With the longest history that a directive can have.
+const RECEIPT_BYTES: usize = 64;
+
 /// The most bytes in the output of a tile.
 pub(crate) fn bytes_max(pixels: usize) -> usize {
-    codec::compressed_max(pixels) + size_of::<Receipt>() + 1
+    codec::compressed_max(pixels) + RECEIPT_BYTES
 }
 
 /// The record that a tile leaves in `round`.

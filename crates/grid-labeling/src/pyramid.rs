@@ -14,12 +14,12 @@ use crate::codec::{Compressed, Words};
 use crate::flats::Flats;
 use crate::penalty;
 use crate::simd::{LANES, Lanes, Word, vectorised};
-use crate::subproblem::{EDGE, Palette, Subproblem};
+use crate::subproblem::{Block, EDGE, Palette, Subproblem};
 use crate::units::Units;
 
 /// The sides of the cells, in pixels, coarsest first. Each is half of the one before, and divides a block's.
 pub(crate) const CELLS: [usize; 3] = [16, 8, 4];
-const FINEST: usize = CELLS[CELLS.len() - 1];
+pub(crate) const FINEST: usize = CELLS[CELLS.len() - 1];
 
 /// Every level is scaled so that its strongest edge can charge about this much. 
 const CAP: u32 = 1 << 12;
@@ -117,7 +117,7 @@ impl Pyramid {
         let (Rect { height, width, .. }, units) = (subproblem.rect, subproblem.units);
         let mut rows = Lines::new(height, width);
         let mut columns = Lines::new(width, height);
-        let mut costs = CELLS.map(|_| Vec::new());
+        let mut costs = CELLS.map(|cell| Vec::with_capacity(subproblem.blocks.iter().map(|block| words_in(block, cell)).sum()));
         let tie = ((units.cap_max >> units.shift) / TIE_PART).min(u16::MAX.into()) as u16;
         vectorised!(units.isa, _S => for (block, &is_near_flat) in subproblem.blocks.iter().zip(&flats.is_near) {
             for pixel in block.pixels() {
@@ -174,6 +174,11 @@ impl Pyramid {
         let shape = Shape { height: cells.rows as u64, width: cells.columns as u64, labels: scale.units.labels };
         Level { resolution: scale.resolution(CELLS[index]), shape, cells, blocks, isa: scale.units.isa }
     }
+}
+
+/// The costs that a block has on a level.
+fn words_in<W: Word>(block: &Block<W>, cell: usize) -> usize {
+    block.height.div_ceil(cell) * block.width.div_ceil(cell) * block.vectors() * LANES
 }
 
 /// Adds up `[row][column][lane]` over squares of `side` x `side`.

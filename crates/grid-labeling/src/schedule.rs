@@ -129,12 +129,12 @@ impl Schedule {
             flat_edges: 32,
             levels: [
                 Level { rounds: tun("R0", 11.) as u32, sweeps: tun("S0", 24.) as u32, momentum: tun("M0", 0.85) },
-                Level { rounds: tun("R1", 3.) as u32, sweeps: tun("S1", 16.) as u32, momentum: tun("M1", 0.7) },
-                Level { rounds: tun("R2", 2.) as u32, sweeps: tun("S2", 10.) as u32, momentum: tun("M2", 0.5) },
+                Level { rounds: tun("R1", 4.) as u32, sweeps: tun("S1", 16.) as u32, momentum: tun("M1", 0.7) },
+                Level { rounds: tun("R2", 3.) as u32, sweeps: tun("S2", 10.) as u32, momentum: tun("M2", 0.5) },
             ],
-            coarse_progress: tun("CP", 0.5),
-            coarse_leeway: tun("CL", 8.),
-            news_rounds: tun("NR", 5.) as u32,
+            coarse_progress: tun("CP", 0.3),
+            coarse_leeway: tun("CL", 32.),
+            news_rounds: tun("NR", 6.) as u32,
             held_trust: Trust::eighths(tun("LT", 7.) as u32),
             held_visits: 3,
         }

@@ -5,8 +5,11 @@
 //! level starts from the multipliers and the labels of the one before.
 //!
 //! No tile knows how large the area is. Each has a *countdown* of the rounds that are left, which says what level it is
-//! on. A tile whose gap on the coarsest level is still closing starts its countdown over, and its neighbours adopt the
-//! highest that they hear. So an area stays there for as long as news is crossing it, and then descends as one.
+//! on. A tile has *news* when its gap on the coarsest level falls or jumps. It then holds its countdown back, and its
+//! neighbours adopt the highest that they hear. So an area stays there while news is crossing it, and descends as one.
+//!
+//! On the coarsest level labels follow the messages, in TRW-S's order from the top left. That is where an area's labels
+//! are chosen. On the finer ones they hold together, or tiles would flip one by one while the multipliers settle.
 
 use seamline_model::codec::Packed;
 use seamline_model::{Grid, InputError, Label, Rect};
@@ -84,7 +87,7 @@ impl<W: Word> Task<'_, W> {
             band_rows: None,
         };
         let solved = match labels {
-            // Neighbours that changed their labels in the same round could swap them for ever.
+            // Neighbours that trust each other's labels, and changed them in the same round, could swap them for ever.
             Some(labels) if !self.is_its_turn && index > 0 => sweep_only(&mut subproblem, labels, sweeps),
             labels => solve(&mut subproblem, &mut loader, labels.unwrap_or_default(), 0.0, effort)?,
         };
@@ -165,7 +168,7 @@ impl<W: Word> Task<'_, W> {
         // A tile that is all flat may have no energy at all, so it is allowed half an edge as well.
         let tolerance = schedule.coarse_leeway * self.situation.tolerance;
         let allowed = share(tolerance, self.note.inside.energy) + i64::from(units.cap_max / 2);
-        gap > allowed && progress.idle <= crate::tun("CPAT", 0.) as u32
+        gap > allowed && progress.idle == 0
     }
 
     /// One end of a seam at some resolution, from the one at which its tile last worked.

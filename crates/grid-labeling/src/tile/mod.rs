@@ -99,7 +99,7 @@ impl<W: Word> Solver for TileSolver<W> {
     }
 
     fn needs(&self) -> Needs {
-        Limits { units: &self.units, tiling: self.tiling }.needs()
+        Limits::new(&self.units, self.tiling).needs()
     }
 
     fn advance(&self, mut turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError> {

@@ -76,10 +76,11 @@ impl<W: Word> Task<'_, W> {
 
         // Only a tile that expects another visit from these very messages pays for keeping them, and for exact borders.
         let starts_attempt = visit == Visit::First && is_wide && !solved.has_met_aim;
+        let has_pyramid = coarse.pyramid.is_some() || is_wide || flat_edges.len() >= schedule.flat_edges;
         let keeps_messages = match visit {
             Visit::First => {
                 let is_near = solved.local_gap.total() <= share(NEAR * tolerance, solved.local_gap.energy());
-                !starts_attempt && (schedule.is_tight || !is_near)
+                if schedule.is_tight { !starts_attempt } else { !is_near && !has_pyramid }
             }
             Visit::Lift => false,
             Visit::Later => true,
@@ -90,19 +91,19 @@ impl<W: Word> Task<'_, W> {
             coarse.solution = None;
         }
         let standing = Standing {
-            has_pyramid: coarse.pyramid.is_some() || is_wide || flat_edges.len() >= schedule.flat_edges,
+            has_pyramid,
             is_wide,
             countdown: starts_attempt.then(|| schedule.attempt_rounds()),
             ..self.standing_after(visit)
         };
         let record = self.record(&subproblem, &solved, &flats, standing, keeps_messages || visit == Visit::Lift);
 
-        if standing.has_pyramid && coarse.pyramid.is_none() {
+        if has_pyramid && coarse.pyramid.is_none() {
             coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &solver.scale));
         }
         drop(subproblem);
         let mut state = Packed::default();
-        if standing.has_pyramid || keeps_messages {
+        if has_pyramid || keeps_messages {
             state = Packed(codec::encode_front(&coarse, &kept.join()));
         }
         Ok(Step { record, state, ..Step::default() })
@@ -113,7 +114,7 @@ impl<W: Word> Task<'_, W> {
         decode_labels(&self.turn.record.output, self.rect).ok_or_else(|| {
             let Rect { top, left, .. } = self.rect;
             let why = format!("the saved labels at row {top}, column {left} are not those of this job; submit it again");
-            InputError::Invalid(why)
+            InputError::Changed(why)
         })
     }
 

@@ -37,7 +37,8 @@ pub enum AuditError {
 
 /// Replays a tile. `saved` holds its output and those of its neighbours, all as of one round.
 pub fn audit(labeling: &Labeling, tile: TileId, saved: &[(TileId, Bytes)]) -> Result<Audit, AuditError> {
-    let mut cone = Cone { labeling, last_rounds: BTreeMap::new(), steps: BTreeMap::new(), directive: Directive::default() };
+    let mut cone =
+        Cone { labeling, last_rounds: BTreeMap::new(), steps: BTreeMap::new(), directive: Directive::default() };
     for (tile, output) in saved {
         let (round, directive) = output::origin(output).ok_or(AuditError::Differs(*tile))?;
         if cone.last_rounds.values().all(|&last| last < round) {
@@ -130,7 +131,8 @@ mod tests {
             let labels = crate::decode_labels(output, labeling.tiling().rect(*other)).unwrap();
             let mut doctored = saved.clone();
             let (round, directive) = output::origin(output).unwrap();
-            doctored[i].1 = output::record(round, &directive, borders, note, crate::decode_gap(output).unwrap(), &labels).output;
+            doctored[i].1 =
+                output::record(round, &directive, borders, note, crate::decode_gap(output).unwrap(), &labels).output;
             assert!(matches!(audit(&labeling, tile, &doctored), Err(AuditError::Differs(found)) if found == *other));
         }
     }

@@ -102,10 +102,3 @@ pub use output::{decode_gap, decode_labels};
 
 #[cfg(test)]
 mod tests;
-
-#[allow(clippy::disallowed_methods, clippy::disallowed_types, missing_docs)]
-pub(crate) fn tun(name: &str, default: f64) -> f64 {
-    static ALL: std::sync::OnceLock<std::collections::BTreeMap<String, f64>> = std::sync::OnceLock::new();
-    let all = ALL.get_or_init(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("T_")?.to_string(), v.parse().ok()?))).collect());
-    all.get(name).copied().unwrap_or(default)
-}

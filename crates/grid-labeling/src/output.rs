@@ -38,7 +38,12 @@ pub(crate) fn record<B: Serialize, N: Serialize>(
     labels: &[Label],
 ) -> Record<B, N> {
     let hash = blake3::hash(&codec::encode(&(&note, &borders)));
-    let receipt = Receipt { round, directive: directive.clone(), hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"), gap };
+    let receipt = Receipt {
+        round,
+        directive: directive.clone(),
+        hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"),
+        gap,
+    };
     Record { borders, note, output: [codec::encode(&receipt), codec::compress(labels)].concat().into() }
 }
 

@@ -8,8 +8,8 @@ use seamline_model::report::{self, Digest, Status};
 use seamline_model::{Rect, Round, TileId, Tiling};
 use serde::{Deserialize, Serialize};
 
-use crate::directive::{Directive, LAG};
 use crate::LabelConfig;
+use crate::directive::{Directive, LAG};
 use crate::wake::Surroundings;
 
 /// Tiles work by turns, so none has work left once this many rounds have passed without any.
@@ -100,7 +100,7 @@ impl State {
     /// Shares out round 1's surplus, and asks the tiles for more if what they do by themselves has not met the gap.
     fn direct(&mut self, round: Round, sums: &PartialSums, tolerance: f64) {
         if round == 1 && sums.flat_pixels > 0 {
-            self.directive.gap_for_flat_pixel = crate::tun("SUR", 1.) * sums.surplus.max(0) as f64 / sums.flat_pixels as f64;
+            self.directive.gap_for_flat_pixel = sums.surplus.max(0) as f64 / sums.flat_pixels as f64;
         }
         let is_idle = round >= self.busy_round + IDLE_ROUNDS;
         let can_make_up = (sums.retired_gap as f64) < tolerance * sums.bound as f64;
@@ -164,7 +164,6 @@ impl Policy for LabelPolicy {
             true => Standing::Converged,
             false => Standing::Open,
         };
-        let stalls_at = if crate::tun("STOP", 0.) > 0. && !sums.is_attempt_owed { 0 } else { stalls_at };
         Assessment { standing, stalls_at: Some(stalls_at), best_round: state.best_round, lacks_outputs: false }
     }
 

@@ -21,7 +21,7 @@ use crate::units::Units;
 pub(crate) const CELLS: [usize; 3] = [16, 8, 4];
 pub(crate) const FINEST: usize = CELLS[CELLS.len() - 1];
 
-/// Every level is scaled so that its strongest edge can charge about this much. 
+/// Every level is scaled so that its strongest edge can charge about this much.
 const CAP: u32 = 1 << 12;
 
 /// A label that costs a cell more than its four faces can charge is beaten anyway. Such costs are made equal, to compress.
@@ -117,7 +117,8 @@ impl Pyramid {
         let (Rect { height, width, .. }, units) = (subproblem.rect, subproblem.units);
         let mut rows = Lines::new(height, width);
         let mut columns = Lines::new(width, height);
-        let mut costs = CELLS.map(|cell| Vec::with_capacity(subproblem.blocks.iter().map(|block| words_in(block, cell)).sum()));
+        let mut costs =
+            CELLS.map(|cell| Vec::with_capacity(subproblem.blocks.iter().map(|block| words_in(block, cell)).sum()));
         let tie = ((units.cap_max >> units.shift) / TIE_PART).min(u16::MAX.into()) as u16;
         vectorised!(units.isa, _S => for (block, &is_near_flat) in subproblem.blocks.iter().zip(&flats.is_near) {
             for pixel in block.pixels() {

@@ -2,7 +2,7 @@
 
 use seamline_model::{InputError, Label, Round, Side};
 
-use crate::{LabelConfig, tun};
+use crate::LabelConfig;
 use crate::penalty::Way;
 use crate::pyramid::CELLS;
 use crate::seam::Trust;
@@ -103,20 +103,20 @@ impl Schedule {
             is_tight,
             seam_weight: if is_tight { 3 } else { 1 },
             lift: Effort {
-                aim: tun("LA", 0.5),
-                opening_sweeps: tun("LO", 6.) as u32,
-                sweeps: tun("LS", 12.) as u32,
+                aim: 0.5,
+                opening_sweeps: 6,
+                sweeps: 12,
                 is_thorough: true,
                 line_passes: 0,
                 expands: true,
                 band_rows: None,
             },
             later_visit: Effort {
-                aim: tun("VA", 0.6),
-                opening_sweeps: tun("VO", 4.) as u32,
-                sweeps: tun("VS", 16.) as u32,
+                aim: 0.6,
+                opening_sweeps: 4,
+                sweeps: 16,
                 is_thorough: false,
-                line_passes: tun("VL", 1.) as u32,
+                line_passes: 1,
                 expands: false,
                 band_rows: None,
             },
@@ -128,14 +128,14 @@ impl Schedule {
             wide_blocks: 16,
             flat_edges: 32,
             levels: [
-                Level { rounds: tun("R0", 11.) as u32, sweeps: tun("S0", 24.) as u32, momentum: tun("M0", 0.85) },
-                Level { rounds: tun("R1", 4.) as u32, sweeps: tun("S1", 16.) as u32, momentum: tun("M1", 0.7) },
-                Level { rounds: tun("R2", 3.) as u32, sweeps: tun("S2", 10.) as u32, momentum: tun("M2", 0.5) },
+                Level { rounds: 11, sweeps: 24, momentum: 0.85 },
+                Level { rounds: 4, sweeps: 16, momentum: 0.7 },
+                Level { rounds: 3, sweeps: 10, momentum: 0.5 },
             ],
-            coarse_progress: tun("CP", 0.3),
-            coarse_leeway: tun("CL", 32.),
-            news_rounds: tun("NR", 6.) as u32,
-            held_trust: Trust::eighths(tun("LT", 7.) as u32),
+            coarse_progress: 0.3,
+            coarse_leeway: 32.0,
+            news_rounds: 6,
+            held_trust: Trust::eighths(7),
             held_visits: 3,
         }
     }

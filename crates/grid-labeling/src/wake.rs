@@ -150,12 +150,14 @@ impl Situation<'_> {
     /// by a little changes the energy by that little, however many pixels it covers.
     pub fn is_owed_attempt(&self) -> bool {
         let Standing { is_wide, countdown, lifted_at, .. } = self.standing;
-        lifted_at.is_none() && (countdown.is_some() || (is_wide && self.surroundings.own.debt(Allowance::plain(self.tolerance)) > 0))
+        lifted_at.is_none()
+            && (countdown.is_some() || (is_wide && self.surroundings.own.debt(Allowance::plain(self.tolerance)) > 0))
     }
 
     /// The progress that a visit would begin with. Close to its aim, a small gain is a large part of what is left.
     pub fn progress(&self) -> Progress {
-        let debt = self.surroundings.shared.debt(Allowance::plain(self.schedule.later_visit.aim * self.tolerance)).max(0);
+        let debt =
+            self.surroundings.shared.debt(Allowance::plain(self.schedule.later_visit.aim * self.tolerance)).max(0);
         let Balance { gap, energy, .. } = self.surroundings.shared;
         let [least, most] = self.schedule.progress;
         self.standing.progress.observe(debt, (10.0 * gap as f64 / energy.max(1) as f64).clamp(least, most))

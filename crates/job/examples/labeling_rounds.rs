@@ -91,7 +91,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             let inbox = inbox(&job, tile, |other| &tiles[other.0 as usize].step.record);
             let began = Instant::now();
             let is_same = !has_worked[tile.0 as usize] && inbox == old.inbox;
-            let sums = if is_same { old.partial_sums.clone() } else { job.partial_sums(tile, &old.step.record, &inbox) };
+            let sums =
+                if is_same { old.partial_sums.clone() } else { job.partial_sums(tile, &old.step.record, &inbox) };
             (sums, inbox, began.elapsed().as_secs_f64())
         });
         seconds.push(work[0].seconds + work[1].seconds + sums.iter().map(|sums| sums.2).sum::<f64>());

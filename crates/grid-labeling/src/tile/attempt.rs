@@ -16,6 +16,7 @@ use seamline_model::{Grid, InputError, Label, Rect};
 use serde::{Deserialize, Serialize};
 
 use super::{Neighbour, Record, Step, Task, labels_along};
+use crate::codec::{self, Compressed};
 use crate::pyramid::{Level, Pyramid, Resolution, places};
 use crate::schedule::{Effort, Solved, share, solve};
 use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust, Unpacked, extrapolate};
@@ -23,7 +24,6 @@ use crate::seam_messages::{Detail, EXACT_BITS};
 use crate::simd::Word;
 use crate::subproblem::{Beyond, Flows, Loader, LocalGaps, Seams, Subproblem};
 use crate::units::Units;
-use crate::codec::{self, Compressed};
 
 /// The front of a tile's state. The messages of its pixels, if it keeps any, follow it.
 #[derive(Default, Serialize, Deserialize)]
@@ -63,7 +63,8 @@ impl<W: Word> Task<'_, W> {
         let resolution = level.resolution;
 
         // A solution on smaller cells is of no use on larger ones.
-        let mut last = solution.map(|last| last.decompress()).filter(|last| last.flows.resolution.cell >= resolution.cell);
+        let mut last =
+            solution.map(|last| last.decompress()).filter(|last| last.flows.resolution.cell >= resolution.cell);
         let mut multipliers = match &mut last {
             Some(last) if last.flows.resolution.cell == resolution.cell => std::mem::take(&mut last.multipliers),
             _ => Default::default(),
@@ -93,7 +94,6 @@ impl<W: Word> Task<'_, W> {
         };
         let flows = subproblem.sweep_to_flows(resolution);
 
-        if crate::tun("LOG", 0.0) > 0.0 { eprintln!("C {} {} {} cell {} countdown {} gap {:.0} seam {:.0} lanes {:.0}", self.turn.round, self.rect.top / self.rect.height as u64, self.rect.left / self.rect.width as u64, resolution.cell, countdown, solved.local_gap.total() as f64 / resolution.unit, seam_gap as f64 / resolution.unit, subproblem.blocks.iter().map(|b| b.vectors() * 16).sum::<usize>() as f64 / subproblem.blocks.len() as f64); }
         if index == 0 && self.has_news(resolution, seam_gap + solved.local_gap.total()) {
             countdown = countdown.max(schedule.countdown_after_news());
         }

@@ -155,7 +155,6 @@ impl<W: Word> Solver for TileSolver<W> {
             countdown = countdown.max(other.coarse.map(|coarse| coarse.countdown));
         }
         let own = note.inside + seams.part(2);
-        if crate::tun("LOG", 0.0) > 0.0 { let (r, c) = self.tiling.position(tile); eprintln!("S {r} {c} own {} seams {} energy {}", own.gap >> self.units.shift, seams.gap >> self.units.shift, own.energy >> self.units.shift); }
         // A tile closes its own gap first, which would leave the last errors lined up along the seams.
         let seams = Balance { gap: seams.gap * self.schedule.seam_weight, ..seams };
         let shared = if inbox.is_empty() { own } else { (note.inside + neighbours + seams).part(2) };
@@ -168,7 +167,11 @@ impl<W: Word> Solver for TileSolver<W> {
             retired_gap: if situation.has_retired() { own.gap.into() } else { 0 },
             is_attempt_owed: situation.is_owed_attempt(),
             flat_pixels: note.inside.flat_pixels as u64,
-            surplus: if shared.flat_pixels > 0 { 0 } else { (-shared.debt(Allowance::plain(self.config.tolerance))).into() },
+            surplus: if shared.flat_pixels > 0 {
+                0
+            } else {
+                (-shared.debt(Allowance::plain(self.config.tolerance))).into()
+            },
             worst: TileGap { tile, local_gap: own.gap, bound: own.energy - own.gap },
             steps: u64::from(note.standing.visits + note.standing.coarse_rounds),
             border_bytes: note.border_bytes,

@@ -44,7 +44,9 @@ impl<W: Word> Task<'_, W> {
         let (mut coarse, kept): (Coarse, _) = codec::decode_front(turn.packed_state);
         let solution = coarse.solution.as_ref().map(Compressed::decompress);
         let mut labels = if visit == Visit::First { None } else { Some(self.last_labels()?) };
-        if let (Visit::Lift, Some(labels), Some(pyramid), Some(solution)) = (visit, &mut labels, &coarse.pyramid, &solution) {
+        if let (Visit::Lift, Some(labels), Some(pyramid), Some(solution)) =
+            (visit, &mut labels, &coarse.pyramid, &solution)
+        {
             lift_labels(labels, rect, &pyramid.flats, solution);
         }
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
@@ -113,7 +115,8 @@ impl<W: Word> Task<'_, W> {
     fn last_labels(&self) -> Result<Vec<Label>, InputError> {
         decode_labels(&self.turn.record.output, self.rect).ok_or_else(|| {
             let Rect { top, left, .. } = self.rect;
-            let why = format!("the saved labels at row {top}, column {left} are not those of this job; submit it again");
+            let why =
+                format!("the saved labels at row {top}, column {left} are not those of this job; submit it again");
             InputError::Changed(why)
         })
     }
@@ -252,7 +255,6 @@ impl<W: Word> Task<'_, W> {
             pixel_sweeps: self.note.pixel_sweeps + solved.pixel_sweeps,
             digest: Digest::of(&codec::encode(&self.rect), &solved.labels),
         };
-        if crate::tun("LOG", 0.0) > 0.0 { let (rect, solver) = (self.rect, self.solver); eprintln!("V {} {} {} visit{} gap {} energy {} bound {} sweeps {:.1} lanes {:.0} flat {}", self.turn.round, rect.top / rect.height as u64, rect.left / rect.width as u64, if standing.visits == 1 { 0 } else if standing.lifted_at == Some(standing.visits) { 1 } else { 2 }, solved.local_gap.total() >> solver.units.shift, inside.energy >> solver.units.shift, subproblem.bound() >> solver.units.shift, solved.pixel_sweeps as f64 / rect.area() as f64, subproblem.blocks.iter().map(|b| b.vectors() * 16).sum::<usize>() as f64 / subproblem.blocks.len() as f64, flats.is_near.iter().filter(|&&n| n).count()); }
         let gap = solved.local_gap.total() as f32 / (energy - solved.local_gap.total()).max(1) as f32;
         output::record(self.turn.round, &self.turn.directive, borders, note, gap, &solved.labels)
     }

@@ -124,7 +124,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::simd::Portable;
+    use crate::simd::Plain;
 
     proptest! {
         #[test]
@@ -132,7 +132,7 @@ mod tests {
             let kinds = [&words.as_chunks().0[..n], &words.as_chunks().0[16 - n..]];
             let messages: Vec<Lanes<u32>> = order.iter().flat_map(|&kind| kinds[kind]).copied().collect();
             let (mut bytes, mut back) = (Vec::new(), vec![[0; LANES]; messages.len()]);
-            write_all::<Portable, u32>(&messages, n, &mut bytes);
+            write_all::<Plain, u32>(&messages, n, &mut bytes);
             prop_assert!(bytes.len() <= order.len() * bytes_max::<u32>(n * LANES));
             let mut rest = &bytes[..];
             read_all(&mut rest, &mut back, n);

@@ -7,10 +7,10 @@ use std::marker::PhantomData;
 
 use seamline_model::math;
 
-use crate::vector::{Floats, Real, Target, Vector, apart, inlined};
+use crate::vector::{Floats, Real, Simd, Vector, apart, inlined};
 
 pub(crate) trait Domain: 'static {
-    type Target: Target;
+    type Target: Simd;
     type Float: Real;
     /// A vector of weights, or of plain numbers where a name says so.
     type Weights: Vector<Float = Self::Float>;
@@ -99,7 +99,7 @@ fn dropped_bits(reach: f32) -> u32 {
     octaves.next_power_of_two().trailing_zeros() + 23 - 15
 }
 
-impl<T: Target, V: Vector<Float = f32>> Domain for Odds<T, V> {
+impl<T: Simd, V: Vector<Float = f32>> Domain for Odds<T, V> {
     type Target = T;
     type Float = f32;
     type Weights = V;
@@ -147,7 +147,7 @@ impl<T: Target, V: Vector<Float = f32>> Domain for Odds<T, V> {
 
 pub(crate) struct Logs<T, V>(PhantomData<(T, V)>);
 
-impl<T: Target, V: Vector<Float = f64>> Domain for Logs<T, V> {
+impl<T: Simd, V: Vector<Float = f64>> Domain for Logs<T, V> {
     type Target = T;
     type Float = f64;
     type Weights = V;

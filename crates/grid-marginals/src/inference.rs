@@ -1,14 +1,14 @@
 //! One round of one tile, for whoever brings the scores: [`Marginals`](crate::Marginals), or a learner.
 
 use bytes::Bytes;
-use seamline_model::{Isa, Level, Needs, Side, math};
+use seamline_model::{Isa, Level, Needs, Side, math, vectorised};
 
 use crate::domain::{Domain, Logs, Odds};
 use crate::plan::{FAST_NATS_MAX, Plan};
 use crate::seam::{self, Seam};
 use crate::sheet::{BALANCE, READ, SEND, Sheet};
 use crate::state::Kept;
-use crate::vector::{self, Floats, Real, Target, Vector, apart};
+use crate::vector::{Eight, F32x8, F32x16, F64x8, Floats, Pair, Plain, Real, Simd, Vector, apart};
 
 /// The part of the way to its new level that a border goes. All tiles balance at once against the same stale cavities,
 /// and where edges are strong they would otherwise swing for ever.
@@ -129,13 +129,12 @@ impl Inference {
     /// Runs a round of a tile.
     pub fn run(&self, tile: Tile<'_>, visit: Visit<'_>, scores: ReadRow<'_>, beliefs: TakeRow<'_>) -> Outcome {
         let call = Call { plan: &self.plan, stride: self.stride, tile, visit, scores, beliefs };
-        match self.isa.level() {
-            #[cfg(target_arch = "x86_64")]
-            Level::Avx512 => call.on::<vector::x86::Avx512>(),
-            #[cfg(target_arch = "x86_64")]
-            Level::Avx2 => call.on::<vector::x86::Avx2>(),
-            _ => call.on::<vector::Plain>(),
-        }
+        // A copy of the kernels for the portable level would add a third to the time of compiling them.
+        vectorised!(self.isa, S => if const { matches!(S::LEVEL, Level::Avx2 | Level::Avx512) } {
+            call.on::<S, F32x8<S>, F32x16<S>, F64x8<S>>()
+        } else {
+            call.on::<Plain, Eight<f32>, Pair<Eight<f32>>, Eight<f64>>()
+        })
     }
 }
 
@@ -183,11 +182,16 @@ struct Call<'a> {
 }
 
 impl Call<'_> {
-    fn on<T: Target>(self) -> Outcome {
+    fn on<S: Simd, Few, Many, Precise>(self) -> Outcome
+    where
+        Few: Vector<Float = f32>,
+        Many: Vector<Float = f32>,
+        Precise: Vector<Float = f64>,
+    {
         match (self.plan.is_fast, self.plan.lanes()) {
-            (true, 8) => self.run::<Odds<T, T::F32x8>>(),
-            (true, _) => self.run::<Odds<T, T::F32x16>>(),
-            (false, _) => self.run::<Logs<T, T::F64x8>>(),
+            (true, 8) => self.run::<Odds<S, Few>>(),
+            (true, _) => self.run::<Odds<S, Many>>(),
+            (false, _) => self.run::<Logs<S, Precise>>(),
         }
     }
 

@@ -12,7 +12,7 @@ use crate::edge::{Edge, Penalty, Table};
 use crate::inference::{ReadRow, TakeRow, Tile};
 use crate::plan::Plan;
 use crate::reading::{Belief, Reading};
-use crate::vector::{Floats, Real, Target, Vector, flat_mut};
+use crate::vector::{Floats, Real, Vector, flat_mut};
 
 /// With few labels a pass takes so many rows at once, each a pixel behind the last, to have independent work.
 pub(crate) const STRIP: usize = 4;
@@ -180,7 +180,7 @@ impl<'a, D: Domain> Sheet<'a, D> {
         }
         for j in 0..vectors {
             for part in (0..PARTS).filter(|_| vectors > 1) {
-                D::Target::prefetch(soon.wrapping_add(PARTS * j + part));
+                seamline_model::simd::prefetch(soon.wrapping_add(PARTS * j + part));
             }
             if MODE == BALANCE {
                 multiplier[j] = D::balance(D::times(fresh[0][j], left[0][j]), D::times(fresh[1][j], left[1][j]));

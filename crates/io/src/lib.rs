@@ -3,6 +3,8 @@
 //! A [`Folder`] or a [`Mosaic`] is a small description that is made once, checks its input, and can be sent to other machines. Each of
 //! them opens it as a [`Grid`] and reads only the rectangles that it needs.
 
+#![forbid(unsafe_code)]
+
 pub mod access;
 pub mod ahead;
 mod blob;

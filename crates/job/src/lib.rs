@@ -21,6 +21,8 @@
 //! | `evaluate` | How well a finished map matches its annotations |
 //! | `sketch` | From some of them to a small picture |
 
+#![forbid(unsafe_code)]
+
 mod contained;
 mod engine;
 mod evaluate;

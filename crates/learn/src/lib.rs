@@ -17,6 +17,7 @@
 //! | `evaluation` | Those and the quality of borders, for a map of any size |
 //! | `matrix` | Products and eigenvectors, with the same bits on every processor |
 
+#![forbid(unsafe_code)]
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod classes;

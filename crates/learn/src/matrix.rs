@@ -1,14 +1,13 @@
 //! The linear algebra that learning needs, with every operation in a fixed order.
 
-use bytemuck::Pod;
-use seamline_model::{Isa, Level};
+use fearless_simd::{SimdBase, f32x16};
+use seamline_model::simd::Simd;
+use seamline_model::{Isa, vectorised};
 
 /// The rows of the right factor and of a product are padded to a multiple of this.
 pub const LANES: usize = 16;
 /// The rows of a product that are made at once. Their sums just fit the registers of AVX2.
 const ROWS: usize = 6;
-
-type Lanes = [f32; LANES];
 
 /// A length with its padding.
 pub fn padded(length: usize) -> usize {
@@ -26,44 +25,10 @@ pub struct Strided<'a> {
 ///
 /// Each entry is summed in the order of `k`, with no fused operation, so the instruction set changes no bit.
 pub fn multiply(isa: Isa, left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
-    match isa.level() {
-        Level::Plain => plain(left, right, width, product),
-        // SAFETY: an `Isa` is one that this processor has.
-        #[cfg(target_arch = "x86_64")]
-        Level::Avx2 => unsafe { x86::avx2(left, right, width, product) },
-        // SAFETY: as above.
-        #[cfg(target_arch = "x86_64")]
-        Level::Avx512 => unsafe { x86::avx512(left, right, width, product) },
-        _ => blocked(left, right, width, product, |sum: &mut Lanes, factor, lanes| {
-            sum.iter_mut().zip(lanes).for_each(|(sum, lane)| *sum += factor * lane);
-        }),
-    }
-}
-
-/// Left to itself the compiler gathers across the rows, which takes fifteen times as long.
-#[cfg(target_arch = "x86_64")]
-mod x86 {
-    use std::arch::x86_64::*;
-
-    use bytemuck::cast;
-
-    use super::{Strided, blocked};
-
-    #[target_feature(enable = "avx2")]
-    pub fn avx2(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
-        blocked(left, right, width, product, |sum: &mut [__m256; 2], factor, lanes| {
-            let (factor, [low, high]): (_, [__m256; 2]) = (_mm256_set1_ps(factor), cast(*lanes));
-            *sum =
-                [_mm256_add_ps(sum[0], _mm256_mul_ps(factor, low)), _mm256_add_ps(sum[1], _mm256_mul_ps(factor, high))];
-        });
-    }
-
-    #[target_feature(enable = "avx512f")]
-    pub fn avx512(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
-        blocked(left, right, width, product, |sum: &mut __m512, factor, lanes| {
-            *sum = _mm512_add_ps(*sum, _mm512_mul_ps(_mm512_set1_ps(factor), cast(*lanes)));
-        });
-    }
+    vectorised!(isa, S => match S::PLAIN {
+        true => plain(left, right, width, product),
+        false => blocked::<S>(left, right, width, product),
+    })
 }
 
 fn plain(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
@@ -73,36 +38,35 @@ fn plain(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
     }
 }
 
-/// `add` adds a factor times some lanes to a sum, which is held in whatever registers suit.
 #[inline(always)]
-fn blocked<Sum: Pod>(
-    left: Strided<'_>,
-    right: &[f32],
-    width: usize,
-    product: &mut [f32],
-    add: impl Fn(&mut Sum, f32, &Lanes),
-) {
+fn blocked<S: Simd>(left: Strided<'_>, right: &[f32], width: usize, product: &mut [f32]) {
     let (rows, inner, vectors) = (product.len() / width, right.len() / width, width / LANES);
     if rows == 0 || inner == 0 {
         return product.fill(0.0);
     }
-    assert!(width.is_multiple_of(LANES) && (rows - 1) * left.steps.0 + (inner - 1) * left.steps.1 < left.values.len());
-    let (right, product) = (right.as_chunks::<LANES>().0, product.as_chunks_mut::<LANES>().0);
-    for vector in 0..vectors {
-        for first in (0..rows).step_by(ROWS) {
-            // A last block that is short makes its last row several times.
-            let row = |i: usize| (first + i).min(rows - 1);
-            let mut sums = [Sum::zeroed(); ROWS];
-            for k in 0..inner {
-                let lanes = &right[k * vectors + vector];
-                for (i, sum) in sums.iter_mut().enumerate() {
-                    // SAFETY: the assertion covers the last row and the last `k`.
-                    let factor = unsafe { *left.values.get_unchecked(row(i) * left.steps.0 + k * left.steps.1) };
-                    add(sum, factor, lanes);
+    assert!(width.is_multiple_of(LANES));
+    let right = right.as_chunks::<LANES>().0;
+    let product = product.as_chunks_mut::<LANES>().0;
+    // The left factor's rows are packed side by side, so that the inner loop has no index to work out or to check.
+    let mut packed = vec![[0.0; ROWS]; inner];
+    for (first, product) in (0..rows).step_by(ROWS).zip(product.chunks_mut(ROWS * vectors)) {
+        for (k, factors) in packed.iter_mut().enumerate() {
+            for (row, factor) in (first..rows).zip(factors) {
+                *factor = left.values[row * left.steps.0 + k * left.steps.1];
+            }
+        }
+        for vector in 0..vectors {
+            let mut sums = [f32x16::splat(S::proof(), 0.0); ROWS];
+            for (factors, row) in packed.iter().zip(right.chunks_exact(vectors)) {
+                let lanes = f32x16::load_array_ref(S::proof(), &row[vector]);
+                for (sum, &factor) in sums.iter_mut().zip(factors) {
+                    *sum += lanes * factor;
                 }
             }
-            for (i, sum) in sums.iter().enumerate() {
-                product[row(i) * vectors + vector] = bytemuck::cast(*sum);
+            for (i, sum) in sums.into_iter().enumerate() {
+                if let Some(lanes) = product.get_mut(i * vectors + vector) {
+                    sum.store_array(lanes);
+                }
             }
         }
     }

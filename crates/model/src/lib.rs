@@ -8,7 +8,7 @@
 //! | [`graph`] | The region graph, and its pieces |
 //! | `image` | Features and annotations, to learn from |
 //! | [`codec`], [`report`] | The bytes of records, and the words that all judges share |
-//! | `isa`, [`math`] | Instruction sets, and an `exp` and `ln` that give the same bits on all |
+//! | [`simd`], [`math`] | Instruction sets, and an `exp` and `ln` that give the same bits on all |
 //!
 //! Nothing here knows of files, sockets, threads or time.
 
@@ -17,11 +17,11 @@
 pub mod codec;
 pub mod graph;
 pub mod report;
+pub mod simd;
 
 mod dense;
 mod grid;
 mod image;
-mod isa;
 mod lockstep;
 pub mod math;
 mod program;
@@ -31,8 +31,8 @@ mod wrapper;
 pub use dense::DenseGrid;
 pub use grid::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, Shape};
 pub use image::{Image, Pixels, Scene, UNLABELED};
-pub use isa::{Isa, Level};
 pub use lockstep::{Lockstep, inbox};
 pub use program::{Needs, Program, Record, Round, Step, TileId, Turn, Verdict};
+pub use simd::{Isa, Level};
 pub use tiling::{Side, Tiling};
 pub use wrapper::Wrapper;

@@ -36,6 +36,7 @@
 //! | `node` | Passes each input to its part, and runs the parts in order |
 //! | `voters` | The rules for the members of the cluster's own etcd. Drivers use them, and no other part does |
 
+#![forbid(unsafe_code)]
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod api;

@@ -34,6 +34,7 @@
 //!
 //! Nothing here knows of files, sockets, threads or time.
 
+#![forbid(unsafe_code)]
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod cycles;

@@ -3,17 +3,20 @@
 //! A kernel is written once, generic over a [`Simd`], and [`vectorised!`] picks the copy to run. All arithmetic is
 //! exact, so every copy gives the same bits.
 
-mod portable;
 mod prefetch;
+mod vectors;
 #[cfg(target_arch = "x86_64")]
-pub(crate) mod x86;
+mod x86;
 
 use std::fmt;
 use std::ops::{Add, Mul, Sub};
 
-pub(crate) use portable::Portable;
+pub(crate) use fearless_simd::{i16x32 as ScoresIn, u16x16 as Narrow, u32x16 as Wide};
 pub(crate) use prefetch::{Prefetch, prefetch};
-pub(crate) use seamline_model::{Isa, Level};
+#[cfg(test)]
+pub(crate) use seamline_model::simd::Plain;
+pub(crate) use seamline_model::simd::Simd;
+pub(crate) use seamline_model::{Isa, vectorised};
 
 /// The lanes of one vector.
 pub(crate) const LANES: usize = 16;
@@ -62,7 +65,7 @@ pub(crate) trait Word:
 }
 
 impl Word for u16 {
-    type In<S: Simd> = S::Narrow;
+    type In<S: Simd> = Narrow<S>;
     const ZERO: u16 = 0;
     const MAX: u16 = u16::MAX;
 
@@ -74,30 +77,13 @@ impl Word for u16 {
 }
 
 impl Word for u32 {
-    type In<S: Simd> = S::Wide;
+    type In<S: Simd> = Wide<S>;
     const ZERO: u32 = 0;
     const MAX: u32 = u32::MAX;
 
     #[inline(always)]
     fn of(value: u32) -> u32 {
         value
-    }
-}
-
-/// An instruction set's registers.
-pub(crate) trait Simd {
-    /// Whether kernels that have a plain twin must run that instead.
-    const PLAIN: bool = false;
-    type Narrow: Vector<u16>;
-    type Wide: Vector<u32>;
-    type Scores: ScoreVector;
-
-    /// Calls `body` from a function of its own that may use these instructions.
-    ///
-    /// LLVM's time grows with the square of a function's size, so a kernel with many copies should keep them apart.
-    #[inline]
-    fn apart<R>(body: impl FnOnce() -> R) -> R {
-        body()
     }
 }
 
@@ -119,7 +105,10 @@ pub(crate) trait Vector<W: Copy>: Copy {
         self.or(other).sub(self.xor(other).half())
     }
     /// Each lane halved, rounding down.
-    fn half(self) -> Self;
+    #[inline(always)]
+    fn half(self) -> Self {
+        self.halved(1)
+    }
     /// Each lane halved so many times.
     fn halved(self, times: u32) -> Self;
     /// The least lane.
@@ -143,8 +132,14 @@ pub(crate) trait Vector<W: Copy>: Copy {
     #[inline(always)]
     fn gatherer(sources: Lanes<u8>, _vectors: usize) -> impl Fn(&[Lanes<W>]) -> Self {
         #[inline(always)]
-        move |vectors| Self::load(&std::array::from_fn(|i| vectors.as_flattened()[usize::from(sources[i])]))
+        move |vectors| Self::load(&gather(vectors, sources))
     }
+}
+
+/// The plain twin of [`Vector::gatherer`].
+#[inline(always)]
+fn gather<W: Copy>(vectors: &[Lanes<W>], sources: Lanes<u8>) -> Lanes<W> {
+    sources.map(|source| vectors.as_flattened()[usize::from(source)])
 }
 
 /// [`CHUNK`] signed scores in registers. Sums wrap.
@@ -196,60 +191,6 @@ pub(crate) fn find<S: Simd, W: Word>(vectors: &[Lanes<W>], word: W) -> usize {
     unreachable!("the word was taken from these vectors")
 }
 
-/// Runs the plain twins, with portable vectors for the rest.
-pub(crate) struct Plain;
-
-impl Simd for Plain {
-    const PLAIN: bool = true;
-    type Narrow = <Portable as Simd>::Narrow;
-    type Wide = <Portable as Simd>::Wide;
-    type Scores = <Portable as Simd>::Scores;
-}
-
-/// `vectorised!(isa, S => expression)` evaluates the expression with the type `S` standing for the instruction set.
-///
-/// Only code that is inlined into the expression is compiled for that set, so kernels are `#[inline(always)]`.
-macro_rules! vectorised {
-    ($isa:expr, $S:ident => $body:expr) => {{
-        use $crate::simd;
-        match $isa.level() {
-            simd::Level::Plain => {
-                type $S = simd::Plain;
-                <$S as simd::Simd>::apart(
-                    #[inline(never)]
-                    || $body,
-                )
-            }
-            simd::Level::Portable => {
-                type $S = simd::Portable;
-                <$S as simd::Simd>::apart(
-                    #[inline(never)]
-                    || $body,
-                )
-            }
-            #[cfg(not(target_arch = "x86_64"))]
-            simd::Level::Avx2 | simd::Level::Avx512 => unreachable!("only x86-64 has these"),
-            #[cfg(target_arch = "x86_64")]
-            simd::Level::Avx2 => {
-                type $S = simd::x86::Avx2;
-                <$S as simd::Simd>::apart(
-                    #[inline(always)]
-                    || $body,
-                )
-            }
-            #[cfg(target_arch = "x86_64")]
-            simd::Level::Avx512 => {
-                type $S = simd::x86::Avx512;
-                <$S as simd::Simd>::apart(
-                    #[inline(always)]
-                    || $body,
-                )
-            }
-        }
-    }};
-}
-pub(crate) use vectorised;
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -270,10 +211,10 @@ mod tests {
 
     proptest! {
         #[test]
-        fn every_instruction_set_equals_the_portable_one(a: Lanes<u16>, b: Lanes<u16>, c: Lanes<u32>, d: Lanes<u32>) {
+        fn every_instruction_set_equals_the_plain_one(a: Lanes<u16>, b: Lanes<u16>, c: Lanes<u32>, d: Lanes<u32>) {
             for isa in Isa::available() {
-                prop_assert_eq!(vectorised!(isa, S => everything::<S, _>(a, b, a)), everything::<Portable, _>(a, b, a));
-                prop_assert_eq!(vectorised!(isa, S => everything::<S, _>(c, d, a)), everything::<Portable, _>(c, d, a));
+                prop_assert_eq!(vectorised!(isa, S => everything::<S, _>(a, b, a)), everything::<Plain, _>(a, b, a));
+                prop_assert_eq!(vectorised!(isa, S => everything::<S, _>(c, d, a)), everything::<Plain, _>(c, d, a));
             }
         }
     }

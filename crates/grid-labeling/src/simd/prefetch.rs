@@ -2,6 +2,8 @@
 //!
 //! A subproblem is larger than a core's own cache, and no processor foresees a walk along diagonals.
 
+use seamline_model::simd::prefetch as hint;
+
 use super::Lanes;
 
 const LINE_BYTES: usize = 64;
@@ -39,14 +41,5 @@ impl Prefetch {
 pub(crate) fn prefetch<T>(array: &[T]) {
     for offset in (0..size_of_val(array)).step_by(LINE_BYTES) {
         hint(array.as_ptr().cast::<u8>().wrapping_add(offset));
-    }
-}
-
-#[inline(always)]
-fn hint(_place: *const u8) {
-    // SAFETY: every x86-64 has this instruction, and it accepts any address.
-    #[cfg(target_arch = "x86_64")]
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_place.cast());
     }
 }

@@ -144,7 +144,7 @@ mod tests {
     use seamline_model::{DenseGrid, Isa, Label, Shape};
 
     use super::*;
-    use crate::simd::{Portable, vectorised};
+    use crate::simd::{Plain, vectorised};
 
     /// With and without padding in the last vector.
     const LABELS: [usize; 2] = [100, 96];
@@ -192,7 +192,7 @@ mod tests {
             let units = Units::<u16>::new(&grid, Isa::best());
             let mut outgoing = vec![[u16::MAX; LANES]; sender.vectors()];
             outgoing.as_flattened_mut().iter_mut().zip(costs).for_each(|(word, cost)| *word = cost);
-            level::<Portable, u16>(&mut outgoing, units.penalty.cap(STRENGTH));
+            level::<Plain, u16>(&mut outgoing, units.penalty.cap(STRENGTH));
             let is_right = |receiver, message: &[Lanes<u16>], constant: i64| {
                 let expected = by_pairs(&units, way, [&sender, receiver], outgoing.as_flattened());
                 expected.iter().zip(message.as_flattened()).all(|(&expected, &word)| expected == word.wide() + constant)

@@ -14,7 +14,9 @@ use seamline_model::{LABELS_MAX, Label};
 
 use super::EDGE;
 use super::palette::Palette;
-use crate::simd::{CHUNK, Chunk, Isa, LANES, Lanes, ScoreVector, Simd, Vector, ones, vectorised};
+use crate::simd::{
+    CHUNK, Chunk, Isa, LANES, Lanes, Narrow, ScoreVector, ScoresIn, Simd, Vector, Wide, ones, vectorised,
+};
 use crate::sparse::in_use;
 
 /// The height and width of a cell. Until a block has labels, each cell's best label stands in for them.
@@ -144,9 +146,9 @@ impl<'a, const C: usize> Screening<'a, C> {
     /// `first_masked` need none.
     #[inline(always)]
     fn highest<S: Simd>(chunks: &[Chunk], mask: &[Chunk; C], first_masked: usize) -> i16 {
-        let mut highest = S::Scores::splat(i16::MIN);
+        let mut highest = ScoresIn::<S>::splat(i16::MIN);
         for i in 0..C {
-            let scores = S::Scores::load(&chunks[i]);
+            let scores = ScoresIn::<S>::load(&chunks[i]);
             highest = highest.max(if i < first_masked { scores } else { scores.min(ScoreVector::load(&mask[i])) });
         }
         highest.greatest()
@@ -187,9 +189,9 @@ impl<'a, const C: usize> Screening<'a, C> {
     #[inline(always)]
     fn add<S: Simd>(&self, terms: &[Term], gain_max: u16, sums: &mut Sums<C>) {
         for terms in terms.chunks((u16::MAX / gain_max).into()) {
-            let (mut partial, mut floors) = ([S::Scores::splat(0); C], 0i16);
+            let (mut partial, mut floors) = ([ScoresIn::<S>::splat(0); C], 0i16);
             for term in terms {
-                let (chunks, floor) = (self.chunks(term.start as usize), S::Scores::splat(term.floor));
+                let (chunks, floor) = (self.chunks(term.start as usize), ScoresIn::<S>::splat(term.floor));
                 for i in 0..C {
                     partial[i] = floor.max(ScoreVector::load(&chunks[i])).add(partial[i]);
                 }
@@ -286,7 +288,7 @@ impl<'a, const C: usize> Screening<'a, C> {
         // Most labels have no claim, and need not be ranked.
         let (mut ranks, mut claimants) = ([0; LABELS_MAX], 0);
         for (vector, claims) in claims.as_flattened().as_chunks().0.iter().enumerate() {
-            for lane in ones(!S::Wide::load(claims).equal(Vector::splat(0)) & in_use(vector, count)) {
+            for lane in ones(!Wide::<S>::load(claims).equal(Vector::splat(0)) & in_use(vector, count)) {
                 ranks[claimants] = (REQUIRED - claims[lane]) << 8 | (vector * LANES + lane) as u32;
                 claimants += 1;
             }
@@ -324,11 +326,11 @@ impl<'a, const C: usize> Screening<'a, C> {
             let padding = from_fn(|lane| if lane <= (labels - 1) % LANES { 0 } else { u16::MAX });
             for (y, row) in costs.chunks_exact_mut(width * n).enumerate() {
                 for (x, costs) in row.chunks_exact_mut(n).enumerate() {
-                    let best = S::Narrow::splat(self.best[y][x] as u16);
+                    let best = Narrow::<S>::splat(self.best[y][x] as u16);
                     for (costs, scores) in costs.iter_mut().zip(vectors(y, x)) {
                         *costs = best.sub(Vector::load(scores)).lanes();
                     }
-                    costs[n - 1] = S::Narrow::load(&costs[n - 1]).or(Vector::load(&padding)).lanes();
+                    costs[n - 1] = Narrow::<S>::load(&costs[n - 1]).or(Vector::load(&padding)).lanes();
                 }
             }
             return costs;
@@ -340,7 +342,7 @@ impl<'a, const C: usize> Screening<'a, C> {
         }
         for i in 0..n {
             let sources = from_fn(|lane| singles[(i * LANES + lane).min(singles.len() - 1)]);
-            gatherers.push(S::Narrow::gatherer(sources, C * CHUNK / LANES));
+            gatherers.push(Narrow::<S>::gatherer(sources, C * CHUNK / LANES));
         }
         let (last, others) = gatherers.split_last().expect("a palette has lanes");
         // Row by row, so that the scores stay in the nearest cache.
@@ -349,11 +351,11 @@ impl<'a, const C: usize> Screening<'a, C> {
             for x in 0..width {
                 let rest = Self::highest::<S>(self.chunks(self.start(y, x)), &rest, 0);
                 let scores = last(vectors(y, x)).with_last(rest as u16);
-                row[x * n + n - 1] = S::Narrow::splat(best[x] as u16).sub(scores).lanes();
+                row[x * n + n - 1] = Narrow::<S>::splat(best[x] as u16).sub(scores).lanes();
             }
             for (i, gather) in others.iter().enumerate() {
                 for x in 0..width {
-                    row[x * n + i] = S::Narrow::splat(best[x] as u16).sub(gather(vectors(y, x))).lanes();
+                    row[x * n + i] = Narrow::<S>::splat(best[x] as u16).sub(gather(vectors(y, x))).lanes();
                 }
             }
         }

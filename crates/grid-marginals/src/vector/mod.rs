@@ -1,16 +1,17 @@
-//! Vectors of floats, and the instruction sets that hold them.
+//! Vectors of floats.
 //!
-//! How many lanes a job's vectors have, and so the order of every sum, does not depend on the processor. One that has
-//! no register so wide uses a [`Pair`] of narrower ones, down to the plain twin: pairs of pairs of single floats. IEEE
-//! arithmetic then gives the same bits on each.
+//! How many lanes a job's vectors have, and so the order of every sum, does not depend on the processor. The plain twin
+//! of a vector is made of [`Pair`]s of pairs of single floats. IEEE arithmetic then gives the same bits on each.
 
-#[cfg(target_arch = "x86_64")]
-pub(crate) mod x86;
+mod registers;
 
 use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable};
 pub(crate) use seamline_model::math::Floats;
+pub(crate) use seamline_model::simd::{Plain, Simd};
+
+pub(crate) use registers::{F32x8, F32x16, F64x8};
 
 /// `f32` or `f64`.
 pub(crate) trait Real: Floats<Float = Self> + Pod + PartialOrd {
@@ -146,40 +147,13 @@ impl<V: Vector> Pair<V> {
     }
 }
 
-/// An instruction set. Code that is generic over one may run only on a processor that has it, which
-/// [`Inference::run`](crate::Inference::run) sees to.
-pub(crate) trait Target: 'static {
-    type F32x8: Vector<Float = f32>;
-    type F32x16: Vector<Float = f32>;
-    type F64x8: Vector<Float = f64>;
+/// Eight floats that are in no register.
+pub(crate) type Eight<Float> = Pair<Pair<Pair<Float>>>;
 
-    /// Runs `work`, which must be `#[inline(always)]`, as a function of its own with these instructions.
-    ///
-    /// Every large piece goes through this: inlined into one function, they take minutes to compile.
-    fn apart<Result>(work: impl FnOnce() -> Result) -> Result;
-
-    /// Says that a vector will soon be needed.
-    #[inline(always)]
-    fn prefetch<V>(_vector: *const V) {}
-}
-
-pub(crate) struct Plain;
-
-impl Target for Plain {
-    type F32x8 = Pair<Pair<Pair<f32>>>;
-    type F32x16 = Pair<Self::F32x8>;
-    type F64x8 = Pair<Pair<Pair<f64>>>;
-
-    #[inline(never)]
-    fn apart<Result>(work: impl FnOnce() -> Result) -> Result {
-        work()
-    }
-}
-
-/// Compiles a block [apart](Target::apart).
+/// Compiles a block [apart](Simd::apart). Inlined into one function, the large pieces take minutes to compile.
 macro_rules! apart {
     ($target:ty, $work:expr) => {
-        <$target as $crate::vector::Target>::apart(
+        <$target as $crate::vector::Simd>::apart(
             #[inline(always)]
             || $work,
         )

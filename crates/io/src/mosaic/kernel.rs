@@ -9,12 +9,11 @@ use super::rows;
 pub type Kernel = Box<dyn Fn(&Scene, Rect, &mut Patch) + Send + Sync>;
 
 pub fn new(scene: &Scene, isa: Isa) -> Kernel {
-    match isa.level() {
-        Level::Plain => Box::new(Scene::fill),
-        #[cfg(target_arch = "x86_64")]
-        Level::Avx2 | Level::Avx512 => super::x86::kernel(scene, isa),
-        _ => portable(scene),
+    #[cfg(target_arch = "x86_64")]
+    if let Some(kernel) = super::x86::kernel(scene, isa) {
+        return kernel;
     }
+    if isa.level() == Level::Plain { Box::new(Scene::fill) } else { portable(scene) }
 }
 
 /// Works in 16-bit lanes alone, which every processor multiplies well. A sum has 20 bits, so with each feature split

@@ -10,24 +10,34 @@ use super::kernel::Kernel;
 use super::plain::{BANDS, FAMILIES, Features, LABELS, SHIFT, SIBLINGS, Scene};
 use super::rows;
 
-/// The earliest processors with AVX-512 lack its byte products (VNNI), and get the AVX2 kernel.
-pub fn kernel(scene: &Scene, isa: Isa) -> Kernel {
-    assert!(isa.level() >= Level::Avx2);
-    if isa.level() == Level::Avx512 && is_x86_feature_detected!("avx512vnni") {
-        let weights = Avx512::new(scene);
-        // SAFETY: an `Isa` of this level exists only where there is AVX-512 BW and VL, and we have asked for VNNI.
-        Box::new(move |scene, rect, patch| unsafe { weights.fill(scene, rect, patch) })
-    } else {
-        let weights = Avx2::new(scene);
-        // SAFETY: an `Isa` of this level exists only where there is AVX2.
-        Box::new(move |scene, rect, patch| unsafe { weights.fill(scene, rect, patch) })
+/// The fastest kernel that `isa` allows, unless that is below AVX2.
+pub fn kernel(scene: &Scene, isa: Isa) -> Option<Kernel> {
+    let processor = fearless_simd::Level::new();
+    if let Some(token) = processor.as_avx512().filter(|_| isa.level() == Level::Avx512) {
+        let weights = ByBlocks::new(scene);
+        return Some(Box::new(move |scene, rect, patch| fill_avx512(token, &weights, scene, rect, patch)));
     }
+    let token = processor.as_avx2().filter(|_| isa.level() == Level::Avx2)?;
+    let weights = ByFamilies::new(scene);
+    Some(Box::new(move |scene, rect, patch| fill_avx2(token, &weights, scene, rect, patch)))
 }
+
+fearless_simd::kernel!(
+    fn fill_avx2(_token: Avx2, weights: &ByFamilies, scene: &Scene, rect: Rect, patch: &mut Patch) {
+        rows::fill(scene, rect, patch, |features, scores| weights.classify(features, scores));
+    }
+);
+
+fearless_simd::kernel!(
+    fn fill_avx512(_token: Avx512, weights: &ByBlocks, scene: &Scene, rect: Rect, patch: &mut Patch) {
+        rows::fill(scene, rect, patch, |features, scores| weights.classify(features, scores));
+    }
+);
 
 /// AVX2 multiplies bytes twice as fast as words, but only into sums of 16 bits, which whole weights would overflow.
 /// So a score is split: its family's part is summed once for all siblings in 32 bits, and the class's own part, whose
 /// weights are small, in two halves of 16.
-struct Avx2 {
+struct ByFamilies {
     /// For eight families at a time, the weights of each pair of bands.
     shared: [[__m256i; BANDS / 2]; 2],
     own: [Siblings; FAMILIES as usize],
@@ -83,20 +93,15 @@ impl Siblings {
     }
 }
 
-impl Avx2 {
-    fn new(scene: &Scene) -> Avx2 {
+impl ByFamilies {
+    fn new(scene: &Scene) -> ByFamilies {
         let means: [_; 16] = from_fn(|family| scene.family_mean(family % FAMILIES as usize).map(|mean| mean as i16));
         let pair = |eight: usize, pair: usize| from_fn::<_, 8, _>(|i| means[8 * eight + i].as_chunks::<2>().0[pair]);
-        Avx2 {
+        ByFamilies {
             shared: from_fn(|eight| from_fn(|i| cast(pair(eight, i)))),
             own: from_fn(|family| Siblings::new(scene, family)),
             shift: cast([u64::from(SHIFT - 1), 0]),
         }
-    }
-
-    #[target_feature(enable = "avx2")]
-    fn fill(&self, scene: &Scene, rect: Rect, patch: &mut Patch) {
-        rows::fill(scene, rect, patch, |features, scores| self.classify(features, scores));
     }
 
     #[target_feature(enable = "avx2")]
@@ -162,11 +167,11 @@ fn label_of(start: usize, half: usize, lane: usize) -> usize {
 }
 
 /// For each block of 32 labels and each half of it: the bias, and the weights of each four bands as bytes.
-struct Avx512([[(__m512i, [__m512i; BANDS / 4]); 2]; LABELS.div_ceil(32)]);
+struct ByBlocks([[(__m512i, [__m512i; BANDS / 4]); 2]; LABELS.div_ceil(32)]);
 
-impl Avx512 {
-    fn new(scene: &Scene) -> Avx512 {
-        Avx512(from_fn(|block| {
+impl ByBlocks {
+    fn new(scene: &Scene) -> ByBlocks {
+        ByBlocks(from_fn(|block| {
             from_fn(|half| {
                 let labels: [usize; 16] = from_fn(|lane| label_of(block_start(block, 32), half, lane));
                 let bytes =
@@ -175,11 +180,6 @@ impl Avx512 {
                 (cast(labels.map(|label| scene.bias[label])), weights)
             })
         }))
-    }
-
-    #[target_feature(enable = "avx512bw,avx512vl,avx512vnni")]
-    fn fill(&self, scene: &Scene, rect: Rect, patch: &mut Patch) {
-        rows::fill(scene, rect, patch, |features, scores| self.classify(features, scores));
     }
 
     #[target_feature(enable = "avx512bw,avx512vl,avx512vnni")]

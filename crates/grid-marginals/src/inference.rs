@@ -129,7 +129,6 @@ impl Inference {
     /// Runs a round of a tile.
     pub fn run(&self, tile: Tile<'_>, visit: Visit<'_>, scores: ReadRow<'_>, beliefs: TakeRow<'_>) -> Outcome {
         let call = Call { plan: &self.plan, stride: self.stride, tile, visit, scores, beliefs };
-        // A copy of the kernels for the portable level would add a third to the time of compiling them.
         vectorised!(self.isa, S => if const { matches!(S::LEVEL, Level::Avx2 | Level::Avx512) } {
             call.on::<S, F32x8<S>, F32x16<S>, F64x8<S>>()
         } else {

@@ -1,19 +1,39 @@
 //! From a plane for each band to pixels that hold their bands together.
 
-use seamline_model::Isa;
+use fearless_simd::prelude::SimdBase;
+use seamline_model::simd::{Simd, prefetch};
+use seamline_model::{Isa, vectorised};
+
+/// The widest vector, and the parts of any vector that are stored apart.
+const VECTOR_BYTES_MAX: usize = 64;
+const PART_BYTES: usize = 16;
+
+/// The planes are too many for the processor to foresee. They also share its cache's sets, so a fetch that went much
+/// further ahead would push out what is needed sooner.
+const FETCH_AHEAD_BYTES: usize = 512;
 
 /// Fills `pixels` with `[height][width][bands]`, from values of `size` bytes whose three indices advance by `steps`.
 pub(crate) fn interleave(values: &[u8], size: usize, shape: [usize; 3], steps: [usize; 3], pixels: &mut [u8]) {
+    interleave_on(crate::isa(), values, size, shape, steps, pixels);
+}
+
+fn interleave_on(isa: Isa, values: &[u8], size: usize, shape: [usize; 3], steps: [usize; 3], pixels: &mut [u8]) {
     match size {
-        1 => sized::<1, 16>(values, shape, steps, pixels),
-        2 => sized::<2, 8>(values, shape, steps, pixels),
-        4 => sized::<4, 4>(values, shape, steps, pixels),
-        _ => sized::<8, 2>(values, shape, steps, pixels),
+        1 => sized::<1, 16>(isa, values, shape, steps, pixels),
+        2 => sized::<2, 8>(isa, values, shape, steps, pixels),
+        4 => sized::<4, 4>(isa, values, shape, steps, pixels),
+        _ => sized::<8, 2>(isa, values, shape, steps, pixels),
     }
 }
 
-/// `N` values make 16 bytes.
-fn sized<const SIZE: usize, const N: usize>(values: &[u8], shape: [usize; 3], steps: [usize; 3], pixels: &mut [u8]) {
+/// `N` values make [`PART_BYTES`].
+fn sized<const SIZE: usize, const N: usize>(
+    isa: Isa,
+    values: &[u8],
+    shape: [usize; 3],
+    steps: [usize; 3],
+    pixels: &mut [u8],
+) {
     let [height, width, bands] = shape;
     let pixels = &mut pixels[..height * width * bands * SIZE];
     if steps[1] == bands && (steps[2] == 1 || bands == 1) {
@@ -22,34 +42,23 @@ fn sized<const SIZE: usize, const N: usize>(values: &[u8], shape: [usize; 3], st
         }
         return;
     }
-    #[cfg(target_arch = "x86_64")]
-    if steps[1] == 1 && width >= N && bands >= N {
-        if width >= 4 * N && is_x86_feature_detected!("avx512bw") {
-            // SAFETY: we have just asked.
-            return unsafe { x86::avx512::<SIZE, N>(values, shape, steps, pixels) };
-        }
-        return x86::sse2::<SIZE, N>(values, shape, steps, pixels);
-    }
-    if steps[1] == 1 && bands == 3 {
-        return three_planes::<SIZE>(values, shape, steps, pixels);
-    }
-    plain::<SIZE>(values, shape, steps, pixels);
+    vectorised!(isa, S => match steps[1] {
+        1 if !S::PLAIN && bands >= N && width * SIZE >= VECTOR_BYTES_MAX => by_squares::<S, SIZE, N>(values, shape, steps, pixels),
+        1 if bands == 3 => three_planes::<SIZE>(values, shape, steps, pixels),
+        _ => plain::<SIZE>(values, shape, steps, pixels),
+    })
 }
 
 /// A photograph has too few bands for a square, but the compiler knows what to do with exactly three.
+#[inline(always)]
 fn three_planes<const SIZE: usize>(values: &[u8], [_, width, _]: [usize; 3], steps: [usize; 3], pixels: &mut [u8]) {
     let (values, pixels) = (values.as_chunks::<SIZE>().0, pixels.as_chunks_mut::<SIZE>().0.as_chunks_mut::<3>().0);
-    Isa::best().run(
-        #[inline(always)]
-        || {
-            for (y, row) in pixels.chunks_exact_mut(width).enumerate() {
-                let plane = |band: usize| &values[y * steps[0] + band * steps[2]..][..width];
-                for (((pixel, &red), &green), &blue) in row.iter_mut().zip(plane(0)).zip(plane(1)).zip(plane(2)) {
-                    *pixel = [red, green, blue];
-                }
-            }
-        },
-    );
+    for (y, row) in pixels.chunks_exact_mut(width).enumerate() {
+        let plane = |band: usize| &values[y * steps[0] + band * steps[2]..][..width];
+        for (((pixel, &red), &green), &blue) in row.iter_mut().zip(plane(0)).zip(plane(1)).zip(plane(2)) {
+            *pixel = [red, green, blue];
+        }
+    }
 }
 
 fn plain<const SIZE: usize>(values: &[u8], [_, width, bands]: [usize; 3], steps: [usize; 3], pixels: &mut [u8]) {
@@ -64,154 +73,61 @@ fn plain<const SIZE: usize>(values: &[u8], [_, width, bands]: [usize; 3], steps:
     }
 }
 
-#[cfg(target_arch = "x86_64")]
-mod x86 {
-    use std::arch::x86_64::*;
-
-    const FETCH_AHEAD_BYTES: usize = 512;
-
-    /// A vector of one or more lanes of 16 bytes. Each lane holds a row of its own square.
-    trait Vector: Copy {
-        const LANES: usize;
-
-        unsafe fn load(from: *const u8) -> Self;
-
-        /// Stores each lane `stride` bytes after the one before.
-        unsafe fn scatter(self, to: *mut u8, stride: usize);
-
-        /// Takes values of `SIZE` bytes from the two in turn, lane by lane.
-        unsafe fn zip<const SIZE: usize>(self, other: Self) -> [Self; 2];
+/// Transposes `N` bands of as many pixels as fill a vector. The last of these in each direction overlap those before.
+#[inline(always)]
+fn by_squares<S: Simd, const SIZE: usize, const N: usize>(
+    values: &[u8],
+    [height, width, bands]: [usize; 3],
+    [row_step, _, band_step]: [usize; 3],
+    pixels: &mut [u8],
+) {
+    let (span, pixel_bytes) = (S::u8s::LEN / SIZE, bands * SIZE);
+    let places = (0..bands).step_by(N).flat_map(|band| {
+        let columns = move |y| (0..width).step_by(span).map(move |x| (band.min(bands - N), y, x.min(width - span)));
+        (0..height).flat_map(columns)
+    });
+    let source = |(band, y, x)| (y * row_step + band * band_step + x) * SIZE;
+    let mut later = places.clone().skip(FETCH_AHEAD_BYTES / S::u8s::LEN).map(source);
+    for (band, y, x) in places {
+        let (first, later) = (source((band, y, x)), later.next().unwrap_or(0));
+        let mut rows = [S::u8s::splat(S::proof(), 0); N];
+        for (i, row) in rows.iter_mut().enumerate() {
+            *row = S::u8s::from_slice(S::proof(), &values[first + i * band_step * SIZE..][..S::u8s::LEN]);
+            prefetch(values.as_ptr().wrapping_add(later + i * band_step * SIZE));
+        }
+        // A perfect shuffle rotates the bits of each value's index by one, so log2(N) of them put its band's bits last.
+        rows = shuffled::<S, SIZE, N>(rows);
+        rows = if N > 2 { shuffled::<S, SIZE, N>(rows) } else { rows };
+        rows = if N > 4 { shuffled::<S, SIZE, N>(rows) } else { rows };
+        rows = if N > 8 { shuffled::<S, SIZE, N>(rows) } else { rows };
+        let mut at = (y * width + x) * pixel_bytes + band * SIZE;
+        for row in &rows {
+            for part in row.as_slice().as_chunks::<PART_BYTES>().0 {
+                pixels[at..at + PART_BYTES].copy_from_slice(part);
+                at += pixel_bytes;
+            }
+        }
     }
+}
 
-    /// # Safety
-    /// The processor has AVX-512 BW.
-    #[target_feature(enable = "avx512bw")]
-    pub unsafe fn avx512<const SIZE: usize, const N: usize>(
-        values: &[u8],
-        shape: [usize; 3],
-        steps: [usize; 3],
-        pixels: &mut [u8],
-    ) {
-        // SAFETY: the caller says so.
-        unsafe { by_squares::<__m512i, SIZE, N>(values, shape, steps, pixels) }
-    }
-
-    pub fn sse2<const SIZE: usize, const N: usize>(
-        values: &[u8],
-        shape: [usize; 3],
-        steps: [usize; 3],
-        pixels: &mut [u8],
-    ) {
-        // SAFETY: SSE2 is part of x86-64.
-        unsafe { by_squares::<__m128i, SIZE, N>(values, shape, steps, pixels) }
-    }
-
-    /// Transposes squares of `N` bands and `N` pixels. The last square in each direction overlaps the one before.
-    ///
-    /// # Safety
-    /// The processor has the instructions of `V`.
+#[inline(always)]
+fn shuffled<S: Simd, const SIZE: usize, const N: usize>(rows: [S::u8s; N]) -> [S::u8s; N] {
     #[inline(always)]
-    unsafe fn by_squares<V: Vector, const SIZE: usize, const N: usize>(
-        values: &[u8],
-        [height, width, bands]: [usize; 3],
-        [row_step, _, band_step]: [usize; 3],
-        pixels: &mut [u8],
-    ) {
-        let (span, pixel_bytes) = (N * V::LANES, bands * SIZE);
-        assert!(width >= span && bands >= N && pixels.len() >= height * width * pixel_bytes);
-        assert!(values.len() >= ((height - 1) * row_step + (bands - 1) * band_step + width) * SIZE);
-        let places = (0..bands).step_by(N).flat_map(|band| {
-            let columns = move |y| (0..width).step_by(span).map(move |x| (band.min(bands - N), y, x.min(width - span)));
-            (0..height).flat_map(columns)
-        });
-        let source = |(band, y, x)| values.as_ptr().wrapping_add((y * row_step + band * band_step + x) * SIZE);
-        // The planes are too many for the processor to foresee. They also share its cache's sets, so a fetch that went
-        // much further ahead would push out what is needed sooner.
-        let mut later = places.clone().skip(FETCH_AHEAD_BYTES / (span * SIZE)).map(source);
-        for (band, y, x) in places {
-            let (from, later) = (source((band, y, x)), later.next().unwrap_or(values.as_ptr()));
-            // SAFETY: the squares lie inside both arrays, by the assertions above. A prefetch may point anywhere.
-            unsafe {
-                let mut rows = [V::load(from); N];
-                for (i, row) in rows.iter_mut().enumerate() {
-                    *row = V::load(from.add(i * band_step * SIZE));
-                    _mm_prefetch::<_MM_HINT_T1>(later.wrapping_add(i * band_step * SIZE).cast());
-                }
-                // A perfect shuffle rotates the bits of each value's index by one, so log2(N) of them swap its halves.
-                rows = shuffled::<V, SIZE, N>(rows);
-                rows = if N > 2 { shuffled::<V, SIZE, N>(rows) } else { rows };
-                rows = if N > 4 { shuffled::<V, SIZE, N>(rows) } else { rows };
-                rows = if N > 8 { shuffled::<V, SIZE, N>(rows) } else { rows };
-                let to = pixels.as_mut_ptr().add((y * width + x) * pixel_bytes + band * SIZE);
-                for (i, row) in rows.iter().enumerate() {
-                    row.scatter(to.add(i * pixel_bytes), N * pixel_bytes);
-                }
-            }
-        }
+    fn zip<S: Simd, V: SimdBase<S, ByteVector = S::u8s>>(first: S::u8s, second: S::u8s) -> [S::u8s; 2] {
+        let (low, high) = V::from_bytes(first).interleave(V::from_bytes(second));
+        [low.to_bytes(), high.to_bytes()]
     }
-
-    #[inline(always)]
-    unsafe fn shuffled<V: Vector, const SIZE: usize, const N: usize>(rows: [V; N]) -> [V; N] {
-        let mut shuffled = rows;
-        for i in 0..N / 2 {
-            // SAFETY: the caller has the instructions.
-            [shuffled[2 * i], shuffled[2 * i + 1]] = unsafe { rows[i].zip::<SIZE>(rows[i + N / 2]) };
-        }
-        shuffled
+    let mut shuffled = rows;
+    for i in 0..N / 2 {
+        let (first, second) = (rows[i], rows[i + N / 2]);
+        [shuffled[2 * i], shuffled[2 * i + 1]] = match SIZE {
+            1 => zip::<S, S::u8s>(first, second),
+            2 => zip::<S, S::u16s>(first, second),
+            4 => zip::<S, S::u32s>(first, second),
+            _ => zip::<S, S::u64s>(first, second),
+        };
     }
-
-    #[allow(unsafe_op_in_unsafe_fn, reason = "each is one instruction, and the caller answers for it")]
-    impl Vector for __m128i {
-        const LANES: usize = 1;
-
-        #[inline(always)]
-        unsafe fn load(from: *const u8) -> Self {
-            _mm_loadu_si128(from.cast())
-        }
-
-        #[inline(always)]
-        unsafe fn scatter(self, to: *mut u8, _: usize) {
-            _mm_storeu_si128(to.cast(), self);
-        }
-
-        #[inline(always)]
-        unsafe fn zip<const SIZE: usize>(self, other: Self) -> [Self; 2] {
-            match SIZE {
-                1 => [_mm_unpacklo_epi8(self, other), _mm_unpackhi_epi8(self, other)],
-                2 => [_mm_unpacklo_epi16(self, other), _mm_unpackhi_epi16(self, other)],
-                4 => [_mm_unpacklo_epi32(self, other), _mm_unpackhi_epi32(self, other)],
-                _ => [_mm_unpacklo_epi64(self, other), _mm_unpackhi_epi64(self, other)],
-            }
-        }
-    }
-
-    #[allow(unsafe_op_in_unsafe_fn, reason = "as above")]
-    impl Vector for __m512i {
-        const LANES: usize = 4;
-
-        #[inline(always)]
-        unsafe fn load(from: *const u8) -> Self {
-            _mm512_loadu_si512(from.cast())
-        }
-
-        #[inline(always)]
-        unsafe fn scatter(self, to: *mut u8, stride: usize) {
-            _mm_storeu_si128(to.cast(), _mm512_castsi512_si128(self));
-            _mm_storeu_si128(to.add(stride).cast(), _mm512_extracti32x4_epi32::<1>(self));
-            _mm_storeu_si128(to.add(2 * stride).cast(), _mm512_extracti32x4_epi32::<2>(self));
-            _mm_storeu_si128(to.add(3 * stride).cast(), _mm512_extracti32x4_epi32::<3>(self));
-        }
-
-        #[inline(always)]
-        unsafe fn zip<const SIZE: usize>(self, other: Self) -> [Self; 2] {
-            match SIZE {
-                1 => [_mm512_unpacklo_epi8(self, other), _mm512_unpackhi_epi8(self, other)],
-                2 => [_mm512_unpacklo_epi16(self, other), _mm512_unpackhi_epi16(self, other)],
-                4 => [_mm512_unpacklo_epi32(self, other), _mm512_unpackhi_epi32(self, other)],
-                _ => [_mm512_unpacklo_epi64(self, other), _mm512_unpackhi_epi64(self, other)],
-            }
-        }
-    }
+    shuffled
 }
 
 #[cfg(test)]
@@ -224,9 +140,10 @@ mod tests {
             [1, 2, 4, 8].into_iter().flat_map(|s| [(s, 37, 19), (s, 16, 16), (s, 5, 3), (s, 40, 1), (s, 77, 21)])
         {
             let values: Vec<u8> = (0..size * 3 * 81 * bands).map(|i| (i * 7 + i / 251) as u8).collect();
-            for steps in [[81, 1, 3 * 81], [81 * bands, bands, 1], [1, 3, 3 * 81]] {
+            let layouts = [[81, 1, 3 * 81], [81 * bands, bands, 1], [1, 3, 3 * 81]];
+            for (isa, steps) in Isa::available().into_iter().flat_map(|isa| layouts.map(|steps| (isa, steps))) {
                 let mut pixels = vec![0; size * 3 * width * bands];
-                interleave(&values, size, [3, width, bands], steps, &mut pixels);
+                interleave_on(isa, &values, size, [3, width, bands], steps, &mut pixels);
                 for (i, value) in pixels.chunks(size).enumerate() {
                     let at = i / bands / width * steps[0] + i / bands % width * steps[1] + i % bands * steps[2];
                     assert_eq!(value, &values[at * size..][..size]);

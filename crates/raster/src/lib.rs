@@ -14,6 +14,8 @@
 //! | `write` | Results as a COG, as COG pieces under a VRT, or as Zarr |
 //! | `georef`, `legend`, `nodata` | What is carried from the one end to the other |
 
+#![forbid(unsafe_code)]
+
 pub mod cache;
 mod georef;
 mod interleave;
@@ -101,4 +103,10 @@ fn side_by_side<T: Sync, R: Send, E: Send>(
     });
     results.sort_by_key(|&(i, _)| i);
     results.into_iter().map(|(_, result)| result).collect()
+}
+
+/// The instruction set to decode with. A wrong name for one is reported when a raster is opened.
+fn isa() -> seamline_model::Isa {
+    static ISA: std::sync::OnceLock<seamline_model::Isa> = std::sync::OnceLock::new();
+    *ISA.get_or_init(|| seamline_io::chosen_isa().unwrap_or(seamline_model::Isa::best()))
 }

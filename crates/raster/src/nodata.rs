@@ -1,6 +1,6 @@
 //! Which pixels have no data.
 
-use seamline_model::{Isa, Pixels};
+use seamline_model::Pixels;
 use serde::{Deserialize, Serialize};
 
 use crate::read::Bytes;
@@ -43,7 +43,7 @@ impl Nodata {
 
     /// Marks such pixels as not valid.
     pub fn mark(self, pixels: &mut Pixels, bands: usize) {
-        Isa::best().run(
+        crate::isa().run(
             #[inline(always)]
             || self.mark_floats(pixels, bands),
         );

@@ -1,4 +1,6 @@
 //! Vectors in registers, which are those of [`fearless_simd`].
+//!
+//! They are for x86 only. Its `max` and `min` treat NaN and -0 as [`Floats`] asks, and those of other processors do not.
 
 use std::ops::{Add, Div, Mul, Sub};
 
@@ -23,14 +25,13 @@ macro_rules! register {
 
         register!(@operators $name: Add add, Sub sub, Mul mul, Div div);
 
-        // The library's own `max` and `min` treat NaN and -0 as each processor does.
         impl<S: Simd> Floats for $name<S> {
             type Float = $float;
 
             inlined! {
                 fn splat(value: $float) -> Self { Self(SimdBase::splat(S::proof(), value)) }
-                fn greater(self, other: Self) -> Self { Self(self.0.simd_gt(other.0).select(self.0, other.0)) }
-                fn lesser(self, other: Self) -> Self { Self(self.0.simd_lt(other.0).select(self.0, other.0)) }
+                fn greater(self, other: Self) -> Self { Self(self.0.max(other.0)) }
+                fn lesser(self, other: Self) -> Self { Self(self.0.min(other.0)) }
                 fn where_at_least(self, value: Self, limit: Self) -> Self {
                     Self(value.0.simd_ge(limit.0).select(self.0, Self::splat(0.0).0))
                 }

@@ -63,7 +63,7 @@ impl Scores {
     pub fn new(raster: Opened, quantiser: Quantiser) -> Scores {
         let bands = raster.header().bands;
         let table = raster.byte_values().filter(|_| bands > 1).and_then(|values| quantiser.table(&values));
-        let table = table.map(|scores| Table::new(scores, quantiser.isa));
+        let table = table.map(|scores| Table { scores, isa: quantiser.isa });
         Scores {
             raster,
             labels: bands.max(2),
@@ -216,7 +216,7 @@ impl Scores {
                     let first = rects::index(stripe, y, part.left);
                     let values = first * self.labels..(first + part.width) * self.labels;
                     match (&mut cell.rows, &self.table) {
-                        (Rows::Sparse(sparse), Some(table)) => sparse.push_row(&bytes.values[values], table),
+                        (Rows::Sparse(sparse), Some(table)) => sparse.push_row(&bytes.values[values], table.isa),
                         (Rows::Dense(scores), _) => {
                             let (start, valid) = (scores.len(), &floats.valid[first..][..part.width]);
                             scores.resize(start + values.len(), 0);

@@ -3,7 +3,6 @@
 //! The library undoes them a byte at a time, which takes longer than to decompress. These are the two usual cases in
 //! loops that are vectorised. The others go the library's way.
 
-use seamline_model::Isa;
 use tiff_core::RasterLayout;
 use tiff_reader::{ByteOrder, TiffError, filters};
 
@@ -19,7 +18,7 @@ pub(super) fn undo(
     order: ByteOrder,
 ) -> Result<(), TiffError> {
     let mut planes = Vec::new();
-    Isa::best().run(
+    crate::isa().run(
         #[inline(always)]
         || {
             for row in rows.chunks_exact_mut(row_bytes) {

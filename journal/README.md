@@ -18,6 +18,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [When a job ends](when-a-job-ends.md) | Why a small gap is not enough |
 | [The solver's speed](solver-speed.md) | Where one thread's time goes |
 | [A band that stays in the cache, and tables that skip their rows](memory-and-tables.md) | Why all cores were slow together, and what makes a class tree cheap |
+| [One SIMD layer](one-simd-layer.md) | Which library the kernels are written in, and what stays apart |
 
 | Marginals and learning on grids | |
 |---|---|

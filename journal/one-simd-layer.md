@@ -35,7 +35,7 @@ The last row calls `exp` and `ln` out of line, and each call now makes one more 
   memory. A shuffle for each eight lanes, stored straight away, is written in the library's portable operations.
 - **Two thin sets of names.** Labeling wants sixteen words of either size, and marginals want floats that also run as scalars. Each is about 100 lines over the library.
 
-Comparing floats and then selecting, which is the same on every processor, made the marginals in logarithms 1.3 times slower: LLVM does not fold that into `vmaxpd`.
+Comparing floats and then selecting, which is the same on every processor, made the marginals in logarithms a fifth slower again: LLVM does not fold that into `vmaxpd`.
 So their vectors are used on x86 only, as before.
 
 **One thing was lost.** The library's AVX-512 is that of Ice Lake and Zen 4. Skylake and Cascade Lake servers now run the AVX2 kernels. They already did for the mosaic's classifier or for bytes.

@@ -32,7 +32,7 @@ pub use dense::DenseGrid;
 pub use grid::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, Shape};
 pub use image::{Image, Pixels, Scene, UNLABELED};
 pub use lockstep::{Lockstep, inbox};
-pub use program::{Decision, Needs, Program, Record, Round, Step, TileId, Turn};
+pub use program::{Decision, Needs, OwnedTurn, Program, Record, Round, Step, TileId, Turn};
 pub use simd::{Isa, Level};
 pub use tiling::{Side, Tiling};
 pub use wrapper::Wrapper;

@@ -50,7 +50,7 @@ def test_so_do_those_of_byte_probabilities_with_a_guide_and_a_cloud(calm, tmp_pa
     arrays["p.zarr"][:, 30:120, 30:120] = 50
     for name, values in arrays.items():
         zarr.create_array(tmp_path / name, shape=values.shape, dtype="u1", chunks=(len(values), 64, 64))[:] = values
-    options = "--scores", "probabilities", "--smoothing", 2, "--guide", tmp_path / "g.zarr", "--tile", 64, "--max-rounds", 12
+    options = "--scores", "probabilities", "--smoothing", 2, "--guide", tmp_path / "g.zarr", "--tile", 64
     name = calm.ask("label", tmp_path / "p.zarr", *options, "-o", tmp_path / "whole.npy")[0]["job"]
     audit.audit(name, calm.folder, tiles=9, windows=0, seed=1, smoothing=2, guide=tmp_path / "g.zarr")
     assert "9 of 9 tiles hold" in capsys.readouterr().out
@@ -111,8 +111,9 @@ def test_the_tiles_of_a_blank_hold_after_their_many_rounds(calm, tmp_path):
     audit.check_tiles(finished(calm, tmp_path, model, "--tile", 64, "--upload"), 12, random.Random(1))
 
 
-def test_a_tile_that_depends_on_the_whole_grid_is_refused(calm, tmp_path):
-    """Its attempt from coarse to fine leaves this bay's gap open, so the controller asks for more."""
+def test_tiles_that_were_directed_by_the_controller_hold(calm, tmp_path):
+    """The flat area is told what the ordinary ground has left over, and this bay's gap stays open for long after that."""
     model = scenes.make("bay-wins-t64", 1).write(tmp_path / "model")
-    code, why = refusal(finished(calm, tmp_path, model, "--tile", 64, "--upload"), "--at", "70,200")
-    assert code == 2 and "--certificate" in why
+    job = finished(calm, tmp_path, model, "--tile", 64, "--upload")
+    assert job.status["done"]["best_round"] > 32
+    audit.check_tiles(job, 24, random.Random(1))

@@ -44,6 +44,8 @@ pub(crate) struct Penalty<W> {
     pub step: u32,
     /// The largest reduced penalty.
     pub largest: W,
+    /// The median one between two labels. A few pairs that are all but forbidden say nothing of how faint scores are.
+    pub median: u32,
     /// `None` for Potts.
     table: Option<Table<W>>,
 }
@@ -65,23 +67,26 @@ pub(crate) fn span(table: Option<&[u32]>) -> u32 {
 impl<W: Word> Penalty<W> {
     /// Recognises the structure of a table, whose [`span`] must fit in a word.
     pub fn new(table: Option<&[u32]>, labels: usize) -> Self {
-        let Some(table) = table else { return Penalty { floor: 0, step: 1, largest: W::of(1), table: None } };
+        let Some(table) = table else { return Penalty { floor: 0, step: 1, largest: W::of(1), median: 1, table: None } };
         let (floor, largest) = (table.iter().copied().min().unwrap_or(0), span(Some(table)));
         let at = |x: usize, y: usize| table[x * labels + y] - floor;
         if (0..labels).all(|x| (0..labels).all(|y| at(x, y) == if x == y { 0 } else { largest })) || largest == 0 {
-            return Penalty { floor, step: largest, largest: W::of(1), table: None };
+            return Penalty { floor, step: largest, largest: W::of(1), median: 1, table: None };
         }
         let is_symmetric = (0..labels).all(|x| (0..x).all(|y| at(x, y) == at(y, x)));
         let ways = if is_symmetric { &[Way::Forward][..] } else { &[Way::Forward, Way::Backward] };
-        let changes = (0..labels).flat_map(|x| (0..labels).filter(move |&y| y != x).map(move |y| at(x, y)));
+        let mut changes: Vec<u32> =
+            (0..labels).flat_map(|x| (0..labels).filter(move |&y| y != x).map(move |y| at(x, y))).collect();
+        changes.sort_unstable();
+        let median = changes.get(changes.len().saturating_sub(1) / 2).map_or(1, |&median| median.max(1));
         let diagonal_max = (0..labels).map(|x| at(x, x)).max().unwrap_or(0);
         let table = Table {
-            least_change: W::of(changes.min().unwrap_or(0).saturating_sub(diagonal_max)),
+            least_change: W::of(changes.first().unwrap_or(&0).saturating_sub(diagonal_max)),
             rows: ways.iter().map(|&way| Rows::new(way, labels, W::of(largest), |x, y| W::of(at(x, y)))).collect(),
             has_zero_diagonal: diagonal_max == 0,
             tree: Tree::recognise(labels, largest, at),
         };
-        Penalty { floor, step: 1, largest: W::of(largest), table: Some(table) }
+        Penalty { floor, step: 1, largest: W::of(largest), median, table: Some(table) }
     }
 
     /// The same penalty between groups of labels, with rows that `merge` makes of its own. `None` for Potts.

@@ -168,7 +168,8 @@ impl Work {
                 Ok(Outcome::Restored(layout, restored))
             }
             Work::Advance { first, loan: Loan { of, round, directive, tiles }, mut awake_max, upcoming } => {
-                let (mut steps, mut rest) = (Vec::new(), tiles.into_iter());
+                let mut steps = Vec::new();
+                let mut rest = tiles.into_iter();
                 while awake_max > 0
                     && let Some((index, tile)) = rest.next()
                 {
@@ -176,7 +177,9 @@ impl Work {
                         program.expect(next, round);
                     }
                     let step = tile.step(program, TileId(first + index), round, &directive)?;
-                    awake_max -= usize::from(step.is_some());
+                    if step.is_some() {
+                        awake_max -= 1;
+                    }
                     steps.push((index, step));
                 }
                 Ok(Outcome::Advanced(Repayment { of, round, steps }, rest.map(|(index, _)| index).collect()))

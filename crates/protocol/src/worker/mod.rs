@@ -1,4 +1,13 @@
 //! The shards that a node runs.
+//!
+//! | Module | What it is |
+//! |---|---|
+//! | `runner`, `seams`, `tiles` | One shard: its round, the borders that it exchanges, and its tiles |
+//! | `run` | All of a job's shards on this node, in the order of their urgency |
+//! | `schedule`, `turns` | Which shard gets a thread, and how memory is divided |
+//! | `spilling` | Moving tiles, entries and borders to the disk when memory is short |
+//! | `lending`, `helper`, `timesheet` | Working for other nodes, and the times by which the leader evens out the work |
+//! | `sums`, `progress` | What the leader and the live page are told |
 
 mod helper;
 mod lending;
@@ -26,6 +35,7 @@ pub use tiles::SPILL_PREFIX;
 use turns::Turns;
 
 use crate::api::{Address, JobId};
+use crate::compute::task::{Finished, Outcome};
 use crate::job::entry::Border;
 use crate::job::ledger::Ledger;
 use crate::job::plan::{RunId, Shard, ShardId};
@@ -35,7 +45,7 @@ use crate::runtime::world::World;
 use crate::transport::message::{Load, LogAnswer, LogRequest, Message, SeamRound};
 
 /// A task that is with the driver.
-struct Out {
+struct RunningTask {
     of: ShardId,
     owner: Owner,
     started: Duration,
@@ -51,7 +61,7 @@ enum Owner {
 #[derive(Default)]
 pub struct Worker {
     runs: BTreeMap<JobId, Run>,
-    tasks: BTreeMap<u64, Out>,
+    tasks: BTreeMap<u64, RunningTask>,
     helper: Helper,
     turns: Turns,
     /// The last budget's share for decoded input.
@@ -158,7 +168,7 @@ impl Worker {
     }
 
     pub fn finished(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, finished: Finished) {
-        let Some(Out { of, owner, started, .. }) = self.tasks.remove(&finished.id) else { return };
+        let Some(RunningTask { of, owner, started, .. }) = self.tasks.remove(&finished.id) else { return };
         let took = cx.since(started);
         let (life, outcome) = match (owner, finished.outcome) {
             (Owner::Lender(lender), Ok(Outcome::Advanced(paid, _))) => {

@@ -56,7 +56,7 @@ pub struct Run {
     pub id: RunId,
     pub header: Arc<Header>,
     runners: BTreeMap<Shard, (Runner, Account)>,
-    /// Oldest round first, so that work done ahead never holds up the frontier.
+    /// The shards that have a step to take. The oldest round comes first, so that work done ahead never holds up the frontier.
     pub ready: BTreeSet<(Round, NextStep, Shard)>,
     /// Every shard, by the round that it is on.
     rounds: BTreeSet<(Round, Shard)>,
@@ -79,22 +79,21 @@ pub struct Run {
 
 impl Run {
     pub fn new(id: RunId, header: Arc<Header>) -> Run {
-        let (runners, ready, rounds, resident, served, speeds) = Default::default();
         Run {
             id,
             header,
-            runners,
-            ready,
-            rounds,
-            resident,
+            runners: BTreeMap::new(),
+            ready: BTreeSet::new(),
+            rounds: BTreeSet::new(),
+            resident: BTreeSet::new(),
             waiting: BTreeSet::new(),
             loading: 0,
             owed_borders: Vec::new(),
             tile_bytes: 0,
             kept_bytes: 0,
             offered: 0,
-            served,
-            speeds,
+            served: Duration::ZERO,
+            speeds: Default::default(),
         }
     }
 
@@ -144,10 +143,14 @@ impl Run {
         };
         let is_waiting = runner.is_waiting();
         let old = std::mem::take(old);
-        self.strike(shard, &old);
-        self.ready.extend(new.place_in_line(shard));
+        self.unindex(shard, &old);
+        if let Some(place) = new.place_in_line(shard) {
+            self.ready.insert(place);
+        }
         self.rounds.insert((new.next, shard));
-        self.resident.extend((new.tile_bytes > 0).then_some((new.next, shard)));
+        if new.tile_bytes > 0 {
+            self.resident.insert((new.next, shard));
+        }
         if is_waiting {
             self.waiting.insert(shard);
         }
@@ -158,7 +161,7 @@ impl Run {
         Some(result)
     }
 
-    fn strike(&mut self, shard: Shard, account: &Account) {
+    fn unindex(&mut self, shard: Shard, account: &Account) {
         if let Some(place) = account.place_in_line(shard) {
             self.ready.remove(&place);
         }
@@ -191,7 +194,7 @@ impl Run {
     pub fn stop(&mut self, cx: &mut Context, shard: Shard) {
         if let Some((mut runner, account)) = self.runners.remove(&shard) {
             runner.discard(cx);
-            self.strike(shard, &account);
+            self.unindex(shard, &account);
         }
     }
 

@@ -8,7 +8,7 @@ use seamline_model::{Program, Round};
 use super::run::Run;
 use super::runner::{NextStep, Runner};
 use super::spilling::Move;
-use super::{Out, Owner, Worker};
+use super::{Owner, RunningTask, Worker};
 use crate::api::{JobId, Profile};
 use crate::compute::task::{Suspect, Task, Work};
 use crate::job::plan::{Plan, ShardId, job_memory, queue_bytes};
@@ -92,7 +92,7 @@ impl Worker {
         self.keep_helping(cx, world, programs);
     }
 
-    /// Takes one step towards a job's most urgent step, if that may be granted.
+    /// Lets a job's most urgent shard take its next step, if it may.
     fn grant(
         &mut self,
         cx: &mut Context,
@@ -139,7 +139,7 @@ impl Worker {
     pub(super) fn start(&mut self, cx: &mut Context, of: ShardId, owner: Owner, program: Arc<dyn Program>, work: Work) {
         let id = cx.new_id();
         let is_replay = matches!(&work, Work::Restore { log, .. } if !log.is_empty());
-        self.tasks.insert(id, Out { of, owner, started: cx.now, is_replay });
+        self.tasks.insert(id, RunningTask { of, owner, started: cx.now, is_replay });
         let is_suspect = |run: &&Run| run.id == of.run && run.runner(of.shard).is_some_and(Runner::is_suspect);
         let suspect = self.runs.get(&of.run.job).filter(is_suspect);
         let suspect = suspect.map(|run| Suspect { job: of.run.job, spec: run.header.submission.spec.clone() });

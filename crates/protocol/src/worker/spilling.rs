@@ -44,7 +44,7 @@ impl Worker {
     }
 
     /// Moves something to the disk, from whichever takes more memory: tiles, or what is kept for others. Says whether
-    /// memory is worth waiting for. What the next tasks of so many `threads_max` will need stays.
+    /// memory is worth waiting for. What the next tasks of so many threads will need stays.
     pub(super) fn spill(&mut self, cx: &mut Context, threads_max: usize, disk_left: u64) -> bool {
         if self.spill_error.is_some() || self.is_spilling() {
             return true;

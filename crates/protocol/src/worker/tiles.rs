@@ -101,7 +101,8 @@ impl SpillableTiles {
         let Some(spill) = &mut self.spill else { return true };
         match (spill.stage, reply) {
             (Stage::Writing(write), Some(_)) if write == op => {
-                (self.in_memory, spill.stage) = (Vec::new(), Stage::Away)
+                self.in_memory = Vec::new();
+                spill.stage = Stage::Away;
             }
             (Stage::Writing(write), None) if write == op => self.discard_file(cx),
             (Stage::Reading(read), _) if read == op => {

@@ -262,8 +262,7 @@ impl Runner {
     }
 
     fn activity(&mut self) -> Activity {
-        let (awake, heard) = (std::mem::take(&mut self.awake), self.seams.take(self.next));
-        Activity { round: self.next, awake, heard }
+        Activity { round: self.next, awake: std::mem::take(&mut self.awake), heard: self.seams.take(self.next) }
     }
 
     /// The work for its next step. Advancing takes a `share`th of the tiles still to be asked, within the `limits`.
@@ -286,14 +285,17 @@ impl Runner {
             return Some(Work::Advance { first, loan, awake_max: limits.awake, upcoming });
         }
         self.stage = Stage::Sealing;
-        let (tiles, log_state) = (std::mem::take(&mut self.tiles.in_memory), std::mem::take(&mut self.log_state));
+        let tiles = std::mem::take(&mut self.tiles.in_memory);
+        let log_state = std::mem::take(&mut self.log_state);
         Some(Work::Seal { layout, tiles, log_state, activity: self.activity() })
     }
 
     /// Copies of some tiles that are still to be asked: for a task here, or for a helper until they are `due`.
     pub fn lend(&mut self, cx: &mut Context, share: usize, most: usize, due: Option<Duration>) -> Option<Loan> {
         let Stage::Advancing { queue, out } = &mut self.stage else { return None };
-        let (mut tiles, mut bytes, most) = (Vec::new(), 0, most.min(queue.len().div_ceil(share)));
+        let most = most.min(queue.len().div_ceil(share));
+        let mut tiles = Vec::new();
+        let mut bytes = 0;
         while self.tiles.is_here()
             && tiles.len() < most
             && (due.is_none() || bytes < LOAN_BYTES_MAX)
@@ -366,7 +368,8 @@ impl Runner {
                 self.repay(cx, world, paid, each);
             }
             Outcome::Sealed(tiles, log_state, sealed) => {
-                (self.tiles.in_memory, self.log_state) = (tiles, log_state);
+                self.tiles.in_memory = tiles;
+                self.log_state = log_state;
                 self.timesheet.spend(took);
                 self.sealed(cx, world, sealed);
             }

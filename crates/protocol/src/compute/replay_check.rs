@@ -98,18 +98,18 @@ impl Job<'_> {
         let mut shards: Vec<Running> = layouts.iter().map(|layout| self.restore(layout, &[])).collect();
         let mut logs = vec![Vec::new(); layouts.len()];
         for round in 0..self.decisions.len() as Round {
-            let mut told: Vec<Border> = Vec::new();
+            let mut sent: Vec<Border> = Vec::new();
             let mut awake = Vec::new();
             for (layout, shard) in layouts.iter().zip(&mut shards) {
                 let woken = self.advance(layout, shard, round);
                 for &index in &woken {
-                    told.extend(layout.written(index, &shard.tiles[index as usize]).told());
+                    sent.extend(layout.written(index, &shard.tiles[index as usize]).sent());
                 }
                 awake.push(woken);
             }
             for ((layout, shard), awake) in layouts.iter().zip(&mut shards).zip(awake) {
-                let heard = told.iter().filter(|border| layout.plan.shard_of(border.to) == layout.shard);
-                let activity = Activity { round, awake, heard: heard.cloned().collect() };
+                let received = sent.iter().filter(|border| layout.plan.shard_of(border.to) == layout.shard);
+                let activity = Activity { round, awake, received: received.cloned().collect() };
                 let (entry, _) = shard::seal(self.program, layout, &mut shard.tiles, &mut shard.log_state, activity);
                 logs[layout.shard as usize].push(entry);
             }
@@ -124,7 +124,7 @@ impl Job<'_> {
         for logged in whole.iter().take(end as usize).skip(restored as usize + 1) {
             let round = logged.head.round;
             let awake = self.advance(layout, &mut shard, round);
-            let activity = Activity { round, awake, heard: logged.body().expect("an entry").heard };
+            let activity = Activity { round, awake, received: logged.body().expect("an entry").received };
             let (again, _) = shard::seal(self.program, layout, &mut shard.tiles, &mut shard.log_state, activity);
             let shard = layout.shard;
             assert!(

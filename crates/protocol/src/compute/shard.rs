@@ -86,13 +86,13 @@ impl Layout {
 
     /// What the log is to have of a tile that was awake.
     pub fn written(&self, index: Index, tile: &Tile) -> TileUpdate {
-        let told = self.changed(index, tile).filter(|&(_, to)| self.index(to).is_none()).collect();
-        TileUpdate { tile: self.id(index), record: tile.record.clone(), has_state: !tile.state.is_empty(), told }
+        let sent = self.changed(index, tile).filter(|&(_, to)| self.index(to).is_none()).collect();
+        TileUpdate { tile: self.id(index), record: tile.record.clone(), has_state: !tile.state.is_empty(), sent }
     }
 
     /// Puts the round's changed borders in the inboxes, and gives the tiles that got one.
-    fn deliver(&self, tiles: &mut [Tile], awake: &[Index], heard: &[Border]) -> BTreeSet<Index> {
-        let mut borders = heard.to_vec();
+    fn deliver(&self, tiles: &mut [Tile], awake: &[Index], received: &[Border]) -> BTreeSet<Index> {
+        let mut borders = received.to_vec();
         for &index in awake {
             let (from, tile) = (self.id(index), &tiles[index as usize]);
             let border = |(side, to)| Border { from, to, bytes: tile.record.borders[side as usize].clone() };
@@ -195,7 +195,7 @@ pub struct Activity {
     pub round: Round,
     /// In order.
     pub awake: Vec<Index>,
-    pub heard: Vec<Border>,
+    pub received: Vec<Border>,
 }
 
 /// Ends a round: delivers its borders, sums the tiles that they reach, and gives the entry and the sums. If
@@ -207,8 +207,8 @@ pub fn seal(
     log_state: &mut LogState,
     activity: Activity,
 ) -> (Entry, Bytes) {
-    let Activity { round, awake, heard } = activity;
-    let mut touched = layout.deliver(tiles, &awake, &heard);
+    let Activity { round, awake, received } = activity;
+    let mut touched = layout.deliver(tiles, &awake, &received);
     touched.extend(&awake);
     for &index in &touched {
         tiles[index as usize].update_partial_sums(program, layout.id(index));
@@ -216,13 +216,13 @@ pub fn seal(
     let written: Vec<TileUpdate> = awake.iter().map(|&index| layout.written(index, &tiles[index as usize])).collect();
     let sums = awake.iter().map(|&index| std::mem::take(&mut tiles[index as usize].sums));
     let sums = sums.filter(|sums| !sums.is_empty()).reduce(|total, sums| program.merge(&total, &sums));
-    let mut body = Body { written, heard, ..Body::default() };
+    let mut body = Body { written, received, ..Body::default() };
 
     let mut mark = log_state.mark.clone();
     mark.digest = chain_digest(mark.digest, round, &body);
-    let told = body.written.iter().flat_map(TileUpdate::told).map(|border| border.hash());
-    let heard = body.heard.iter().map(|border| border.hash().wrapping_neg());
-    mark.balance = told.chain(heard).fold(mark.balance, u64::wrapping_add);
+    let sent = body.written.iter().flat_map(TileUpdate::sent).map(|border| border.hash());
+    let received = body.received.iter().map(|border| border.hash().wrapping_neg());
+    mark.balance = sent.chain(received).fold(mark.balance, u64::wrapping_add);
     if !touched.is_empty() {
         mark.partial_sums = tiles.iter().fold(Bytes::new(), |sum, tile| program.merge(&sum, &tile.partial_sums));
     }
@@ -242,7 +242,7 @@ pub struct Restored {
     pub tiles: Vec<Tile>,
     pub log_state: LogState,
     /// What the shard told others in each round that is not folded.
-    pub told: Vec<(Round, Vec<Border>)>,
+    pub sent: Vec<(Round, Vec<Border>)>,
 }
 
 /// A shard as it was after the last entry of an unbroken log. Only the steps that lead to a state which the log does
@@ -260,7 +260,7 @@ pub fn restore(
 
     let empty = |neighbours: &Vec<TileId>| Tile { inbox: vec![Bytes::new(); neighbours.len()], ..Tile::default() };
     let mut tiles: Vec<Tile> = layout.neighbours.iter().map(empty).collect();
-    let (mut log_state, mut told) = (LogState::default(), Vec::new());
+    let (mut log_state, mut sent) = (LogState::default(), Vec::new());
     for (at, (entry, body)) in log.iter().zip(bodies).enumerate() {
         let (round, mut awake) = (entry.head.round, Vec::new());
         if !entry.head.kind.is_folded() && entry.head.parent != log_state.mark.digest {
@@ -269,7 +269,7 @@ pub fn restore(
         log_state.note_written(layout, &body.written);
         log_state.note_entry(entry);
         if !entry.head.kind.is_folded() {
-            told.push((round, body.written.iter().flat_map(TileUpdate::told).collect()));
+            sent.push((round, body.written.iter().flat_map(TileUpdate::sent).collect()));
         }
         for step in body.written {
             let index = layout.index(step.tile).ok_or_else(unreadable)?;
@@ -287,13 +287,13 @@ pub fn restore(
         for (tile, state) in body.states {
             tiles[layout.index(tile).ok_or_else(unreadable)? as usize].state = state;
         }
-        layout.deliver(&mut tiles, &awake, if stale && at > 0 && at + 1 == log.len() { &[] } else { &body.heard });
+        layout.deliver(&mut tiles, &awake, if stale && at > 0 && at + 1 == log.len() { &[] } else { &body.received });
     }
     log_state.active = (0..layout.len()).collect();
     for (index, tile) in (0..).zip(&mut tiles).filter(|_| !log.is_empty()) {
         tile.update_partial_sums(program, layout.id(index));
     }
-    Ok(Restored { tiles, log_state, told })
+    Ok(Restored { tiles, log_state, sent })
 }
 
 /// For each tile, the place in a log after the last entry that gives its state.

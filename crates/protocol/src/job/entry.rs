@@ -71,12 +71,12 @@ pub struct TileUpdate {
     pub record: Record,
     pub has_state: bool,
     /// The borders that changed and go to another shard: their place in the record, and the tile that reads them.
-    pub told: Vec<(u32, TileId)>,
+    pub sent: Vec<(u32, TileId)>,
 }
 
 impl TileUpdate {
-    pub fn told(&self) -> impl Iterator<Item = Border> {
-        self.told.iter().filter_map(|&(side, to)| {
+    pub fn sent(&self) -> impl Iterator<Item = Border> {
+        self.sent.iter().filter_map(|&(side, to)| {
             Some(Border { from: self.tile, to, bytes: self.record.borders.get(side as usize)?.clone() })
         })
     }
@@ -86,7 +86,7 @@ impl TileUpdate {
 pub struct Body {
     pub written: Vec<TileUpdate>,
     /// The borders from other shards that changed.
-    pub heard: Vec<Border>,
+    pub received: Vec<Border>,
     /// In a snapshot, the states that have changed since the last one and are not empty.
     pub states: Vec<(TileId, Bytes)>,
     /// In a folded entry, the best round as of it, and that round's outputs where `written` has others.
@@ -131,10 +131,10 @@ impl TryFrom<Bytes> for Entry {
 
 /// The digest of a log after one more entry.
 pub fn chain_digest(digest: u64, round: Round, body: &Body) -> u64 {
-    if body.written.is_empty() && body.heard.is_empty() {
+    if body.written.is_empty() && body.received.is_empty() {
         return digest;
     }
-    hash64(&[&digest.to_le_bytes(), &round.to_le_bytes(), &encode(&(&body.written, &body.heard))])
+    hash64(&[&digest.to_le_bytes(), &round.to_le_bytes(), &encode(&(&body.written, &body.received))])
 }
 
 /// Whether an entry is the one to follow a log that has the rounds before `next`.
@@ -161,20 +161,20 @@ pub fn outputs(log: &[Entry], round: Round) -> Option<BTreeMap<TileId, Bytes>> {
 /// One base that stands for an unbroken log. `best` is the best round as of its last.
 pub fn fold(log: &[Entry], best: Round) -> Option<Entry> {
     let mut best_outputs = outputs(log, best)?;
-    let (mut written, mut heard, mut states) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    let (mut written, mut received, mut states) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     for entry in log {
         let body = entry.body()?;
         for step in body.written {
             states.remove(&step.tile);
-            written.insert(step.tile, TileUpdate { told: Vec::new(), ..step });
+            written.insert(step.tile, TileUpdate { sent: Vec::new(), ..step });
         }
-        heard.extend(body.heard.into_iter().map(|border| ((border.from, border.to), border)));
+        received.extend(body.received.into_iter().map(|border| ((border.from, border.to), border)));
         states.extend(body.states);
     }
     best_outputs.retain(|tile, output| written.get(tile).is_none_or(|last| last.record.output != *output));
     let body = Body {
         written: written.into_values().collect(),
-        heard: heard.into_values().collect(),
+        received: received.into_values().collect(),
         states: states.into_iter().collect(),
         best_round: best,
         best_outputs: best_outputs.into_iter().collect(),
@@ -191,7 +191,7 @@ mod tests {
         let entry = |(round, awake): (Round, &&[u32])| {
             let name = Bytes::from(vec![round as u8]);
             let record = Record { output: name.clone(), ..Record::default() };
-            let step = |&tile| TileUpdate { tile: TileId(tile), record: record.clone(), has_state: true, told: vec![] };
+            let step = |&tile| TileUpdate { tile: TileId(tile), record: record.clone(), has_state: true, sent: vec![] };
             let states = awake.iter().map(|&tile| (TileId(tile), name.clone())).collect();
             let body = Body { written: awake.iter().map(step).collect(), states, ..Body::default() };
             Entry::new(Head { round, kind: Kind::Snapshot, parent: 0, mark: Mark::default() }, &body)

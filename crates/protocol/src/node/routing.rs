@@ -48,7 +48,7 @@ impl Node {
             (Message::Parcel(..) | Message::Users(..), _) => {}
             (Message::Answer(id, reply), _) => self.front.answered(cx, id, *reply),
 
-            (Message::Borders(seam, borders), _) => worker.hear(cx, seam, borders),
+            (Message::Borders(seam, borders), _) => worker.receive(cx, seam, borders),
             (Message::WantBorders(seam), _) => {
                 worker.want_borders(cx, &from, seam);
                 if world.ledger(seam.of.run.job).is_some_and(|ledger| seam.round < ledger.len()) {

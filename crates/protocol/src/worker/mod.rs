@@ -25,8 +25,6 @@ mod turns;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::compute::task::Finished;
-use crate::compute::task::Outcome;
 use helper::Helper;
 use run::Run;
 use runner::Runner;
@@ -139,13 +137,13 @@ impl Worker {
     }
 
     /// In a flood borders are dropped, and asked for again when they are needed.
-    pub fn hear(&mut self, cx: &mut Context, seam: SeamRound, borders: Vec<Border>) {
+    pub fn receive(&mut self, cx: &mut Context, seam: SeamRound, borders: Vec<Border>) {
         if self.bytes() > self.flood_bytes && self.is_spilling() && !borders.is_empty() {
             return;
         }
         self.with(seam.of.run.shard(seam.to), |runner| {
             if seam.round >= runner.next {
-                runner.seams.hear(cx, seam.of.shard, seam.round, borders);
+                runner.seams.receive(cx, seam.of.shard, seam.round, borders);
             }
         });
     }

@@ -53,7 +53,7 @@ pub struct Seams {
 }
 
 impl Crossing {
-    fn heard(round: Round, neighbour: Shard) -> Crossing {
+    fn received(round: Round, neighbour: Shard) -> Crossing {
         Crossing { round, direction: Direction::Received, neighbour }
     }
 }
@@ -87,24 +87,24 @@ impl Seams {
     }
 
     /// Tells every neighbour its part of a round's changed borders, even if that is nothing.
-    pub fn tell(&mut self, cx: &mut Context, me: ShardId, plan: &Plan, round: Round, mut borders: Vec<Border>) {
-        let mut told = Vec::new();
+    pub fn send(&mut self, cx: &mut Context, me: ShardId, plan: &Plan, round: Round, mut borders: Vec<Border>) {
+        let mut sent = Vec::new();
         for (&to, seam) in &mut self.seams {
             let borders: Vec<Border> = borders.extract_if(.., |border| plan.shard_of(border.to) == to).collect();
             if let Some((peer, _)) = &seam.peer {
                 cx.send(peer, Message::Borders(SeamRound { of: me, to, round }, borders.clone()));
             }
-            told.push((Crossing { round, direction: Direction::Sent, neighbour: to }, Borders::Here(borders)));
+            sent.push((Crossing { round, direction: Direction::Sent, neighbour: to }, Borders::Here(borders)));
             seam.retry.rest(cx);
         }
-        for (crossing, borders) in told {
+        for (crossing, borders) in sent {
             self.insert(cx, crossing, borders);
         }
     }
 
     /// Tells a neighbour again all that it was told from some round on.
     pub fn repeat(&mut self, cx: &mut Context, peer: &Address, me: ShardId, to: Shard, from: Round) {
-        for (&crossing, borders) in self.crossings.range(Crossing::heard(from, 0)..) {
+        for (&crossing, borders) in self.crossings.range(Crossing::received(from, 0)..) {
             match borders {
                 _ if (crossing.direction, crossing.neighbour) != (Direction::Sent, to) => {}
                 Borders::Here(borders) => {
@@ -123,40 +123,42 @@ impl Seams {
             let peer = runner.map(|runner| (runner.profile.address.clone(), runner.incarnation));
             if peer != seam.peer {
                 seam.peer.clone_from(&peer);
-                moved.extend(peer.map(|(peer, _)| (shard, peer)));
+                if let Some((address, _)) = peer {
+                    moved.push((shard, address));
+                }
             }
         }
         for (shard, peer) in moved {
             self.repeat(cx, &peer, me, shard, 0);
-            if !self.crossings.contains_key(&Crossing::heard(next, shard)) {
+            if !self.crossings.contains_key(&Crossing::received(next, shard)) {
                 cx.send(&peer, Message::WantBorders(SeamRound { of: me.run.shard(shard), to: me.shard, round: next }));
             }
         }
     }
 
-    pub fn hear(&mut self, cx: &mut Context, from: Shard, round: Round, borders: Vec<Border>) {
-        if !self.crossings.contains_key(&Crossing::heard(round, from)) {
-            self.insert(cx, Crossing::heard(round, from), Borders::Here(borders));
+    pub fn receive(&mut self, cx: &mut Context, from: Shard, round: Round, borders: Vec<Border>) {
+        if !self.crossings.contains_key(&Crossing::received(round, from)) {
+            self.insert(cx, Crossing::received(round, from), Borders::Here(borders));
         }
     }
 
-    pub fn has_heard(&self, round: Round) -> bool {
-        self.seams.keys().all(|&shard| self.crossings.contains_key(&Crossing::heard(round, shard)))
+    pub fn has_received(&self, round: Round) -> bool {
+        self.seams.keys().all(|&shard| self.crossings.contains_key(&Crossing::received(round, shard)))
     }
 
-    fn heard(&self, round: Round) -> impl Iterator<Item = (&Crossing, &Borders)> {
-        self.crossings.range(Crossing::heard(round, 0)..=Crossing::heard(round, Shard::MAX))
+    fn received(&self, round: Round) -> impl Iterator<Item = (&Crossing, &Borders)> {
+        self.crossings.range(Crossing::received(round, 0)..=Crossing::received(round, Shard::MAX))
     }
 
     pub fn is_quiet(&self, round: Round) -> bool {
-        self.heard(round).all(|(_, borders)| matches!(borders, Borders::Here(borders) if borders.is_empty()))
+        self.received(round).all(|(_, borders)| matches!(borders, Borders::Here(borders) if borders.is_empty()))
     }
 
     /// All that was heard of a round, in the order of the neighbours. None of it may be [spilled](Seams::to_recall).
     pub fn take(&mut self, round: Round) -> Vec<Border> {
         let mut all = Vec::new();
-        let heard = Crossing::heard(round, 0)..=Crossing::heard(round, Shard::MAX);
-        for (crossing, borders) in self.crossings.extract_if(heard, |_, _| true) {
+        let received = Crossing::received(round, 0)..=Crossing::received(round, Shard::MAX);
+        for (crossing, borders) in self.crossings.extract_if(received, |_, _| true) {
             self.bytes -= borders.bytes();
             let Borders::Here(borders) = borders else { panic!("a round is sealed before its borders are recalled") };
             if self.seams.contains_key(&crossing.neighbour) {
@@ -170,7 +172,7 @@ impl Seams {
     pub fn ask(&mut self, cx: &mut Context, world: &World, me: ShardId, round: Round, at_once: bool) {
         let saved = world.ledger(me.run.job).is_some_and(|ledger| round < ledger.len());
         for (&shard, seam) in &mut self.seams {
-            if (at_once || seam.retry.is_due(cx)) && !self.crossings.contains_key(&Crossing::heard(round, shard)) {
+            if (at_once || seam.retry.is_due(cx)) && !self.crossings.contains_key(&Crossing::received(round, shard)) {
                 let of = me.run.shard(shard);
                 let mut sources = if saved { world.view.replicas(of, cx.address()) } else { Vec::new() };
                 sources.extend(seam.peer.as_ref().map(|(peer, _)| peer));
@@ -183,7 +185,7 @@ impl Seams {
 
     /// Drops the borders of one direction from the rounds before one.
     pub fn forget_before(&mut self, cx: &mut Context, direction: Direction, round: Round) {
-        let old = self.crossings.extract_if(..Crossing::heard(round, 0), |it, _| it.direction == direction);
+        let old = self.crossings.extract_if(..Crossing::received(round, 0), |it, _| it.direction == direction);
         for (_, borders) in old.collect::<Vec<_>>() {
             self.release(cx, borders);
         }
@@ -205,7 +207,7 @@ impl Seams {
 
     /// Some borders that have to be read back before a round can be sealed.
     pub fn to_recall(&self, round: Round) -> Option<Crossing> {
-        self.heard(round).find(|(_, borders)| matches!(borders, Borders::Spilled(_))).map(|(&crossing, _)| crossing)
+        self.received(round).find(|(_, borders)| matches!(borders, Borders::Spilled(_))).map(|(&crossing, _)| crossing)
     }
 
     pub fn read(&self, crossing: Crossing) -> Option<DiskOp> {

@@ -60,8 +60,8 @@ impl Replica {
         let Some(ledger) = world.ledger(job) else { return };
         let run = ledger.run();
         let runs = RunId::all_of(job);
-        let (first, last) = (runs.start().shard(0), runs.end().shard(Shard::MAX));
-        for id in self.copies.range(first..=last).map(|(&id, _)| id).collect::<Vec<_>>() {
+        let shards = runs.start().shard(0)..=runs.end().shard(Shard::MAX);
+        for id in self.copies.range(shards).map(|(&id, _)| id).collect::<Vec<_>>() {
             // Only a view vouches that our ledger is the present one.
             if ledger.has_outlived(id.run) && world.view.run(run).is_some() {
                 self.discard(storage, id);
@@ -229,7 +229,9 @@ impl Replica {
 
     pub fn tick(&mut self, cx: &mut Context, world: &World, storage: &mut Storage) {
         let due: Vec<ShardId> = self.duties.iter().filter(|(_, retry)| retry.is_due(cx)).map(|(id, _)| *id).collect();
-        due.into_iter().for_each(|id| self.ask(cx, world, storage, id));
+        for id in due {
+            self.ask(cx, world, storage, id);
+        }
         if cx.now >= self.next_review {
             // A log may have waited for the leader's check, or a read or a write may have failed.
             self.next_review = cx.now + cx.config.heartbeat;

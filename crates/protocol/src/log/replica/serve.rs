@@ -109,8 +109,8 @@ impl Replica {
             Purpose::Borders(to, seam) => {
                 let Some(plan) = world.plan(seam.of.run.job) else { return };
                 for (round, body) in log.iter().filter_map(|entry| Some((entry.head.round, entry.body()?))) {
-                    let told = body.written.iter().flat_map(|written| written.told());
-                    let borders = told.filter(|border| plan.shard_of(border.to) == seam.to).collect();
+                    let sent = body.written.iter().flat_map(|written| written.sent());
+                    let borders = sent.filter(|border| plan.shard_of(border.to) == seam.to).collect();
                     cx.send(&to, Message::Borders(SeamRound { round, ..seam }, borders));
                 }
             }

@@ -193,7 +193,7 @@ impl Runner {
             Stage::Restoring if self.tasks == 0 => Some(NextStep::Restore),
             Stage::Resting => Some(NextStep::Begin),
             Stage::Advancing { queue, .. } if !queue.is_empty() => Some(NextStep::Continue),
-            Stage::Listening if self.seams.has_heard(self.next) => Some(NextStep::Seal),
+            Stage::Listening if self.seams.has_received(self.next) => Some(NextStep::Seal),
             _ => None,
         }
     }
@@ -245,7 +245,7 @@ impl Runner {
         let queue = if directive == self.directive { active.into() } else { (0..all).collect() };
         self.stage = Stage::Advancing { queue, out: BTreeMap::new() };
         self.directive = directive;
-        self.tell_if_advanced(cx, world);
+        self.send_if_advanced(cx, world);
     }
 
     /// Seals a round in which nothing happened, which needs neither a thread nor the tiles.
@@ -262,7 +262,7 @@ impl Runner {
     }
 
     fn activity(&mut self) -> Activity {
-        Activity { round: self.next, awake: std::mem::take(&mut self.awake), heard: self.seams.take(self.next) }
+        Activity { round: self.next, awake: std::mem::take(&mut self.awake), received: self.seams.take(self.next) }
     }
 
     /// The work for its next step. Advancing takes a `share`th of the tiles still to be asked, within the `limits`.
@@ -338,7 +338,7 @@ impl Runner {
                 }
             }
         }
-        self.tell_if_advanced(cx, world);
+        self.send_if_advanced(cx, world);
     }
 
     /// Whether results may come at any moment, so that the tiles had better stay in memory.
@@ -351,8 +351,8 @@ impl Runner {
         match outcome {
             Outcome::Restored(layout, restored) => {
                 self.seams.open(layout.seams());
-                for (round, borders) in restored.told {
-                    self.seams.tell(cx, self.id, &self.plan, round, borders);
+                for (round, borders) in restored.sent {
+                    self.seams.send(cx, self.id, &self.plan, round, borders);
                 }
                 (self.layout, self.tiles.in_memory, self.log_state) =
                     (Some(layout), restored.tiles, restored.log_state);
@@ -376,15 +376,15 @@ impl Runner {
         }
     }
 
-    fn tell_if_advanced(&mut self, cx: &mut Context, world: &World) {
+    fn send_if_advanced(&mut self, cx: &mut Context, world: &World) {
         let (Stage::Advancing { queue, out }, Some(layout)) = (&self.stage, &self.layout) else { return };
         if !queue.is_empty() || !out.is_empty() {
             return;
         }
         self.awake.sort_unstable();
         let written = self.awake.iter().map(|&index| layout.written(index, &self.tiles.in_memory[index as usize]));
-        let borders = written.flat_map(|written| written.told().collect::<Vec<_>>()).collect();
-        self.seams.tell(cx, self.id, &self.plan, self.next, borders);
+        let borders = written.flat_map(|written| written.sent().collect::<Vec<_>>()).collect();
+        self.seams.send(cx, self.id, &self.plan, self.next, borders);
         self.stage = Stage::Listening;
         if self.next < self.frontier(world) {
             self.seams.ask(cx, world, self.id, self.next, true);

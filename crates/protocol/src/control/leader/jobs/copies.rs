@@ -41,7 +41,7 @@ impl Known {
     }
 
     /// Adds a round's mark unless it has one, and says whether that one is the same.
-    fn agrees(&mut self, round: Round, mark: &Mark) -> bool {
+    fn add_mark(&mut self, round: Round, mark: &Mark) -> bool {
         match self.marks.binary_search_by_key(&round, |(since, _)| *since) {
             Ok(at) => self.marks[at].1 == *mark,
             Err(at) => {
@@ -100,9 +100,14 @@ impl Copies {
             let from = old.filter(|old| report.from <= old.next).map_or(report.from, |old| old.from.min(report.from));
             known.copies.push(KnownCopy { place, folded: report.folded, next: report.next, from });
         }
-        let differs = |(round, mark): &(Round, Mark)| !known.agrees(*round, mark);
-        let differing = report.marks.into_iter().find(differs).map(|(round, _)| round);
-        let Some(round) = differing.or(report.forked.then_some(report.next.saturating_sub(1))) else { return Ok(()) };
+        let mut disputed = report.forked.then_some(report.next.saturating_sub(1));
+        for (round, mark) in &report.marks {
+            if !known.add_mark(*round, mark) {
+                disputed = Some(*round);
+                break;
+            }
+        }
+        let Some(round) = disputed else { return Ok(()) };
         self.dispute = Some(self.dispute.map_or(round, |first| first.min(round)));
         Err(round)
     }
@@ -115,7 +120,8 @@ impl Copies {
         let marks = std::mem::take(&mut report.marks);
         let differs = last.is_some_and(|(since, last)| marks.iter().any(|(at, mark)| *at >= since && mark != last));
         if differs || report.forked {
-            (report.next, report.forked) = (0, false);
+            report.next = 0;
+            report.forked = false;
             return false;
         }
         true

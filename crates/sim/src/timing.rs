@@ -3,6 +3,7 @@
 //! Tiles are as many and take as long as in a real job, but compute a [`Toy`], whose records are small. So a trial
 //! shows waiting, balance and the leader's load, and says nothing of bandwidth or of the solver.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -40,6 +41,9 @@ const LEARNING: Needs = Needs {
     tile_micros: 0,
 };
 
+/// With weather, flat areas are solved on cells until this round.
+const COARSE_ROUNDS: Round = 28;
+
 /// The job is submitted this long after the nodes start.
 const WARM_UP: Micros = 20 * SECOND;
 
@@ -67,6 +71,10 @@ pub struct Trial {
     /// Learns, with this lag: twelve scenes of that side in tiles of 64, with dense states, gradients and weights.
     #[arg(long, requires = "rounds")]
     pub learning: Option<Round>,
+    /// Like the survey with weather: after round 1, one tile in six works until round 28 at a tenth of the cost, and one
+    /// in 64 goes on until the last round at the full cost.
+    #[arg(long, requires = "rounds")]
+    pub weather: bool,
     /// Makes the machines differ up to twofold, and a twentieth of the model five times dearer.
     #[arg(long)]
     pub uneven: bool,
@@ -206,17 +214,19 @@ impl Trial {
     fn source(&self) -> Arc<Source> {
         let mosaic = seamline_io::open(&format!("mosaic:{0}x{0},seed=1", self.side));
         let real = mosaic.and_then(|grid| Labeling::new(grid, LabelConfig::default())).expect("the side is sensible");
-        let (bedtime, last_round) = self.rounds.map_or((2, 3), |rounds| (Round::MAX, rounds));
+        let last_round = self.rounds.unwrap_or(3);
+        let bedtime = if self.rounds.is_none() || self.weather { 2 } else { Round::MAX };
         let scenes = Tiling::new(Shape { height: 3 * self.side, width: 4 * self.side, labels: 180 }, 64)
             .expect("the side is sensible");
         let (tiling, needs) = if self.learning.is_some() { (scenes, LEARNING) } else { (real.tiling(), real.needs()) };
         let toy = Toy::standing_in(tiling, needs, bedtime, last_round);
         let program = match self.learning {
             Some(lag) => toy.with_weights(lag),
+            None if self.weather => toy.with_late_bedtimes(weather(tiling)),
             None if self.hard => toy.with_states(),
             None => toy,
         };
-        let Trial { tile_micros, uneven, hard, seed, .. } = *self;
+        let Trial { tile_micros, uneven, hard, weather, seed, .. } = *self;
         let cost = move |tile: TileId, round: Round| {
             let (row, column) = tiling.position(tile);
             let patch = (row * 20 / tiling.rows()) << 8 | (column * 20 / tiling.columns());
@@ -230,7 +240,12 @@ impl Trial {
             };
             let percent = 75 + mix(u64::from(tile.0) << 32 | u64::from(round)) % 51;
             let turn = if hard { 2 * ((row + column + u64::from(round)) % 2) } else { 1 };
-            tile_micros * heat * turn * percent / if round == 0 { 800 } else { 100 }
+            let cheapness = match round {
+                0 => 8,
+                2..COARSE_ROUNDS if weather => 10,
+                _ => 1,
+            };
+            tile_micros * heat * turn * percent / (100 * cheapness)
         };
         Source::new(Arc::new(program), Box::new(cost))
     }
@@ -282,6 +297,19 @@ impl Trial {
         }
         Host::new(config, hardware)
     }
+}
+
+/// The round in which each tile under a cloud or a sea falls asleep. Every other square of 8 x 8 tiles has 4 x 5 of them.
+fn weather(tiling: Tiling) -> BTreeMap<TileId, Round> {
+    let mut bedtimes = BTreeMap::new();
+    for tile in (0..tiling.tiles()).map(TileId) {
+        let (row, column) = tiling.position(tile);
+        if (row / 8 + column / 8) % 2 == 1 && (2..6).contains(&(row % 8)) && (2..7).contains(&(column % 8)) {
+            let is_core = row % 8 == 3 && (3..5).contains(&(column % 8));
+            bedtimes.insert(tile, if is_core { Round::MAX } else { COARSE_ROUNDS });
+        }
+    }
+    bedtimes
 }
 
 impl Course<'_> {

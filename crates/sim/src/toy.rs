@@ -6,6 +6,8 @@
 //! empty, state comes and goes, directives change late, and the best round is seldom the last. Some jobs have the shape
 //! of learning, with large sums and decisions, and some that of a region graph, with hubs.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use seamline_model::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Tiling, Turn};
 use serde::{Deserialize, Serialize};
@@ -25,6 +27,8 @@ pub struct Toy {
     last_round: Round,
     /// No tile sleeps before this round.
     bedtime: Round,
+    /// For some tiles, a later one.
+    late_bedtimes: BTreeMap<TileId, Round>,
     sleep_percent: u64,
     new_border_percent: u64,
     new_directive_percent: u64,
@@ -75,6 +79,7 @@ impl Toy {
             lag: dice.one_of(&[1, 2, 3, 16]),
             last_round: dice.scale(1..=if heavy { 12 } else { 40 }) as Round,
             bedtime: 1,
+            late_bedtimes: BTreeMap::new(),
             sleep_percent: dice.one_of(&[0, 30, 70, 95]),
             new_border_percent: dice.one_of(&[20, 60, 100]),
             new_directive_percent: dice.one_of(&[0, 20, 100]),
@@ -99,6 +104,7 @@ impl Toy {
             lag: 3,
             last_round,
             bedtime: Round::MAX,
+            late_bedtimes: BTreeMap::new(),
             sleep_percent: 0,
             new_border_percent: 100,
             new_directive_percent: 20,
@@ -179,6 +185,7 @@ impl Toy {
             lag: 16,
             last_round,
             bedtime,
+            late_bedtimes: BTreeMap::new(),
             sleep_percent: 95,
             new_border_percent: 100,
             new_directive_percent: 0,
@@ -191,6 +198,11 @@ impl Toy {
             older_states: 0,
             claims: Some(claims),
         }
+    }
+
+    /// The same, except that these tiles work until the given rounds, and that no tile ever wakes again.
+    pub fn with_late_bedtimes(self, late_bedtimes: BTreeMap<TileId, Round>) -> Toy {
+        Toy { late_bedtimes, sleep_percent: 100, ..self }
     }
 
     /// The same, with tiles that nearly always keep a state, so that a restore has to replay.
@@ -233,7 +245,8 @@ impl Program for Toy {
         // The round stays out of this hash, so that a sleeping tile sleeps on until something else changes.
         let seen = absorb(self.salt, [turn.directive, turn.state, turn.partial_sums]);
         let seen = fingerprint(seen, turn.tile, turn.record, turn.inbox);
-        if turn.round >= self.bedtime && seen % 100 < self.sleep_percent {
+        let bedtime = self.late_bedtimes.get(&turn.tile).unwrap_or(&self.bedtime);
+        if turn.round >= *bedtime && seen % 100 < self.sleep_percent {
             return Ok(None);
         }
         let mut dice = Dice::new(seen ^ mix(turn.round.into()));

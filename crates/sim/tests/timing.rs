@@ -11,6 +11,7 @@ const SHORT_ROUNDS: Trial = Trial {
     tile_micros: 40_000,
     window: None,
     learning: None,
+    weather: false,
     uneven: false,
     hard: false,
     straggler: false,

@@ -4,6 +4,8 @@ mod routing;
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use crate::api::{ClusterIdentity, Config, JobState, JobStatus, Membership, Users};
 use crate::control::election::Election;
 use crate::control::follower::{CROWD, Follower};
@@ -12,6 +14,7 @@ use crate::control::leadership::Leadership;
 use crate::gateway::fetch::Fetcher;
 use crate::gateway::front::{Front, Situation};
 use crate::job::ledger::Part;
+use crate::job::result::reports_in;
 use crate::log::blobs::Blobs;
 use crate::log::replica::Replica;
 use crate::runtime::context::Context;
@@ -41,13 +44,11 @@ pub struct Node {
     /// Whether the disk has been read. Until then the node takes no part.
     started: bool,
     /// What was salvaged before that.
-    salvaged: Vec<Snapshot>,
+    salvaged: Vec<Vec<(String, Bytes)>>,
     leaving: bool,
     /// Whether anything has happened since the consequences were last drawn.
     stirred: bool,
     last_tick: Duration,
-    /// When the node last had a leader that took jobs.
-    last_led: Duration,
     reported_disk_error: bool,
 }
 
@@ -74,7 +75,6 @@ impl Node {
             leaving: false,
             stirred: false,
             last_tick: Duration::ZERO,
-            last_led: Duration::ZERO,
             reported_disk_error: false,
         }
     }
@@ -104,7 +104,7 @@ impl Node {
             Input::Disk(id, outcome) => self.disk_done(id, &outcome),
             Input::Etcd(id, outcome) => self.etcd_done(id, &outcome),
             Input::Identity(identity) => self.adopt(identity),
-            Input::Salvaged(values) => self.remember(&Snapshot::decode(&values)),
+            Input::Salvaged(values) => self.salvage(values),
             Input::DiskBytes(bytes) => {
                 cx.config.profile.disk = bytes;
                 // Only a session's first report carries the profile.
@@ -204,15 +204,39 @@ impl Node {
         self.cx.links.cluster = identity.nonce;
         self.cx.identity = Some(identity);
         self.election = Election::default();
-        self.follower = Follower::default();
+        self.follower.forget_leader();
         self.follower.start(&self.cx);
+        self.rescue_mirrored_reports();
+    }
+
+    /// Keeps all that this node's member of the old etcd has held, for a recovery.
+    fn salvage(&mut self, values: Vec<(String, Bytes)>) {
+        if !self.started {
+            return self.salvaged.push(values);
+        }
+        self.remember(&Snapshot::decode(&values));
+        let values = values.into_iter().collect();
+        for ledger in self.world.mirror.ledgers.values() {
+            if let Some(reports) = reports_in(&values, ledger) {
+                self.replica.results.rescue_reports(&mut self.storage, ledger, reports);
+            }
+        }
+    }
+
+    /// A recovery may find that a job was archived, and the mirror would then drop what could be its last reports.
+    fn rescue_mirrored_reports(&mut self) {
+        if self.world.mirror.recoveries >= self.cx.recoveries() {
+            return;
+        }
+        for ledger in self.world.mirror.ledgers.values() {
+            if let Some(reports) = ledger.reports() {
+                self.replica.results.rescue_reports(&mut self.storage, ledger, reports);
+            }
+        }
     }
 
     /// Adds what etcd has held to the mirror.
     fn remember(&mut self, snapshot: &Snapshot) {
-        if !self.started {
-            return self.salvaged.push(snapshot.clone());
-        }
         self.world.mirror.merge_users(&mut self.storage, snapshot.users.clone());
         for ledger in &snapshot.ledgers {
             if ledger.version().adds_to(&self.world.mirror.version(ledger.job)) {
@@ -226,10 +250,11 @@ impl Node {
     fn start(&mut self) {
         self.started = true;
         self.world.mirror.start(&mut self.storage);
-        for snapshot in std::mem::take(&mut self.salvaged) {
-            self.remember(&snapshot);
+        for values in std::mem::take(&mut self.salvaged) {
+            self.salvage(values);
         }
         self.replica.start(&self.world, &mut self.storage);
+        self.rescue_mirrored_reports();
         // What was removed may have been found again, and of a forgotten job no news will come.
         for job in self.world.mirror.ledgers.keys().copied().collect::<Vec<_>>() {
             self.reconcile(job);
@@ -275,10 +300,6 @@ impl Node {
             self.report();
         }
         self.lead();
-        let cx = &mut self.cx;
-        if self.follower.is_current && self.follower.silence(cx) < 2 * cx.config.heartbeat {
-            self.last_led = cx.now;
-        }
         let stranded = self.stranded();
         let cx = &mut self.cx;
         let situation = Situation {
@@ -349,7 +370,7 @@ impl Node {
     /// Why nothing can be saved, if the node has long been without a leader. It cannot know who else is up.
     fn stranded(&self) -> Option<String> {
         let (config, replicas) = (&self.cx.config, self.cx.config.replicas());
-        (self.cx.since(self.last_led) > 3 * config.failure_timeout && !config.is_alone()).then(|| {
+        (self.cx.since(self.follower.last_commit) > 3 * config.failure_timeout && !config.is_alone()).then(|| {
             let disk = self.disk_error().map(|error| format!("; this node's disk fails: {error}")).unwrap_or_default();
             match &self.election.trouble {
                 Some(trouble) => format!("there is no leader: {trouble}{disk}"),

@@ -178,9 +178,9 @@ fn send_entry(
     round: Round,
     read: Option<&DiskReply>,
 ) -> bool {
-    let Some(entry) = runner.entry_read(round, read) else { return !runner.has_spilled(round) };
+    let Some(entry) = runner.entry_read(round, read) else { return runner.spilled_entry(round).is_none() };
     let request = LogRequest { of, from: round, asker: Role::Replica };
-    cx.send_log(to, LogAnswer { request, entries: vec![entry], more: round + 1 < runner.next });
+    cx.send_log(to, LogAnswer { request, entries: vec![entry], more: round + 1 < runner.sent_until });
     true
 }
 

@@ -38,7 +38,7 @@ impl Timesheet {
     pub fn sealed(&mut self, round: Round, kind: Kind) {
         let own = std::mem::take(&mut self.present);
         let before = self.rounds.values().next_back().map_or(Duration::ZERO, |cost| cost.replay);
-        let replay = if kind == Kind::Plain { before + own } else { Duration::ZERO };
+        let replay = if kind == Kind::Snapshot { Duration::ZERO } else { before + own };
         self.rounds.insert(round, Cost { own, replay });
         self.past.rotate_right(1);
         self.past[0] = Some(own);

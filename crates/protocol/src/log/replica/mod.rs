@@ -15,19 +15,28 @@ use seamline_model::Round;
 use serve::Purpose;
 
 use crate::api::{Address, JobId};
-use crate::job::entry::{self, Entry, Head, Kind};
+use crate::job::entry::{Entry, Head, Kind};
 use crate::job::ledger::Ledger;
 use crate::job::plan::{RunId, Shard, ShardId};
+use crate::job::result::RESCUED_SHARD;
 use crate::runtime::context::{Context, Retry};
 use crate::runtime::storage::{Form, Key, Storage};
 use crate::runtime::world::World;
 use crate::transport::message::{CopyReport, LogAnswer, LogRequest, Message, Role};
 
+/// A shard whose log this node has to keep up with.
+#[derive(Default)]
+struct Duty {
+    retry: Retry,
+    /// The round of the last entry that brought the log further. It may still be on its way to the disk.
+    last_taken: Option<Round>,
+}
+
 #[derive(Default)]
 pub struct Replica {
     copies: BTreeMap<ShardId, LogCopy>,
     /// The shards that the view has us hold and that may still grow.
-    duties: BTreeMap<ShardId, Retry>,
+    duties: BTreeMap<ShardId, Duty>,
     /// Copies of which the leader has to be told.
     pub changed: BTreeSet<ShardId>,
     /// Copies that may have become foldable.
@@ -96,13 +105,17 @@ impl Replica {
 
     /// The first round that is neither on disk nor on its way there.
     pub fn wanted(&self, storage: &Storage, of: ShardId) -> Round {
-        let next = self.reach(of);
-        (next..).find(|&round| !storage.is_known(&Key::Entry { of, round, form: Form::Single })).unwrap_or(next)
+        let is_being_written = |&round: &Round| {
+            let key = Key::Entry { of, round, form: Form::Single };
+            storage.is_known(&key) && !storage.is_durable(&key)
+        };
+        let last_taken = self.duties.get(&of).and_then(|duty| duty.last_taken).filter(is_being_written);
+        self.reach(of).max(last_taken.map_or(0, |round| round.saturating_add(1)))
     }
 
     /// Asks for what is missing, if it is time: of the runner while it is unsaved, and else of the other replicas.
     fn ask(&mut self, cx: &mut Context, world: &World, storage: &Storage, of: ShardId) {
-        if !self.duties.get(&of).is_some_and(|retry| retry.is_due(cx)) || storage.error().is_some() {
+        if !self.duties.get(&of).is_some_and(|duty| duty.retry.is_due(cx)) || storage.error().is_some() {
             return;
         }
         let from = self.wanted(storage, of);
@@ -111,20 +124,25 @@ impl Replica {
             self.duties.remove(&of);
             return;
         }
+        let frontier = world.view.frontier(of.run);
+        // A runner says nothing of a sleeping shard until the frontier comes near.
+        if from > frontier && self.copies.get(&of).is_some_and(LogCopy::is_asleep) {
+            return self.duties.entry(of).or_default().retry.rest(cx);
+        }
         if !has_room(cx, world, storage, of, from) {
             return;
         }
-        let unsaved = from >= world.view.frontier(of.run);
+        let unsaved = from >= frontier;
         let runner = world.view.runner(of).map(|runner| &runner.profile.address).filter(|_| unsaved || slot.lost);
         let others = world.view.replicas(of, cx.address()).into_iter().filter(|&other| other != cx.address());
         let sources: Vec<&Address> = runner.into_iter().chain(others.filter(|_| !unsaved)).collect();
-        if let Some(source) = self.duties.get_mut(&of).and_then(|retry| retry.source(cx, &sources)) {
+        if let Some(source) = self.duties.get_mut(&of).and_then(|duty| duty.retry.source(cx, &sources)) {
             cx.send(&source, Message::WantLog(LogRequest { of, from, asker: Role::Replica }));
         }
     }
 
     pub fn expect(&mut self, source: Address, of: ShardId) {
-        self.duties.entry(of).and_modify(|retry| retry.expect(source));
+        self.duties.entry(of).and_modify(|duty| duty.retry.expect(source));
     }
 
     /// Takes entries that were pushed or asked for, and says whether they bring the copy further.
@@ -137,25 +155,28 @@ impl Replica {
         of: ShardId,
         entries: Vec<Entry>,
     ) -> bool {
-        if !self.duties.contains_key(&of) || (from != cx.address() && storage.is_congested(cx)) {
+        let had = self.wanted(storage, of);
+        let Some(duty) = self.duties.get_mut(&of) else { return false };
+        if from != cx.address() && storage.is_congested(cx) {
             return false;
         }
-        let (wanted, mut helped) = (self.wanted(storage, of), false);
-        for entry in entries.into_iter().filter(|entry| entry.head.round >= wanted) {
-            let key = key(of, &entry.head);
-            if !has_room(cx, world, storage, of, entry.head.round) {
-                self.duties.entry(of).or_default().hurry();
+        let mut wanted = had;
+        for Entry { head, bytes } in entries.into_iter().filter(|entry| entry.head.round >= had) {
+            if !has_room(cx, world, storage, of, head.since) {
+                duty.retry.hurry();
                 return false;
             }
+            let key = key(of, &head);
             if !storage.is_known(&key) {
-                helped |= entry::follows(&entry.head, wanted);
-                storage.put_entry(cx, key, entry.bytes);
+                storage.put_entry(cx, key, bytes);
+                if head.covers(wanted) {
+                    wanted = head.round.saturating_add(1);
+                    duty.last_taken = Some(head.round);
+                    duty.retry.rest(cx);
+                }
             }
         }
-        if helped {
-            self.duties.entry(of).or_default().rest(cx);
-        }
-        helped
+        wanted > had
     }
 
     pub fn take_log(
@@ -201,6 +222,9 @@ impl Replica {
         let is_result = head.kind == Kind::Results && !ledger.is_some_and(|ledger| ledger.has_replaced(of.run));
         if is_result {
             self.results.note_durable(of);
+            if of.shard == RESCUED_SHARD {
+                return;
+            }
         }
         if ledger.is_none_or(|ledger| needs_log(ledger, of.run)) && (is_result || head.kind != Kind::Results) {
             self.add_to_copy(storage, of, head, bytes);
@@ -223,12 +247,13 @@ impl Replica {
         }
         if self.copies.get_mut(&of).is_some_and(|copy| copy.lose(of, key)) {
             self.changed.insert(of);
-            self.duties.entry(of).or_default().hurry();
+            self.duties.entry(of).or_default().retry.hurry();
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context, world: &World, storage: &mut Storage) {
-        let due: Vec<ShardId> = self.duties.iter().filter(|(_, retry)| retry.is_due(cx)).map(|(id, _)| *id).collect();
+        let due: Vec<ShardId> =
+            self.duties.iter().filter(|(_, duty)| duty.retry.is_due(cx)).map(|(id, _)| *id).collect();
         for id in due {
             self.ask(cx, world, storage, id);
         }
@@ -241,6 +266,7 @@ impl Replica {
             }
         }
         self.fold_next(cx, world, storage);
+        self.results.save_rescued(storage);
         self.results.ask(cx, storage);
     }
 
@@ -258,18 +284,16 @@ impl Replica {
     }
 
     fn fold(&mut self, cx: &mut Context, world: &World, storage: &mut Storage, of: ShardId) -> Option<()> {
-        let copy = self.copies.get_mut(&of)?;
+        let copy = self.copies.get(&of)?;
         let standing = world.view.standing(of.run)?;
         let (round, kind) = copy.fold_point(world.plan(of.run.job)?, standing, world.end(of.run.job))?;
         let best = world.ledger(of.run.job)?.best_at(round)?;
-        if kind == Kind::Results {
-            if !standing.verified || !copy.is_checked(round + 1) || storage.is_known(&Key::Result(of)) {
-                return None;
-            }
-            copy.cut_after(of, round).iter().for_each(|key| storage.remove(key));
+        let is_checked = standing.verified && copy.is_checked(round + 1);
+        if kind == Kind::Results && (!is_checked || storage.is_known(&Key::Result(of))) {
+            return None;
         }
         let keys = copy.keys_through(of, round);
-        self.read(cx, storage, keys, Purpose::Fold { of, best, kind });
+        self.read(cx, storage, keys, Purpose::Fold { of, round, best, kind });
         Some(())
     }
 

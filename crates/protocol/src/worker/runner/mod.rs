@@ -31,7 +31,6 @@ use crate::job::entry::Entry;
 use crate::job::plan::{Plan, ShardId};
 use crate::runtime::context::{Context, Retry};
 use crate::runtime::world::World;
-use crate::transport::message::Message;
 
 const LOAN_BYTES_MAX: u64 = 2 << 20;
 
@@ -85,6 +84,9 @@ pub struct Runner {
     /// The log while it is being loaded, and then the entries that replicas may still need from us.
     kept: BTreeMap<Round, Entry>,
     spilled: SpilledEntries,
+    /// The replicas have been sent the rounds before this one. Any later ones were quiet, and this entry says so.
+    pub sent_until: Round,
+    unsent: Option<Entry>,
     /// The digest and the sums of each round that is sealed and not saved.
     pub sums: BTreeMap<Round, (u64, Bytes)>,
     timesheet: Timesheet,
@@ -110,6 +112,8 @@ impl Runner {
             seams: Seams::default(),
             kept: BTreeMap::new(),
             spilled: BTreeMap::new(),
+            sent_until: 0,
+            unsent: None,
             sums: BTreeMap::new(),
             timesheet: Timesheet::default(),
         };
@@ -166,6 +170,7 @@ impl Runner {
             self.forget_entries(cx, frontier);
         }
         self.seams.follow(cx, world, self.id, self.next);
+        self.replicate_if_due(cx, world);
     }
 
     /// Repeats what is overdue, and says whether the runner is still of use: the log may have overtaken it.
@@ -349,14 +354,21 @@ impl Runner {
     pub fn finish(&mut self, cx: &mut Context, world: &World, outcome: Outcome, took: Duration) {
         self.tasks -= 1;
         match outcome {
-            Outcome::Restored(layout, restored) => {
+            Outcome::Retried => {}
+            Outcome::Restored(layout, mut restored) => {
                 self.seams.open(layout.seams());
-                for (round, borders) in restored.sent {
-                    self.seams.send(cx, self.id, &self.plan, round, borders);
+                let base = self.kept.values().next().filter(|entry| entry.head.kind.is_folded());
+                let unfolded = base.map_or(0, |base| base.head.round + 1);
+                let still_needed = if self.is_lost(world) { 0 } else { self.frontier(world) };
+                for round in unfolded.max(still_needed)..self.next {
+                    self.seams.send(cx, self.id, &self.plan, round, restored.sent.remove(&round).unwrap_or_default());
                 }
-                (self.layout, self.tiles.in_memory, self.log_state) =
-                    (Some(layout), restored.tiles, restored.log_state);
-                (self.stage, self.born) = (Stage::Resting, cx.now);
+                self.layout = Some(layout);
+                self.tiles.in_memory = restored.tiles;
+                self.log_state = restored.log_state;
+                self.sent_until = self.next;
+                self.stage = Stage::Resting;
+                self.born = cx.now;
                 self.timesheet.restored(self.next.saturating_sub(1), took);
                 self.reconcile(cx, world);
             }
@@ -382,8 +394,7 @@ impl Runner {
             return;
         }
         self.awake.sort_unstable();
-        let written = self.awake.iter().map(|&index| layout.written(index, &self.tiles.in_memory[index as usize]));
-        let borders = written.flat_map(|written| written.sent().collect::<Vec<_>>()).collect();
+        let borders = layout.outgoing(&self.tiles.in_memory, &self.awake);
         self.seams.send(cx, self.id, &self.plan, self.next, borders);
         self.stage = Stage::Listening;
         if self.next < self.frontier(world) {
@@ -392,17 +403,11 @@ impl Runner {
     }
 
     fn sealed(&mut self, cx: &mut Context, world: &World, (entry, sums): (Entry, Bytes)) {
-        for replica in world.view.replicas(self.id, cx.address()) {
-            cx.send(replica, Message::Entry(self.id, entry.clone()));
-        }
         if self.plan.has_sums() && self.next >= self.frontier(world) {
             self.sums.insert(self.next, (entry.head.mark.digest, sums));
         }
         self.timesheet.sealed(self.next, entry.head.kind);
-        // A node that is alone hands the entry to itself, which cannot fail short of the disk's failing.
-        if !self.plan.alone {
-            self.kept.insert(self.next, entry);
-        }
+        self.append(cx, world, entry);
         self.next += 1;
         self.stage = Stage::Resting;
     }

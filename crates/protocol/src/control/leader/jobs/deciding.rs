@@ -39,7 +39,7 @@ impl Job {
                 self.controller_states.insert(round, controller_state);
                 self.controller_states =
                     self.controller_states.split_off(&plan.outline.needs.controller_states(round + 1).start);
-                let first = round.saturating_sub(plan.decisions_kept());
+                let first = if plan.sheds() { round.saturating_sub(plan.decisions_kept()) } else { 0 };
                 board.post(Change::Directive { run, round, directive, first });
                 if self.committed.is_archived() {
                     board.post(Change::Report(run, report.unwrap_or_default()));

@@ -171,7 +171,7 @@ impl Tile {
     pub fn take(&mut self, step: Step) {
         self.replace(step.record);
         self.state = step.state;
-        self.sums = step.sums;
+        self.sums = step.transient_sums;
     }
 
     fn replace(&mut self, record: Record) {
@@ -393,7 +393,7 @@ fn replay(
         tile.update_partial_sums(program, id);
     }
     if let Some(again) = tile.step(program, id, round, directive)?.filter(|again| again.record == *logged) {
-        tile.take(Step { sums: Bytes::new(), ..again });
+        tile.take(Step { transient_sums: Bytes::new(), ..again });
         return Ok(());
     }
     let tile = id.0;

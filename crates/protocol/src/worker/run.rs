@@ -43,6 +43,9 @@ struct Speed {
     seconds: f64,
     asked: f64,
     awake: f64,
+    /// The bytes of the states that came of all advancing so far, and its seconds.
+    all_state_bytes: f64,
+    all_seconds: f64,
 }
 
 /// How many tiles make a task: of all that are asked, and of those that turn out to be awake.
@@ -200,6 +203,10 @@ impl Run {
 
     pub fn note_speed(&mut self, took: Duration, paid: &Repayment) {
         let speed = &mut self.speeds[paid.round.min(2) as usize];
+        let state_bytes: usize =
+            paid.steps.iter().filter_map(|(_, step)| step.as_ref()).map(|step| step.state.len()).sum();
+        speed.all_state_bytes += state_bytes as f64;
+        speed.all_seconds += took.as_secs_f64();
         let keep = 7.0 / 8.0;
         speed.seconds = speed.seconds * keep + took.as_secs_f64();
         speed.asked = speed.asked * keep + paid.steps.len() as f64;
@@ -232,6 +239,9 @@ impl Run {
         let usual_pace = paces.iter().sum::<Duration>() / paces.len().max(1) as u32;
         let busy = self.speed(frontier).filter(|speed| speed.awake >= 1.0);
         let tile_time = busy.map(|speed| Duration::from_secs_f64(speed.seconds / speed.awake) / threads);
+        // In round 1 a tile is lent without a state, and may come back with a dense one.
+        let rate_max = cx.config.loan_bytes_per_second as f64;
+        let returns_much = frontier == 1 && self.speeds[1].all_state_bytes > self.speeds[1].all_seconds * rate_max;
         let mut load = Load { frontier, tile_time, ..Load::default() };
         for (&shard, (runner, account)) in &self.runners {
             let (left, all) = runner.tiles_left(frontier);
@@ -239,8 +249,8 @@ impl Run {
             let can_lend =
                 matches!(runner.next_step(), Some(NextStep::Begin | NextStep::Continue)) && runner.next == frontier;
             // Dense states take longer to send there and back than to advance.
-            let bytes_max = (self.ask_time(frontier) * all).as_secs_f64() * cx.config.loan_bytes_per_second as f64;
-            if can_lend && runner.may_lend() && account.tile_bytes as f64 <= bytes_max {
+            let bytes_max = (self.ask_time(frontier) * all).as_secs_f64() * rate_max;
+            if can_lend && runner.may_lend() && account.tile_bytes as f64 <= bytes_max && !returns_much {
                 load.backlog += self.ask_time(frontier) * left / threads;
             }
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;

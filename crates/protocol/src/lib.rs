@@ -12,9 +12,9 @@
 //! node may compute anything and a duplicate is harmless. Data is pushed once; whoever lacks it asks until it comes.
 //!
 //! Each shard has one *runner*, which advances it and tells its neighbours' runners its borders, and a few *replicas*,
-//! which keep its log of *entries*, with what changed in each round. Replicas tell the *leader* how far their disks reach, with each entry's
-//! small *mark*. Once a majority of every shard's replicas have a round, the leader decides it and adds it to the job's
-//! *ledger* in etcd, the only authority. Clients see a round once it is committed there.
+//! which keep its log of *entries*, with what changed in each round. Replicas tell the *leader* how far their disks
+//! reach, with each entry's small *mark*. Once a majority of every shard's replicas have a round, the leader decides it
+//! and adds it to the job's *ledger* in etcd, the only authority. Clients see a round once it is committed there.
 //! The first round that is not saved is the *frontier*; runners may be a window of rounds ahead of it.
 //!
 //! # Its parts

@@ -29,8 +29,9 @@ impl Runner {
             cx.send(replica, Message::Entry(self.id, entry.clone()));
         }
         self.sent_until = entry.head.round + 1;
-        // A node that is alone hands the entry to itself, which cannot fail short of the disk's failing.
-        if !self.plan.alone {
+        // A node that is alone hands the entry to itself, which cannot fail short of the disk's failing. But the news
+        // that releases a quiet one also makes the replica ask for it, and that request comes first.
+        if !self.plan.alone || entry.head.kind == Kind::Quiet {
             self.keep(entry);
         }
     }
